@@ -1,0 +1,1 @@
+//! The HTTP client API and the console.

@@ -1,0 +1,1 @@
+//! Checksummed on-disk log of saved pictures.

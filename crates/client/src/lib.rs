@@ -1,0 +1,1 @@
+//! Client library with failover between nodes.

@@ -1,0 +1,1 @@
+//! Head election and load balancing.

@@ -1,0 +1,1 @@
+//! ASTERIX, NMEA, Cursor on Target, GeoJSON and CSV.

@@ -1,0 +1,1 @@
+//! Track association, bias estimation and identity.

@@ -1,0 +1,1 @@
+//! Runs a scenario with one process for each node.

@@ -1,0 +1,1 @@
+//! Neighbours, routes, delivery, sealing and network time.

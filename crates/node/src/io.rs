@@ -1,0 +1,91 @@
+//! The configuration, inputs and outputs through which a driver runs a node.
+
+use std::{sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use trackmesh_types::{
+    Boot, BoundingBox, ClusteringPolicy, Cycle, GeoPoint, Interface, KeyRing, LinkConfig, NodeId,
+    Picture, TrackList,
+};
+
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    pub id: NodeId,
+    pub boot: Boot,
+    /// Seeds all randomness of the node, including its nonces. Must differ at each start.
+    pub seed: [u8; 32],
+    pub keys: KeyRing,
+    pub radio: LinkConfig,
+    /// Set on a root replica that has a landline.
+    pub backbone: Option<LinkConfig>,
+    /// The position of a root. A radar takes its position from its feed.
+    pub position: Option<GeoPoint>,
+    pub clustering: ClusteringPolicy,
+    /// A track that is stale for longer than this ends as expired.
+    pub stale_limit: Duration,
+}
+
+#[derive(Debug)]
+pub enum Input<'a> {
+    /// A datagram from an interface. Any bytes are safe.
+    Frame {
+        interface: Interface,
+        bytes: &'a [u8],
+    },
+    TrackList(TrackList),
+    /// The time that `Node::next_deadline` named has come.
+    Timeout,
+    /// Clients of this node want pictures of `area` (`None`: all). Holds for 3 s, so repeat it.
+    Subscribe {
+        area: Option<BoundingBox>,
+    },
+    /// A client wants the newest picture of `area`. The node answers with `Output::ReadReady`.
+    Read {
+        request_id: u64,
+        area: Option<BoundingBox>,
+    },
+    SetKeys(KeyRing),
+}
+
+#[derive(Debug)]
+pub enum Output {
+    /// A picture for clients. A global one is saved. Within one scope, cycles increase.
+    Picture {
+        picture: Arc<Picture>,
+        /// Set if the picture holds only the tracks of this area.
+        area: Option<BoundingBox>,
+    },
+    /// The last `Picture` is partial, or no older than any global picture that a client had when
+    /// the read began. A read that cannot be confirmed gets no answer.
+    ReadReady {
+        request_id: u64,
+    },
+    Event(Event),
+}
+
+/// A measurement for the event log.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Event {
+    /// This node was a head in `cycle` and took in `load` local tracks. Emitted in the next cycle.
+    HeadLoad { cycle: Cycle, load: u32 },
+    /// This node passed `track_count` local tracks of `cycle` to the root without being a head.
+    HeadlessTracks { cycle: Cycle, track_count: u32 },
+    /// The root merge on this node took in `track_count` cluster tracks for `cycle`.
+    RootInput { cycle: Cycle, is_global: bool, track_count: u32 },
+    /// This node finished `stage` of `cycle`. The driver adds the time.
+    Stage { cycle: Cycle, stage: Stage },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Stage {
+    /// A radar has queued its reports.
+    RadarReported,
+    /// A head has queued its first report.
+    HeadReported,
+    /// The root merge has stopped waiting for reports.
+    RootClosed,
+    /// The root merge has built the picture.
+    RootFused,
+    /// A replica has learned that the picture is saved.
+    Saved,
+}

@@ -1,0 +1,1 @@
+//! Consensus and recovery of the root tier.

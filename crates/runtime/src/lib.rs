@@ -1,0 +1,1 @@
+//! Sockets, timers and configuration of one node process.

@@ -1,0 +1,1 @@
+//! Scenario files, ground truth, and the sensor and radio models.

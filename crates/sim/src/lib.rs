@@ -1,0 +1,1 @@
+//! Runs the node logic on virtual time.

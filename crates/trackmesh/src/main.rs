@@ -1,0 +1,3 @@
+//! Self-forming radar track fusion network.
+
+fn main() {}

@@ -1,0 +1,58 @@
+//! What a node hands to its network interfaces.
+
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Interface {
+    Radio,
+    /// The landline between root replicas.
+    Backbone,
+}
+
+/// The purpose of a frame, for the byte counters of the drivers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FrameKind {
+    /// A periodic broadcast. The receiver may read it at its next wake-up instead of waking for it.
+    Beacon,
+    /// Any other routing or election traffic.
+    Control,
+    /// Messages and their acknowledgements.
+    Data,
+}
+
+/// One sealed datagram.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Frame {
+    pub interface: Interface,
+    /// `None` broadcasts. Backbone frames are always unicast.
+    pub receiver: Option<NodeId>,
+    pub kind: FrameKind,
+    pub bytes: Vec<u8>,
+}
+
+/// A 256-bit key that all members of a network share.
+#[derive(Clone, PartialEq, Eq)]
+pub struct NetworkKey(pub [u8; 32]);
+
+impl std::fmt::Debug for NetworkKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("NetworkKey(..)")
+    }
+}
+
+/// The keys of one node. Frames are sealed with `primary` and opened with either key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct KeyRing {
+    pub primary: NetworkKey,
+    pub secondary: Option<NetworkKey>,
+}
+
+/// What the operator knows of a link from its data sheet.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LinkConfig {
+    pub rate_bit_s: f64,
+    /// The largest `Frame::bytes`.
+    pub mtu_bytes: usize,
+}

@@ -1,0 +1,108 @@
+//! Identifiers of nodes, sources and tracks.
+
+use std::{fmt, str::FromStr};
+
+use serde::{Deserialize, Serialize};
+
+use crate::Cycle;
+
+/// A radar or a root replica. Unique within one network.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct NodeId(pub u16);
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// Counts the starts of one radar. A new boot ends the sources of the previous boot.
+pub type Boot = u32;
+
+/// The number that a radar gives to one of its local tracks.
+pub type TrackNumber = u16;
+
+/// Names one local track.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Source {
+    pub radar: NodeId,
+    pub boot: Boot,
+    pub number: TrackNumber,
+}
+
+/// The ID of a fused track. Global IDs count up from 1, so a smaller ID is older.
+///
+/// An ID that a partition issues has the top bit set and prints as `p<node>-<sequence>`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TrackId(pub u64);
+
+impl TrackId {
+    const PARTIAL_FLAG: u64 = 1 << 63;
+    const SEQUENCE_BITS: u32 = 46;
+    const SEQUENCE_MASK: u64 = (1 << Self::SEQUENCE_BITS) - 1;
+
+    /// Returns the first ID of a partition that `node` starts to serve in `cycle`.
+    ///
+    /// Each cycle reserves 2^20 IDs, so two partitions of one node share no ID within two years.
+    pub fn first_partial(node: NodeId, cycle: Cycle) -> Self {
+        Self::from_partial_parts(node, cycle.0 << 20)
+    }
+
+    fn from_partial_parts(node: NodeId, sequence: u64) -> Self {
+        let node_bits = u64::from(node.0) << Self::SEQUENCE_BITS;
+        Self(Self::PARTIAL_FLAG | node_bits | (sequence & Self::SEQUENCE_MASK))
+    }
+
+    pub fn is_partial(self) -> bool {
+        self.0 & Self::PARTIAL_FLAG != 0
+    }
+}
+
+impl fmt::Display for TrackId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if !self.is_partial() {
+            return self.0.fmt(formatter);
+        }
+        let node = (self.0 >> Self::SEQUENCE_BITS) as u16;
+        write!(formatter, "p{node}-{}", self.0 & Self::SEQUENCE_MASK)
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("track ID {0:?} is neither a number nor of the form p<node>-<sequence>")]
+pub struct ParseTrackIdError(String);
+
+impl FromStr for TrackId {
+    type Err = ParseTrackIdError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = || match text.strip_prefix('p') {
+            None => text.parse().ok().map(Self).filter(|id| !id.is_partial()),
+            Some(parts) => {
+                let (node, sequence) = parts.split_once('-')?;
+                let sequence = sequence.parse().ok().filter(|&n| n <= Self::SEQUENCE_MASK)?;
+                Some(Self::from_partial_parts(NodeId(node.parse().ok()?), sequence))
+            }
+        };
+        parse().ok_or_else(|| ParseTrackIdError(text.to_owned()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn track_ids_round_trip_through_text() {
+        for id in [TrackId(48_211), TrackId::first_partial(NodeId(65_535), Cycle(1_800_000_042))] {
+            assert_eq!(id.to_string().parse(), Ok(id));
+        }
+    }
+
+    #[test]
+    fn a_number_never_parses_as_a_partial_id() {
+        assert!((1u64 << 63).to_string().parse::<TrackId>().is_err());
+    }
+}

@@ -1,0 +1,19 @@
+//! Identifiers, time, geodesy, tracks and pictures.
+
+mod feed;
+mod frame;
+mod geodesy;
+mod id;
+mod picture;
+mod report;
+mod status;
+mod time;
+
+pub use feed::*;
+pub use frame::*;
+pub use geodesy::*;
+pub use id::*;
+pub use picture::*;
+pub use report::*;
+pub use status::*;
+pub use time::*;

@@ -1,0 +1,126 @@
+//! The fused picture. Values are quantized, so that every copy of a picture is identical.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Cycle, Domain, GeoPoint, NodeId, Source, TrackId};
+
+/// Names the node that runs the root merge, and thereby the origin of labels and pictures.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Scope {
+    /// Saved on a majority of the root replicas.
+    Global,
+    /// Unsaved, from the partition that `root` has served from cycle `since`.
+    Partial { root: NodeId, since: Cycle },
+}
+
+/// A position in units of 10⁻⁵ degrees, which is at most 1.1 m.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FixedPoint {
+    pub lat_e5: i32,
+    pub lon_e5: i32,
+}
+
+impl From<GeoPoint> for FixedPoint {
+    fn from(point: GeoPoint) -> Self {
+        let quantize = |degrees: f64| (degrees * 1e5).round() as i32;
+        Self { lat_e5: quantize(point.lat_deg), lon_e5: quantize(point.lon_deg) }
+    }
+}
+
+impl From<FixedPoint> for GeoPoint {
+    fn from(point: FixedPoint) -> Self {
+        Self { lat_deg: f64::from(point.lat_e5) / 1e5, lon_deg: f64::from(point.lon_e5) / 1e5 }
+    }
+}
+
+/// Where a new track came from. Set only in the first picture that holds the track.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum TrackOrigin {
+    SplitFrom(TrackId),
+    /// The ID that a partition gave to the target.
+    Replaces(TrackId),
+}
+
+/// One fused track at the start of the cycle of its picture.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Track {
+    pub id: TrackId,
+    pub domain: Domain,
+    pub position: FixedPoint,
+    /// True east and north, in units of 0.1 m/s.
+    pub velocity_dm_s: [i16; 2],
+    pub altitude_m: Option<i32>,
+    /// The expected root-mean-square distance to the true position.
+    pub accuracy_m: u32,
+    /// Cycles since the newest radar data in this track. The track is stale if it is above 0.
+    pub age_cycles: u32,
+    /// Sorted. A track whose sources have all ended keeps the last of them.
+    pub sources: Arc<[Source]>,
+    pub origin: Option<TrackOrigin>,
+}
+
+impl Track {
+    pub fn is_stale(&self) -> bool {
+        self.age_cycles > 0
+    }
+
+    pub fn velocity_mps(&self) -> [f64; 2] {
+        self.velocity_dm_s.map(|component| f64::from(component) / 10.0)
+    }
+
+    pub fn speed_mps(&self) -> f64 {
+        let [east, north] = self.velocity_mps();
+        (east * east + north * north).sqrt()
+    }
+
+    /// Returns the course over ground in `0..360`, clockwise from true north.
+    pub fn course_deg(&self) -> f64 {
+        let [east, north] = self.velocity_mps();
+        libm::atan2(east, north).to_degrees().rem_euclid(360.0)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum EndReason {
+    Merged {
+        into: TrackId,
+    },
+    /// Every source ended, and 5 stale cycles passed.
+    Lost,
+    /// The track was stale for longer than the configured limit.
+    Expired,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct EndedTrack {
+    pub id: TrackId,
+    pub reason: EndReason,
+}
+
+/// The area that one radar watches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RadarCoverage {
+    pub id: NodeId,
+    pub position: FixedPoint,
+    pub range_m: u32,
+    /// Cycles since the root last heard the radar, 0 if it did within the past second.
+    pub age_cycles: u32,
+    pub feed_ok: bool,
+}
+
+/// The result of one cycle. A global picture is also the whole replicated state of the root tier.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Picture {
+    pub cycle: Cycle,
+    pub scope: Scope,
+    /// Sorted by ID.
+    pub tracks: Vec<Track>,
+    /// The tracks of the previous picture of this scope that this one lacks, sorted by ID.
+    pub ended: Vec<EndedTrack>,
+    /// Sorted by ID.
+    pub radars: Vec<RadarCoverage>,
+    /// The smallest ID that this scope has not issued.
+    pub next_track_id: TrackId,
+}

@@ -1,0 +1,115 @@
+//! One snapshot of a node, from which the status page and the metrics are derived.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BiasEstimate, BoundingBox, Cycle, GeoPoint, NodeId, Scope};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Radar,
+    Root,
+}
+
+/// How heads are elected, and how tracks reach them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ClusteringPolicy {
+    Balanced,
+    #[default]
+    NuFtg,
+    Heed,
+    Leach,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub id: NodeId,
+    pub role: Role,
+    pub version: String,
+    pub cycle: Cycle,
+    pub position: Option<GeoPoint>,
+    /// The scope of the root merge that this node reports to, if it reaches one.
+    pub scope: Option<Scope>,
+    /// The wall clock minus the network time.
+    pub clock_offset_ms: f64,
+    pub local_track_count: u32,
+    /// The load of the last cycle, if this node is a head.
+    pub head_load: Option<u32>,
+    pub neighbours: Vec<NeighbourStatus>,
+    /// On the node that runs the root merge: every head. Elsewhere: the heads nearby.
+    pub heads: Vec<HeadStatus>,
+    /// On the node that runs the root merge: every radar. Elsewhere: empty.
+    pub radars: Vec<RadarStatus>,
+    pub replica: Option<ReplicaStatus>,
+    /// Totals since the start of the process, such as `frames_replayed` or `relayed_bytes`.
+    pub counters: BTreeMap<String, u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NeighbourStatus {
+    pub id: NodeId,
+    /// The estimated probability that a frame and its acknowledgement both arrive.
+    pub quality: f32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HeadStatus {
+    pub id: NodeId,
+    pub load: u32,
+    /// Boxes whose union covers the tracks of the head.
+    pub region: Vec<BoundingBox>,
+}
+
+/// One radar, as the root merge knows it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RadarStatus {
+    pub id: NodeId,
+    pub position: GeoPoint,
+    pub age_cycles: u32,
+    pub track_count: u32,
+    pub health: RadarHealth,
+    pub bias: BiasEstimate,
+    /// The root-mean-square distance from its tracks to those of other radars.
+    pub residual_m: f32,
+    /// The share of its tracks that no other radar holds.
+    pub unconfirmed_share: f32,
+    /// Two running nodes use this ID.
+    pub duplicate_id: bool,
+}
+
+/// What a radar reports about itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RadarHealth {
+    pub feed_ok: bool,
+    /// Major, minor and patch.
+    pub version: [u8; 3],
+    /// A fingerprint of the key that the radar seals with.
+    pub key_id: u32,
+    pub clock_offset_ms: i32,
+    /// The neighbour through which the radar reaches the root.
+    pub next_hop: Option<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ReplicaState {
+    Recovering,
+    Follower,
+    Candidate,
+    Leader,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub state: ReplicaState,
+    pub leader: Option<NodeId>,
+    pub members: Vec<NodeId>,
+    pub newest_saved_cycle: Option<Cycle>,
+    /// Whether the archive holds every saved cycle within the retention limit.
+    pub history_complete: bool,
+    /// What recovery is waiting for, in one sentence.
+    pub waiting_for: Option<String>,
+}

@@ -1,0 +1,1 @@
+//! Checks a recorded run against the promises.

@@ -1,0 +1,1 @@
+//! Binary encodings of reports, messages and pictures.
