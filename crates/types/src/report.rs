@@ -109,3 +109,13 @@ pub struct ClusterReport {
     pub origin: FixedPoint,
     pub tracks: Vec<ClusterTrack>,
 }
+
+/// Sums over the radars that report to one root merge.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NetworkTotals {
+    /// Radars that hold at least one track.
+    pub radar_count: u32,
+    /// Local tracks.
+    pub track_count: u32,
+    pub head_count: u32,
+}
