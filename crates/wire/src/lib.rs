@@ -1,5 +1,7 @@
 //! Binary encodings of reports, messages and pictures.
 
+pub mod bits;
+
 /// The first byte of every message between the clustering logic of two nodes.
 pub const CLUSTER_MESSAGE_TAG: u8 = 0xC0;
 
