@@ -1,1 +1,3 @@
 //! Sockets, timers and configuration of one node process.
+
+pub mod keys;
