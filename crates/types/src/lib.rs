@@ -1,5 +1,6 @@
 //! Identifiers, time, geodesy, tracks and pictures.
 
+mod changes;
 mod feed;
 mod frame;
 mod geodesy;
@@ -9,6 +10,7 @@ mod report;
 mod status;
 mod time;
 
+pub use changes::*;
 pub use feed::*;
 pub use frame::*;
 pub use geodesy::*;

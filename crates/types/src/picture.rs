@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cycle, Domain, GeoPoint, NodeId, Source, TrackId};
+use crate::{BoundingBox, Cycle, Domain, GeoPoint, NodeId, Source, TrackId};
 
 /// Names the node that runs the root merge, and thereby the origin of labels and pictures.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -115,6 +115,8 @@ pub struct RadarCoverage {
 pub struct Picture {
     pub cycle: Cycle,
     pub scope: Scope,
+    /// The cycle of the previous picture of this scope. A reader detects a missed picture by it.
+    pub previous_cycle: Option<Cycle>,
     /// Sorted by ID.
     pub tracks: Vec<Track>,
     /// The tracks of the previous picture of this scope that this one lacks, sorted by ID.
@@ -123,4 +125,22 @@ pub struct Picture {
     pub radars: Vec<RadarCoverage>,
     /// The smallest ID that this scope has not issued.
     pub next_track_id: TrackId,
+}
+
+impl Picture {
+    pub fn find_track(&self, id: TrackId) -> Option<&Track> {
+        let index = self.tracks.binary_search_by_key(&id, |track| track.id).ok()?;
+        Some(&self.tracks[index])
+    }
+
+    /// Returns a copy with only the tracks that satisfy `predicate`. All ends and radars remain.
+    pub fn filter_tracks(&self, predicate: impl Fn(&Track) -> bool) -> Self {
+        let tracks = self.tracks.iter().filter(|track| predicate(track)).cloned().collect();
+        Self { tracks, ended: self.ended.clone(), radars: self.radars.clone(), ..*self }
+    }
+
+    /// Returns a copy with only the tracks inside `area`.
+    pub fn crop_to(&self, area: &BoundingBox) -> Self {
+        self.filter_tracks(|track| area.contains(track.position.into()))
+    }
 }
