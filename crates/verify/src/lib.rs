@@ -1,1 +1,3 @@
-//! Checks a recorded run against the promises.
+//! Records a run, and checks the recording against the promises.
+
+pub mod recording;

@@ -1,0 +1,238 @@
+//! What the drivers observe beneath the node logic.
+
+use std::{
+    fs::File,
+    io::{self, Write},
+    path::Path,
+};
+
+use serde::{Deserialize, Serialize};
+use trackmesh_types::{BiasEstimate, Boot, Cycle, EndedTrack, FrameKind, NodeId, Scope, UnixTime};
+
+use super::{
+    PictureDigest,
+    framing::{self, FrameReader},
+};
+
+pub(super) const DIRECTORY: &str = "events";
+const BUFFER_LIMIT_BYTES: usize = 64 * 1024;
+
+/// Unique over all hosts of a run.
+pub type ClientId = u32;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    /// On the clock of the harness or the simulator, never on a skewed clock.
+    pub time: UnixTime,
+    pub entry: Entry,
+}
+
+/// New variants go last, because the encoding numbers them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Entry {
+    /// `node` runs from now on.
+    NodeStarted {
+        node: NodeId,
+        boot: Boot,
+    },
+    /// `node` was killed. If `is_crash`, its process ended by itself, which fails the run.
+    NodeDied {
+        node: NodeId,
+        is_crash: bool,
+    },
+    NodePaused {
+        node: NodeId,
+    },
+    NodeResumed {
+        node: NodeId,
+    },
+    /// Names the nodes that one occurrence of a fault hits. A kill or a pause also needs the
+    /// entries above. Several hosts may log one `fault`, and their `nodes` are united.
+    FaultStarted {
+        fault: FaultId,
+        action: FaultAction,
+        nodes: Vec<NodeId>,
+    },
+    FaultEnded {
+        fault: FaultId,
+    },
+    /// The scenario is over or was interrupted. Faults heal from now on.
+    RunEnded,
+
+    HeadLoad {
+        node: NodeId,
+        cycle: Cycle,
+        load: u32,
+    },
+    HeadlessTracks {
+        node: NodeId,
+        cycle: Cycle,
+        track_count: u32,
+    },
+    RootInput {
+        node: NodeId,
+        cycle: Cycle,
+        is_global: bool,
+        track_count: u32,
+    },
+    Stage {
+        node: NodeId,
+        cycle: Cycle,
+        stage: Stage,
+    },
+
+    /// The log entry of `cycle` is durable on `node`. `entry_digest` is equal on two replicas if
+    /// and only if they hold the same entry. Flush the log before the node continues.
+    Synced {
+        node: NodeId,
+        cycle: Cycle,
+        entry_digest: u64,
+    },
+    /// What the radio of `node` did in `cycle`. Entries for one node and cycle add up.
+    RadioUsage {
+        node: NodeId,
+        cycle: Cycle,
+        usage: RadioUsage,
+    },
+    /// `cpu_s` is the user and system time since the previous such entry of this process.
+    ProcessUsage {
+        node: NodeId,
+        cpu_s: f32,
+        peak_rss_bytes: u64,
+    },
+    /// The size of the archive of a replica, logged at least once, after the run has settled.
+    ArchiveSize {
+        node: NodeId,
+        bytes: u64,
+    },
+
+    /// `node` is `None` for a client of the root replicas, and else the radar in a partition that
+    /// the client asks.
+    ClientStarted {
+        client: ClientId,
+        node: Option<NodeId>,
+    },
+    ClientStopped {
+        client: ClientId,
+    },
+    /// Written by `PictureRecorder`.
+    Received {
+        client: ClientId,
+        server: NodeId,
+        cycle: Cycle,
+        scope: Scope,
+        digest: PictureDigest,
+        reset: bool,
+        ended: Vec<EndedTrack>,
+    },
+    /// The answer of a replica for a saved cycle after the run has settled. `None`: not found.
+    ReadBack {
+        node: NodeId,
+        cycle: Cycle,
+        digest: Option<PictureDigest>,
+    },
+    /// The final estimate of the root leader for `radar`.
+    BiasEstimate {
+        radar: NodeId,
+        estimate: BiasEstimate,
+    },
+}
+
+/// One occurrence of a fault of the scenario.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FaultId {
+    /// The index in `[[faults]]`.
+    pub index: u32,
+    pub repetition: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultAction {
+    Kill,
+    Pause,
+    Partition { one_way: bool },
+    Jam { loss: f64 },
+    ClockSkew { offset_ms: f64 },
+    DiskFull,
+}
+
+/// Mirrors the stages of the node logic, on which the checker must not depend.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    RadarReported,
+    HeadReported,
+    RootClosed,
+    RootFused,
+    Saved,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RadioUsage {
+    pub beacon_bytes: u32,
+    pub control_bytes: u32,
+    pub data_bytes: u32,
+    /// The time that the radio spent sending and receiving.
+    pub airtime_s: f32,
+}
+
+impl RadioUsage {
+    /// Counts one sent frame. `bytes_on_air` includes the overhead of the frame.
+    pub fn add_sent_frame(&mut self, kind: FrameKind, bytes_on_air: usize) {
+        let counter = match kind {
+            FrameKind::Beacon => &mut self.beacon_bytes,
+            FrameKind::Control => &mut self.control_bytes,
+            FrameKind::Data => &mut self.data_bytes,
+        };
+        *counter = counter.saturating_add(bytes_on_air as u32);
+    }
+}
+
+/// Writes one file of records. What has been flushed survives SIGKILL of the process.
+pub struct EventLog {
+    file: File,
+    buffer: Vec<u8>,
+}
+
+impl EventLog {
+    /// Creates a new file in `run_directory`. `name` may repeat, as after a restart.
+    pub fn create(run_directory: &Path, name: &str) -> io::Result<Self> {
+        let file = framing::create_file(&run_directory.join(DIRECTORY), name)?;
+        Ok(Self { file, buffer: Vec::new() })
+    }
+
+    /// Buffers one record, and flushes if the buffer is full.
+    pub fn append(&mut self, time: UnixTime, entry: Entry) -> io::Result<()> {
+        let payload = postcard::to_stdvec(&Record { time, entry }).map_err(io::Error::other)?;
+        framing::append_frame(&mut self.buffer, &payload);
+        if self.buffer.len() >= BUFFER_LIMIT_BYTES { self.flush() } else { Ok(()) }
+    }
+
+    /// Hands the buffered records to the operating system, in one `write` call if there are any.
+    pub fn flush(&mut self) -> io::Result<()> {
+        let result = self.file.write_all(&self.buffer);
+        self.buffer.clear();
+        result
+    }
+}
+
+impl Drop for EventLog {
+    fn drop(&mut self) {
+        // A caller that needs the error calls `flush` first.
+        let _ = self.flush();
+    }
+}
+
+/// Passes every record of `run_directory` to `visit`, file by file.
+pub fn read_records(run_directory: &Path, mut visit: impl FnMut(Record)) -> io::Result<()> {
+    for path in framing::list_files(&run_directory.join(DIRECTORY))? {
+        let mut reader = FrameReader::open(&path)?;
+        while let Some(payload) = reader.read_frame()? {
+            visit(postcard::from_bytes(payload).map_err(|error| {
+                framing::make_invalid_data_error(format!("{}: {error}", path.display()))
+            })?);
+        }
+    }
+    Ok(())
+}

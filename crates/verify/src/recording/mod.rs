@@ -1,0 +1,29 @@
+//! The run directory, which the drivers write and the checker reads.
+//!
+//! | path | content |
+//! |---|---|
+//! | `scenario.toml` | the resolved scenario |
+//! | `run.json` | the [`Manifest`] |
+//! | `nodes.json` | the [`NodeList`] |
+//! | `events/*.log` | [`Record`]s, in any number of files with one writer each |
+//! | `pictures/*.log` | each distinct picture that a client received, once |
+//! | `report.json` | the result of the checker |
+
+mod digest;
+mod event_log;
+mod framing;
+mod manifest;
+mod picture_log;
+mod recorder;
+
+pub use digest::PictureDigest;
+pub use event_log::*;
+pub use manifest::*;
+pub use picture_log::PictureStore;
+pub use recorder::{BackgroundRecorder, PictureRecorder, Receipt};
+
+/// The version of every file in a run directory.
+pub const FORMAT_VERSION: u8 = 1;
+
+pub const SCENARIO_FILE: &str = "scenario.toml";
+pub const REPORT_FILE: &str = "report.json";
