@@ -1,1 +1,3 @@
 //! ASTERIX, NMEA, Cursor on Target, GeoJSON and CSV.
+
+pub mod native_feed;
