@@ -1,0 +1,98 @@
+//! The rules of a configuration that its types do not express.
+
+use std::{collections::BTreeSet, ops::RangeInclusive};
+
+use anyhow::{Context, ensure};
+use trackmesh_types::Role;
+
+use super::{ApiConfig, Config, RadioConfig};
+
+const RATE_RANGE_MBIT_S: RangeInclusive<f64> = 0.001..=1e6;
+const MTU_RANGE_BYTES: RangeInclusive<usize> = 256..=65_000;
+
+pub fn check_config(config: &Config) -> anyhow::Result<()> {
+    check_radio(&config.radio)?;
+    check_api(&config.api)?;
+    for &id in config.replicas.iter().chain([&config.id]) {
+        let subnet = config.radio.subnet;
+        let address = config.radio.get_node_address(id);
+        ensure!(address.is_some(), "node ID {id} is not a host number of radio.subnet {subnet}");
+    }
+    ensure!(config.stale_limit_s.is_none_or(|limit| limit >= 10), "stale_limit_s is below 10");
+    if config.get_role() == Role::Root {
+        return check_root(config);
+    }
+    ensure!(
+        config.replicas.is_empty() && config.position.is_none() && config.backbone.is_none(),
+        "a radar, which has [feed], takes no replicas, position or [backbone]"
+    );
+    Ok(())
+}
+
+impl Config {
+    /// Describes the settings that are legal but unwise.
+    pub fn list_warnings(&self) -> Vec<&'static str> {
+        let warnings = [
+            (self.replicas.len() == 1, "replicas has one member, so one disk holds all history"),
+            (
+                self.replicas.len() > 1 && self.backbone.is_none(),
+                "without [backbone], the replicas send each picture over the radio",
+            ),
+            (
+                !self.api.listen.ip().is_loopback() && self.api.tls_key_file.is_none(),
+                "api.listen is beyond loopback without TLS, so the token travels in clear text",
+            ),
+        ];
+        warnings.into_iter().filter_map(|(applies, text)| applies.then_some(text)).collect()
+    }
+}
+
+fn check_radio(radio: &RadioConfig) -> anyhow::Result<()> {
+    check_link("radio", radio.rate_mbit_s, radio.mtu_bytes)?;
+    ensure!((1..u16::MAX).contains(&radio.port), "radio.port {} is not in 1..=65534", radio.port);
+    if let Some(group) = radio.multicast_group {
+        ensure!(group.is_multicast(), "radio.multicast_group {group} is not in 224.0.0.0/4");
+    }
+    Ok(())
+}
+
+fn check_link(table: &str, rate_mbit_s: f64, mtu_bytes: usize) -> anyhow::Result<()> {
+    ensure!(
+        RATE_RANGE_MBIT_S.contains(&rate_mbit_s),
+        "{table}.rate_mbit_s {rate_mbit_s} is not in {RATE_RANGE_MBIT_S:?}"
+    );
+    ensure!(
+        MTU_RANGE_BYTES.contains(&mtu_bytes),
+        "{table}.mtu_bytes {mtu_bytes} is not in {MTU_RANGE_BYTES:?}"
+    );
+    Ok(())
+}
+
+fn check_api(api: &ApiConfig) -> anyhow::Result<()> {
+    ensure!(
+        api.listen.ip().is_loopback() || api.token_file.is_some(),
+        "api.listen {} is beyond loopback, which needs api.token_file",
+        api.listen
+    );
+    ensure!(
+        api.tls_certificate_file.is_some() == api.tls_key_file.is_some(),
+        "TLS needs both api.tls_certificate_file and api.tls_key_file"
+    );
+    Ok(())
+}
+
+fn check_root(config: &Config) -> anyhow::Result<()> {
+    let replica_count = config.replicas.len();
+    ensure!(replica_count > 0, "a radar needs a [feed] table, and a root needs replicas");
+    ensure!([1, 3, 5].contains(&replica_count), "replicas has {replica_count} IDs, not 1, 3 or 5");
+    let replicas: BTreeSet<_> = config.replicas.iter().collect();
+    ensure!(replicas.len() == replica_count, "replicas repeats an ID");
+    ensure!(replicas.contains(&config.id), "replicas lacks id {}", config.id);
+    let position = config.get_position().context("a root needs position = [lat, lon]")?;
+    ensure!(position.is_valid(), "position is not a latitude and a longitude in degrees");
+    let Some(backbone) = &config.backbone else { return Ok(()) };
+    for id in replicas {
+        ensure!(backbone.addresses.contains_key(id), "backbone.addresses lacks replica {id}");
+    }
+    check_link("backbone", backbone.rate_mbit_s, backbone.mtu_bytes)
+}

@@ -1,0 +1,71 @@
+use super::*;
+
+const RADAR: &str = r#"
+id = 273
+key_file = "network.key"
+data_directory = "/var/lib/trackmesh"
+[radio]
+subnet = "10.77.0.0/16"
+rate_mbit_s = 10
+[feed]
+format = "native"
+listen = "127.0.0.1:7410"
+"#;
+
+const ROOT: &str = r#"
+id = 2
+key_file = "network.key"
+data_directory = "data"
+replicas = [1, 2, 3]
+position = [63, 4.5]
+[radio]
+subnet = "10.77.0.0/16"
+rate_mbit_s = 10
+[backbone]
+rate_mbit_s = 1000
+addresses = { 1 = "10.0.0.1:7402", 2 = "10.0.0.2:7402", 3 = "10.0.0.3:7402" }
+"#;
+
+fn parse_config(text: &str) -> anyhow::Result<Config> {
+    Config::parse(text, Path::new("/etc/trackmesh"))
+}
+
+#[test]
+fn a_radar_derives_its_address_and_resolves_its_paths() {
+    let config = parse_config(RADAR).unwrap();
+    assert_eq!(config.get_role(), Role::Radar);
+    assert_eq!(config.key_file, Path::new("/etc/trackmesh/network.key"));
+    assert_eq!(config.data_directory, Path::new("/var/lib/trackmesh"));
+    assert_eq!(config.radio.get_node_address(config.id), Some(Ipv4Addr::new(10, 77, 1, 17)));
+    assert_eq!(config.radio.get_broadcast_address(), Ipv4Addr::new(10, 77, 255, 255));
+}
+
+#[test]
+fn a_file_with_a_byte_order_mark_and_crlf_gives_the_same_configuration() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("root.toml");
+    std::fs::write(&path, format!("\u{feff}{}", ROOT.replace('\n', "\r\n"))).unwrap();
+    let expected = Config::parse(ROOT, directory.path()).unwrap();
+    assert_eq!(Config::load(&path, Role::Root).unwrap(), expected);
+    assert!(Config::load(&path, Role::Radar).is_err());
+}
+
+#[test]
+fn each_error_names_its_key() {
+    let cases = [
+        (RADAR.replace("rate_mbit_s", "rate"), "unknown field `rate`"),
+        (RADAR.replace("listen", "port"), "unknown field `port`"),
+        (RADAR.replace("/16", "/24"), "node ID 273 is not a host number"),
+        (RADAR.replace("= 10\n", "= nan\n"), "radio.rate_mbit_s NaN"),
+        (format!("replicas = [1]\n{RADAR}"), "takes no replicas"),
+        (format!("{RADAR}[api]\nlisten = \"0.0.0.0:80\""), "needs api.token_file"),
+        (ROOT.replace("[1, 2, 3]", "[1, 2]"), "replicas has 2 IDs"),
+        (ROOT.replace("[1, 2, 3]", "[1, 2, 4]"), "backbone.addresses lacks replica 4"),
+        (ROOT.replace("id = 2", "id = 9"), "replicas lacks id 9"),
+        (ROOT.replace("[63,", "[163,"), "position is not"),
+    ];
+    for (text, expected) in cases {
+        let message = format!("{:#}", parse_config(&text).unwrap_err());
+        assert!(message.contains(expected), "expected {expected:?} in {message:?}");
+    }
+}

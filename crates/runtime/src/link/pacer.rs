@@ -1,0 +1,80 @@
+//! Limits an interface to its configured rate, so that the queue forms where the node can see it.
+
+use std::{collections::VecDeque, time::Duration};
+
+use trackmesh_types::{Frame, Instant};
+
+/// The IP, UDP and link headers of one frame.
+const FRAME_OVERHEAD_BYTES: usize = 40;
+/// How far the pacer may run ahead of the interface. This absorbs the lateness of wake-ups, and
+/// lets one wake-up send several frames.
+const BURST: Duration = Duration::from_millis(2);
+
+pub struct Pacer {
+    rate_bit_s: f64,
+    capacity_frames: usize,
+    queue: VecDeque<Frame>,
+    /// When the interface will have sent every frame that has left `queue`.
+    idle_time: Instant,
+}
+
+impl Pacer {
+    pub fn new(rate_bit_s: f64, capacity_frames: usize) -> Self {
+        Self { rate_bit_s, capacity_frames, queue: VecDeque::new(), idle_time: Instant(0) }
+    }
+
+    /// Drops `frame` if the queue is full.
+    pub fn push_frame(&mut self, frame: Frame) {
+        if self.queue.len() < self.capacity_frames {
+            self.queue.push_back(frame);
+        }
+    }
+
+    /// Returns the next frame that may be sent at `now`.
+    pub fn poll_frame(&mut self, now: Instant) -> Option<Frame> {
+        if self.idle_time > now + BURST {
+            return None;
+        }
+        let frame = self.queue.pop_front()?;
+        let bit_count = 8 * (frame.bytes.len() + FRAME_OVERHEAD_BYTES);
+        let airtime = Duration::from_secs_f64(bit_count as f64 / self.rate_bit_s);
+        self.idle_time = self.idle_time.max(now) + airtime;
+        Some(frame)
+    }
+
+    pub fn get_queue_depth(&self) -> usize {
+        self.queue.len()
+    }
+
+    pub fn next_deadline(&self) -> Instant {
+        if self.queue.is_empty() {
+            return Instant::NEVER;
+        }
+        Instant(self.idle_time.0.saturating_sub(BURST.as_micros() as u64 / 2))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_types::{FrameKind, Interface};
+
+    use super::*;
+
+    #[test]
+    fn a_full_queue_drains_at_the_configured_rate() {
+        let mut pacer = Pacer::new(8e6, 100);
+        let bytes = vec![0; 1000 - FRAME_OVERHEAD_BYTES];
+        let frame =
+            Frame { interface: Interface::Radio, receiver: None, kind: FrameKind::Data, bytes };
+        (0..150).for_each(|_| pacer.push_frame(frame.clone()));
+        let start = Instant(5_000_000);
+        let (mut now, mut sent_count) = (start, 0);
+        while pacer.get_queue_depth() > 0 {
+            now = now.max(pacer.next_deadline());
+            sent_count += std::iter::from_fn(|| pacer.poll_frame(now)).count();
+        }
+        assert_eq!(sent_count, 100);
+        // The last frame starts after 99 airtimes of 1 ms, less the burst.
+        assert!((97..=99).contains(&(now - start).as_millis()), "{:?}", now - start);
+    }
+}

@@ -1,0 +1,191 @@
+//! The link of a deployed node: UDP on the IP interface of a radio, and on the backbone.
+
+use std::{
+    collections::BTreeMap,
+    net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket},
+    os::fd::{AsFd, BorrowedFd},
+};
+
+use anyhow::Context;
+use nix::sys::socket::{setsockopt, sockopt::ReceiveTimestampns};
+use trackmesh_types::{Frame, FrameKind, Instant, Interface, NodeId};
+
+use super::{Link, ReceivedFrame, pacer::Pacer};
+use crate::{
+    clock,
+    config::{BackboneConfig, RadioConfig},
+    log_limit::LogLimit,
+    socket::{BatchReceiver, MAX_DATAGRAM_BYTES, bind_configured_socket, bind_socket},
+};
+
+const RADIO_QUEUE_FRAMES: usize = 256;
+const BACKBONE_QUEUE_FRAMES: usize = 16_384;
+
+pub struct UdpLink {
+    radio: Radio,
+    backbone: Option<Backbone>,
+    receiver: BatchReceiver,
+    beacon_receiver: BatchReceiver,
+    log_limit: LogLimit,
+}
+
+struct Radio {
+    config: RadioConfig,
+    own_address: Ipv4Addr,
+    /// Also sends the broadcasts.
+    unicast_socket: UdpSocket,
+    broadcast_socket: UdpSocket,
+    beacon_socket: UdpSocket,
+    pacer: Pacer,
+}
+
+struct Backbone {
+    socket: UdpSocket,
+    addresses: BTreeMap<NodeId, SocketAddr>,
+    pacer: Pacer,
+}
+
+impl UdpLink {
+    pub fn bind(
+        id: NodeId,
+        radio: &RadioConfig,
+        backbone: Option<&BackboneConfig>,
+    ) -> anyhow::Result<Self> {
+        Ok(Self {
+            radio: Radio::bind(id, radio).context("cannot open the radio")?,
+            backbone: backbone.map(|config| Backbone::bind(id, config)).transpose()?,
+            receiver: BatchReceiver::new(MAX_DATAGRAM_BYTES),
+            beacon_receiver: BatchReceiver::new(MAX_DATAGRAM_BYTES),
+            log_limit: LogLimit::default(),
+        })
+    }
+
+    fn send_due_frames(&mut self, now: Instant) {
+        // A failed send is a lost frame, which the mesh handles. The interface may come back.
+        let mut send = |socket: &UdpSocket, frame: Frame, address: Option<SocketAddr>| {
+            if let Some(address) = address
+                && let Err(error) = socket.send_to(&frame.bytes, address)
+                && let Some(error_count) = self.log_limit.admit_message(now)
+            {
+                tracing::warn!(%address, %error, error_count, "cannot send a frame");
+            }
+        };
+        while let Some(frame) = self.radio.pacer.poll_frame(now) {
+            let address = self.radio.get_destination(&frame).map(SocketAddr::V4);
+            send(&self.radio.unicast_socket, frame, address);
+        }
+        while let Some(backbone) = &mut self.backbone
+            && let Some(frame) = backbone.pacer.poll_frame(now)
+        {
+            let address = frame.receiver.and_then(|id| backbone.addresses.get(&id).copied());
+            send(&backbone.socket, frame, address);
+        }
+    }
+
+    /// Returns every socket but that of the beacons.
+    fn list_urgent_sockets<'a>(
+        radio: &'a Radio,
+        backbone: Option<&'a Backbone>,
+    ) -> impl Iterator<Item = (Interface, &'a UdpSocket)> {
+        let radio_sockets = [&radio.unicast_socket, &radio.broadcast_socket];
+        let backbone_socket = backbone.map(|backbone| (Interface::Backbone, &backbone.socket));
+        radio_sockets.into_iter().map(|socket| (Interface::Radio, socket)).chain(backbone_socket)
+    }
+}
+
+impl Link for UdpLink {
+    fn receive(&mut self, now: Instant, frames: &mut Vec<ReceivedFrame>) {
+        self.send_due_frames(now);
+        // The kernel loops the broadcasts of this node back to it.
+        let own_source = Some(SocketAddrV4::new(self.radio.own_address, self.radio.config.port));
+        let clocks = clock::read_clocks();
+        self.beacon_receiver.receive(&self.radio.beacon_socket, |datagram| {
+            if datagram.source != own_source {
+                let age_us = datagram.receive_time.map_or(0, |time| clocks.wall.0 - time.0);
+                let arrival = Instant(clocks.monotonic.0.saturating_sub(age_us.max(0) as u64));
+                let (interface, bytes) = (Interface::Radio, datagram.bytes.to_vec());
+                frames.push(ReceivedFrame { interface, bytes, arrival: Some(arrival) });
+            }
+        });
+        for (interface, socket) in Self::list_urgent_sockets(&self.radio, self.backbone.as_ref()) {
+            self.receiver.receive(socket, |datagram| {
+                if datagram.source != own_source {
+                    let bytes = datagram.bytes.to_vec();
+                    frames.push(ReceivedFrame { interface, bytes, arrival: None });
+                }
+            });
+        }
+    }
+
+    fn send(&mut self, now: Instant, frame: Frame) {
+        match (frame.interface, &mut self.backbone) {
+            (Interface::Radio, _) => self.radio.pacer.push_frame(frame),
+            (Interface::Backbone, Some(backbone)) => backbone.pacer.push_frame(frame),
+            (Interface::Backbone, None) => {}
+        }
+        self.send_due_frames(now);
+    }
+
+    fn get_radio_queue_depth(&mut self, now: Instant) -> usize {
+        self.send_due_frames(now);
+        self.radio.pacer.get_queue_depth()
+    }
+
+    fn next_deadline(&self) -> Instant {
+        let backbone = self.backbone.as_ref().map(|backbone| backbone.pacer.next_deadline());
+        self.radio.pacer.next_deadline().min(backbone.unwrap_or(Instant::NEVER))
+    }
+
+    fn list_descriptors<'a>(&'a self, _deadline: Instant, descriptors: &mut Vec<BorrowedFd<'a>>) {
+        let sockets = Self::list_urgent_sockets(&self.radio, self.backbone.as_ref());
+        descriptors.extend(sockets.map(|(_, socket)| socket.as_fd()));
+    }
+}
+
+impl Radio {
+    fn bind(id: NodeId, config: &RadioConfig) -> anyhow::Result<Self> {
+        let own_address = config.get_node_address(id).context("id is outside radio.subnet")?;
+        let unicast_socket = bind_configured_socket((own_address, config.port).into(), |socket| {
+            socket.set_broadcast(true)?;
+            config.multicast_group.map_or(Ok(()), |_| socket.set_multicast_if_v4(&own_address))
+        })
+        .with_context(|| format!("node {id} needs address {own_address} on its radio interface"))?;
+        // Several nodes on one host share the two broadcast ports.
+        let bind_shared = |port: u16| {
+            bind_configured_socket((config.get_broadcast_address(), port).into(), |socket| {
+                socket.set_reuse_address(true)?;
+                let join = |group| socket.join_multicast_v4(&group, &own_address);
+                config.multicast_group.map_or(Ok(()), join)
+            })
+        };
+        let beacon_socket = bind_shared(config.port + 1)?;
+        setsockopt(&beacon_socket, ReceiveTimestampns, &true)?;
+        Ok(Self {
+            config: config.clone(),
+            own_address,
+            unicast_socket,
+            broadcast_socket: bind_shared(config.port)?,
+            beacon_socket,
+            pacer: Pacer::new(config.to_link_config().rate_bit_s, RADIO_QUEUE_FRAMES),
+        })
+    }
+
+    fn get_destination(&self, frame: &Frame) -> Option<SocketAddrV4> {
+        let Some(receiver) = frame.receiver else {
+            let port = self.config.port + u16::from(frame.kind == FrameKind::Beacon);
+            return Some(SocketAddrV4::new(self.config.get_broadcast_address(), port));
+        };
+        Some(SocketAddrV4::new(self.config.get_node_address(receiver)?, self.config.port))
+    }
+}
+
+impl Backbone {
+    fn bind(id: NodeId, config: &BackboneConfig) -> anyhow::Result<Self> {
+        let addresses = config.addresses.clone();
+        let own_address = config.listen.or_else(|| addresses.get(&id).copied());
+        let socket = bind_socket(own_address.context("backbone.addresses lacks this node")?)
+            .context("cannot open the backbone")?;
+        let pacer = Pacer::new(config.to_link_config().rate_bit_s, BACKBONE_QUEUE_FRAMES);
+        Ok(Self { socket, addresses, pacer })
+    }
+}
