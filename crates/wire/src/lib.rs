@@ -1,6 +1,9 @@
 //! Binary encodings of reports, messages and pictures.
 
 pub mod bits;
+mod report;
+
+pub use report::*;
 
 /// The first byte of every message between the clustering logic of two nodes.
 pub const CLUSTER_MESSAGE_TAG: u8 = 0xC0;

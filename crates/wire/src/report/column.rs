@@ -1,0 +1,130 @@
+//! Columns of integers and of positive scale values, with parameters fitted to each column.
+
+use super::read_row_count;
+use crate::{
+    DecodeError,
+    bits::{BitReader, BitWriter, count_significant_bits, decode_zigzag, encode_zigzag},
+};
+
+/// The expected shape of a column, which selects its code.
+#[derive(Clone, Copy)]
+pub enum Distribution {
+    /// Fixed width above the minimum.
+    Uniform,
+    /// Rice code above the minimum.
+    Geometric,
+    /// Rice code around the mean.
+    Peaked,
+}
+
+pub fn write_column(
+    writer: &mut BitWriter,
+    distribution: Distribution,
+    values: impl Iterator<Item = i64>,
+) {
+    let values: Vec<i64> = values.collect();
+    let (Some(&min), Some(&max)) = (values.iter().min(), values.iter().max()) else { return };
+    let base = match distribution {
+        Distribution::Uniform | Distribution::Geometric => min,
+        Distribution::Peaked => {
+            let mean = values.iter().map(|&value| value as f64).sum::<f64>() / values.len() as f64;
+            (mean.round() as i64).clamp(min, max)
+        }
+    };
+    writer.write_signed(base);
+    writer.write_bool(min == max);
+    if min == max {
+        return;
+    }
+    let offsets = values.iter().map(|value| match distribution {
+        Distribution::Uniform | Distribution::Geometric => value.wrapping_sub(base) as u64,
+        Distribution::Peaked => encode_zigzag(value.wrapping_sub(base)),
+    });
+    if let Distribution::Uniform = distribution {
+        let width = count_significant_bits(max.wrapping_sub(min) as u64);
+        writer.write_bits((width - 1).into(), 6);
+        offsets.for_each(|offset| writer.write_bits(offset, width));
+    } else {
+        // The mean bit length, unlike the mean value, is robust against an outlier.
+        let bit_count: u32 = offsets.clone().map(count_significant_bits).sum();
+        let parameter = (bit_count / values.len() as u32).min(63);
+        writer.write_bits(parameter.into(), 6);
+        offsets.for_each(|offset| writer.write_rice(offset, parameter));
+    }
+}
+
+pub fn read_column(
+    reader: &mut BitReader,
+    distribution: Distribution,
+    row_count: usize,
+) -> Result<Vec<i64>, DecodeError> {
+    if row_count == 0 {
+        return Ok(Vec::new());
+    }
+    let mut values = vec![reader.read_signed()?; row_count];
+    if reader.read_bool()? {
+        return Ok(values);
+    }
+    let parameter = reader.read_bits(6)? as u32;
+    for value in &mut values {
+        *value = value.wrapping_add(match distribution {
+            Distribution::Uniform => reader.read_bits(parameter + 1)? as i64,
+            Distribution::Geometric => reader.read_rice(parameter)? as i64,
+            Distribution::Peaked => decode_zigzag(reader.read_rice(parameter)?),
+        });
+    }
+    Ok(values)
+}
+
+/// Writes a count, the first value and the gaps. Unsorted values round-trip too, in more bits.
+pub fn write_sorted(writer: &mut BitWriter, values: impl Iterator<Item = u64>) {
+    let values: Vec<u64> = values.collect();
+    writer.write_exp_golomb(values.len() as u64);
+    if let Some(&first) = values.first() {
+        writer.write_rice(first, 14);
+        let gaps = values.windows(2).map(|pair| pair[1].wrapping_sub(pair[0]) as i64);
+        write_column(writer, Distribution::Geometric, gaps);
+    }
+}
+
+pub fn read_sorted(reader: &mut BitReader) -> Result<Vec<u64>, DecodeError> {
+    let Some(gap_count) = read_row_count(reader)?.checked_sub(1) else { return Ok(Vec::new()) };
+    let mut value = reader.read_rice(14)?;
+    let gaps = read_column(reader, Distribution::Geometric, gap_count)?;
+    let values = std::iter::once(0).chain(gaps).map(|gap| {
+        value = value.wrapping_add(gap as u64);
+        value
+    });
+    Ok(values.collect())
+}
+
+/// Rounds positive values to floats with `MANTISSA_BITS`. The code of 1.0 is 0.
+pub struct Scale<const MANTISSA_BITS: u32>;
+
+impl<const MANTISSA_BITS: u32> Scale<MANTISSA_BITS> {
+    const SHIFT: u32 = 23 - MANTISSA_BITS;
+    const BITS_OF_ONE: i64 = 1f32.to_bits() as i64;
+    /// Values are limited to 2^-30..=2^30.
+    const MAX_CODE: i64 = 30 << MANTISSA_BITS;
+
+    pub fn encode(value: f64) -> i64 {
+        let bits = i64::from((value as f32).abs().to_bits()) + (1 << (Self::SHIFT - 1));
+        ((bits - Self::BITS_OF_ONE) >> Self::SHIFT).clamp(-Self::MAX_CODE, Self::MAX_CODE)
+    }
+
+    pub fn decode(code: i64) -> f64 {
+        let code = code.clamp(-Self::MAX_CODE, Self::MAX_CODE);
+        f32::from_bits(((code << Self::SHIFT) + Self::BITS_OF_ONE) as u32).into()
+    }
+
+    pub fn write_column(writer: &mut BitWriter, values: impl Iterator<Item = f64>) {
+        write_column(writer, Distribution::Peaked, values.map(Self::encode));
+    }
+
+    pub fn read_column(reader: &mut BitReader, row_count: usize) -> Result<Vec<f64>, DecodeError> {
+        Ok(read_column(reader, Distribution::Peaked, row_count)?
+            .into_iter()
+            .map(Self::decode)
+            .collect())
+    }
+}
