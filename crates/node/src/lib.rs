@@ -1,5 +1,6 @@
 //! The radar, head and root roles, free of I/O.
 
+pub mod clustering;
 mod io;
 
 pub use io::*;

@@ -17,9 +17,13 @@ pub enum Role {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum ClusteringPolicy {
+    /// Heads own regions of equal load.
     Balanced,
+    /// A reconstruction of NU-FTG, in which a radar joins the head with the highest score.
     #[default]
     NuFtg,
+    /// The same election, after which a radar joins the least loaded head.
+    NuFtgLeastLoaded,
     Heed,
     Leach,
 }

@@ -1,0 +1,223 @@
+//! The clustering logic of one node.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rand::SeedableRng;
+use rand_pcg::Pcg64Mcg;
+use trackmesh_types::{
+    BoundingBox, ClusteringPolicy, Cycle, Ecef, GeoPoint, HeadStatus, Instant, NetworkTotals,
+    NodeId,
+};
+use trackmesh_wire::CLUSTER_MESSAGE_TAG;
+
+use crate::{
+    Network,
+    beacon::{Beacon, compute_score, read_peers},
+    codec::Payload,
+    policy::{Arrival, LocalState, Policy},
+    whole_radar::WholeRadarPolicy,
+};
+
+/// How long a head that failed to take a report is avoided: the rest of this cycle and the next.
+const SUSPICION_DURATION: Duration = Duration::from_millis(1500);
+/// Arrivals beyond this count in one cycle are left out of the load samples.
+const MAX_ARRIVAL_COUNT: usize = 1 << 20;
+/// The number of past cycles for which `is_head` has an answer.
+const HISTORY_CYCLES: u64 = 4;
+
+/// Elects heads and assigns local tracks to them.
+///
+/// Each cycle, call [`assign_heads`](Self::assign_heads) at its start, even without tracks,
+/// [`record_load`](Self::record_load) for each report that arrives, and
+/// [`handle_cycle`](Self::handle_cycle) about 600 ms after its start.
+pub struct Clusterer {
+    local: LocalState,
+    policy: Box<dyn Policy>,
+    is_replica: bool,
+    /// The cycle in which `local.position` was last set.
+    position_cycle: Cycle,
+    /// The cycles in which this node was a head.
+    head_cycles: Vec<Cycle>,
+    arrivals: Vec<Arrival>,
+    /// The box around the arrivals of the last cycle.
+    arrival_bounds: Option<BoundingBox>,
+}
+
+impl Clusterer {
+    /// A replica never becomes a head.
+    pub fn new(id: NodeId, policy: ClusteringPolicy, seed: u64, is_replica: bool) -> Self {
+        Self {
+            local: LocalState {
+                id,
+                now: Instant::default(),
+                cycle: Cycle::default(),
+                position: None,
+                sensor_range_m: 0.0,
+                beacon: Beacon::default(),
+                peers: Vec::new(),
+                totals: None,
+                suspects: BTreeMap::new(),
+                rng: Pcg64Mcg::seed_from_u64(seed),
+            },
+            policy: Box::new(WholeRadarPolicy::new(policy)),
+            is_replica,
+            position_cycle: Cycle::default(),
+            head_cycles: Vec::new(),
+            arrivals: Vec::new(),
+            arrival_bounds: None,
+        }
+    }
+
+    /// Returns the head for each of this radar's tracks, or `None` where no head is reachable.
+    pub fn assign_heads(
+        &mut self,
+        now: Instant,
+        network: &mut dyn Network,
+        cycle: Cycle,
+        radar: GeoPoint,
+        positions: &[Ecef],
+    ) -> Vec<Option<NodeId>> {
+        self.advance(now, cycle);
+        if !self.is_replica {
+            self.observe_radar(radar, positions);
+            self.update_beacon(network);
+        }
+        let heads = self.policy.assign_heads(&mut self.local, network, positions);
+        self.record_role();
+        heads
+    }
+
+    /// Records local tracks that arrived at this head, its own included.
+    pub fn record_load(&mut self, cycle: Cycle, positions: &[Ecef], velocities: &[[f32; 2]]) {
+        if cycle < self.local.cycle {
+            return;
+        }
+        self.advance(self.local.now, cycle);
+        let arrivals = positions.iter().zip(velocities);
+        self.arrivals.extend(
+            arrivals
+                .map(|(&position, &velocity_mps)| Arrival { position, velocity_mps })
+                .take(MAX_ARRIVAL_COUNT - self.arrivals.len()),
+        );
+    }
+
+    pub fn handle_cycle(
+        &mut self,
+        now: Instant,
+        network: &mut dyn Network,
+        cycle: Cycle,
+        totals: Option<NetworkTotals>,
+    ) {
+        self.advance(now, cycle);
+        self.local.totals = totals.filter(|totals| totals.radar_count > 0);
+        self.local.suspects.retain(|_, until| now < *until);
+        // A radar whose feed is silent has no `assign_heads` call, and remains a head.
+        self.record_role();
+        self.local.beacon.head_load = self.is_head(cycle).then_some(self.arrivals.len() as u32);
+        self.arrival_bounds = bound_points(self.arrivals.iter().map(|arrival| arrival.position));
+        self.update_beacon(network);
+        self.policy.handle_cycle(&mut self.local, network, &self.arrivals);
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant, network: &mut dyn Network) {
+        self.local.now = now;
+        if now >= self.policy.get_deadline() {
+            self.update_beacon(network);
+            self.policy.handle_timeout(&mut self.local, network);
+        }
+    }
+
+    /// Takes a message that starts with `CLUSTER_MESSAGE_TAG`. Any bytes are safe.
+    pub fn handle_message(&mut self, now: Instant, origin: NodeId, message: &[u8]) {
+        self.local.now = now;
+        if let Some(body) = message.strip_prefix(&[CLUSTER_MESSAGE_TAG]) {
+            self.policy.handle_message(&self.local, origin, body);
+        }
+    }
+
+    pub fn next_deadline(&self) -> Instant {
+        self.policy.get_deadline()
+    }
+
+    /// Avoids `head` for the next cycle, because a report did not reach it.
+    pub fn mark_unreachable(&mut self, now: Instant, head: NodeId) {
+        if head != self.local.id {
+            self.local.suspects.insert(head, now + SUSPICION_DURATION);
+        }
+    }
+
+    pub fn is_head(&self, cycle: Cycle) -> bool {
+        if cycle > self.position_cycle {
+            return self.head_cycles.contains(&cycle) || self.policy.is_head(&self.local);
+        }
+        self.head_cycles.contains(&cycle)
+    }
+
+    /// Returns the heads that this node knows, itself included.
+    pub fn get_head_statuses(&self) -> Vec<HeadStatus> {
+        self.policy.get_head_statuses(&self.local)
+    }
+
+    /// Returns boxes whose union covers the tracks of this head.
+    pub fn get_own_region(&self) -> Vec<BoundingBox> {
+        let region = self.policy.get_own_region(&self.local);
+        region.unwrap_or_else(|| self.arrival_bounds.into_iter().collect())
+    }
+
+    fn advance(&mut self, now: Instant, cycle: Cycle) {
+        self.local.now = now;
+        if cycle != self.local.cycle {
+            self.local.cycle = cycle;
+            self.arrivals.clear();
+            self.head_cycles.retain(|&past| past <= cycle && past + HISTORY_CYCLES >= cycle);
+        }
+    }
+
+    fn record_role(&mut self) {
+        let cycle = self.local.cycle;
+        if self.policy.is_head(&self.local) && !self.head_cycles.contains(&cycle) {
+            self.head_cycles.push(cycle);
+        }
+    }
+
+    fn observe_radar(&mut self, radar: GeoPoint, positions: &[Ecef]) {
+        let local = &mut self.local;
+        let origin = radar.to_ecef();
+        let elapsed_s = local.cycle.cycles_since(self.position_cycle);
+        if let Some(previous) = local.position.filter(|_| elapsed_s > 0) {
+            local.beacon.speed_mps =
+                (previous.to_ecef().distance_m(origin) / elapsed_s as f64) as u8;
+        }
+        local.position = Some(radar);
+        self.position_cycle = local.cycle;
+        local.beacon.track_count = positions.len() as u32;
+        let distances = positions.iter().map(|position| position.distance_m(origin));
+        local.sensor_range_m = distances.fold(local.sensor_range_m * 0.99, f64::max);
+    }
+
+    fn update_beacon(&mut self, network: &mut dyn Network) {
+        let local = &mut self.local;
+        local.peers = read_peers(network);
+        if local.position.is_some() {
+            local.beacon.score = compute_score(local.beacon.track_count, &local.peers);
+            local.beacon.sink_hop_count = network.get_sink_hop_count().unwrap_or(0);
+            network.set_beacon_payload(local.beacon.encode());
+        }
+    }
+}
+
+/// Returns the smallest box around `points`, which must span less than 180° of longitude.
+pub(crate) fn bound_points(points: impl Iterator<Item = Ecef>) -> Option<BoundingBox> {
+    let wrap = |lon_deg: f64| (lon_deg + 180.0).rem_euclid(360.0) - 180.0;
+    let mut points = points.map(Ecef::to_geo_point);
+    let first = points.next()?;
+    let (mut south_deg, mut north_deg, mut west, mut east) =
+        (first.lat_deg, first.lat_deg, 0.0f64, 0.0f64);
+    for point in points {
+        let offset_deg = wrap(point.lon_deg - first.lon_deg);
+        (west, east) = (west.min(offset_deg), east.max(offset_deg));
+        (south_deg, north_deg) = (south_deg.min(point.lat_deg), north_deg.max(point.lat_deg));
+    }
+    let (west_deg, east_deg) = (wrap(first.lon_deg + west), wrap(first.lon_deg + east));
+    Some(BoundingBox { west_deg, south_deg, east_deg, north_deg })
+}

@@ -1,0 +1,80 @@
+//! The interface between the state that all policies share and one policy.
+
+use std::collections::BTreeMap;
+
+use rand_pcg::Pcg64Mcg;
+use trackmesh_types::{
+    BoundingBox, Cycle, Ecef, GeoPoint, HeadStatus, Instant, NetworkTotals, NodeId,
+};
+
+use crate::{
+    Network,
+    beacon::{Beacon, Peer},
+};
+
+/// What a node knows under every policy.
+pub(crate) struct LocalState {
+    pub id: NodeId,
+    pub now: Instant,
+    pub cycle: Cycle,
+    /// `None` on a root replica, and on a radar before its first track list.
+    pub position: Option<GeoPoint>,
+    /// The distance to the farthest track that this radar has held.
+    pub sensor_range_m: f64,
+    pub beacon: Beacon,
+    pub peers: Vec<Peer>,
+    pub totals: Option<NetworkTotals>,
+    /// Heads that failed to take a report, with the time until which they are avoided.
+    pub suspects: BTreeMap<NodeId, Instant>,
+    pub rng: Pcg64Mcg,
+}
+
+impl LocalState {
+    pub fn is_suspect(&self, head: NodeId) -> bool {
+        self.suspects.get(&head).is_some_and(|&until| self.now < until)
+    }
+
+    pub fn find_peer(&self, id: NodeId) -> Option<&Peer> {
+        self.peers.iter().find(|peer| peer.id == id)
+    }
+}
+
+/// A local track that arrived at this head.
+#[derive(Clone, Copy, Debug)]
+#[expect(dead_code)]
+pub(crate) struct Arrival {
+    pub position: Ecef,
+    /// East and north.
+    pub velocity_mps: [f32; 2],
+}
+
+pub(crate) trait Policy: Send {
+    /// Runs once a cycle, after the tracks of the cycle have arrived.
+    fn handle_cycle(
+        &mut self,
+        local: &mut LocalState,
+        network: &mut dyn Network,
+        arrivals: &[Arrival],
+    );
+
+    fn handle_timeout(&mut self, local: &mut LocalState, network: &mut dyn Network);
+
+    fn handle_message(&mut self, local: &LocalState, origin: NodeId, body: &[u8]);
+
+    fn get_deadline(&self) -> Instant;
+
+    /// Runs at the start of each cycle. Returns the head of each of `positions`.
+    fn assign_heads(
+        &mut self,
+        local: &mut LocalState,
+        network: &dyn Network,
+        positions: &[Ecef],
+    ) -> Vec<Option<NodeId>>;
+
+    fn is_head(&self, local: &LocalState) -> bool;
+
+    fn get_head_statuses(&self, local: &LocalState) -> Vec<HeadStatus>;
+
+    /// Returns the region that this head owns, or `None` if it takes whole radars.
+    fn get_own_region(&self, local: &LocalState) -> Option<Vec<BoundingBox>>;
+}

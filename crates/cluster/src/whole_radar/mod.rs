@@ -1,0 +1,256 @@
+//! The baseline policies, under which a radar sends all its tracks to one head.
+
+mod heed;
+mod leach;
+
+use std::time::Duration;
+
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+use trackmesh_types::{BoundingBox, ClusteringPolicy, Ecef, GeoPoint, HeadStatus, Instant, NodeId};
+
+use self::heed::{Announcement, Election, Outcome};
+use crate::{
+    Advertisement, Network,
+    codec::Payload,
+    policy::{Arrival, LocalState, Policy},
+};
+
+const ITERATION_INTERVAL: Duration = Duration::from_millis(100);
+/// HEED and LEACH elect anew at this interval.
+const ROUND_CYCLES: u64 = 20;
+/// A head is a neighbour, and stays reachable over relays while the direct link is out.
+const NEIGHBOUR_HOP_LIMIT: u8 = 3;
+/// LEACH assumes that every head is in direct reach. The mesh stands in for that.
+const LEACH_HOP_LIMIT: u8 = 6;
+/// A radar joins a head only over a link of this quality.
+const JOIN_QUALITY: f32 = 0.5;
+/// Of two NU-FTG heads with a link of this quality, the one with the lower score resigns.
+const CONTENTION_QUALITY: f32 = 0.7;
+const CONTENTION_CYCLES: u32 = 5;
+/// A radar without a head for this many cycles starts an election.
+const UNCOVERED_CYCLES: u32 = 2;
+/// The chance per cycle that a radar looks for a less loaded head. Below 1, so that the members
+/// of one head do not all move at once.
+const REJOIN_PROBABILITY: f64 = 0.2;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct HeadAdvertisement {
+    is_head: bool,
+    /// The round that `announcement` belongs to, modulo 256.
+    round: u8,
+    announcement: Option<Announcement>,
+    /// Under LEACH, where the head was when it was elected.
+    position: Option<GeoPoint>,
+}
+
+impl Payload for HeadAdvertisement {
+    const FORMAT: u8 = 0x02;
+}
+
+pub(crate) struct WholeRadarPolicy {
+    policy: ClusteringPolicy,
+    is_head: bool,
+    head: Option<NodeId>,
+    /// The cost with which this node last stood for election.
+    cost: i64,
+    elected_position: Option<GeoPoint>,
+    election: Option<Election>,
+    next_iteration: Instant,
+    rotation: leach::Rotation,
+    round: Option<u64>,
+    uncovered_cycles: u32,
+    contended_cycles: u32,
+}
+
+impl WholeRadarPolicy {
+    pub fn new(policy: ClusteringPolicy) -> Self {
+        Self {
+            policy,
+            is_head: false,
+            head: None,
+            cost: 0,
+            elected_position: None,
+            election: None,
+            next_iteration: Instant::NEVER,
+            rotation: leach::Rotation::default(),
+            round: None,
+            uncovered_cycles: 0,
+            contended_cycles: 0,
+        }
+    }
+
+    fn start_election(&mut self, local: &LocalState) {
+        let score = local.beacon.score;
+        let (probability, cost) = if self.policy == ClusteringPolicy::Heed {
+            // Radars have no battery level, so every node starts at Cprob. The cost is the degree.
+            (heed::START_PROBABILITY, local.peers.len() as i64)
+        } else {
+            let max_score = local.peers.iter().map(|peer| peer.beacon.score).fold(score, u32::max);
+            let share = f64::from(score) / f64::from(max_score.max(1));
+            (heed::START_PROBABILITY * share, -i64::from(score))
+        };
+        self.cost = cost;
+        self.election = Some(Election::new(local.id, probability, cost));
+        self.next_iteration = local.now;
+    }
+
+    /// Resigns if a neighbouring head has had a higher score for `CONTENTION_CYCLES`.
+    fn resolve_contention(&mut self, local: &LocalState) {
+        let is_contended = local.peers.iter().any(|peer| {
+            peer.beacon.head_load.is_some()
+                && peer.quality >= CONTENTION_QUALITY
+                && (peer.beacon.score, peer.id) > (local.beacon.score, local.id)
+        });
+        self.contended_cycles = if is_contended { self.contended_cycles + 1 } else { 0 };
+        self.is_head &= self.contended_cycles < CONTENTION_CYCLES;
+    }
+
+    fn advertise(&self, network: &mut dyn Network) {
+        let announcement = match &self.election {
+            Some(election) => election.get_announcement(),
+            None => self.is_head.then_some(Announcement { cost: self.cost, is_final: true }),
+        };
+        let payload = HeadAdvertisement {
+            is_head: self.is_head,
+            round: self.round.unwrap_or(0) as u8,
+            announcement,
+            position: self.elected_position,
+        };
+        let is_leach = self.policy == ClusteringPolicy::Leach;
+        network.set_advertisement((self.is_head || announcement.is_some()).then(|| {
+            Advertisement {
+                payload: payload.encode(),
+                hop_limit: if is_leach { LEACH_HOP_LIMIT } else { NEIGHBOUR_HOP_LIMIT },
+                disc: None,
+            }
+        }));
+    }
+
+    /// Applies the join rule of the policy.
+    fn choose_head(&self, local: &mut LocalState, network: &dyn Network) -> Option<NodeId> {
+        let mut heads = read_advertisements(network);
+        heads.retain(|(id, advertisement)| advertisement.is_head && !local.is_suspect(*id));
+        let may_rejoin = local.rng.random_bool(REJOIN_PROBABILITY);
+        let origin = local.position?.to_ecef();
+        let get_cost = |id: NodeId, advertisement: &HeadAdvertisement| {
+            if self.policy == ClusteringPolicy::Leach {
+                return Some(advertisement.position?.to_ecef().distance_m(origin) as i64);
+            }
+            let is_current = self.head == Some(id);
+            let peer = local.find_peer(id);
+            let beacon = peer.filter(|peer| is_current || peer.quality >= JOIN_QUALITY)?.beacon;
+            let load = i64::from(beacon.head_load.unwrap_or(0));
+            match self.policy {
+                ClusteringPolicy::Heed => Some(advertisement.announcement?.cost),
+                ClusteringPolicy::NuFtgLeastLoaded if !is_current => {
+                    Some(load + i64::from(local.beacon.track_count))
+                }
+                ClusteringPolicy::NuFtgLeastLoaded => Some(if may_rejoin { load } else { -1 }),
+                _ => Some(-i64::from(beacon.score)),
+            }
+        };
+        let costs = heads.iter().filter_map(|(id, head)| Some((get_cost(*id, head)?, *id)));
+        costs.min().map(|(_, id)| id)
+    }
+}
+
+fn read_advertisements(network: &dyn Network) -> Vec<(NodeId, HeadAdvertisement)> {
+    let advertisements = network.get_advertisements().into_iter();
+    advertisements
+        .filter(|known| known.is_reachable)
+        .filter_map(|known| Some((known.origin, HeadAdvertisement::decode(known.payload)?)))
+        .collect()
+}
+
+/// Returns the head with the fewest hops, for a radar that has no head among its neighbours.
+fn find_nearest_head(local: &LocalState, network: &dyn Network) -> Option<NodeId> {
+    let advertisements = network.get_advertisements().into_iter();
+    advertisements
+        .filter(|known| known.is_reachable && !local.is_suspect(known.origin))
+        .filter(|known| HeadAdvertisement::decode(known.payload).is_some_and(|head| head.is_head))
+        .min_by_key(|known| (known.hop_count, known.origin))
+        .map(|known| known.origin)
+}
+
+impl Policy for WholeRadarPolicy {
+    fn handle_cycle(&mut self, local: &mut LocalState, network: &mut dyn Network, _: &[Arrival]) {
+        if local.position.is_none() || self.election.is_some() {
+            return;
+        }
+        let is_covered = self.is_head || self.choose_head(local, network).is_some();
+        self.uncovered_cycles = if is_covered { 0 } else { self.uncovered_cycles + 1 };
+        let needs_head = self.uncovered_cycles >= UNCOVERED_CYCLES;
+        let round = local.cycle.0 / ROUND_CYCLES;
+        let is_new_round = self.round != Some(round);
+        match self.policy {
+            ClusteringPolicy::Leach if is_new_round => {
+                self.round = Some(round);
+                self.is_head = self.rotation.draw(round, &mut local.rng);
+                self.elected_position = local.position;
+            }
+            ClusteringPolicy::Leach => {}
+            ClusteringPolicy::Heed if needs_head || (is_new_round && self.round.is_some()) => {
+                self.round = Some(round);
+                self.start_election(local);
+            }
+            ClusteringPolicy::Heed => {}
+            _ if needs_head => self.start_election(local),
+            _ => self.resolve_contention(local),
+        }
+        self.advertise(network);
+    }
+
+    fn handle_timeout(&mut self, local: &mut LocalState, network: &mut dyn Network) {
+        let Some(election) = &mut self.election else { return };
+        let round = self.round.unwrap_or(0) as u8;
+        let heard: Vec<_> = read_advertisements(network)
+            .into_iter()
+            .filter(|(id, _)| local.find_peer(*id).is_some_and(|peer| peer.quality >= JOIN_QUALITY))
+            .filter(|(_, advertisement)| advertisement.round == round)
+            .filter_map(|(id, advertisement)| Some((id, advertisement.announcement?)))
+            .collect();
+        self.next_iteration = local.now + ITERATION_INTERVAL;
+        if let Some(outcome) = election.run_iteration(&heard, &mut local.rng) {
+            self.is_head = outcome == Outcome::Head;
+            self.election = None;
+            self.next_iteration = Instant::NEVER;
+            self.uncovered_cycles = 0;
+        }
+        self.advertise(network);
+    }
+
+    fn handle_message(&mut self, _: &LocalState, _: NodeId, _: &[u8]) {}
+
+    fn get_deadline(&self) -> Instant {
+        self.next_iteration
+    }
+
+    fn assign_heads(
+        &mut self,
+        local: &mut LocalState,
+        network: &dyn Network,
+        positions: &[Ecef],
+    ) -> Vec<Option<NodeId>> {
+        self.head = if self.is_head { Some(local.id) } else { self.choose_head(local, network) };
+        vec![self.head.or_else(|| find_nearest_head(local, network)); positions.len()]
+    }
+
+    fn is_head(&self, _: &LocalState) -> bool {
+        self.is_head
+    }
+
+    fn get_head_statuses(&self, local: &LocalState) -> Vec<HeadStatus> {
+        let peers = local.peers.iter().map(|peer| (peer.id, peer.beacon));
+        peers
+            .chain([(local.id, local.beacon)])
+            .filter_map(|(id, beacon)| {
+                Some(HeadStatus { id, load: beacon.head_load?, region: Vec::new() })
+            })
+            .collect()
+    }
+
+    fn get_own_region(&self, _: &LocalState) -> Option<Vec<BoundingBox>> {
+        None
+    }
+}

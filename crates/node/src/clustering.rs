@@ -1,0 +1,143 @@
+//! Runs the clustering logic on the mesh.
+
+use std::time::Duration;
+
+use trackmesh_cluster::{self as cluster, Clusterer, Network};
+use trackmesh_mesh::{
+    Advertisement, AdvertisementScope, Destination, Disc, MAX_ADVERTISEMENT_BYTES, Mesh, Priority,
+};
+use trackmesh_types::{
+    BoundingBox, ClusteringPolicy, Cycle, Ecef, GeoPoint, HeadStatus, Instant, NetworkTotals,
+    NodeId, Now,
+};
+
+/// A clustering message is superseded by that of the next cycle.
+const MESSAGE_LIFETIME: Duration = Duration::from_millis(800);
+
+/// A [`Clusterer`], whose methods document the calling contract, on a [`Mesh`].
+pub struct Clustering {
+    clusterer: Clusterer,
+}
+
+impl Clustering {
+    pub fn new(id: NodeId, policy: ClusteringPolicy, seed: u64, is_replica: bool) -> Self {
+        Self { clusterer: Clusterer::new(id, policy, seed, is_replica) }
+    }
+
+    pub fn handle_cycle(
+        &mut self,
+        now: Now,
+        mesh: &mut Mesh,
+        cycle: Cycle,
+        totals: Option<NetworkTotals>,
+    ) {
+        self.clusterer.handle_cycle(now.monotonic, &mut MeshNetwork { now, mesh }, cycle, totals);
+    }
+
+    pub fn handle_timeout(&mut self, now: Now, mesh: &mut Mesh) {
+        self.clusterer.handle_timeout(now.monotonic, &mut MeshNetwork { now, mesh });
+    }
+
+    pub fn handle_message(&mut self, now: Now, origin: NodeId, message: &[u8]) {
+        self.clusterer.handle_message(now.monotonic, origin, message);
+    }
+
+    pub fn next_deadline(&self) -> Instant {
+        self.clusterer.next_deadline()
+    }
+
+    pub fn assign_heads(
+        &mut self,
+        now: Now,
+        mesh: &mut Mesh,
+        cycle: Cycle,
+        radar: GeoPoint,
+        positions: &[Ecef],
+    ) -> Vec<Option<NodeId>> {
+        let network = &mut MeshNetwork { now, mesh };
+        self.clusterer.assign_heads(now.monotonic, network, cycle, radar, positions)
+    }
+
+    pub fn record_load(&mut self, cycle: Cycle, positions: &[Ecef], velocities: &[[f32; 2]]) {
+        self.clusterer.record_load(cycle, positions, velocities);
+    }
+
+    pub fn mark_unreachable(&mut self, now: Now, head: NodeId) {
+        self.clusterer.mark_unreachable(now.monotonic, head);
+    }
+
+    pub fn is_head(&self, cycle: Cycle) -> bool {
+        self.clusterer.is_head(cycle)
+    }
+
+    pub fn get_head_statuses(&self) -> Vec<HeadStatus> {
+        self.clusterer.get_head_statuses()
+    }
+
+    pub fn get_own_region(&self) -> Vec<BoundingBox> {
+        self.clusterer.get_own_region()
+    }
+}
+
+struct MeshNetwork<'a> {
+    now: Now,
+    mesh: &'a mut Mesh,
+}
+
+impl Network for MeshNetwork<'_> {
+    fn get_neighbours(&self) -> Vec<cluster::Neighbour<'_>> {
+        let neighbours = self.mesh.neighbours();
+        neighbours
+            .map(|neighbour| cluster::Neighbour {
+                id: neighbour.id,
+                position: neighbour.position,
+                quality: neighbour.quality,
+                payload: neighbour.payload,
+            })
+            .collect()
+    }
+
+    fn get_advertisements(&self) -> Vec<cluster::KnownAdvertisement<'_>> {
+        let advertisements = self.mesh.advertisements();
+        advertisements
+            .map(|known| cluster::KnownAdvertisement {
+                origin: known.origin,
+                payload: known.payload,
+                hop_count: known.hop_count,
+                age: known.age,
+                is_reachable: known.is_reachable,
+            })
+            .collect()
+    }
+
+    fn get_max_advertisement_bytes(&self) -> usize {
+        MAX_ADVERTISEMENT_BYTES
+    }
+
+    fn get_sink_hop_count(&self) -> Option<u8> {
+        self.mesh.get_sink().map(|sink| sink.hop_count)
+    }
+
+    fn set_beacon_payload(&mut self, payload: Vec<u8>) {
+        self.mesh.set_beacon_payload(payload);
+    }
+
+    fn set_advertisement(&mut self, advertisement: Option<cluster::Advertisement>) {
+        self.mesh.set_advertisement(advertisement.map(|advertisement| {
+            let discs = advertisement.disc.iter();
+            let discs = discs.map(|disc| Disc { centre: disc.centre, radius_m: disc.radius_m });
+            Advertisement {
+                payload: advertisement.payload,
+                scope: AdvertisementScope {
+                    hop_limit: advertisement.hop_limit,
+                    discs: discs.collect(),
+                },
+            }
+        }));
+    }
+
+    fn send(&mut self, destination: NodeId, payload: Vec<u8>) {
+        let destination = Destination::Node(destination);
+        self.mesh.send(self.now, destination, Priority::Control, MESSAGE_LIFETIME, payload);
+    }
+}
