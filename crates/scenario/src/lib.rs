@@ -1,1 +1,36 @@
 //! Scenario files, ground truth, and the sensor and radio models.
+//!
+//! Everything here is a pure function of a [`Scenario`] and its seed, so the generator, the radio
+//! emulators, the simulator and the checker agree without exchanging data.
+//!
+//! Scenario time starts at the first cycle. A `step` is the index of a cycle, a `time_s` is in
+//! seconds, and an [`Instant`](trackmesh_types::Instant) is in microseconds.
+
+mod config;
+mod fault;
+mod grid;
+mod load;
+mod motion;
+mod network;
+mod projection;
+mod random;
+mod replay;
+mod replay_csv;
+mod sensor;
+mod target;
+mod transceiver;
+mod unit;
+mod validate;
+mod world;
+
+pub use config::*;
+pub use fault::{FaultAction, FaultCandidate, LinkFaults, ScheduledFault};
+pub use load::{SHIPPED_SCENARIOS, ScenarioError};
+pub use network::Network;
+pub use projection::Projection;
+pub use replay::Replay;
+pub use sensor::{Observation, Sensor, SensorBias};
+pub use target::{TargetId, TargetState};
+pub use transceiver::{Transceiver, TransceiverCounters};
+pub use unit::NodeSpec;
+pub use world::World;

@@ -1,0 +1,309 @@
+//! The keys of a scenario file and their defaults. `docs/scenarios.md` describes each key.
+
+use std::{path::PathBuf, sync::Arc};
+
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
+use trackmesh_types::{Domain, GeoPoint, LinkConfig};
+
+use crate::Replay;
+
+/// `[x_min, y_min, x_max, y_max]`, east and north of the origin.
+pub type Area = [f64; 4];
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Scenario {
+    pub seed: u64,
+    #[serde(deserialize_with = "deserialize_whole_seconds")]
+    pub duration_s: u32,
+    #[serde(deserialize_with = "deserialize_whole_seconds")]
+    pub warmup_s: u32,
+    /// Latitude and longitude of `[0, 0]`.
+    pub origin: [f64; 2],
+    pub clients: u32,
+    pub radio: RadioConfig,
+    pub backbone: BackboneConfig,
+    pub roots: Vec<RootConfig>,
+    pub radars: Vec<RadarGroup>,
+    pub targets: Vec<TargetGroup>,
+    pub faults: Vec<FaultConfig>,
+}
+
+impl Default for Scenario {
+    fn default() -> Self {
+        Self {
+            seed: 1,
+            duration_s: 120,
+            warmup_s: 10,
+            origin: [63.0, 4.0],
+            clients: 5,
+            radio: RadioConfig::default(),
+            backbone: BackboneConfig::default(),
+            roots: Vec::new(),
+            radars: Vec::new(),
+            targets: Vec::new(),
+            faults: Vec::new(),
+        }
+    }
+}
+
+impl Scenario {
+    pub fn get_origin(&self) -> GeoPoint {
+        GeoPoint { lat_deg: self.origin[0], lon_deg: self.origin[1] }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RadioConfig {
+    pub range_km: f64,
+    pub loss: f64,
+    pub outage_share: f64,
+    pub outage_ms: f64,
+    pub rate_mbit_s: f64,
+    pub delay_ms: f64,
+    pub mtu_bytes: usize,
+    pub queue_frames: usize,
+}
+
+impl Default for RadioConfig {
+    fn default() -> Self {
+        Self {
+            range_km: 25.0,
+            loss: 0.10,
+            outage_share: 0.03,
+            outage_ms: 2000.0,
+            rate_mbit_s: 10.0,
+            delay_ms: 5.0,
+            mtu_bytes: 1200,
+            queue_frames: 256,
+        }
+    }
+}
+
+impl RadioConfig {
+    pub fn to_link_config(&self) -> LinkConfig {
+        LinkConfig { rate_bit_s: self.rate_mbit_s * 1e6, mtu_bytes: self.mtu_bytes }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct BackboneConfig {
+    pub enabled: bool,
+    pub rate_mbit_s: f64,
+    pub delay_ms: f64,
+    pub loss: f64,
+    pub mtu_bytes: usize,
+    pub queue_frames: usize,
+}
+
+impl Default for BackboneConfig {
+    fn default() -> Self {
+        Self {
+            enabled: true,
+            rate_mbit_s: 1000.0,
+            delay_ms: 2.0,
+            loss: 0.0,
+            mtu_bytes: 1400,
+            queue_frames: 16_384,
+        }
+    }
+}
+
+impl BackboneConfig {
+    /// Returns `None` if the backbone is disabled.
+    pub fn to_link_config(&self) -> Option<LinkConfig> {
+        let config = LinkConfig { rate_bit_s: self.rate_mbit_s * 1e6, mtu_bytes: self.mtu_bytes };
+        self.enabled.then_some(config)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RootConfig {
+    pub position_km: [f64; 2],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum UnitKind {
+    Boat,
+    Drone,
+    Truck,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RadarGroup {
+    pub kind: UnitKind,
+    pub count: u32,
+    pub area_km: Area,
+    pub speed_mps: [f64; 2],
+    #[serde(default)]
+    pub drift_mps: [f64; 2],
+    #[serde(default)]
+    pub start_s: f64,
+    pub radio_range_km: Option<f64>,
+    #[serde(default = "get_ratio::<12, 1>")]
+    pub sensor_range_km: f64,
+    #[serde(default = "get_ratio::<15, 1>")]
+    pub range_sigma_m: f64,
+    #[serde(default = "get_ratio::<2, 10>")]
+    pub azimuth_sigma_deg: f64,
+    #[serde(default = "get_ratio::<1, 1>")]
+    pub velocity_sigma_mps: f64,
+    #[serde(default = "get_ratio::<60, 1>")]
+    pub altitude_sigma_m: f64,
+    #[serde(default = "get_ratio::<5, 1>")]
+    pub correlation_s: f64,
+    #[serde(default = "get_ratio::<1, 1>")]
+    pub scan_period_s: f64,
+    #[serde(default = "get_ratio::<1, 1000>")]
+    pub track_break_rate: f64,
+    #[serde(default = "get_ratio::<1, 100>")]
+    pub false_track_rate: f64,
+    #[serde(default)]
+    pub heading_bias_deg: f64,
+    #[serde(default)]
+    pub position_bias_m: f64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Motion {
+    #[default]
+    Wander,
+    Lane,
+    Formation,
+    Replay,
+}
+
+/// Validation requires `count`, `area_km` and `speed_mps`, or `file` and `columns` for a replay.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TargetGroup {
+    pub domain: Domain,
+    #[serde(default)]
+    pub motion: Motion,
+    pub count: Option<u32>,
+    pub area_km: Option<Area>,
+    pub speed_mps: Option<[f64; 2]>,
+    #[serde(default = "get_default_altitudes")]
+    pub altitude_m: [f64; 2],
+    #[serde(default = "get_default_formation_size")]
+    pub formation_size: u32,
+    #[serde(default = "get_ratio::<300, 1>")]
+    pub spacing_m: f64,
+    #[serde(default = "get_ratio::<3, 1>")]
+    pub turn_rate_deg_s: f64,
+    #[serde(default)]
+    pub drift_mps: [f64; 2],
+    #[serde(default)]
+    pub start_s: f64,
+    #[serde(default)]
+    pub ramp_s: f64,
+    pub end_s: Option<f64>,
+    pub file: Option<PathBuf>,
+    #[serde(default)]
+    pub offset_s: f64,
+    pub columns: Option<ReplayColumns>,
+    /// The content of `file`, which loading fills in.
+    #[serde(skip)]
+    pub replay: Option<Arc<Replay>>,
+}
+
+impl TargetGroup {
+    pub fn get_target_count(&self) -> usize {
+        match &self.replay {
+            Some(replay) => replay.paths.len(),
+            None => self.count.unwrap_or(0) as usize,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReplayColumns {
+    pub id: String,
+    pub time: String,
+    pub lat: String,
+    pub lon: String,
+    pub alt_m: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ActionKind {
+    Kill,
+    Pause,
+    Partition,
+    Jam,
+    ClockSkew,
+    DiskFull,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Selector {
+    RootLeader,
+    RootFollower,
+    Root,
+    BusiestHead,
+    Head,
+    BusiestRelay,
+    Radar,
+}
+
+/// The disk with which a killed node restarts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum DiskState {
+    #[default]
+    Kept,
+    Empty,
+    /// A copy taken [`DiskState::OLD_COPY_AGE_S`] before the kill.
+    Old,
+}
+
+impl DiskState {
+    pub const OLD_COPY_AGE_S: f64 = 20.0;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FaultConfig {
+    pub at_s: f64,
+    pub action: ActionKind,
+    pub duration_s: Option<f64>,
+    pub repeat: Option<u32>,
+    pub every_s: Option<f64>,
+    pub select: Option<Selector>,
+    pub count: Option<u32>,
+    pub area_km: Option<Area>,
+    pub disk: Option<DiskState>,
+    pub one_way: Option<bool>,
+    pub loss: Option<f64>,
+    pub offset_ms: Option<f64>,
+}
+
+/// Serde takes defaults only from functions, and const generics cannot be floats.
+fn get_ratio<const NUMERATOR: u32, const DENOMINATOR: u32>() -> f64 {
+    f64::from(NUMERATOR) / f64::from(DENOMINATOR)
+}
+
+fn get_default_altitudes() -> [f64; 2] {
+    [100.0, 10_000.0]
+}
+
+fn get_default_formation_size() -> u32 {
+    8
+}
+
+fn deserialize_whole_seconds<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u32, D::Error> {
+    let seconds = f64::deserialize(deserializer)?;
+    if f64::from(seconds as u32) != seconds {
+        return Err(D::Error::custom(format!("{seconds} is not a whole number of seconds")));
+    }
+    Ok(seconds as u32)
+}

@@ -1,0 +1,183 @@
+//! Reads scenario files, and stores a resolved scenario in a run directory.
+
+use std::{
+    fs::{self, File},
+    io::{self, Read},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use toml::de::DeTable;
+
+use crate::{Replay, Scenario, validate::InvalidKey};
+
+macro_rules! embed_scenarios {
+    ($($name:literal),*) => {
+        &[$(($name, include_str!(concat!("../../../scenarios/", $name, ".toml")))),*]
+    };
+}
+
+/// The name and text of each scenario that is built into the program.
+pub const SHIPPED_SCENARIOS: &[(&str, &str)] = embed_scenarios!(
+    "small",
+    "reference",
+    "surge",
+    "storm",
+    "biased",
+    "narrowband",
+    "scale",
+    "failures",
+    "blackout"
+);
+
+const SAVED_FILE_NAME: &str = "scenario.toml";
+const MAX_SCENARIO_BYTES: u64 = 4 << 20;
+const MAX_REPLAY_BYTES: u64 = 512 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ScenarioError {
+    #[error("{name:?} is neither a file nor a shipped scenario ({})", list_shipped_names())]
+    NotFound { name: String },
+    #[error("{}: {cause}", path.display())]
+    Io { path: PathBuf, cause: io::Error },
+    #[error("{}:{line}: key `{key}`: {message}", path.display())]
+    InvalidKey { path: PathBuf, line: usize, key: String, message: String },
+    #[error("{}:{line}: {message}", path.display())]
+    InvalidLine { path: PathBuf, line: usize, message: String },
+}
+
+fn list_shipped_names() -> String {
+    SHIPPED_SCENARIOS.iter().map(|(name, _)| *name).collect::<Vec<_>>().join(", ")
+}
+
+impl Scenario {
+    /// Loads the file `name_or_path` if it exists, and else the shipped scenario of that name.
+    pub fn load(name_or_path: impl AsRef<Path>) -> Result<Self, ScenarioError> {
+        let path = name_or_path.as_ref();
+        if path.exists() && !path.is_dir() {
+            return Self::load_file(path);
+        }
+        let name = path.to_string_lossy();
+        match SHIPPED_SCENARIOS.iter().find(|(shipped, _)| shipped.eq_ignore_ascii_case(&name)) {
+            Some((_, text)) => Self::parse(text, path),
+            None => Err(ScenarioError::NotFound { name: name.into_owned() }),
+        }
+    }
+
+    /// Loads the scenario that [`Scenario::save`] wrote to `directory`.
+    pub fn load_saved(directory: impl AsRef<Path>) -> Result<Self, ScenarioError> {
+        Self::load_file(&directory.as_ref().join(SAVED_FILE_NAME))
+    }
+
+    fn load_file(path: &Path) -> Result<Self, ScenarioError> {
+        let text = read_text(path, MAX_SCENARIO_BYTES)
+            .map_err(|cause| ScenarioError::Io { path: path.to_owned(), cause })?;
+        Self::parse(&text, path)
+    }
+
+    /// Parses and validates `text`. `path` names it in errors, and locates its replay files.
+    pub fn parse(text: &str, path: &Path) -> Result<Self, ScenarioError> {
+        let locate_key = |InvalidKey { key, message }| {
+            let line = count_lines(text, find_key_offset(text, &key));
+            ScenarioError::InvalidKey { path: path.to_owned(), line, key, message }
+        };
+        let mut scenario = deserialize_scenario(text, path)?;
+        scenario.validate().map_err(locate_key)?;
+        let origin = scenario.get_origin();
+        for (index, group) in scenario.targets.iter_mut().enumerate() {
+            let (Some(file), Some(columns)) = (&group.file, &group.columns) else { continue };
+            let replay_path = path.parent().unwrap_or(Path::new("")).join(file);
+            let replay_text = read_text(&replay_path, MAX_REPLAY_BYTES).map_err(|cause| {
+                let message = format!("cannot read {}: {cause}", replay_path.display());
+                locate_key(InvalidKey { key: format!("targets[{index}].file"), message })
+            })?;
+            let replay = Replay::parse(replay_text, &replay_path, columns, group.domain, origin)?;
+            group.replay = Some(Arc::new(replay));
+        }
+        Ok(scenario)
+    }
+
+    /// Writes `scenario.toml`, with every default spelled out, and copies of the replay files.
+    pub fn save(&self, directory: impl AsRef<Path>) -> Result<(), ScenarioError> {
+        let write_file = |name: &str, text: &str| {
+            let path = directory.as_ref().join(name);
+            fs::write(&path, text).map_err(|cause| ScenarioError::Io { path, cause })
+        };
+        let mut resolved = self.clone();
+        for (index, group) in resolved.targets.iter_mut().enumerate() {
+            let Some(replay) = &group.replay else { continue };
+            let name = format!("replay-{index}.csv");
+            write_file(&name, &replay.text)?;
+            group.file = Some(name.into());
+        }
+        write_file(SAVED_FILE_NAME, &resolved.to_toml())
+    }
+
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("every field of a scenario has a TOML representation")
+    }
+
+    /// Returns one line for each replay file of which rows were skipped.
+    pub fn list_warnings(&self) -> Vec<String> {
+        let describe_group = |group: &crate::TargetGroup| {
+            let (replay, file) = (group.replay.as_ref()?, group.file.as_ref()?);
+            let (repeated, impossible) = (replay.repeated_row_count, replay.impossible_row_count);
+            (repeated + impossible > 0).then(|| {
+                format!(
+                    "{}: skipped {repeated} rows that repeat a time and {impossible} rows with an \
+                     impossible position or speed",
+                    file.display()
+                )
+            })
+        };
+        self.targets.iter().filter_map(describe_group).collect()
+    }
+}
+
+fn read_text(path: &Path, max_bytes: u64) -> io::Result<String> {
+    let mut bytes = Vec::new();
+    File::open(path)?.take(max_bytes + 1).read_to_end(&mut bytes)?;
+    if bytes.len() as u64 > max_bytes {
+        return Err(io::Error::other(format!("the file is larger than {} MiB", max_bytes >> 20)));
+    }
+    Ok(encoding_rs::UTF_8.decode(&bytes).0.into_owned())
+}
+
+fn deserialize_scenario(text: &str, path: &Path) -> Result<Scenario, ScenarioError> {
+    let find_line =
+        |error: &toml::de::Error| count_lines(text, error.span().map_or(0, |s| s.start));
+    let deserializer = toml::Deserializer::parse(text).map_err(|error| {
+        let line = find_line(&error);
+        let content: String = text.lines().nth(line - 1).unwrap_or("").chars().take(80).collect();
+        let message = format!("{} in `{}`", error.message(), content.trim());
+        ScenarioError::InvalidLine { path: path.to_owned(), line, message }
+    })?;
+    serde_path_to_error::deserialize(deserializer).map_err(|error| ScenarioError::InvalidKey {
+        path: path.to_owned(),
+        line: find_line(error.inner()),
+        key: error.path().to_string(),
+        message: error.inner().message().to_owned(),
+    })
+}
+
+/// Returns the byte offset of a key such as `radars[2].count`, or of its innermost table.
+fn find_key_offset(text: &str, key: &str) -> usize {
+    let Ok(document) = DeTable::parse(text) else { return 0 };
+    let mut segments = key.split(['.', '[', ']']).filter(|segment| !segment.is_empty());
+    let Some(mut value) = segments.next().and_then(|name| document.get_ref().get(name)) else {
+        return 0;
+    };
+    for segment in segments {
+        let child = match segment.parse::<usize>() {
+            Ok(index) => value.get_ref().get(index),
+            Err(_) => value.get_ref().get(segment),
+        };
+        value = child.unwrap_or(value);
+    }
+    value.span().start
+}
+
+/// Returns the 1-based number of the line that contains the byte at `offset`.
+fn count_lines(text: &str, offset: usize) -> usize {
+    1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count()
+}

@@ -1,0 +1,203 @@
+//! Synthetic target paths: straight legs and circular turns at a constant speed.
+
+use std::f64::consts::{FRAC_PI_2, PI, TAU};
+
+use rand::Rng;
+use rand_pcg::Pcg64Mcg;
+
+use crate::{
+    Area, Motion, TargetGroup,
+    projection::{add_scaled, contains_point},
+    random::{draw_point, draw_uniform},
+};
+
+const WANDER_LEG_S: [f64; 2] = [10.0, 120.0];
+const WANDER_MAX_TURN: f64 = 120.0_f64.to_radians();
+const LANE_COURSE_INTERVAL_S: [f64; 2] = [10.0, 60.0];
+const LANE_MAX_DEVIATION: f64 = 10.0_f64.to_radians();
+const TURN_RATE_SHARE: [f64; 2] = [0.3, 1.0];
+/// Added to a leg that is cut at the edge of the area, so that the leg ends outside.
+const OVERSHOOT_S: f64 = 0.5;
+
+/// Angles are in radians, clockwise from north.
+#[derive(Clone, Copy, Debug)]
+struct Segment {
+    start_s: f64,
+    duration_s: f64,
+    position_m: [f64; 2],
+    heading: f64,
+    /// 0 on a straight leg.
+    turn_rate: f64,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct SyntheticPath {
+    rng: Pcg64Mcg,
+    area_m: Area,
+    /// The axis along which a lane runs. `None` for a target that wanders.
+    lane_axis: Option<usize>,
+    speed_mps: f64,
+    max_turn_rate: f64,
+    segment: Segment,
+}
+
+impl SyntheticPath {
+    pub fn new(group: &TargetGroup, mut rng: Pcg64Mcg) -> Self {
+        let area_m = group.area_km.unwrap_or_default().map(|km| km * 1e3);
+        let longer_axis = usize::from(area_m[3] - area_m[1] > area_m[2] - area_m[0]);
+        let lane_axis = (group.motion == Motion::Lane).then_some(longer_axis);
+        let heading = match lane_axis {
+            None => draw_uniform(&mut rng, [0.0, TAU]),
+            Some(axis) => {
+                let deviation = draw_uniform(&mut rng, [-LANE_MAX_DEVIATION, LANE_MAX_DEVIATION]);
+                get_lane_heading(axis, rng.random()) + deviation
+            }
+        };
+        let position_m = draw_point(&mut rng, area_m);
+        let mut path = Self {
+            speed_mps: draw_uniform(&mut rng, group.speed_mps.unwrap_or_default()),
+            rng,
+            area_m,
+            lane_axis,
+            max_turn_rate: group.turn_rate_deg_s.to_radians(),
+            segment: Segment { start_s: 0.0, duration_s: 0.0, position_m, heading, turn_rate: 0.0 },
+        };
+        path.segment.duration_s = path.draw_leg_duration_s(0.0);
+        path
+    }
+
+    pub fn get_max_acceleration_mps2(&self) -> f64 {
+        self.speed_mps * self.max_turn_rate
+    }
+
+    /// Returns the position and velocity at `age_s`, which must not decrease between calls.
+    pub fn advance_to(&mut self, age_s: f64) -> ([f64; 2], [f64; 2]) {
+        while age_s > self.segment.start_s + self.segment.duration_s {
+            self.start_next_segment();
+        }
+        let (position_m, heading) = self.compute_pose(age_s - self.segment.start_s);
+        (position_m, to_direction(heading).map(|component| component * self.speed_mps))
+    }
+
+    fn compute_pose(&self, elapsed_s: f64) -> ([f64; 2], f64) {
+        let Segment { position_m, heading, turn_rate, .. } = self.segment;
+        let turn = turn_rate * elapsed_s;
+        let chord_s = if turn == 0.0 { elapsed_s } else { 2.0 * libm::sin(turn / 2.0) / turn_rate };
+        let direction = to_direction(heading + turn / 2.0);
+        (add_scaled(position_m, chord_s * self.speed_mps, direction), heading + turn)
+    }
+
+    fn start_next_segment(&mut self) {
+        let previous = self.segment;
+        let (position_m, heading) = self.compute_pose(previous.duration_s);
+        let start_s = previous.start_s + previous.duration_s;
+        self.segment = Segment { start_s, duration_s: 0.0, position_m, heading, turn_rate: 0.0 };
+        if previous.turn_rate != 0.0 || self.max_turn_rate == 0.0 {
+            self.segment.duration_s = self.draw_leg_duration_s(previous.duration_s);
+            return;
+        }
+        let turn = match self.lane_axis {
+            None => self.draw_wander_turn(),
+            Some(axis) => self.draw_lane_turn(axis),
+        };
+        let rate = self.max_turn_rate * draw_uniform(&mut self.rng, TURN_RATE_SHARE);
+        self.segment.turn_rate = rate.copysign(turn);
+        self.segment.duration_s = turn.abs() / rate;
+    }
+
+    /// Draws the duration of a straight leg that follows a turn of `turn_duration_s`.
+    fn draw_leg_duration_s(&mut self, turn_duration_s: f64) -> f64 {
+        let heading = self.segment.heading;
+        let (drawn_s, exit_s) = match self.lane_axis {
+            None => (draw_uniform(&mut self.rng, WANDER_LEG_S), self.find_exit_s(heading)),
+            Some(axis) => {
+                let interval_s = draw_uniform(&mut self.rng, LANE_COURSE_INTERVAL_S);
+                (interval_s - turn_duration_s, Some(self.find_crossing_times_s(heading, axis)[1]))
+            }
+        };
+        // A wandering target that is outside and not on course for the area turns again.
+        drawn_s.min(exit_s.unwrap_or(0.0) + OVERSHOOT_S).max(OVERSHOOT_S)
+    }
+
+    /// Returns when a leg on `heading` enters and leaves the extent of the area along `axis`.
+    fn find_crossing_times_s(&self, heading: f64, axis: usize) -> [f64; 2] {
+        let velocity_mps = to_direction(heading)[axis] * self.speed_mps;
+        let [first, second] = [self.area_m[axis], self.area_m[axis + 2]]
+            .map(|edge_m| (edge_m - self.segment.position_m[axis]) / velocity_mps);
+        [first.min(second), first.max(second)]
+    }
+
+    /// Returns when a leg on `heading` leaves the area, or `None` if it is never inside.
+    fn find_exit_s(&self, heading: f64) -> Option<f64> {
+        let [x, y] = [0, 1].map(|axis| self.find_crossing_times_s(heading, axis));
+        let (entry_s, exit_s) = (x[0].max(y[0]), x[1].min(y[1]));
+        (exit_s >= entry_s.max(0.0)).then_some(exit_s)
+    }
+
+    fn draw_wander_turn(&mut self) -> f64 {
+        let Segment { position_m, heading, .. } = self.segment;
+        if contains_point(self.area_m, position_m) {
+            return draw_uniform(&mut self.rng, [-WANDER_MAX_TURN, WANDER_MAX_TURN]);
+        }
+        // A reflection at the edge keeps the density uniform, unlike a course for the centre.
+        let direction = to_direction(heading);
+        let reflected = to_heading([0, 1].map(|axis| match self.compute_excess_m(axis) {
+            0.0 => direction[axis],
+            excess_m => direction[axis].copysign(-excess_m),
+        }));
+        let new_heading = match self.find_exit_s(reflected) {
+            Some(_) => reflected,
+            None => {
+                to_heading(add_scaled(draw_point(&mut self.rng, self.area_m), -1.0, position_m))
+            }
+        };
+        wrap_angle(new_heading - heading)
+    }
+
+    fn draw_lane_turn(&mut self, axis: usize) -> f64 {
+        let heading = self.segment.heading;
+        let was_forward = to_direction(heading)[axis] > 0.0;
+        let excess_m = self.compute_excess_m(axis);
+        let is_forward = if excess_m == 0.0 { was_forward } else { excess_m < 0.0 };
+        // Returns the sign of the turn from `heading` that moves the target toward the centre line.
+        let across = 1 - axis;
+        let centre_m = (self.area_m[across] + self.area_m[across + 2]) / 2.0;
+        let offset_m = centre_m - self.segment.position_m[across];
+        let find_inward_sign =
+            |heading: f64| (to_direction(heading + FRAC_PI_2)[across] * offset_m).signum();
+
+        let lane_heading = get_lane_heading(axis, is_forward);
+        let mut deviation = draw_uniform(&mut self.rng, [-LANE_MAX_DEVIATION, LANE_MAX_DEVIATION]);
+        if self.compute_excess_m(across) != 0.0 {
+            deviation = deviation.copysign(find_inward_sign(lane_heading));
+        }
+        let turn = wrap_angle(lane_heading + deviation - heading);
+        let inward_sign = find_inward_sign(heading);
+        if is_forward != was_forward && turn.signum() != inward_sign {
+            return turn + inward_sign * TAU;
+        }
+        turn
+    }
+
+    /// Returns the signed distance from the extent of the area along `axis`, 0 inside it.
+    fn compute_excess_m(&self, axis: usize) -> f64 {
+        let coordinate_m = self.segment.position_m[axis];
+        coordinate_m - coordinate_m.clamp(self.area_m[axis], self.area_m[axis + 2])
+    }
+}
+
+fn get_lane_heading(axis: usize, is_forward: bool) -> f64 {
+    [FRAC_PI_2, 0.0][axis] + if is_forward { 0.0 } else { PI }
+}
+
+pub(crate) fn to_direction(heading: f64) -> [f64; 2] {
+    libm::sincos(heading).into()
+}
+
+pub(crate) fn to_heading([east, north]: [f64; 2]) -> f64 {
+    libm::atan2(east, north)
+}
+
+fn wrap_angle(angle: f64) -> f64 {
+    (angle + PI).rem_euclid(TAU) - PI
+}

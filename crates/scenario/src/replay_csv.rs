@@ -1,0 +1,138 @@
+//! Reads the rows of a trajectory file as spreadsheets and loggers save them.
+
+use csv::{ReaderBuilder, StringRecord, Trim};
+use jiff::{Timestamp, civil::DateTime, tz::Offset};
+use trackmesh_types::GeoPoint;
+
+use crate::ReplayColumns;
+
+const DELIMITERS: [u8; 4] = *b",;\t|";
+/// Title rows may precede the header.
+const MAX_HEADER_ROW: usize = 100;
+/// Spellings other than ISO 8601 in which the day and the month cannot be confused.
+const DATE_TIME_FORMATS: [&str; 3] =
+    ["%Y/%m/%d %H:%M:%S%.f", "%d.%m.%Y %H:%M:%S%.f", "%d-%b-%Y %H:%M:%S%.f"];
+/// The year 5138. A larger number is in milliseconds or a finer unit.
+const MAX_UNIX_SECONDS: f64 = 1e11;
+
+pub(crate) struct Row {
+    pub id: String,
+    pub time_us: i64,
+    pub point: GeoPoint,
+    pub altitude_m: Option<f64>,
+}
+
+/// A line number and what is wrong there.
+type LineError = (usize, String);
+
+/// The name and the index of each column, in the order id, time, lat, lon, alt_m.
+struct Header<'a> {
+    names: Vec<&'a str>,
+    indices: Vec<usize>,
+    field_count: usize,
+}
+
+pub(crate) fn read_rows(text: &str, columns: &ReplayColumns) -> Result<Vec<Row>, LineError> {
+    let required = [&columns.id, &columns.time, &columns.lat, &columns.lon];
+    let names: Vec<&str> = required.into_iter().chain(&columns.alt_m).map(|s| s.trim()).collect();
+    for delimiter in DELIMITERS {
+        let mut builder = ReaderBuilder::new();
+        builder.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
+        // Reading from a `str` into flexible records cannot fail.
+        let mut records = builder.from_reader(text.as_bytes()).into_records().map_while(Result::ok);
+        let found = records.by_ref().take(MAX_HEADER_ROW).find_map(|r| Header::find(&names, &r));
+        let Some(header) = found else { continue };
+        return records
+            .filter(|record| record.iter().any(|field| !field.is_empty()))
+            .filter(|record| Header::find(&names, record).is_none())
+            .map(|record| header.parse_row(&record).map_err(|m| (find_line(text, &record), m)))
+            .collect();
+    }
+    Err((1, format!("no header row has all of the columns {}", names.join(", "))))
+}
+
+/// The position of a record is that of the empty lines and line ends before it.
+fn find_line(text: &str, record: &StringRecord) -> usize {
+    let Some(position) = record.position() else { return 1 };
+    let line_ends = text.bytes().skip(position.byte() as usize).take_while(|b| b"\r\n".contains(b));
+    position.line() as usize + line_ends.filter(|&byte| byte == b'\n').count()
+}
+
+impl<'a> Header<'a> {
+    fn find(names: &[&'a str], record: &StringRecord) -> Option<Self> {
+        let find_column = |name: &&str| record.iter().position(|f| f.eq_ignore_ascii_case(name));
+        let indices = names.iter().map(find_column).collect::<Option<_>>()?;
+        Some(Self { names: names.to_vec(), indices, field_count: record.len() })
+    }
+
+    fn parse_row(&self, record: &StringRecord) -> Result<Row, String> {
+        if record.iter().skip(self.field_count).any(|field| !field.is_empty()) {
+            let (found, expected) = (record.len(), self.field_count);
+            return Err(format!("the row has {found} fields, but the header has {expected}"));
+        }
+        let id = self.parse_field(record, 0, |text| match text {
+            "" => Err("the ID is empty"),
+            _ => Ok(text.to_lowercase()),
+        })?;
+        let time_us = self.parse_field(record, 1, parse_time_us)?;
+        let lat_deg = self.parse_field(record, 2, parse_number)?;
+        let lon_deg = self.parse_field(record, 3, parse_number)?;
+        let altitude_m = match self.indices.len() {
+            5 => self.parse_field(record, 4, parse_altitude)?,
+            _ => None,
+        };
+        Ok(Row { id, time_us, point: GeoPoint { lat_deg, lon_deg }, altitude_m })
+    }
+
+    fn parse_field<T>(
+        &self,
+        record: &StringRecord,
+        column: usize,
+        parse: impl Fn(&str) -> Result<T, &'static str>,
+    ) -> Result<T, String> {
+        let text = record.get(self.indices[column]).unwrap_or("");
+        parse(text)
+            .map_err(|cause| format!("column `{}` holds {text:?}: {cause}", self.names[column]))
+    }
+}
+
+/// Accepts a decimal comma and a typographic minus sign.
+fn parse_number(text: &str) -> Result<f64, &'static str> {
+    let number = text.replace(',', ".").replace('\u{2212}', "-").parse::<f64>();
+    number.ok().filter(|number| number.is_finite()).ok_or("expected a decimal number")
+}
+
+fn parse_altitude(text: &str) -> Result<Option<f64>, &'static str> {
+    if text.is_empty() {
+        return Ok(None);
+    }
+    if text.split_once(',').is_some_and(|(whole, fraction)| whole.len() < 4 && fraction.len() == 3)
+    {
+        return Err("the comma may separate thousands or decimals; write the number without it");
+    }
+    let altitude_m = parse_number(text)?;
+    if altitude_m.abs() > 1e6 {
+        return Err("expected an altitude in metres");
+    }
+    Ok(Some(altitude_m))
+}
+
+fn parse_time_us(text: &str) -> Result<i64, &'static str> {
+    if let Ok(seconds) = parse_number(text) {
+        if seconds.abs() > MAX_UNIX_SECONDS {
+            return Err("too large for Unix seconds; convert milliseconds to seconds");
+        }
+        return Ok((seconds * 1e6).round() as i64);
+    }
+    let text = text.trim_end_matches("UTC").trim_end().replace(" +", "+").replace(" -", "-");
+    let parse_civil_time = || {
+        let parse_format = |format: &&str| DateTime::strptime(format, &text).ok();
+        let time = text.parse().ok().or_else(|| DATE_TIME_FORMATS.iter().find_map(parse_format))?;
+        Offset::UTC.to_timestamp(time).ok()
+    };
+    let timestamp = text.parse::<Timestamp>().ok().or_else(parse_civil_time);
+    timestamp.map(Timestamp::as_microsecond).ok_or(
+        "expected Unix seconds or an ISO 8601 time such as 2024-01-31 13:02:11 \
+         (a date such as 01/02/2024 is ambiguous)",
+    )
+}

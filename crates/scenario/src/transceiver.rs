@@ -1,0 +1,139 @@
+//! The queues and the airtime of one network interface.
+
+use std::{collections::VecDeque, time::Duration};
+
+use rand::Rng;
+use trackmesh_types::Instant;
+
+use crate::{BackboneConfig, RadioConfig, random::draw_uniform};
+
+const FRAME_OVERHEAD_BYTES: usize = 40;
+const RADIO_JITTER_SHARE: f64 = 0.4;
+const SEND: usize = 0;
+const RECEIVE: usize = 1;
+
+/// Totals since the creation of the transceiver. Byte counts include the overhead of each frame.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TransceiverCounters {
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+    /// Frames that found a full queue or exceeded the MTU.
+    pub dropped_frames: u64,
+    /// The time spent sending and receiving.
+    pub airtime_ns: u64,
+}
+
+/// The radio or the backbone interface of one node.
+///
+/// A frame travels in three steps: [`send`](Self::send) at the sender gives the start of its
+/// airtime, [`draw_delay`](Self::draw_delay) later it arrives, and [`receive`](Self::receive) at
+/// the receiver gives the time of delivery. Between idle nodes, a frame therefore takes one airtime
+/// and one delay. A radio serves both directions in the order of these calls, so make them in the
+/// order of their times.
+#[derive(Clone, Debug)]
+pub struct Transceiver {
+    ns_per_byte: f64,
+    delay_bounds_us: [f64; 2],
+    mtu_bytes: usize,
+    queue_frames: usize,
+    is_half_duplex: bool,
+    /// By direction, the end of the airtime of each queued frame in nanoseconds, ascending.
+    queues: [VecDeque<u64>; 2],
+    busy_until_ns: [u64; 2],
+    counters: TransceiverCounters,
+}
+
+impl Transceiver {
+    pub fn new_radio(config: &RadioConfig) -> Self {
+        let delay_shares = [1.0 - RADIO_JITTER_SHARE, 1.0 + RADIO_JITTER_SHARE];
+        Self {
+            ns_per_byte: 8e3 / config.rate_mbit_s,
+            delay_bounds_us: delay_shares.map(|share| share * config.delay_ms * 1e3),
+            mtu_bytes: config.mtu_bytes,
+            queue_frames: config.queue_frames,
+            is_half_duplex: true,
+            queues: Default::default(),
+            busy_until_ns: [0; 2],
+            counters: TransceiverCounters::default(),
+        }
+    }
+
+    /// Returns a full-duplex interface without jitter.
+    pub fn new_backbone(config: &BackboneConfig) -> Self {
+        let BackboneConfig { rate_mbit_s, delay_ms, mtu_bytes, queue_frames, .. } = *config;
+        let radio = RadioConfig { rate_mbit_s, mtu_bytes, queue_frames, ..RadioConfig::default() };
+        Self {
+            delay_bounds_us: [delay_ms * 1e3; 2],
+            is_half_duplex: false,
+            ..Self::new_radio(&radio)
+        }
+    }
+
+    /// Queues a frame. Returns the start of its airtime, or `None` if it is dropped.
+    pub fn send(&mut self, now: Instant, payload_bytes: usize) -> Option<Instant> {
+        let [start, _] = self.reserve_airtime(SEND, now, payload_bytes)?;
+        self.counters.sent_bytes += (payload_bytes + FRAME_OVERHEAD_BYTES) as u64;
+        Some(start)
+    }
+
+    /// Queues a frame that was not lost. Returns its delivery time, or `None` if it is dropped.
+    pub fn receive(&mut self, arrival: Instant, payload_bytes: usize) -> Option<Instant> {
+        let [_, end] = self.reserve_airtime(RECEIVE, arrival, payload_bytes)?;
+        self.counters.received_bytes += (payload_bytes + FRAME_OVERHEAD_BYTES) as u64;
+        Some(end)
+    }
+
+    pub fn draw_delay(&self, rng: &mut impl Rng) -> Duration {
+        Duration::from_micros(draw_uniform(rng, self.delay_bounds_us) as u64)
+    }
+
+    pub fn get_min_delay(&self) -> Duration {
+        Duration::from_micros(self.delay_bounds_us[0] as u64)
+    }
+
+    /// Returns the number of frames that are waiting or being sent at `now`.
+    pub fn get_send_queue_depth(&self, now: Instant) -> usize {
+        self.queues[SEND].len() - self.count_finished_frames(SEND, now)
+    }
+
+    /// Returns when the depth of the send queue next falls, or `None` if the queue is empty.
+    pub fn get_next_departure(&self, now: Instant) -> Option<Instant> {
+        self.queues[SEND].get(self.count_finished_frames(SEND, now)).map(|&ns| to_instant(ns))
+    }
+
+    pub fn counters(&self) -> TransceiverCounters {
+        self.counters
+    }
+
+    fn count_finished_frames(&self, direction: usize, now: Instant) -> usize {
+        self.queues[direction].partition_point(|&end_ns| to_instant(end_ns) <= now)
+    }
+
+    /// Returns the start and the end of the airtime.
+    fn reserve_airtime(
+        &mut self,
+        direction: usize,
+        now: Instant,
+        payload_bytes: usize,
+    ) -> Option<[Instant; 2]> {
+        let queue = &mut self.queues[direction];
+        while queue.pop_front_if(|end_ns| to_instant(*end_ns) <= now).is_some() {}
+        if payload_bytes > self.mtu_bytes || queue.len() >= self.queue_frames {
+            self.counters.dropped_frames += 1;
+            return None;
+        }
+        let airtime_ns =
+            ((payload_bytes + FRAME_OVERHEAD_BYTES) as f64 * self.ns_per_byte).ceil() as u64;
+        let busy_until_ns =
+            &mut self.busy_until_ns[if self.is_half_duplex { SEND } else { direction }];
+        let start_ns = now.0.saturating_mul(1_000).max(*busy_until_ns);
+        *busy_until_ns = start_ns.saturating_add(airtime_ns);
+        queue.push_back(*busy_until_ns);
+        self.counters.airtime_ns += airtime_ns;
+        Some([start_ns, *busy_until_ns].map(to_instant))
+    }
+}
+
+fn to_instant(time_ns: u64) -> Instant {
+    Instant(time_ns.div_ceil(1_000))
+}
