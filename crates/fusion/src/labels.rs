@@ -1,0 +1,147 @@
+//! A radar's copy of the IDs of its local tracks.
+
+use rustc_hash::FxHashMap;
+use trackmesh_types::{Boot, Cycle, Scope, TrackId, TrackKey, TrackNumber};
+
+use crate::sync::{EndedSource, LabelCursor, LabelUpdate, SensorState, SyncRequest, compute_label_digest};
+
+/// Older ends are dropped. The digest then reveals their bindings, and they are reported again.
+const MAX_END_COUNT: usize = 16_384;
+
+#[derive(Debug)]
+struct Entry {
+    label: Option<TrackId>,
+    /// The last cycle whose list held the track.
+    listed: Cycle,
+}
+
+#[derive(Debug)]
+struct End {
+    number: TrackNumber,
+    label: Option<TrackId>,
+    cycle: Cycle,
+    /// The first request that carries this end.
+    first_sequence: u32,
+    /// The version of the first reply that confirmed it. The end is repeated until a newer picture
+    /// is saved, because the root's unsaved state is lost in a failover.
+    confirmed: Option<Cycle>,
+}
+
+#[derive(Debug, Default)]
+pub struct LabelTable {
+    entries: FxHashMap<TrackNumber, Entry>,
+    ends: Vec<End>,
+    list_cycle: Cycle,
+    scope: Option<Scope>,
+    cursor: Option<LabelCursor>,
+    version: Cycle,
+    next_sequence: u32,
+    /// Replies to earlier requests are obsolete, because those requests carried an older cursor.
+    min_sequence: u32,
+    has_mismatch: bool,
+}
+
+impl LabelTable {
+    /// Takes the track numbers of the list of `cycle`, and returns the labelled tracks that ended.
+    pub fn update_numbers(
+        &mut self,
+        cycle: Cycle,
+        numbers: impl Iterator<Item = TrackNumber>,
+    ) -> Vec<(TrackNumber, TrackId)> {
+        self.list_cycle = cycle;
+        for number in numbers {
+            self.entries.entry(number).or_insert(Entry { label: None, listed: cycle }).listed = cycle;
+        }
+        let ended: Vec<_> = self.entries.extract_if(|_, entry| entry.listed != cycle).collect();
+        for (number, entry) in &ended {
+            self.add_end(*number, entry.label);
+        }
+        ended.into_iter().filter_map(|(number, entry)| Some((number, entry.label?))).collect()
+    }
+
+    pub fn get_key(&self, number: TrackNumber) -> TrackKey {
+        let label = self.entries.get(&number).and_then(|entry| entry.label);
+        label.map_or(TrackKey::Unlabelled(number), TrackKey::Labelled)
+    }
+
+    /// The labels include every binding up to the picture of this cycle.
+    pub fn version(&self) -> Cycle {
+        self.version
+    }
+
+    /// Builds the next request to the root merge of `sink_scope`.
+    pub fn create_request(
+        &mut self,
+        cycle: Cycle,
+        boot: Boot,
+        sensor: Option<SensorState>,
+        sink_scope: Scope,
+    ) -> SyncRequest {
+        self.ends.drain(..self.ends.len().saturating_sub(MAX_END_COUNT));
+        let to_ended_source = |end: &End| EndedSource {
+            number: end.number,
+            cycles_ago: cycle.cycles_since(end.cycle) as u32,
+        };
+        let needs_upload = self.has_mismatch || self.scope != Some(sink_scope);
+        self.next_sequence += 1;
+        SyncRequest {
+            sequence: self.next_sequence - 1,
+            cycle,
+            boot,
+            sensor,
+            scope: self.scope,
+            cursor: self.cursor,
+            ended: self.ends.iter().map(to_ended_source).collect(),
+            upload: needs_upload.then(|| self.iterate_labels().collect()),
+        }
+    }
+
+    /// Applies a reply. Returns whether the radar should send another request at once.
+    pub fn apply_update(&mut self, update: &LabelUpdate) -> bool {
+        if !(self.min_sequence..self.next_sequence).contains(&update.sequence) {
+            return false;
+        }
+        self.min_sequence = self.next_sequence;
+        self.confirm_ends(update);
+        for &(number, label) in &update.changes {
+            self.set_label(number, label);
+        }
+        self.scope = Some(update.scope);
+        self.cursor = update.continuation.or(Some(LabelCursor::after_cycle(update.version)));
+        self.version = update.continuation.map_or(update.version, |cursor| cursor.changed - 1);
+        let unconfirmed_ends = self.ends.iter().filter(|end| end.confirmed.is_none());
+        let ended_labels = unconfirmed_ends.filter_map(|end| Some((end.number, end.label?)));
+        let digest = compute_label_digest(self.iterate_labels().chain(ended_labels));
+        let had_mismatch = self.has_mismatch;
+        self.has_mismatch = update.digest.is_some_and(|expected| expected != digest);
+        update.continuation.is_some() || (self.has_mismatch && !had_mismatch)
+    }
+
+    fn iterate_labels(&self) -> impl Iterator<Item = (TrackNumber, TrackId)> {
+        self.entries.iter().filter_map(|(&number, entry)| Some((number, entry.label?)))
+    }
+
+    fn add_end(&mut self, number: TrackNumber, label: Option<TrackId>) {
+        let (cycle, first_sequence) = (self.list_cycle, self.next_sequence);
+        self.ends.push(End { number, label, cycle, first_sequence, confirmed: None });
+    }
+
+    fn confirm_ends(&mut self, update: &LabelUpdate) {
+        self.ends.retain_mut(|end| {
+            let is_confirmed = end.first_sequence <= update.sequence;
+            !is_confirmed || update.version <= *end.confirmed.get_or_insert(update.version)
+        });
+    }
+
+    fn set_label(&mut self, number: TrackNumber, label: Option<TrackId>) {
+        // If the root does not know of an end yet, the label belongs to the ended track.
+        let mut ends = self.ends.iter_mut().rev().take_while(|end| end.confirmed.is_none());
+        if let Some(end) = ends.find(|end| end.number == number) {
+            end.label = label;
+        } else if let Some(entry) = self.entries.get_mut(&number) {
+            entry.label = label;
+        } else {
+            self.add_end(number, label);
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! The operations that change which track a source belongs to.
+//!
+//! They keep one invariant: a source is a live source of a track exactly if its radar holds a
+//! binding to that track, and no track has two live sources of one radar.
+
+use trackmesh_types::{Cycle, EndReason, Source, TrackId, TrackOrigin};
+
+use super::{Registry, claims::PendingClaim};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Binding {
+    pub id: TrackId,
+    /// The first cycle in which the source is known to have existed.
+    pub first_cycle: Cycle,
+    /// The earliest picture that shows this binding.
+    pub changed: Cycle,
+    /// The radar is told to send the track without its label, so that it is associated afresh.
+    pub is_withheld: bool,
+}
+
+impl Binding {
+    pub fn get_label(&self) -> Option<TrackId> {
+        (!self.is_withheld).then_some(self.id)
+    }
+}
+
+impl Registry {
+    pub(super) fn find_binding(&self, source: Source) -> Option<&Binding> {
+        self.radars.get(&source.radar).filter(|radar| radar.boot == source.boot)?.bindings.get(&source.number)
+    }
+
+    pub(super) fn find_binding_mut(&mut self, source: Source) -> Option<&mut Binding> {
+        self.radars.get_mut(&source.radar)?.bindings.get_mut(&source.number)
+    }
+
+    /// Binds an unbound source to the track `id`, which has no live source of that radar.
+    pub(super) fn bind_source(&mut self, source: Source, id: TrackId, first_cycle: Cycle) {
+        if let (Some(radar), Some(track)) = (self.radars.get_mut(&source.radar), self.tracks.get_mut(&id)) {
+            debug_assert!(radar.boot == source.boot && track.find_live_source(source.radar).is_none());
+            let binding = Binding { id, first_cycle, changed: self.open_cycle, is_withheld: false };
+            radar.bindings.insert(source.number, binding);
+            track.add_source(source);
+        }
+    }
+
+    /// Unbinds a source that goes on, which may leave its track without sources.
+    pub(super) fn unbind_source(&mut self, source: Source) -> Option<Binding> {
+        let binding = self.radars.get_mut(&source.radar)?.bindings.remove(&source.number)?;
+        if let Some(track) = self.tracks.get_mut(&binding.id) {
+            track.remove_source(source);
+        }
+        Some(binding)
+    }
+
+    /// Unbinds a source that the list of `cycle` lacked. A track keeps listing its last source.
+    pub(super) fn end_source(&mut self, source: Source, cycle: Cycle) {
+        let Some(binding) = self.unbind_source(source) else { return };
+        if let Some(track) = self.tracks.get_mut(&binding.id).filter(|track| track.sources.is_empty()) {
+            track.sources = [source].into();
+            track.sources_ended = Some(cycle);
+        }
+    }
+
+    /// Moves each source to its track at once, so that sources can swap tracks.
+    ///
+    /// No target may be left with two sources of one radar. A track that loses all its sources
+    /// merges with the track that took one of them.
+    pub(super) fn move_sources(&mut self, claims: &[PendingClaim]) {
+        let previous: Vec<_> = claims.iter().map(|claim| self.unbind_source(claim.source)).collect();
+        for (claim, binding) in claims.iter().zip(previous) {
+            self.bind_source(claim.source, claim.to, binding.map_or(claim.cycle, |binding| binding.first_cycle));
+        }
+        for claim in claims {
+            let is_empty = |id: &TrackId| self.tracks.get(id).is_some_and(|track| track.sources.is_empty());
+            if let Some(emptied) = claim.from.filter(is_empty)
+                && let Some(id) = self.resolve_label(claim.to)
+            {
+                self.merge_tracks(emptied, id);
+            }
+        }
+    }
+
+    /// Merges two tracks that have no live sources of a common radar. The older ID survives.
+    pub(super) fn merge_tracks(&mut self, first: TrackId, second: TrackId) {
+        let rank = |id: TrackId| (id.is_partial(), !self.tracks[&id].is_published, id);
+        let (id, merged_id) = if rank(first) < rank(second) { (first, second) } else { (second, first) };
+        let Some(merged) = self.remove_track(merged_id, EndReason::Merged { into: id }) else { return };
+        for &source in merged.live_sources() {
+            let first_cycle = self.find_binding(source).map_or(self.open_cycle, |binding| binding.first_cycle);
+            self.bind_source(source, id, first_cycle);
+        }
+        let Some(track) = self.tracks.get_mut(&id) else { return };
+        if track.sources.is_empty() {
+            (track.sources, track.sources_ended) = (merged.sources, merged.sources_ended);
+        }
+        if let Some(data) = merged.data {
+            track.add_data(data);
+        }
+        if track.data.is_some_and(|data| data.cycle >= self.open_cycle) {
+            track.stop_waiting(&mut self.progress);
+        }
+        if track.origin == Some(TrackOrigin::SplitFrom(merged_id)) {
+            track.origin = None;
+        }
+    }
+
+    /// Makes the radars send the sources of the track `id` without their label.
+    pub(super) fn withhold_label(&mut self, id: TrackId) {
+        let open_cycle = self.open_cycle;
+        for source in self.tracks[&id].live_sources().to_vec() {
+            if let Some(binding) = self.find_binding_mut(source).filter(|binding| !binding.is_withheld) {
+                (binding.is_withheld, binding.changed) = (true, open_cycle);
+            }
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Validates the bindings that heads have proposed, and applies them when a cycle closes.
+
+use std::{cmp::Reverse, mem};
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use trackmesh_types::{Cycle, Estimate, Source, TrackId, TrackOrigin};
+
+use super::{Registry, track::TrackData};
+use crate::CovarianceExt;
+
+/// The variance of one local track over that of a well observed cluster track.
+const SINGLE_SOURCE_VARIANCE_RATIO: f64 = 16.0;
+
+#[derive(Clone, Copy, Debug)]
+pub struct PendingClaim {
+    pub source: Source,
+    /// The binding that the claim was made against. The claim is void if that has changed.
+    pub from: Option<TrackId>,
+    pub to: TrackId,
+    pub cycle: Cycle,
+}
+
+/// A cluster track that has no ID yet.
+#[derive(Debug)]
+pub struct PendingTrack {
+    pub data: TrackData,
+    pub origin: Option<TrackOrigin>,
+    /// Each source with the track to which it was bound.
+    pub members: Vec<(Source, Option<TrackId>)>,
+}
+
+impl Registry {
+    /// Applies the claims and new tracks that heads have sent since the last picture.
+    pub(super) fn apply_pending_claims(&mut self) {
+        let mut claims = mem::take(&mut self.pending_claims);
+        for PendingTrack { data, origin, members } in mem::take(&mut self.pending_tracks) {
+            let to = self.create_track(data.cycle, origin);
+            self.tracks.entry(to).and_modify(|track| track.data = Some(data));
+            claims.extend(members.into_iter().map(|(source, from)| PendingClaim { source, from, to, cycle: data.cycle }));
+        }
+        self.apply_claims(claims);
+    }
+
+    pub(super) fn apply_claims(&mut self, mut claims: Vec<PendingClaim>) {
+        // The sort brings the newest claim of each source first.
+        claims.sort_unstable_by_key(|claim| (claim.source, Reverse(claim.cycle), claim.to));
+        claims.dedup_by_key(|claim| claim.source);
+        let claims: Vec<_> = claims.into_iter().filter_map(|claim| self.validate_claim(claim)).collect();
+        let (accepted, rejected) = self.partition_by_exclusion(claims);
+        self.move_sources(&accepted);
+        rejected.iter().for_each(|claim| self.create_track_for_rejected_claim(claim));
+    }
+
+    /// Returns the claim with current IDs, unless it is obsolete or changes nothing.
+    fn validate_claim(&mut self, claim: PendingClaim) -> Option<PendingClaim> {
+        let radar = self.radars.get(&claim.source.radar).filter(|radar| radar.boot == claim.source.boot)?;
+        let bound_id = radar.bindings.get(&claim.source.number).map(|binding| binding.id);
+        if radar.has_ended_since(claim.source.number, claim.cycle) || bound_id != claim.from {
+            return None;
+        }
+        let to = self.resolve_label(claim.to)?;
+        let open_cycle = self.open_cycle;
+        if let Some(binding) = self.find_binding_mut(claim.source).filter(|binding| binding.is_withheld) {
+            (binding.is_withheld, binding.changed) = (false, open_cycle);
+        }
+        (bound_id != Some(to)).then_some(PendingClaim { to, ..claim })
+    }
+
+    /// Splits `claims` into those that leave every track with one source of a radar, and the rest.
+    fn partition_by_exclusion(&self, claims: Vec<PendingClaim>) -> (Vec<PendingClaim>, Vec<PendingClaim>) {
+        let mut claimants = FxHashMap::default();
+        let (mut accepted, mut rejected): (Vec<_>, Vec<_>) = claims.into_iter().partition(|claim| {
+            *claimants.entry((claim.to, claim.source.radar)).or_insert(claim.source) == claim.source
+        });
+        // Rejecting one move keeps its source in a track that another claim may have counted on.
+        loop {
+            let moving: FxHashSet<Source> =
+                accepted.iter().filter(|claim| claim.from.is_some()).map(|claim| claim.source).collect();
+            let is_blocked = |claim: &mut PendingClaim| {
+                let occupant = self.tracks[&claim.to].find_live_source(claim.source.radar);
+                occupant.is_some_and(|source| !moving.contains(&source))
+            };
+            let rejected_count = rejected.len();
+            rejected.extend(accepted.extract_if(.., is_blocked));
+            if rejected[rejected_count..].iter().all(|claim| claim.from.is_none()) {
+                return (accepted, rejected);
+            }
+        }
+    }
+
+    /// Gives a new source a track of its own, which the search for doubles may then merge.
+    fn create_track_for_rejected_claim(&mut self, claim: &PendingClaim) {
+        // The source in the way may have ended. That is known once the radar's ends have arrived.
+        let are_ends_known = self.radars[&claim.source.radar].sync_cycle + 1 >= claim.cycle;
+        if claim.from.is_some() || !are_ends_known {
+            return;
+        }
+        let widen = |data: TrackData| TrackData {
+            cycle: data.cycle.min(claim.cycle),
+            estimate: Estimate {
+                position_covariance: data.estimate.position_covariance.scale(SINGLE_SOURCE_VARIANCE_RATIO),
+                velocity_variance: data.estimate.velocity_variance * SINGLE_SOURCE_VARIANCE_RATIO,
+                ..data.predict_to(data.cycle.min(claim.cycle))
+            },
+            is_borrowed: true,
+        };
+        let data = self.resolve_label(claim.to).and_then(|id| self.tracks[&id].data).map(widen);
+        let id = self.create_track(claim.cycle, None);
+        self.tracks.entry(id).and_modify(|track| track.data = data);
+        self.bind_source(claim.source, id, claim.cycle);
+    }
+}

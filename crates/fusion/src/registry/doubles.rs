@@ -1,0 +1,197 @@
+//! Finds tracks that are one target, and merges them.
+//!
+//! A radar holds each target once. So two tracks of a common radar are two targets, and two nearby
+//! tracks of disjoint radars are most likely one.
+
+use std::collections::BTreeMap;
+
+use trackmesh_types::{Cycle, Estimate, Source, TrackId};
+
+use super::{Registry, claims::PendingClaim, track::TrackState};
+use crate::{CovarianceExt, Grid, compute_distance_squared};
+
+/// The chi-square of five degrees of freedom that is exceeded with a probability of 10⁻⁸.
+const MERGE_GATE: f64 = 46.0;
+/// The gate for a coasting track, whose covariance already allows for a manoeuvre.
+const REACQUISITION_GATE: f64 = 30.0;
+/// A track that is stale for longer than this merges only with a track that is new.
+const MAX_RECENT_AGE_CYCLES: u64 = 2;
+/// A track counts as new for this many cycles.
+const NEW_TRACK_CYCLES: u64 = 4;
+/// Beyond this age the gate of a coasting track holds too many unrelated targets.
+const MAX_REACQUISITION_AGE_CYCLES: u64 = 90;
+const GRID_CELL_M: f64 = 500.0;
+
+/// A track, predicted to the cycle of the search.
+struct Probe<'a> {
+    id: TrackId,
+    track: &'a TrackState,
+    estimate: Estimate,
+    age_cycles: u64,
+}
+
+impl Probe<'_> {
+    fn compute_variance(&self) -> f64 {
+        self.estimate.position_covariance.trace()
+    }
+}
+
+struct Pair {
+    ids: [TrackId; 2],
+    cost: f64,
+}
+
+impl Registry {
+    /// Merges the tracks that clients have not seen yet with each other and with older tracks.
+    pub(super) fn merge_new_tracks(&mut self, cycle: Cycle) {
+        let probes = self.collect_probes(cycle);
+        let new_probes: Vec<&Probe> = probes.iter().filter(|probe| !probe.track.is_published).collect();
+        let pairs = find_pairs_with(&new_probes, probes.iter(), cycle);
+        self.merge_pairs(pairs);
+    }
+
+    /// Searches all tracks of the last picture.
+    pub(super) fn merge_doubles(&mut self) {
+        let cycle = self.open_cycle - 1;
+        let probes = self.collect_probes(cycle);
+        let (recent, coasting): (Vec<&Probe>, Vec<&Probe>) =
+            probes.iter().partition(|probe| probe.age_cycles <= MAX_RECENT_AGE_CYCLES);
+        let mut pairs = find_pairs_among(&recent, cycle);
+        let neighbours = list_neighbours(&pairs);
+        let new_probes: Vec<&Probe> = recent.into_iter().filter(|probe| is_new(probe.track, cycle)).collect();
+        pairs.extend(find_pairs_with(&new_probes, coasting.into_iter(), cycle));
+        self.merge_pairs(pairs);
+        // The youngest tracks go first, so that the older IDs survive.
+        for (id, neighbour_ids) in neighbours.into_iter().rev() {
+            self.dissolve_track(id, &neighbour_ids, cycle);
+        }
+    }
+
+    fn collect_probes(&self, cycle: Cycle) -> Vec<Probe<'_>> {
+        let probes = self.tracks.iter().filter_map(|(&id, track)| {
+            let data = track.data.as_ref().filter(|_| !track.sources.is_empty())?;
+            let age_cycles = cycle.cycles_since(data.cycle);
+            (age_cycles <= MAX_REACQUISITION_AGE_CYCLES)
+                .then(|| Probe { id, track, estimate: data.predict_to(cycle), age_cycles })
+        });
+        probes.collect()
+    }
+
+    /// Merges the likeliest pairs first, and skips a pair that earlier merges have ruled out.
+    fn merge_pairs(&mut self, mut pairs: Vec<Pair>) {
+        pairs.sort_by(|a, b| a.cost.total_cmp(&b.cost));
+        for pair in pairs {
+            if let [Some(first), Some(second)] = pair.ids.map(|id| self.resolve_label(id))
+                && first != second
+                && can_be_one_target(&self.tracks[&first], &self.tracks[&second])
+            {
+                self.merge_tracks(first, second);
+            }
+        }
+    }
+
+    /// Removes a track that is made of sources that its neighbours lack, such as a third track
+    /// between two targets. No single merge can remove it, because it shares radars with each.
+    fn dissolve_track(&mut self, id: TrackId, neighbour_ids: &[TrackId], cycle: Cycle) {
+        let is_fresh = |track: &&TrackState| track.data.is_some_and(|data| data.cycle >= cycle);
+        let Some(track) = self.tracks.get(&id).filter(is_fresh) else { return };
+        let find_vacancy = |&source: &Source| {
+            let is_vacant = |track: &TrackState| track.sources.iter().all(|other| other.radar != source.radar);
+            let to = *neighbour_ids.iter().find(|id| self.tracks.get(id).filter(is_fresh).is_some_and(is_vacant))?;
+            Some(PendingClaim { source, from: Some(id), to, cycle })
+        };
+        if let Some(claims) = track.live_sources().iter().map(find_vacancy).collect::<Option<Vec<_>>>() {
+            self.move_sources(&claims);
+        }
+    }
+}
+
+fn is_new(track: &TrackState, cycle: Cycle) -> bool {
+    cycle.cycles_since(track.created) <= NEW_TRACK_CYCLES
+}
+
+fn can_be_one_target(first: &TrackState, second: &TrackState) -> bool {
+    let shares_radar = |a: &[Source], b: &[Source]| a.iter().any(|a| b.iter().any(|b| a.radar == b.radar));
+    // A radar may restart a broken track, but what it held at the same time is another target.
+    let resumes = |broken: &TrackState, restarted: &TrackState| {
+        broken.sources_ended.is_some() && broken.data.is_some_and(|data| restarted.created > data.cycle)
+    };
+    !shares_radar(&first.sources, &second.sources) || resumes(first, second) || resumes(second, first)
+}
+
+/// Returns the pair if the two tracks pass the gate.
+fn gate_pair(first: &Probe, second: &Probe, cycle: Cycle) -> Option<Pair> {
+    let (older, newer) = if first.age_cycles >= second.age_cycles { (first, second) } else { (second, first) };
+    let is_coasting = older.age_cycles > MAX_RECENT_AGE_CYCLES;
+    if is_coasting && !(is_new(newer.track, cycle) && newer.age_cycles <= MAX_RECENT_AGE_CYCLES) {
+        return None;
+    }
+    let mut chi_square = compute_distance_squared(&first.estimate, &second.estimate);
+    if is_coasting {
+        chi_square += compute_speed_chi_square(&older.estimate, &newer.estimate);
+    }
+    if chi_square > if is_coasting { REACQUISITION_GATE } else { MERGE_GATE } {
+        return None;
+    }
+    // The normalizing terms of the likelihood keep a vague track from winning over a precise one.
+    let position_volume = first.estimate.position_covariance.add(second.estimate.position_covariance).determinant();
+    let velocity_variance = first.estimate.velocity_variance + second.estimate.velocity_variance;
+    let cost = chi_square + libm::log(position_volume * velocity_variance * velocity_variance);
+    Some(Pair { ids: [first.id, second.id], cost })
+}
+
+/// A turn makes the course of a coasting track uncertain, but changes its speed little.
+fn compute_speed_chi_square(coasting: &Estimate, new: &Estimate) -> f64 {
+    let [old_speed, new_speed] = [coasting, new].map(|estimate| libm::hypot(estimate.velocity_mps[0], estimate.velocity_mps[1]));
+    let sigma_mps = 1.0 + 0.1 * old_speed;
+    (new_speed - old_speed).powi(2) / (sigma_mps * sigma_mps + new.velocity_variance)
+}
+
+fn build_grid(probes: &[&Probe]) -> Grid {
+    Grid::new(GRID_CELL_M, probes.iter().map(|probe| probe.estimate.position_m))
+}
+
+/// Finds each pair once, from the track with the larger variance.
+fn find_pairs_among(probes: &[&Probe], cycle: Cycle) -> Vec<Pair> {
+    let grid = build_grid(probes);
+    let mut pairs = Vec::new();
+    for probe in probes {
+        let radius_m = (2.0 * MERGE_GATE * probe.compute_variance()).sqrt();
+        grid.visit_within(probe.estimate.position_m, radius_m, |index| {
+            let other = probes[index];
+            if (other.compute_variance(), other.id) < (probe.compute_variance(), probe.id) {
+                pairs.extend(gate_pair(probe, other, cycle));
+            }
+        });
+    }
+    pairs
+}
+
+/// Finds the mergeable pairs of one of `indexed` and one of `others`. A pair may come twice.
+fn find_pairs_with<'a>(indexed: &[&Probe], others: impl Iterator<Item = &'a Probe<'a>>, cycle: Cycle) -> Vec<Pair> {
+    let grid = build_grid(indexed);
+    let max_variance = indexed.iter().map(|probe| probe.compute_variance()).fold(0.0, f64::max);
+    let mut pairs = Vec::new();
+    for probe in others {
+        let radius_m = (MERGE_GATE * (probe.compute_variance() + max_variance)).sqrt();
+        grid.visit_within(probe.estimate.position_m, radius_m, |index| {
+            let other = indexed[index];
+            let pair = gate_pair(probe, other, cycle).filter(|_| other.id != probe.id);
+            pairs.extend(pair.filter(|_| can_be_one_target(probe.track, other.track)));
+        });
+    }
+    pairs
+}
+
+/// Returns the tracks with two or more neighbours in the gate, and those neighbours, nearest first.
+fn list_neighbours(pairs: &[Pair]) -> BTreeMap<TrackId, Vec<TrackId>> {
+    let mut sorted: Vec<&Pair> = pairs.iter().collect();
+    sorted.sort_by(|a, b| a.cost.total_cmp(&b.cost));
+    let mut neighbours = BTreeMap::<_, Vec<_>>::new();
+    for &Pair { ids: [first, second], .. } in sorted {
+        neighbours.entry(first).or_default().push(second);
+        neighbours.entry(second).or_default().push(first);
+    }
+    neighbours.retain(|_, ids| ids.len() >= 2);
+    neighbours
+}

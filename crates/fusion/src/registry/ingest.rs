@@ -1,0 +1,127 @@
+//! Takes in cluster reports: refreshes known tracks at once, and queues everything else.
+
+use trackmesh_types::{
+    Claim, ClusterReport, Cycle, LocalPlane, Source, TrackId, TrackKey, TrackOrigin,
+};
+
+use super::{
+    Registry,
+    claims::{PendingClaim, PendingTrack},
+    track::{GeodeticState, TrackData},
+};
+use crate::PlaneTransform;
+
+/// A claim, resolved to its source.
+#[derive(Clone, Copy)]
+struct Member {
+    source: Source,
+    /// The track to which the source is bound.
+    bound_id: Option<TrackId>,
+    /// The head knew `bound_id`, or the label was withheld, so the head's choice overrides it.
+    may_move: bool,
+    is_labelled: bool,
+}
+
+impl Registry {
+    /// Takes in part of a head's report, of the open cycle or of an earlier one.
+    pub fn add_report(&mut self, report: &ClusterReport) {
+        let plane = self.get_or_create_plane(report.origin.into());
+        let transform = PlaneTransform::new(&LocalPlane::new(report.origin.into()), &plane);
+        for track in &report.tracks {
+            let data = TrackData::new(report.cycle, transform.transform_estimate(&track.estimate));
+            let members: Vec<Member> =
+                track.claims.iter().filter_map(|claim| self.resolve_claim(claim, report.cycle)).collect();
+            match track.label {
+                Some(label) => self.add_labelled_track(label, data, &members),
+                None => self.add_unlabelled_track(data, &members),
+            }
+        }
+    }
+
+    /// Stops waiting for the track of `label`, because a radar has ended its source in `cycle`.
+    pub fn add_ended_label(&mut self, label: TrackId, cycle: Cycle) {
+        let id = self.resolve_label(label).filter(|_| cycle >= self.open_cycle);
+        if let Some(track) = id.and_then(|id| self.tracks.get_mut(&id)) {
+            track.stop_waiting(&mut self.progress);
+        }
+    }
+
+    /// Returns `None` for a claim that is obsolete.
+    fn resolve_claim(&mut self, claim: &Claim, cycle: Cycle) -> Option<Member> {
+        let (radar, boot) = (claim.reporter.radar, claim.reporter.boot);
+        self.observe_boot(radar, boot, cycle)?;
+        match claim.key {
+            TrackKey::Unlabelled(number) => {
+                let source = Source { radar, boot, number };
+                let binding = self.find_binding(source);
+                let may_move = binding.is_some_and(|binding| binding.is_withheld);
+                Some(Member { source, bound_id: binding.map(|binding| binding.id), may_move, is_labelled: false })
+            }
+            TrackKey::Labelled(label) => {
+                let id = self.resolve_label(label)?;
+                let source = self.tracks[&id].find_live_source(radar)?;
+                // A head repeats a swap until the radar has its new labels. Applying it twice would undo it.
+                let is_current = self.find_binding(source)?.changed <= claim.reporter.label_version;
+                is_current.then_some(Member { source, bound_id: Some(id), may_move: true, is_labelled: true })
+            }
+        }
+    }
+
+    fn add_labelled_track(&mut self, label: TrackId, data: TrackData, members: &[Member]) {
+        let id = self.refresh_track(label, data).unwrap_or_else(|id| {
+            self.withhold_label(id);
+            id
+        });
+        self.queue_claims(id, data, members);
+    }
+
+    fn add_unlabelled_track(&mut self, data: TrackData, members: &[Member]) {
+        // A source whose label has not reached its radar yet still identifies its track.
+        let known_ids = || members.iter().filter(|member| !member.is_labelled).filter_map(|member| member.bound_id);
+        let count_votes = |id: TrackId| known_ids().filter(|&other| other == id).count();
+        let majority_id = known_ids().min_by_key(|&id| (std::cmp::Reverse(count_votes(id)), id));
+        let conflicting_id = match majority_id.map(|id| self.refresh_track(id, data)) {
+            Some(Ok(id)) => return self.queue_claims(id, data, members),
+            Some(Err(id)) => Some(id),
+            None => None,
+        };
+        let is_free = |member: &&Member| member.may_move || member.bound_id.is_none_or(|id| Some(id) == conflicting_id);
+        let members: Vec<_> = members.iter().filter(is_free).map(|member| (member.source, member.bound_id)).collect();
+        if !members.is_empty() {
+            let origin = members.iter().find_map(|&(_, bound_id)| bound_id).map(TrackOrigin::SplitFrom);
+            self.pending_tracks.push(PendingTrack { data, origin, members });
+            self.progress.new_count += 1;
+        }
+    }
+
+    fn queue_claims(&mut self, id: TrackId, data: TrackData, members: &[Member]) {
+        for member in members {
+            match member.bound_id {
+                Some(bound_id) if !member.may_move => {
+                    if bound_id != id && self.tracks[&bound_id].is_consistent_with(&data) {
+                        // Borrowed data never conflicts.
+                        let _ = self.refresh_track(bound_id, TrackData { is_borrowed: true, ..data });
+                    }
+                }
+                from => self.pending_claims.push(PendingClaim { source: member.source, from, to: id, cycle: data.cycle }),
+            }
+        }
+    }
+
+    /// Adds `data` to the track of `label`. Returns its ID, as an error if the data conflicts.
+    fn refresh_track(&mut self, label: TrackId, data: TrackData) -> Result<TrackId, TrackId> {
+        let Some(track) = self.tracks.get_mut(&label) else {
+            let id = self.adopt_label(label, data.cycle);
+            return self.refresh_track(id, data);
+        };
+        if !track.add_data(data) {
+            return Err(label);
+        }
+        if data.cycle >= self.open_cycle {
+            track.stop_waiting(&mut self.progress);
+            let inputs = self.plane.as_ref().zip(track.data.as_ref());
+            track.geodetic = inputs.map(|(plane, data)| GeodeticState::compute(plane, &data.estimate));
+        }
+        Ok(label)
+    }
+}

@@ -1,0 +1,161 @@
+//! The root merge: the single authority that binds sources to track IDs and builds the picture.
+//!
+//! The root leader and a partition root run the same code. Estimates are taken in as they arrive,
+//! bindings change when a cycle closes, and the search for doubles runs between cycles.
+
+mod bindings;
+mod claims;
+mod doubles;
+mod ingest;
+mod picture;
+mod radars;
+mod track;
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+use trackmesh_types::{
+    Cycle, EndReason, EndedTrack, GeoPoint, LocalPlane, NodeId, Picture, Scope, TrackId, TrackOrigin,
+};
+
+use self::{
+    claims::{PendingClaim, PendingTrack},
+    radars::RadarState,
+    track::TrackState,
+};
+
+/// How many of the tracks that were fresh in the last picture have no newer data yet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    pub expected_count: usize,
+    pub missing_count: usize,
+    /// Cluster tracks without a known ID since the last picture.
+    pub new_count: usize,
+}
+
+/// What a label that names no track stands for.
+#[derive(Clone, Copy, Debug)]
+struct Alias {
+    /// `None` if the track was lost or has expired.
+    target: Option<TrackId>,
+    created: Cycle,
+}
+
+#[derive(Debug)]
+pub struct Registry {
+    scope: Scope,
+    stale_limit_cycles: u64,
+    /// The plane of all estimates, at the first position that the registry was given.
+    plane: Option<LocalPlane>,
+    last_picture_cycle: Option<Cycle>,
+    /// The earliest cycle that the next picture can have.
+    open_cycle: Cycle,
+    next_track_id: TrackId,
+    tracks: BTreeMap<TrackId, TrackState>,
+    radars: BTreeMap<NodeId, RadarState>,
+    aliases: FxHashMap<TrackId, Alias>,
+    /// Published tracks that have ended since the last picture.
+    ended: Vec<EndedTrack>,
+    pending_claims: Vec<PendingClaim>,
+    pending_tracks: Vec<PendingTrack>,
+    progress: Progress,
+}
+
+impl Registry {
+    /// Starts a registry of `scope` from the tracks of `saved`, or empty.
+    pub fn new(scope: Scope, saved: Option<&Picture>, stale_limit_cycles: u64) -> Self {
+        let (last_picture_cycle, next_track_id) = match (scope, saved) {
+            (Scope::Partial { root, since }, _) => (None, TrackId::first_partial(root, since)),
+            (Scope::Global, Some(picture)) => (Some(picture.cycle), picture.next_track_id),
+            (Scope::Global, None) => (None, TrackId(1)),
+        };
+        let mut registry = Self {
+            scope,
+            stale_limit_cycles,
+            plane: None,
+            last_picture_cycle,
+            open_cycle: saved.map_or(Cycle(0), |picture| picture.cycle + 1),
+            next_track_id,
+            tracks: BTreeMap::new(),
+            radars: BTreeMap::new(),
+            aliases: FxHashMap::default(),
+            ended: Vec::new(),
+            pending_claims: Vec::new(),
+            pending_tracks: Vec::new(),
+            progress: Progress::default(),
+        };
+        if let Some(picture) = saved {
+            registry.restore_picture(picture);
+        }
+        registry
+    }
+
+    pub fn scope(&self) -> Scope {
+        self.scope
+    }
+
+    pub fn progress(&self) -> Progress {
+        self.progress
+    }
+
+    /// Merges doubles and drops obsolete state. Call it once after each picture has left.
+    pub fn prepare_next_cycle(&mut self) {
+        self.merge_doubles();
+        self.remove_silent_radars();
+        let oldest_cycle = self.open_cycle - self.stale_limit_cycles;
+        self.aliases.retain(|_, alias| alias.created >= oldest_cycle);
+    }
+
+    fn get_or_create_plane(&mut self, origin: GeoPoint) -> LocalPlane {
+        *self.plane.get_or_insert_with(|| LocalPlane::new(origin))
+    }
+
+    /// Returns the track that `label` stands for, through any merges.
+    fn resolve_label(&self, mut label: TrackId) -> Option<TrackId> {
+        // An alias names a track that existed when it was made and is never reused, so this ends.
+        while !self.tracks.contains_key(&label) {
+            label = self.aliases.get(&label)?.target?;
+        }
+        Some(label)
+    }
+
+    /// Resolves a label that another scope may have issued, and creates its track if needed.
+    ///
+    /// A partition keeps foreign IDs. The global scope issues all of its own.
+    fn adopt_label(&mut self, label: TrackId, cycle: Cycle) -> TrackId {
+        if let Some(id) = self.resolve_label(label) {
+            return id;
+        }
+        if self.scope != Scope::Global && !self.aliases.contains_key(&label) {
+            self.tracks.insert(label, TrackState::new(cycle, None));
+            return label;
+        }
+        let id = self.create_track(cycle, label.is_partial().then_some(TrackOrigin::Replaces(label)));
+        self.aliases.insert(label, Alias { target: Some(id), created: cycle });
+        id
+    }
+
+    fn create_track(&mut self, cycle: Cycle, origin: Option<TrackOrigin>) -> TrackId {
+        let id = self.next_track_id;
+        self.next_track_id = TrackId(id.0 + 1);
+        self.tracks.insert(id, TrackState::new(cycle, origin));
+        id
+    }
+
+    /// Removes a track whose sources are unbound, and records why if clients have seen it.
+    fn remove_track(&mut self, id: TrackId, reason: EndReason) -> Option<TrackState> {
+        let mut track = self.tracks.remove(&id)?;
+        track.stop_waiting(&mut self.progress);
+        let target = match reason {
+            EndReason::Merged { into } => Some(into),
+            EndReason::Lost | EndReason::Expired => None,
+        };
+        if track.is_published {
+            self.ended.push(EndedTrack { id, reason });
+        }
+        if track.is_published || target.is_some() {
+            self.aliases.insert(id, Alias { target, created: self.open_cycle });
+        }
+        Some(track)
+    }
+}

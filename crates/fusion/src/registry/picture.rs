@@ -1,0 +1,170 @@
+//! Converts the registry to a picture, and a saved picture back to a registry.
+
+use std::mem;
+
+use trackmesh_types::{
+    Covariance, Cycle, EndReason, EndedTrack, Estimate, GeoPoint, LocalPlane, Picture, Track, TrackId,
+};
+
+use super::{
+    Alias, Progress, Registry,
+    bindings::Binding,
+    radars::RadarState,
+    track::{GeodeticState, TrackData, TrackState},
+};
+use crate::CovarianceExt;
+
+/// A track stays for this many cycles after its last source has ended, so that it can resume.
+const RESUMPTION_CYCLES: u64 = 5;
+/// A picture holds no velocity or altitude error, so a restored track assumes these.
+const RESTORED_VELOCITY_VARIANCE: f64 = 2.0;
+const RESTORED_ALTITUDE_VARIANCE: f64 = 1e4;
+
+impl Registry {
+    /// Closes `cycle`, which must be later than the cycle of the last picture.
+    pub fn build_picture(&mut self, cycle: Cycle) -> Picture {
+        self.open_cycle = cycle;
+        self.apply_pending_claims();
+        self.merge_new_tracks(cycle);
+        self.end_tracks(cycle);
+        let mut tracks = Vec::with_capacity(self.tracks.len());
+        if let Some(plane) = &self.plane {
+            tracks.extend(self.tracks.iter_mut().filter_map(|(&id, track)| publish_track(plane, id, track, cycle)));
+        }
+        let expected_count = tracks.iter().filter(|track| !track.is_stale()).count();
+        self.progress = Progress { expected_count, missing_count: expected_count, new_count: 0 };
+        self.open_cycle = cycle + 1;
+        Picture {
+            cycle,
+            previous_cycle: self.last_picture_cycle.replace(cycle),
+            scope: self.scope,
+            tracks,
+            ended: self.take_ended_tracks(),
+            radars: self.list_coverage(cycle),
+            next_track_id: self.next_track_id,
+        }
+    }
+
+    fn end_tracks(&mut self, cycle: Cycle) {
+        // The target of a merge stays for one picture, so that clients can follow the merge.
+        let is_merge_target = |id: TrackId| {
+            self.ended.iter().any(|ended| matches!(ended.reason, EndReason::Merged { into } if self.resolve_label(into) == Some(id)))
+        };
+        let ends: Vec<_> = (self.tracks.iter())
+            .filter_map(|(&id, track)| Some((id, find_end_reason(track, cycle, self.stale_limit_cycles)?)))
+            .filter(|&(id, _)| !is_merge_target(id))
+            .collect();
+        for (id, reason) in ends {
+            for source in self.tracks[&id].live_sources().to_vec() {
+                self.unbind_source(source);
+            }
+            self.remove_track(id, reason);
+        }
+    }
+
+    fn take_ended_tracks(&mut self) -> Vec<EndedTrack> {
+        let mut ended = mem::take(&mut self.ended);
+        for track in &mut ended {
+            if let EndReason::Merged { into } = &mut track.reason {
+                *into = self.resolve_label(*into).unwrap_or(*into);
+            }
+        }
+        ended.sort_unstable_by_key(|track| track.id);
+        ended
+    }
+
+    pub(super) fn restore_picture(&mut self, picture: &Picture) {
+        self.radars.extend(picture.radars.iter().map(|radar| (radar.id, RadarState::restore(radar, picture.cycle))));
+        // Fresh tracks go first: a stale one may list an ended source, or one of an earlier boot.
+        let mut tracks: Vec<&Track> = picture.tracks.iter().collect();
+        tracks.sort_by_key(|track| track.age_cycles);
+        tracks.into_iter().for_each(|track| self.restore_track(track, picture.cycle));
+        for ended in &picture.ended {
+            if let EndReason::Merged { into } = ended.reason {
+                self.aliases.insert(ended.id, Alias { target: Some(into), created: picture.cycle });
+            }
+        }
+        let expected_count = picture.tracks.iter().filter(|track| !track.is_stale()).count();
+        self.progress = Progress { expected_count, missing_count: expected_count, new_count: 0 };
+    }
+
+    fn restore_track(&mut self, track: &Track, cycle: Cycle) {
+        let plane = self.get_or_create_plane(track.position.into());
+        let data = restore_data(&plane, track, cycle);
+        let mut state = TrackState {
+            data: Some(data),
+            sources: track.sources.clone(),
+            is_published: true,
+            is_awaited: !track.is_stale(),
+            ..TrackState::new(Cycle(0), None)
+        };
+        for &source in track.sources.iter() {
+            let radar = self.radars.entry(source.radar).or_insert_with(|| RadarState::new(source.boot, cycle));
+            if radar.bindings.is_empty() {
+                radar.boot = source.boot;
+            }
+            if radar.boot == source.boot && !radar.bindings.contains_key(&source.number) {
+                let binding = Binding { id: track.id, first_cycle: Cycle(0), changed: cycle, is_withheld: false };
+                radar.bindings.insert(source.number, binding);
+            } else if state.sources.len() > 1 {
+                state.remove_source(source);
+            } else {
+                state.sources_ended = Some(data.cycle + 1);
+            }
+        }
+        self.tracks.insert(track.id, state);
+    }
+}
+
+fn find_end_reason(track: &TrackState, cycle: Cycle, stale_limit_cycles: u64) -> Option<EndReason> {
+    let Some(data) = track.data.as_ref().filter(|_| !track.sources.is_empty()) else {
+        // Clients have not seen this track, so the reason goes nowhere.
+        let last_cycle = track.data.map_or(track.created, |data| data.cycle);
+        return (cycle.cycles_since(last_cycle) > RESUMPTION_CYCLES).then_some(EndReason::Lost);
+    };
+    let age_cycles = cycle.cycles_since(data.cycle);
+    if age_cycles > RESUMPTION_CYCLES && track.sources_ended.is_some_and(|ended| cycle >= ended + RESUMPTION_CYCLES) {
+        return Some(EndReason::Lost);
+    }
+    (age_cycles > stale_limit_cycles).then_some(EndReason::Expired)
+}
+
+fn publish_track(plane: &LocalPlane, id: TrackId, track: &mut TrackState, cycle: Cycle) -> Option<Track> {
+    let data = track.data.as_ref().filter(|_| !track.sources.is_empty())?;
+    let estimate = data.predict_to(cycle);
+    let converted = track.geodetic.filter(|_| data.cycle == cycle);
+    let GeodeticState { position, velocity_dm_s } = converted.unwrap_or_else(|| GeodeticState::compute(plane, &estimate));
+    track.is_published = true;
+    track.is_awaited = data.cycle >= cycle;
+    Some(Track {
+        id,
+        domain: estimate.domain,
+        position,
+        velocity_dm_s,
+        altitude_m: estimate.altitude_m.map(|altitude_m| altitude_m.round() as i32),
+        accuracy_m: (estimate.position_covariance.trace().sqrt().round() as u32).max(1),
+        age_cycles: cycle.cycles_since(data.cycle) as u32,
+        sources: track.sources.clone(),
+        origin: track.origin.take(),
+    })
+}
+
+/// Returns data that predicts to the position that `track` has in the picture of `cycle`.
+fn restore_data(plane: &LocalPlane, track: &Track, cycle: Cycle) -> TrackData {
+    let point = GeoPoint::from(track.position).to_ecef();
+    let (position_m, age_s) = (plane.project(point), f64::from(track.age_cycles));
+    let velocity_mps = plane.map_axes_at(point).apply(track.velocity_mps());
+    let mut estimate = Estimate {
+        domain: track.domain,
+        position_m: [0, 1].map(|axis| position_m[axis] - age_s * velocity_mps[axis]),
+        velocity_mps,
+        altitude_m: track.altitude_m.map(f64::from),
+        position_covariance: Covariance::default(),
+        velocity_variance: RESTORED_VELOCITY_VARIANCE,
+        altitude_variance: RESTORED_ALTITUDE_VARIANCE,
+    };
+    let variance = f64::from(track.accuracy_m).powi(2);
+    let prediction_variance = crate::add_prediction_error(&estimate, age_s).position_covariance.trace();
+    estimate.position_covariance = Covariance::default().add_isotropic((variance - prediction_variance).max(variance / 100.0) / 2.0);
+    TrackData::new(cycle - track.age_cycles.into(), estimate)
+}

@@ -1,0 +1,232 @@
+//! What the registry knows of each radar, and the root's side of the label exchange.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+use trackmesh_types::{
+    BiasEstimate, Boot, Cycle, GeoPoint, NetworkTotals, NodeId, RadarCoverage, RadarHealth,
+    RadarStatus, Source, TrackId, TrackNumber,
+};
+
+use super::{Registry, bindings::Binding, claims::PendingClaim};
+use crate::sync::{LabelCursor, LabelUpdate, SensorState, SyncRequest, compute_label_digest};
+
+/// The radar asks for the rest at once, so a large table flows at the pace of its links.
+const MAX_CHANGES_PER_UPDATE: usize = 1000;
+/// A radar that was heard within this many cycles counts toward the totals.
+const ACTIVE_CYCLES: u64 = 2;
+/// How long a sign of two nodes with one ID keeps the alarm raised.
+const DUPLICATE_ALARM_CYCLES: u64 = 30;
+const MAX_MOVEMENT_PER_CYCLE_M: f64 = 1000.0;
+
+#[derive(Debug)]
+pub struct RadarState {
+    pub boot: Boot,
+    pub bindings: BTreeMap<TrackNumber, Binding>,
+    /// The newest cycle of a request or a claim of this boot.
+    heard_cycle: Cycle,
+    /// The cycle of the newest request. Every end up to it is known.
+    pub sync_cycle: Cycle,
+    sync_sequence: u32,
+    sensor: Option<SensorState>,
+    /// The cycle of each end in the newest request, which voids claims that arrive late.
+    recent_ends: FxHashMap<TrackNumber, Cycle>,
+    duplicate_alarm_until: Cycle,
+}
+
+impl RadarState {
+    pub fn new(boot: Boot, heard_cycle: Cycle) -> Self {
+        Self {
+            boot,
+            bindings: BTreeMap::new(),
+            heard_cycle,
+            sync_cycle: Cycle(0),
+            sync_sequence: 0,
+            sensor: None,
+            recent_ends: FxHashMap::default(),
+            duplicate_alarm_until: Cycle(0),
+        }
+    }
+
+    pub fn restore(coverage: &RadarCoverage, cycle: Cycle) -> Self {
+        let health = RadarHealth { feed_ok: coverage.feed_ok, ..RadarHealth::default() };
+        let sensor = SensorState { position: coverage.position, range_m: coverage.range_m, track_count: 0, health };
+        let sync_cycle = cycle - (u64::from(coverage.age_cycles) + 1);
+        Self { sync_cycle, sensor: Some(sensor), ..Self::new(0, sync_cycle) }
+    }
+
+    pub fn has_ended_since(&self, number: TrackNumber, cycle: Cycle) -> bool {
+        self.recent_ends.get(&number).is_some_and(|&end_cycle| end_cycle > cycle)
+    }
+
+    /// Returns whether `request` comes from another position than the last request of its cycle.
+    fn is_other_node(&self, request: &SyncRequest) -> bool {
+        let to_point = |sensor: SensorState| GeoPoint::from(sensor.position).to_ecef();
+        let positions = self.sensor.map(to_point).zip(request.sensor.map(to_point));
+        request.cycle == self.sync_cycle && positions.is_some_and(|(a, b)| a.distance_m(b) > MAX_MOVEMENT_PER_CYCLE_M)
+    }
+
+    fn compute_age_cycles(&self, cycle: Cycle) -> u32 {
+        cycle.cycles_since(self.sync_cycle + 1) as u32
+    }
+
+    /// Returns the changes after `cursor` that the picture of `version` shows, oldest first.
+    fn list_changes(&self, cursor: Option<LabelCursor>, version: Cycle) -> Vec<(LabelCursor, Option<TrackId>)> {
+        let mut changes: Vec<_> = (self.bindings.iter())
+            .map(|(&number, binding)| (LabelCursor { changed: binding.changed, number }, binding.get_label()))
+            .filter(|&(position, _)| Some(position) > cursor && position.changed <= version)
+            .collect();
+        changes.sort_unstable();
+        changes
+    }
+}
+
+impl Registry {
+    /// Takes in a request of `radar`. The reply discloses only IDs of pictures up to `version`.
+    pub fn handle_sync(&mut self, radar: NodeId, request: &SyncRequest, version: Cycle) -> Option<LabelUpdate> {
+        let is_foreign = request.scope != Some(self.scope);
+        if is_foreign && request.upload.is_none() {
+            return None;
+        }
+        self.record_request(radar, request)?;
+        if let Some(labels) = &request.upload {
+            self.adopt_upload(radar, request, labels, is_foreign);
+        }
+        let state = &self.radars[&radar];
+        let mut changes = state.list_changes(request.cursor.filter(|_| request.upload.is_none()), version);
+        if let Some(labels) = &request.upload {
+            let uploaded: FxHashMap<_, _> = labels.iter().copied().collect();
+            changes.retain(|(position, label)| uploaded.get(&position.number) != label.as_ref());
+        }
+        let is_truncated = changes.len() > MAX_CHANGES_PER_UPDATE;
+        changes.truncate(MAX_CHANGES_PER_UPDATE);
+        let is_complete = !is_truncated && state.bindings.values().all(|binding| binding.changed <= version);
+        let labels = state.bindings.iter().filter_map(|(&number, binding)| Some((number, binding.get_label()?)));
+        Some(LabelUpdate {
+            sequence: request.sequence,
+            scope: self.scope,
+            version,
+            continuation: changes.last().map(|&(position, _)| position).filter(|_| is_truncated),
+            changes: changes.into_iter().map(|(position, label)| (position.number, label)).collect(),
+            digest: is_complete.then(|| compute_label_digest(labels)),
+        })
+    }
+
+    /// Returns the totals of the radars that were heard lately. The caller counts the heads.
+    pub fn compute_totals(&self, cycle: Cycle) -> NetworkTotals {
+        let is_active = |radar: &&RadarState| cycle.cycles_since(radar.sync_cycle) <= ACTIVE_CYCLES;
+        let count_tracks = |radar: &RadarState| radar.sensor.map_or(0, |sensor| sensor.track_count).max(radar.bindings.len() as u32);
+        let counts = self.radars.values().filter(is_active).map(count_tracks).filter(|&count| count > 0);
+        NetworkTotals { radar_count: counts.clone().count() as u32, track_count: counts.fold(0, u32::saturating_add), head_count: 0 }
+    }
+
+    /// Returns the status of each radar. The caller adds the bias and the residual.
+    pub fn list_radar_statuses(&self, cycle: Cycle) -> Vec<RadarStatus> {
+        let statuses = self.radars.iter().filter_map(|(&id, radar)| {
+            let sensor = radar.sensor?;
+            let is_unconfirmed = |binding: &&Binding| self.tracks[&binding.id].sources.len() == 1;
+            let unconfirmed_count = radar.bindings.values().filter(is_unconfirmed).count();
+            Some(RadarStatus {
+                id,
+                position: GeoPoint::from(sensor.position),
+                age_cycles: radar.compute_age_cycles(cycle),
+                track_count: sensor.track_count,
+                health: sensor.health,
+                bias: BiasEstimate::default(),
+                residual_m: 0.0,
+                unconfirmed_share: unconfirmed_count as f32 / radar.bindings.len().max(1) as f32,
+                duplicate_id: cycle < radar.duplicate_alarm_until,
+            })
+        });
+        statuses.collect()
+    }
+
+    pub(super) fn list_coverage(&self, cycle: Cycle) -> Vec<RadarCoverage> {
+        let coverage = self.radars.iter().filter_map(|(&id, radar)| {
+            let SensorState { position, range_m, health, .. } = radar.sensor?;
+            Some(RadarCoverage { id, position, range_m, age_cycles: radar.compute_age_cycles(cycle), feed_ok: health.feed_ok })
+        });
+        coverage.collect()
+    }
+
+    /// Notes that `boot` of `radar` ran in `cycle`. Returns `None` if another boot has replaced it.
+    pub(super) fn observe_boot(&mut self, radar: NodeId, boot: Boot, cycle: Cycle) -> Option<()> {
+        let state = self.radars.entry(radar).or_insert_with(|| RadarState::new(boot, cycle));
+        if state.boot == boot {
+            state.heard_cycle = state.heard_cycle.max(cycle);
+            return Some(());
+        }
+        if (cycle, boot) < (state.heard_cycle, state.boot) {
+            return None;
+        }
+        let sources: Vec<_> = state.bindings.keys().map(|&number| Source { radar, boot: state.boot, number }).collect();
+        sources.into_iter().for_each(|source| self.end_source(source, cycle));
+        let state = self.radars.get_mut(&radar)?;
+        (state.boot, state.heard_cycle, state.sync_sequence) = (boot, cycle, 0);
+        state.recent_ends.clear();
+        Some(())
+    }
+
+    /// Forgets a radar that has been silent for the stale limit, except as a track's last source.
+    pub(super) fn remove_silent_radars(&mut self) {
+        let oldest_cycle = self.open_cycle - self.stale_limit_cycles;
+        let silent_radars = self.radars.iter().filter(|(_, state)| state.heard_cycle < oldest_cycle);
+        let sources: Vec<Source> = silent_radars
+            .flat_map(|(&radar, state)| state.bindings.keys().map(move |&number| Source { radar, boot: state.boot, number }))
+            .collect();
+        for source in sources {
+            if self.find_binding(source).is_some_and(|binding| self.tracks[&binding.id].sources.len() > 1) {
+                self.unbind_source(source);
+            }
+        }
+        self.radars.retain(|_, state| state.heard_cycle >= oldest_cycle || !state.bindings.is_empty());
+    }
+
+    /// Records the state and the ends of the radar. Returns `None` for an obsolete request.
+    fn record_request(&mut self, radar: NodeId, request: &SyncRequest) -> Option<()> {
+        if let Some(state) = self.radars.get_mut(&radar).filter(|state| state.is_other_node(request)) {
+            state.duplicate_alarm_until = request.cycle + DUPLICATE_ALARM_CYCLES;
+        }
+        self.observe_boot(radar, request.boot, request.cycle)?;
+        let state = self.radars.get_mut(&radar)?;
+        if (request.cycle, request.sequence) < (state.sync_cycle, state.sync_sequence) {
+            return None;
+        }
+        (state.sync_cycle, state.sync_sequence) = (request.cycle, request.sequence);
+        state.sensor = request.sensor.or(state.sensor);
+        let ends = request.ended.iter().map(|end| (end.number, request.cycle - end.cycles_ago.into()));
+        state.recent_ends = ends.clone().collect();
+        for (number, end_cycle) in ends {
+            let source = Source { radar, boot: request.boot, number };
+            // A binding from `end_cycle` on is that of a new track with the same number.
+            if self.find_binding(source).is_some_and(|binding| binding.first_cycle < end_cycle) {
+                self.end_source(source, end_cycle);
+            }
+        }
+        Some(())
+    }
+
+    /// Binds the sources that the registry does not know. Labels from another scope are newer
+    /// than the registry's bindings, so they also move known sources.
+    fn adopt_upload(&mut self, radar: NodeId, request: &SyncRequest, labels: &[(TrackNumber, TrackId)], is_foreign: bool) {
+        let mut claims = Vec::new();
+        for &(number, label) in labels {
+            let source = Source { radar, boot: request.boot, number };
+            let from = self.find_binding(source).map(|binding| binding.id);
+            // A partition gives its own ID to a source whose global label had not arrived.
+            if from.is_none() || (is_foreign && from != Some(label) && !label.is_partial()) {
+                let to = self.adopt_label(label, request.cycle);
+                claims.push(PendingClaim { source, from, to, cycle: request.cycle });
+            }
+        }
+        self.apply_claims(claims);
+        let open_cycle = self.open_cycle;
+        for &(number, label) in labels {
+            let binding = self.find_binding_mut(Source { radar, boot: request.boot, number });
+            // The radar has this label already, so no later update needs to repeat it.
+            if let Some(binding) = binding.filter(|binding| binding.changed == open_cycle && binding.get_label() == Some(label)) {
+                binding.changed = Cycle(0);
+            }
+        }
+    }
+}
