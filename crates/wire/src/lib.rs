@@ -1,8 +1,10 @@
 //! Binary encodings of reports, messages and pictures.
 
 pub mod bits;
+mod picture;
 mod report;
 
+pub use picture::*;
 pub use report::*;
 
 /// The first byte of every message between the clustering logic of two nodes.

@@ -1,0 +1,275 @@
+//! A block of consecutive tracks, stored as columns of residuals against dead reckoning.
+//!
+//! A block can be parsed without the base picture, so one track decodes from its own base alone.
+
+use std::sync::Arc;
+
+use trackmesh_types::{Domain, FixedPoint, NodeId, Source, Track, TrackId, TrackOrigin};
+
+use super::{
+    alignment::{
+        Alignment, MAX_LIST_LENGTH, Provenance, convert_gaps_to_indexes, convert_indexes_to_gaps,
+        trace_items,
+    },
+    column::{decode_residual, encode_residual, read_column, write_column},
+};
+use crate::{
+    DecodeError,
+    bits::{BitReader, BitWriter},
+};
+
+pub const TRACKS_PER_BLOCK: usize = 256;
+
+const EAST_VELOCITY: usize = 0;
+const NORTH_VELOCITY: usize = 1;
+const LATITUDE: usize = 2;
+const LONGITUDE: usize = 3;
+const ALTITUDE: usize = 4;
+const ACCURACY: usize = 5;
+const AGE: usize = 6;
+const FLAGS: usize = 7;
+const REMOVED_SOURCE_COUNT: usize = 8;
+const INSERTED_SOURCE_COUNT: usize = 9;
+const COLUMN_COUNT: usize = 10;
+
+const DOMAIN_CHANGED: u64 = 1;
+const ALTITUDE_PRESENCE_CHANGED: u64 = 2;
+const SPLIT_FROM: u64 = 4;
+const REPLACES: u64 = 8;
+
+const TRACK_NUMBER_WIDTH: u32 = 16;
+
+/// Returns the base of a track that the base picture lacks.
+pub fn create_blank_track(id: TrackId) -> Track {
+    Track {
+        id,
+        domain: Domain::Surface,
+        position: FixedPoint::default(),
+        velocity_dm_s: [0, 0],
+        altitude_m: None,
+        accuracy_m: 0,
+        age_cycles: 0,
+        sources: Arc::default(),
+        origin: None,
+    }
+}
+
+/// Returns the predicted latitude and longitude, from the mean of the old and the new velocity.
+///
+/// Only basic IEEE 754 operations occur, so every machine computes the same prediction.
+#[inline]
+fn predict_position(base: &Track, velocity_dm_s: [i16; 2], elapsed_cycles: u32) -> [i64; 2] {
+    const DECIMETRES_PER_UNIT: f32 = 11.13;
+    const RADIANS_PER_UNIT: f32 = 1.745_329_3e-7;
+    let scale = elapsed_cycles as f32 * (0.5 / DECIMETRES_PER_UNIT);
+    let [east, north] = [0, 1]
+        .map(|axis| (f32::from(base.velocity_dm_s[axis]) + f32::from(velocity_dm_s[axis])) * scale);
+    let latitude = base.position.lat_e5 as f32 * RADIANS_PER_UNIT;
+    let square = latitude * latitude;
+    let cosine = 1.0 + square * (-0.5 + square * (1.0 / 24.0 - square * (1.0 / 750.0)));
+    [
+        i64::from(base.position.lat_e5) + i64::from(north as i32),
+        i64::from(base.position.lon_e5) + i64::from((east / cosine.max(0.01)) as i32),
+    ]
+}
+
+/// A fresh track is predicted to stay fresh, and a stale one to stay stale.
+#[inline]
+pub fn predict_age(base_age_cycles: u32, elapsed_cycles: u32) -> i64 {
+    if base_age_cycles == 0 { 0 } else { i64::from(base_age_cycles) + i64::from(elapsed_cycles) }
+}
+
+#[derive(Debug, Default)]
+pub struct Block {
+    /// One value for each track.
+    columns: [Vec<u64>; COLUMN_COUNT],
+    /// The edits of all tracks in order, as gaps.
+    source_edits: Alignment,
+    inserted_sources: Vec<Source>,
+    origin_ids: Vec<u64>,
+    cursor: Cursor,
+}
+
+/// The offsets of the next track to decode.
+#[derive(Debug, Default)]
+struct Cursor {
+    row: usize,
+    removed_offset: usize,
+    inserted_offset: usize,
+    origin_offset: usize,
+}
+
+impl Block {
+    #[inline]
+    pub fn push_track(&mut self, track: &Track, base: &Track, elapsed_cycles: u32) {
+        let [latitude, longitude] = predict_position(base, track.velocity_dm_s, elapsed_cycles);
+        let mut row = [0; COLUMN_COUNT];
+        row[EAST_VELOCITY] = encode_residual(track.velocity_dm_s[0], base.velocity_dm_s[0].into());
+        row[NORTH_VELOCITY] = encode_residual(track.velocity_dm_s[1], base.velocity_dm_s[1].into());
+        row[LATITUDE] = encode_residual(track.position.lat_e5, latitude);
+        row[LONGITUDE] = encode_residual(track.position.lon_e5, longitude);
+        row[ALTITUDE] =
+            encode_residual(track.altitude_m.unwrap_or(0), base.altitude_m.unwrap_or(0).into());
+        row[ACCURACY] = encode_residual(track.accuracy_m, base.accuracy_m.into());
+        row[AGE] = encode_residual(track.age_cycles, predict_age(base.age_cycles, elapsed_cycles));
+        row[FLAGS] = (u64::from(track.domain != base.domain) * DOMAIN_CHANGED)
+            | (u64::from(track.altitude_m.is_some() != base.altitude_m.is_some())
+                * ALTITUDE_PRESENCE_CHANGED);
+        if let Some(origin) = track.origin {
+            let (flag, id) = match origin {
+                TrackOrigin::SplitFrom(id) => (SPLIT_FROM, id),
+                TrackOrigin::Replaces(id) => (REPLACES, id),
+            };
+            row[FLAGS] |= flag;
+            self.origin_ids.push(id.0);
+        }
+        if !Arc::ptr_eq(&track.sources, &base.sources) {
+            [row[REMOVED_SOURCE_COUNT], row[INSERTED_SOURCE_COUNT]] =
+                self.push_source_edit(&track.sources, &base.sources);
+        }
+        for (column, value) in self.columns.iter_mut().zip(row) {
+            column.push(value);
+        }
+    }
+
+    /// Returns the numbers of removed and of inserted sources.
+    fn push_source_edit(&mut self, sources: &[Source], base: &[Source]) -> [u64; 2] {
+        let edits = &mut self.source_edits;
+        let (removed_offset, inserted_offset) = (edits.removed.len(), edits.inserted.len());
+        edits.append_edit(base, sources, |&source| source);
+        let inserted = &mut edits.inserted[inserted_offset..];
+        self.inserted_sources.extend(inserted.iter().map(|&index| sources[index as usize]));
+        [&mut edits.removed[removed_offset..], inserted].map(|indexes| {
+            convert_indexes_to_gaps(indexes);
+            indexes.len() as u64
+        })
+    }
+
+    /// Writes the pushed tracks, and empties the block.
+    pub fn flush(&mut self, writer: &mut BitWriter) {
+        let mut previous_boot = 0;
+        let encode_boot = |source: &Source| {
+            encode_residual(source.boot, std::mem::replace(&mut previous_boot, source.boot.into()))
+        };
+        let mut boots = self.inserted_sources.iter().map(encode_boot).collect();
+        let mut radars = self.inserted_sources.iter().map(|source| source.radar.0.into()).collect();
+        let Alignment { removed, inserted } = &mut self.source_edits;
+        let lists = [&mut self.origin_ids, removed, inserted, &mut radars, &mut boots];
+        for column in self.columns.iter_mut().chain(lists) {
+            write_column(writer, column);
+            column.clear();
+        }
+        for source in self.inserted_sources.drain(..) {
+            writer.write_bits(source.number.into(), TRACK_NUMBER_WIDTH);
+        }
+    }
+
+    /// Replaces this block with the `track_count` tracks that `bytes` hold.
+    pub fn parse(&mut self, bytes: &[u8], track_count: usize) -> Result<(), DecodeError> {
+        let reader = &mut BitReader::new(bytes);
+        for column in &mut self.columns {
+            read_column(reader, track_count, column)?;
+        }
+        let [removed_count, inserted_count] = [REMOVED_SOURCE_COUNT, INSERTED_SOURCE_COUNT]
+            .map(|column| self.columns[column].iter().fold(0u64, |a, &b| a.saturating_add(b)));
+        if removed_count > MAX_LIST_LENGTH as u64 || inserted_count > bytes.len() as u64 / 2 {
+            return Err(DecodeError::InvalidField("source count"));
+        }
+        let origin_count = self.columns[FLAGS].iter().filter(|&&flags| has_origin(flags)).count();
+        read_column(reader, origin_count, &mut self.origin_ids)?;
+        read_column(reader, removed_count as usize, &mut self.source_edits.removed)?;
+        read_column(reader, inserted_count as usize, &mut self.source_edits.inserted)?;
+        let (mut radars, mut boots) = (Vec::new(), Vec::new());
+        read_column(reader, inserted_count as usize, &mut radars)?;
+        read_column(reader, inserted_count as usize, &mut boots)?;
+        self.inserted_sources.clear();
+        let mut boot = 0u32;
+        for (radar, boot_residual) in radars.into_iter().zip(boots) {
+            boot = decode_residual(boot_residual, boot.into()) as u32;
+            let number = reader.read_bits(TRACK_NUMBER_WIDTH)? as u16;
+            self.inserted_sources.push(Source { radar: NodeId(radar as u16), boot, number });
+        }
+        self.cursor = Cursor::default();
+        Ok(())
+    }
+
+    /// Moves past the next parsed track.
+    #[inline]
+    pub fn skip_track(&mut self) {
+        let cursor = &mut self.cursor;
+        cursor.removed_offset += self.columns[REMOVED_SOURCE_COUNT][cursor.row] as usize;
+        cursor.inserted_offset += self.columns[INSERTED_SOURCE_COUNT][cursor.row] as usize;
+        cursor.origin_offset += usize::from(has_origin(self.columns[FLAGS][cursor.row]));
+        cursor.row += 1;
+    }
+
+    /// Decodes the next parsed track.
+    #[inline]
+    pub fn pop_track(&mut self, base: &Track, elapsed_cycles: u32) -> Result<Track, DecodeError> {
+        let row: [u64; COLUMN_COUNT] =
+            std::array::from_fn(|column| self.columns[column][self.cursor.row]);
+        let sources = match [row[REMOVED_SOURCE_COUNT], row[INSERTED_SOURCE_COUNT]] {
+            [0, 0] => Arc::clone(&base.sources),
+            [removed, inserted] => {
+                self.apply_source_edit(&base.sources, removed as usize, inserted as usize)?
+            }
+        };
+        let velocity_dm_s = [
+            decode_residual(row[EAST_VELOCITY], base.velocity_dm_s[0].into()) as i16,
+            decode_residual(row[NORTH_VELOCITY], base.velocity_dm_s[1].into()) as i16,
+        ];
+        let [latitude, longitude] = predict_position(base, velocity_dm_s, elapsed_cycles);
+        let flags = row[FLAGS];
+        let is_air = (base.domain == Domain::Air) != (flags & DOMAIN_CHANGED != 0);
+        let has_altitude = base.altitude_m.is_some() != (flags & ALTITUDE_PRESENCE_CHANGED != 0);
+        let altitude_m = decode_residual(row[ALTITUDE], base.altitude_m.unwrap_or(0).into()) as i32;
+        let origin = has_origin(flags).then(|| {
+            let id = TrackId(self.origin_ids[self.cursor.origin_offset]);
+            if flags & REPLACES != 0 {
+                TrackOrigin::Replaces(id)
+            } else {
+                TrackOrigin::SplitFrom(id)
+            }
+        });
+        self.skip_track();
+        Ok(Track {
+            id: base.id,
+            domain: if is_air { Domain::Air } else { Domain::Surface },
+            position: FixedPoint {
+                lat_e5: decode_residual(row[LATITUDE], latitude) as i32,
+                lon_e5: decode_residual(row[LONGITUDE], longitude) as i32,
+            },
+            velocity_dm_s,
+            altitude_m: has_altitude.then_some(altitude_m),
+            accuracy_m: decode_residual(row[ACCURACY], base.accuracy_m.into()) as u32,
+            age_cycles: decode_residual(row[AGE], predict_age(base.age_cycles, elapsed_cycles))
+                as u32,
+            sources,
+            origin,
+        })
+    }
+
+    fn apply_source_edit(
+        &mut self,
+        base: &[Source],
+        removed_count: usize,
+        inserted_count: usize,
+    ) -> Result<Arc<[Source]>, DecodeError> {
+        let Cursor { removed_offset, inserted_offset, .. } = self.cursor;
+        let removed = &mut self.source_edits.removed[removed_offset..][..removed_count];
+        convert_gaps_to_indexes(removed, base.len())?;
+        let length = base.len() - removed_count + inserted_count;
+        let inserted = &mut self.source_edits.inserted[inserted_offset..][..inserted_count];
+        convert_gaps_to_indexes(inserted, length)?;
+        let get_source = |provenance| match provenance {
+            Provenance::Kept(index) => base[index],
+            Provenance::Inserted(index) => self.inserted_sources[inserted_offset + index],
+        };
+        Ok(trace_items(removed, inserted, length).map(get_source).collect())
+    }
+}
+
+#[inline]
+fn has_origin(flags: u64) -> bool {
+    flags & (SPLIT_FROM | REPLACES) != 0
+}

@@ -1,0 +1,123 @@
+//! The first section of an encoded picture: everything except its radars and track states.
+
+use trackmesh_types::{Cycle, EndReason, EndedTrack, NodeId, Picture, Scope, TrackId};
+
+use super::alignment::{IdEdit, read_list_length};
+use crate::{
+    DecodeError,
+    bits::{BitReader, BitWriter},
+};
+
+/// What can be read of an encoded picture without its base.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PictureHeader {
+    pub cycle: Cycle,
+    pub scope: Scope,
+    /// `None` in a keyframe.
+    pub base_cycle: Option<Cycle>,
+}
+
+impl PictureHeader {
+    pub(super) fn count_elapsed_cycles(&self) -> u32 {
+        let elapsed = self.base_cycle.map_or(0, |base_cycle| self.cycle.cycles_since(base_cycle));
+        u32::try_from(elapsed).unwrap_or(u32::MAX)
+    }
+
+    pub(super) fn read(reader: &mut BitReader) -> Result<Self, DecodeError> {
+        let cycle = Cycle(reader.read_exp_golomb()?);
+        let base_cycle = read_earlier_cycle(reader, cycle)?;
+        let scope = match read_earlier_cycle(reader, cycle)? {
+            None => Scope::Global,
+            Some(since) => Scope::Partial { root: NodeId(reader.read_integer("root")?), since },
+        };
+        Ok(Self { cycle, scope, base_cycle })
+    }
+
+    fn write(&self, writer: &mut BitWriter) {
+        writer.write_exp_golomb(self.cycle.0);
+        write_earlier_cycle(writer, self.cycle, self.base_cycle);
+        match self.scope {
+            Scope::Global => write_earlier_cycle(writer, self.cycle, None),
+            Scope::Partial { root, since } => {
+                write_earlier_cycle(writer, self.cycle, Some(since));
+                writer.write_exp_golomb(root.0.into());
+            }
+        }
+    }
+}
+
+pub struct Outline {
+    pub header: PictureHeader,
+    pub previous_cycle: Option<Cycle>,
+    pub next_track_id: TrackId,
+    pub ended: Vec<EndedTrack>,
+    pub track_edit: IdEdit,
+}
+
+impl Outline {
+    pub fn compute(picture: &Picture, base: Option<&Picture>) -> Self {
+        let base_tracks = base.map_or(&[][..], |base| &base.tracks);
+        let base_cycle = base.map(|base| base.cycle);
+        Self {
+            header: PictureHeader { cycle: picture.cycle, scope: picture.scope, base_cycle },
+            previous_cycle: picture.previous_cycle,
+            next_track_id: picture.next_track_id,
+            ended: picture.ended.clone(),
+            track_edit: IdEdit::compute(base_tracks, &picture.tracks, |track| track.id.0),
+        }
+    }
+
+    pub fn write(&self, writer: &mut BitWriter) {
+        self.header.write(writer);
+        write_earlier_cycle(writer, self.header.cycle, self.previous_cycle);
+        writer.write_exp_golomb(self.next_track_id.0);
+        writer.write_exp_golomb(self.ended.len() as u64);
+        let mut previous_id = 0;
+        for &EndedTrack { id, reason } in &self.ended {
+            writer.write_exp_golomb(id.0.wrapping_sub(previous_id));
+            previous_id = id.0;
+            match reason {
+                EndReason::Lost => writer.write_exp_golomb(0),
+                EndReason::Expired => writer.write_exp_golomb(1),
+                EndReason::Merged { into } => {
+                    writer.write_exp_golomb(2);
+                    writer.write_exp_golomb(into.0);
+                }
+            }
+        }
+        self.track_edit.write(writer);
+    }
+
+    pub fn read(reader: &mut BitReader) -> Result<Self, DecodeError> {
+        let header = PictureHeader::read(reader)?;
+        let previous_cycle = read_earlier_cycle(reader, header.cycle)?;
+        let next_track_id = TrackId(reader.read_exp_golomb()?);
+        let mut ended = Vec::new();
+        let mut id = 0u64;
+        for _ in 0..read_list_length(reader)? {
+            id = id.wrapping_add(reader.read_exp_golomb()?);
+            let reason = match reader.read_exp_golomb()? {
+                0 => EndReason::Lost,
+                1 => EndReason::Expired,
+                2 => EndReason::Merged { into: TrackId(reader.read_exp_golomb()?) },
+                _ => return Err(DecodeError::InvalidField("end reason")),
+            };
+            ended.push(EndedTrack { id: TrackId(id), reason });
+        }
+        Ok(Self { header, previous_cycle, next_track_id, ended, track_edit: IdEdit::read(reader)? })
+    }
+}
+
+fn write_earlier_cycle(writer: &mut BitWriter, cycle: Cycle, earlier: Option<Cycle>) {
+    writer.write_bool(earlier.is_some());
+    if let Some(earlier) = earlier {
+        writer.write_exp_golomb(cycle.0.wrapping_sub(earlier.0));
+    }
+}
+
+fn read_earlier_cycle(reader: &mut BitReader, cycle: Cycle) -> Result<Option<Cycle>, DecodeError> {
+    if !reader.read_bool()? {
+        return Ok(None);
+    }
+    Ok(Some(Cycle(cycle.0.wrapping_sub(reader.read_exp_golomb()?))))
+}

@@ -1,0 +1,158 @@
+use proptest::{collection::vec, option, prelude::*, test_runner::RngSeed};
+use trackmesh_types::*;
+
+use super::*;
+
+fn generate_chain(picture_count: u64, track_count: usize) -> Vec<Picture> {
+    let mut pictures: Vec<Picture> = Vec::new();
+    for index in 0..picture_count {
+        let cycle = Cycle(1_800_000_000 + index);
+        pictures.push(generate_sample_picture(pictures.last(), cycle, track_count, 1));
+    }
+    pictures
+}
+
+/// Returns a keyframe of the first picture, and a delta for each later one.
+fn encode_chain(pictures: &[Picture]) -> Vec<Vec<u8>> {
+    let bases = [None].into_iter().chain(pictures.iter().map(Some));
+    pictures.iter().zip(bases).map(|(picture, base)| encode_picture(picture, base)).collect()
+}
+
+/// Small IDs recur between pictures, and large ones test the limits.
+fn any_id() -> impl Strategy<Value = TrackId> {
+    prop_oneof![4 => 0..12u64, 1 => any::<u64>()].prop_map(TrackId)
+}
+
+fn any_position() -> impl Strategy<Value = FixedPoint> {
+    any::<(i32, i32)>().prop_map(|(lat_e5, lon_e5)| FixedPoint { lat_e5, lon_e5 })
+}
+
+prop_compose! {
+    fn any_track()(
+        id in any_id(),
+        position in any_position(),
+        (is_air, velocity_dm_s, altitude_m, accuracy_m, age_cycles) in any::<(bool, _, _, _, _)>(),
+        sources in vec(prop_oneof![(0..3u16, 0..2u32, 0..2u16), any::<(u16, u32, u16)>()], 0..5),
+        origin in option::of(prop_oneof![
+            any_id().prop_map(TrackOrigin::SplitFrom),
+            any_id().prop_map(TrackOrigin::Replaces),
+        ]),
+    ) -> Track {
+        let domain = if is_air { Domain::Air } else { Domain::Surface };
+        let sources = sources
+            .into_iter()
+            .map(|(radar, boot, number)| Source { radar: NodeId(radar), boot, number })
+            .collect();
+        Track { id, domain, position, velocity_dm_s, altitude_m, accuracy_m, age_cycles, sources, origin }
+    }
+}
+
+prop_compose! {
+    fn any_radar()(
+        id in any_id(),
+        position in any_position(),
+        (range_m, age_cycles, feed_ok) in any::<(_, _, _)>(),
+    ) -> RadarCoverage {
+        RadarCoverage { id: NodeId(id.0 as u16), position, range_m, age_cycles, feed_ok }
+    }
+}
+
+prop_compose! {
+    fn any_picture()(
+        (cycle, previous_cycle, partition) in any::<(u64, Option<u64>, Option<(u16, u64)>)>(),
+        tracks in vec(any_track(), 0..10),
+        ended in vec((any_id(), prop_oneof![
+            Just(EndReason::Lost),
+            Just(EndReason::Expired),
+            any_id().prop_map(|into| EndReason::Merged { into }),
+        ]), 0..4),
+        radars in vec(any_radar(), 0..5),
+        next_track_id in any_id(),
+    ) -> Picture {
+        Picture {
+            cycle: Cycle(cycle),
+            previous_cycle: previous_cycle.map(Cycle),
+            scope: partition.map_or(Scope::Global, |(root, since)| {
+                Scope::Partial { root: NodeId(root), since: Cycle(since) }
+            }),
+            tracks,
+            ended: ended.into_iter().map(|(id, reason)| EndedTrack { id, reason }).collect(),
+            radars,
+            next_track_id,
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 2000, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn any_picture_round_trips_against_any_base(picture in any_picture(), base in option::of(any_picture())) {
+        let bytes = encode_picture(&picture, base.as_ref());
+        prop_assert_eq!(decode_picture(&bytes, base.as_ref()), Ok(picture));
+    }
+
+    #[test]
+    fn mutated_bytes_never_panic(
+        picture in any_picture(),
+        base in any_picture(),
+        mutations in vec(any::<(prop::sample::Index, u8)>(), 1..4),
+    ) {
+        let mut bytes = encode_picture(&picture, Some(&base));
+        for (index, value) in mutations {
+            *index.get_mut(&mut bytes) = value;
+        }
+        if let Ok(decoded) = decode_picture(&bytes, Some(&base)) {
+            prop_assert_eq!(read_picture_header(&bytes).map(|header| header.cycle), Ok(decoded.cycle));
+        }
+        let mut cursor = TrackCursor::new(TrackId(3));
+        prop_assert!(cursor.advance(&encode_picture(&base, None)).is_ok());
+        let _ = cursor.advance(&bytes);
+    }
+
+    #[test]
+    fn arbitrary_bytes_are_refused(tail in vec(any::<u8>(), 0..200)) {
+        let bytes = [&[PICTURE_FORMAT_VERSION, tail.len() as u8 / 2, 0, 0, 0], &tail[..]].concat();
+        prop_assert!(decode_picture(&bytes, None).is_err());
+    }
+}
+
+#[test]
+fn every_truncation_is_refused() {
+    let bytes = encode_picture(&generate_chain(1, 20)[0], None);
+    assert!((0..bytes.len()).all(|length| decode_picture(&bytes[..length], None).is_err()));
+}
+
+#[test]
+fn a_delta_is_refused_without_its_base() {
+    let pictures = generate_chain(3, 10);
+    let bytes = encode_picture(&pictures[2], Some(&pictures[1]));
+    assert_eq!(read_picture_header(&bytes).unwrap().base_cycle, Some(pictures[1].cycle));
+    for base in [None, Some(&pictures[0])] {
+        assert_eq!(decode_picture(&bytes, base), Err(DecodeError::InvalidField("base cycle")));
+    }
+}
+
+#[test]
+fn a_minute_of_pictures_takes_under_five_bytes_per_track() {
+    let pictures = generate_chain(60, 2000);
+    let encoded = encode_chain(&pictures);
+    for (pair, bytes) in pictures.windows(2).zip(&encoded[1..]) {
+        assert_eq!(decode_picture(bytes, Some(&pair[0])).as_ref(), Ok(&pair[1]));
+    }
+    assert!(encoded.iter().map(Vec::len).sum::<usize>() < 5 * 60 * 2000);
+}
+
+#[test]
+fn a_track_cursor_agrees_with_the_full_decoder() {
+    let pictures = generate_chain(30, 700);
+    let encoded = encode_chain(&pictures);
+    for id in (1..pictures[29].next_track_id.0).step_by(3).map(TrackId) {
+        let mut cursor = TrackCursor::new(id);
+        for (picture, bytes) in pictures.iter().zip(&encoded) {
+            let expected_end = picture.ended.iter().find(|end| end.id == id).map(|end| end.reason);
+            assert_eq!(cursor.advance(bytes), Ok(expected_end));
+            assert_eq!(cursor.get_track(), picture.find_track(id));
+        }
+    }
+}
