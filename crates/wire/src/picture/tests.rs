@@ -31,7 +31,7 @@ prop_compose! {
     fn any_track()(
         id in any_id(),
         position in any_position(),
-        (is_air, velocity_dm_s, altitude_m, accuracy_m, age_cycles) in any::<(bool, _, _, _, _)>(),
+        (is_air, velocity_dm_s, altitude_m, accuracy_m, age_cycles) in any::<(bool, [i16; 2], Option<i32>, u32, u32)>(),
         sources in vec(prop_oneof![(0..3u16, 0..2u32, 0..2u16), any::<(u16, u32, u16)>()], 0..5),
         origin in option::of(prop_oneof![
             any_id().prop_map(TrackOrigin::SplitFrom),
@@ -51,7 +51,7 @@ prop_compose! {
     fn any_radar()(
         id in any_id(),
         position in any_position(),
-        (range_m, age_cycles, feed_ok) in any::<(_, _, _)>(),
+        (range_m, age_cycles, feed_ok) in any::<(u32, u32, bool)>(),
     ) -> RadarCoverage {
         RadarCoverage { id: NodeId(id.0 as u16), position, range_m, age_cycles, feed_ok }
     }
