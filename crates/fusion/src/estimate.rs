@@ -136,6 +136,23 @@ pub fn compute_distance_squared(a: &Estimate, b: &Estimate) -> f64 {
         + altitude_term
 }
 
+/// Returns the chi-square distance from `member` to the fusion of the other members of `group`.
+///
+/// `group` must be fused from `member` and at least one other estimate.
+#[inline]
+pub(crate) fn compute_residual(member: &Estimate, group: &Estimate) -> f64 {
+    // The covariance of `member - group` is the difference of their covariances. The factor keeps
+    // it positive where `member` alone determines a component.
+    const FACTOR: f64 = -0.999_999;
+    let negated_group = Estimate {
+        position_covariance: group.position_covariance.scale(FACTOR),
+        velocity_variance: group.velocity_variance * FACTOR,
+        altitude_variance: group.altitude_variance * FACTOR,
+        ..*group
+    };
+    compute_distance_squared(member, &negated_group)
+}
+
 /// Returns the minimum-variance combination of two estimates with independent errors.
 #[inline]
 pub fn fuse_estimates(a: &Estimate, b: &Estimate) -> Estimate {

@@ -1,12 +1,18 @@
 //! Track association, bias estimation and identity.
 
 mod assignment;
+mod bias;
+mod combiner;
 mod estimate;
 mod grid;
+mod prepare;
 
 pub use assignment::{Candidate, solve_assignment};
+pub use bias::{BiasSolver, BiasStatistics, get_bias_prior};
+pub use combiner::Combiner;
 pub use estimate::{
     CovarianceExt, PlaneTransform, add_prediction_error, compute_distance_squared, fuse_estimates,
     predict_estimate,
 };
 pub use grid::Grid;
+pub use prepare::prepare_report;

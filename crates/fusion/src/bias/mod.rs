@@ -1,0 +1,48 @@
+//! Online estimation of each radar's heading, position and clock error from shared targets.
+//!
+//! Heads sum the normal equations of each radar's tracks against their fused groups. The root
+//! solves them jointly, and each radar applies its estimate to its next report.
+
+mod solver;
+mod statistics;
+
+use nalgebra::Vector4;
+use trackmesh_types::{Bias, BiasEstimate};
+
+pub use self::{solver::BiasSolver, statistics::BiasStatistics};
+pub(crate) use statistics::{BiasAccumulator, are_statistics_due};
+
+/// The errors of an uncalibrated radar: a gyro compass, a satellite receiver and a feed's latency.
+const PRIOR_HEADING_SIGMA_DEG: f64 = 0.5;
+const PRIOR_POSITION_SIGMA_M: f64 = 20.0;
+const PRIOR_CLOCK_SIGMA_S: f64 = 0.1;
+
+/// Heading, east, north and clock, each in units of its prior sigma.
+type BiasVector = Vector4<f64>;
+
+/// Returns the estimate for a radar about which nothing is known.
+pub fn get_bias_prior() -> BiasEstimate {
+    BiasEstimate { mean: Bias::default(), sigma: to_bias(BiasVector::repeat(1.0)) }
+}
+
+fn to_bias(vector: BiasVector) -> Bias {
+    Bias {
+        heading_deg: (vector[0] * PRIOR_HEADING_SIGMA_DEG) as f32,
+        position_m: [1, 2].map(|index| (vector[index] * PRIOR_POSITION_SIGMA_M) as f32),
+        clock_s: (vector[3] * PRIOR_CLOCK_SIGMA_S) as f32,
+    }
+}
+
+fn to_vector(bias: Bias) -> BiasVector {
+    BiasVector::new(
+        f64::from(bias.heading_deg) / PRIOR_HEADING_SIGMA_DEG,
+        f64::from(bias.position_m[0]) / PRIOR_POSITION_SIGMA_M,
+        f64::from(bias.position_m[1]) / PRIOR_POSITION_SIGMA_M,
+        f64::from(bias.clock_s) / PRIOR_CLOCK_SIGMA_S,
+    )
+}
+
+/// Returns the displacement in metres that one prior sigma of heading causes at `offset_m`.
+fn compute_heading_displacement([east, north]: [f64; 2]) -> [f64; 2] {
+    [north, -east].map(|value| value * PRIOR_HEADING_SIGMA_DEG.to_radians())
+}

@@ -1,0 +1,254 @@
+//! The joint solution of all radars' biases at the root merge.
+//!
+//! The exact normal equations couple every two radars that share a target, which is too much for
+//! the radio. Instead, the fused tracks of one head form a patch with one unknown rotation, shift
+//! and time offset. That model overstates the curvature but has the exact gradient, so repeated
+//! solutions converge monotonically to the exact optimum, and errors that are common to many radars
+//! are not mistaken for known.
+
+use nalgebra::Matrix4;
+use rustc_hash::FxHashMap;
+use trackmesh_types::{BiasEstimate, Cycle, NodeId};
+
+use super::{
+    BiasStatistics, BiasVector, PRIOR_POSITION_SIGMA_M, compute_heading_displacement,
+    statistics::NormalEquations, to_bias,
+};
+
+/// The most statistics that wait for one solution.
+const MAX_PENDING_COUNT: usize = 1 << 17;
+const ITERATION_COUNT: usize = 40;
+/// An estimate is dropped after this time without statistics. The radar then keeps its own.
+const EXPIRY_CYCLES: u64 = 60;
+/// The error variance of a solution over that of a radar whose neighbours are exact.
+const SOLUTION_VARIANCE_FACTOR: f64 = 2.0;
+/// The growth of the variance before each update. It settles the gain at 1 − 1/1.25 = 0.2.
+const FADING_FACTOR: f64 = 1.25;
+/// A solution more than this many sigmas from the estimate means that the bias has changed.
+const CHANGE_SIGMA_COUNT: f64 = 3.0;
+/// A variance falls at most by this factor in one update, as one solution is not the optimum.
+const MAX_VARIANCE_REDUCTION: f64 = 12.0;
+/// In units of the prior sigma: 20° of heading, 800 m and 4 s.
+const MAX_BIAS: f64 = 40.0;
+
+/// Estimates the bias of every radar. A new solver resumes from what the radars have applied.
+#[derive(Default)]
+pub struct BiasSolver {
+    radars: FxHashMap<NodeId, RadarState>,
+    patches: Vec<Vec<NormalEquations>>,
+    pending_count: usize,
+}
+
+struct RadarState {
+    mean: BiasVector,
+    variance: BiasVector,
+    residual_m: f32,
+    updated: Cycle,
+}
+
+impl BiasSolver {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Queues the statistics of one head and one cycle. Do not join those of several heads.
+    pub fn add_statistics(&mut self, statistics: &[BiasStatistics]) {
+        if self.pending_count + statistics.len() <= MAX_PENDING_COUNT && !statistics.is_empty() {
+            self.pending_count += statistics.len();
+            self.patches.push(statistics.iter().map(NormalEquations::from).collect());
+        }
+    }
+
+    /// Updates the estimates from the queued statistics.
+    pub fn solve(&mut self, cycle: Cycle) {
+        self.radars.retain(|_, radar| cycle.cycles_since(radar.updated) <= EXPIRY_CYCLES);
+        self.pending_count = 0;
+        let patches = std::mem::take(&mut self.patches);
+        let system = System::new(&patches);
+        let mut solution = Vec::with_capacity(system.unknowns.len());
+        for unknown in &system.unknowns {
+            let state = self.radars.entry(unknown.first.radar).or_insert_with(|| RadarState {
+                mean: unknown.first.applied_mean.map(|value| value.clamp(-MAX_BIAS, MAX_BIAS)),
+                variance: unknown.first.applied_sigma.map(|sigma| (sigma * sigma).clamp(1e-6, 1.0)),
+                residual_m: 0.0,
+                updated: cycle,
+            });
+            solution.push(state.mean);
+        }
+        system.improve_solution(&mut solution);
+        for (unknown, measured) in system.unknowns.iter().zip(solution) {
+            let Some(state) = self.radars.get_mut(&unknown.first.radar) else { continue };
+            let noise = unknown.covariance.diagonal() * SOLUTION_VARIANCE_FACTOR;
+            if measured.iter().all(|value| value.abs() <= MAX_BIAS) && noise.min() > 0.0 {
+                state.update(measured, noise);
+                state.residual_m =
+                    (unknown.residual_sum_m2 / unknown.track_count.max(1.0)).sqrt() as f32;
+                state.updated = cycle;
+            }
+        }
+    }
+
+    /// Returns `None` for a radar without recent statistics, which should keep its own estimate.
+    pub fn get_estimate(&self, radar: NodeId) -> Option<BiasEstimate> {
+        let state = self.radars.get(&radar)?;
+        Some(BiasEstimate {
+            mean: to_bias(state.mean),
+            sigma: to_bias(state.variance.map(f64::sqrt)),
+        })
+    }
+
+    /// Returns the root-mean-square distance from the radar's tracks to those of other radars.
+    pub fn get_residual_m(&self, radar: NodeId) -> f32 {
+        self.radars.get(&radar).map_or(0.0, |state| state.residual_m)
+    }
+}
+
+impl RadarState {
+    /// One step of a fading Kalman filter for each component.
+    fn update(&mut self, measured: BiasVector, noise: BiasVector) {
+        for index in 0..4 {
+            let innovation = measured[index] - self.mean[index];
+            let previous_variance = self.variance[index];
+            let change = innovation * innovation - CHANGE_SIGMA_COUNT.powi(2) * noise[index];
+            let variance = (FADING_FACTOR * previous_variance).max(change);
+            let gain = variance / (variance + noise[index]);
+            let step = gain * innovation;
+            self.mean[index] += step;
+            self.variance[index] = (gain * noise[index])
+                .max(previous_variance / MAX_VARIANCE_REDUCTION)
+                .max(0.25 * step * step)
+                .min(1.0);
+        }
+    }
+}
+
+/// The normal equations of all queued patches, with the motions of the patches eliminated.
+struct System<'a> {
+    unknowns: Vec<Unknown<'a>>,
+    patches: Vec<Patch<'a>>,
+}
+
+struct Unknown<'a> {
+    first: &'a NormalEquations,
+    /// The covariance if all other radars were exact. It is also the preconditioner.
+    covariance: Matrix4<f64>,
+    residual_sum_m2: f64,
+    track_count: f64,
+}
+
+struct Patch<'a> {
+    entries: Vec<Entry<'a>>,
+    motion_covariance: Matrix4<f64>,
+}
+
+struct Entry<'a> {
+    unknown: usize,
+    equations: &'a NormalEquations,
+    /// Maps a motion of the patch to the bias of this radar that would look the same.
+    motion_map: Matrix4<f64>,
+}
+
+impl<'a> System<'a> {
+    fn new(patches: &'a [Vec<NormalEquations>]) -> Self {
+        let mut indexes = FxHashMap::default();
+        let mut unknowns = Vec::new();
+        let mut build_entry = |equations: &'a NormalEquations| {
+            let index = *indexes.entry(equations.radar).or_insert_with(|| {
+                let covariance = Matrix4::identity();
+                let (residual_sum_m2, track_count) = (0.0, 0.0);
+                unknowns.push(Unknown {
+                    first: equations,
+                    covariance,
+                    residual_sum_m2,
+                    track_count,
+                });
+                unknowns.len() - 1
+            });
+            // `covariance` holds the information until all entries are summed.
+            unknowns[index].covariance += equations.information;
+            unknowns[index].residual_sum_m2 += equations.residual_sum_m2;
+            unknowns[index].track_count += f64::from(equations.track_count);
+            let mut motion_map = Matrix4::identity();
+            let [east, north] = compute_heading_displacement(equations.radar_position_m);
+            motion_map[(1, 0)] = east / PRIOR_POSITION_SIGMA_M;
+            motion_map[(2, 0)] = north / PRIOR_POSITION_SIGMA_M;
+            Entry { unknown: index, equations, motion_map }
+        };
+        let patches = patches
+            .iter()
+            .map(|patch| Patch::new(patch.iter().map(&mut build_entry).collect()))
+            .collect();
+        for unknown in &mut unknowns {
+            unknown.covariance = invert_symmetric(unknown.covariance);
+        }
+        Self { unknowns, patches }
+    }
+
+    /// Sums `get_term` for each radar, less the part that the motions of the patches explain.
+    fn sum_projected(&self, get_term: impl Fn(&Entry) -> BiasVector) -> Vec<BiasVector> {
+        let mut sums = vec![BiasVector::zeros(); self.unknowns.len()];
+        for patch in &self.patches {
+            let mut patch_sum = BiasVector::zeros();
+            for entry in &patch.entries {
+                let term = get_term(entry);
+                sums[entry.unknown] += term;
+                patch_sum += entry.motion_map.tr_mul(&term);
+            }
+            let motion = patch.motion_covariance * patch_sum;
+            for entry in &patch.entries {
+                sums[entry.unknown] -= entry.equations.information * (entry.motion_map * motion);
+            }
+        }
+        sums
+    }
+
+    /// Runs preconditioned conjugate gradients from `solution`. The prior is the identity matrix.
+    fn improve_solution(&self, solution: &mut [BiasVector]) {
+        let mut residuals = self.sum_projected(|Entry { unknown, equations, .. }| {
+            equations.gradient
+                + equations.information * (equations.applied_mean - solution[*unknown])
+        });
+        add_multiple(&mut residuals, -1.0, solution);
+        let mut direction = vec![BiasVector::zeros(); solution.len()];
+        let mut previous_norm = f64::INFINITY;
+        for _ in 0..ITERATION_COUNT {
+            let mut next_direction: Vec<BiasVector> = (self.unknowns.iter().zip(&residuals))
+                .map(|(unknown, residual)| unknown.covariance * residual)
+                .collect();
+            let norm = compute_dot_product(&residuals, &next_direction);
+            if norm.is_nan() || norm < 1e-4 * solution.len().max(1) as f64 {
+                return;
+            }
+            add_multiple(&mut next_direction, norm / previous_norm, &direction);
+            (direction, previous_norm) = (next_direction, norm);
+            let mut product =
+                self.sum_projected(|entry| entry.equations.information * direction[entry.unknown]);
+            add_multiple(&mut product, 1.0, &direction);
+            let step = norm / compute_dot_product(&direction, &product);
+            add_multiple(solution, step, &direction);
+            add_multiple(&mut residuals, -step, &product);
+        }
+    }
+}
+
+impl<'a> Patch<'a> {
+    fn new(entries: Vec<Entry<'a>>) -> Self {
+        let information = entries.iter().fold(Matrix4::identity() * 1e-3, |sum, entry| {
+            sum + entry.motion_map.tr_mul(&(entry.equations.information * entry.motion_map))
+        });
+        Self { entries, motion_covariance: invert_symmetric(information) }
+    }
+}
+
+/// Returns zero for a matrix that is not positive definite.
+fn invert_symmetric(matrix: Matrix4<f64>) -> Matrix4<f64> {
+    matrix.cholesky().map_or_else(Matrix4::zeros, |factor| factor.inverse())
+}
+
+fn add_multiple(target: &mut [BiasVector], factor: f64, source: &[BiasVector]) {
+    target.iter_mut().zip(source).for_each(|(target, source)| *target += source * factor);
+}
+
+fn compute_dot_product(first: &[BiasVector], second: &[BiasVector]) -> f64 {
+    first.iter().zip(second).map(|(first, second)| first.dot(second)).sum()
+}

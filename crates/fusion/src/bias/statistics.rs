@@ -1,0 +1,172 @@
+//! The normal equations of one radar's bias at one head, and their compact form for the radio.
+
+use nalgebra::{Matrix2, Matrix2x4, Matrix4, Vector2};
+use serde::{Deserialize, Serialize};
+use trackmesh_types::{BiasEstimate, Cycle, Estimate, NodeId};
+
+use super::{
+    BiasVector, PRIOR_CLOCK_SIGMA_S, PRIOR_POSITION_SIGMA_M, compute_heading_displacement,
+    to_vector,
+};
+use crate::{
+    CovarianceExt,
+    estimate::{dot, subtract},
+};
+
+/// Errors are correlated over about 5 s, so more frequent statistics add little information.
+const SETTLED_PERIOD_CYCLES: u64 = 4;
+/// Statistics go out in every cycle while a radar with this many shared tracks is this uncertain.
+const UNSETTLED_TRACK_COUNT: u32 = 20;
+const UNSETTLED_HEADING_SIGMA_DEG: f32 = 0.05;
+
+/// The upper half of an `f32`, with a relative precision of 0.2%. As bytes it serializes to two.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct ShortFloat([u8; 2]);
+
+impl From<f64> for ShortFloat {
+    fn from(value: f64) -> Self {
+        Self((((value as f32).to_bits().wrapping_add(0x8000) >> 16) as u16).to_le_bytes())
+    }
+}
+
+impl From<ShortFloat> for f64 {
+    /// Values that are not finite or not plausible become zero.
+    fn from(value: ShortFloat) -> Self {
+        let value = f32::from_bits(u32::from(u16::from_le_bytes(value.0)) << 16);
+        if value.abs() < 1e9 { value.into() } else { 0.0 }
+    }
+}
+
+/// What one head has measured of one radar's bias in one cycle, in about 54 bytes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BiasStatistics {
+    radar: NodeId,
+    track_count: u32,
+    /// In the plane of the head.
+    radar_position_m: [ShortFloat; 2],
+    applied_mean: [ShortFloat; 4],
+    applied_sigma: [ShortFloat; 4],
+    /// The Cholesky factor of the information matrix, which stays positive under rounding.
+    information_factor: [ShortFloat; 10],
+    gradient: [ShortFloat; 4],
+    residual_m: ShortFloat,
+}
+
+/// `BiasStatistics` in full precision.
+pub(super) struct NormalEquations {
+    pub radar: NodeId,
+    pub track_count: u32,
+    pub radar_position_m: [f64; 2],
+    pub applied_mean: BiasVector,
+    pub applied_sigma: BiasVector,
+    /// The sum of JᵀWJ, for the Jacobian J and the inverse covariance W of each track.
+    pub information: Matrix4<f64>,
+    /// The sum of JᵀWe, for the offset e of each track from its group.
+    pub gradient: BiasVector,
+    /// The sum of the squared distances from each track to the rest of its group.
+    pub residual_sum_m2: f64,
+}
+
+fn get_lower_triangle() -> impl Iterator<Item = (usize, usize)> {
+    (0..4).flat_map(|row| (0..=row).map(move |column| (row, column)))
+}
+
+impl From<&BiasStatistics> for NormalEquations {
+    fn from(statistics: &BiasStatistics) -> Self {
+        let expand = |values: [ShortFloat; 4]| BiasVector::from(values.map(f64::from));
+        let mut factor = Matrix4::zeros();
+        for (index, value) in get_lower_triangle().zip(statistics.information_factor) {
+            factor[index] = f64::from(value);
+        }
+        let residual_m = f64::from(statistics.residual_m);
+        Self {
+            radar: statistics.radar,
+            track_count: statistics.track_count,
+            radar_position_m: statistics.radar_position_m.map(f64::from),
+            applied_mean: expand(statistics.applied_mean),
+            applied_sigma: expand(statistics.applied_sigma),
+            information: factor * factor.transpose(),
+            gradient: expand(statistics.gradient),
+            residual_sum_m2: residual_m * residual_m * f64::from(statistics.track_count),
+        }
+    }
+}
+
+/// Sums the normal equations of one radar.
+pub(crate) struct BiasAccumulator {
+    sums: NormalEquations,
+    is_uncertain: bool,
+}
+
+impl BiasAccumulator {
+    pub fn new(radar: NodeId, applied: BiasEstimate, radar_position_m: [f64; 2]) -> Self {
+        Self {
+            sums: NormalEquations {
+                radar,
+                track_count: 0,
+                radar_position_m,
+                applied_mean: to_vector(applied.mean),
+                applied_sigma: to_vector(applied.sigma),
+                information: Matrix4::zeros(),
+                gradient: BiasVector::zeros(),
+                residual_sum_m2: 0.0,
+            },
+            is_uncertain: applied.sigma.heading_deg > UNSETTLED_HEADING_SIGMA_DEG,
+        }
+    }
+
+    /// Adds one `track` of the radar. `group` is fused from it and at least one other track.
+    pub fn add_track(&mut self, track: &Estimate, group: &Estimate, weight: f64) {
+        let sums = &mut self.sums;
+        // The state of the group, not of the track, so that noise in J is independent of e.
+        let lever_arm_m = subtract(group.position_m, sums.radar_position_m);
+        let jacobian = Matrix2x4::from_columns(&[
+            Vector2::from(compute_heading_displacement(lever_arm_m)),
+            Vector2::x() * PRIOR_POSITION_SIGMA_M,
+            Vector2::y() * PRIOR_POSITION_SIGMA_M,
+            Vector2::from(group.velocity_mps) * -PRIOR_CLOCK_SIGMA_S,
+        ]);
+        let inverse = track.position_covariance.invert().scale(weight);
+        let weighted =
+            jacobian.transpose() * Matrix2::new(inverse.xx, inverse.xy, inverse.xy, inverse.yy);
+        let offset_m = subtract(track.position_m, group.position_m);
+        sums.information += weighted * jacobian;
+        sums.gradient += weighted * Vector2::from(offset_m);
+
+        let offset_covariance =
+            track.position_covariance.add(group.position_covariance.scale(-1.0));
+        let residual_m =
+            track.position_covariance.multiply(offset_covariance.invert().multiply(offset_m));
+        sums.residual_sum_m2 += dot(residual_m, residual_m);
+        sums.track_count += 1;
+    }
+
+    /// Returns `None` if the radar shares no target here.
+    pub fn to_statistics(&self) -> Option<BiasStatistics> {
+        let sums = Some(&self.sums).filter(|sums| sums.track_count > 0)?;
+        let factor = (sums.information + Matrix4::identity() * 1e-6).cholesky()?.unpack();
+        let mut information_factor = [ShortFloat::from(0.0); 10];
+        for (value, index) in information_factor.iter_mut().zip(get_lower_triangle()) {
+            *value = factor[index].into();
+        }
+        let compress = |vector: BiasVector| <[f64; 4]>::from(vector).map(ShortFloat::from);
+        Some(BiasStatistics {
+            radar: sums.radar,
+            track_count: sums.track_count,
+            radar_position_m: sums.radar_position_m.map(ShortFloat::from),
+            applied_mean: compress(sums.applied_mean),
+            applied_sigma: compress(sums.applied_sigma),
+            information_factor,
+            gradient: compress(sums.gradient),
+            residual_m: (sums.residual_sum_m2 / f64::from(sums.track_count)).sqrt().into(),
+        })
+    }
+}
+
+/// All heads use the same cycles, so that one solution covers the whole network.
+pub(crate) fn are_statistics_due(cycle: Cycle, accumulators: &[BiasAccumulator]) -> bool {
+    let is_unsettled = |accumulator: &BiasAccumulator| {
+        accumulator.is_uncertain && accumulator.sums.track_count >= UNSETTLED_TRACK_COUNT
+    };
+    cycle.0.is_multiple_of(SETTLED_PERIOD_CYCLES) || accumulators.iter().any(is_unsettled)
+}

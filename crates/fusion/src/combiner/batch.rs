@@ -1,0 +1,238 @@
+//! The local tracks that one head has received for one cycle, and their groups.
+
+use rustc_hash::FxHashMap;
+use smallvec::{SmallVec, smallvec};
+use trackmesh_types::{
+    BiasEstimate, Claim, Estimate, FixedPoint, LocalPlane, NodeId, RadarReport, Reporter, TrackId,
+    TrackKey, TrackNumber,
+};
+
+use crate::{
+    PlaneTransform, fuse_estimates,
+    prepare::{BiasVariance, is_usable},
+};
+
+/// The most local tracks that one cycle takes in. Further reports are dropped.
+const MAX_TRACK_COUNT: usize = 1 << 22;
+
+/// One local track, in the plane of the batch.
+pub struct Member {
+    pub estimate: Estimate,
+    pub key: TrackKey,
+}
+
+/// The indexes of a member in `Batch::radars` and in `Radar::members`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct MemberIndex {
+    pub radar: u16,
+    pub track: u16,
+}
+
+pub type MemberList = SmallVec<[MemberIndex; 8]>;
+
+pub struct Radar {
+    pub reporter: Reporter,
+    pub bias: BiasEstimate,
+    pub position_m: [f64; 2],
+    pub members: Vec<Member>,
+    /// The members without a group.
+    pub free_tracks: Vec<u16>,
+    /// One bit for each unlabelled track number that has arrived.
+    received_numbers: Vec<u64>,
+}
+
+impl Radar {
+    /// Returns whether `number` is new.
+    fn insert_number(&mut self, number: TrackNumber) -> bool {
+        let (word, mask) = (usize::from(number / 64), 1 << (number % 64));
+        if word >= self.received_numbers.len() {
+            self.received_numbers.resize(word + 1, 0);
+        }
+        let is_new = self.received_numbers[word] & mask == 0;
+        self.received_numbers[word] |= mask;
+        is_new
+    }
+}
+
+/// The members that the head takes for one target, at most one from each radar.
+pub struct Group {
+    /// Fused from all members.
+    pub estimate: Estimate,
+    pub label: Option<TrackId>,
+    /// Empty only after the group was merged into another.
+    pub members: MemberList,
+    /// The first `sent_count` members were covered by an earlier flush, and never move.
+    pub sent_count: usize,
+    /// Another group is close enough for their members to be confused.
+    pub is_contested: bool,
+    /// The radars whose track with `label` has arrived but is now in another group.
+    departed_radars: SmallVec<[u16; 4]>,
+}
+
+impl Group {
+    pub fn new(label: Option<TrackId>, index: MemberIndex, estimate: Estimate) -> Self {
+        Self {
+            estimate,
+            label,
+            members: smallvec![index],
+            sent_count: 0,
+            is_contested: false,
+            departed_radars: SmallVec::new(),
+        }
+    }
+
+    pub fn find_member(&self, radar: u16) -> Option<MemberIndex> {
+        self.members.iter().copied().find(|index| index.radar == radar)
+    }
+
+    pub fn get_unsent_members(&self) -> &[MemberIndex] {
+        &self.members[self.sent_count..]
+    }
+
+    /// Returns whether tracks may still join. The root alone knows what became of a group that
+    /// was sent without a label.
+    pub fn is_open(&self) -> bool {
+        !self.members.is_empty() && (self.label.is_some() || self.sent_count == 0)
+    }
+
+    pub fn add_member(&mut self, index: MemberIndex, estimate: &Estimate) {
+        self.estimate = fuse_estimates(&self.estimate, estimate);
+        self.members.push(index);
+    }
+
+    /// Leaves `estimate` to the caller.
+    pub fn remove_member(&mut self, index: MemberIndex, key: TrackKey) {
+        self.members.retain(|member| *member != index);
+        if self.label.map(TrackKey::Labelled) == Some(key) {
+            self.departed_radars.push(index.radar);
+        }
+    }
+}
+
+pub struct Batch {
+    pub origin: FixedPoint,
+    pub radars: Vec<Radar>,
+    pub groups: Vec<Group>,
+    pub has_unsent_tracks: bool,
+    plane: LocalPlane,
+    radar_indexes: FxHashMap<NodeId, u16>,
+    group_indexes: FxHashMap<TrackId, u32>,
+    track_count: usize,
+}
+
+impl Batch {
+    pub fn new(origin: FixedPoint) -> Self {
+        Self {
+            origin,
+            radars: Vec::new(),
+            groups: Vec::new(),
+            has_unsent_tracks: false,
+            plane: LocalPlane::new(origin.into()),
+            radar_indexes: FxHashMap::default(),
+            group_indexes: FxHashMap::default(),
+            track_count: 0,
+        }
+    }
+
+    pub fn add_report(&mut self, mut report: RadarReport) {
+        let plane = LocalPlane::new(report.origin.into());
+        let radar_index = self.register_radar(&report, &plane);
+        let radar = &mut self.radars[usize::from(radar_index)];
+        // Keys of different label versions could name one track twice.
+        if radar.reporter != report.reporter || self.track_count >= MAX_TRACK_COUNT {
+            return;
+        }
+        let first_track = radar.members.len();
+        report.tracks.truncate((1 << u16::BITS) - first_track);
+        self.track_count += report.tracks.len();
+        let transform = PlaneTransform::new(&plane, &self.plane);
+        let bias_variance = BiasVariance::new(report.bias.sigma);
+        // `collect` reuses the allocation of `report.tracks`.
+        let members: Vec<Member> = report
+            .tracks
+            .into_iter()
+            .filter(is_usable)
+            .map(|track| Member {
+                estimate: transform.transform_estimate(&bias_variance.widen_track(&track)),
+                key: track.key,
+            })
+            .collect();
+        if first_track == 0 {
+            radar.members = members;
+        } else {
+            radar.members.extend(members);
+        }
+        for track in first_track..radar.members.len() {
+            self.insert_member(MemberIndex { radar: radar_index, track: track as u16 });
+        }
+    }
+
+    fn register_radar(&mut self, report: &RadarReport, plane: &LocalPlane) -> u16 {
+        *self.radar_indexes.entry(report.reporter.radar).or_insert_with(|| {
+            self.radars.push(Radar {
+                reporter: report.reporter,
+                bias: report.bias,
+                position_m: self.plane.project(plane.unproject([0.0; 2])),
+                members: Vec::new(),
+                free_tracks: Vec::new(),
+                received_numbers: Vec::new(),
+            });
+            (self.radars.len() - 1) as u16
+        })
+    }
+
+    /// Adds a member to the group of its label, or to the free tracks, unless it is a duplicate.
+    fn insert_member(&mut self, index: MemberIndex) {
+        let radar = &mut self.radars[usize::from(index.radar)];
+        let member = &radar.members[usize::from(index.track)];
+        let label = match member.key {
+            TrackKey::Labelled(label) => label,
+            TrackKey::Unlabelled(number) => {
+                if radar.insert_number(number) {
+                    radar.free_tracks.push(index.track);
+                    self.has_unsent_tracks = true;
+                }
+                return;
+            }
+        };
+        let group_index = *self.group_indexes.entry(label).or_insert(self.groups.len() as u32);
+        let Some(group) = self.groups.get_mut(group_index as usize) else {
+            self.groups.push(Group::new(Some(label), index, member.estimate));
+            self.has_unsent_tracks = true;
+            return;
+        };
+        if group.find_member(index.radar).is_none() && !group.departed_radars.contains(&index.radar)
+        {
+            if group.estimate.domain == member.estimate.domain {
+                group.add_member(index, &member.estimate);
+            } else {
+                group.departed_radars.push(index.radar);
+                radar.free_tracks.push(index.track);
+            }
+            self.has_unsent_tracks = true;
+        }
+    }
+
+    #[inline]
+    pub fn get_member(&self, index: MemberIndex) -> &Member {
+        &self.radars[usize::from(index.radar)].members[usize::from(index.track)]
+    }
+
+    #[inline]
+    pub fn build_claim(&self, index: MemberIndex) -> Claim {
+        let reporter = self.radars[usize::from(index.radar)].reporter;
+        Claim { reporter, key: self.get_member(index).key }
+    }
+
+    /// `members` must not be empty.
+    pub fn fuse_members(&self, members: &[MemberIndex]) -> Estimate {
+        members[1..].iter().fold(self.get_member(members[0]).estimate, |fused, &index| {
+            fuse_estimates(&fused, &self.get_member(index).estimate)
+        })
+    }
+
+    /// Fuses the estimate of a group again after its members have changed.
+    pub fn update_estimate(&mut self, group_index: usize) {
+        self.groups[group_index].estimate = self.fuse_members(&self.groups[group_index].members);
+    }
+}

@@ -1,0 +1,174 @@
+//! A head's step: groups the local tracks of one cycle by target, and fuses each group.
+//!
+//! Labelled tracks are fused by label as they arrive. A flush then evicts the members that do not
+//! fit, assigns the tracks without a group, and repairs pairs of neighbouring groups. Every change
+//! is only a `Claim`, because a head may see just a part of a group, and the root decides.
+
+mod associate;
+mod batch;
+mod information;
+mod repair;
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+use trackmesh_types::{Claim, ClusterReport, ClusterTrack, Cycle, NodeId, RadarReport, TrackKey};
+
+use self::{
+    batch::{Batch, Group, MemberIndex},
+    repair::Evidence,
+};
+use crate::{
+    BiasStatistics,
+    bias::{BiasAccumulator, are_statistics_due},
+    estimate::compute_residual,
+};
+
+/// The number of cycles that can be open at once.
+const MAX_OPEN_CYCLES: usize = 4;
+/// In a crowd, a new track that fits its group worse than this chi-square goes to the root alone:
+/// its own group may be at another head. A right member exceeds it with a probability of 10⁻³.
+const CONTESTED_GATE: f64 = 20.0;
+/// The weight in the bias statistics of a group whose members may belong to a neighbour. Such
+/// groups confirm whatever bias the radars have applied.
+const CONTESTED_WEIGHT: f64 = 0.05;
+/// How long the head remembers a claim or evidence that no report has renewed.
+const MEMORY_CYCLES: u64 = 4;
+
+/// Merges radar reports into cluster reports. Its state is soft: losing it costs no identity.
+#[derive(Default)]
+pub struct Combiner {
+    batches: BTreeMap<Cycle, Batch>,
+    evidence: Evidence,
+    /// When this head first claimed each unlabelled track for a labelled group.
+    claim_cycles: FxHashMap<(NodeId, TrackKey), Cycle>,
+}
+
+impl Combiner {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Adds any part of a radar's report. Tracks that were added before are ignored.
+    pub fn add_report(&mut self, report: RadarReport) {
+        let cycle = report.cycle;
+        if self.batches.len() >= MAX_OPEN_CYCLES && !self.batches.contains_key(&cycle) {
+            let farthest = self.batches.keys().copied().max_by_key(|key| key.0.abs_diff(cycle.0));
+            self.batches.retain(|&key, _| Some(key) != farthest);
+        }
+        self.batches.entry(cycle).or_insert_with(|| Batch::new(report.origin)).add_report(report);
+    }
+
+    /// Returns what the root still needs of `cycle`, or `None` if that is nothing.
+    ///
+    /// The first call covers every track so far. Later calls return new labels, new claims and new
+    /// targets. No local track enters two estimates, so the root can fuse the results.
+    pub fn flush(&mut self, cycle: Cycle) -> Option<ClusterReport> {
+        let batch = self.batches.get_mut(&cycle).filter(|batch| batch.has_unsent_tracks)?;
+        batch.has_unsent_tracks = false;
+        repair::evict_outliers(batch);
+        associate::assign_free_tracks(batch);
+        repair::repair_neighbours(batch, &mut self.evidence, cycle);
+
+        self.evidence.remove_older_than(cycle - MEMORY_CYCLES);
+        self.claim_cycles.retain(|_, first_cycle| *first_cycle + MEMORY_CYCLES >= cycle);
+        let mut writer = ReportWriter {
+            batch,
+            claim_cycles: &mut self.claim_cycles,
+            report: ClusterReport {
+                cycle,
+                origin: batch.origin,
+                tracks: Vec::with_capacity(batch.groups.len()),
+            },
+        };
+        batch.groups.iter().for_each(|group| writer.write_group(group));
+        let report = writer.report;
+        for group in &mut batch.groups {
+            group.sent_count = group.members.len();
+        }
+        (!report.tracks.is_empty()).then_some(report)
+    }
+
+    /// Closes `cycle` and all earlier ones, and returns the statistics for the root's `BiasSolver`.
+    ///
+    /// The result is empty in three cycles of four once the biases have converged.
+    pub fn take_bias_statistics(&mut self, cycle: Cycle) -> Vec<BiasStatistics> {
+        let batch = self.batches.remove(&cycle);
+        self.batches.retain(|&key, _| key > cycle);
+        let Some(batch) = batch else { return Vec::new() };
+        let mut accumulators: Vec<BiasAccumulator> = batch
+            .radars
+            .iter()
+            .map(|radar| BiasAccumulator::new(radar.reporter.radar, radar.bias, radar.position_m))
+            .collect();
+        for group in batch.groups.iter().filter(|group| group.members.len() >= 2) {
+            let weight = if group.is_contested { CONTESTED_WEIGHT } else { 1.0 };
+            for &index in &group.members {
+                let member = &batch.get_member(index).estimate;
+                accumulators[usize::from(index.radar)].add_track(member, &group.estimate, weight);
+            }
+        }
+        if !are_statistics_due(cycle, &accumulators) {
+            return Vec::new();
+        }
+        accumulators.iter().filter_map(BiasAccumulator::to_statistics).collect()
+    }
+}
+
+struct ReportWriter<'a> {
+    batch: &'a Batch,
+    claim_cycles: &'a mut FxHashMap<(NodeId, TrackKey), Cycle>,
+    report: ClusterReport,
+}
+
+impl ReportWriter<'_> {
+    fn write_group(&mut self, group: &Group) {
+        let batch = self.batch;
+        let mut members = batch::MemberList::new();
+        for &index in group.get_unsent_members() {
+            if self.is_doubtful(group, index) {
+                self.report.tracks.push(ClusterTrack {
+                    label: None,
+                    estimate: batch.get_member(index).estimate,
+                    claims: vec![batch.build_claim(index)],
+                });
+            } else {
+                members.push(index);
+            }
+        }
+        let own_key = group.label.map(TrackKey::Labelled);
+        let mut claims: Vec<Claim> =
+            Vec::with_capacity(if own_key.is_none() { members.len() } else { 0 });
+        claims.extend(
+            members
+                .iter()
+                .map(|&index| batch.build_claim(index))
+                .filter(|claim| Some(claim.key) != own_key),
+        );
+        if members.is_empty() || (group.sent_count > 0 && claims.is_empty()) {
+            return;
+        }
+        let is_whole = members.len() == group.members.len();
+        let estimate = if is_whole { group.estimate } else { batch.fuse_members(&members) };
+        self.report.tracks.push(ClusterTrack { label: group.label, estimate, claims });
+    }
+
+    /// Returns whether the root should associate an unlabelled member itself: it fits a contested
+    /// group poorly, or the root has already refused to bind it as this head proposed.
+    fn is_doubtful(&mut self, group: &Group, index: MemberIndex) -> bool {
+        if group.label.is_none() {
+            return false;
+        }
+        let member = self.batch.get_member(index);
+        if matches!(member.key, TrackKey::Labelled(_)) {
+            return false;
+        }
+        let reporter = self.batch.radars[usize::from(index.radar)].reporter;
+        let first_cycle =
+            *self.claim_cycles.entry((reporter.radar, member.key)).or_insert(self.report.cycle);
+        let was_refused = first_cycle < self.report.cycle && first_cycle <= reporter.label_version;
+        was_refused
+            || (group.is_contested
+                && compute_residual(&member.estimate, &group.estimate) > CONTESTED_GATE)
+    }
+}

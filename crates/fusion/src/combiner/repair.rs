@@ -1,0 +1,285 @@
+//! Tests the groups of a batch, and repairs wrong associations.
+//!
+//! All gains and thresholds are in units of chi-square, which is twice a log-likelihood ratio.
+
+use rustc_hash::FxHashMap;
+use trackmesh_types::{Cycle, Estimate, NodeId, TrackId, TrackKey};
+
+use super::{
+    associate::ASSOCIATION_GATE,
+    batch::{Batch, Group, MemberIndex},
+    information::Information,
+};
+use crate::{CovarianceExt, Grid, compute_distance_squared, estimate::compute_residual};
+
+/// A member whose residual exceeds this leaves its group. The margin over `ASSOCIATION_GATE` keeps
+/// it from joining again in the next cycle.
+const EVICTION_GATE: f64 = 60.0;
+/// Two groups are neighbours within this distance, measured with the errors of single members.
+const NEIGHBOUR_GATE: f64 = 30.0;
+/// The most neighbours that one group is repaired against.
+const MAX_NEIGHBOUR_COUNT: usize = 12;
+/// What the first exchange of labelled members between two groups must gain. Noise gains this
+/// much with a probability under 10⁻⁵, at the worst separation of the two targets.
+const FIRST_EXCHANGE_PENALTY: f64 = 18.0;
+const FURTHER_EXCHANGE_PENALTY: f64 = 3.0;
+/// What one more cycle adds to the evidence, given errors that are correlated over about 5 s:
+/// (1 − ρ) / (1 + ρ) with ρ = exp(−1/5).
+const EVIDENCE_WEIGHT: f64 = 0.1;
+/// Bounds the evidence from errors that never average out, such as a remaining bias.
+const EVIDENCE_DECAY: f64 = 0.97;
+
+/// The CUSUM of the gain of exchanging one radar's tracks between two labels, where it is positive.
+#[derive(Default)]
+pub struct Evidence(FxHashMap<([TrackId; 2], NodeId), (f64, Cycle)>);
+
+impl Evidence {
+    pub fn remove_older_than(&mut self, oldest: Cycle) {
+        self.0.retain(|_, (_, cycle)| *cycle >= oldest);
+    }
+
+    /// Adds the `gain` of `cycle`, and returns the sum of the earlier cycles.
+    fn accumulate_gain(&mut self, key: ([TrackId; 2], NodeId), gain: f64, cycle: Cycle) -> f64 {
+        let previous_sum = self.0.remove(&key).map_or(0.0, |(sum, _)| sum);
+        let sum = EVIDENCE_DECAY * previous_sum + EVIDENCE_WEIGHT * gain;
+        if sum > 0.0 {
+            self.0.insert(key, (sum, cycle));
+        }
+        previous_sum
+    }
+}
+
+/// Frees the members that are far from the rest of their group, worst first.
+pub fn evict_outliers(batch: &mut Batch) {
+    for group_index in 0..batch.groups.len() {
+        while let Some(index) = find_outlier(batch, &batch.groups[group_index]) {
+            let key = batch.get_member(index).key;
+            batch.groups[group_index].remove_member(index, key);
+            batch.update_estimate(group_index);
+            batch.radars[usize::from(index.radar)].free_tracks.push(index.track);
+        }
+    }
+}
+
+fn find_outlier(batch: &Batch, group: &Group) -> Option<MemberIndex> {
+    if group.members.len() < 2 {
+        return None;
+    }
+    let residuals = group.get_unsent_members().iter().map(|&index| {
+        (compute_residual(&batch.get_member(index).estimate, &group.estimate), index)
+    });
+    let (_, index) = residuals
+        .filter(|(residual, _)| *residual > EVICTION_GATE)
+        .max_by(|a, b| a.0.total_cmp(&b.0))?;
+    Some(index)
+}
+
+/// Exchanges members between neighbouring groups where that explains the tracks much better.
+pub fn repair_neighbours(batch: &mut Batch, evidence: &mut Evidence, cycle: Cycle) {
+    let mut slots = Vec::new();
+    for pair in find_neighbours(&batch.groups) {
+        pair.iter().for_each(|&index| batch.groups[index].is_contested = true);
+        let groups = pair.map(|index| &batch.groups[index]);
+        if !groups.iter().all(|group| group.is_open())
+            || groups.iter().all(|group| group.get_unsent_members().is_empty())
+        {
+            continue;
+        }
+        if may_be_one_target(groups) {
+            merge_unlabelled_group(batch, pair);
+            continue;
+        }
+        let mut search = PairSearch::new(batch, groups, &mut slots);
+        search.weigh_evidence(batch, evidence, cycle);
+        let exchange_count = search.order_exchanges();
+        for slot in &slots[..exchange_count] {
+            exchange_members(batch, pair, slot.members);
+        }
+        if exchange_count > 0 {
+            pair.into_iter().for_each(|index| batch.update_estimate(index));
+        }
+    }
+}
+
+/// Returns each pair of neighbouring groups once, in the order of their labels.
+fn find_neighbours(groups: &[Group]) -> Vec<[usize; 2]> {
+    let to_member_scale = |group: &Group| {
+        let (estimate, count) = (group.estimate, group.members.len().max(1) as f64);
+        Estimate {
+            position_covariance: estimate.position_covariance.scale(count),
+            velocity_variance: estimate.velocity_variance * count,
+            altitude_variance: estimate.altitude_variance * count,
+            ..estimate
+        }
+    };
+    let variances: Vec<f64> =
+        groups.iter().map(|group| to_member_scale(group).position_covariance.trace()).collect();
+    let get_radius_m = |variance: f64| (2.0 * NEIGHBOUR_GATE * variance).sqrt();
+    let mean_variance = variances.iter().sum::<f64>() / groups.len() as f64;
+    let positions = groups.iter().map(|group| group.estimate.position_m);
+    let grid = Grid::new(2.0 * get_radius_m(mean_variance), positions);
+    let (mut pairs, mut neighbours) = (Vec::new(), Vec::new());
+    for (index, group) in groups.iter().enumerate() {
+        // The group with the larger variance finds the pair.
+        grid.visit_within(group.estimate.position_m, get_radius_m(variances[index]), |other| {
+            if other != index && (variances[other], other) < (variances[index], index) {
+                let estimates = [group, &groups[other]].map(to_member_scale);
+                let distance = compute_distance_squared(&estimates[0], &estimates[1]);
+                if distance < NEIGHBOUR_GATE {
+                    neighbours.push((distance, other));
+                }
+            }
+        });
+        neighbours.sort_by(|a, b| a.0.total_cmp(&b.0));
+        pairs.extend(neighbours.drain(..).take(MAX_NEIGHBOUR_COUNT).map(|(_, other)| {
+            if group.label < groups[other].label { [index, other] } else { [other, index] }
+        }));
+    }
+    pairs
+}
+
+/// Exchanges between two halves of one target would sort the members by their noise, and hide the
+/// double from the root.
+fn may_be_one_target([first, second]: [&Group; 2]) -> bool {
+    first.members.iter().all(|index| second.find_member(index.radar).is_none())
+        && compute_distance_squared(&first.estimate, &second.estimate) < ASSOCIATION_GATE
+}
+
+/// Merges the first group into the second if it consists of unlabelled tracks. Two labels are left
+/// to the root, which knows all of their sources.
+fn merge_unlabelled_group(batch: &mut Batch, [from, into]: [usize; 2]) {
+    let is_unlabelled =
+        |&index: &MemberIndex| matches!(batch.get_member(index).key, TrackKey::Unlabelled(_));
+    let group = &batch.groups[from];
+    if group.label.is_none() && group.members.iter().all(is_unlabelled) {
+        let members = std::mem::take(&mut batch.groups[from].members);
+        batch.groups[into].members.extend(members);
+        batch.update_estimate(into);
+    }
+}
+
+fn exchange_members(batch: &mut Batch, pair: [usize; 2], members: [Option<MemberIndex>; 2]) {
+    for (side, member) in members.into_iter().enumerate() {
+        if let Some(index) = member {
+            let key = batch.get_member(index).key;
+            batch.groups[pair[side]].remove_member(index, key);
+            batch.groups[pair[1 - side]].members.push(index);
+        }
+    }
+}
+
+/// The members that one radar has in two groups. Exchanging them is a swap or a move.
+struct Slot {
+    members: [Option<MemberIndex>; 2],
+    /// What the exchange adds to the first group and subtracts from the second.
+    change: Information,
+    /// The exchange takes a member away from its label.
+    is_bound: bool,
+    gain: f64,
+    evidence: f64,
+}
+
+/// A search for the best set of exchanges between two groups, after Kernighan and Lin: it makes the
+/// best exchange repeatedly, and keeps the best prefix. Groups that are mixed half and half need
+/// this, because no single exchange gains enough.
+struct PairSearch<'a> {
+    slots: &'a mut Vec<Slot>,
+    labels: [Option<TrackId>; 2],
+    sums: [Information; 2],
+    member_counts: [usize; 2],
+}
+
+impl<'a> PairSearch<'a> {
+    fn new(batch: &Batch, groups: [&Group; 2], slots: &'a mut Vec<Slot>) -> Self {
+        let [first, second] = groups;
+        let first_members = first
+            .get_unsent_members()
+            .iter()
+            .map(|&index| [Some(index), second.find_member(index.radar)])
+            .filter(|[_, other]| other.is_none_or(|m| second.get_unsent_members().contains(&m)));
+        let second_members = second
+            .get_unsent_members()
+            .iter()
+            .filter(|index| first.find_member(index.radar).is_none())
+            .map(|&index| [None, Some(index)]);
+        slots.clear();
+        slots.extend(first_members.chain(second_members).map(|indexes| {
+            let members = indexes.map(|index| index.map(|index| batch.get_member(index)));
+            let [leaving, joining] = members.map(|member| {
+                member.map_or_else(Information::default, |m| Information::new(&m.estimate))
+            });
+            let is_bound = (0..2).any(|side| {
+                members[side].is_some_and(|member| {
+                    Some(member.key) == groups[side].label.map(TrackKey::Labelled)
+                })
+            });
+            Slot { members: indexes, change: joining - leaving, is_bound, gain: 0.0, evidence: 0.0 }
+        }));
+        let mut search = Self {
+            slots,
+            labels: groups.map(|group| group.label),
+            sums: groups.map(|group| Information::new(&group.estimate)),
+            member_counts: groups.map(|group| group.members.len()),
+        };
+        search.update_gains(0);
+        search
+    }
+
+    /// Computes the gain of each slot from `first_slot` on. No exchange may empty a group.
+    fn update_gains(&mut self, first_slot: usize) {
+        let [first, second] = self.sums;
+        let score = first.compute_score() + second.compute_score();
+        for slot in &mut self.slots[first_slot..] {
+            let empties_group = (0..2)
+                .any(|side| self.member_counts[side] == 1 && slot.members[1 - side].is_none());
+            slot.gain = if empties_group {
+                f64::NEG_INFINITY
+            } else {
+                (first + slot.change).compute_score() + (second - slot.change).compute_score()
+                    - score
+            };
+        }
+    }
+
+    fn weigh_evidence(&mut self, batch: &Batch, evidence: &mut Evidence, cycle: Cycle) {
+        let [Some(first), Some(second)] = self.labels else { return };
+        for slot in self.slots.iter_mut().filter(|slot| slot.is_bound) {
+            let Some(index) = slot.members[0].or(slot.members[1]) else { continue };
+            let radar = batch.radars[usize::from(index.radar)].reporter.radar;
+            slot.evidence = evidence.accumulate_gain(([first, second], radar), slot.gain, cycle);
+        }
+    }
+
+    /// Moves the exchanges to make to the front of the slots, and returns their count.
+    fn order_exchanges(&mut self) -> usize {
+        // Exchanging the majority would only exchange the two IDs.
+        let max_bound_count = (self.slots.iter().filter(|slot| slot.is_bound).count() / 2).max(1);
+        let (mut bound_count, mut total_gain) = (0, 0.0);
+        let (mut best_count, mut best_gain) = (0, 0.0);
+        for count in 0..self.slots.len() {
+            let penalty =
+                if bound_count == 0 { FIRST_EXCHANGE_PENALTY } else { FURTHER_EXCHANGE_PENALTY };
+            let get_net_gain = |slot: &Slot| {
+                slot.gain + if slot.is_bound { slot.evidence - penalty } else { -0.01 }
+            };
+            let best_slot = (self.slots.iter().enumerate().skip(count))
+                .filter(|(_, slot)| slot.gain > 0.0)
+                .filter(|(_, slot)| !slot.is_bound || bound_count < max_bound_count)
+                .max_by(|a, b| get_net_gain(a.1).total_cmp(&get_net_gain(b.1)));
+            let Some((index, slot)) = best_slot else { break };
+            total_gain += get_net_gain(slot);
+            bound_count += usize::from(slot.is_bound);
+            self.sums = [self.sums[0] + slot.change, self.sums[1] - slot.change];
+            for side in 0..2 {
+                self.member_counts[side] += usize::from(slot.members[1 - side].is_some());
+                self.member_counts[side] -= usize::from(slot.members[side].is_some());
+            }
+            self.slots.swap(count, index);
+            self.update_gains(count + 1);
+            if total_gain > best_gain {
+                (best_count, best_gain) = (count + 1, total_gain);
+            }
+        }
+        best_count
+    }
+}
