@@ -1,1 +1,24 @@
-//! The HTTP client API and the console.
+//! The HTTP client API and the console, which every node serves.
+//!
+//! The driver of a node starts an [`ApiServer`], passes each [`NodeRequest`] on to the node, and
+//! hands the node's pictures and read confirmations back. The server runs on its own threads, and
+//! has no timer while no client is connected.
+
+mod access;
+mod area;
+mod config;
+mod connection;
+mod console;
+mod error;
+mod history;
+mod hub;
+mod metrics;
+mod routes;
+mod server;
+mod snapshot;
+mod stream;
+
+pub use config::{ApiConfig, TlsConfig, Tour};
+pub use error::StartError;
+pub use history::{History, TrackHistory};
+pub use server::{ApiServer, NodeRequest, StatusReply};

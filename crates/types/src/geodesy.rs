@@ -170,6 +170,37 @@ impl BoundingBox {
     }
 }
 
+/// Prints `west,south,east,north`.
+impl std::fmt::Display for BoundingBox {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { west_deg, south_deg, east_deg, north_deg } = self;
+        write!(formatter, "{west_deg},{south_deg},{east_deg},{north_deg}")
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "bbox {0:?} is not west,south,east,north in degrees, with longitudes in -180..180, \
+     latitudes in -90..90 and south <= north"
+)]
+pub struct ParseBoundingBoxError(String);
+
+impl std::str::FromStr for BoundingBox {
+    type Err = ParseBoundingBoxError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = || {
+            let numbers = text.split(',').map(|number| number.trim().parse().ok());
+            let [west_deg, south_deg, east_deg, north_deg]: [f64; 4] =
+                numbers.collect::<Option<Vec<_>>>()?.try_into().ok()?;
+            let is_valid = [west_deg, east_deg].iter().all(|lon_deg| lon_deg.abs() <= 180.0)
+                && [-90.0, south_deg, north_deg, 90.0].is_sorted();
+            is_valid.then_some(Self { west_deg, south_deg, east_deg, north_deg })
+        };
+        parse().ok_or_else(|| ParseBoundingBoxError(text.to_owned()))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

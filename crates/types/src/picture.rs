@@ -8,6 +8,7 @@ use crate::{BoundingBox, Cycle, Domain, GeoPoint, NodeId, Source, TrackId};
 
 /// Names the node that runs the root merge, and thereby the origin of labels and pictures.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum Scope {
     /// Saved on a majority of the root replicas.
     Global,

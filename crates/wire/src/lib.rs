@@ -6,6 +6,7 @@ mod report;
 
 pub use picture::*;
 pub use report::*;
+pub mod stream;
 
 /// The first byte of every message between the clustering logic of two nodes.
 pub const CLUSTER_MESSAGE_TAG: u8 = 0xC0;

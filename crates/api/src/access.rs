@@ -1,0 +1,60 @@
+//! Decides which requests and which web pages may use the API.
+//!
+//! With a token, the token alone decides. Without one, the server is on loopback, and it refuses
+//! other host names and origins, so that no web page from elsewhere can read the picture.
+
+use std::{net::IpAddr, sync::Arc};
+
+use axum::{
+    extract::{Request, State},
+    http::{HeaderMap, HeaderValue, Method, StatusCode, Uri, header},
+    middleware::Next,
+    response::{IntoResponse, Response},
+};
+use subtle::ConstantTimeEq;
+
+use crate::{error::ApiError, hub::Hub};
+
+pub async fn check_access(State(hub): State<Arc<Hub>>, request: Request, next: Next) -> Response {
+    let origin = request.headers().get(header::ORIGIN).cloned();
+    let token = hub.config.token.as_deref();
+    if token.is_none() && !is_from_loopback(request.headers()) {
+        let message = "without a token, the Host and Origin headers must name a loopback address";
+        return ApiError::new(StatusCode::FORBIDDEN, message).into_response();
+    }
+    let mut response = if request.method() == Method::OPTIONS {
+        let headers = [
+            (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization"),
+            (header::ACCESS_CONTROL_MAX_AGE, "7200"),
+        ];
+        (StatusCode::NO_CONTENT, headers).into_response()
+    } else if token.is_some_and(|token| !has_token(request.headers(), token)) {
+        let message = "the header `Authorization: Bearer <token>` is missing or wrong";
+        ApiError::new(StatusCode::UNAUTHORIZED, message).into_response()
+    } else {
+        next.run(request).await
+    };
+    let headers = response.headers_mut();
+    headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    if let Some(origin) = origin {
+        headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin);
+    }
+    response
+}
+
+fn has_token(headers: &HeaderMap, expected: &str) -> bool {
+    let credentials = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    credentials.and_then(|text| text.split_once(' ')).is_some_and(|(scheme, token)| {
+        scheme.eq_ignore_ascii_case("bearer") && token.as_bytes().ct_eq(expected.as_bytes()).into()
+    })
+}
+
+fn is_from_loopback(headers: &HeaderMap) -> bool {
+    [header::HOST, header::ORIGIN].iter().filter_map(|name| headers.get(name)).all(|value| {
+        let uri = Uri::try_from(value.as_bytes()).ok();
+        uri.as_ref().and_then(Uri::host).is_some_and(|host| {
+            host.eq_ignore_ascii_case("localhost")
+                || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+        })
+    })
+}

@@ -1,0 +1,74 @@
+//! The settings of the server.
+
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    path::PathBuf,
+};
+
+use serde::{Deserialize, Serialize};
+
+use crate::StartError;
+
+const MIN_TOKEN_LENGTH: usize = 16;
+
+#[derive(Clone)]
+pub struct ApiConfig {
+    /// The default is a free port on loopback.
+    pub address: SocketAddr,
+    /// The bearer token that clients must send. Required unless `address` is on loopback.
+    pub token: Option<String>,
+    pub tls: Option<TlsConfig>,
+    /// The default of 1 suits a radar. A root replica with hundreds of clients needs about 4.
+    pub thread_count: usize,
+    /// The base URLs to which the console fails over.
+    pub replica_urls: Vec<String>,
+    /// A GeoJSON file that the console draws as land.
+    pub coastline_file: Option<PathBuf>,
+    /// A [`Tour`] in JSON. It is read at each request of the console, and may be absent.
+    pub tour_file: Option<PathBuf>,
+}
+
+/// PEM files.
+#[derive(Clone, Debug)]
+pub struct TlsConfig {
+    pub certificate_file: PathBuf,
+    pub key_file: PathBuf,
+}
+
+/// What a launcher tells the console about a running exercise.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Tour {
+    /// Added to [`ApiConfig::replica_urls`].
+    pub replica_urls: Vec<String>,
+    /// The text that the console shows now.
+    pub narration: Option<String>,
+}
+
+impl Default for ApiConfig {
+    fn default() -> Self {
+        Self {
+            address: (Ipv4Addr::LOCALHOST, 0).into(),
+            token: None,
+            tls: None,
+            thread_count: 1,
+            replica_urls: Vec::new(),
+            coastline_file: None,
+            tour_file: None,
+        }
+    }
+}
+
+impl ApiConfig {
+    /// Checks everything that needs no socket, including the TLS files.
+    pub fn validate(&self) -> Result<(), StartError> {
+        let is_well_formed = |token: &str| {
+            token.len() >= MIN_TOKEN_LENGTH && token.bytes().all(|byte| byte.is_ascii_graphic())
+        };
+        match &self.token {
+            None if !self.address.ip().is_loopback() => Err(StartError::NoToken(self.address)),
+            Some(token) if !is_well_formed(token) => Err(StartError::WeakToken(MIN_TOKEN_LENGTH)),
+            _ => self.tls.as_ref().map(crate::connection::load_tls_acceptor).transpose().map(drop),
+        }
+    }
+}

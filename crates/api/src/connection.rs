@@ -1,0 +1,107 @@
+//! Accepts connections, and applies TLS and the limits on connections and requests.
+
+use std::{io, path::Path, sync::Arc, time::Duration};
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::{
+    rt::{TokioIo, TokioTimer},
+    service::TowerToHyperService,
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpStream},
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
+use tokio_rustls::{
+    TlsAcceptor,
+    rustls::{
+        ServerConfig,
+        crypto::ring,
+        pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    },
+};
+
+use crate::{StartError, TlsConfig};
+
+const MAX_CONNECTIONS: usize = 2048;
+/// Limits the request line and headers, and the response bytes that wait in user space.
+const MAX_BUFFER_BYTES: usize = 16 << 10;
+/// Limits the TLS handshake, the request headers, and the idle time between requests.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+pub fn load_tls_acceptor(config: &TlsConfig) -> Result<TlsAcceptor, StartError> {
+    let describe = |path: &Path, reason: String| StartError::Tls { path: path.into(), reason };
+    let certificates = CertificateDer::pem_file_iter(&config.certificate_file)
+        .and_then(Iterator::collect)
+        .map_err(|error| describe(&config.certificate_file, error.to_string()))?;
+    let key = PrivateKeyDer::from_pem_file(&config.key_file)
+        .map_err(|error| describe(&config.key_file, error.to_string()))?;
+    let server_config = ServerConfig::builder_with_provider(Arc::new(ring::default_provider()))
+        .with_safe_default_protocol_versions()
+        .and_then(|builder| builder.with_no_client_auth().with_single_cert(certificates, key))
+        .map_err(|error| describe(&config.certificate_file, error.to_string()))?;
+    Ok(Arc::new(server_config).into())
+}
+
+pub async fn accept_connections(listener: TcpListener, tls: Option<TlsAcceptor>, router: Router) {
+    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    loop {
+        let socket = match listener.accept().await {
+            Ok((socket, _)) => socket,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept an API connection");
+                sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        // A connection over the limit is closed at once.
+        let Ok(permit) = permits.clone().try_acquire_owned() else { continue };
+        let (tls, router) = (tls.clone(), router.clone());
+        tokio::spawn(async move {
+            if let Err(error) = serve_socket(socket, tls, router).await {
+                tracing::debug!(%error, "an API connection failed");
+            }
+            drop(permit);
+        });
+    }
+}
+
+async fn serve_socket(
+    socket: TcpStream,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    limit_send_backlog(&socket)?;
+    match tls {
+        Some(tls) => serve_http(timeout(REQUEST_TIMEOUT, tls.accept(socket)).await??, router).await,
+        None => serve_http(socket, router).await,
+    }
+}
+
+/// Makes a slow client skip pictures instead of queueing them, and disconnects a stuck one.
+#[cfg(target_os = "linux")]
+fn limit_send_backlog(socket: &TcpStream) -> io::Result<()> {
+    const MAX_UNSENT_BYTES: u32 = 128 << 10;
+    const SEND_TIMEOUT: Duration = Duration::from_secs(60);
+    let socket = socket2::SockRef::from(socket);
+    socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    socket.set_tcp_user_timeout(Some(SEND_TIMEOUT))
+}
+
+async fn serve_http(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    router: Router,
+) -> io::Result<()> {
+    http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(REQUEST_TIMEOUT)
+        .max_buf_size(MAX_BUFFER_BYTES)
+        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+        .await
+        .map_err(io::Error::other)
+}

@@ -1,0 +1,301 @@
+//! The state that the node and all requests share.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io,
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch},
+    time::{Instant, timeout},
+};
+use trackmesh_types::{ChangeLog, Changes, Cycle, MAX_SKIPPED_CYCLES, NodeStatus, Picture, Scope};
+
+use crate::{
+    ApiConfig, History, NodeRequest, StatusReply,
+    area::{Area, covers_area, unite_areas},
+    error::ApiError,
+    snapshot::{Format, Snapshot, View},
+};
+
+/// The number of global pictures that can be the base for a client that comes from another node.
+const RECENT_PICTURE_COUNT: usize = 3;
+const SUBSCRIBE_INTERVAL: Duration = Duration::from_millis(700);
+const READ_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// Text encoding and archive reads get this many threads, so that they cannot delay the streams.
+const MAX_SLOW_JOBS: usize = 4;
+const SLOW_JOB_QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Limits the text answers that clients have not yet received.
+const MAX_BUFFERED_KIB: usize = 1 << 20;
+
+pub struct Hub {
+    pub config: ApiConfig,
+    pub history: Option<Arc<dyn History>>,
+    send_request: Box<dyn Fn(NodeRequest) + Send + Sync>,
+    newest: watch::Sender<Option<Arc<Snapshot>>>,
+    past: Mutex<Past>,
+    next_request_id: AtomicU64,
+    pending_reads: Mutex<BTreeMap<u64, watch::Sender<Option<Arc<Snapshot>>>>>,
+    subscriptions: Mutex<Subscriptions>,
+    slow_job_permits: Arc<Semaphore>,
+    buffer_permits: Arc<Semaphore>,
+}
+
+#[derive(Default)]
+struct Past {
+    change_log: ChangeLog,
+    recent_pictures: VecDeque<Arc<Picture>>,
+    /// The last cycle that this node served before its last change of scope.
+    last_cycle_of_old_scope: Option<Cycle>,
+}
+
+#[derive(Default)]
+struct Subscriptions {
+    areas: BTreeMap<u64, Area>,
+    last_request: Option<(Instant, Area)>,
+}
+
+/// No critical section leaves its state half changed, so a poisoned mutex is usable.
+pub fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Hub {
+    pub fn new(
+        config: ApiConfig,
+        history: Option<Arc<dyn History>>,
+        send_request: Box<dyn Fn(NodeRequest) + Send + Sync>,
+    ) -> Self {
+        Self {
+            config,
+            history,
+            send_request,
+            newest: watch::Sender::new(None),
+            past: Mutex::default(),
+            next_request_id: AtomicU64::new(1),
+            pending_reads: Mutex::default(),
+            subscriptions: Mutex::default(),
+            slow_job_permits: Arc::new(Semaphore::new(MAX_SLOW_JOBS)),
+            buffer_permits: Arc::new(Semaphore::new(MAX_BUFFERED_KIB)),
+        }
+    }
+
+    pub fn publish_picture(&self, picture: Arc<Picture>, area: Area) {
+        let previous = self.get_newest();
+        let mut past = lock_mutex(&self.past);
+        if let Some(previous) = previous.filter(|old| old.picture.scope != picture.scope) {
+            past.last_cycle_of_old_scope = Some(previous.picture.cycle);
+        }
+        past.change_log.record_picture(&picture);
+        if picture.scope == Scope::Global && area.is_none() && self.history.is_some() {
+            past.recent_pictures.push_front(picture.clone());
+        }
+        let is_full = past.recent_pictures.len() > RECENT_PICTURE_COUNT;
+        let evicted = is_full.then(|| past.recent_pictures.pop_back());
+        drop(past);
+        self.newest.send_replace(Some(Arc::new(Snapshot::new(picture, area))));
+        // Freeing a large picture takes a millisecond, so the clients are woken first.
+        drop(evicted);
+    }
+
+    pub fn confirm_read(&self, request_id: u64) {
+        if let Some(answer) = lock_mutex(&self.pending_reads).get(&request_id) {
+            answer.send_replace(self.get_newest());
+        }
+    }
+
+    pub fn get_newest(&self) -> Option<Arc<Snapshot>> {
+        self.newest.borrow().clone()
+    }
+
+    pub fn watch_pictures(&self) -> watch::Receiver<Option<Arc<Snapshot>>> {
+        self.newest.subscribe()
+    }
+
+    pub fn find_recent_picture(&self, cycle: Cycle) -> Option<Arc<Picture>> {
+        let past = lock_mutex(&self.past);
+        past.recent_pictures.iter().find(|picture| picture.cycle == cycle).cloned()
+    }
+
+    pub fn count_subscriptions(&self) -> usize {
+        lock_mutex(&self.subscriptions).areas.len()
+    }
+
+    pub async fn fetch_status(&self) -> Result<NodeStatus, ApiError> {
+        let (sender, receiver) = oneshot::channel();
+        (self.send_request)(NodeRequest::Status(StatusReply(sender)));
+        let status = timeout(STATUS_TIMEOUT, receiver).await.ok().and_then(Result::ok);
+        status.ok_or_else(|| ApiError::from_unavailable("the node did not report its status"))
+    }
+
+    /// Returns a picture of `area` that the node has confirmed as the newest.
+    pub async fn read_newest(&self, area: Area) -> Result<Arc<Snapshot>, ApiError> {
+        let request_id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
+        let (sender, mut receiver) = watch::channel(None);
+        lock_mutex(&self.pending_reads).insert(request_id, sender);
+        let _pending_read = PendingRead { hub: self, request_id };
+        let is_answer = |answer: &Option<Arc<Snapshot>>| {
+            answer.as_ref().is_some_and(|snapshot| covers_area(snapshot.area, area))
+        };
+        let deadline = Instant::now() + READ_TIMEOUT;
+        while Instant::now() < deadline {
+            (self.send_request)(NodeRequest::Read { request_id, area });
+            let answer = timeout(READ_RETRY_INTERVAL, receiver.wait_for(is_answer)).await;
+            if let Some(snapshot) = answer.ok().and_then(|answer| answer.ok()?.clone()) {
+                return Ok(snapshot);
+            }
+        }
+        Err(ApiError::from_unavailable(format!(
+            "the node could not confirm its newest picture within {READ_TIMEOUT:?}"
+        )))
+    }
+
+    /// Returns the changes from cycle `after` to `picture`, or a reset if they are unknown.
+    ///
+    /// Unless `is_same_scope`, `after` may name a picture that this node served in another scope.
+    pub async fn collect_changes(
+        &self,
+        picture: &Arc<Picture>,
+        after: Option<Cycle>,
+        is_same_scope: bool,
+    ) -> Changes {
+        let Some(after) = after else { return Changes::from_picture(picture) };
+        {
+            let past = lock_mutex(&self.past);
+            if picture.cycle.cycles_since(after) > MAX_SKIPPED_CYCLES
+                || (!is_same_scope && Some(after) <= past.last_cycle_of_old_scope)
+            {
+                return Changes::from_reset(picture);
+            }
+            if let Some(changes) = past.change_log.collect_changes(after, picture) {
+                return changes;
+            }
+        }
+        let archived = self.read_archived_changes(picture.clone(), after).await;
+        archived.unwrap_or_else(|| Changes::from_reset(picture))
+    }
+
+    /// Covers the pictures that this replica saved before its start or while it was catching up.
+    async fn read_archived_changes(&self, picture: Arc<Picture>, after: Cycle) -> Option<Changes> {
+        let history = self.history.clone().filter(|_| picture.scope == Scope::Global)?;
+        let read = move || {
+            let mut log = ChangeLog::default();
+            let cycles = after + 1..=picture.cycle - 1;
+            history.visit_pictures(cycles, &mut |saved| log.record_picture(&saved))?;
+            log.record_picture(&picture);
+            Ok(log.collect_changes(after, &picture))
+        };
+        self.run_slow_job(read).await.ok()?
+    }
+
+    /// Encodes `view` once for all clients that ask for it.
+    pub async fn encode_view(&self, snapshot: &Snapshot, view: View) -> Result<Bytes, ApiError> {
+        let cell = snapshot.find_cache_cell(&view);
+        let picture = snapshot.picture.clone();
+        let encode = || async {
+            match view.format {
+                Format::Binary => run_job(move || view.encode(&picture)).await.map(Bytes::from),
+                _ => self.build_text_body(move || view.encode(&picture)).await,
+            }
+        };
+        cell.get_or_try_init(encode).await.cloned()
+    }
+
+    /// Runs `build` as a slow job, and charges its result to the buffer limit until it is sent.
+    pub async fn build_text_body(
+        &self,
+        build: impl FnOnce() -> io::Result<Vec<u8>> + Send + 'static,
+    ) -> Result<Bytes, ApiError> {
+        let bytes = self.run_slow_job(build).await?;
+        let size_kib = (bytes.len() >> 10).try_into().unwrap_or(u32::MAX);
+        let permit = (self.buffer_permits.clone().try_acquire_many_owned(size_kib))
+            .map_err(|_| ApiError::from_unavailable("too many answers wait for slow clients"))?;
+        Ok(Bytes::from_owner(ChargedBytes { bytes, _permit: permit }))
+    }
+
+    async fn run_slow_job<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let permit = timeout(SLOW_JOB_QUEUE_TIMEOUT, self.slow_job_permits.clone().acquire_owned())
+            .await
+            .map_err(|_| ApiError::from_unavailable("too many requests are in progress"))?;
+        run_job(move || {
+            let _permit = permit;
+            job()
+        })
+        .await
+    }
+}
+
+pub async fn run_job<T: Send + 'static>(
+    job: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> Result<T, ApiError> {
+    Ok(tokio::task::spawn_blocking(job).await.map_err(io::Error::other)??)
+}
+
+struct ChargedBytes {
+    bytes: Vec<u8>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for ChargedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Unregisters a read when it ends or its client disconnects.
+struct PendingRead<'a> {
+    hub: &'a Hub,
+    request_id: u64,
+}
+
+impl Drop for PendingRead<'_> {
+    fn drop(&mut self) {
+        lock_mutex(&self.hub.pending_reads).remove(&self.request_id);
+    }
+}
+
+/// The interest of one client in an area. The node pulls pictures only while one is renewed.
+pub struct Subscription {
+    hub: Arc<Hub>,
+    id: u64,
+    area: Area,
+}
+
+impl Subscription {
+    pub fn new(hub: Arc<Hub>, area: Area) -> Self {
+        let id = hub.next_request_id.fetch_add(1, Ordering::Relaxed);
+        lock_mutex(&hub.subscriptions).areas.insert(id, area);
+        Self { hub, id, area }
+    }
+
+    /// Asks the node for the areas of all clients, unless a recent request covers this one.
+    pub fn renew(&self) {
+        let mut subscriptions = lock_mutex(&self.hub.subscriptions);
+        if subscriptions.last_request.is_some_and(|(sent_at, area)| {
+            sent_at.elapsed() < SUBSCRIBE_INTERVAL && covers_area(area, self.area)
+        }) {
+            return;
+        }
+        let area = subscriptions.areas.values().copied().fold(self.area, unite_areas);
+        subscriptions.last_request = Some((Instant::now(), area));
+        drop(subscriptions);
+        (self.hub.send_request)(NodeRequest::Subscribe { area });
+    }
+}
+
+impl Drop for Subscription {
+    fn drop(&mut self) {
+        lock_mutex(&self.hub.subscriptions).areas.remove(&self.id);
+    }
+}

@@ -1,0 +1,247 @@
+//! The request handlers. `openapi.yaml` describes them.
+
+use std::{io, sync::Arc, time::Duration};
+
+use axum::{
+    Json, Router,
+    body::Body,
+    extract::{
+        Path, Query, State,
+        rejection::{PathRejection, QueryRejection},
+    },
+    http::header,
+    middleware,
+    response::{IntoResponse, Response},
+    routing::get,
+};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use trackmesh_formats::json::{EndJson, IdText, TrackJson};
+use trackmesh_types::{Changes, Cycle, NodeStatus, TrackId};
+
+use crate::{
+    History, TrackHistory, access,
+    area::Area,
+    console,
+    error::ApiError,
+    hub::Hub,
+    metrics,
+    snapshot::{Format, View},
+    stream::{Cursor, Selection, build_heartbeat_body},
+};
+
+const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(30);
+const DEFAULT_TRACK_CYCLES: u64 = 3600;
+const MAX_TRACK_CYCLES: u64 = 86_400;
+
+type Parameters<T> = Result<Query<T>, QueryRejection>;
+
+pub fn build_router(hub: Arc<Hub>) -> Router {
+    Router::new()
+        .route("/v1/picture", get(get_picture))
+        .route("/v1/stream", get(get_stream))
+        .route("/v1/heartbeats", get(get_heartbeats))
+        .route("/v1/pictures", get(get_saved_range))
+        .route("/v1/pictures/{cycle}", get(get_saved_picture))
+        .route("/v1/tracks/{id}", get(get_track_history))
+        .route("/v1/status", get(get_status))
+        .route("/v1/console", get(console::get_settings))
+        .route("/v1/coastline", get(console::get_coastline))
+        .route("/metrics", get(metrics::get_metrics))
+        .route_layer(middleware::from_fn_with_state(hub.clone(), access::check_access))
+        .fallback(get(console::get_asset))
+        .with_state(hub)
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum ScopeFilter {
+    #[default]
+    Any,
+    Global,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct LiveQuery {
+    after: Option<u64>,
+    bbox: Option<String>,
+    format: Option<Format>,
+    #[serde(default)]
+    scope: ScopeFilter,
+    base: Option<u64>,
+}
+
+impl LiveQuery {
+    fn to_selection(&self, default_format: Format) -> Result<Selection, ApiError> {
+        Ok(Selection {
+            format: self.format.unwrap_or(default_format),
+            area: parse_area(self.bbox.as_deref())?,
+            after: self.after.map(Cycle),
+            is_global_only: self.scope == ScopeFilter::Global,
+        })
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SavedQuery {
+    bbox: Option<String>,
+    format: Option<Format>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TrackQuery {
+    from: Option<u64>,
+    to: Option<u64>,
+}
+
+fn parse_area(bbox: Option<&str>) -> Result<Area, ApiError> {
+    bbox.map(str::parse).transpose().map_err(ApiError::from_bad_request)
+}
+
+fn build_response(format: Format, body: impl Into<Body>) -> Response {
+    let content_type = match format {
+        Format::Binary => "application/octet-stream",
+        Format::Json => "application/json",
+        Format::GeoJson => "application/geo+json",
+    };
+    ([(header::CONTENT_TYPE, content_type)], body.into()).into_response()
+}
+
+fn get_history(hub: &Hub) -> Result<Arc<dyn History>, ApiError> {
+    let history = hub.history.clone();
+    history.ok_or_else(|| ApiError::from_not_found("only a root replica keeps saved cycles"))
+}
+
+async fn get_picture(
+    State(hub): State<Arc<Hub>>,
+    query: Parameters<LiveQuery>,
+) -> Result<Response, ApiError> {
+    let selection = query?.to_selection(Format::Json)?;
+    let Selection { format, area, .. } = selection;
+    let Some(after) = selection.after else {
+        let snapshot = hub.read_newest(area).await?;
+        if selection.is_global_only && snapshot.picture.scope != trackmesh_types::Scope::Global {
+            return Err(ApiError::from_unavailable("this node has only a partial picture"));
+        }
+        let view =
+            View { format, area, changes: Changes::from_picture(&snapshot.picture), base: None };
+        return Ok(build_response(format, hub.encode_view(&snapshot, view).await?));
+    };
+    let mut cursor = Cursor::new(hub.clone(), selection, None);
+    // A replica gets every saved picture unasked. A radar holds only the last one that it pulled.
+    if hub.history.is_some() {
+        cursor.accept_any_age();
+    }
+    let deadline = Instant::now() + LONG_POLL_TIMEOUT;
+    while Instant::now() < deadline {
+        if let Some(bytes) = cursor.wait_for_picture().await? {
+            return Ok(build_response(format, bytes));
+        }
+    }
+    Err(ApiError::from_unavailable(format!(
+        "no picture after cycle {after} came within {LONG_POLL_TIMEOUT:?}"
+    )))
+}
+
+async fn get_stream(
+    State(hub): State<Arc<Hub>>,
+    query: Parameters<LiveQuery>,
+) -> Result<Response, ApiError> {
+    let query = query?;
+    let selection = query.to_selection(Format::Binary)?;
+    if query.base.is_some() && query.base != query.after {
+        return Err(ApiError::from_bad_request("base must equal after"));
+    }
+    let body = Cursor::new(hub, selection, query.base.map(Cycle)).into_body();
+    Ok(match selection.format {
+        Format::Binary => build_response(Format::Binary, body),
+        _ => ([(header::CONTENT_TYPE, "application/x-ndjson")], body).into_response(),
+    })
+}
+
+async fn get_heartbeats(State(hub): State<Arc<Hub>>) -> Response {
+    build_response(Format::Binary, build_heartbeat_body(&hub))
+}
+
+async fn get_saved_range(State(hub): State<Arc<Hub>>) -> Result<Response, ApiError> {
+    let (first, last) = get_history(&hub)?.get_cycle_range().map(|r| r.into_inner()).unzip();
+    Ok(Json(serde_json::json!({ "first": first, "last": last })).into_response())
+}
+
+async fn get_saved_picture(
+    State(hub): State<Arc<Hub>>,
+    cycle: Result<Path<u64>, PathRejection>,
+    query: Parameters<SavedQuery>,
+) -> Result<Response, ApiError> {
+    let (cycle, query) = (Cycle(cycle?.0), query?);
+    let (format, area) = (query.format.unwrap_or(Format::Json), parse_area(query.bbox.as_deref())?);
+    let history = get_history(&hub)?;
+    let mut picture = hub.find_recent_picture(cycle);
+    let build = move || {
+        if picture.is_none() {
+            history.visit_pictures(cycle..=cycle, &mut |saved| picture = Some(saved))?;
+        }
+        let Some(picture) = picture else { return Ok(Vec::new()) };
+        View { format, area, changes: Changes::from_picture(&picture), base: None }.encode(&picture)
+    };
+    match hub.build_text_body(build).await? {
+        bytes if bytes.is_empty() => {
+            Err(ApiError::from_not_found(format!("this replica has no saved cycle {cycle}")))
+        }
+        bytes => Ok(build_response(format, bytes)),
+    }
+}
+
+async fn get_track_history(
+    State(hub): State<Arc<Hub>>,
+    id: Result<Path<String>, PathRejection>,
+    query: Parameters<TrackQuery>,
+) -> Result<Response, ApiError> {
+    let (id, query) = (id?.parse::<TrackId>().map_err(ApiError::from_bad_request)?, query?);
+    let history = get_history(&hub)?;
+    let (first, last) = history.get_cycle_range().map(|r| r.into_inner()).unwrap_or_default();
+    if query.from.zip(query.to).is_some_and(|(from, to)| from > to) {
+        return Err(ApiError::from_bad_request("from must not be greater than to"));
+    }
+    let to = query.to.map_or(last, Cycle).min(last);
+    let from = query.from.map_or(to - DEFAULT_TRACK_CYCLES, Cycle).max(first);
+    if to.cycles_since(from) > MAX_TRACK_CYCLES {
+        return Err(ApiError::from_bad_request(format!(
+            "from={from} and to={to} span more than {MAX_TRACK_CYCLES} saved cycles"
+        )));
+    }
+    let build = move || encode_track_history(id, &history.read_track(id, from..=to)?);
+    Ok(build_response(Format::Json, hub.build_text_body(build).await?))
+}
+
+fn encode_track_history(id: TrackId, history: &TrackHistory) -> io::Result<Vec<u8>> {
+    #[derive(Serialize)]
+    struct WithCycle<T> {
+        cycle: Cycle,
+        #[serde(flatten)]
+        value: T,
+    }
+    #[derive(Serialize)]
+    struct HistoryJson<'a> {
+        id: IdText,
+        points: Vec<WithCycle<TrackJson<'a>>>,
+        ended: Vec<WithCycle<EndJson>>,
+    }
+    let points = (history.points.iter())
+        .map(|(cycle, track)| WithCycle {
+            cycle: *cycle,
+            value: TrackJson::new(track, track.origin),
+        })
+        .collect();
+    let ended = (history.ended.iter())
+        .map(|(cycle, ended)| WithCycle { cycle: *cycle, value: ended.into() })
+        .collect();
+    Ok(serde_json::to_vec(&HistoryJson { id: IdText(id), points, ended })?)
+}
+
+async fn get_status(State(hub): State<Arc<Hub>>) -> Result<Json<NodeStatus>, ApiError> {
+    hub.fetch_status().await.map(Json)
+}

@@ -1,0 +1,132 @@
+//! The handle through which a driver runs the server.
+
+use std::{net::TcpListener, sync::Arc, thread};
+
+use socket2::{Domain, Socket, Type};
+use tokio::{runtime, sync::oneshot};
+use trackmesh_types::{BoundingBox, NodeStatus, Picture};
+
+use crate::{ApiConfig, History, StartError, connection, hub::Hub, routes};
+
+const LISTEN_BACKLOG: i32 = 1024;
+const MAX_BLOCKING_THREADS: usize = 16;
+
+/// What the server needs from its node.
+#[derive(Debug)]
+pub enum NodeRequest {
+    /// Clients want pictures of `area`, which covers all their areas. Repeated while they do.
+    Subscribe {
+        area: Option<BoundingBox>,
+    },
+    /// Answer with [`ApiServer::confirm_read`]. Repeated with the same ID until then.
+    Read {
+        request_id: u64,
+        area: Option<BoundingBox>,
+    },
+    Status(StatusReply),
+}
+
+#[derive(Debug)]
+pub struct StatusReply(pub(crate) oneshot::Sender<NodeStatus>);
+
+impl StatusReply {
+    pub fn send_status(self, status: NodeStatus) {
+        // The client may have disconnected.
+        let _ = self.0.send(status);
+    }
+}
+
+/// A running server. Dropping it closes the listener and all connections.
+pub struct ApiServer {
+    hub: Arc<Hub>,
+    base_url: String,
+    shutdown: Option<(oneshot::Sender<()>, thread::JoinHandle<()>)>,
+}
+
+impl ApiServer {
+    /// Listens on `config.address`. `send_request` runs on the server's threads and must not block.
+    pub fn start(
+        config: ApiConfig,
+        history: Option<Arc<dyn History>>,
+        send_request: impl Fn(NodeRequest) + Send + Sync + 'static,
+    ) -> Result<Self, StartError> {
+        config.validate()?;
+        let address = config.address;
+        let bind = || {
+            let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+            socket.set_reuse_address(true)?;
+            socket.bind(&address.into())?;
+            socket.listen(LISTEN_BACKLOG)?;
+            Ok(socket.into())
+        };
+        let listener = bind().map_err(|source| StartError::Bind { address, source })?;
+        Self::start_on_listener(listener, config, history, send_request)
+    }
+
+    /// Like [`Self::start`], on an open listener, whose address replaces `config.address`.
+    pub fn start_on_listener(
+        listener: TcpListener,
+        config: ApiConfig,
+        history: Option<Arc<dyn History>>,
+        send_request: impl Fn(NodeRequest) + Send + Sync + 'static,
+    ) -> Result<Self, StartError> {
+        let config = ApiConfig { address: listener.local_addr()?, ..config };
+        config.validate()?;
+        let tls = config.tls.as_ref().map(connection::load_tls_acceptor).transpose()?;
+        let scheme = if tls.is_some() { "https" } else { "http" };
+        let base_url = format!("{scheme}://{}", config.address);
+        let runtime = build_runtime(config.thread_count)?;
+        listener.set_nonblocking(true)?;
+        let listener = {
+            let _context = runtime.enter();
+            tokio::net::TcpListener::from_std(listener)?
+        };
+        let hub = Arc::new(Hub::new(config, history, Box::new(send_request)));
+        let router = routes::build_router(hub.clone());
+        let (shutdown_sender, shutdown_receiver) = oneshot::channel();
+        let thread = thread::Builder::new().name("api".into()).spawn(move || {
+            runtime.spawn(connection::accept_connections(listener, tls, router));
+            let _ = runtime.block_on(shutdown_receiver);
+            runtime.shutdown_timeout(std::time::Duration::from_secs(1));
+        })?;
+        Ok(Self { hub, base_url, shutdown: Some((shutdown_sender, thread)) })
+    }
+
+    /// Returns a URL such as `http://127.0.0.1:4100`.
+    pub fn get_base_url(&self) -> &str {
+        &self.base_url
+    }
+
+    /// Offers `picture` to clients; `area` is set if it holds only that area. Encodes nothing.
+    pub fn publish_picture(&self, picture: Arc<Picture>, area: Option<BoundingBox>) {
+        self.hub.publish_picture(picture, area);
+    }
+
+    /// Answers [`NodeRequest::Read`] with the last published picture.
+    pub fn confirm_read(&self, request_id: u64) {
+        self.hub.confirm_read(request_id);
+    }
+}
+
+impl Drop for ApiServer {
+    fn drop(&mut self) {
+        if let Some((shutdown_sender, thread)) = self.shutdown.take() {
+            drop(shutdown_sender);
+            let _ = thread.join();
+        }
+    }
+}
+
+fn build_runtime(thread_count: usize) -> std::io::Result<runtime::Runtime> {
+    let mut builder = match thread_count {
+        0 | 1 => runtime::Builder::new_current_thread(),
+        _ => runtime::Builder::new_multi_thread(),
+    };
+    builder
+        .worker_threads(thread_count.max(1))
+        .max_blocking_threads(MAX_BLOCKING_THREADS)
+        .thread_name("api")
+        .enable_io()
+        .enable_time()
+        .build()
+}

@@ -1,0 +1,120 @@
+//! A published picture and its encodings, which all clients in step share.
+
+use std::{
+    io,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use tokio::{sync::OnceCell, time::Instant};
+use trackmesh_formats::{geojson, json};
+use trackmesh_types::{Changes, Cycle, Picture};
+use trackmesh_wire::{
+    encode_picture,
+    stream::{Announcement, StreamFrame, StreamHeader},
+};
+
+use crate::area::Area;
+
+const MAX_CACHED_ENCODINGS: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Format {
+    Binary,
+    Json,
+    GeoJson,
+}
+
+/// Everything that determines the bytes of an answer, except the picture.
+#[derive(Clone, Debug)]
+pub struct View {
+    pub format: Format,
+    pub area: Area,
+    pub changes: Changes,
+    /// A picture of the same scope that the client holds. Only [`Format::Binary`] uses it.
+    pub base: Option<Arc<Picture>>,
+}
+
+impl View {
+    pub fn encode(self, picture: &Picture) -> io::Result<Vec<u8>> {
+        let cropped = self.area.map(|area| picture.crop_to(&area));
+        let picture = cropped.as_ref().unwrap_or(picture);
+        let write_text = match self.format {
+            Format::Binary => return Ok(self.encode_frame(picture)),
+            Format::Json => json::write_picture,
+            Format::GeoJson => geojson::write_picture,
+        };
+        let mut bytes = Vec::new();
+        write_text(&mut bytes, picture, &self.changes)?;
+        bytes.push(b'\n');
+        Ok(bytes)
+    }
+
+    fn encode_frame(self, picture: &Picture) -> Vec<u8> {
+        let base = self.base.as_deref();
+        let cropped_base = base.zip(self.area).map(|(base, area)| base.crop_to(&area));
+        let body = encode_picture(picture, cropped_base.as_ref().or(base));
+        let base = base.map(|base| base.cycle);
+        StreamFrame { header: StreamHeader::Picture { base, changes: self.changes }, body: &body }
+            .encode()
+    }
+}
+
+/// Names the base by its cycle, so that a snapshot does not keep all earlier pictures alive.
+struct CacheEntry {
+    format: Format,
+    area: Area,
+    changes: Changes,
+    base_cycle: Option<Cycle>,
+    bytes: Arc<OnceCell<Bytes>>,
+}
+
+pub struct Snapshot {
+    pub picture: Arc<Picture>,
+    /// Set if the picture holds only the tracks of this area.
+    pub area: Area,
+    published_at: Instant,
+    cache: Mutex<Vec<CacheEntry>>,
+}
+
+impl Snapshot {
+    pub fn new(picture: Arc<Picture>, area: Area) -> Self {
+        Self { picture, area, published_at: Instant::now(), cache: Mutex::default() }
+    }
+
+    pub fn get_age(&self) -> Duration {
+        self.published_at.elapsed()
+    }
+
+    pub fn to_announcement(&self) -> Announcement {
+        let age_ms = self.get_age().as_millis().try_into().unwrap_or(u32::MAX);
+        Announcement { cycle: self.picture.cycle, scope: self.picture.scope, age_ms }
+    }
+
+    /// Returns the cell that holds the encoding of `view`. It is shared unless the cache is full.
+    pub fn find_cache_cell(&self, view: &View) -> Arc<OnceCell<Bytes>> {
+        let base_cycle = view.base.as_ref().map(|base| base.cycle);
+        let mut cache = crate::hub::lock_mutex(&self.cache);
+        let is_match = |entry: &&CacheEntry| {
+            (entry.format, entry.area, entry.base_cycle, &entry.changes)
+                == (view.format, view.area, base_cycle, &view.changes)
+        };
+        if let Some(entry) = cache.iter().find(is_match) {
+            return entry.bytes.clone();
+        }
+        let bytes = Arc::<OnceCell<Bytes>>::default();
+        // Area queries and lagging clients must not displace the clients that are in step.
+        let is_in_step = view.area.is_none()
+            && base_cycle.is_some()
+            && base_cycle == self.picture.previous_cycle
+            && cache.len() < 2 * MAX_CACHED_ENCODINGS;
+        if cache.len() < MAX_CACHED_ENCODINGS || is_in_step {
+            let View { format, area, .. } = *view;
+            let changes = view.changes.clone();
+            cache.push(CacheEntry { format, area, changes, base_cycle, bytes: bytes.clone() });
+        }
+        bytes
+    }
+}

@@ -1,0 +1,88 @@
+//! Pictures as GeoJSON (RFC 7946): one `Point` feature for each track and cycle.
+
+use std::io::{self, Write};
+
+use serde::Serialize;
+use trackmesh_types::{Changes, Cycle, Picture};
+
+use crate::json::{PictureSummary, Sequence, TrackJson, get_scope_name};
+
+/// Writes one feature collection. The other members of the picture become foreign members.
+pub fn write_picture(writer: impl Write, picture: &Picture, changes: &Changes) -> io::Result<()> {
+    #[derive(Serialize)]
+    #[serde(tag = "type")]
+    struct FeatureCollection<'a, T> {
+        #[serde(flatten)]
+        summary: PictureSummary<'a>,
+        features: T,
+    }
+    let summary = PictureSummary::new(picture, changes);
+    let features = Sequence(iterate_features(picture, changes));
+    Ok(serde_json::to_writer(writer, &FeatureCollection { summary, features })?)
+}
+
+/// Writes the tracks of many pictures as one feature collection, in constant memory.
+pub struct CollectionWriter<W> {
+    writer: W,
+    separator: &'static str,
+}
+
+impl<W: Write> CollectionWriter<W> {
+    pub fn new(mut writer: W) -> io::Result<Self> {
+        writer.write_all(br#"{"type":"FeatureCollection","features":["#)?;
+        Ok(Self { writer, separator: "\n" })
+    }
+
+    pub fn write_picture(&mut self, picture: &Picture) -> io::Result<()> {
+        for feature in iterate_features(picture, &Changes::from_picture(picture)) {
+            self.writer.write_all(self.separator.as_bytes())?;
+            serde_json::to_writer(&mut self.writer, &feature)?;
+            self.separator = ",\n";
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> io::Result<()> {
+        self.writer.write_all(b"\n]}\n")?;
+        self.writer.flush()
+    }
+}
+
+#[derive(Serialize)]
+#[serde(tag = "type")]
+struct Feature<'a> {
+    geometry: Point,
+    properties: Properties<'a>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "type")]
+struct Point {
+    /// Longitude, then latitude.
+    coordinates: [f64; 2],
+}
+
+#[derive(Serialize)]
+struct Properties<'a> {
+    cycle: Cycle,
+    scope: &'static str,
+    #[serde(flatten)]
+    track: TrackJson<'a>,
+}
+
+fn iterate_features<'a>(
+    picture: &'a Picture,
+    changes: &'a Changes,
+) -> impl Iterator<Item = Feature<'a>> + Clone {
+    picture.tracks.iter().map(|track| {
+        let track = TrackJson::new(track, changes.find_origin(track.id));
+        Feature {
+            geometry: Point { coordinates: [track.lon, track.lat] },
+            properties: Properties {
+                cycle: picture.cycle,
+                scope: get_scope_name(picture.scope),
+                track,
+            },
+        }
+    })
+}

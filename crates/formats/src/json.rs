@@ -1,0 +1,187 @@
+//! The JSON form of a picture.
+
+use std::io::{self, Write};
+
+use serde::{Serialize, Serializer};
+use trackmesh_types::{
+    Changes, Cycle, Domain, EndReason, EndedTrack, GeoPoint, NodeId, Picture, RadarCoverage, Scope,
+    Source, Track, TrackId, TrackOrigin,
+};
+
+/// Writes `picture` as one line of JSON, with the ends and origins of `changes`.
+pub fn write_picture(writer: impl Write, picture: &Picture, changes: &Changes) -> io::Result<()> {
+    #[derive(Serialize)]
+    struct PictureJson<'a, T> {
+        #[serde(flatten)]
+        summary: PictureSummary<'a>,
+        tracks: T,
+    }
+    let convert = |track| TrackJson::new(track, changes.find_origin(track.id));
+    let tracks = Sequence(picture.tracks.iter().map(convert));
+    let summary = PictureSummary::new(picture, changes);
+    Ok(serde_json::to_writer(writer, &PictureJson { summary, tracks })?)
+}
+
+/// Returns `global` or `partial`.
+pub fn get_scope_name(scope: Scope) -> &'static str {
+    match scope {
+        Scope::Global => "global",
+        Scope::Partial { .. } => "partial",
+    }
+}
+
+/// Serializes an iterator as an array without collecting it.
+pub(crate) struct Sequence<I>(pub I);
+
+impl<I: Iterator<Item: Serialize> + Clone> Serialize for Sequence<I> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0.clone())
+    }
+}
+
+/// A track ID as a string, because JavaScript numbers cannot hold 64 bits.
+#[derive(Clone, Copy)]
+pub struct IdText(pub TrackId);
+
+impl Serialize for IdText {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&self.0)
+    }
+}
+
+/// Every member of a picture except its tracks.
+#[derive(Serialize)]
+pub(crate) struct PictureSummary<'a> {
+    cycle: Cycle,
+    scope: &'static str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    partition: Option<PartitionJson>,
+    reset: bool,
+    #[serde(serialize_with = "serialize_ends")]
+    ended: &'a [EndedTrack],
+    #[serde(serialize_with = "serialize_radars")]
+    radars: &'a [RadarCoverage],
+}
+
+impl<'a> PictureSummary<'a> {
+    pub fn new(picture: &'a Picture, changes: &'a Changes) -> Self {
+        let partition = match picture.scope {
+            Scope::Global => None,
+            Scope::Partial { root, since } => Some(PartitionJson { root, since }),
+        };
+        Self {
+            cycle: picture.cycle,
+            scope: get_scope_name(picture.scope),
+            partition,
+            reset: changes.reset,
+            ended: &changes.ended,
+            radars: &picture.radars,
+        }
+    }
+}
+
+#[derive(Serialize)]
+struct PartitionJson {
+    root: NodeId,
+    since: Cycle,
+}
+
+#[derive(Serialize)]
+pub struct TrackJson<'a> {
+    pub id: IdText,
+    pub domain: Domain,
+    pub lat: f64,
+    pub lon: f64,
+    pub alt_m: Option<i32>,
+    pub speed_mps: f64,
+    pub course_deg: f64,
+    pub accuracy_m: u32,
+    pub stale: bool,
+    pub age_cycles: u32,
+    #[serde(serialize_with = "serialize_sources")]
+    pub sources: &'a [Source],
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub split_from: Option<IdText>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub replaces: Option<IdText>,
+}
+
+impl<'a> TrackJson<'a> {
+    pub fn new(track: &'a Track, origin: Option<TrackOrigin>) -> Self {
+        let position = GeoPoint::from(track.position);
+        let (split_from, replaces) = match origin {
+            Some(TrackOrigin::SplitFrom(id)) => (Some(IdText(id)), None),
+            Some(TrackOrigin::Replaces(id)) => (None, Some(IdText(id))),
+            None => (None, None),
+        };
+        let to_tenths = |value: f64| (value * 10.0 + 0.5) as u32;
+        Self {
+            id: IdText(track.id),
+            domain: track.domain,
+            lat: position.lat_deg,
+            lon: position.lon_deg,
+            alt_m: track.altitude_m,
+            speed_mps: f64::from(to_tenths(track.speed_mps())) / 10.0,
+            course_deg: f64::from(to_tenths(track.course_deg()) % 3600) / 10.0,
+            accuracy_m: track.accuracy_m,
+            stale: track.is_stale(),
+            age_cycles: track.age_cycles,
+            sources: &track.sources,
+            split_from,
+            replaces,
+        }
+    }
+}
+
+#[derive(Serialize)]
+pub struct EndJson {
+    id: IdText,
+    reason: &'static str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    into: Option<IdText>,
+}
+
+impl From<&EndedTrack> for EndJson {
+    fn from(ended: &EndedTrack) -> Self {
+        let (reason, into) = match ended.reason {
+            EndReason::Merged { into } => ("merged", Some(IdText(into))),
+            EndReason::Lost => ("lost", None),
+            EndReason::Expired => ("expired", None),
+        };
+        Self { id: IdText(ended.id), reason, into }
+    }
+}
+
+fn serialize_ends<S: Serializer>(ended: &[EndedTrack], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(ended.iter().map(EndJson::from))
+}
+
+fn serialize_sources<S: Serializer>(sources: &[Source], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(sources.iter().map(|source| (source.radar, source.boot, source.number)))
+}
+
+fn serialize_radars<S: Serializer>(
+    radars: &[RadarCoverage],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    #[derive(Serialize)]
+    struct RadarJson {
+        id: NodeId,
+        lat: f64,
+        lon: f64,
+        range_km: f64,
+        age_cycles: u32,
+        feed_ok: bool,
+    }
+    serializer.collect_seq(radars.iter().map(|radar| {
+        let position = GeoPoint::from(radar.position);
+        RadarJson {
+            id: radar.id,
+            lat: position.lat_deg,
+            lon: position.lon_deg,
+            range_km: f64::from(radar.range_m) / 1000.0,
+            age_cycles: radar.age_cycles,
+            feed_ok: radar.feed_ok,
+        }
+    }))
+}

@@ -1,0 +1,59 @@
+//! Pictures as CSV: one row for each track and cycle.
+
+use std::io::{self, Write};
+
+use trackmesh_types::Picture;
+
+use crate::json::{TrackJson, get_scope_name};
+
+const COLUMNS: [&str; 16] = [
+    "cycle",
+    "time",
+    "scope",
+    "id",
+    "domain",
+    "lat",
+    "lon",
+    "alt_m",
+    "speed_mps",
+    "course_deg",
+    "accuracy_m",
+    "stale",
+    "age_cycles",
+    "sources",
+    "split_from",
+    "replaces",
+];
+
+pub struct TableWriter<W: Write>(csv::Writer<W>);
+
+impl<W: Write> TableWriter<W> {
+    pub fn new(writer: W) -> io::Result<Self> {
+        let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(writer);
+        writer.write_record(COLUMNS)?;
+        Ok(Self(writer))
+    }
+
+    /// Writes the sources of a track as `radar/boot/number`, separated by spaces.
+    pub fn write_picture(&mut self, picture: &Picture) -> io::Result<()> {
+        let time = jiff::Timestamp::from_microsecond(picture.cycle.start_time().0)
+            .map_err(io::Error::other)?
+            .to_string();
+        for track in &picture.tracks {
+            let row = TrackJson::new(track, track.origin);
+            let sources: Vec<_> = (row.sources.iter())
+                .map(|source| format!("{}/{}/{}", source.radar, source.boot, source.number))
+                .collect();
+            self.0.serialize((
+                (picture.cycle, &time, get_scope_name(picture.scope), row.id, row.domain),
+                (row.lat, row.lon, row.alt_m, row.speed_mps, row.course_deg, row.accuracy_m),
+                (row.stale, row.age_cycles, sources.join(" "), row.split_from, row.replaces),
+            ))?;
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}
