@@ -1,1 +1,25 @@
 //! Client library with failover between nodes.
+//!
+//! ```no_run
+//! use std::time::Duration;
+//! use trackmesh_client::{Client, ClientConfig};
+//!
+//! let base_urls = vec!["http://127.0.0.1:4100".into(), "http://127.0.0.1:4101".into()];
+//! let client = Client::connect(ClientConfig { base_urls, ..Default::default() })?;
+//! while let Some(update) = client.receive_update(Duration::from_secs(10)) {
+//!     println!("{}: {} tracks", update.picture.cycle, update.picture.tracks.len());
+//! }
+//! # Ok::<(), trackmesh_client::ClientError>(())
+//! ```
+
+mod client;
+mod driver;
+mod failover;
+mod http;
+mod query;
+
+pub use client::{Client, ClientConfig, Update};
+pub use failover::{Failover, Route};
+pub use http::ClientError;
+pub use query::NodeClient;
+pub use trackmesh_wire::stream::Announcement;

@@ -1,0 +1,208 @@
+//! Opens the connections that [`Failover`] asks for, and feeds it what they deliver.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use tokio::{sync::mpsc, task::JoinHandle, time::sleep};
+use trackmesh_types::{BoundingBox, Changes, Cycle, Instant, Picture, Scope};
+
+use crate::{
+    Announcement, ClientError, Failover, Route, Update,
+    client::Mailbox,
+    http::{Endpoint, FrameDecoder, Message},
+};
+
+const RECONNECT_DELAY: Duration = Duration::from_millis(250);
+const EVENT_QUEUE_LENGTH: usize = 32;
+/// Puts the origin of the clock far enough back that the ages of announcements never saturate.
+const CLOCK_OFFSET: Duration = Duration::from_secs(1 << 23);
+
+enum Event {
+    Heartbeat { endpoint_index: usize, newest: Option<Announcement> },
+    HeartbeatError { endpoint_index: usize, error: ClientError },
+    Chunk { route: Route, bytes: Bytes },
+    StreamError { route: Route, error: ClientError },
+}
+
+/// The open picture stream. Dropping it closes the connection.
+struct Stream {
+    route: Route,
+    task: JoinHandle<()>,
+    decoder: FrameDecoder,
+    /// The cycle to which the node relates the changes of the next picture.
+    after: Option<Cycle>,
+}
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+struct Driver {
+    endpoints: Vec<Endpoint>,
+    area: Option<BoundingBox>,
+    mailbox: Arc<Mailbox>,
+    events: mpsc::Sender<Event>,
+    started_at: std::time::Instant,
+    failover: Failover,
+    stream: Option<Stream>,
+    last_picture: Option<Arc<Picture>>,
+}
+
+pub async fn follow_pictures(
+    endpoints: Vec<Endpoint>,
+    area: Option<BoundingBox>,
+    mailbox: Arc<Mailbox>,
+) {
+    let (events, mut receiver) = mpsc::channel(EVENT_QUEUE_LENGTH);
+    for (index, endpoint) in endpoints.iter().enumerate() {
+        tokio::spawn(monitor_endpoint(endpoint.clone(), index, events.clone()));
+    }
+    let mut driver = Driver {
+        failover: Failover::new(Instant(0) + CLOCK_OFFSET, endpoints.len()),
+        endpoints,
+        area,
+        mailbox,
+        events,
+        started_at: std::time::Instant::now(),
+        stream: None,
+        last_picture: None,
+    };
+    loop {
+        let now = driver.read_clock();
+        let delay = driver.failover.next_deadline(now) - now;
+        if let Ok(Some(event)) = tokio::time::timeout(delay, receiver.recv()).await {
+            driver.handle_event(event);
+        }
+        // Decoding takes time. What arrived meanwhile is read before any node is judged late.
+        tokio::task::yield_now().await;
+        while let Ok(event) = receiver.try_recv() {
+            driver.handle_event(event);
+        }
+        driver.apply_route();
+    }
+}
+
+impl Driver {
+    fn read_clock(&self) -> Instant {
+        Instant(0) + CLOCK_OFFSET + self.started_at.elapsed()
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        let now = self.read_clock();
+        let current_route = self.stream.as_ref().map(|stream| stream.route);
+        let (endpoint_index, result) = match event {
+            Event::Heartbeat { endpoint_index, newest } => {
+                self.failover.handle_heartbeat(now, endpoint_index, newest);
+                (endpoint_index, Ok(()))
+            }
+            Event::HeartbeatError { endpoint_index, error } => (endpoint_index, Err(error)),
+            Event::Chunk { route, .. } | Event::StreamError { route, .. }
+                if Some(route) != current_route =>
+            {
+                return;
+            }
+            Event::Chunk { route, bytes } => (route.endpoint_index, self.handle_chunk(&bytes)),
+            Event::StreamError { route, error } => (route.endpoint_index, Err(error)),
+        };
+        if result.is_err() {
+            self.failover.handle_disconnect(now, endpoint_index);
+            self.stream.take_if(|stream| stream.route.endpoint_index == endpoint_index);
+        }
+        self.mailbox.set_error(endpoint_index, result.err().as_ref());
+    }
+
+    fn handle_chunk(&mut self, bytes: &[u8]) -> Result<(), ClientError> {
+        let Some(mut stream) = self.stream.take() else { return Ok(()) };
+        stream.decoder.push_bytes(bytes);
+        while let Some(message) = stream.decoder.decode_message()? {
+            if let Message::Picture(picture, changes) = message {
+                let after = stream.after.replace(picture.cycle);
+                self.offer_picture(stream.route, picture, after, changes);
+            }
+        }
+        self.failover.handle_progress(self.read_clock());
+        self.stream = Some(stream);
+        Ok(())
+    }
+
+    /// Passes `picture` to the application if it is acceptable. `changes` are those since `after`.
+    fn offer_picture(
+        &mut self,
+        route: Route,
+        picture: Arc<Picture>,
+        after: Option<Cycle>,
+        changes: Changes,
+    ) {
+        let decoded_at = std::time::Instant::now();
+        if !self.failover.accept_picture(self.read_clock(), picture.cycle, picture.scope) {
+            return;
+        }
+        let previous = self.last_picture.replace(picture.clone());
+        let is_continuous = (previous.as_ref()).is_none_or(|previous| {
+            (Some(previous.cycle), previous.scope) == (after, picture.scope)
+        });
+        let changes = if is_continuous { changes } else { Changes::from_reset(&picture) };
+        let endpoint_index = route.endpoint_index;
+        self.mailbox.push_update(Update { picture, changes, endpoint_index, decoded_at });
+    }
+
+    fn apply_route(&mut self) {
+        let route = self.failover.update_route(self.read_clock());
+        if route != self.stream.as_ref().map(|stream| stream.route) {
+            self.stream = route.map(|route| self.open_stream(route));
+        }
+    }
+
+    fn open_stream(&self, route: Route) -> Stream {
+        let after = self.failover.get_last_cycle();
+        let base = self.last_picture.clone().filter(|picture| picture.scope == Scope::Global);
+        let parameters = [
+            ("after", after.map(|cycle| cycle.to_string())),
+            ("base", base.as_ref().map(|picture| picture.cycle.to_string())),
+            ("bbox", self.area.map(|area| area.to_string())),
+            ("scope", (!route.accepts_partial).then(|| "global".into())),
+        ];
+        let (endpoint, events) =
+            (self.endpoints[route.endpoint_index].clone(), self.events.clone());
+        let task = tokio::spawn(async move {
+            let Err(error) = async {
+                let mut response = endpoint.send_request("/v1/stream", &parameters).await?;
+                while let Some(bytes) = response.chunk().await? {
+                    let _ = events.send(Event::Chunk { route, bytes }).await;
+                }
+                Err::<Infallible, _>(ClientError::Closed)
+            }
+            .await;
+            let _ = events.send(Event::StreamError { route, error }).await;
+        });
+        Stream { route, task, decoder: FrameDecoder::with_base(base), after }
+    }
+}
+
+async fn monitor_endpoint(endpoint: Endpoint, endpoint_index: usize, events: mpsc::Sender<Event>) {
+    loop {
+        let Err(error) = forward_heartbeats(&endpoint, endpoint_index, &events).await;
+        let _ = events.send(Event::HeartbeatError { endpoint_index, error }).await;
+        sleep(RECONNECT_DELAY).await;
+    }
+}
+
+async fn forward_heartbeats(
+    endpoint: &Endpoint,
+    endpoint_index: usize,
+    events: &mpsc::Sender<Event>,
+) -> Result<Infallible, ClientError> {
+    let mut response = endpoint.send_request("/v1/heartbeats", &[]).await?;
+    let mut decoder = FrameDecoder::default();
+    while let Some(bytes) = response.chunk().await? {
+        decoder.push_bytes(&bytes);
+        while let Some(message) = decoder.decode_message()? {
+            if let Message::Heartbeat(newest) = message {
+                let _ = events.send(Event::Heartbeat { endpoint_index, newest }).await;
+            }
+        }
+    }
+    Err(ClientError::Closed)
+}

@@ -1,0 +1,234 @@
+//! Decides which node to take pictures from, and which pictures to accept. Free of I/O.
+//!
+//! The client hears every node announce each new picture, and receives pictures from one of them.
+//! A paused, silent or cut-off node is thus exposed by the others within [`LAG_TOLERANCE`], in time
+//! to fetch the same cycle elsewhere.
+
+use std::time::Duration;
+
+use trackmesh_types::{Cycle, Instant, Scope};
+use trackmesh_wire::stream::Announcement;
+
+/// How long the current node may lag behind the first node that announces a global picture.
+const LAG_TOLERANCE: Duration = Duration::from_millis(50);
+/// How long the current node may send nothing although it has a picture for this client.
+const STALL_TIMEOUT: Duration = Duration::from_millis(500);
+/// A node that has sent no heartbeat for this long is unreachable.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A node does not stream a picture that is older than this.
+const MAX_LIVE_AGE: Duration = Duration::from_millis(1500);
+/// Partial pictures are accepted once no node has had a global one for this long.
+const GLOBAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// Without any picture for this long, the client tries the next node.
+const PICTURE_TIMEOUT: Duration = Duration::from_secs(4);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// The client returns to a preferred node after it announced this many pictures on time in a row.
+const RETURN_CYCLE_COUNT: u32 = 5;
+/// A partial picture further ahead than this comes from a wrong clock. Accepting it would block
+/// the global pictures, because cycles must increase.
+const MAX_PARTIAL_LEAD_CYCLES: u64 = 2;
+
+/// The stream that the client should have open. Whenever it changes, the client reconnects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Route {
+    pub endpoint_index: usize,
+    pub accepts_partial: bool,
+    pub opened_at: Instant,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct KnownPicture {
+    cycle: Cycle,
+    scope: Scope,
+    /// When the node got it.
+    time: Instant,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Endpoint {
+    has_answered: bool,
+    heard_at: Option<Instant>,
+    retry_at: Instant,
+    newest: Option<KnownPicture>,
+    on_time_count: u32,
+}
+
+/// Call [`Self::update_route`] after each other call, and at [`Self::next_deadline`].
+#[derive(Debug)]
+pub struct Failover {
+    /// In order of preference.
+    endpoints: Vec<Endpoint>,
+    started_at: Instant,
+    route: Option<Route>,
+    /// The newest global picture that any node has had, with the time that the first one got it.
+    newest_global: Option<KnownPicture>,
+    last_cycle: Option<Cycle>,
+    accepted_at: Instant,
+    progress_at: Instant,
+}
+
+impl Failover {
+    pub fn new(now: Instant, endpoint_count: usize) -> Self {
+        Self {
+            endpoints: vec![Endpoint::default(); endpoint_count],
+            started_at: now,
+            route: None,
+            newest_global: None,
+            last_cycle: None,
+            accepted_at: now,
+            progress_at: now,
+        }
+    }
+
+    /// Returns the cycle of the last accepted picture.
+    pub fn get_last_cycle(&self) -> Option<Cycle> {
+        self.last_cycle
+    }
+
+    /// A node sends a heartbeat for each new picture, and at least every 600 ms.
+    pub fn handle_heartbeat(&mut self, now: Instant, index: usize, newest: Option<Announcement>) {
+        let endpoint = &mut self.endpoints[index];
+        endpoint.has_answered = true;
+        endpoint.heard_at = Some(now);
+        let Some(Announcement { cycle, scope, age_ms }) = newest else { return };
+        if endpoint.newest.is_some_and(|known| (known.cycle, known.scope) == (cycle, scope)) {
+            return;
+        }
+        let time = Instant(now.0.saturating_sub(u64::from(age_ms) * 1000));
+        let picture = KnownPicture { cycle, scope, time };
+        let first = record_global(&mut self.newest_global, picture);
+        let is_on_time = scope == Scope::Global
+            && first.is_some_and(|first| first.cycle == cycle && now - first.time < LAG_TOLERANCE);
+        endpoint.on_time_count = if is_on_time { endpoint.on_time_count + 1 } else { 0 };
+        endpoint.newest = Some(picture);
+    }
+
+    /// A connection to the node failed or ended.
+    pub fn handle_disconnect(&mut self, now: Instant, index: usize) {
+        let endpoint = &mut self.endpoints[index];
+        endpoint.has_answered = true;
+        endpoint.retry_at = now + RETRY_DELAY;
+        endpoint.on_time_count = 0;
+        self.route = self.route.filter(|route| route.endpoint_index != index);
+    }
+
+    /// Bytes arrived on the current route.
+    pub fn handle_progress(&mut self, now: Instant) {
+        self.progress_at = now;
+    }
+
+    /// Returns whether a picture that arrived on the current route goes to the application.
+    pub fn accept_picture(&mut self, now: Instant, cycle: Cycle, scope: Scope) -> bool {
+        record_global(&mut self.newest_global, KnownPicture { cycle, scope, time: now });
+        let is_accepted = self.is_acceptable(now, cycle, scope);
+        if is_accepted {
+            self.last_cycle = Some(cycle);
+            self.accepted_at = now;
+        }
+        is_accepted
+    }
+
+    /// Returns the route to use now, or `None` while no node is reachable.
+    pub fn update_route(&mut self, now: Instant) -> Option<Route> {
+        if let Some(route) = self.route.filter(|&route| self.has_failed(now, route)) {
+            self.handle_disconnect(now, route.endpoint_index);
+            // The other nodes get their turn first.
+            self.endpoints[route.endpoint_index].retry_at = now + STALL_TIMEOUT;
+        }
+        let accepts_partial = self.accepts_partial(now);
+        self.route = self.select_endpoint(now).map(|endpoint_index| {
+            let route = Route { endpoint_index, accepts_partial, opened_at: now };
+            self.route.filter(|&old| Route { opened_at: now, ..old } == route).unwrap_or(route)
+        });
+        self.route
+    }
+
+    pub fn next_deadline(&self, now: Instant) -> Instant {
+        let deadlines = self.newest_global.into_iter().flat_map(|global| {
+            let is_awaited = Some(global.cycle) > self.last_cycle;
+            [is_awaited.then_some(global.time + LAG_TOLERANCE), Some(global.time + GLOBAL_TIMEOUT)]
+        });
+        deadlines.flatten().filter(|&time| time > now).fold(now + POLL_INTERVAL, Instant::min)
+    }
+
+    fn accepts_partial(&self, now: Instant) -> bool {
+        let is_informed = now - self.started_at >= GLOBAL_TIMEOUT
+            || self.endpoints.iter().all(|endpoint| endpoint.has_answered);
+        is_informed && self.newest_global.is_none_or(|global| now - global.time >= GLOBAL_TIMEOUT)
+    }
+
+    fn is_acceptable(&self, now: Instant, cycle: Cycle, scope: Scope) -> bool {
+        let is_plausible = self.newest_global.is_none_or(|global| {
+            cycle <= global.cycle + (now - global.time).as_secs() + MAX_PARTIAL_LEAD_CYCLES
+        });
+        Some(cycle) > self.last_cycle
+            && (scope == Scope::Global || (is_plausible && self.accepts_partial(now)))
+    }
+
+    fn is_reachable(&self, now: Instant, index: usize) -> bool {
+        let endpoint = &self.endpoints[index];
+        now >= endpoint.retry_at
+            && endpoint.heard_at.is_some_and(|heard_at| now - heard_at < SILENCE_TIMEOUT)
+    }
+
+    /// Returns the picture of the node, if it is live and the client would accept it.
+    fn find_awaited_picture(&self, now: Instant, index: usize) -> Option<KnownPicture> {
+        self.endpoints[index].newest.filter(|picture| {
+            now - picture.time < MAX_LIVE_AGE
+                && self.is_acceptable(now, picture.cycle, picture.scope)
+        })
+    }
+
+    fn has_failed(&self, now: Instant, route: Route) -> bool {
+        let active_at = self.progress_at.max(route.opened_at);
+        let is_stalled = (self.find_awaited_picture(now, route.endpoint_index))
+            .is_some_and(|picture| now - picture.time.max(active_at) >= STALL_TIMEOUT);
+        // A large picture on a slow link may take longer than any timeout.
+        let is_receiving = now - self.progress_at < POLL_INTERVAL;
+        let is_fruitless = now - self.accepted_at.max(route.opened_at) >= PICTURE_TIMEOUT
+            && !is_receiving
+            && (0..self.endpoints.len()).filter(|&index| self.is_reachable(now, index)).count() > 1;
+        is_stalled || is_fruitless
+    }
+
+    fn select_endpoint(&self, now: Instant) -> Option<usize> {
+        let reachable = || (0..self.endpoints.len()).filter(|&index| self.is_reachable(now, index));
+        let has_newest_global = |index: usize| {
+            self.endpoints[index].newest.zip(self.newest_global).is_some_and(|(own, global)| {
+                own.scope == Scope::Global && own.cycle == global.cycle
+            })
+        };
+        let is_live = self.newest_global.is_some_and(|global| now - global.time < MAX_LIVE_AGE);
+        let freshest = reachable().find(|&index| is_live && has_newest_global(index));
+        let current = (self.route.map(|route| route.endpoint_index))
+            .filter(|&index| self.is_reachable(now, index));
+        let Some(current) = current else {
+            let least_recently_failed = reachable().min_by_key(|&i| self.endpoints[i].retry_at);
+            return freshest.or(least_recently_failed);
+        };
+        let replacement = match self.newest_global {
+            Some(global) if Some(global.cycle) > self.last_cycle => {
+                let is_late = now - global.time >= LAG_TOLERANCE && !has_newest_global(current);
+                // A node that is still sending an earlier picture keeps announcing, so it is not late.
+                freshest.filter(|_| is_late)
+            }
+            // A cut-off node can serve each partial picture just before the global one exists.
+            _ if self.endpoints[current].newest.is_some_and(|own| own.scope != Scope::Global) => {
+                freshest
+            }
+            _ => freshest.filter(|&index| {
+                index < current && self.endpoints[index].on_time_count >= RETURN_CYCLE_COUNT
+            }),
+        };
+        replacement.or(Some(current))
+    }
+}
+
+/// Updates `newest` if `picture` is global and newer, and returns the result.
+fn record_global(newest: &mut Option<KnownPicture>, picture: KnownPicture) -> Option<KnownPicture> {
+    if picture.scope == Scope::Global && newest.is_none_or(|known| picture.cycle > known.cycle) {
+        *newest = Some(picture);
+    }
+    *newest
+}

@@ -1,0 +1,172 @@
+//! Requests to one node, and the decoding of their frames.
+
+use std::{error::Error, path::PathBuf, sync::Arc, time::Duration};
+
+use bytes::{Buf, BytesMut};
+use reqwest::{Certificate, Response, StatusCode, Url};
+use trackmesh_types::{Changes, Picture};
+use trackmesh_wire::{
+    DecodeError, decode_picture,
+    stream::{Announcement, StreamFrame, StreamHeader},
+};
+
+use crate::ClientConfig;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_ERROR_BYTES: usize = 4096;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    #[error("no node URL was given")]
+    NoUrl,
+    #[error("{0:?} is not a URL of the form http://host:port or https://host:port")]
+    InvalidUrl(String),
+    #[error("cannot use the CA file {}: {reason}", path.display())]
+    CaFile { path: PathBuf, reason: String },
+    #[error("{}", describe_root_cause(.0))]
+    Transport(reqwest::Error),
+    #[error("the node answered {status}: {message}")]
+    Refused { status: StatusCode, message: String },
+    #[error("the node closed the stream")]
+    Closed,
+    #[error("the answer is longer than {0} bytes")]
+    TooLong(usize),
+    #[error("cannot decode the answer: {0}")]
+    Decode(#[from] DecodeError),
+    #[error("cannot decode the answer: {0}")]
+    Json(#[from] serde_json::Error),
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+}
+
+impl From<reqwest::Error> for ClientError {
+    fn from(error: reqwest::Error) -> Self {
+        Self::Transport(error)
+    }
+}
+
+fn describe_root_cause(error: &reqwest::Error) -> String {
+    let causes = std::iter::successors(Some(error as &dyn Error), |&error| error.source());
+    causes.last().unwrap_or(error).to_string()
+}
+
+#[derive(Clone)]
+pub struct Endpoint {
+    http: reqwest::Client,
+    base_url: Url,
+    token: Option<String>,
+}
+
+impl Endpoint {
+    /// Returns one endpoint for each URL. A node that sends nothing for `read_timeout` has failed.
+    pub fn build_all(
+        config: &ClientConfig,
+        read_timeout: Duration,
+    ) -> Result<Vec<Self>, ClientError> {
+        let parse = |text: &String| {
+            let url = Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+            url.ok_or_else(|| ClientError::InvalidUrl(text.clone()))
+        };
+        let base_urls = config.base_urls.iter().map(parse).collect::<Result<Vec<_>, _>>()?;
+        if base_urls.is_empty() {
+            return Err(ClientError::NoUrl);
+        }
+        let uses_tls = base_urls.iter().any(|url| url.scheme() == "https");
+        let mut builder = reqwest::Client::builder()
+            .no_proxy()
+            .redirect(reqwest::redirect::Policy::none())
+            .connect_timeout(CONNECT_TIMEOUT)
+            .read_timeout(read_timeout)
+            .tls_built_in_root_certs(uses_tls && config.ca_file.is_none());
+        if let Some(path) = &config.ca_file {
+            let describe = |reason: String| ClientError::CaFile { path: path.clone(), reason };
+            let pem = std::fs::read(path).map_err(|error| describe(error.to_string()))?;
+            let certificates = Certificate::from_pem_bundle(&pem)
+                .ok()
+                .filter(|certificates| !certificates.is_empty())
+                .ok_or_else(|| describe("it holds no PEM certificate".into()))?;
+            builder = certificates.into_iter().fold(builder, |b, c| b.add_root_certificate(c));
+        }
+        let http = builder.build()?;
+        let build = |base_url| Self { http: http.clone(), base_url, token: config.token.clone() };
+        Ok(base_urls.into_iter().map(build).collect())
+    }
+
+    /// Sends a GET request with the `parameters` that are set, and fails on an error status.
+    pub async fn send_request(
+        &self,
+        path: &str,
+        parameters: &[(&str, Option<String>)],
+    ) -> Result<Response, ClientError> {
+        let mut url = self.base_url.clone();
+        url.set_path(&format!("{}{path}", self.base_url.path().trim_end_matches('/')));
+        let parameters =
+            parameters.iter().filter_map(|(name, value)| Some((name, value.as_ref()?)));
+        url.query_pairs_mut().extend_pairs(parameters);
+        let mut request = self.http.get(url);
+        if let Some(token) = &self.token {
+            request = request.bearer_auth(token);
+        }
+        let response = request.send().await?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        let body = read_body(response, MAX_ERROR_BYTES).await.unwrap_or_default();
+        let body: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
+        let message = body["error"].as_str().unwrap_or("no reason given").to_owned();
+        Err(ClientError::Refused { status, message })
+    }
+}
+
+pub async fn read_body(mut response: Response, max_bytes: usize) -> Result<Vec<u8>, ClientError> {
+    let mut body = Vec::new();
+    while let Some(chunk) = response.chunk().await? {
+        if body.len() + chunk.len() > max_bytes {
+            return Err(ClientError::TooLong(max_bytes));
+        }
+        body.extend_from_slice(&chunk);
+    }
+    Ok(body)
+}
+
+pub enum Message {
+    Heartbeat(Option<Announcement>),
+    Picture(Arc<Picture>, Changes),
+}
+
+/// Turns the bytes of a stream into messages.
+#[derive(Default)]
+pub struct FrameDecoder {
+    buffer: BytesMut,
+    /// The picture that the next delta refers to.
+    base: Option<Arc<Picture>>,
+}
+
+impl FrameDecoder {
+    pub fn with_base(base: Option<Arc<Picture>>) -> Self {
+        Self { buffer: BytesMut::new(), base }
+    }
+
+    pub fn push_bytes(&mut self, bytes: &[u8]) {
+        self.buffer.extend_from_slice(bytes);
+    }
+
+    pub fn decode_message(&mut self) -> Result<Option<Message>, DecodeError> {
+        let Some((frame, size)) = StreamFrame::decode(&self.buffer)? else { return Ok(None) };
+        let message = match frame.header {
+            StreamHeader::Heartbeat(newest) => Message::Heartbeat(newest),
+            StreamHeader::Picture { base: base_cycle, changes } => {
+                let base = self.base.as_deref().filter(|base| Some(base.cycle) == base_cycle);
+                if base.is_none() && base_cycle.is_some() {
+                    return Err(DecodeError::InvalidField("base"));
+                }
+                let picture = Arc::new(decode_picture(frame.body, base)?);
+                self.base = Some(picture.clone());
+                Message::Picture(picture, changes)
+            }
+        };
+        self.buffer.advance(size);
+        Ok(Some(message))
+    }
+}

@@ -1,0 +1,101 @@
+//! Single blocking requests: status and saved cycles.
+
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+
+use reqwest::StatusCode;
+use serde::Deserialize;
+use tokio::runtime::Runtime;
+use trackmesh_types::{BoundingBox, Cycle, NodeStatus, Picture, TrackId};
+
+use crate::{
+    ClientConfig, ClientError,
+    http::{Endpoint, FrameDecoder, Message, read_body},
+};
+
+const MAX_BODY_BYTES: usize = 256 << 20;
+
+/// Sends each request to the first node of its configuration that answers it.
+pub struct NodeClient {
+    runtime: Runtime,
+    endpoints: Vec<Endpoint>,
+    area: Option<BoundingBox>,
+}
+
+impl NodeClient {
+    /// A node that sends nothing for `timeout` has failed.
+    pub fn new(config: &ClientConfig, timeout: Duration) -> Result<Self, ClientError> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        Ok(Self { runtime, endpoints: Endpoint::build_all(config, timeout)?, area: config.area })
+    }
+
+    pub fn fetch_status(&mut self) -> Result<NodeStatus, ClientError> {
+        Ok(serde_json::from_slice(&self.fetch_body("/v1/status", &[])?)?)
+    }
+
+    /// Returns the oldest and the newest saved cycle.
+    pub fn fetch_saved_range(&mut self) -> Result<Option<RangeInclusive<Cycle>>, ClientError> {
+        #[derive(Deserialize)]
+        struct SavedRange {
+            first: Option<Cycle>,
+            last: Option<Cycle>,
+        }
+        let range: SavedRange = serde_json::from_slice(&self.fetch_body("/v1/pictures", &[])?)?;
+        Ok(range.first.zip(range.last).map(|(first, last)| first..=last))
+    }
+
+    /// Returns `None` if no picture was saved for `cycle`.
+    pub fn fetch_picture(&mut self, cycle: Cycle) -> Result<Option<Arc<Picture>>, ClientError> {
+        let parameters =
+            [("format", Some("binary".into())), ("bbox", self.area.map(|area| area.to_string()))];
+        match self.fetch_body(&format!("/v1/pictures/{cycle}"), &parameters) {
+            Err(ClientError::Refused { status: StatusCode::NOT_FOUND, .. }) => Ok(None),
+            body => Ok(decode_pictures(&body?)?.pop()),
+        }
+    }
+
+    /// Returns one picture for each point of track `id`, which is followed through merges.
+    pub fn fetch_track(
+        &mut self,
+        id: TrackId,
+        cycles: RangeInclusive<Cycle>,
+    ) -> Result<Vec<Arc<Picture>>, ClientError> {
+        let parameters = [
+            ("format", Some("binary".into())),
+            ("from", Some(cycles.start().to_string())),
+            ("to", Some(cycles.end().to_string())),
+        ];
+        decode_pictures(&self.fetch_body(&format!("/v1/tracks/{id}"), &parameters)?)
+    }
+
+    fn fetch_body(
+        &mut self,
+        path: &str,
+        parameters: &[(&str, Option<String>)],
+    ) -> Result<Vec<u8>, ClientError> {
+        let mut result = Err(ClientError::NoUrl);
+        for _ in 0..self.endpoints.len() {
+            result = self.runtime.block_on(async {
+                let response = self.endpoints[0].send_request(path, parameters).await?;
+                read_body(response, MAX_BODY_BYTES).await
+            });
+            match &result {
+                Ok(_) => break,
+                Err(ClientError::Refused { status, .. }) if status.is_client_error() => break,
+                Err(_) => self.endpoints.rotate_left(1),
+            }
+        }
+        result
+    }
+}
+
+fn decode_pictures(body: &[u8]) -> Result<Vec<Arc<Picture>>, ClientError> {
+    let mut decoder = FrameDecoder::default();
+    decoder.push_bytes(body);
+    let mut pictures = Vec::new();
+    while let Some(message) = decoder.decode_message()? {
+        if let Message::Picture(picture, _) = message {
+            pictures.push(picture);
+        }
+    }
+    Ok(pictures)
+}
