@@ -39,7 +39,9 @@ pub fn load_tls_acceptor(config: &TlsConfig) -> Result<TlsAcceptor, StartError> 
         .map_err(|error| describe(&config.certificate_file, error.to_string()))?;
     let key = PrivateKeyDer::from_pem_file(&config.key_file)
         .map_err(|error| describe(&config.key_file, error.to_string()))?;
-    let server_config = ServerConfig::builder_with_provider(Arc::new(ring::default_provider()))
+    #[allow(deprecated, reason = "the post-quantum alternative, AWS-LC, is a large C library")]
+    let provider = Arc::new(ring::default_provider());
+    let server_config = ServerConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()
         .and_then(|builder| builder.with_no_client_auth().with_single_cert(certificates, key))
         .map_err(|error| describe(&config.certificate_file, error.to_string()))?;

@@ -2,7 +2,14 @@
 
 use std::{io, ops::RangeInclusive, sync::Arc};
 
-use trackmesh_types::{Cycle, EndedTrack, Picture, Track, TrackId};
+use serde::Serialize;
+use trackmesh_formats::{
+    geojson::CollectionWriter,
+    json::{EndJson, IdText, TrackJson},
+};
+use trackmesh_types::{Changes, Cycle, EndedTrack, Picture, Scope, Track, TrackId};
+
+use crate::snapshot::{Format, View};
 
 /// The saved pictures. Methods may block. They fail with `io::ErrorKind::WouldBlock` if the answer
 /// could be wrong because this replica is still filling in its history.
@@ -26,4 +33,63 @@ pub struct TrackHistory {
     pub points: Vec<(Cycle, Track)>,
     /// Each merge, and the end if there is one.
     pub ended: Vec<(Cycle, EndedTrack)>,
+}
+
+impl TrackHistory {
+    /// Returns each point as a picture that holds only that track.
+    pub fn iterate_pictures(&self) -> impl Iterator<Item = Picture> {
+        self.points.iter().map(|(cycle, track)| Picture {
+            cycle: *cycle,
+            scope: Scope::Global,
+            previous_cycle: None,
+            tracks: vec![track.clone()],
+            ended: Vec::new(),
+            radars: Vec::new(),
+            next_track_id: TrackId(track.id.0 + 1),
+        })
+    }
+
+    pub(crate) fn encode(&self, id: TrackId, format: Format) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        match format {
+            Format::Json => self.write_json(id, &mut bytes)?,
+            Format::GeoJson => {
+                let mut writer = CollectionWriter::new(&mut bytes)?;
+                self.iterate_pictures().try_for_each(|picture| writer.write_picture(&picture))?;
+                writer.finish()?;
+            }
+            Format::Binary => {
+                for picture in self.iterate_pictures() {
+                    let view = View { format, area: None, changes: Changes::default(), base: None };
+                    bytes.extend(view.encode(&picture)?);
+                }
+            }
+        }
+        Ok(bytes)
+    }
+
+    fn write_json(&self, id: TrackId, bytes: &mut Vec<u8>) -> serde_json::Result<()> {
+        #[derive(Serialize)]
+        struct WithCycle<T> {
+            cycle: Cycle,
+            #[serde(flatten)]
+            value: T,
+        }
+        #[derive(Serialize)]
+        struct HistoryJson<'a> {
+            id: IdText,
+            points: Vec<WithCycle<TrackJson<'a>>>,
+            ended: Vec<WithCycle<EndJson>>,
+        }
+        let points = (self.points.iter())
+            .map(|&(cycle, ref track)| WithCycle {
+                cycle,
+                value: TrackJson::new(track, track.origin),
+            })
+            .collect();
+        let ended = (self.ended.iter())
+            .map(|&(cycle, ref ended)| WithCycle { cycle, value: ended.into() })
+            .collect();
+        serde_json::to_writer(bytes, &HistoryJson { id: IdText(id), points, ended })
+    }
 }

@@ -1,6 +1,6 @@
 //! The request handlers. `openapi.yaml` describes them.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json, Router,
@@ -14,13 +14,12 @@ use axum::{
     response::{IntoResponse, Response},
     routing::get,
 };
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use tokio::time::Instant;
-use trackmesh_formats::json::{EndJson, IdText, TrackJson};
-use trackmesh_types::{Changes, Cycle, NodeStatus, TrackId};
+use trackmesh_types::{Changes, Cycle, NodeStatus, Scope, TrackId};
 
 use crate::{
-    History, TrackHistory, access,
+    History, access,
     area::Area,
     console,
     error::ApiError,
@@ -95,6 +94,7 @@ struct SavedQuery {
 struct TrackQuery {
     from: Option<u64>,
     to: Option<u64>,
+    format: Option<Format>,
 }
 
 fn parse_area(bbox: Option<&str>) -> Result<Area, ApiError> {
@@ -123,7 +123,7 @@ async fn get_picture(
     let Selection { format, area, .. } = selection;
     let Some(after) = selection.after else {
         let snapshot = hub.read_newest(area).await?;
-        if selection.is_global_only && snapshot.picture.scope != trackmesh_types::Scope::Global {
+        if selection.is_global_only && snapshot.picture.scope != Scope::Global {
             return Err(ApiError::from_unavailable("this node has only a partial picture"));
         }
         let view =
@@ -213,33 +213,9 @@ async fn get_track_history(
             "from={from} and to={to} span more than {MAX_TRACK_CYCLES} saved cycles"
         )));
     }
-    let build = move || encode_track_history(id, &history.read_track(id, from..=to)?);
-    Ok(build_response(Format::Json, hub.build_text_body(build).await?))
-}
-
-fn encode_track_history(id: TrackId, history: &TrackHistory) -> io::Result<Vec<u8>> {
-    #[derive(Serialize)]
-    struct WithCycle<T> {
-        cycle: Cycle,
-        #[serde(flatten)]
-        value: T,
-    }
-    #[derive(Serialize)]
-    struct HistoryJson<'a> {
-        id: IdText,
-        points: Vec<WithCycle<TrackJson<'a>>>,
-        ended: Vec<WithCycle<EndJson>>,
-    }
-    let points = (history.points.iter())
-        .map(|(cycle, track)| WithCycle {
-            cycle: *cycle,
-            value: TrackJson::new(track, track.origin),
-        })
-        .collect();
-    let ended = (history.ended.iter())
-        .map(|(cycle, ended)| WithCycle { cycle: *cycle, value: ended.into() })
-        .collect();
-    Ok(serde_json::to_vec(&HistoryJson { id: IdText(id), points, ended })?)
+    let format = query.format.unwrap_or(Format::Json);
+    let build = move || history.read_track(id, from..=to)?.encode(id, format);
+    Ok(build_response(format, hub.build_text_body(build).await?))
 }
 
 async fn get_status(State(hub): State<Arc<Hub>>) -> Result<Json<NodeStatus>, ApiError> {

@@ -3,10 +3,10 @@
 pub mod bits;
 mod picture;
 mod report;
+pub mod stream;
 
 pub use picture::*;
 pub use report::*;
-pub mod stream;
 
 /// The first byte of every message between the clustering logic of two nodes.
 pub const CLUSTER_MESSAGE_TAG: u8 = 0xC0;
