@@ -27,6 +27,10 @@ pub enum FaultAction {
 pub struct ScheduledFault {
     /// The index into the result of [`Scenario::list_faults`].
     pub index: usize,
+    /// The index into `Scenario::faults`.
+    pub config_index: u32,
+    /// Counts the occurrences of that entry from 0.
+    pub repetition: u32,
     pub start_s: f64,
     /// `None` if the fault lasts until the end. May lie after `Scenario::duration_s`.
     pub end_s: Option<f64>,
@@ -65,14 +69,15 @@ impl Scenario {
     /// Returns every occurrence of a fault that starts before `duration_s`, sorted by start.
     pub fn list_faults(&self) -> Vec<ScheduledFault> {
         let mut faults = Vec::new();
-        for config in &self.faults {
-            let starts_s = (0..config.repeat.unwrap_or(1))
-                .map(|occurrence| {
-                    config.at_s + f64::from(occurrence) * config.every_s.unwrap_or(0.0)
-                })
-                .take_while(|&start_s| start_s < f64::from(self.duration_s));
-            faults.extend(starts_s.map(|start_s| ScheduledFault {
+        for (config, config_index) in self.faults.iter().zip(0..) {
+            let every_s = config.every_s.unwrap_or(0.0);
+            let occurrences = (0..config.repeat.unwrap_or(1))
+                .map(|repetition| (repetition, config.at_s + f64::from(repetition) * every_s))
+                .take_while(|&(_, start_s)| start_s < f64::from(self.duration_s));
+            faults.extend(occurrences.map(|(repetition, start_s)| ScheduledFault {
                 index: 0,
+                config_index,
+                repetition,
                 start_s,
                 end_s: config.duration_s.map(|duration_s| start_s + duration_s),
                 action: config.to_action(),

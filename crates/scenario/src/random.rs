@@ -11,6 +11,7 @@ pub(crate) enum Stream {
     TrackNumber,
     Outage,
     FaultSelection,
+    PartitionClient,
 }
 
 /// Mixes `value` into `key` with the finalizer of SplitMix64.

@@ -1,1 +1,3 @@
 //! Runs the node logic on virtual time.
+
+pub mod entries;

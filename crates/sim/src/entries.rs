@@ -1,0 +1,49 @@
+//! Converts node events and faults to entries of the event log. The harness shares these.
+
+use trackmesh_node::{Event, Stage};
+use trackmesh_scenario::{FaultAction, ScheduledFault};
+use trackmesh_types::NodeId;
+use trackmesh_verify::recording::{self, Entry, FaultId};
+
+pub fn convert_event(node: NodeId, event: Event) -> Entry {
+    match event {
+        Event::HeadLoad { cycle, load } => Entry::HeadLoad { node, cycle, load },
+        Event::HeadlessTracks { cycle, track_count } => {
+            Entry::HeadlessTracks { node, cycle, track_count }
+        }
+        Event::RootInput { cycle, is_global, track_count } => {
+            Entry::RootInput { node, cycle, is_global, track_count }
+        }
+        Event::Stage { cycle, stage } => Entry::Stage { node, cycle, stage: convert_stage(stage) },
+    }
+}
+
+fn convert_stage(stage: Stage) -> recording::Stage {
+    match stage {
+        Stage::RadarReported => recording::Stage::RadarReported,
+        Stage::HeadReported => recording::Stage::HeadReported,
+        Stage::RootClosed => recording::Stage::RootClosed,
+        Stage::RootFused => recording::Stage::RootFused,
+        Stage::Saved => recording::Stage::Saved,
+    }
+}
+
+pub fn create_fault_started(fault: &ScheduledFault, nodes: Vec<NodeId>) -> Entry {
+    let action = match fault.action {
+        FaultAction::Kill { .. } => recording::FaultAction::Kill,
+        FaultAction::Pause => recording::FaultAction::Pause,
+        FaultAction::Partition { one_way } => recording::FaultAction::Partition { one_way },
+        FaultAction::Jam { loss } => recording::FaultAction::Jam { loss },
+        FaultAction::ClockSkew { offset_ms } => recording::FaultAction::ClockSkew { offset_ms },
+        FaultAction::DiskFull => recording::FaultAction::DiskFull,
+    };
+    Entry::FaultStarted { fault: get_fault_id(fault), action, nodes }
+}
+
+pub fn create_fault_ended(fault: &ScheduledFault) -> Entry {
+    Entry::FaultEnded { fault: get_fault_id(fault) }
+}
+
+fn get_fault_id(fault: &ScheduledFault) -> FaultId {
+    FaultId { index: fault.config_index, repetition: fault.repetition }
+}
