@@ -3,7 +3,9 @@
 use rustc_hash::FxHashMap;
 use trackmesh_types::{Boot, Cycle, Scope, TrackId, TrackKey, TrackNumber};
 
-use crate::sync::{EndedSource, LabelCursor, LabelUpdate, SensorState, SyncRequest, compute_label_digest};
+use crate::sync::{
+    EndedSource, LabelCursor, LabelUpdate, SensorState, SyncRequest, compute_label_digest,
+};
 
 /// Older ends are dropped. The digest then reveals their bindings, and they are reported again.
 const MAX_END_COUNT: usize = 16_384;
@@ -50,7 +52,8 @@ impl LabelTable {
     ) -> Vec<(TrackNumber, TrackId)> {
         self.list_cycle = cycle;
         for number in numbers {
-            self.entries.entry(number).or_insert(Entry { label: None, listed: cycle }).listed = cycle;
+            self.entries.entry(number).or_insert(Entry { label: None, listed: cycle }).listed =
+                cycle;
         }
         let ended: Vec<_> = self.entries.extract_if(|_, entry| entry.listed != cycle).collect();
         for (number, entry) in &ended {

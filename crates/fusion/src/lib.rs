@@ -5,7 +5,10 @@ mod bias;
 mod combiner;
 mod estimate;
 mod grid;
+mod labels;
 mod prepare;
+mod registry;
+mod sync;
 
 pub use assignment::{Candidate, solve_assignment};
 pub use bias::{BiasSolver, BiasStatistics, get_bias_prior};
@@ -15,4 +18,7 @@ pub use estimate::{
     predict_estimate,
 };
 pub use grid::Grid;
+pub use labels::LabelTable;
 pub use prepare::prepare_report;
+pub use registry::{Progress, Registry};
+pub use sync::{LabelUpdate, SensorState, SyncRequest};

@@ -26,7 +26,11 @@ impl Binding {
 
 impl Registry {
     pub(super) fn find_binding(&self, source: Source) -> Option<&Binding> {
-        self.radars.get(&source.radar).filter(|radar| radar.boot == source.boot)?.bindings.get(&source.number)
+        self.radars
+            .get(&source.radar)
+            .filter(|radar| radar.boot == source.boot)?
+            .bindings
+            .get(&source.number)
     }
 
     pub(super) fn find_binding_mut(&mut self, source: Source) -> Option<&mut Binding> {
@@ -35,8 +39,12 @@ impl Registry {
 
     /// Binds an unbound source to the track `id`, which has no live source of that radar.
     pub(super) fn bind_source(&mut self, source: Source, id: TrackId, first_cycle: Cycle) {
-        if let (Some(radar), Some(track)) = (self.radars.get_mut(&source.radar), self.tracks.get_mut(&id)) {
-            debug_assert!(radar.boot == source.boot && track.find_live_source(source.radar).is_none());
+        if let (Some(radar), Some(track)) =
+            (self.radars.get_mut(&source.radar), self.tracks.get_mut(&id))
+        {
+            debug_assert!(
+                radar.boot == source.boot && track.find_live_source(source.radar).is_none()
+            );
             let binding = Binding { id, first_cycle, changed: self.open_cycle, is_withheld: false };
             radar.bindings.insert(source.number, binding);
             track.add_source(source);
@@ -55,7 +63,9 @@ impl Registry {
     /// Unbinds a source that the list of `cycle` lacked. A track keeps listing its last source.
     pub(super) fn end_source(&mut self, source: Source, cycle: Cycle) {
         let Some(binding) = self.unbind_source(source) else { return };
-        if let Some(track) = self.tracks.get_mut(&binding.id).filter(|track| track.sources.is_empty()) {
+        if let Some(track) =
+            self.tracks.get_mut(&binding.id).filter(|track| track.sources.is_empty())
+        {
             track.sources = [source].into();
             track.sources_ended = Some(cycle);
         }
@@ -66,12 +76,18 @@ impl Registry {
     /// No target may be left with two sources of one radar. A track that loses all its sources
     /// merges with the track that took one of them.
     pub(super) fn move_sources(&mut self, claims: &[PendingClaim]) {
-        let previous: Vec<_> = claims.iter().map(|claim| self.unbind_source(claim.source)).collect();
+        let previous: Vec<_> =
+            claims.iter().map(|claim| self.unbind_source(claim.source)).collect();
         for (claim, binding) in claims.iter().zip(previous) {
-            self.bind_source(claim.source, claim.to, binding.map_or(claim.cycle, |binding| binding.first_cycle));
+            self.bind_source(
+                claim.source,
+                claim.to,
+                binding.map_or(claim.cycle, |binding| binding.first_cycle),
+            );
         }
         for claim in claims {
-            let is_empty = |id: &TrackId| self.tracks.get(id).is_some_and(|track| track.sources.is_empty());
+            let is_empty =
+                |id: &TrackId| self.tracks.get(id).is_some_and(|track| track.sources.is_empty());
             if let Some(emptied) = claim.from.filter(is_empty)
                 && let Some(id) = self.resolve_label(claim.to)
             {
@@ -83,10 +99,14 @@ impl Registry {
     /// Merges two tracks that have no live sources of a common radar. The older ID survives.
     pub(super) fn merge_tracks(&mut self, first: TrackId, second: TrackId) {
         let rank = |id: TrackId| (id.is_partial(), !self.tracks[&id].is_published, id);
-        let (id, merged_id) = if rank(first) < rank(second) { (first, second) } else { (second, first) };
-        let Some(merged) = self.remove_track(merged_id, EndReason::Merged { into: id }) else { return };
+        let (id, merged_id) =
+            if rank(first) < rank(second) { (first, second) } else { (second, first) };
+        let Some(merged) = self.remove_track(merged_id, EndReason::Merged { into: id }) else {
+            return;
+        };
         for &source in merged.live_sources() {
-            let first_cycle = self.find_binding(source).map_or(self.open_cycle, |binding| binding.first_cycle);
+            let first_cycle =
+                self.find_binding(source).map_or(self.open_cycle, |binding| binding.first_cycle);
             self.bind_source(source, id, first_cycle);
         }
         let Some(track) = self.tracks.get_mut(&id) else { return };
@@ -108,7 +128,9 @@ impl Registry {
     pub(super) fn withhold_label(&mut self, id: TrackId) {
         let open_cycle = self.open_cycle;
         for source in self.tracks[&id].live_sources().to_vec() {
-            if let Some(binding) = self.find_binding_mut(source).filter(|binding| !binding.is_withheld) {
+            if let Some(binding) =
+                self.find_binding_mut(source).filter(|binding| !binding.is_withheld)
+            {
                 (binding.is_withheld, binding.changed) = (true, open_cycle);
             }
         }

@@ -36,7 +36,12 @@ impl Registry {
         for PendingTrack { data, origin, members } in mem::take(&mut self.pending_tracks) {
             let to = self.create_track(data.cycle, origin);
             self.tracks.entry(to).and_modify(|track| track.data = Some(data));
-            claims.extend(members.into_iter().map(|(source, from)| PendingClaim { source, from, to, cycle: data.cycle }));
+            claims.extend(members.into_iter().map(|(source, from)| PendingClaim {
+                source,
+                from,
+                to,
+                cycle: data.cycle,
+            }));
         }
         self.apply_claims(claims);
     }
@@ -45,7 +50,8 @@ impl Registry {
         // The sort brings the newest claim of each source first.
         claims.sort_unstable_by_key(|claim| (claim.source, Reverse(claim.cycle), claim.to));
         claims.dedup_by_key(|claim| claim.source);
-        let claims: Vec<_> = claims.into_iter().filter_map(|claim| self.validate_claim(claim)).collect();
+        let claims: Vec<_> =
+            claims.into_iter().filter_map(|claim| self.validate_claim(claim)).collect();
         let (accepted, rejected) = self.partition_by_exclusion(claims);
         self.move_sources(&accepted);
         rejected.iter().for_each(|claim| self.create_track_for_rejected_claim(claim));
@@ -53,29 +59,40 @@ impl Registry {
 
     /// Returns the claim with current IDs, unless it is obsolete or changes nothing.
     fn validate_claim(&mut self, claim: PendingClaim) -> Option<PendingClaim> {
-        let radar = self.radars.get(&claim.source.radar).filter(|radar| radar.boot == claim.source.boot)?;
+        let radar =
+            self.radars.get(&claim.source.radar).filter(|radar| radar.boot == claim.source.boot)?;
         let bound_id = radar.bindings.get(&claim.source.number).map(|binding| binding.id);
         if radar.has_ended_since(claim.source.number, claim.cycle) || bound_id != claim.from {
             return None;
         }
         let to = self.resolve_label(claim.to)?;
         let open_cycle = self.open_cycle;
-        if let Some(binding) = self.find_binding_mut(claim.source).filter(|binding| binding.is_withheld) {
+        if let Some(binding) =
+            self.find_binding_mut(claim.source).filter(|binding| binding.is_withheld)
+        {
             (binding.is_withheld, binding.changed) = (false, open_cycle);
         }
         (bound_id != Some(to)).then_some(PendingClaim { to, ..claim })
     }
 
     /// Splits `claims` into those that leave every track with one source of a radar, and the rest.
-    fn partition_by_exclusion(&self, claims: Vec<PendingClaim>) -> (Vec<PendingClaim>, Vec<PendingClaim>) {
+    fn partition_by_exclusion(
+        &self,
+        claims: Vec<PendingClaim>,
+    ) -> (Vec<PendingClaim>, Vec<PendingClaim>) {
         let mut claimants = FxHashMap::default();
-        let (mut accepted, mut rejected): (Vec<_>, Vec<_>) = claims.into_iter().partition(|claim| {
-            *claimants.entry((claim.to, claim.source.radar)).or_insert(claim.source) == claim.source
-        });
+        let (mut accepted, mut rejected): (Vec<_>, Vec<_>) =
+            claims.into_iter().partition(|claim| {
+                *claimants.entry((claim.to, claim.source.radar)).or_insert(claim.source)
+                    == claim.source
+            });
         // Rejecting one move keeps its source in a track that another claim may have counted on.
         loop {
-            let moving: FxHashSet<Source> =
-                accepted.iter().filter(|claim| claim.from.is_some()).map(|claim| claim.source).collect();
+            let moving: FxHashSet<Source> = accepted
+                .iter()
+                .filter(|claim| claim.from.is_some())
+                .map(|claim| claim.source)
+                .collect();
             let is_blocked = |claim: &mut PendingClaim| {
                 let occupant = self.tracks[&claim.to].find_live_source(claim.source.radar);
                 occupant.is_some_and(|source| !moving.contains(&source))
@@ -98,7 +115,10 @@ impl Registry {
         let widen = |data: TrackData| TrackData {
             cycle: data.cycle.min(claim.cycle),
             estimate: Estimate {
-                position_covariance: data.estimate.position_covariance.scale(SINGLE_SOURCE_VARIANCE_RATIO),
+                position_covariance: data
+                    .estimate
+                    .position_covariance
+                    .scale(SINGLE_SOURCE_VARIANCE_RATIO),
                 velocity_variance: data.estimate.velocity_variance * SINGLE_SOURCE_VARIANCE_RATIO,
                 ..data.predict_to(data.cycle.min(claim.cycle))
             },

@@ -45,7 +45,8 @@ impl Registry {
     /// Merges the tracks that clients have not seen yet with each other and with older tracks.
     pub(super) fn merge_new_tracks(&mut self, cycle: Cycle) {
         let probes = self.collect_probes(cycle);
-        let new_probes: Vec<&Probe> = probes.iter().filter(|probe| !probe.track.is_published).collect();
+        let new_probes: Vec<&Probe> =
+            probes.iter().filter(|probe| !probe.track.is_published).collect();
         let pairs = find_pairs_with(&new_probes, probes.iter(), cycle);
         self.merge_pairs(pairs);
     }
@@ -58,7 +59,8 @@ impl Registry {
             probes.iter().partition(|probe| probe.age_cycles <= MAX_RECENT_AGE_CYCLES);
         let mut pairs = find_pairs_among(&recent, cycle);
         let neighbours = list_neighbours(&pairs);
-        let new_probes: Vec<&Probe> = recent.into_iter().filter(|probe| is_new(probe.track, cycle)).collect();
+        let new_probes: Vec<&Probe> =
+            recent.into_iter().filter(|probe| is_new(probe.track, cycle)).collect();
         pairs.extend(find_pairs_with(&new_probes, coasting.into_iter(), cycle));
         self.merge_pairs(pairs);
         // The youngest tracks go first, so that the older IDs survive.
@@ -71,8 +73,12 @@ impl Registry {
         let probes = self.tracks.iter().filter_map(|(&id, track)| {
             let data = track.data.as_ref().filter(|_| !track.sources.is_empty())?;
             let age_cycles = cycle.cycles_since(data.cycle);
-            (age_cycles <= MAX_REACQUISITION_AGE_CYCLES)
-                .then(|| Probe { id, track, estimate: data.predict_to(cycle), age_cycles })
+            (age_cycles <= MAX_REACQUISITION_AGE_CYCLES).then(|| Probe {
+                id,
+                track,
+                estimate: data.predict_to(cycle),
+                age_cycles,
+            })
         });
         probes.collect()
     }
@@ -96,11 +102,16 @@ impl Registry {
         let is_fresh = |track: &&TrackState| track.data.is_some_and(|data| data.cycle >= cycle);
         let Some(track) = self.tracks.get(&id).filter(is_fresh) else { return };
         let find_vacancy = |&source: &Source| {
-            let is_vacant = |track: &TrackState| track.sources.iter().all(|other| other.radar != source.radar);
-            let to = *neighbour_ids.iter().find(|id| self.tracks.get(id).filter(is_fresh).is_some_and(is_vacant))?;
+            let is_vacant =
+                |track: &TrackState| track.sources.iter().all(|other| other.radar != source.radar);
+            let to = *neighbour_ids
+                .iter()
+                .find(|id| self.tracks.get(id).filter(is_fresh).is_some_and(is_vacant))?;
             Some(PendingClaim { source, from: Some(id), to, cycle })
         };
-        if let Some(claims) = track.live_sources().iter().map(find_vacancy).collect::<Option<Vec<_>>>() {
+        if let Some(claims) =
+            track.live_sources().iter().map(find_vacancy).collect::<Option<Vec<_>>>()
+        {
             self.move_sources(&claims);
         }
     }
@@ -111,17 +122,22 @@ fn is_new(track: &TrackState, cycle: Cycle) -> bool {
 }
 
 fn can_be_one_target(first: &TrackState, second: &TrackState) -> bool {
-    let shares_radar = |a: &[Source], b: &[Source]| a.iter().any(|a| b.iter().any(|b| a.radar == b.radar));
+    let shares_radar =
+        |a: &[Source], b: &[Source]| a.iter().any(|a| b.iter().any(|b| a.radar == b.radar));
     // A radar may restart a broken track, but what it held at the same time is another target.
     let resumes = |broken: &TrackState, restarted: &TrackState| {
-        broken.sources_ended.is_some() && broken.data.is_some_and(|data| restarted.created > data.cycle)
+        broken.sources_ended.is_some()
+            && broken.data.is_some_and(|data| restarted.created > data.cycle)
     };
-    !shares_radar(&first.sources, &second.sources) || resumes(first, second) || resumes(second, first)
+    !shares_radar(&first.sources, &second.sources)
+        || resumes(first, second)
+        || resumes(second, first)
 }
 
 /// Returns the pair if the two tracks pass the gate.
 fn gate_pair(first: &Probe, second: &Probe, cycle: Cycle) -> Option<Pair> {
-    let (older, newer) = if first.age_cycles >= second.age_cycles { (first, second) } else { (second, first) };
+    let (older, newer) =
+        if first.age_cycles >= second.age_cycles { (first, second) } else { (second, first) };
     let is_coasting = older.age_cycles > MAX_RECENT_AGE_CYCLES;
     if is_coasting && !(is_new(newer.track, cycle) && newer.age_cycles <= MAX_RECENT_AGE_CYCLES) {
         return None;
@@ -134,7 +150,8 @@ fn gate_pair(first: &Probe, second: &Probe, cycle: Cycle) -> Option<Pair> {
         return None;
     }
     // The normalizing terms of the likelihood keep a vague track from winning over a precise one.
-    let position_volume = first.estimate.position_covariance.add(second.estimate.position_covariance).determinant();
+    let position_volume =
+        first.estimate.position_covariance.add(second.estimate.position_covariance).determinant();
     let velocity_variance = first.estimate.velocity_variance + second.estimate.velocity_variance;
     let cost = chi_square + libm::log(position_volume * velocity_variance * velocity_variance);
     Some(Pair { ids: [first.id, second.id], cost })
@@ -142,7 +159,8 @@ fn gate_pair(first: &Probe, second: &Probe, cycle: Cycle) -> Option<Pair> {
 
 /// A turn makes the course of a coasting track uncertain, but changes its speed little.
 fn compute_speed_chi_square(coasting: &Estimate, new: &Estimate) -> f64 {
-    let [old_speed, new_speed] = [coasting, new].map(|estimate| libm::hypot(estimate.velocity_mps[0], estimate.velocity_mps[1]));
+    let [old_speed, new_speed] = [coasting, new]
+        .map(|estimate| libm::hypot(estimate.velocity_mps[0], estimate.velocity_mps[1]));
     let sigma_mps = 1.0 + 0.1 * old_speed;
     (new_speed - old_speed).powi(2) / (sigma_mps * sigma_mps + new.velocity_variance)
 }
@@ -168,7 +186,11 @@ fn find_pairs_among(probes: &[&Probe], cycle: Cycle) -> Vec<Pair> {
 }
 
 /// Finds the mergeable pairs of one of `indexed` and one of `others`. A pair may come twice.
-fn find_pairs_with<'a>(indexed: &[&Probe], others: impl Iterator<Item = &'a Probe<'a>>, cycle: Cycle) -> Vec<Pair> {
+fn find_pairs_with<'a>(
+    indexed: &[&Probe],
+    others: impl Iterator<Item = &'a Probe<'a>>,
+    cycle: Cycle,
+) -> Vec<Pair> {
     let grid = build_grid(indexed);
     let max_variance = indexed.iter().map(|probe| probe.compute_variance()).fold(0.0, f64::max);
     let mut pairs = Vec::new();

@@ -29,8 +29,11 @@ impl Registry {
         let transform = PlaneTransform::new(&LocalPlane::new(report.origin.into()), &plane);
         for track in &report.tracks {
             let data = TrackData::new(report.cycle, transform.transform_estimate(&track.estimate));
-            let members: Vec<Member> =
-                track.claims.iter().filter_map(|claim| self.resolve_claim(claim, report.cycle)).collect();
+            let members: Vec<Member> = track
+                .claims
+                .iter()
+                .filter_map(|claim| self.resolve_claim(claim, report.cycle))
+                .collect();
             match track.label {
                 Some(label) => self.add_labelled_track(label, data, &members),
                 None => self.add_unlabelled_track(data, &members),
@@ -55,14 +58,24 @@ impl Registry {
                 let source = Source { radar, boot, number };
                 let binding = self.find_binding(source);
                 let may_move = binding.is_some_and(|binding| binding.is_withheld);
-                Some(Member { source, bound_id: binding.map(|binding| binding.id), may_move, is_labelled: false })
+                Some(Member {
+                    source,
+                    bound_id: binding.map(|binding| binding.id),
+                    may_move,
+                    is_labelled: false,
+                })
             }
             TrackKey::Labelled(label) => {
                 let id = self.resolve_label(label)?;
                 let source = self.tracks[&id].find_live_source(radar)?;
                 // A head repeats a swap until the radar has its new labels. Applying it twice would undo it.
                 let is_current = self.find_binding(source)?.changed <= claim.reporter.label_version;
-                is_current.then_some(Member { source, bound_id: Some(id), may_move: true, is_labelled: true })
+                is_current.then_some(Member {
+                    source,
+                    bound_id: Some(id),
+                    may_move: true,
+                    is_labelled: true,
+                })
             }
         }
     }
@@ -77,7 +90,9 @@ impl Registry {
 
     fn add_unlabelled_track(&mut self, data: TrackData, members: &[Member]) {
         // A source whose label has not reached its radar yet still identifies its track.
-        let known_ids = || members.iter().filter(|member| !member.is_labelled).filter_map(|member| member.bound_id);
+        let known_ids = || {
+            members.iter().filter(|member| !member.is_labelled).filter_map(|member| member.bound_id)
+        };
         let count_votes = |id: TrackId| known_ids().filter(|&other| other == id).count();
         let majority_id = known_ids().min_by_key(|&id| (std::cmp::Reverse(count_votes(id)), id));
         let conflicting_id = match majority_id.map(|id| self.refresh_track(id, data)) {
@@ -85,10 +100,14 @@ impl Registry {
             Some(Err(id)) => Some(id),
             None => None,
         };
-        let is_free = |member: &&Member| member.may_move || member.bound_id.is_none_or(|id| Some(id) == conflicting_id);
-        let members: Vec<_> = members.iter().filter(is_free).map(|member| (member.source, member.bound_id)).collect();
+        let is_free = |member: &&Member| {
+            member.may_move || member.bound_id.is_none_or(|id| Some(id) == conflicting_id)
+        };
+        let members: Vec<_> =
+            members.iter().filter(is_free).map(|member| (member.source, member.bound_id)).collect();
         if !members.is_empty() {
-            let origin = members.iter().find_map(|&(_, bound_id)| bound_id).map(TrackOrigin::SplitFrom);
+            let origin =
+                members.iter().find_map(|&(_, bound_id)| bound_id).map(TrackOrigin::SplitFrom);
             self.pending_tracks.push(PendingTrack { data, origin, members });
             self.progress.new_count += 1;
         }
@@ -100,10 +119,16 @@ impl Registry {
                 Some(bound_id) if !member.may_move => {
                     if bound_id != id && self.tracks[&bound_id].is_consistent_with(&data) {
                         // Borrowed data never conflicts.
-                        let _ = self.refresh_track(bound_id, TrackData { is_borrowed: true, ..data });
+                        let _ =
+                            self.refresh_track(bound_id, TrackData { is_borrowed: true, ..data });
                     }
                 }
-                from => self.pending_claims.push(PendingClaim { source: member.source, from, to: id, cycle: data.cycle }),
+                from => self.pending_claims.push(PendingClaim {
+                    source: member.source,
+                    from,
+                    to: id,
+                    cycle: data.cycle,
+                }),
             }
         }
     }
@@ -120,7 +145,11 @@ impl Registry {
         if data.cycle >= self.open_cycle {
             track.stop_waiting(&mut self.progress);
             let inputs = self.plane.as_ref().zip(track.data.as_ref());
-            track.geodetic = inputs.map(|(plane, data)| GeodeticState::compute(plane, &data.estimate));
+            track.geodetic =
+                inputs.map(|(plane, data)| GeodeticState::compute(plane, &data.estimate));
+        } else if track.data.is_some_and(|data| data.cycle + 1 == self.open_cycle) {
+            // Otherwise a track that missed one picture would never be waited for again.
+            track.start_waiting(&mut self.progress);
         }
         Ok(label)
     }

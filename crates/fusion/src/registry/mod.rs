@@ -15,7 +15,8 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 use trackmesh_types::{
-    Cycle, EndReason, EndedTrack, GeoPoint, LocalPlane, NodeId, Picture, Scope, TrackId, TrackOrigin,
+    Cycle, EndReason, EndedTrack, GeoPoint, LocalPlane, NodeId, Picture, Scope, TrackId,
+    TrackOrigin,
 };
 
 use self::{
@@ -24,7 +25,7 @@ use self::{
     track::TrackState,
 };
 
-/// How many of the tracks that were fresh in the last picture have no newer data yet.
+/// How many of the tracks that had data in the last cycle have no newer data yet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
     pub expected_count: usize,
@@ -98,6 +99,11 @@ impl Registry {
         self.progress
     }
 
+    /// Makes data before `cycle` count as late, also if the cycles before it had no picture.
+    pub fn begin_cycle(&mut self, cycle: Cycle) {
+        self.open_cycle = self.open_cycle.max(cycle);
+    }
+
     /// Merges doubles and drops obsolete state. Call it once after each picture has left.
     pub fn prepare_next_cycle(&mut self) {
         self.merge_doubles();
@@ -130,7 +136,12 @@ impl Registry {
             self.tracks.insert(label, TrackState::new(cycle, None));
             return label;
         }
-        let id = self.create_track(cycle, label.is_partial().then_some(TrackOrigin::Replaces(label)));
+        if !label.is_partial() {
+            // After a recovery that lost saved cycles, radars hold IDs that must not be issued again.
+            self.next_track_id = self.next_track_id.max(TrackId(label.0 + 1));
+        }
+        let id =
+            self.create_track(cycle, label.is_partial().then_some(TrackOrigin::Replaces(label)));
         self.aliases.insert(label, Alias { target: Some(id), created: cycle });
         id
     }

@@ -3,7 +3,8 @@
 use std::mem;
 
 use trackmesh_types::{
-    Covariance, Cycle, EndReason, EndedTrack, Estimate, GeoPoint, LocalPlane, Picture, Track, TrackId,
+    Covariance, Cycle, EndReason, EndedTrack, Estimate, GeoPoint, LocalPlane, Picture, Track,
+    TrackId,
 };
 
 use super::{
@@ -29,7 +30,11 @@ impl Registry {
         self.end_tracks(cycle);
         let mut tracks = Vec::with_capacity(self.tracks.len());
         if let Some(plane) = &self.plane {
-            tracks.extend(self.tracks.iter_mut().filter_map(|(&id, track)| publish_track(plane, id, track, cycle)));
+            tracks.extend(
+                self.tracks
+                    .iter_mut()
+                    .filter_map(|(&id, track)| publish_track(plane, id, track, cycle)),
+            );
         }
         let expected_count = tracks.iter().filter(|track| !track.is_stale()).count();
         self.progress = Progress { expected_count, missing_count: expected_count, new_count: 0 };
@@ -51,7 +56,9 @@ impl Registry {
             self.ended.iter().any(|ended| matches!(ended.reason, EndReason::Merged { into } if self.resolve_label(into) == Some(id)))
         };
         let ends: Vec<_> = (self.tracks.iter())
-            .filter_map(|(&id, track)| Some((id, find_end_reason(track, cycle, self.stale_limit_cycles)?)))
+            .filter_map(|(&id, track)| {
+                Some((id, find_end_reason(track, cycle, self.stale_limit_cycles)?))
+            })
             .filter(|&(id, _)| !is_merge_target(id))
             .collect();
         for (id, reason) in ends {
@@ -74,7 +81,12 @@ impl Registry {
     }
 
     pub(super) fn restore_picture(&mut self, picture: &Picture) {
-        self.radars.extend(picture.radars.iter().map(|radar| (radar.id, RadarState::restore(radar, picture.cycle))));
+        self.radars.extend(
+            picture
+                .radars
+                .iter()
+                .map(|radar| (radar.id, RadarState::restore(radar, picture.cycle))),
+        );
         // Fresh tracks go first: a stale one may list an ended source, or one of an earlier boot.
         let mut tracks: Vec<&Track> = picture.tracks.iter().collect();
         tracks.sort_by_key(|track| track.age_cycles);
@@ -99,12 +111,20 @@ impl Registry {
             ..TrackState::new(Cycle(0), None)
         };
         for &source in track.sources.iter() {
-            let radar = self.radars.entry(source.radar).or_insert_with(|| RadarState::new(source.boot, cycle));
+            let radar = self
+                .radars
+                .entry(source.radar)
+                .or_insert_with(|| RadarState::new(source.boot, cycle));
             if radar.bindings.is_empty() {
                 radar.boot = source.boot;
             }
             if radar.boot == source.boot && !radar.bindings.contains_key(&source.number) {
-                let binding = Binding { id: track.id, first_cycle: Cycle(0), changed: cycle, is_withheld: false };
+                let binding = Binding {
+                    id: track.id,
+                    first_cycle: Cycle(0),
+                    changed: cycle,
+                    is_withheld: false,
+                };
                 radar.bindings.insert(source.number, binding);
             } else if state.sources.len() > 1 {
                 state.remove_source(source);
@@ -123,17 +143,25 @@ fn find_end_reason(track: &TrackState, cycle: Cycle, stale_limit_cycles: u64) ->
         return (cycle.cycles_since(last_cycle) > RESUMPTION_CYCLES).then_some(EndReason::Lost);
     };
     let age_cycles = cycle.cycles_since(data.cycle);
-    if age_cycles > RESUMPTION_CYCLES && track.sources_ended.is_some_and(|ended| cycle >= ended + RESUMPTION_CYCLES) {
+    if age_cycles > RESUMPTION_CYCLES
+        && track.sources_ended.is_some_and(|ended| cycle >= ended + RESUMPTION_CYCLES)
+    {
         return Some(EndReason::Lost);
     }
     (age_cycles > stale_limit_cycles).then_some(EndReason::Expired)
 }
 
-fn publish_track(plane: &LocalPlane, id: TrackId, track: &mut TrackState, cycle: Cycle) -> Option<Track> {
+fn publish_track(
+    plane: &LocalPlane,
+    id: TrackId,
+    track: &mut TrackState,
+    cycle: Cycle,
+) -> Option<Track> {
     let data = track.data.as_ref().filter(|_| !track.sources.is_empty())?;
     let estimate = data.predict_to(cycle);
     let converted = track.geodetic.filter(|_| data.cycle == cycle);
-    let GeodeticState { position, velocity_dm_s } = converted.unwrap_or_else(|| GeodeticState::compute(plane, &estimate));
+    let GeodeticState { position, velocity_dm_s } =
+        converted.unwrap_or_else(|| GeodeticState::compute(plane, &estimate));
     track.is_published = true;
     track.is_awaited = data.cycle >= cycle;
     Some(Track {
@@ -164,7 +192,9 @@ fn restore_data(plane: &LocalPlane, track: &Track, cycle: Cycle) -> TrackData {
         altitude_variance: RESTORED_ALTITUDE_VARIANCE,
     };
     let variance = f64::from(track.accuracy_m).powi(2);
-    let prediction_variance = crate::add_prediction_error(&estimate, age_s).position_covariance.trace();
-    estimate.position_covariance = Covariance::default().add_isotropic((variance - prediction_variance).max(variance / 100.0) / 2.0);
+    let prediction_variance =
+        crate::add_prediction_error(&estimate, age_s).position_covariance.trace();
+    estimate.position_covariance = Covariance::default()
+        .add_isotropic((variance - prediction_variance).max(variance / 100.0) / 2.0);
     TrackData::new(cycle - track.age_cycles.into(), estimate)
 }

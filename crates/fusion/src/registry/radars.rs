@@ -50,7 +50,12 @@ impl RadarState {
 
     pub fn restore(coverage: &RadarCoverage, cycle: Cycle) -> Self {
         let health = RadarHealth { feed_ok: coverage.feed_ok, ..RadarHealth::default() };
-        let sensor = SensorState { position: coverage.position, range_m: coverage.range_m, track_count: 0, health };
+        let sensor = SensorState {
+            position: coverage.position,
+            range_m: coverage.range_m,
+            track_count: 0,
+            health,
+        };
         let sync_cycle = cycle - (u64::from(coverage.age_cycles) + 1);
         Self { sync_cycle, sensor: Some(sensor), ..Self::new(0, sync_cycle) }
     }
@@ -63,7 +68,8 @@ impl RadarState {
     fn is_other_node(&self, request: &SyncRequest) -> bool {
         let to_point = |sensor: SensorState| GeoPoint::from(sensor.position).to_ecef();
         let positions = self.sensor.map(to_point).zip(request.sensor.map(to_point));
-        request.cycle == self.sync_cycle && positions.is_some_and(|(a, b)| a.distance_m(b) > MAX_MOVEMENT_PER_CYCLE_M)
+        request.cycle == self.sync_cycle
+            && positions.is_some_and(|(a, b)| a.distance_m(b) > MAX_MOVEMENT_PER_CYCLE_M)
     }
 
     fn compute_age_cycles(&self, cycle: Cycle) -> u32 {
@@ -71,9 +77,15 @@ impl RadarState {
     }
 
     /// Returns the changes after `cursor` that the picture of `version` shows, oldest first.
-    fn list_changes(&self, cursor: Option<LabelCursor>, version: Cycle) -> Vec<(LabelCursor, Option<TrackId>)> {
+    fn list_changes(
+        &self,
+        cursor: Option<LabelCursor>,
+        version: Cycle,
+    ) -> Vec<(LabelCursor, Option<TrackId>)> {
         let mut changes: Vec<_> = (self.bindings.iter())
-            .map(|(&number, binding)| (LabelCursor { changed: binding.changed, number }, binding.get_label()))
+            .map(|(&number, binding)| {
+                (LabelCursor { changed: binding.changed, number }, binding.get_label())
+            })
             .filter(|&(position, _)| Some(position) > cursor && position.changed <= version)
             .collect();
         changes.sort_unstable();
@@ -83,7 +95,12 @@ impl RadarState {
 
 impl Registry {
     /// Takes in a request of `radar`. The reply discloses only IDs of pictures up to `version`.
-    pub fn handle_sync(&mut self, radar: NodeId, request: &SyncRequest, version: Cycle) -> Option<LabelUpdate> {
+    pub fn handle_sync(
+        &mut self,
+        radar: NodeId,
+        request: &SyncRequest,
+        version: Cycle,
+    ) -> Option<LabelUpdate> {
         let is_foreign = request.scope != Some(self.scope);
         if is_foreign && request.upload.is_none() {
             return None;
@@ -93,21 +110,29 @@ impl Registry {
             self.adopt_upload(radar, request, labels, is_foreign);
         }
         let state = &self.radars[&radar];
-        let mut changes = state.list_changes(request.cursor.filter(|_| request.upload.is_none()), version);
+        let mut changes =
+            state.list_changes(request.cursor.filter(|_| request.upload.is_none()), version);
         if let Some(labels) = &request.upload {
             let uploaded: FxHashMap<_, _> = labels.iter().copied().collect();
             changes.retain(|(position, label)| uploaded.get(&position.number) != label.as_ref());
         }
         let is_truncated = changes.len() > MAX_CHANGES_PER_UPDATE;
         changes.truncate(MAX_CHANGES_PER_UPDATE);
-        let is_complete = !is_truncated && state.bindings.values().all(|binding| binding.changed <= version);
-        let labels = state.bindings.iter().filter_map(|(&number, binding)| Some((number, binding.get_label()?)));
+        let is_complete =
+            !is_truncated && state.bindings.values().all(|binding| binding.changed <= version);
+        let labels = state
+            .bindings
+            .iter()
+            .filter_map(|(&number, binding)| Some((number, binding.get_label()?)));
         Some(LabelUpdate {
             sequence: request.sequence,
             scope: self.scope,
             version,
             continuation: changes.last().map(|&(position, _)| position).filter(|_| is_truncated),
-            changes: changes.into_iter().map(|(position, label)| (position.number, label)).collect(),
+            changes: changes
+                .into_iter()
+                .map(|(position, label)| (position.number, label))
+                .collect(),
             digest: is_complete.then(|| compute_label_digest(labels)),
         })
     }
@@ -115,9 +140,16 @@ impl Registry {
     /// Returns the totals of the radars that were heard lately. The caller counts the heads.
     pub fn compute_totals(&self, cycle: Cycle) -> NetworkTotals {
         let is_active = |radar: &&RadarState| cycle.cycles_since(radar.sync_cycle) <= ACTIVE_CYCLES;
-        let count_tracks = |radar: &RadarState| radar.sensor.map_or(0, |sensor| sensor.track_count).max(radar.bindings.len() as u32);
-        let counts = self.radars.values().filter(is_active).map(count_tracks).filter(|&count| count > 0);
-        NetworkTotals { radar_count: counts.clone().count() as u32, track_count: counts.fold(0, u32::saturating_add), head_count: 0 }
+        let count_tracks = |radar: &RadarState| {
+            radar.sensor.map_or(0, |sensor| sensor.track_count).max(radar.bindings.len() as u32)
+        };
+        let counts =
+            self.radars.values().filter(is_active).map(count_tracks).filter(|&count| count > 0);
+        NetworkTotals {
+            radar_count: counts.clone().count() as u32,
+            track_count: counts.fold(0, u32::saturating_add),
+            head_count: 0,
+        }
     }
 
     /// Returns the status of each radar. The caller adds the bias and the residual.
@@ -144,7 +176,13 @@ impl Registry {
     pub(super) fn list_coverage(&self, cycle: Cycle) -> Vec<RadarCoverage> {
         let coverage = self.radars.iter().filter_map(|(&id, radar)| {
             let SensorState { position, range_m, health, .. } = radar.sensor?;
-            Some(RadarCoverage { id, position, range_m, age_cycles: radar.compute_age_cycles(cycle), feed_ok: health.feed_ok })
+            Some(RadarCoverage {
+                id,
+                position,
+                range_m,
+                age_cycles: radar.compute_age_cycles(cycle),
+                feed_ok: health.feed_ok,
+            })
         });
         coverage.collect()
     }
@@ -159,7 +197,11 @@ impl Registry {
         if (cycle, boot) < (state.heard_cycle, state.boot) {
             return None;
         }
-        let sources: Vec<_> = state.bindings.keys().map(|&number| Source { radar, boot: state.boot, number }).collect();
+        let sources: Vec<_> = state
+            .bindings
+            .keys()
+            .map(|&number| Source { radar, boot: state.boot, number })
+            .collect();
         sources.into_iter().for_each(|source| self.end_source(source, cycle));
         let state = self.radars.get_mut(&radar)?;
         (state.boot, state.heard_cycle, state.sync_sequence) = (boot, cycle, 0);
@@ -170,21 +212,30 @@ impl Registry {
     /// Forgets a radar that has been silent for the stale limit, except as a track's last source.
     pub(super) fn remove_silent_radars(&mut self) {
         let oldest_cycle = self.open_cycle - self.stale_limit_cycles;
-        let silent_radars = self.radars.iter().filter(|(_, state)| state.heard_cycle < oldest_cycle);
+        let silent_radars =
+            self.radars.iter().filter(|(_, state)| state.heard_cycle < oldest_cycle);
         let sources: Vec<Source> = silent_radars
-            .flat_map(|(&radar, state)| state.bindings.keys().map(move |&number| Source { radar, boot: state.boot, number }))
+            .flat_map(|(&radar, state)| {
+                state.bindings.keys().map(move |&number| Source { radar, boot: state.boot, number })
+            })
             .collect();
         for source in sources {
-            if self.find_binding(source).is_some_and(|binding| self.tracks[&binding.id].sources.len() > 1) {
+            if self
+                .find_binding(source)
+                .is_some_and(|binding| self.tracks[&binding.id].sources.len() > 1)
+            {
                 self.unbind_source(source);
             }
         }
-        self.radars.retain(|_, state| state.heard_cycle >= oldest_cycle || !state.bindings.is_empty());
+        self.radars
+            .retain(|_, state| state.heard_cycle >= oldest_cycle || !state.bindings.is_empty());
     }
 
     /// Records the state and the ends of the radar. Returns `None` for an obsolete request.
     fn record_request(&mut self, radar: NodeId, request: &SyncRequest) -> Option<()> {
-        if let Some(state) = self.radars.get_mut(&radar).filter(|state| state.is_other_node(request)) {
+        if let Some(state) =
+            self.radars.get_mut(&radar).filter(|state| state.is_other_node(request))
+        {
             state.duplicate_alarm_until = request.cycle + DUPLICATE_ALARM_CYCLES;
         }
         self.observe_boot(radar, request.boot, request.cycle)?;
@@ -194,7 +245,8 @@ impl Registry {
         }
         (state.sync_cycle, state.sync_sequence) = (request.cycle, request.sequence);
         state.sensor = request.sensor.or(state.sensor);
-        let ends = request.ended.iter().map(|end| (end.number, request.cycle - end.cycles_ago.into()));
+        let ends =
+            request.ended.iter().map(|end| (end.number, request.cycle - end.cycles_ago.into()));
         state.recent_ends = ends.clone().collect();
         for (number, end_cycle) in ends {
             let source = Source { radar, boot: request.boot, number };
@@ -208,7 +260,13 @@ impl Registry {
 
     /// Binds the sources that the registry does not know. Labels from another scope are newer
     /// than the registry's bindings, so they also move known sources.
-    fn adopt_upload(&mut self, radar: NodeId, request: &SyncRequest, labels: &[(TrackNumber, TrackId)], is_foreign: bool) {
+    fn adopt_upload(
+        &mut self,
+        radar: NodeId,
+        request: &SyncRequest,
+        labels: &[(TrackNumber, TrackId)],
+        is_foreign: bool,
+    ) {
         let mut claims = Vec::new();
         for &(number, label) in labels {
             let source = Source { radar, boot: request.boot, number };
@@ -224,7 +282,9 @@ impl Registry {
         for &(number, label) in labels {
             let binding = self.find_binding_mut(Source { radar, boot: request.boot, number });
             // The radar has this label already, so no later update needs to repeat it.
-            if let Some(binding) = binding.filter(|binding| binding.changed == open_cycle && binding.get_label() == Some(label)) {
+            if let Some(binding) = binding.filter(|binding| {
+                binding.changed == open_cycle && binding.get_label() == Some(label)
+            }) {
                 binding.changed = Cycle(0);
             }
         }

@@ -63,7 +63,7 @@ pub struct TrackState {
     pub created: Cycle,
     pub origin: Option<TrackOrigin>,
     pub is_published: bool,
-    /// The track was fresh in the last picture and counts as missing in `Progress`.
+    /// The track had data in the last cycle and counts as missing in `Progress`.
     pub is_awaited: bool,
 }
 
@@ -90,7 +90,9 @@ impl TrackState {
     }
 
     pub fn add_source(&mut self, source: Source) {
-        let (before, after) = self.live_sources().split_at(self.live_sources().partition_point(|&other| other < source));
+        let (before, after) = self
+            .live_sources()
+            .split_at(self.live_sources().partition_point(|&other| other < source));
         self.sources = before.iter().chain([&source]).chain(after).copied().collect();
         self.sources_ended = None;
     }
@@ -106,7 +108,8 @@ impl TrackState {
                 return true;
             }
             if data.cycle == current.cycle && !current.is_borrowed {
-                if compute_distance_squared(&current.estimate, &data.estimate) > CONFLICT_CHI_SQUARE {
+                if compute_distance_squared(&current.estimate, &data.estimate) > CONFLICT_CHI_SQUARE
+                {
                     return false;
                 }
                 data.estimate = fuse_estimates(&current.estimate, &data.estimate);
@@ -120,8 +123,16 @@ impl TrackState {
     /// Returns whether `data` could be of the target that this track has followed.
     pub fn is_consistent_with(&self, data: &TrackData) -> bool {
         self.data.is_none_or(|current| {
-            compute_distance_squared(&current.predict_to(data.cycle), &data.estimate) <= CONFLICT_CHI_SQUARE
+            compute_distance_squared(&current.predict_to(data.cycle), &data.estimate)
+                <= CONFLICT_CHI_SQUARE
         })
+    }
+
+    pub fn start_waiting(&mut self, progress: &mut Progress) {
+        if !std::mem::replace(&mut self.is_awaited, true) {
+            progress.expected_count += 1;
+            progress.missing_count += 1;
+        }
     }
 
     pub fn stop_waiting(&mut self, progress: &mut Progress) {
