@@ -1,0 +1,104 @@
+use proptest::prelude::*;
+use trackmesh_scenario::{Network, SHIPPED_SCENARIOS, Scenario, World};
+
+use crate::{ONE_ROOT, format_fixed_radar, parse_scenario, try_parse};
+
+#[test]
+fn shipped_scenarios_load_by_name_and_survive_saving() {
+    let directory = tempfile::tempdir().unwrap();
+    for (name, _) in SHIPPED_SCENARIOS {
+        let scenario = Scenario { seed: u64::MAX, ..Scenario::load(name).unwrap() };
+        scenario.save(directory.path()).unwrap();
+        assert_eq!(Scenario::load_saved(directory.path()).unwrap(), scenario);
+    }
+    assert_eq!(Scenario::load("reference").unwrap().list_nodes().len(), 605);
+    assert!(Scenario::load("smal").unwrap_err().to_string().contains("small, reference"));
+}
+
+#[test]
+fn a_byte_order_mark_and_crlf_change_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, (name, text)) = (directory.path().join("windows.toml"), SHIPPED_SCENARIOS[0]);
+    std::fs::write(&path, format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap();
+    assert_eq!(Scenario::load(path).unwrap(), Scenario::load(name).unwrap());
+}
+
+#[test]
+fn errors_name_the_file_the_line_and_the_key() {
+    let radar = |extra_keys| format_fixed_radar(1.0, extra_keys);
+    let fault = |keys| format!("[[faults]]\nat_s = 1\n{keys}");
+    for (text, expected) in [
+        ("[radio]\nlos = 0.1".to_owned(), "test.toml:4: key `radio.los`: unknown field"),
+        ("[radio]\nloss = 1.5".to_owned(), "test.toml:4: key `radio.loss`: 1.5 is not between 0"),
+        ("[radio]\nloss = nan".to_owned(), "test.toml:4: key `radio.loss`: NaN is not between 0"),
+        ("[radio]\nloss = '1'".to_owned(), "test.toml:4: key `radio.loss`: invalid type"),
+        ("[radio]\nloss = 0,1".to_owned(), "in `loss = 0,1`"),
+        (ONE_ROOT.to_owned(), "key `roots`: expected 1, 3 or 5 [[roots]] entries, found 2"),
+        (radar("") + &radar("start_s = -1"), "test.toml:14: key `radars[1].start_s`"),
+        ("[[radars]]\nkind = 'boat'".to_owned(), "test.toml:3: key `radars[0]`: missing field"),
+        ("[[targets]]\ndomain = 'air'".to_owned(), "test.toml:3: key `targets[0].count`"),
+        (fault("action = 'jam'\nselect = 'radar'"), "key `faults[0].loss`: the key is required"),
+        (fault("action = 'pause'\ndisk = 'old'"), "test.toml:6: key `faults[0].disk`"),
+        (fault("action = 'pause'"), "set select or area_km"),
+        (fault("action = 'kill'\narea_km = [2, 0, 1, 1]"), "the minimum 2 exceeds the maximum 1"),
+    ] {
+        let message = try_parse(&format!("{ONE_ROOT}{text}")).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message:?} lacks {expected:?}");
+    }
+}
+
+#[test]
+fn a_duration_may_be_a_whole_float() {
+    assert_eq!(parse_scenario("duration_s = 30.0").duration_s, 30);
+    assert!(try_parse(&format!("duration_s = 30.5\n{ONE_ROOT}")).is_err());
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+        ..ProptestConfig::default()
+    })]
+
+    #[test]
+    fn mutated_files_never_panic(edits in prop::collection::vec((any::<usize>(), any::<u8>()), 1..4)) {
+        let mut bytes = SHIPPED_SCENARIOS[7].1.as_bytes().to_vec();
+        for (offset, byte) in edits {
+            let index = offset % bytes.len();
+            bytes[index] = byte;
+        }
+        if let Err(error) = try_parse(&String::from_utf8_lossy(&bytes)) {
+            prop_assert!(error.to_string().starts_with("test.toml:"));
+        }
+    }
+
+    #[test]
+    fn degenerate_values_give_finite_tracks(
+        size_km in prop::sample::select(vec![0.0, 0.001, 3.0]),
+        speed_mps in prop::sample::select(vec![0.0, 1e-9, 3000.0]),
+        motion in prop::sample::select(vec!["wander", "lane", "formation"]),
+        turn_rate in prop::sample::select(vec![0.0, 1e-9, 360.0]),
+        correlation_s in prop::sample::select(vec![0.0, 1e9]),
+        scan_period_s in prop::sample::select(vec![0.5, 1.01, 60.0]),
+    ) {
+        let shared = format!(
+            "count = 3\narea_km = [0, 0, {size_km}, 0]\nspeed_mps = [{speed_mps:?}, {speed_mps:?}]"
+        );
+        let scenario = parse_scenario(&format!(
+            "[[radars]]\nkind = 'boat'\n{shared}\ncorrelation_s = {correlation_s:?}\n\
+             scan_period_s = {scan_period_s}\n\
+             [[targets]]\ndomain = 'air'\n{shared}\nmotion = '{motion}'\n\
+             turn_rate_deg_s = {turn_rate:?}"
+        ));
+        let (mut world, mut network) = (World::new(&scenario), Network::new(&scenario));
+        for step in 0..150 {
+            world.advance();
+            network.advance_to(step);
+            for sensor in world.sensors() {
+                prop_assert!(network.get_position(sensor.id()).is_valid());
+                for track in sensor.build_track_list(1, Default::default()).tracks {
+                    prop_assert!(track.position.is_valid() && track.velocity_mps[0].is_finite());
+                }
+            }
+        }
+    }
+}
