@@ -112,13 +112,17 @@ pub(crate) fn add_scaled(a: [f64; 2], factor: f64, b: [f64; 2]) -> [f64; 2] {
 #[inline]
 pub(crate) fn split_vector(vector: [f64; 2]) -> (f64, [f64; 2]) {
     let length = dot(vector, vector).sqrt();
-    if length > 1e-9 { (length, vector.map(|value| value / length)) } else { (0.0, [1.0, 0.0]) }
+    if length > 1e-9 {
+        (length, [vector[0] / length, vector[1] / length])
+    } else {
+        (0.0, [1.0, 0.0])
+    }
 }
 
 /// Returns the chi-square distance over position, velocity and, if both have one, altitude.
 ///
 /// It is infinite across domains. The errors of `a` and `b` are taken to be independent.
-#[inline]
+#[inline(always)]
 pub fn compute_distance_squared(a: &Estimate, b: &Estimate) -> f64 {
     if a.domain != b.domain {
         return f64::INFINITY;
@@ -154,7 +158,7 @@ pub(crate) fn compute_residual(member: &Estimate, group: &Estimate) -> f64 {
 }
 
 /// Returns the minimum-variance combination of two estimates with independent errors.
-#[inline]
+#[inline(always)]
 pub fn fuse_estimates(a: &Estimate, b: &Estimate) -> Estimate {
     let (first, second) = (a.position_covariance, b.position_covariance);
     let sum = first.add(second);
@@ -240,7 +244,7 @@ impl PlaneTransform {
 
     /// The position is exact. Vectors use the map between the axes at the origin of `from`, whose
     /// relative error is about the product of the two distances over the Earth's radius squared.
-    #[inline]
+    #[inline(always)]
     pub fn transform_estimate(&self, estimate: &Estimate) -> Estimate {
         if self.is_identity {
             return *estimate;

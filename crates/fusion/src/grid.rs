@@ -46,7 +46,7 @@ impl Grid {
             let start = &mut grid.cell_starts[cell as usize];
             *start -= 1;
             grid.points[*start as usize] =
-                Point { position_m: position.map(|value| value as f32), index: index as u32 };
+                Point { position_m: [position[0] as f32, position[1] as f32], index: index as u32 };
         }
         grid
     }
@@ -58,11 +58,14 @@ impl Grid {
             return;
         }
         let side = 1usize << self.side_bits;
-        let [(first_column, column_count), (first_row, row_count)] = centre_m.map(|centre| {
-            let [first, last] = [centre - radius_m, centre + radius_m].map(|end| self.to_cell(end));
+        let to_cell_range = |centre_m: f64| {
+            let first = self.to_cell(centre_m - radius_m);
+            let last = self.to_cell(centre_m + radius_m);
             (self.wrap(first), (last.abs_diff(first) as usize).min(side - 1) + 1)
-        });
-        let [x, y] = centre_m.map(|value| value as f32);
+        };
+        let (first_column, column_count) = to_cell_range(centre_m[0]);
+        let (first_row, row_count) = to_cell_range(centre_m[1]);
+        let (x, y) = (centre_m[0] as f32, centre_m[1] as f32);
         let radius_squared = (radius_m * radius_m) as f32;
         let mut visit_cells = |first: usize, end: usize| {
             let range = self.cell_starts[first] as usize..self.cell_starts[end] as usize;
@@ -81,6 +84,11 @@ impl Grid {
                 visit_cells(row_start, row_start + end_column - side);
             }
         }
+    }
+
+    /// Returns the indexes of all positions, cell by cell.
+    pub fn iterate_by_cell(&self) -> impl Iterator<Item = usize> {
+        self.points.iter().map(|point| point.index as usize)
     }
 
     #[inline]

@@ -95,7 +95,8 @@ pub(crate) fn is_usable(track: &ReportedTrack) -> bool {
 /// Squares `sigma` within `minimum..=MAX_SIGMA`. NaN gives `minimum`.
 #[inline]
 fn to_variance(sigma: f64, minimum: f64) -> f64 {
-    let sigma = if sigma > minimum { sigma.min(MAX_SIGMA) } else { minimum };
+    let sigma = if sigma > minimum { sigma } else { minimum };
+    let sigma = if sigma < MAX_SIGMA { sigma } else { MAX_SIGMA };
     sigma * sigma
 }
 
@@ -117,7 +118,7 @@ impl BiasVariance {
     }
 
     /// Returns the estimate of `track` with all of its errors: noise, bias and prediction.
-    #[inline]
+    #[inline(always)]
     pub fn widen_track(&self, track: &ReportedTrack) -> Estimate {
         let (range_m, line_of_sight) = split_vector(track.position_m);
         let noise = Covariance::from_axes(

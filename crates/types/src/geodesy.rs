@@ -8,8 +8,15 @@ const AXIS_RATIO_SQUARED: f64 = 1.0 - ECCENTRICITY_SQUARED;
 
 type Vector3 = [f64; 3];
 
+#[inline]
 fn dot(a: Vector3, b: Vector3) -> f64 {
     a[0] * b[0] + a[1] * b[1] + a[2] * b[2]
+}
+
+/// Returns `a + factor * b`.
+#[inline]
+fn add_scaled(a: Vector3, factor: f64, b: Vector3) -> Vector3 {
+    [a[0] + factor * b[0], a[1] + factor * b[1], a[2] + factor * b[2]]
 }
 
 /// A point on the WGS-84 ellipsoid.
@@ -46,8 +53,9 @@ impl Ecef {
         dot(offset, offset).sqrt()
     }
 
+    #[inline]
     fn offset_from(self, origin: Self) -> Vector3 {
-        std::array::from_fn(|axis| self.0[axis] - origin.0[axis])
+        add_scaled(self.0, -1.0, origin.0)
     }
 
     /// Returns the unit vectors that point east and north at this point.
@@ -71,8 +79,10 @@ impl AxisMap {
         Self(to.map(|row| from.map(|column| dot(row, column))))
     }
 
-    pub fn apply(&self, vector: [f64; 2]) -> [f64; 2] {
-        self.0.map(|row| row[0] * vector[0] + row[1] * vector[1])
+    #[inline]
+    pub fn apply(&self, [x, y]: [f64; 2]) -> [f64; 2] {
+        let [[a, b], [c, d]] = self.0;
+        [a * x + b * y, c * x + d * y]
     }
 
     pub fn invert(&self) -> Self {
@@ -115,25 +125,26 @@ impl LocalPlane {
         self.origin
     }
 
+    #[inline]
     pub fn project(&self, point: Ecef) -> [f64; 2] {
         let offset = point.offset_from(self.origin_ecef);
-        self.axes.map(|axis| dot(axis, offset))
+        [dot(self.axes[0], offset), dot(self.axes[1], offset)]
     }
 
     /// Returns the point of the ellipsoid under `position`. Finite for every finite `position`.
+    #[inline]
     pub fn unproject(&self, position: [f64; 2]) -> Ecef {
         let [east, north] = self.axes;
-        let point: Vector3 = std::array::from_fn(|axis| {
-            self.origin_ecef.0[axis] + position[0] * east[axis] + position[1] * north[axis]
-        });
+        let point =
+            add_scaled(add_scaled(self.origin_ecef.0, position[0], east), position[1], north);
         // Intersects the line `point + height * up` with the ellipsoid.
-        let scale = |v: Vector3| [v[0], v[1], v[2] / AXIS_RATIO_SQUARED];
+        let scale = |v: Vector3| [v[0], v[1], v[2] * (1.0 / AXIS_RATIO_SQUARED)];
         let quadratic = dot(self.up, scale(self.up));
         let half_linear = dot(point, scale(self.up));
         let constant = dot(point, scale(point)) - SEMI_MAJOR_AXIS_M * SEMI_MAJOR_AXIS_M;
         let discriminant = (half_linear * half_linear - quadratic * constant).max(0.0);
         let height = -constant / (half_linear + discriminant.sqrt());
-        Ecef(std::array::from_fn(|axis| point[axis] + height * self.up[axis]))
+        Ecef(add_scaled(point, height, self.up))
     }
 
     /// Maps a vector given as true east and north at `point` to the axes of this plane.

@@ -13,13 +13,15 @@ use crate::{Candidate, CovarianceExt, Grid, compute_distance_squared, solve_assi
 pub const ASSOCIATION_GATE: f64 = 45.0;
 /// The most groups that one track competes for. It bounds the time of an assignment.
 const MAX_CANDIDATE_COUNT: usize = 12;
+/// How many pairs of a track and a nearby group are collected before they are gated.
+const GATING_BATCH_SIZE: usize = 256;
 /// The search radius allows for groups with up to this multiple of the variance of the track.
 const MAX_VARIANCE_RATIO: f64 = 8.0;
 
 /// Gives every free track to a group that lacks its radar, or to a new group.
 pub fn assign_free_tracks(batch: &mut Batch) {
     let mut index = GroupIndex::default();
-    let mut candidates = Vec::new();
+    let (mut nearby, mut candidates) = (Vec::new(), Vec::new());
     for radar in 0..batch.radars.len() {
         let free_tracks = std::mem::take(&mut batch.radars[radar].free_tracks);
         if free_tracks.is_empty() {
@@ -27,10 +29,20 @@ pub fn assign_free_tracks(batch: &mut Batch) {
         }
         let (members, groups) = (&batch.radars[radar].members, &mut batch.groups);
         index.insert_new_groups(groups);
+        let get_estimate = |row: u32| &members[usize::from(free_tracks[row as usize])].estimate;
         candidates.clear();
-        for (row, &track) in free_tracks.iter().enumerate() {
-            let estimate = &members[usize::from(track)].estimate;
-            index.collect_candidates(groups, radar as u16, estimate, row as u32, &mut candidates);
+        // Searching and gating are separate loops, so that the loads of the groups overlap.
+        for row in 0..free_tracks.len() as u32 {
+            index.visit_nearby(get_estimate(row), |column| nearby.push((row, column as u32)));
+            if nearby.len() < GATING_BATCH_SIZE && row + 1 < free_tracks.len() as u32 {
+                continue;
+            }
+            let first_candidate = candidates.len();
+            candidates.extend(nearby.drain(..).filter_map(|(row, column)| {
+                let gain = compute_gain(get_estimate(row), radar as u16, &groups[column as usize])?;
+                Some(Candidate { row, column, gain })
+            }));
+            keep_best_candidates(&mut candidates, first_candidate);
         }
         let columns = solve_assignment(free_tracks.len(), groups.len(), &candidates);
         groups.reserve(columns.iter().filter(|column| column.is_none()).count());
@@ -41,6 +53,26 @@ pub fn assign_free_tracks(batch: &mut Batch) {
                 Some(column) => groups[column as usize].add_member(member_index, estimate),
                 None => groups.push(Group::new(None, member_index, *estimate)),
             }
+        }
+    }
+}
+
+/// Returns the gain of adding a track of `radar` to `group`, or `None` if that is not allowed.
+#[inline]
+fn compute_gain(track: &Estimate, radar: u16, group: &Group) -> Option<f64> {
+    let distance = compute_distance_squared(track, &group.estimate);
+    (distance < ASSOCIATION_GATE && group.is_open() && group.find_member(radar).is_none()).then(
+        || (ASSOCIATION_GATE + 4.0 - distance - compute_dilution(track, &group.estimate)).max(0.01),
+    )
+}
+
+/// Limits each row from `first_candidate` on to its `MAX_CANDIDATE_COUNT` best candidates.
+fn keep_best_candidates(candidates: &mut Vec<Candidate>, first_candidate: usize) {
+    let is_too_long = |window: &[Candidate]| window[0].row == window[MAX_CANDIDATE_COUNT].row;
+    if candidates[first_candidate..].windows(MAX_CANDIDATE_COUNT + 1).any(is_too_long) {
+        for row in candidates.split_off(first_candidate).chunk_by_mut(|a, b| a.row == b.row) {
+            row.sort_by(|a, b| b.gain.total_cmp(&a.gain));
+            candidates.extend(row.iter().take(MAX_CANDIDATE_COUNT));
         }
     }
 }
@@ -82,37 +114,16 @@ impl GroupIndex {
         self.levels.push(Level { first_group, grid, max_variance });
     }
 
+    /// Calls `visit` with the index of each group whose position may be within the gate of `track`.
     #[inline]
-    fn collect_candidates(
-        &self,
-        groups: &[Group],
-        radar: u16,
-        estimate: &Estimate,
-        row: u32,
-        candidates: &mut Vec<Candidate>,
-    ) {
-        let first_candidate = candidates.len();
-        let variance = estimate.position_covariance.trace();
+    fn visit_nearby(&self, track: &Estimate, mut visit: impl FnMut(usize)) {
+        let variance = track.position_covariance.trace();
         for level in &self.levels {
             let group_variance = level.max_variance.min(MAX_VARIANCE_RATIO * variance);
             let radius_m = (ASSOCIATION_GATE * (variance + group_variance)).sqrt();
-            level.grid.visit_within(estimate.position_m, radius_m, |offset| {
-                let column = level.first_group + offset;
-                let group = &groups[column];
-                let distance = compute_distance_squared(estimate, &group.estimate);
-                if distance < ASSOCIATION_GATE
-                    && group.is_open()
-                    && group.find_member(radar).is_none()
-                {
-                    let dilution = compute_dilution(estimate, &group.estimate);
-                    let gain = (ASSOCIATION_GATE + 4.0 - distance - dilution).max(0.01);
-                    candidates.push(Candidate { row, column: column as u32, gain });
-                }
+            level.grid.visit_within(track.position_m, radius_m, |offset| {
+                visit(level.first_group + offset);
             });
-        }
-        if candidates.len() - first_candidate > MAX_CANDIDATE_COUNT {
-            candidates[first_candidate..].sort_by(|a, b| b.gain.total_cmp(&a.gain));
-            candidates.truncate(first_candidate + MAX_CANDIDATE_COUNT);
         }
     }
 }

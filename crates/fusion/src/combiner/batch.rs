@@ -8,12 +8,16 @@ use trackmesh_types::{
 };
 
 use crate::{
-    PlaneTransform, fuse_estimates,
+    Grid, PlaneTransform, fuse_estimates,
     prepare::{BiasVariance, is_usable},
 };
 
 /// The most local tracks that one cycle takes in. Further reports are dropped.
 const MAX_TRACK_COUNT: usize = 1 << 22;
+/// A report of this many tracks is sorted by position, so that later steps read their groups in
+/// sequence. The groups of a smaller report fit in the processor's cache.
+const MIN_SORTED_COUNT: usize = 2048;
+const SORT_CELL_M: f64 = 2000.0;
 
 /// One local track, in the plane of the batch.
 pub struct Member {
@@ -95,6 +99,7 @@ impl Group {
         !self.members.is_empty() && (self.label.is_some() || self.sent_count == 0)
     }
 
+    #[inline]
     pub fn add_member(&mut self, index: MemberIndex, estimate: &Estimate) {
         self.estimate = fuse_estimates(&self.estimate, estimate);
         self.members.push(index);
@@ -143,25 +148,22 @@ impl Batch {
             return;
         }
         let first_track = radar.members.len();
+        report.tracks.retain(is_usable);
         report.tracks.truncate((1 << u16::BITS) - first_track);
         self.track_count += report.tracks.len();
         let transform = PlaneTransform::new(&plane, &self.plane);
         let bias_variance = BiasVariance::new(report.bias.sigma);
-        // `collect` reuses the allocation of `report.tracks`.
-        let members: Vec<Member> = report
-            .tracks
-            .into_iter()
-            .filter(is_usable)
-            .map(|track| Member {
-                estimate: transform.transform_estimate(&bias_variance.widen_track(&track)),
-                key: track.key,
-            })
-            .collect();
-        if first_track == 0 {
-            radar.members = members;
+        let order: Vec<usize> = if report.tracks.len() >= MIN_SORTED_COUNT {
+            let grid = Grid::new(SORT_CELL_M, report.tracks.iter().map(|track| track.position_m));
+            grid.iterate_by_cell().collect()
         } else {
-            radar.members.extend(members);
-        }
+            (0..report.tracks.len()).collect()
+        };
+        radar.members.extend(order.into_iter().map(|index| {
+            let track = &report.tracks[index];
+            let estimate = transform.transform_estimate(&bias_variance.widen_track(track));
+            Member { estimate, key: track.key }
+        }));
         for track in first_track..radar.members.len() {
             self.insert_member(MemberIndex { radar: radar_index, track: track as u16 });
         }

@@ -30,7 +30,7 @@ impl Information {
             position_weight,
             position: position_weight.multiply(estimate.position_m),
             velocity_weight,
-            velocity: estimate.velocity_mps.map(|value| value * velocity_weight),
+            velocity: add_scaled([0.0; 2], velocity_weight, estimate.velocity_mps),
             altitude_weight,
             altitude: estimate.altitude_m.unwrap_or(0.0) * altitude_weight,
         }

@@ -1,0 +1,133 @@
+//! Times one cycle of fusion on one core, with no labels and no history.
+//!
+//! Five radars see every target, spread over 300 × 300 km at up to 15 m/s, with errors of about
+//! 15 × 50 m and 1 m/s. The time covers `Combiner::add_report` and `Combiner::flush`.
+//!
+//! Usage: `cargo run --release -p trackmesh-fusion --example benchmark -- [TARGETS] [SEED]
+//! [WIDTH_KM] [HEIGHT_KM]`
+
+// A benchmark reads the clock, which the logic of this crate must not.
+#![allow(clippy::disallowed_types, clippy::disallowed_methods)]
+
+use std::{error::Error, f64::consts::TAU, time::Instant};
+
+use rand::{Rng, SeedableRng, seq::SliceRandom};
+use rand_distr::StandardNormal;
+use rand_pcg::Pcg64;
+use trackmesh_fusion::Combiner;
+use trackmesh_types::{
+    BiasEstimate, ClusterReport, Cycle, Domain, FixedPoint, GeoPoint, LocalPlane, NodeId,
+    RadarReport, ReportedTrack, Reporter, TrackKey,
+};
+
+const RADAR_COUNT: u16 = 5;
+const REPEAT_COUNT: usize = 9;
+/// The radars stand outside the area, so that each has a similar line of sight to all targets.
+const RADAR_DISTANCE_M: f64 = 300e3;
+const CYCLE: Cycle = Cycle(1);
+
+struct Target {
+    position_m: [f64; 2],
+    velocity_mps: [f64; 2],
+}
+
+fn draw_vector(rng: &mut Pcg64, length: f64) -> [f64; 2] {
+    let (sin, cos) = rng.random_range(0.0..TAU).sin_cos();
+    [length * cos, length * sin]
+}
+
+/// Returns a shuffled report in which each track number is the index of the true target.
+fn observe_targets(
+    rng: &mut Pcg64,
+    world: &LocalPlane,
+    radar: u16,
+    targets: &[Target],
+) -> RadarReport {
+    let position = world.unproject(draw_vector(rng, RADAR_DISTANCE_M));
+    let origin = FixedPoint::from(position.to_geo_point());
+    let plane = LocalPlane::new(origin.into());
+    let observe_target = |(index, target): (usize, &Target)| {
+        let point = world.unproject(target.position_m);
+        let [x, y] = plane.project(point);
+        let [vx, vy] = plane.map_axes_at(point).apply(target.velocity_mps);
+        let scale = rng.random_range(0.7..1.3);
+        let [along, across, error_vx, error_vy] = [15.0, 50.0, 1.0, 1.0]
+            .map(|sigma| sigma * scale * rng.sample::<f64, _>(StandardNormal));
+        let [east, north] = [x, y].map(|value| value / x.hypot(y));
+        ReportedTrack {
+            key: TrackKey::Unlabelled(index as u16),
+            domain: Domain::Surface,
+            position_m: [x + along * east - across * north, y + along * north + across * east],
+            velocity_mps: [vx + error_vx, vy + error_vy],
+            altitude_m: None,
+            prediction_s: 0.0,
+            range_sigma_m: 15.0 * scale,
+            cross_range_sigma_m: 50.0 * scale,
+            velocity_sigma_mps: scale,
+            altitude_sigma_m: 0.0,
+        }
+    };
+    let mut tracks: Vec<_> = targets.iter().enumerate().map(observe_target).collect();
+    tracks.shuffle(rng);
+    let reporter = Reporter { radar: NodeId(radar), boot: 1, label_version: Cycle(0) };
+    RadarReport { cycle: CYCLE, reporter, origin, bias: BiasEstimate::default(), tracks }
+}
+
+/// Returns the share of targets whose tracks are all in one fused track, and their RMS error.
+fn score_report(report: &ClusterReport, world: &LocalPlane, targets: &[Target]) -> (f64, f64) {
+    let plane = LocalPlane::new(report.origin.into());
+    let errors_m: Vec<f64> = (report.tracks.iter())
+        .filter(|track| track.claims.len() == usize::from(RADAR_COUNT))
+        .filter(|track| track.claims.iter().all(|claim| claim.key == track.claims[0].key))
+        .filter_map(|track| {
+            let TrackKey::Unlabelled(index) = track.claims[0].key else { return None };
+            let truth = world.unproject(targets[usize::from(index)].position_m);
+            Some(plane.unproject(track.estimate.position_m).distance_m(truth))
+        })
+        .collect();
+    let mean_square =
+        errors_m.iter().map(|error| error * error).sum::<f64>() / errors_m.len() as f64;
+    (errors_m.len() as f64 / targets.len() as f64, mean_square.sqrt())
+}
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let parse_argument = |index: usize, default: u16| {
+        std::env::args().nth(index).map_or(Ok(default), |text| text.parse::<u16>())
+    };
+    let target_count = parse_argument(1, 20_000)?;
+    let mut rng = Pcg64::seed_from_u64(parse_argument(2, 1)?.into());
+    let extent_km = [parse_argument(3, 300)?, parse_argument(4, 300)?];
+    let draw_target = |_| {
+        let speed_mps = rng.random_range(0.0..15.0);
+        Target {
+            position_m: extent_km.map(|km| f64::from(km) * rng.random_range(-500.0..500.0)),
+            velocity_mps: draw_vector(&mut rng, speed_mps),
+        }
+    };
+    let targets: Vec<Target> = (0..target_count).map(draw_target).collect();
+    let world = LocalPlane::new(GeoPoint { lat_deg: 0.0, lon_deg: 0.0 });
+    let reports: Vec<RadarReport> =
+        (0..RADAR_COUNT).map(|radar| observe_targets(&mut rng, &world, radar, &targets)).collect();
+
+    let mut times_s = Vec::new();
+    let mut result = None;
+    for _ in 0..REPEAT_COUNT {
+        let (inputs, mut combiner) = (reports.clone(), Combiner::new());
+        let start = Instant::now();
+        inputs.into_iter().for_each(|report| combiner.add_report(report));
+        let report = combiner.flush(CYCLE);
+        times_s.push(start.elapsed().as_secs_f64());
+        result = report;
+    }
+    let report = result.ok_or("TARGETS must be at least 1")?;
+    let (correct_share, error_m) = score_report(&report, &world, &targets);
+    times_s.sort_by(f64::total_cmp);
+    println!(
+        r#"{{"targets": {target_count}, "median_s": {:.5}, "min_s": {:.5}, "max_s": {:.5}, "fused_tracks": {}, "correct_fraction": {correct_share:.4}, "position_rmse_m": {error_m:.1}}}"#,
+        times_s[REPEAT_COUNT / 2],
+        times_s[0],
+        times_s[REPEAT_COUNT - 1],
+        report.tracks.len(),
+    );
+    Ok(())
+}
