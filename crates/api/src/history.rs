@@ -36,17 +36,23 @@ pub struct TrackHistory {
 }
 
 impl TrackHistory {
-    /// Returns each point as a picture that holds only that track.
-    pub fn iterate_pictures(&self) -> impl Iterator<Item = Picture> {
-        self.points.iter().map(|(cycle, track)| Picture {
-            cycle: *cycle,
+    /// Returns each point and each end as a picture that holds nothing else, in order of cycle.
+    fn to_pictures(&self) -> Vec<Picture> {
+        let build = |cycle, tracks: Vec<Track>, ended| Picture {
+            cycle,
             scope: Scope::Global,
             previous_cycle: None,
-            tracks: vec![track.clone()],
-            ended: Vec::new(),
+            next_track_id: TrackId(tracks.last().map_or(1, |track| track.id.0 + 1)),
+            tracks,
+            ended,
             radars: Vec::new(),
-            next_track_id: TrackId(track.id.0 + 1),
-        })
+        };
+        let ends = self.ended.iter().map(|&(cycle, ended)| build(cycle, vec![], vec![ended]));
+        let points =
+            self.points.iter().map(|(cycle, track)| build(*cycle, vec![track.clone()], vec![]));
+        let mut pictures: Vec<_> = ends.chain(points).collect();
+        pictures.sort_by_key(|picture| picture.cycle);
+        pictures
     }
 
     pub(crate) fn encode(&self, id: TrackId, format: Format) -> io::Result<Vec<u8>> {
@@ -55,11 +61,11 @@ impl TrackHistory {
             Format::Json => self.write_json(id, &mut bytes)?,
             Format::GeoJson => {
                 let mut writer = CollectionWriter::new(&mut bytes)?;
-                self.iterate_pictures().try_for_each(|picture| writer.write_picture(&picture))?;
+                self.to_pictures().iter().try_for_each(|picture| writer.write_picture(picture))?;
                 writer.finish()?;
             }
             Format::Binary => {
-                for picture in self.iterate_pictures() {
+                for picture in self.to_pictures() {
                     let view = View { format, area: None, changes: Changes::default(), base: None };
                     bytes.extend(view.encode(&picture)?);
                 }

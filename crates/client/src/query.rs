@@ -32,6 +32,14 @@ impl NodeClient {
         Ok(serde_json::from_slice(&self.fetch_body("/v1/status", &[])?)?)
     }
 
+    /// Returns the base URLs of the root replicas, as far as the node knows them.
+    pub fn fetch_replica_urls(&mut self) -> Result<Vec<String>, ClientError> {
+        let mut settings: serde_json::Value =
+            serde_json::from_slice(&self.fetch_body("/v1/console", &[])?)?;
+        let urls = settings.get_mut("replica_urls").map(serde_json::Value::take);
+        Ok(serde_json::from_value(urls.unwrap_or_default())?)
+    }
+
     /// Returns the oldest and the newest saved cycle.
     pub fn fetch_saved_range(&mut self) -> Result<Option<RangeInclusive<Cycle>>, ClientError> {
         #[derive(Deserialize)]
@@ -53,7 +61,7 @@ impl NodeClient {
         }
     }
 
-    /// Returns one picture for each point of track `id`, which is followed through merges.
+    /// Returns one picture for each point and each end of track `id`, followed through merges.
     pub fn fetch_track(
         &mut self,
         id: TrackId,

@@ -1,11 +1,21 @@
 //! One module for each subcommand. Each has an `Arguments` type and a `run` function.
 
+mod connection;
+mod export;
 mod keygen;
+mod status;
+mod watch;
 
 use clap::Subcommand;
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// Follow the live picture, failing over between nodes
+    Watch(watch::Arguments),
+    /// Show nodes, the fleet and alarms; exits 1 on an alarm
+    Status(status::Arguments),
+    /// Write saved cycles as CSV or GeoJSON, by time, area or track ID
+    Export(export::Arguments),
     /// Write a new network key to a file
     Keygen(keygen::Arguments),
 }
@@ -14,13 +24,15 @@ pub enum Command {
 pub enum Outcome {
     Success,
     /// A promise was broken, or another check failed.
-    #[allow(dead_code)]
     CheckFailed,
 }
 
 impl Command {
     pub fn run(self) -> anyhow::Result<Outcome> {
         match self {
+            Self::Watch(arguments) => watch::run(arguments),
+            Self::Status(arguments) => status::run(arguments),
+            Self::Export(arguments) => export::run(arguments),
             Self::Keygen(arguments) => keygen::run(arguments),
         }
     }

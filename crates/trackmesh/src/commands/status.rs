@@ -1,0 +1,205 @@
+//! `trackmesh status`.
+
+use std::{
+    io::{self, Write},
+    thread,
+    time::Duration,
+};
+
+use tabwriter::TabWriter;
+use trackmesh_client::{ClientConfig, ClientError, NodeClient};
+use trackmesh_formats::json::get_scope_name;
+use trackmesh_types::{NodeStatus, RadarStatus, ReplicaState, Scope};
+
+use super::{
+    Outcome,
+    connection::{ConnectionArguments, ignore_broken_pipe},
+};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+/// A radar that misses a cycle or two is normal on a lossy radio.
+const SILENT_CYCLE_COUNT: u32 = 3;
+const MAX_CLOCK_OFFSET_MS: u32 = 1000;
+const MAX_LISTED_IDS: usize = 12;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    /// Print the status of each node that answers as one line of JSON
+    #[arg(long)]
+    json: bool,
+}
+
+type Answer = (String, Result<NodeStatus, ClientError>);
+
+pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
+    let config = arguments.connection.build_config(None)?;
+    let mut answers = fetch_statuses(&config, config.base_urls.clone());
+    let statuses = || answers.iter().filter_map(|(_, status)| status.as_ref().ok());
+    if statuses().next().is_none() {
+        anyhow::bail!("no node answered\n  {}", list_alarms(&answers).join("\n  "));
+    }
+    // Only the leader knows the whole fleet, so a replica is asked for the other replicas.
+    if statuses().any(|s| s.replica.is_some()) && statuses().all(|s| s.radars.is_empty()) {
+        let replica_urls = NodeClient::new(&config, REQUEST_TIMEOUT)?.fetch_replica_urls();
+        let known_ids: Vec<_> = statuses().map(|status| status.id).collect();
+        let is_new_leader = |(_, status): &Answer| {
+            status.as_ref().is_ok_and(|s| !s.radars.is_empty() && !known_ids.contains(&s.id))
+        };
+        let others = fetch_statuses(&config, replica_urls.unwrap_or_default());
+        answers.extend(others.into_iter().filter(is_new_leader));
+    }
+    let alarms = list_alarms(&answers);
+    let output = io::stdout().lock();
+    ignore_broken_pipe(match arguments.json {
+        true => write_json(output, &answers),
+        false => write_report(output, &answers, &alarms),
+    })?;
+    Ok(if alarms.is_empty() { Outcome::Success } else { Outcome::CheckFailed })
+}
+
+fn fetch_statuses(config: &ClientConfig, urls: Vec<String>) -> Vec<Answer> {
+    let fetch = |url: String| {
+        let config = ClientConfig { base_urls: vec![url.clone()], ..config.clone() };
+        (url, NodeClient::new(&config, REQUEST_TIMEOUT).and_then(|mut node| node.fetch_status()))
+    };
+    thread::scope(|scope| {
+        let threads: Vec<_> = urls.into_iter().map(|url| scope.spawn(|| fetch(url))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a request never panics")).collect()
+    })
+}
+
+fn list_alarms(answers: &[Answer]) -> Vec<String> {
+    let mut alarms = Vec::new();
+    for (url, status) in answers {
+        match status {
+            Ok(status) => {
+                alarms.extend(list_node_alarms(status));
+                alarms.extend(list_fleet_alarms(&status.radars));
+            }
+            Err(error) => alarms.push(format!("{url}: {error}")),
+        }
+    }
+    alarms
+}
+
+fn list_node_alarms(status: &NodeStatus) -> Vec<String> {
+    let mut alarms = Vec::new();
+    if status.scope != Some(Scope::Global) {
+        alarms.push("reaches no root majority".to_owned());
+    }
+    if status.clock_offset_ms.abs() > f64::from(MAX_CLOCK_OFFSET_MS) {
+        alarms.push(format!("has a clock that is off by {:.0} ms", status.clock_offset_ms));
+    }
+    match status.replica.as_ref().map(|replica| (&replica.waiting_for, replica.state)) {
+        Some((Some(reason), _)) => alarms.push(format!("is waiting: {reason}")),
+        Some((None, ReplicaState::Recovering)) => alarms.push("is recovering".to_owned()),
+        _ => {}
+    }
+    alarms.iter().map(|alarm| format!("node {} {alarm}", status.id)).collect()
+}
+
+fn list_fleet_alarms(radars: &[RadarStatus]) -> Vec<String> {
+    type Condition = fn(&RadarStatus) -> bool;
+    let conditions: [(&str, Condition); 4] = [
+        ("duplicate ID, used by two running nodes", |radar| radar.duplicate_id),
+        ("silent radar", |radar| radar.age_cycles >= SILENT_CYCLE_COUNT),
+        ("failed track feed", |radar| !radar.health.feed_ok),
+        ("wrong clock", |radar| radar.health.clock_offset_ms.unsigned_abs() > MAX_CLOCK_OFFSET_MS),
+    ];
+    let describe = |(title, condition): (&str, Condition)| {
+        let mut ids: Vec<_> =
+            radars.iter().filter(|radar| condition(radar)).map(|r| r.id.to_string()).collect();
+        if ids.len() > MAX_LISTED_IDS {
+            let omitted_count = ids.drain(MAX_LISTED_IDS..).count();
+            ids.push(format!("and {omitted_count} more"));
+        }
+        (!ids.is_empty()).then(|| format!("{title}: {}", ids.join(", ")))
+    };
+    conditions.into_iter().filter_map(describe).collect()
+}
+
+fn write_json(mut output: impl Write, answers: &[Answer]) -> io::Result<()> {
+    for status in answers.iter().filter_map(|(_, status)| status.as_ref().ok()) {
+        serde_json::to_writer(&mut output, status)?;
+        writeln!(output)?;
+    }
+    Ok(())
+}
+
+fn write_report(output: impl Write, answers: &[Answer], alarms: &[String]) -> io::Result<()> {
+    let mut table = TabWriter::new(output);
+    let statuses = || answers.iter().filter_map(|(url, status)| Some((url, status.as_ref().ok()?)));
+    for (_, status) in statuses().filter(|(_, status)| !status.radars.is_empty()) {
+        write_fleet(&mut table, status)?;
+    }
+    writeln!(table, "NODE\tROLE\tVERSION\tSCOPE\tCLOCK MS\tNEIGHBOURS\tHOLDS\tURL")?;
+    for (url, status) in statuses() {
+        let (role, holdings) = describe_role(status);
+        writeln!(
+            table,
+            "{}\t{role}\t{}\t{}\t{:+.0}\t{}\t{holdings}\t{url}",
+            status.id,
+            status.version.escape_debug(),
+            status.scope.map_or("none", get_scope_name),
+            status.clock_offset_ms,
+            status.neighbours.len(),
+        )?;
+    }
+    writeln!(table, "{}", if alarms.is_empty() { "\nNo alarms." } else { "" })?;
+    alarms.iter().try_for_each(|alarm| writeln!(table, "ALARM {alarm}"))?;
+    table.flush()
+}
+
+/// Returns the role of the node, and the data that it holds in that role.
+fn describe_role(status: &NodeStatus) -> (String, String) {
+    let track_count = status.local_track_count;
+    match (&status.replica, status.head_load) {
+        (Some(replica), _) => {
+            let cycles = (replica.newest_saved_cycle)
+                .map_or("no cycles".to_owned(), |cycle| format!("cycles to {cycle}"));
+            let gaps = if replica.history_complete { "" } else { ", filling in history" };
+            (format!("root {:?}", replica.state).to_lowercase(), cycles + gaps)
+        }
+        (None, Some(load)) => ("radar, head".into(), format!("{track_count} tracks, load {load}")),
+        (None, None) => ("radar".into(), format!("{track_count} tracks")),
+    }
+}
+
+fn write_fleet(table: &mut impl Write, status: &NodeStatus) -> io::Result<()> {
+    writeln!(
+        table,
+        "RADAR\tHEARD\tVERSION\tKEY\tCLOCK MS\tFEED\tTRACKS\tUNCONFIRMED\tHEADING BIAS\t\
+         RESIDUAL M\tHEAD LOAD"
+    )?;
+    for radar in &status.radars {
+        let [major, minor, patch] = radar.health.version;
+        let head = status.heads.iter().find(|head| head.id == radar.id);
+        writeln!(
+            table,
+            "{}{}\t{}\t{major}.{minor}.{patch}\t{:08x}\t{:+}\t{}\t{}\t{:.0}%\t{:+.2}°\t{:.0}\t{}",
+            radar.id,
+            if radar.duplicate_id { " DUPLICATE" } else { "" },
+            if radar.age_cycles == 0 {
+                "now".into()
+            } else {
+                format!("{} s ago", radar.age_cycles)
+            },
+            radar.health.key_id,
+            radar.health.clock_offset_ms,
+            if radar.health.feed_ok { "ok" } else { "FAILED" },
+            radar.track_count,
+            radar.unconfirmed_share * 100.0,
+            radar.bias.mean.heading_deg,
+            radar.residual_m,
+            head.map_or("-".to_owned(), |head| head.load.to_string()),
+        )?;
+    }
+    let (radar_count, head_count) = (status.radars.len(), status.heads.len());
+    writeln!(
+        table,
+        "{radar_count} radars and {head_count} heads, as node {} knows them\n",
+        status.id
+    )
+}
