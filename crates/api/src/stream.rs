@@ -96,6 +96,8 @@ impl Cursor {
             }
         };
         self.selection.after = Some(picture.cycle);
+        // From now on, every picture that is selected was published while the client was waiting.
+        self.accept_any_age();
         self.hub.encode_view(snapshot, View { format, area, changes, base }).await
     }
 

@@ -27,7 +27,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const RETURN_CYCLE_COUNT: u32 = 5;
 /// A partial picture further ahead than this comes from a wrong clock. Accepting it would block
 /// the global pictures, because cycles must increase.
-const MAX_PARTIAL_LEAD_CYCLES: u64 = 2;
+const MAX_PARTIAL_LEAD_CYCLES: u64 = 4;
 
 /// The stream that the client should have open. Whenever it changes, the client reconnects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,6 +99,7 @@ impl Failover {
         let picture = KnownPicture { cycle, scope, time };
         let first = record_global(&mut self.newest_global, picture);
         let is_on_time = scope == Scope::Global
+            && endpoint.newest.is_some_and(|known| known.cycle + 1 == cycle)
             && first.is_some_and(|first| first.cycle == cycle && now - first.time < LAG_TOLERANCE);
         endpoint.on_time_count = if is_on_time { endpoint.on_time_count + 1 } else { 0 };
         endpoint.newest = Some(picture);
@@ -208,9 +209,14 @@ impl Failover {
             return freshest.or(least_recently_failed);
         };
         let replacement = match self.newest_global {
+            _ if self.accepts_partial(now) => {
+                let is_idle =
+                    self.endpoints[current].newest.is_none_or(|own| now - own.time >= MAX_LIVE_AGE);
+                reachable()
+                    .find(|&index| is_idle && self.find_awaited_picture(now, index).is_some())
+            }
             Some(global) if Some(global.cycle) > self.last_cycle => {
                 let is_late = now - global.time >= LAG_TOLERANCE && !has_newest_global(current);
-                // A node that is still sending an earlier picture keeps announcing, so it is not late.
                 freshest.filter(|_| is_late)
             }
             // A cut-off node can serve each partial picture just before the global one exists.

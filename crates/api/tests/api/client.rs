@@ -1,0 +1,100 @@
+use std::{sync::Arc, time::Duration};
+
+use trackmesh_client::{Client, ClientConfig, NodeClient, Update};
+use trackmesh_types::{Cycle, Picture, Scope, TrackId};
+
+use crate::support::*;
+
+fn build_config(nodes: &[&TestNode]) -> ClientConfig {
+    let base_urls = nodes.iter().map(|node| node.build_url("")).collect();
+    ClientConfig { base_urls, ..Default::default() }
+}
+
+/// Publishes the next of `pictures` on `nodes` until the client delivers one.
+fn publish_until_update(
+    client: &Client,
+    nodes: &[&TestNode],
+    pictures: &mut impl Iterator<Item = Arc<Picture>>,
+) -> Update {
+    let update = pictures.find_map(|picture| {
+        nodes.iter().for_each(|node| node.server.publish_picture(picture.clone(), None));
+        client.receive_update(Duration::from_secs(1))
+    });
+    update.expect("the client delivers no picture")
+}
+
+#[test]
+fn the_client_leaves_a_silent_or_dead_replica_and_misses_no_end() {
+    let pictures = generate_pictures(40, 500);
+    let mut nodes: Vec<_> = (0..3).map(|_| Some(TestNode::start_root(&pictures))).collect();
+    let list_nodes = |nodes: &'_ [Option<TestNode>]| -> Vec<String> {
+        nodes.iter().flatten().map(|node| node.build_url("")).collect()
+    };
+    let config = ClientConfig { base_urls: list_nodes(&nodes), ..Default::default() };
+    let (client, mut remaining) = (Client::connect(config).unwrap(), pictures.iter().cloned());
+    let mut receive = |nodes: &[Option<TestNode>], skipped_count| {
+        let nodes: Vec<_> = nodes.iter().flatten().collect();
+        remaining.by_ref().take(skipped_count).for_each(drop);
+        publish_until_update(&client, &nodes, &mut remaining)
+    };
+    let mut updates = vec![receive(&nodes, 0), receive(&nodes, 0)];
+    let _silent_node = nodes[updates[1].endpoint_index].take();
+    updates.push(receive(&nodes, 0));
+    drop(nodes[updates[2].endpoint_index].take());
+    updates.push(receive(&nodes, 3));
+    let to_index = |update: &Update| (update.picture.cycle.0 - FIRST_CYCLE) as usize;
+    for pair in updates.windows(2) {
+        let (previous, index) = (to_index(&pair[0]), to_index(&pair[1]));
+        let ended_ids: Vec<_> = pair[1].changes.ended.iter().map(|ended| ended.id).collect();
+        assert!(index > previous && !pair[1].changes.reset);
+        assert_eq!(pair[1].picture, pictures[index]);
+        assert_eq!(ended_ids, list_ended_ids(&pictures[previous + 1..=index]));
+    }
+}
+
+#[test]
+fn each_change_of_scope_reaches_the_application_as_a_reset() {
+    let pictures = generate_pictures(60, 50);
+    let node = TestNode::start_root(&pictures);
+    let client = Client::connect(build_config(&[&node])).unwrap();
+    let mut remaining = pictures.iter().cloned();
+    for (is_global, expected_reset) in [(true, false), (false, true), (true, true)] {
+        let convert = |picture: Arc<Picture>| match is_global {
+            true => picture,
+            false => convert_to_partial(&picture),
+        };
+        let mut phase = remaining.by_ref().map(convert);
+        let update = std::iter::repeat_with(|| publish_until_update(&client, &[&node], &mut phase))
+            .find(|update| (update.picture.scope == Scope::Global) == is_global);
+        assert_eq!(update.unwrap().changes.reset, expected_reset);
+    }
+}
+
+#[test]
+fn deltas_of_an_area_decode_to_the_cropped_pictures() {
+    let pictures = generate_pictures(30, 2000);
+    let position = trackmesh_types::GeoPoint::from(pictures[0].tracks[0].position);
+    let area = format!("-180,-90,{},90", position.lon_deg).parse().unwrap();
+    let node = TestNode::start_root(&[]);
+    let client =
+        Client::connect(ClientConfig { area: Some(area), ..build_config(&[&node]) }).unwrap();
+    let mut remaining = pictures.iter().cloned();
+    for _ in 0..5 {
+        let picture = publish_until_update(&client, &[&node], &mut remaining).picture;
+        assert_eq!(*picture, pictures[(picture.cycle.0 - FIRST_CYCLE) as usize].crop_to(&area));
+    }
+}
+
+#[test]
+fn saved_cycles_read_back_exactly_from_the_first_replica_that_answers() {
+    let pictures = generate_pictures(4, 50);
+    let (dead, alive) = (TestNode::start_root(&[]), TestNode::start_root(&pictures));
+    let mut client = NodeClient::new(&build_config(&[&dead, &alive]), TIMEOUT).unwrap();
+    drop(dead);
+    assert_eq!(client.fetch_saved_range().unwrap(), Some(Cycle(100)..=Cycle(103)));
+    assert_eq!(client.fetch_picture(Cycle(102)).unwrap().as_ref(), Some(&pictures[2]));
+    assert_eq!(client.fetch_picture(Cycle(104)).unwrap(), None);
+    let points = client.fetch_track(TrackId(1), Cycle(101)..=Cycle(102)).unwrap();
+    let tracks: Vec<_> = points.iter().map(|picture| &picture.tracks[0]).collect();
+    assert_eq!(tracks, [&pictures[1].tracks[0], &pictures[2].tracks[0]]);
+}

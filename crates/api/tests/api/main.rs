@@ -1,0 +1,6 @@
+//! Tests the server and the client library over loopback, against a scripted node.
+
+mod access;
+mod client;
+mod pictures;
+mod support;

@@ -1,0 +1,205 @@
+use std::{
+    io::{BufRead, BufReader, Write},
+    net::TcpStream,
+    thread,
+};
+
+use serde_json::{Value, json};
+use trackmesh_api::NodeRequest;
+use trackmesh_types::{BoundingBox, GeoPoint, NodeStatus, TrackId};
+
+use crate::support::*;
+
+fn parse_ids(entries: &Value) -> Vec<TrackId> {
+    let entries = entries.as_array().unwrap().iter();
+    entries.map(|entry| entry["id"].as_str().unwrap().parse().unwrap()).collect()
+}
+
+#[test]
+fn a_read_without_after_returns_the_picture_that_the_node_confirms() {
+    let (node, pictures) = (TestNode::start_radar(), generate_pictures(2, 50));
+    node.publish_pictures(&pictures[..1]);
+    let (_, body) = thread::scope(|scope| {
+        let client = scope.spawn(|| node.fetch_json("/v1/picture"));
+        let request_id = node.wait_for_request(|request| match request {
+            NodeRequest::Read { request_id, .. } => Some(request_id),
+            _ => None,
+        });
+        node.publish_pictures(&pictures[1..]);
+        node.server.confirm_read(request_id);
+        client.join().unwrap()
+    });
+    assert_eq!((&body["cycle"], &body["scope"]), (&json!(101), &json!("global")));
+}
+
+#[test]
+fn an_unconfirmed_read_fails_instead_of_returning_an_old_picture() {
+    let node = TestNode::start_root(&[]);
+    node.publish_pictures(&generate_pictures(1, 50));
+    assert_eq!(node.fetch_json("/v1/picture").0, 503);
+}
+
+#[test]
+fn after_reports_every_end_and_origin_from_memory_or_from_the_archive() {
+    let pictures = generate_pictures(8, 500);
+    let (steady, restarted) = (TestNode::start_root(&[]), TestNode::start_root(&pictures));
+    steady.publish_pictures(&pictures);
+    restarted.publish_pictures(&pictures[7..]);
+    for node in [steady, restarted] {
+        let (_, body) = node.fetch_json("/v1/picture?after=102");
+        assert_eq!(body["reset"], false);
+        assert_eq!(parse_ids(&body["ended"]), list_ended_ids(&pictures[3..]));
+        let tracks = body["tracks"].as_array().unwrap();
+        assert_eq!(tracks.iter().filter(|track| track["split_from"] == "1").count(), 5);
+    }
+}
+
+#[test]
+fn unknown_changes_give_a_reset() {
+    let pictures = generate_pictures(8, 50);
+    let node = TestNode::start_root(&pictures[5..]);
+    node.publish_pictures(&pictures[7..]);
+    assert_eq!(node.fetch_json("/v1/picture?after=102").1["reset"], true);
+    assert_eq!(node.fetch_json("/v1/picture?after=104").1["reset"], false);
+}
+
+#[test]
+fn a_change_of_scope_gives_a_reset() {
+    let pictures = generate_pictures(4, 50);
+    let node = TestNode::start_root(&pictures);
+    node.publish_pictures(&[pictures[0].clone(), convert_to_partial(&pictures[1])]);
+    let (_, body) = node.fetch_json("/v1/picture?after=100");
+    assert_eq!((&body["scope"], &body["reset"]), (&json!("partial"), &json!(true)));
+    assert_eq!(body["partition"], json!({"root": 9, "since": 100}));
+    node.publish_pictures(&pictures[2..]);
+    assert_eq!(node.fetch_json("/v1/picture?after=101").1["reset"], true);
+    assert_eq!(node.fetch_json("/v1/picture?after=101&scope=global").1["reset"], false);
+    assert_eq!(node.fetch_json("/v1/picture?after=102").1["reset"], false);
+}
+
+#[test]
+fn a_radar_pulls_the_area_and_skips_pictures_that_do_not_cover_it() {
+    let (node, pictures) = (TestNode::start_radar(), generate_pictures(2, 500));
+    let center = GeoPoint::from(pictures[0].tracks[0].position);
+    let area = BoundingBox {
+        west_deg: center.lon_deg - 0.5,
+        south_deg: -90.0,
+        east_deg: center.lon_deg + 0.5,
+        north_deg: 90.0,
+    };
+    node.server.publish_picture(pictures[0].clone(), Some("0,0,1,1".parse().unwrap()));
+    let (_, body) = thread::scope(|scope| {
+        let client = scope.spawn(|| node.fetch_json(&format!("/v1/picture?after=99&bbox={area}")));
+        let subscribed_area = node.wait_for_request(|request| match request {
+            NodeRequest::Subscribe { area } => Some(area),
+            _ => None,
+        });
+        assert_eq!(subscribed_area, Some(area));
+        node.publish_pictures(&pictures[1..]);
+        client.join().unwrap()
+    });
+    let expected: Vec<_> = pictures[1].crop_to(&area).tracks.iter().map(|t| t.id).collect();
+    assert!((1..500).contains(&expected.len()));
+    assert_eq!((&body["cycle"], parse_ids(&body["tracks"])), (&json!(101), expected));
+}
+
+#[test]
+fn a_slow_client_skips_cycles_and_misses_no_end() {
+    let (node, pictures) = (TestNode::start_root(&[]), generate_pictures(30, 10_000));
+    let open_stream = || {
+        let response = node.build_request("/v1/stream?format=json").send().unwrap();
+        let lines = BufReader::new(response).lines().map(Result::unwrap);
+        lines.filter(|line| !line.is_empty()).map(|l| serde_json::from_str::<Value>(&l).unwrap())
+    };
+    let (mut slow, mut fast) = (open_stream(), open_stream());
+    for picture in &pictures {
+        node.server.publish_picture(picture.clone(), None);
+        assert_eq!(fast.next().unwrap()["cycle"], picture.cycle.0);
+    }
+    let (mut ended_ids, mut received_count) = (Vec::new(), 0);
+    loop {
+        let body = slow.next().unwrap();
+        ended_ids.extend(parse_ids(&body["ended"]));
+        received_count += 1;
+        if body["cycle"] == 129 {
+            break;
+        }
+    }
+    ended_ids.sort();
+    assert_eq!(ended_ids, list_ended_ids(&pictures));
+    assert!(received_count < pictures.len());
+}
+
+#[test]
+fn saved_cycles_and_tracks_are_served_by_roots_only() {
+    let pictures = generate_pictures(5, 50);
+    let node = TestNode::start_root(&pictures);
+    assert_eq!(node.fetch_json("/v1/pictures").1, json!({"first": 100, "last": 104}));
+    assert_eq!(node.fetch_json("/v1/pictures/102").1["cycle"], 102);
+    let (_, collection) = node.fetch_json("/v1/pictures/102?format=geojson");
+    assert_eq!(collection["features"].as_array().unwrap().len(), 50);
+    assert_eq!(node.fetch_json("/v1/pictures/105").0, 404);
+    let ended_id = pictures[3].ended[0].id;
+    let (_, history) = node.fetch_json(&format!("/v1/tracks/{ended_id}?from=102&to=104"));
+    assert_eq!(history["points"].as_array().unwrap().len(), 1);
+    assert_eq!(history["ended"][0]["cycle"], 103);
+    assert_eq!(TestNode::start_radar().fetch_json("/v1/pictures/102").0, 404);
+}
+
+#[test]
+fn bad_parameters_are_refused_by_name() {
+    let node = TestNode::start_root(&generate_pictures(1, 5));
+    for (path, expected) in [
+        ("/v1/picture?after=-1", "after"),
+        ("/v1/picture?aftr=1", "aftr"),
+        ("/v1/picture?bbox=1,2,3", "bbox"),
+        ("/v1/stream?bbox=1,5,3,2", "bbox"),
+        ("/v1/stream?bbox=NaN,1,3,2", "bbox"),
+        ("/v1/stream?base=5", "base"),
+        ("/v1/pictures/yesterday", "yesterday"),
+        ("/v1/tracks/x7", "x7"),
+        ("/v1/tracks/7?from=9&to=8", "from"),
+    ] {
+        let (status, body) = node.fetch_json(path);
+        assert_eq!(status, 400, "{path}");
+        assert!(body["error"].as_str().unwrap().contains(expected), "{path}: {body}");
+    }
+}
+
+#[test]
+fn an_oversized_request_is_refused() {
+    let node = TestNode::start_radar();
+    let address = node.server.get_base_url().trim_start_matches("http://");
+    let mut socket = TcpStream::connect(address).unwrap();
+    write!(socket, "GET /v1/status HTTP/1.1\r\nPadding: {}", "x".repeat(20_000)).unwrap();
+    let status_line = BufReader::new(socket).lines().next().unwrap().unwrap();
+    assert!(status_line.starts_with("HTTP/1.1 431"), "{status_line}");
+}
+
+#[test]
+fn status_and_metrics_come_from_one_snapshot_of_the_node() {
+    let node = TestNode::start_radar();
+    node.publish_pictures(&generate_pictures(1, 50));
+    let status: NodeStatus = serde_json::from_value(json!({
+        "id": 7, "role": "radar", "version": "0.1.0", "cycle": 100, "scope": "global",
+        "clock_offset_ms": 0.0, "local_track_count": 3, "neighbours": [], "radars": [],
+        "heads": [{"id": 1, "load": 30, "region": []}, {"id": 2, "load": 10, "region": []}],
+        "counters": {"frames_sent": 12},
+    }))
+    .unwrap();
+    let [status_text, metrics] = ["/v1/status", "/metrics"].map(|path| {
+        thread::scope(|scope| {
+            let client = scope.spawn(|| node.build_request(path).send().unwrap().text().unwrap());
+            let reply = node.wait_for_request(|request| match request {
+                NodeRequest::Status(reply) => Some(reply),
+                _ => None,
+            });
+            reply.send_status(status.clone());
+            client.join().unwrap()
+        })
+    });
+    assert_eq!(serde_json::from_str::<NodeStatus>(&status_text).unwrap(), status);
+    for expected in ["frames_sent_total 12", "head_load_ratio 1.5", "picture_tracks 50"] {
+        assert!(metrics.contains(&format!("\ntrackmesh_{expected}")), "{metrics}");
+    }
+}

@@ -1,0 +1,144 @@
+//! Drives the failover logic on virtual time, against three scripted replicas.
+
+use trackmesh_client::{Announcement, Failover};
+use trackmesh_types::{Cycle, Instant, NodeId, Scope};
+
+const ENDPOINT_COUNT: usize = 3;
+const PARTIAL: Scope = Scope::Partial { root: NodeId(1), since: Cycle(0) };
+/// The time in each cycle at which a picture reaches the replicas.
+const PICTURE_MS: u64 = 150;
+
+#[derive(Clone, Copy)]
+enum Behaviour {
+    Healthy,
+    /// Paused or cut off from the client: the connections stay open and carry nothing.
+    Silent,
+    Dead,
+    /// Sends heartbeats but no pictures.
+    Stalled,
+    /// Answers but has no new pictures.
+    Idle,
+    /// Serves partial pictures, 50 ms before the global ones, with this error in the cycle.
+    Partial(u64),
+}
+
+#[derive(Debug, PartialEq)]
+struct Delivery {
+    cycle: u64,
+    scope: Scope,
+    endpoint_index: usize,
+    age_ms: u64,
+}
+
+/// Runs 20 cycles. `script` gives the behaviour of a replica at a time in milliseconds.
+fn run_script(script: impl Fn(usize, u64) -> Behaviour) -> Vec<Delivery> {
+    let mut failover = Failover::new(Instant(0), ENDPOINT_COUNT);
+    let mut newest = [None; ENDPOINT_COUNT];
+    let mut deliveries = Vec::new();
+    for time_ms in 0..20_000 {
+        let now = Instant(time_ms * 1000);
+        for (index, newest) in newest.iter_mut().enumerate() {
+            let picture = match (script(index, time_ms), time_ms % 1000) {
+                (Behaviour::Silent, _) => continue,
+                (Behaviour::Dead, _) => {
+                    failover.handle_disconnect(now, index);
+                    continue;
+                }
+                (Behaviour::Healthy | Behaviour::Stalled, PICTURE_MS) => Some((0, Scope::Global)),
+                (Behaviour::Partial(error), 100) => Some((error, PARTIAL)),
+                _ => None,
+            };
+            if let Some((error, scope)) = picture {
+                *newest = Some((Cycle(time_ms / 1000 + error), scope, time_ms));
+            }
+            if picture.is_some() || time_ms % 600 == 0 {
+                let announcement = newest.map(|(cycle, scope, since_ms)| Announcement {
+                    cycle,
+                    scope,
+                    age_ms: (time_ms - since_ms) as u32,
+                });
+                failover.handle_heartbeat(now, index, announcement);
+            }
+        }
+        let Some(route) = failover.update_route(now) else { continue };
+        let endpoint_index = route.endpoint_index;
+        let behaviour = script(endpoint_index, time_ms);
+        if let (Behaviour::Healthy | Behaviour::Partial(_), Some((cycle, scope, _))) =
+            (behaviour, newest[endpoint_index])
+            && failover.accept_picture(now, cycle, scope)
+        {
+            let age_ms = time_ms - cycle.0 * 1000;
+            deliveries.push(Delivery { cycle: cycle.0, scope, endpoint_index, age_ms });
+        }
+    }
+    assert!(deliveries.windows(2).all(|pair| pair[0].cycle < pair[1].cycle));
+    deliveries
+}
+
+/// Applies `fault` to the first `faulty_count` replicas from 5 s to 10 s.
+fn run_fault(faulty_count: usize, fault: Behaviour) -> Vec<Delivery> {
+    run_script(|index, time_ms| match index < faulty_count && (5000..10_000).contains(&time_ms) {
+        true => fault,
+        false => Behaviour::Healthy,
+    })
+}
+
+#[test]
+fn a_faulty_replica_costs_no_cycle_and_little_age() {
+    for (fault, max_delay_ms) in [
+        (Behaviour::Dead, 0),
+        (Behaviour::Silent, 50),
+        (Behaviour::Idle, 50),
+        (Behaviour::Partial(0), 50),
+        (Behaviour::Stalled, 500),
+    ] {
+        let deliveries = run_fault(1, fault);
+        assert_eq!(deliveries.len(), 20);
+        for delivery in &deliveries {
+            assert_eq!(delivery.scope, Scope::Global);
+            assert!(delivery.age_ms <= PICTURE_MS + max_delay_ms, "{delivery:?}");
+        }
+    }
+}
+
+#[test]
+fn the_client_returns_to_its_preferred_replica() {
+    let deliveries = run_fault(1, Behaviour::Silent);
+    let indexes = [4, 7, 12, 19].map(|cycle| deliveries[cycle].endpoint_index);
+    assert_eq!(indexes, [0, 1, 1, 0]);
+}
+
+#[test]
+fn partial_pictures_are_taken_only_after_two_seconds_without_a_global_one() {
+    let deliveries = run_fault(ENDPOINT_COUNT, Behaviour::Partial(0));
+    let partial_cycles: Vec<_> =
+        deliveries.iter().filter(|d| d.scope == PARTIAL).map(|d| d.cycle).collect();
+    assert_eq!(partial_cycles, [6, 7, 8, 9]);
+    assert_eq!(deliveries[5].age_ms, PICTURE_MS);
+    assert_eq!(deliveries.len(), 19);
+}
+
+#[test]
+fn a_replica_that_stays_cut_off_does_not_hide_the_return_of_the_majority() {
+    let deliveries = run_script(|index, time_ms| match (index, time_ms) {
+        (_, ..5000) | (1.., 10_000..) => Behaviour::Healthy,
+        (0, _) => Behaviour::Partial(0),
+        _ => Behaviour::Dead,
+    });
+    let late_deliveries: Vec<_> = deliveries.iter().filter(|d| d.cycle > 10).collect();
+    assert_eq!(late_deliveries.len(), 9);
+    assert!(late_deliveries.iter().all(|d| d.scope == Scope::Global && d.age_ms == PICTURE_MS));
+}
+
+#[test]
+fn a_partial_picture_from_a_wrong_clock_does_not_block_global_pictures() {
+    let deliveries = run_fault(ENDPOINT_COUNT, Behaviour::Partial(3600));
+    assert!(deliveries.iter().all(|delivery| delivery.scope == Scope::Global));
+    assert_eq!(deliveries.len(), 15);
+}
+
+#[test]
+fn without_a_majority_the_client_finds_the_replica_that_has_pictures() {
+    let script = |index, _| if index == 2 { Behaviour::Partial(0) } else { Behaviour::Idle };
+    assert!(run_script(script).len() >= 19);
+}

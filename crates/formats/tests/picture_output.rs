@@ -1,0 +1,91 @@
+//! Pins the JSON, GeoJSON and CSV forms of a picture.
+
+use serde_json::{Value, json};
+use trackmesh_formats::{geojson, json, track_table::TableWriter};
+use trackmesh_types::*;
+
+fn build_picture() -> Picture {
+    let source = |radar, boot, number| Source { radar: NodeId(radar), boot, number };
+    let track = Track {
+        id: TrackId(48_211),
+        domain: Domain::Air,
+        position: FixedPoint { lat_e5: 6_371_000, lon_e5: -752_001 },
+        velocity_dm_s: [-300, 400],
+        altitude_m: Some(900),
+        accuracy_m: 11,
+        age_cycles: 2,
+        sources: [source(17, 1, 4012), source(230, 2, 77)].into(),
+        origin: Some(TrackOrigin::SplitFrom(TrackId(5))),
+    };
+    let reason = EndReason::Merged { into: TrackId(47_002) };
+    let position = FixedPoint { lat_e5: 6_369_000, lon_e5: 741_000 };
+    Picture {
+        cycle: Cycle(1_800_000_042),
+        scope: Scope::Global,
+        previous_cycle: None,
+        tracks: vec![track],
+        ended: vec![EndedTrack { id: TrackId(48_190), reason }],
+        radars: vec![RadarCoverage {
+            id: NodeId(17),
+            position,
+            range_m: 12_000,
+            age_cycles: 0,
+            feed_ok: true,
+        }],
+        next_track_id: TrackId(48_212),
+    }
+}
+
+#[test]
+fn json_has_the_documented_members() {
+    let (picture, mut bytes) = (build_picture(), Vec::new());
+    json::write_picture(&mut bytes, &picture, &Changes::from_picture(&picture)).unwrap();
+    let expected = json!({
+        "cycle": 1_800_000_042, "scope": "global", "reset": false,
+        "tracks": [{
+            "id": "48211", "domain": "air", "lat": 63.71, "lon": -7.52001, "alt_m": 900,
+            "speed_mps": 50.0, "course_deg": 323.1, "accuracy_m": 11, "stale": true,
+            "age_cycles": 2, "sources": [[17, 1, 4012], [230, 2, 77]], "split_from": "5",
+        }],
+        "ended": [{"id": "48190", "reason": "merged", "into": "47002"}],
+        "radars": [{
+            "id": 17, "lat": 63.69, "lon": 7.41, "range_km": 12.0, "age_cycles": 0, "feed_ok": true,
+        }],
+    });
+    assert_eq!(serde_json::from_slice::<Value>(&bytes).unwrap(), expected);
+}
+
+#[test]
+fn a_geojson_collection_is_valid_for_any_number_of_pictures() {
+    for picture_count in 0..3 {
+        let mut bytes = Vec::new();
+        let mut writer = geojson::CollectionWriter::new(&mut bytes).unwrap();
+        (0..picture_count).for_each(|_| writer.write_picture(&build_picture()).unwrap());
+        writer.finish().unwrap();
+        let collection: Value = serde_json::from_slice(&bytes).unwrap();
+        let features = collection["features"].as_array().unwrap();
+        assert_eq!(features.len(), picture_count);
+        for feature in features {
+            assert_eq!(feature["type"], "Feature");
+            assert_eq!(
+                feature["geometry"],
+                json!({"type": "Point", "coordinates": [-7.52001, 63.71]})
+            );
+            assert_eq!(feature["properties"]["scope"], "global");
+            assert_eq!(feature["properties"]["stale"], true);
+        }
+    }
+}
+
+#[test]
+fn csv_rows_match_the_header() {
+    let mut bytes = Vec::new();
+    let mut writer = TableWriter::new(&mut bytes).unwrap();
+    writer.write_picture(&build_picture()).unwrap();
+    writer.finish().unwrap();
+    let expected = "cycle,time,scope,id,domain,lat,lon,alt_m,speed_mps,course_deg,accuracy_m,\
+        stale,age_cycles,sources,split_from,replaces\n\
+        1800000042,2027-01-15T08:00:42Z,global,48211,air,63.71,-7.52001,900,50.0,323.1,11,\
+        true,2,17/1/4012 230/2/77,5,\n";
+    assert_eq!(String::from_utf8(bytes).unwrap(), expected);
+}
