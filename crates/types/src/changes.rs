@@ -82,9 +82,10 @@ impl ChangeLog {
 
     /// Returns the changes from cycle `after` to `picture`, or `None` if some are not in the log.
     pub fn collect_changes(&self, after: Cycle, picture: &Picture) -> Option<Changes> {
+        let oldest = self.entries.front()?;
         let is_covered = self.scope == Some(picture.scope)
             && picture.cycle.cycles_since(after) <= MAX_SKIPPED_CYCLES
-            && self.entries.front()?.previous_cycle? <= after
+            && oldest.previous_cycle.unwrap_or(oldest.cycle) <= after
             && self.entries.back()?.cycle >= picture.cycle;
         let entries = self.entries.iter().filter(|e| e.cycle > after && e.cycle <= picture.cycle);
         is_covered.then(|| {
@@ -140,6 +141,14 @@ mod tests {
         assert_eq!(collect_ended_ids(&pictures, 12), Some(vec![13]));
         let scope = Scope::Partial { root: NodeId(1), since: Cycle(5) };
         let pictures = [Picture { scope, ..build_picture(9, 10) }, build_picture(10, 11)];
+        assert_eq!(collect_ended_ids(&pictures, 9), None);
+    }
+
+    #[test]
+    fn the_log_covers_a_scope_from_its_first_picture() {
+        let first = Picture { previous_cycle: None, ..build_picture(0, 10) };
+        let pictures = [first, build_picture(10, 11)];
+        assert_eq!(collect_ended_ids(&pictures, 10), Some(vec![11]));
         assert_eq!(collect_ended_ids(&pictures, 9), None);
     }
 

@@ -20,7 +20,6 @@ pub fn generate_pictures(picture_count: u64, track_count: usize) -> Vec<Arc<Pict
     for cycle in (FIRST_CYCLE..FIRST_CYCLE + picture_count).map(Cycle) {
         let previous = pictures.last().map(Arc::as_ref);
         let mut picture = generate_sample_picture(previous, cycle, track_count, 1);
-        picture.previous_cycle = Some(cycle - 1);
         picture.tracks.iter_mut().for_each(|track| track.origin = None);
         picture.tracks.last_mut().unwrap().origin = Some(TrackOrigin::SplitFrom(TrackId(1)));
         pictures.push(picture.into());
