@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use toml::de::DeTable;
+use toml::de::{DeTable, DeValue};
 
 use crate::{Replay, Scenario, validate::InvalidKey};
 
@@ -146,18 +146,43 @@ fn read_text(path: &Path, max_bytes: u64) -> io::Result<String> {
 fn deserialize_scenario(text: &str, path: &Path) -> Result<Scenario, ScenarioError> {
     let find_line =
         |error: &toml::de::Error| count_lines(text, error.span().map_or(0, |s| s.start));
-    let deserializer = toml::Deserializer::parse(text).map_err(|error| {
+    let mut document = DeTable::parse(text).map_err(|error| {
         let line = find_line(&error);
-        let content: String = text.lines().nth(line - 1).unwrap_or("").chars().take(80).collect();
+        let content: String = text
+            .lines()
+            .nth(line - 1)
+            .unwrap_or("")
+            .chars()
+            .take_while(|&c| c != '\r')
+            .take(80)
+            .collect();
         let message = format!("{} in `{}`", error.message(), content.trim());
         ScenarioError::InvalidLine { path: path.to_owned(), line, message }
     })?;
-    serde_path_to_error::deserialize(deserializer).map_err(|error| ScenarioError::InvalidKey {
-        path: path.to_owned(),
-        line: find_line(error.inner()),
-        key: error.path().to_string(),
-        message: error.inner().message().to_owned(),
+    lowercase_keywords(document.get_mut());
+    serde_path_to_error::deserialize(toml::Deserializer::from(document)).map_err(|error| {
+        ScenarioError::InvalidKey {
+            path: path.to_owned(),
+            line: find_line(error.inner()),
+            key: error.path().to_string(),
+            message: error.inner().message().to_owned(),
+        }
     })
+}
+
+/// Every string directly in an array of tables is a keyword such as `truck`, except a `file`.
+fn lowercase_keywords(document: &mut DeTable) {
+    for (_, value) in document.iter_mut() {
+        let DeValue::Array(entries) = value.get_mut() else { continue };
+        for entry in entries.iter_mut() {
+            let DeValue::Table(table) = entry.get_mut() else { continue };
+            for (_, value) in table.iter_mut().filter(|(key, _)| key.get_ref() != "file") {
+                if let DeValue::String(keyword) = value.get_mut() {
+                    *keyword = keyword.to_lowercase().into();
+                }
+            }
+        }
+    }
 }
 
 /// Returns the byte offset of a key such as `radars[2].count`, or of its innermost table.

@@ -10,8 +10,12 @@ const DELIMITERS: [u8; 4] = *b",;\t|";
 /// Title rows may precede the header.
 const MAX_HEADER_ROW: usize = 100;
 /// Spellings other than ISO 8601 in which the day and the month cannot be confused.
-const DATE_TIME_FORMATS: [&str; 3] =
-    ["%Y/%m/%d %H:%M:%S%.f", "%d.%m.%Y %H:%M:%S%.f", "%d-%b-%Y %H:%M:%S%.f"];
+const DATE_TIME_FORMATS: [&str; 4] = [
+    "%Y/%m/%d %H:%M:%S%.f",
+    "%d.%m.%Y %H:%M:%S%.f",
+    "%d-%b-%Y %H:%M:%S%.f",
+    "%d %b %Y %H:%M:%S%.f",
+];
 /// The year 5138. A larger number is in milliseconds or a finer unit.
 const MAX_UNIX_SECONDS: f64 = 1e11;
 
@@ -58,9 +62,15 @@ fn find_line(text: &str, record: &StringRecord) -> usize {
     position.line() as usize + line_ends.filter(|&byte| byte == b'\n').count()
 }
 
+/// Makes `Latitude (degrees)` equal to `latitude_degrees`.
+fn normalize_name(name: &str) -> impl Iterator<Item = char> {
+    name.chars().filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase)
+}
+
 impl<'a> Header<'a> {
     fn find(names: &[&'a str], record: &StringRecord) -> Option<Self> {
-        let find_column = |name: &&str| record.iter().position(|f| f.eq_ignore_ascii_case(name));
+        let find_column =
+            |name: &&str| record.iter().position(|f| normalize_name(f).eq(normalize_name(name)));
         let indices = names.iter().map(find_column).collect::<Option<_>>()?;
         Some(Self { names: names.to_vec(), indices, field_count: record.len() })
     }
@@ -75,8 +85,8 @@ impl<'a> Header<'a> {
             _ => Ok(text.to_lowercase()),
         })?;
         let time_us = self.parse_field(record, 1, parse_time_us)?;
-        let lat_deg = self.parse_field(record, 2, parse_number)?;
-        let lon_deg = self.parse_field(record, 3, parse_number)?;
+        let lat_deg = self.parse_field(record, 2, parse_coordinate)?;
+        let lon_deg = self.parse_field(record, 3, parse_coordinate)?;
         let altitude_m = match self.indices.len() {
             5 => self.parse_field(record, 4, parse_altitude)?,
             _ => None,
@@ -100,6 +110,11 @@ impl<'a> Header<'a> {
 fn parse_number(text: &str) -> Result<f64, &'static str> {
     let number = text.replace(',', ".").replace('\u{2212}', "-").parse::<f64>();
     number.ok().filter(|number| number.is_finite()).ok_or("expected a decimal number")
+}
+
+/// An empty field gives an invalid position, so that its row is skipped and counted.
+fn parse_coordinate(text: &str) -> Result<f64, &'static str> {
+    if text.is_empty() { Ok(f64::NAN) } else { parse_number(text) }
 }
 
 fn parse_altitude(text: &str) -> Result<Option<f64>, &'static str> {

@@ -16,10 +16,14 @@ fn shipped_scenarios_load_by_name_and_survive_saving() {
 }
 
 #[test]
-fn a_byte_order_mark_and_crlf_change_nothing() {
+fn a_byte_order_mark_crlf_and_letter_case_change_nothing() {
     let directory = tempfile::tempdir().unwrap();
     let (path, (name, text)) = (directory.path().join("windows.toml"), SHIPPED_SCENARIOS[0]);
-    std::fs::write(&path, format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap();
+    std::fs::write(
+        &path,
+        format!("\u{feff}{}", text.replace('\n', "\r\n").replace("truck", "Truck")),
+    )
+    .unwrap();
     assert_eq!(Scenario::load(path).unwrap(), Scenario::load(name).unwrap());
 }
 

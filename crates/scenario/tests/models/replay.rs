@@ -56,6 +56,8 @@ fn files_as_users_save_them_give_the_same_paths() {
         CLEAN_FILE.replace(',', ";").replace('.', ","),
         CLEAN_FILE.replace(',', " \t"),
         CLEAN_FILE.to_uppercase(),
+        CLEAN_FILE.replace("Lat,", "Lat (°),"),
+        CLEAN_FILE.replace("2024-01-31", "31 Jan 2024"),
         format!("Export of January\n\n{header}\n,,,\n\n{rows}\n"),
         format!("{header}\n{}", reversed_rows.join("\n")),
         CLEAN_FILE.replace("2024-01-31 ", "2024-01-31T"),
