@@ -4,6 +4,8 @@ mod connection;
 mod export;
 mod keygen;
 mod status;
+mod truth;
+mod verify;
 mod watch;
 
 use clap::Subcommand;
@@ -16,6 +18,10 @@ pub enum Command {
     Status(status::Arguments),
     /// Write saved cycles as CSV or GeoJSON, by time, area or track ID
     Export(export::Arguments),
+    /// Check a recorded run against the promises; exits 1 if one broke
+    Verify(verify::Arguments),
+    /// Write the ground truth of a recorded run as CSV
+    Truth(truth::Arguments),
     /// Write a new network key to a file
     Keygen(keygen::Arguments),
 }
@@ -33,6 +39,8 @@ impl Command {
             Self::Watch(arguments) => watch::run(arguments),
             Self::Status(arguments) => status::run(arguments),
             Self::Export(arguments) => export::run(arguments),
+            Self::Verify(arguments) => verify::run(arguments),
+            Self::Truth(arguments) => truth::run(arguments),
             Self::Keygen(arguments) => keygen::run(arguments),
         }
     }

@@ -158,8 +158,11 @@ pub enum FaultAction {
 }
 
 /// Mirrors the stages of the node logic, on which the checker must not depend.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::Display,
+)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum Stage {
     RadarReported,
     HeadReported,

@@ -11,6 +11,7 @@ use std::{
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{Picture, Scope};
+use trackmesh_wire::{decode_picture, encode_picture};
 
 use super::{
     PictureDigest,
@@ -142,12 +143,4 @@ impl PictureStore {
 
 fn split_payload(payload: &[u8]) -> io::Result<(Header, &[u8])> {
     postcard::take_from_bytes(payload).map_err(make_invalid_data_error)
-}
-
-fn encode_picture(picture: &Picture, _base: Option<&Picture>) -> Vec<u8> {
-    postcard::to_stdvec(picture).unwrap_or_default()
-}
-
-fn decode_picture(bytes: &[u8], _base: Option<&Picture>) -> postcard::Result<Picture> {
-    postcard::from_bytes(bytes)
 }

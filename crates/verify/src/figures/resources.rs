@@ -1,0 +1,142 @@
+//! Radio, processor, memory and disk use, and the time of each stage.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use serde::Serialize;
+use trackmesh_types::{Cycle, NodeId};
+
+use super::{Distribution, Percentiles, compute_ratio};
+use crate::{
+    history::{History, Step},
+    recording::{Entry, Stage},
+};
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct ResourceFigures {
+    pub radio_bytes_per_cycle: Option<f64>,
+    /// Beacons and other control frames, for one node and cycle.
+    pub control_bytes_per_node: Option<f64>,
+    pub busiest_radio_share: Option<f64>,
+    pub busiest_radio: Option<NodeId>,
+    pub cpu_cores: Option<f64>,
+    /// The part of `cpu_cores` that the root replicas use.
+    pub root_cpu_cores: Option<f64>,
+    pub radar_peak_rss_mb: Option<f64>,
+    pub root_peak_rss_mb: Option<f64>,
+    pub disk_bytes_per_track: Option<f64>,
+    /// The time from the start of a cycle until a node finished each stage.
+    pub stage_ms: BTreeMap<Stage, Percentiles>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct NodeUsage {
+    airtime_s: f64,
+    cpu_s: f64,
+    peak_rss_bytes: Option<u64>,
+    archive_bytes: Option<u64>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct StepUsage {
+    pub radio_bytes: u64,
+    control_bytes: u64,
+    /// The largest peak of any process that reported in this step.
+    pub peak_rss_bytes: Option<u64>,
+}
+
+/// Sums the usage records as they are read, so that memory does not grow with their number.
+pub struct ResourceLog {
+    measured_steps: Range<Step>,
+    nodes: BTreeMap<NodeId, NodeUsage>,
+    steps: BTreeMap<Step, StepUsage>,
+    stages: BTreeMap<Stage, Distribution>,
+}
+
+impl ResourceLog {
+    pub fn new(measured_steps: Range<Step>) -> Self {
+        let (nodes, steps, stages) = Default::default();
+        Self { measured_steps, nodes, steps, stages }
+    }
+
+    pub fn add_entry(&mut self, first_cycle: Cycle, time_s: f64, entry: &Entry) {
+        let to_step = |cycle: Cycle| Step::try_from(cycle.0.checked_sub(first_cycle.0)?).ok();
+        let is_measured = |step: &Step| self.measured_steps.contains(step);
+        match *entry {
+            Entry::Stage { cycle, stage, .. } => {
+                if let Some(step) = to_step(cycle).filter(is_measured) {
+                    self.stages.entry(stage).or_default().add_samples(time_s - f64::from(step), 1);
+                }
+            }
+            Entry::RadioUsage { node, cycle, usage } => {
+                let Some(step) = to_step(cycle) else { return };
+                let control_bytes = u64::from(usage.beacon_bytes) + u64::from(usage.control_bytes);
+                let step_usage = self.steps.entry(step).or_default();
+                step_usage.control_bytes += control_bytes;
+                step_usage.radio_bytes += control_bytes + u64::from(usage.data_bytes);
+                if is_measured(&step) {
+                    self.nodes.entry(node).or_default().airtime_s += f64::from(usage.airtime_s);
+                }
+            }
+            Entry::ProcessUsage { node, cpu_s, peak_rss_bytes } => {
+                let (usage, step) = (self.nodes.entry(node).or_default(), time_s as Step);
+                usage.peak_rss_bytes = usage.peak_rss_bytes.max(Some(peak_rss_bytes));
+                usage.cpu_s += if is_measured(&step) { cpu_s.into() } else { 0.0 };
+                let step_usage = self.steps.entry(step).or_default();
+                step_usage.peak_rss_bytes = step_usage.peak_rss_bytes.max(Some(peak_rss_bytes));
+            }
+            Entry::ArchiveSize { node, bytes } => {
+                let usage = self.nodes.entry(node).or_default();
+                usage.archive_bytes = usage.archive_bytes.max(Some(bytes));
+            }
+            _ => {}
+        }
+    }
+
+    pub fn get_step_usage(&self, step: Step) -> StepUsage {
+        self.steps.get(&step).copied().unwrap_or_default()
+    }
+
+    /// `saved_track_count` is the number of tracks summed over all saved pictures.
+    pub fn compute_figures(&self, history: &History, saved_track_count: u64) -> ResourceFigures {
+        let steps = self.measured_steps.start..history.step_count;
+        let step_count = steps.len() as u64;
+        let per_cycle = |total: f64| (step_count > 0).then(|| total / step_count as f64);
+        let usages = steps.map(|step| self.get_step_usage(step));
+        let get_usage = |node| self.nodes.get(&node).copied().unwrap_or_default();
+        let (roots, radars) =
+            (history.list_roots().map(get_usage), history.list_radars().map(get_usage));
+        let [root_cpu_s, radar_cpu_s] =
+            [roots.clone().map(|u| u.cpu_s).sum::<f64>(), radars.clone().map(|u| u.cpu_s).sum()];
+        let to_megabytes = |bytes: u64| bytes as f64 / 1e6;
+        let busiest = self.nodes.iter().max_by(|a, b| a.1.airtime_s.total_cmp(&b.1.airtime_s));
+        let node_cycle_count = step_count * history.list_nodes().count() as u64;
+        ResourceFigures {
+            radio_bytes_per_cycle: compute_ratio(
+                usages.clone().map(|u| u.radio_bytes).sum(),
+                step_count,
+            ),
+            control_bytes_per_node: compute_ratio(
+                usages.map(|u| u.control_bytes).sum(),
+                node_cycle_count,
+            ),
+            busiest_radio_share: busiest.and_then(|(_, usage)| per_cycle(usage.airtime_s)),
+            busiest_radio: busiest.map(|(&node, _)| node),
+            cpu_cores: per_cycle(root_cpu_s + radar_cpu_s).filter(|&cores| cores > 0.0),
+            root_cpu_cores: per_cycle(root_cpu_s).filter(|&cores| cores > 0.0),
+            radar_peak_rss_mb: radars
+                .filter_map(|usage| usage.peak_rss_bytes)
+                .max()
+                .map(to_megabytes),
+            root_peak_rss_mb: roots
+                .clone()
+                .filter_map(|usage| usage.peak_rss_bytes)
+                .max()
+                .map(to_megabytes),
+            disk_bytes_per_track: (roots.filter_map(|usage| usage.archive_bytes).max())
+                .and_then(|bytes| compute_ratio(bytes, saved_track_count)),
+            stage_ms: (self.stages.iter())
+                .filter_map(|(&stage, times)| Some((stage, times.compute_percentiles()?)))
+                .collect(),
+        }
+    }
+}

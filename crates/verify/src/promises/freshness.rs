@@ -1,0 +1,161 @@
+//! Tests that tracks of age 0 follow the noise that the radars drew in that very cycle.
+//!
+//! One sample is the angle between two vectors: the change of the error of a track since the last
+//! picture, and the new noise of its sources, weighted by their inverse covariances. A prediction
+//! cannot know the new noise, so its angle is uniform. The angle of a fresh track is concentrated
+//! near zero. A CUSUM of the log-likelihood ratio of these two hypotheses runs for each track, for
+//! each 25 km square and for the whole picture. `journal/freshness-test.md` has the derivation.
+
+use std::collections::BTreeMap;
+
+use rayon::prelude::*;
+use rustc_hash::FxHashMap;
+use trackmesh_scenario::TargetId;
+use trackmesh_types::{GeoPoint, LocalPlane, Track, TrackId};
+
+use super::{Case, Example, Tally, ViolationKind};
+use crate::{
+    figures::{Region, to_region},
+    history::Step,
+    view::MatchedPicture,
+};
+
+/// The mean cosine under the hypothesis "fresh", which is a wrapped Cauchy distribution. Tracks
+/// with a mean cosine of at least 0.34 do not drift toward an alarm.
+const FRESH_CONCENTRATION: f64 = 0.6;
+/// A fresh track raises a false alarm in fewer than e⁻²⁰ of its samples.
+const ALARM_THRESHOLD: f64 = 20.0;
+/// Smaller noise is hidden by the rounding of positions.
+const MIN_INNOVATION_M: f64 = 2.0;
+
+#[derive(Clone, Copy)]
+struct TrackState {
+    target: TargetId,
+    error_m: [f64; 2],
+    cusum: f64,
+}
+
+/// The cosine of one sample, and where it was taken.
+type Sample = (f64, Region);
+
+#[derive(Default)]
+pub struct FreshnessChecker {
+    last_step: Option<Step>,
+    tracks: FxHashMap<TrackId, TrackState>,
+    /// The key `None` is the whole picture.
+    area_cusums: BTreeMap<Option<Region>, f64>,
+    cosine_sum: f64,
+    sample_count: u64,
+}
+
+impl FreshnessChecker {
+    pub fn check_picture(&mut self, matched: &MatchedPicture, tally: &mut Tally) {
+        let scene = matched.scene;
+        let is_successive =
+            self.last_step.replace(scene.step).map(|step| step + 1) == Some(scene.step);
+        let samples: Vec<_> = (matched.picture.tracks.par_iter().enumerate().with_min_len(512))
+            .filter_map(|(index, track)| self.measure_track(matched, index, track, is_successive))
+            .collect();
+        self.tracks.clear();
+        let mut area_evidence = BTreeMap::<Option<Region>, f64>::new();
+        let mut report = |subject: u64, name: String, track: Option<&Track>| {
+            tally.add_case(Case::new(ViolationKind::NotFresh, scene.step, subject), |case| {
+                let message = format!("{name} claimed age 0 without following the new noise");
+                let example = Example::in_scene(scene, case, message);
+                track.into_iter().fold(example, |example, track| example.with_track(matched, track))
+            });
+        };
+        for (track, mut state, sample) in samples {
+            if let Some((cosine, region)) = sample {
+                self.cosine_sum += cosine;
+                self.sample_count += 1;
+                let evidence = compute_evidence(cosine);
+                *area_evidence.entry(None).or_default() += evidence;
+                *area_evidence.entry(Some(region)).or_default() += evidence;
+                if update_cusum(&mut state.cusum, evidence) {
+                    report(track.id.0, format!("track {}", track.id), Some(track));
+                }
+            }
+            self.tracks.insert(track.id, state);
+        }
+        for (area, evidence) in area_evidence {
+            if update_cusum(self.area_cusums.entry(area).or_default(), evidence) {
+                let name = area.map_or("the picture".into(), |region| format!("square {region:?}"));
+                report(u64::MAX - u64::from(scene.step), format!("the tracks of {name}"), None);
+            }
+        }
+    }
+
+    /// Returns the mean cosine of all samples: 0 for predictions, and up to 1 for fresh tracks.
+    pub fn get_mean_cosine(&self) -> Option<f64> {
+        (self.sample_count > 0).then(|| self.cosine_sum / self.sample_count as f64)
+    }
+
+    /// Returns the new state of a matched track, and its sample if it yields one.
+    fn measure_track<'a>(
+        &self,
+        matched: &MatchedPicture,
+        track_index: usize,
+        track: &'a Track,
+        is_successive: bool,
+    ) -> Option<(&'a Track, TrackState, Option<Sample>)> {
+        let target_index = matched.matching.pairs.target_of_track[track_index]?;
+        let target = &matched.scene.truth.frame().targets[target_index].state;
+        let plane = LocalPlane::new(GeoPoint::from(track.position));
+        let error_m = plane.project(target.position).map(|metres| -metres);
+        let previous = self.tracks.get(&track.id);
+        let cusum = previous.map_or(0.0, |previous| previous.cusum);
+        let measure = |previous: &TrackState| {
+            let innovation_m = fuse_innovations(matched, track_index)?;
+            let change_m = [0, 1].map(|axis| error_m[axis] - previous.error_m[axis]);
+            let [innovation_length_m, change_length_m] =
+                [innovation_m, change_m].map(|[east, north]| (east * east + north * north).sqrt());
+            let dot_product = innovation_m[0] * change_m[0] + innovation_m[1] * change_m[1];
+            let cosine = dot_product / (innovation_length_m * change_length_m).max(1e-12);
+            (innovation_length_m >= MIN_INNOVATION_M).then(|| (cosine, to_region(target)))
+        };
+        let is_testable = is_successive && !track.is_stale();
+        let sample = previous
+            .filter(|previous| is_testable && previous.target == target.id)
+            .and_then(measure);
+        Some((track, TrackState { target: target.id, error_m, cusum }, sample))
+    }
+}
+
+/// Returns how far the new noise of the listed sources moves their best linear fusion.
+fn fuse_innovations(matched: &MatchedPicture, track_index: usize) -> Option<[f64; 2]> {
+    let scene = matched.scene;
+    let sources = matched.picture.tracks[track_index].sources.iter();
+    let ([mut xx, mut xy, mut yy], mut weighted) = ([0.0; 3], [0.0; 2]);
+    for (source, record) in sources.zip(&matched.matching.tracks[track_index].sources) {
+        let Some(record) = record.filter(|record| record.last_step == scene.step) else { continue };
+        let observation = scene.truth.get_observation(source.radar, record.observation_index);
+        let covariance = observation.covariance;
+        let determinant = covariance.xx * covariance.yy - covariance.xy * covariance.xy;
+        let inverse = [covariance.yy, -covariance.xy, covariance.xx].map(|v| v / determinant);
+        let [east, north] = observation.innovation_m;
+        (xx, xy, yy) = (xx + inverse[0], xy + inverse[1], yy + inverse[2]);
+        weighted[0] += inverse[0] * east + inverse[1] * north;
+        weighted[1] += inverse[1] * east + inverse[2] * north;
+    }
+    let determinant = xx * yy - xy * xy;
+    let fused = [yy * weighted[0] - xy * weighted[1], xx * weighted[1] - xy * weighted[0]];
+    (determinant > 0.0).then(|| fused.map(|value| value / determinant))
+}
+
+/// Returns the log-likelihood ratio of "predicted" over "fresh" for one sample.
+fn compute_evidence(cosine: f64) -> f64 {
+    let concentration = FRESH_CONCENTRATION;
+    let squared = concentration * concentration;
+    ((1.0 + squared - 2.0 * concentration * cosine) / (1.0 - squared)).ln()
+}
+
+/// Returns whether the sum crossed the threshold, and then restarts it.
+fn update_cusum(cusum: &mut f64, evidence: f64) -> bool {
+    *cusum = (*cusum + evidence).max(0.0);
+    let is_alarm = *cusum > ALARM_THRESHOLD;
+    if is_alarm {
+        *cusum = 0.0;
+    }
+    is_alarm
+}

@@ -1,0 +1,75 @@
+//! The checks of the six promises, as `docs/promises.md` defines them.
+
+mod ambiguity;
+pub mod balance;
+pub mod delivery;
+mod ends;
+mod exactly_once;
+mod example;
+mod freshness;
+mod no_silent_drop;
+mod partition;
+pub mod saved_cycles;
+mod stable_ids;
+mod tally;
+
+pub use example::{Example, TargetEvidence, TrackEvidence, format_source};
+pub use partition::PartitionChecker;
+use serde::Serialize;
+pub use tally::{Case, KindTally, Tally, ViolationKind};
+
+use crate::view::MatchedPicture;
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Promises {
+    pub saved_cycles: Tally,
+    pub exactly_once: Tally,
+    pub stable_ids: Tally,
+    pub no_silent_drop: Tally,
+    pub partial_label: Tally,
+    pub balance: Tally,
+}
+
+impl Promises {
+    pub(crate) fn new(example_limit: usize) -> Self {
+        let tally = Tally::new(example_limit);
+        Self {
+            saved_cycles: tally.clone(),
+            exactly_once: tally.clone(),
+            stable_ids: tally.clone(),
+            no_silent_drop: tally.clone(),
+            partial_label: tally.clone(),
+            balance: tally,
+        }
+    }
+
+    /// Returns each promise with its key in `report.json`.
+    pub fn list_tallies(&self) -> [(&'static str, &Tally); 6] {
+        [
+            ("saved_cycles", &self.saved_cycles),
+            ("exactly_once", &self.exactly_once),
+            ("stable_ids", &self.stable_ids),
+            ("no_silent_drop", &self.no_silent_drop),
+            ("partial_label", &self.partial_label),
+            ("balance", &self.balance),
+        ]
+    }
+}
+
+/// The state of the three promises about tracks, for one sequence of pictures.
+#[derive(Default)]
+pub struct TrackCheckers {
+    pub exactly_once: exactly_once::ExactlyOnceChecker,
+    pub stable_ids: stable_ids::StableIdChecker,
+    ends: ends::EndChecker,
+    pub freshness: freshness::FreshnessChecker,
+}
+
+impl TrackCheckers {
+    pub fn check_no_silent_drop(&mut self, matched: &MatchedPicture, tally: &mut Tally) {
+        no_silent_drop::check_sources(matched, tally);
+        no_silent_drop::check_ages(matched, tally);
+        self.ends.check_picture(matched, tally);
+        self.freshness.check_picture(matched, tally);
+    }
+}

@@ -1,0 +1,104 @@
+//! Every local track is listed once, and every age is true. See also `ends` and `freshness`.
+
+use rayon::prelude::*;
+use trackmesh_types::{Source, Track};
+
+use super::{Case, Example, Tally, ViolationKind, example::format_source};
+use crate::{
+    history::{Step, to_index},
+    truth::{GRACE_CYCLES, SourceRecord, Vantage},
+    view::MatchedPicture,
+};
+
+/// Checks that each local track of the last 4 cycles is a source of exactly one track.
+pub fn check_sources(matched: &MatchedPicture, tally: &mut Tally) {
+    let scene = matched.scene;
+    let truth = scene.truth;
+    let mut listing_counts: Vec<Vec<u8>> = (scene.history.list_nodes())
+        .map(|node| vec![0; truth.world.get_sensor(node).map_or(0, |s| s.observations().len())])
+        .collect();
+    for (track, resolved) in matched.picture.tracks.iter().zip(&matched.matching.tracks) {
+        for (source, record) in track.sources.iter().zip(&resolved.sources) {
+            if let Some(record) = record.filter(|record| record.last_step == scene.step) {
+                let count =
+                    &mut listing_counts[to_index(source.radar)][record.observation_index as usize];
+                *count = count.saturating_add(1);
+            }
+        }
+    }
+    for target_index in scene.list_due() {
+        let holdings = scene.list_established_holdings(target_index);
+        for holding in holdings.filter(|holding| holding.first_step + GRACE_CYCLES <= scene.step) {
+            let count = listing_counts[to_index(holding.radar)][holding.observation_index as usize];
+            tally.checked += 1;
+            let kind = match count {
+                0 if !scene.is_warmup() => ViolationKind::SourceUnlisted,
+                0 | 1 => continue,
+                _ => ViolationKind::SourceListedTwice,
+            };
+            let target = scene.get_target_id(target_index);
+            tally.add_case(Case::new(kind, scene.step, target), |case| {
+                let source = format_source(truth.get_source(holding));
+                let message =
+                    format!("{count} tracks list source {source}, which is target {target}");
+                Example::in_scene(scene, case, message).with_target(matched, target)
+            });
+        }
+    }
+}
+
+pub fn check_ages(matched: &MatchedPicture, tally: &mut Tally) {
+    let scene = matched.scene;
+    let tracks = matched.picture.tracks.par_iter().zip(&matched.matching.tracks).with_min_len(1024);
+    let objections: Vec<_> = tracks
+        .filter_map(|(track, resolved)| {
+            Some((track, find_age_objection(matched, track, &resolved.sources)?))
+        })
+        .collect();
+    tally.checked += matched.picture.tracks.len() as u64;
+    for (track, objection) in objections {
+        tally.add_case(Case::new(ViolationKind::WrongAge, scene.step, track.id.0), |case| {
+            let message =
+                format!("track {} claims age {}, but {objection}", track.id, track.age_cycles);
+            (Example::in_scene(scene, case, message).with_previous_track(matched, track.id))
+                .with_track(matched, track)
+        });
+    }
+}
+
+fn find_age_objection(
+    matched: &MatchedPicture,
+    track: &Track,
+    records: &[Option<SourceRecord>],
+) -> Option<&'static str> {
+    let scene = matched.scene;
+    let previous = matched.previous.as_ref().and_then(|picture| {
+        Some((picture.find_track(track.id)?, matched.picture.cycle.cycles_since(picture.cycle)))
+    });
+    if let Some((previous_track, elapsed_cycles)) = previous {
+        let coasting_age = u64::from(previous_track.age_cycles) + elapsed_cycles;
+        if u64::from(track.age_cycles) == coasting_age {
+            return None;
+        }
+        if u64::from(track.age_cycles) > coasting_age && previous_track.sources == track.sources {
+            return Some("it was already shown with newer data");
+        }
+    }
+    let Some(data_step) = scene.step.checked_sub(track.age_cycles) else {
+        return Some("that is before the run began");
+    };
+    let delivery_step = (matched.deliveries[0].current.time_s as Step).max(scene.step);
+    let could_supply = |source: &Source, record: Option<SourceRecord>| {
+        record.is_some_and(|record| (record.first_step..=record.last_step).contains(&data_step))
+            && (scene.vantage != Vantage::Global
+                || (data_step..=delivery_step)
+                    .any(|step| scene.connectivity.can_reach_root(source.radar, step)))
+    };
+    // A source that supplied the data may have ended since, and then need not be listed.
+    let mut earlier_sources = previous.iter().flat_map(|(track, _)| track.sources.iter());
+    let is_supported =
+        track.sources.iter().zip(records).any(|(s, record)| could_supply(s, *record))
+            || earlier_sources
+                .any(|source| could_supply(source, scene.truth.sources.find(*source)));
+    (!is_supported).then_some("none of its sources could deliver data of that cycle")
+}

@@ -1,0 +1,139 @@
+//! Saved cycles are synced first, are the same for everyone, and are never lost.
+//!
+//! The same records show whether a picture that is labelled global is a saved one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use trackmesh_types::{Cycle, NodeId};
+
+use super::{Case, Example, Promises, Tally, ViolationKind};
+use crate::{
+    history::{Delivery, History, Step},
+    recording::{ClientId, PictureDigest},
+};
+
+/// `clock_tolerance_s` is how far the clocks of two hosts may differ.
+pub fn check_run(history: &History, clock_tolerance_s: f64, promises: &mut Promises) {
+    // The first delivery of each distinct picture of each cycle.
+    let mut cycles = BTreeMap::<Cycle, BTreeMap<PictureDigest, (ClientId, &Delivery)>>::new();
+    for (&id, client) in &history.clients {
+        check_order(history, id, &client.deliveries, &mut promises.saved_cycles);
+        for delivery in client.list_global_deliveries() {
+            let pictures = cycles.entry(delivery.cycle).or_default();
+            let first = pictures.entry(delivery.digest).or_insert((id, delivery));
+            if delivery.time_s < first.1.time_s {
+                *first = (id, delivery);
+            }
+        }
+    }
+    for (cycle, pictures) in cycles {
+        let tally = &mut promises.saved_cycles;
+        if pictures.len() > 1 {
+            let origins = pictures
+                .values()
+                .map(|(client, d)| format!("client {client} from node {}", d.server));
+            let message =
+                format!("different pictures reached {}", origins.collect::<Vec<_>>().join(", "));
+            add_case(history, tally, ViolationKind::ConflictingPictures, cycle, message);
+        }
+        for &(client, delivery) in pictures.values() {
+            check_sync(history, client, delivery, clock_tolerance_s, &mut promises.saved_cycles);
+            check_read_back(history, delivery, &mut promises.saved_cycles);
+            check_global_label(history, client, delivery, &mut promises.partial_label);
+        }
+    }
+}
+
+fn add_case(
+    history: &History,
+    tally: &mut Tally,
+    kind: ViolationKind,
+    cycle: Cycle,
+    message: String,
+) {
+    let case = Case::new(kind, history.get_start_s(cycle) as Step, cycle.0);
+    tally.add_case(case, |case| Example { cycle, ..Example::new(history, case, message) });
+}
+
+fn check_order(history: &History, client: ClientId, deliveries: &[Delivery], tally: &mut Tally) {
+    tally.checked += deliveries.len() as u64;
+    for [earlier, later] in deliveries.array_windows() {
+        if later.cycle <= earlier.cycle {
+            let [earlier_text, later_text] = [earlier, later].map(|d| {
+                format!("cycle {} ({:?}, node {}, {:.3} s)", d.cycle, d.scope, d.server, d.time_s)
+            });
+            let message = format!("client {client} got {later_text} after {earlier_text}");
+            add_case(history, tally, ViolationKind::CycleNotIncreasing, later.cycle, message);
+        }
+    }
+}
+
+/// Returns the largest set of replicas that had synced one and the same entry by `time_s`.
+fn find_synced_replicas(history: &History, cycle: Cycle, time_s: f64) -> BTreeSet<NodeId> {
+    let mut replicas = BTreeMap::<u64, BTreeSet<NodeId>>::new();
+    for sync in history.syncs.get(&cycle).into_iter().flatten().filter(|sync| sync.time_s <= time_s)
+    {
+        replicas.entry(sync.entry_digest).or_default().insert(sync.node);
+    }
+    replicas.into_values().max_by_key(BTreeSet::len).unwrap_or_default()
+}
+
+fn check_sync(
+    history: &History,
+    client: ClientId,
+    delivery: &Delivery,
+    clock_tolerance_s: f64,
+    tally: &mut Tally,
+) {
+    tally.checked += 1;
+    let Delivery { cycle, time_s, server, .. } = *delivery;
+    if find_synced_replicas(history, cycle, time_s + clock_tolerance_s).len()
+        < history.get_majority_size()
+    {
+        let syncs = history.syncs.get(&cycle).into_iter().flatten();
+        let syncs: Vec<_> = syncs
+            .map(|s| format!("node {} entry {:x} at {:.6} s", s.node, s.entry_digest, s.time_s))
+            .collect();
+        let message = format!(
+            "client {client} got the picture from node {server} at {time_s:.6} s; syncs: [{}]",
+            syncs.join(", ")
+        );
+        add_case(history, tally, ViolationKind::ServedBeforeSync, cycle, message);
+    }
+}
+
+fn check_read_back(history: &History, delivery: &Delivery, tally: &mut Tally) {
+    // A replica on a host that never came back cannot answer, but then a majority must.
+    let is_available = |root: &NodeId| !history.lost_nodes.contains(root);
+    let has_majority =
+        history.list_roots().filter(is_available).count() >= history.get_majority_size();
+    for root in history.list_roots().filter(|root| is_available(root) || !has_majority) {
+        tally.checked += 1;
+        let problem = match history.read_backs.get(&(delivery.cycle, root)) {
+            Some(&Some(digest)) if digest == delivery.digest => continue,
+            Some(Some(_)) => "returned a different picture",
+            Some(None) => "does not have the cycle",
+            None => "was not asked for the cycle, or did not answer",
+        };
+        let message = format!("after the run, replica {root} {problem}");
+        add_case(history, tally, ViolationKind::NotReadBack, delivery.cycle, message);
+    }
+}
+
+fn check_global_label(history: &History, client: ClientId, delivery: &Delivery, tally: &mut Tally) {
+    tally.checked += 1;
+    let Delivery { cycle, server, digest, .. } = *delivery;
+    let saved_digests: Vec<_> =
+        history.list_roots().filter_map(|root| *history.read_backs.get(&(cycle, root))?).collect();
+    let problem = if find_synced_replicas(history, cycle, f64::INFINITY).len()
+        < history.get_majority_size()
+    {
+        "no majority ever synced that cycle"
+    } else if !saved_digests.is_empty() && !saved_digests.contains(&digest) {
+        "the replicas saved another picture"
+    } else {
+        return;
+    };
+    let message = format!("client {client} got a global picture from node {server}, but {problem}");
+    add_case(history, tally, ViolationKind::FalseGlobal, cycle, message);
+}

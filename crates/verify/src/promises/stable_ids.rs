@@ -1,0 +1,159 @@
+//! A target keeps its ID, and an ended ID is never used again.
+
+use rustc_hash::FxHashMap;
+use trackmesh_scenario::TargetId;
+use trackmesh_types::{EndReason, TrackId};
+
+use super::{Case, Example, Tally, ViolationKind, ambiguity, ends};
+use crate::{
+    history::Step,
+    truth::GRACE_CYCLES,
+    view::{MatchedPicture, Scene},
+};
+
+/// What is known of a target since it was last due and matched.
+#[derive(Clone, Copy)]
+struct Identity {
+    id: TrackId,
+    due_step: Step,
+    /// The step of the newest data in track `id` while it was matched to the target.
+    update_step: Step,
+    /// The last steps in which a running radar, and a connected one, held the target.
+    held_step: Step,
+    connected_step: Step,
+    /// Over 3 successive cycles passed in which no connected radar held the target.
+    was_out_of_view: bool,
+}
+
+#[derive(Default)]
+pub struct StableIdChecker {
+    identities: FxHashMap<TargetId, Identity>,
+    ends: FxHashMap<TrackId, EndReason>,
+}
+
+impl StableIdChecker {
+    /// Must be called in every cycle, also in one without a picture.
+    pub fn observe_scene(&mut self, scene: &Scene) {
+        self.identities.retain(|&target, identity| {
+            if let Some(index) = scene.truth.frame().find_index(target) {
+                if !scene.truth.get_holdings(index).is_empty() {
+                    identity.held_step = scene.step;
+                }
+                if scene.coverage[index].is_held_by_connected {
+                    identity.connected_step = scene.step;
+                }
+            }
+            identity.was_out_of_view |= scene.step - identity.connected_step > GRACE_CYCLES;
+            scene.step - identity.held_step <= GRACE_CYCLES
+        });
+    }
+
+    /// Returns the frame indices of the targets whose ID changed, ambiguous cases included.
+    pub fn check_picture(&mut self, matched: &MatchedPicture, tally: &mut Tally) -> Vec<usize> {
+        self.check_reuse(matched, tally);
+        let scene = matched.scene;
+        let mut changed = Vec::new();
+        for (index, coverage) in scene.coverage.iter().enumerate() {
+            let Some(track) = matched.find_matched_track(index) else { continue };
+            let (target, step) = (scene.get_target_id(index), scene.step);
+            let update_step = matched.get_update_step(track);
+            if !coverage.is_due {
+                if let Some(identity) =
+                    self.identities.get_mut(&target).filter(|i| i.id == track.id)
+                {
+                    identity.update_step = update_step;
+                }
+                continue;
+            }
+            let identity = Identity {
+                id: track.id,
+                due_step: step,
+                update_step,
+                held_step: step,
+                connected_step: step,
+                was_out_of_view: false,
+            };
+            let old = self.identities.insert(target, identity).filter(|_| !scene.is_warmup());
+            let Some(old) = old else { continue };
+            tally.checked += 1;
+            if !self.is_change_allowed(&old, track.id) {
+                changed.push(index);
+                self.add_change(matched, target, &old, track.id, tally);
+            }
+        }
+        changed
+    }
+
+    fn check_reuse(&mut self, matched: &MatchedPicture, tally: &mut Tally) {
+        if matched.previous.is_none() {
+            self.ends.clear();
+        }
+        self.ends.extend(ends::collect_ends(matched));
+        let scene = matched.scene;
+        let mut last_id = None;
+        for track in &matched.picture.tracks {
+            let is_unordered = last_id.replace(track.id) >= Some(track.id);
+            let reason = self.ends.remove(&track.id);
+            if reason.is_some() || is_unordered {
+                tally.add_case(
+                    Case::new(ViolationKind::IdReused, scene.step, track.id.0),
+                    |case| {
+                        let message = match reason {
+                            Some(reason) => {
+                                format!("ID {} is in use after its end as {reason:?}", track.id)
+                            }
+                            None => format!("ID {} is repeated or out of order", track.id),
+                        };
+                        Example::in_scene(scene, case, message).with_track(matched, track)
+                    },
+                );
+            }
+        }
+    }
+
+    fn is_change_allowed(&self, old: &Identity, new_id: TrackId) -> bool {
+        let mut id = old.id;
+        while id != new_id {
+            match self.ends.get(&id) {
+                Some(&EndReason::Merged { into }) if into < id => id = into,
+                Some(EndReason::Expired) => return true,
+                // The rule against ghosts forces this end while only cut-off radars hold the
+                // target, and an ended ID cannot return. See journal/checker-definitions.md.
+                Some(EndReason::Lost) => return old.was_out_of_view,
+                _ => return false,
+            }
+        }
+        true
+    }
+
+    fn add_change(
+        &self,
+        matched: &MatchedPicture,
+        target: TargetId,
+        old: &Identity,
+        new_id: TrackId,
+        tally: &mut Tally,
+    ) {
+        let scene = matched.scene;
+        let other = ambiguity::list_confusable(scene, target, old.update_step).next();
+        let case = Case::new(ViolationKind::IdChanged, scene.step, target);
+        tally.add_case(Case { ambiguous: other.is_some(), ..case }, |case| {
+            let fate = self
+                .ends
+                .get(&old.id)
+                .map_or("has not ended".into(), |r| format!("ended as {r:?}"));
+            let message = format!(
+                "target {target} has ID {new_id}, but had {} when due in step {}; that ID {fate}",
+                old.id, old.due_step
+            );
+            let mut example = Example::in_scene(scene, case, message)
+                .with_previous_track(matched, old.id)
+                .with_previous_track(matched, new_id)
+                .with_target(matched, target);
+            if let Some(old_track) = matched.picture.find_track(old.id) {
+                example = example.with_track(matched, old_track);
+            }
+            other.into_iter().fold(example, |example, other| example.with_target(matched, other))
+        });
+    }
+}

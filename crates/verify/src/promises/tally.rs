@@ -1,0 +1,130 @@
+//! Counts the checks and violations of one promise, and keeps the first examples of each kind.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+use super::Example;
+use crate::history::Step;
+
+/// A promise allows this many ambiguous cases in `AMBIGUOUS_ALLOWANCE_CHECKS` checks.
+const AMBIGUOUS_ALLOWANCE: u64 = 5;
+const AMBIGUOUS_ALLOWANCE_CHECKS: u64 = 10_000;
+/// One cycle supplies at most this fraction of the examples of a kind.
+const EXAMPLE_SPREAD: usize = 5;
+
+/// The ways in which a promise can break. `docs/promises.md` defines each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum ViolationKind {
+    ServedBeforeSync,
+    ConflictingPictures,
+    NotReadBack,
+    CycleNotIncreasing,
+
+    MissingTarget,
+    TrackTooOld,
+    Double,
+    Ghost,
+    PictureGap,
+    PictureLate,
+    PictureEarly,
+
+    IdChanged,
+    IdReused,
+
+    SourceUnlisted,
+    SourceListedTwice,
+    IdLeftWithoutEnd,
+    EndNotDelivered,
+    MissingReset,
+    UntrueEndReason,
+    WrongAge,
+    NotFresh,
+
+    FalseGlobal,
+    NoPartialPicture,
+
+    HeadOverloaded,
+    TooFewHeads,
+    HeadlessTracks,
+    LoadsUnaccounted,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct KindTally {
+    pub violations: u64,
+    pub ambiguous: u64,
+    /// The number of violations in each step that has any.
+    pub by_step: BTreeMap<Step, u64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Tally {
+    pub checked: u64,
+    pub violations: u64,
+    pub ambiguous: u64,
+    /// Only for `balance`: the largest head load over the mean, in any checked cycle.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub worst_ratio: Option<f64>,
+    pub kinds: BTreeMap<ViolationKind, KindTally>,
+    pub examples: Vec<Example>,
+    #[serde(skip)]
+    example_limit: usize,
+}
+
+/// One violation or ambiguous case.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Case {
+    pub kind: ViolationKind,
+    /// The cycle, counted from the start of the run.
+    pub step: Step,
+    pub ambiguous: bool,
+    /// Identifies the target, track, node or client, so that it gets only one example of a kind.
+    #[serde(skip)]
+    pub subject: u64,
+}
+
+impl Case {
+    pub fn new(kind: ViolationKind, step: Step, subject: impl Into<u64>) -> Self {
+        Self { kind, step, ambiguous: false, subject: subject.into() }
+    }
+}
+
+impl Tally {
+    /// `example_limit` applies to each kind, and separately to its ambiguous cases.
+    pub fn new(example_limit: usize) -> Self {
+        Self { example_limit, ..Self::default() }
+    }
+
+    pub fn has_held(&self) -> bool {
+        self.checked > 0 && self.violations == 0 && !self.exceeds_ambiguous_allowance()
+    }
+
+    pub fn exceeds_ambiguous_allowance(&self) -> bool {
+        self.ambiguous * AMBIGUOUS_ALLOWANCE_CHECKS > self.checked * AMBIGUOUS_ALLOWANCE
+    }
+
+    /// Counts `case`. Calls `describe` only if the case becomes an example.
+    pub fn add_case(&mut self, case: Case, describe: impl FnOnce(Case) -> Example) {
+        let kind = self.kinds.entry(case.kind).or_default();
+        if case.ambiguous {
+            self.ambiguous += 1;
+            kind.ambiguous += 1;
+        } else {
+            self.violations += 1;
+            kind.violations += 1;
+            *kind.by_step.entry(case.step).or_default() += 1;
+        }
+        let peers = (self.examples.iter().map(|example| &example.case))
+            .filter(|peer| peer.kind == case.kind && peer.ambiguous == case.ambiguous);
+        let same_step_count = peers.clone().filter(|peer| peer.step == case.step).count();
+        if peers.clone().count() < self.example_limit
+            && same_step_count < self.example_limit.div_ceil(EXAMPLE_SPREAD)
+            && peers.clone().all(|peer| peer.subject != case.subject)
+        {
+            self.examples.push(describe(case));
+        }
+    }
+}

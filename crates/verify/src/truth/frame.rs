@@ -1,0 +1,182 @@
+//! The targets of one cycle, their sigmas, and the radars that hold them.
+
+use std::sync::OnceLock;
+
+use rustc_hash::FxHashMap;
+use trackmesh_scenario::{TargetId, TargetState, World};
+use trackmesh_types::NodeId;
+
+use super::SourceTable;
+use crate::history::{History, Step};
+
+const ABSENT: u32 = u32::MAX;
+
+/// One local track of a running radar.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Holding {
+    pub radar: NodeId,
+    pub observation_index: u32,
+    /// The radar has held this local track in every step since this one.
+    pub first_step: Step,
+}
+
+/// The holdings of all targets, in compressed sparse rows.
+#[derive(Default)]
+pub struct Holdings {
+    offsets: Vec<u32>,
+    entries: Vec<Holding>,
+}
+
+impl Holdings {
+    fn from_pairs(target_count: usize, pairs: Vec<(usize, Holding)>) -> Self {
+        let mut offsets = vec![0; target_count + 1];
+        pairs.iter().for_each(|&(target_index, _)| offsets[target_index] += 1);
+        (1..=target_count).for_each(|index| offsets[index] += offsets[index - 1]);
+        let mut entries = vec![Holding::default(); pairs.len()];
+        for (target_index, holding) in pairs.into_iter().rev() {
+            offsets[target_index] -= 1;
+            entries[offsets[target_index] as usize] = holding;
+        }
+        Self { offsets, entries }
+    }
+
+    pub fn get(&self, target_index: usize) -> &[Holding] {
+        &self.entries[self.offsets[target_index] as usize..self.offsets[target_index + 1] as usize]
+    }
+}
+
+/// The worst values among the radars that hold a target, or among those that last did.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SensorLimits {
+    pub position_sigma_m: f32,
+    pub velocity_sigma_mps: f32,
+    pub altitude_sigma_m: f32,
+    /// How old an observation in a list can be. Zero if every scan is at the cycle boundary.
+    pub max_scan_lag_s: f32,
+    /// The age of the newest observation. This is the best value, not the worst.
+    pub min_scan_lag_s: f32,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct TargetTruth {
+    pub state: TargetState,
+    pub limits: SensorLimits,
+}
+
+impl TargetTruth {
+    /// Returns the position sigma, grown by the fastest turn over `unobserved_s`.
+    pub fn compute_sigma_m(&self, unobserved_s: f64) -> f64 {
+        let turn_m = 0.5 * self.state.max_acceleration_mps2 * unobserved_s * unobserved_s;
+        f64::from(self.limits.position_sigma_m) + turn_m.min(self.get_reversal_mps() * unobserved_s)
+    }
+
+    pub fn compute_velocity_sigma_mps(&self, unobserved_s: f64) -> f64 {
+        let turn_mps = self.state.max_acceleration_mps2 * unobserved_s;
+        f64::from(self.limits.velocity_sigma_mps) + turn_mps.min(self.get_reversal_mps())
+    }
+
+    /// Returns the change of velocity in a turn of 180°, which no turn exceeds.
+    fn get_reversal_mps(&self) -> f64 {
+        let [east, north] = self.state.velocity_mps;
+        2.0 * (east * east + north * north).sqrt()
+    }
+}
+
+pub struct Frame {
+    pub step: Step,
+    /// The targets that exist in this step, then the clutter.
+    pub targets: Vec<TargetTruth>,
+    indices: Vec<u32>,
+    clutter_indices: FxHashMap<TargetId, u32>,
+    /// Indices into `targets`, sorted by easting.
+    sweep_order: OnceLock<Vec<u32>>,
+}
+
+impl Frame {
+    pub(super) fn build(
+        world: &World,
+        sources: &SourceTable,
+        history: &History,
+        previous: Option<&Self>,
+    ) -> (Self, Holdings) {
+        let mut frame = Self::collect_targets(world);
+        let step = frame.step;
+        let mut pairs = Vec::new();
+        let mut limits: Vec<Option<SensorLimits>> = vec![None; frame.targets.len()];
+        for sensor in world.sensors() {
+            let (radar, config) = (sensor.id(), sensor.config());
+            if !history.get_timeline(radar).is_ever_running(step) {
+                continue;
+            }
+            let max_lag_s = if config.scan_period_s > 1.0 { config.scan_period_s } else { 0.0 };
+            let list = sensor.observations().iter().zip(sources.get_first_steps(radar));
+            for ((observation, &first_step), observation_index) in list.zip(0..) {
+                let Some(index) = frame.find_index(observation.target) else { continue };
+                pairs.push((index, Holding { radar, observation_index, first_step }));
+                let lag_s = (f64::from(step) - observation.time_s) as f32;
+                let old = limits[index]
+                    .unwrap_or(SensorLimits { min_scan_lag_s: lag_s, ..SensorLimits::default() });
+                limits[index] = Some(SensorLimits {
+                    position_sigma_m: old.position_sigma_m.max(observation.sigma_m as f32),
+                    velocity_sigma_mps: old
+                        .velocity_sigma_mps
+                        .max(config.velocity_sigma_mps as f32),
+                    altitude_sigma_m: old.altitude_sigma_m.max(config.altitude_sigma_m as f32),
+                    max_scan_lag_s: old.max_scan_lag_s.max(max_lag_s as f32),
+                    min_scan_lag_s: old.min_scan_lag_s.min(lag_s),
+                });
+            }
+        }
+        for (target, limits) in frame.targets.iter_mut().zip(limits) {
+            let find_previous = || Some(previous?.find(target.state.id)?.limits);
+            target.limits = limits.or_else(find_previous).unwrap_or_default();
+        }
+        let holdings = Holdings::from_pairs(frame.targets.len(), pairs);
+        (frame, holdings)
+    }
+
+    fn collect_targets(world: &World) -> Self {
+        let clutter = world.sensors().iter().flat_map(|sensor| sensor.clutter());
+        let states = world.targets().iter().flatten().chain(clutter);
+        let targets: Vec<_> =
+            states.map(|&state| TargetTruth { state, limits: SensorLimits::default() }).collect();
+        let mut indices = vec![ABSENT; world.targets().len()];
+        let mut clutter_indices = FxHashMap::default();
+        for (target, index) in targets.iter().zip(0..) {
+            match indices.get_mut(target.state.id as usize) {
+                Some(slot) => *slot = index,
+                None => clutter_indices.extend([(target.state.id, index)]),
+            }
+        }
+        Self { step: world.step(), targets, indices, clutter_indices, sweep_order: OnceLock::new() }
+    }
+
+    pub fn find_index(&self, id: TargetId) -> Option<usize> {
+        let index = self.indices.get(id as usize).or_else(|| self.clutter_indices.get(&id))?;
+        (*index != ABSENT).then_some(*index as usize)
+    }
+
+    pub fn find(&self, id: TargetId) -> Option<&TargetTruth> {
+        self.find_index(id).map(|index| &self.targets[index])
+    }
+
+    /// Returns at least every target within `radius_m` of `centre`.
+    pub fn list_near(
+        &self,
+        centre: &TargetState,
+        radius_m: f64,
+    ) -> impl Iterator<Item = &TargetState> {
+        let get_state = |index: &u32| &self.targets[*index as usize].state;
+        let get_east_m = move |index: &u32| get_state(index).sector_position_m[0];
+        let order = self.sweep_order.get_or_init(|| {
+            let mut order: Vec<u32> = (0..self.targets.len() as u32).collect();
+            order.sort_unstable_by(|a, b| get_east_m(a).total_cmp(&get_east_m(b)));
+            order
+        });
+        // The projection stretches lengths by less than 5% within 3,000 km of its origin.
+        let (east_m, half_width_m) = (centre.sector_position_m[0], 1.05 * radius_m);
+        let start = order.partition_point(|index| get_east_m(index) < east_m - half_width_m);
+        let end = order.partition_point(|index| get_east_m(index) <= east_m + half_width_m);
+        order[start..end].iter().map(get_state)
+    }
+}

@@ -1,0 +1,77 @@
+//! Ground truth, regenerated from the scenario and from when each node ran.
+
+mod connectivity;
+mod frame;
+mod sources;
+
+use std::collections::VecDeque;
+
+pub use connectivity::{Connectivity, Vantage, collect_link_faults};
+pub use frame::{Frame, Holding, TargetTruth};
+pub use sources::{SourceRecord, SourceTable};
+use trackmesh_scenario::{Observation, World};
+use trackmesh_types::{NodeId, Source};
+
+use crate::history::{History, Step};
+
+/// The promises give the system this many cycles.
+pub const GRACE_CYCLES: Step = 3;
+/// How far back the test for ambiguous cases looks. A shorter history can only excuse less.
+const FRAME_HISTORY: usize = 16;
+
+pub struct Truth {
+    pub world: World,
+    pub sources: SourceTable,
+    /// Newest first.
+    frames: VecDeque<Frame>,
+    /// By the index of a target in the newest frame, sorted by radar.
+    holdings: frame::Holdings,
+}
+
+impl Truth {
+    /// Returns the truth at step 0.
+    pub fn new(history: &History) -> Self {
+        let world = World::new(&history.scenario);
+        let sources = SourceTable::new(&world);
+        let mut truth = Self { world, sources, frames: VecDeque::new(), holdings: <_>::default() };
+        truth.advance(history);
+        truth
+    }
+
+    pub fn advance(&mut self, history: &History) {
+        self.world.advance();
+        self.sources.update(&self.world, history);
+        let (frame, holdings) =
+            Frame::build(&self.world, &self.sources, history, self.frames.front());
+        self.holdings = holdings;
+        self.frames.truncate(FRAME_HISTORY - 1);
+        self.frames.push_front(frame);
+    }
+
+    pub fn frame(&self) -> &Frame {
+        &self.frames[0]
+    }
+
+    /// Returns the frames from the newest back to `first_step`, as far as they are kept.
+    pub fn list_frames_since(&self, first_step: Step) -> impl Iterator<Item = &Frame> {
+        self.frames.iter().take_while(move |frame| frame.step >= first_step)
+    }
+
+    /// Returns the running radars that hold the target at `target_index` of the newest frame.
+    pub fn get_holdings(&self, target_index: usize) -> &[Holding] {
+        self.holdings.get(target_index)
+    }
+
+    pub fn get_source(&self, holding: &Holding) -> Source {
+        let Holding { radar, observation_index, .. } = *holding;
+        let sensor = &self.world.sensors()[self.sources.to_sensor_index(radar)];
+        let boot = self.sources.get_newest_boot(radar).unwrap_or_default();
+        let number = sensor.get_number(boot, self.get_observation(radar, observation_index));
+        Source { radar, boot, number }
+    }
+
+    pub fn get_observation(&self, radar: NodeId, observation_index: u32) -> &Observation {
+        let sensor = &self.world.sensors()[self.sources.to_sensor_index(radar)];
+        &sensor.observations()[observation_index as usize]
+    }
+}

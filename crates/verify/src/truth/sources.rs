@@ -1,0 +1,110 @@
+//! Which target each source is, or last was.
+
+use rayon::prelude::*;
+use rustc_hash::FxHashMap;
+use trackmesh_scenario::{Sensor, TargetId, World};
+use trackmesh_types::{Boot, NodeId, Source, TrackNumber};
+
+use crate::history::{History, Step};
+
+/// An ended source is forgotten after twice the time for which a stale track can list it.
+const RETENTION_CYCLES: Step = 1200;
+const PURGE_INTERVAL_CYCLES: Step = 100;
+
+#[derive(Clone, Copy, Debug)]
+pub struct SourceRecord {
+    pub target: TargetId,
+    /// The radar held the source in every step from `first_step` to `last_step`.
+    pub first_step: Step,
+    pub last_step: Step,
+    /// The index into the observations of the radar in `last_step`.
+    pub observation_index: u32,
+}
+
+#[derive(Default)]
+struct RadarSources {
+    records: FxHashMap<(Boot, TrackNumber), SourceRecord>,
+    /// Each boot with the first and last step in which it was fed, oldest first.
+    boots: Vec<(Boot, Step, Step)>,
+    /// The `first_step` of each current observation under the newest boot.
+    first_steps: Vec<Step>,
+}
+
+impl RadarSources {
+    fn add_list(&mut self, sensor: &Sensor, boot: Boot, step: Step) {
+        match self.boots.last_mut() {
+            Some((last_boot, _, last_step)) if *last_boot == boot => *last_step = step,
+            _ => self.boots.push((boot, step, step)),
+        }
+        self.first_steps.clear();
+        for (observation, observation_index) in sensor.observations().iter().zip(0..) {
+            let target = observation.target;
+            let new = SourceRecord { target, first_step: step, last_step: step, observation_index };
+            let key = (boot, sensor.get_number(boot, observation));
+            let record = self.records.entry(key).or_insert(new);
+            let continues = record.target == target && record.last_step + 1 >= step;
+            let first_step = if continues { record.first_step } else { step };
+            *record = SourceRecord { first_step, ..new };
+            self.first_steps.push(first_step);
+        }
+        if step.is_multiple_of(PURGE_INTERVAL_CYCLES) {
+            self.records.retain(|_, record| record.last_step + RETENTION_CYCLES > step);
+        }
+    }
+}
+
+pub struct SourceTable {
+    first_radar: u16,
+    radars: Vec<RadarSources>,
+}
+
+impl SourceTable {
+    pub fn new(world: &World) -> Self {
+        Self {
+            first_radar: world.sensors().first().map_or(0, |sensor| sensor.id().0),
+            radars: world.sensors().iter().map(|_| RadarSources::default()).collect(),
+        }
+    }
+
+    /// Adds the lists of the current step of `world`. A paused radar is fed too.
+    pub fn update(&mut self, world: &World, history: &History) {
+        let step = world.step();
+        self.radars.par_iter_mut().zip(world.sensors()).for_each(|(radar, sensor)| {
+            radar.first_steps.clear();
+            for boot in history.get_timeline(sensor.id()).list_fed_boots(step) {
+                radar.add_list(sensor, boot, step);
+            }
+        });
+    }
+
+    pub(super) fn to_sensor_index(&self, radar: NodeId) -> usize {
+        usize::from(radar.0.wrapping_sub(self.first_radar))
+    }
+
+    pub(super) fn get_first_steps(&self, radar: NodeId) -> &[Step] {
+        &self.radars[self.to_sensor_index(radar)].first_steps
+    }
+
+    pub fn find(&self, source: Source) -> Option<SourceRecord> {
+        let radar = self.radars.get(self.to_sensor_index(source.radar))?;
+        radar.records.get(&(source.boot, source.number)).copied()
+    }
+
+    /// Returns the boot that last got a list on `radar`.
+    pub fn get_newest_boot(&self, radar: NodeId) -> Option<Boot> {
+        Some(self.radars.get(self.to_sensor_index(radar))?.boots.last()?.0)
+    }
+
+    /// Returns the first step in which the radar no longer held `source`, or ran a newer boot.
+    ///
+    /// The sources of a dead radar have not ended. A source that never existed ended at step 0.
+    pub fn find_end_step(&self, source: Source) -> Option<Step> {
+        let Some(record) = self.find(source) else { return Some(0) };
+        let boots = &self.radars[self.to_sensor_index(source.radar)].boots;
+        let boot_index = boots.iter().rposition(|&(boot, ..)| boot == source.boot)?;
+        if record.last_step < boots[boot_index].2 {
+            return Some(record.last_step + 1);
+        }
+        boots.get(boot_index + 1).map(|&(_, first_step, _)| first_step)
+    }
+}
