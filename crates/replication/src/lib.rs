@@ -1,1 +1,29 @@
 //! Consensus and recovery of the root tier.
+//!
+//! Raft trusts disks, and a disk can return empty or old. So each start of a replica is a new Raft
+//! node, an [`Incarnation`], and the previous one has crashed forever as far as Raft can tell. A new
+//! incarnation gains its vote in one of two ways:
+//!
+//! - A leader replicates to it, then exchanges it for its predecessor by joint consensus
+//!   (`membership`).
+//! - No leader can exist, so all replicas compare logs and continue from the best (`recovery`).
+
+mod admin;
+mod consensus;
+mod log;
+mod membership;
+mod message;
+mod peers;
+mod reads;
+mod recovery;
+mod refill;
+mod replica;
+mod storage;
+mod transfers;
+mod window;
+
+pub use admin::{AdminRequest, AdminResponse, Command, GroupStatus};
+pub use consensus::NotReady;
+pub use log::*;
+pub use replica::{Replica, ReplicaConfig, ReplicaEvent};
+pub use storage::*;

@@ -1,0 +1,61 @@
+//! The requests of an operator to a running replica.
+
+use serde::{Deserialize, Serialize};
+use trackmesh_types::{NodeId, ReplicaStatus};
+
+use crate::MAX_MEMBER_COUNT;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdminRequest {
+    GetStatus,
+    /// Passes the command to the leader. Repeat it until the status shows its effect.
+    Submit(Command),
+    /// Continues with the replicas that this one reaches. Loses the cycles that only others hold.
+    ForceRecovery,
+}
+
+/// A change to the replicated settings. Each is idempotent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Makes `new` a member once it has caught up, in place of `old` if that is given.
+    ReplaceMember { old: Option<NodeId>, new: NodeId },
+    /// Sets the number of cycles to keep. `None` keeps all.
+    SetRetention(Option<u64>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AdminResponse {
+    Accepted(GroupStatus),
+    Refused(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GroupStatus {
+    pub replica: ReplicaStatus,
+    /// The other replicas that this one hears and is heard by.
+    pub reachable: Vec<NodeId>,
+    pub retention_cycles: Option<u64>,
+}
+
+/// Returns the sorted members after `Command::ReplaceMember`, or why it is invalid.
+pub(crate) fn replace_member(
+    members: &[NodeId],
+    old: Option<NodeId>,
+    new: NodeId,
+) -> Result<Vec<NodeId>, String> {
+    let is_old_member = old.is_some_and(|old| members.contains(&old));
+    let mut result: Vec<NodeId> = members.iter().copied().filter(|&id| Some(id) != old).collect();
+    match (members.contains(&new), old) {
+        (true, _) if is_old_member => return Err(format!("replica {new} is already a member")),
+        (true, _) => {}
+        (false, Some(old)) if !is_old_member => {
+            return Err(format!("replica {old} is not a member"));
+        }
+        (false, _) => result.push(new),
+    }
+    if result.len() > MAX_MEMBER_COUNT {
+        return Err(format!("the root tier has at most {MAX_MEMBER_COUNT} members"));
+    }
+    result.sort_unstable();
+    Ok(result)
+}

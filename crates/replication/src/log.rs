@@ -1,0 +1,150 @@
+//! The entries of the replicated log, and the state that they build.
+//!
+//! The archive stores these types, so a change to their fields changes its format version.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use trackmesh_types::{Cycle, NodeId};
+
+pub const MAX_MEMBER_COUNT: usize = 5;
+
+/// The number of terms whose first index a checkpoint records.
+const TERM_HISTORY_LENGTH: usize = 64;
+
+/// One start of one replica, and its Raft ID: the node in the top 16 bits, then a nonce.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Incarnation(pub u64);
+
+impl Incarnation {
+    const NONCE_BITS: u32 = 48;
+
+    /// Returns the incarnation that created the archive. It votes in the initial membership.
+    pub(crate) fn first(node: NodeId) -> Self {
+        Self(u64::from(node.0) << Self::NONCE_BITS | 1)
+    }
+
+    /// Returns an incarnation that never runs, to hold the seat of an absent member.
+    pub(crate) fn placeholder(node: NodeId) -> Self {
+        Self(u64::from(node.0) << Self::NONCE_BITS | 2)
+    }
+
+    pub(crate) fn from_nonce(node: NodeId, nonce: u64) -> Self {
+        let nonce = nonce >> (u64::BITS - Self::NONCE_BITS) | 1 << (Self::NONCE_BITS - 1);
+        Self(u64::from(node.0) << Self::NONCE_BITS | nonce)
+    }
+
+    pub fn get_node(self) -> NodeId {
+        NodeId((self.0 >> Self::NONCE_BITS) as u16)
+    }
+}
+
+/// Orders logs as Raft does: by the term of the last entry, then by its index.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct LogPosition {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// The incarnations that vote, one for each member, sorted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// Empty before the first change: then the first incarnations of the configured members vote.
+    pub voters: Vec<Incarnation>,
+    /// During a change, the previous voters. Decisions then need a majority of both lists.
+    pub outgoing_voters: Vec<Incarnation>,
+}
+
+impl Membership {
+    pub(crate) fn list_nodes(&self) -> Vec<NodeId> {
+        self.voters.iter().map(|voter| voter.get_node()).collect()
+    }
+
+    pub(crate) fn is_valid(&self) -> bool {
+        let is_valid_list = |voters: &[Incarnation]| {
+            voters.len() <= MAX_MEMBER_COUNT
+                && voters.is_sorted_by(|a, b| a.get_node() < b.get_node())
+                && !voters.contains(&Incarnation(0))
+        };
+        !self.voters.is_empty()
+            && is_valid_list(&self.voters)
+            && is_valid_list(&self.outgoing_voters)
+    }
+}
+
+/// The output of `trackmesh_wire::encode_picture`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EncodedPicture {
+    pub cycle: Cycle,
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Payload {
+    /// The first entry of a term.
+    Empty,
+    /// A delta against the previous picture of the log, or a keyframe if there is none.
+    Picture(EncodedPicture),
+    Membership(Membership),
+    /// The number of cycles to keep. `None` keeps all.
+    Retention(Option<u64>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub position: LogPosition,
+    pub payload: Payload,
+}
+
+impl Entry {
+    pub fn get_picture(&self) -> Option<&EncodedPicture> {
+        match &self.payload {
+            Payload::Picture(picture) => Some(picture),
+            _ => None,
+        }
+    }
+}
+
+/// The replicated state apart from the picture.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupState {
+    pub membership: Membership,
+    pub retention_cycles: Option<u64>,
+    /// Earlier cycles have passed a retention limit. Never decreases.
+    pub expired_before: Cycle,
+    /// The first entries of the latest terms. They tell a replica that receives a checkpoint which
+    /// of its own entries were committed, so that it keeps them.
+    pub term_starts: Vec<LogPosition>,
+}
+
+impl GroupState {
+    pub(crate) fn apply_entry(&mut self, entry: &Entry) {
+        if self.term_starts.last().is_none_or(|start| start.term != entry.position.term) {
+            self.term_starts.push(entry.position);
+            self.term_starts.drain(..self.term_starts.len().saturating_sub(TERM_HISTORY_LENGTH));
+        }
+        match &entry.payload {
+            Payload::Empty => {}
+            Payload::Picture(picture) => {
+                let limit = picture.cycle - self.retention_cycles.unwrap_or(u64::MAX);
+                self.expired_before = self.expired_before.max(limit);
+            }
+            Payload::Membership(membership) => self.membership = membership.clone(),
+            Payload::Retention(cycle_count) => self.retention_cycles = *cycle_count,
+        }
+    }
+
+    pub(crate) fn find_term(&self, index: u64) -> Option<u64> {
+        self.term_starts.iter().rfind(|start| start.index <= index).map(|start| start.term)
+    }
+}
+
+/// The state after the committed entry at `position`. The default precedes the first entry.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub position: LogPosition,
+    pub group: GroupState,
+    /// A keyframe of the newest picture.
+    pub picture: Option<EncodedPicture>,
+}

@@ -1,0 +1,163 @@
+//! The messages between replicas: a version byte, then an `Envelope` in the postcard format.
+//!
+//! The protobuf types of the Raft library never parse network input (RUSTSEC-2024-0437).
+
+use bytes::Bytes;
+use raft::eraftpb::{self, MessageType};
+use serde::{Deserialize, Serialize};
+use trackmesh_types::NodeId;
+
+use crate::{
+    Checkpoint, Command, Entry, HistoryChunk, HistoryGap, Incarnation, LogPosition, Payload,
+    peers::Status,
+    recovery::Proposal,
+    window::{convert_from_raft_entry, convert_to_raft_entry},
+};
+
+const MESSAGE_FORMAT_VERSION: u8 = 1;
+
+/// Larger terms and indexes are refused, so that arithmetic on them cannot overflow.
+pub const MAX_COUNTER: u64 = 1 << 62;
+
+/// The Raft messages that cross the network. `RaftMessage::kind` indexes this list.
+const RAFT_KINDS: [MessageType; 11] = [
+    MessageType::MsgAppend,
+    MessageType::MsgAppendResponse,
+    MessageType::MsgHeartbeat,
+    MessageType::MsgHeartbeatResponse,
+    MessageType::MsgRequestPreVote,
+    MessageType::MsgRequestPreVoteResponse,
+    MessageType::MsgRequestVote,
+    MessageType::MsgRequestVoteResponse,
+    MessageType::MsgSnapshot,
+    MessageType::MsgReadIndex,
+    MessageType::MsgReadIndexResp,
+];
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Envelope {
+    pub sender: Incarnation,
+    pub body: Body,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Body {
+    Raft(Box<RaftMessage>),
+    Status(Status),
+    Proposal(Proposal),
+    HistoryRequest { gap: HistoryGap, max_bytes: u32 },
+    HistoryResponse { term: u64, chunk: Option<Box<HistoryChunk>> },
+    Command(Command),
+}
+
+impl Envelope {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![MESSAGE_FORMAT_VERSION]).expect("a Vec can always grow")
+    }
+
+    pub fn decode(from: NodeId, bytes: &[u8]) -> Option<Self> {
+        let envelope: Self =
+            postcard::from_bytes(bytes.strip_prefix(&[MESSAGE_FORMAT_VERSION])?).ok()?;
+        (envelope.sender.get_node() == from && envelope.sender.0 != 0).then_some(envelope)
+    }
+}
+
+/// The fields of `eraftpb::Message` that this crate uses.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RaftMessage {
+    pub receiver: Incarnation,
+    pub term: u64,
+    kind: u8,
+    /// In an append, the entry before `entries`.
+    position: LogPosition,
+    commit: LogPosition,
+    reject_hint: Option<u64>,
+    /// Identifies a round of ReadIndex.
+    read_context: Bytes,
+    entries: Vec<Entry>,
+    pub checkpoint: Option<Checkpoint>,
+}
+
+impl RaftMessage {
+    pub fn from_raft(message: &eraftpb::Message, checkpoint: Option<Checkpoint>) -> Option<Self> {
+        let kind = RAFT_KINDS.iter().position(|&kind| kind == message.msg_type)? as u8;
+        let (read_context, entries) = if is_read(message.msg_type) {
+            (message.entries.first()?.data.clone(), Vec::new())
+        } else {
+            (message.context.clone(), message.entries.iter().map(convert_from_raft_entry).collect())
+        };
+        Some(Self {
+            receiver: Incarnation(message.to),
+            term: message.term,
+            kind,
+            position: LogPosition { term: message.log_term, index: message.index },
+            commit: LogPosition { term: message.commit_term, index: message.commit },
+            reject_hint: message.reject.then_some(message.reject_hint),
+            read_context,
+            entries,
+            checkpoint,
+        })
+    }
+
+    /// Returns `None` if the message breaks an invariant that the Raft library asserts.
+    pub fn to_raft(&self, sender: Incarnation, last_index: u64) -> Option<eraftpb::Message> {
+        let msg_type = *RAFT_KINDS.get(usize::from(self.kind))?;
+        if !self.is_valid(msg_type, last_index) {
+            return None;
+        }
+        let mut message = eraftpb::Message {
+            msg_type,
+            from: sender.0,
+            to: self.receiver.0,
+            term: self.term,
+            log_term: self.position.term,
+            index: self.position.index,
+            commit_term: self.commit.term,
+            commit: self.commit.index,
+            reject: self.reject_hint.is_some(),
+            reject_hint: self.reject_hint.unwrap_or(0),
+            ..Default::default()
+        };
+        if is_read(msg_type) {
+            let entry = eraftpb::Entry { data: self.read_context.clone(), ..Default::default() };
+            message.entries.push(entry);
+        } else {
+            message.context = self.read_context.clone();
+            message.entries = self.entries.iter().map(convert_to_raft_entry).collect();
+        }
+        Some(message)
+    }
+
+    fn is_valid(&self, kind: MessageType, last_index: u64) -> bool {
+        let is_valid_for_kind = match kind {
+            MessageType::MsgAppend => self.has_valid_entries(),
+            MessageType::MsgAppendResponse => self.position.index <= last_index,
+            MessageType::MsgHeartbeat => self.commit.index <= last_index,
+            MessageType::MsgSnapshot => self.checkpoint.as_ref().is_some_and(|checkpoint| {
+                (1..MAX_COUNTER).contains(&checkpoint.position.index)
+                    && (1..=self.term).contains(&checkpoint.position.term)
+                    && checkpoint.group.membership.is_valid()
+            }),
+            _ => true,
+        };
+        is_valid_for_kind
+            && (self.term == 0) == (kind == MessageType::MsgReadIndex)
+            && self.term.max(self.position.index).max(self.reject_hint.unwrap_or(0)) < MAX_COUNTER
+    }
+
+    fn has_valid_entries(&self) -> bool {
+        let mut previous = self.position;
+        let is_successor = |entry: &Entry| {
+            let LogPosition { term, index } = std::mem::replace(&mut previous, entry.position);
+            Some(entry.position.index) == index.checked_add(1)
+                && (term.max(1)..=self.term).contains(&entry.position.term)
+                && !matches!(&entry.payload, Payload::Membership(members) if !members.is_valid())
+        };
+        (self.position.term == 0) == (self.position.index == 0)
+            && self.entries.iter().all(is_successor)
+    }
+}
+
+fn is_read(kind: MessageType) -> bool {
+    matches!(kind, MessageType::MsgReadIndex | MessageType::MsgReadIndexResp)
+}

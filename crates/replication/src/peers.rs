@@ -1,0 +1,163 @@
+//! What each replica knows of the others from their periodic status, and the timers that follow.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+use trackmesh_types::{Instant, NodeId};
+
+use crate::{
+    Incarnation,
+    recovery::{RoundId, Standing},
+};
+
+/// Raft's timeouts are multiples of a tick, which follows the round-trip time within these bounds.
+pub const MIN_TICK: Duration = Duration::from_millis(20);
+const MAX_TICK: Duration = Duration::from_millis(120);
+
+const MAX_PEER_COUNT: usize = 16;
+const PEER_EXPIRY: Duration = Duration::from_secs(10);
+const ROUND_TRIP_SAMPLE_COUNT: usize = 32;
+/// A pause of either side causes up to two long samples, which must not slow the next failover.
+const IGNORED_OUTLIER_COUNT: usize = 2;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub sent_at: Instant,
+    pub echo: Option<Echo>,
+    pub standing: Standing,
+    /// The tick that the sender's own round trips call for.
+    pub measured_tick: Duration,
+    /// From a leader: the time since a majority was last known to hear it.
+    pub majority_age: Option<Duration>,
+    /// The recovery round for which the sender became this incarnation.
+    pub promise: Option<RoundId>,
+}
+
+/// Names the last status that the sender received from the receiver.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Echo {
+    incarnation: Incarnation,
+    sent_at: Instant,
+    held_for: Duration,
+}
+
+pub struct Peer {
+    pub status: Status,
+    received_at: Instant,
+    /// The send time of the newest own status that the peer has echoed. It proves both directions.
+    pub confirmed_at: Option<Instant>,
+    round_trips: VecDeque<Duration>,
+    /// A high quantile of `round_trips`.
+    pub round_trip: Duration,
+}
+
+impl Peer {
+    fn record_echo(&mut self, now: Instant, echo: Echo) {
+        if echo.sent_at > now || Some(echo.sent_at) <= self.confirmed_at {
+            return;
+        }
+        self.confirmed_at = Some(echo.sent_at);
+        self.round_trips.truncate(ROUND_TRIP_SAMPLE_COUNT - 1);
+        self.round_trips.push_front((now - echo.sent_at).saturating_sub(echo.held_for));
+        let mut sorted = Vec::from(self.round_trips.clone());
+        sorted.sort_unstable();
+        self.round_trip = sorted[sorted.len().saturating_sub(1 + IGNORED_OUTLIER_COUNT)];
+    }
+}
+
+pub struct Peers {
+    peers: BTreeMap<NodeId, Peer>,
+    pub measured_tick: Duration,
+    /// The largest tick that any reachable replica has measured, so that all use the same one.
+    pub tick: Duration,
+}
+
+impl Peers {
+    pub fn new() -> Self {
+        Self { peers: BTreeMap::new(), measured_tick: MIN_TICK, tick: MIN_TICK }
+    }
+
+    /// Returns whether `status` comes from an incarnation that was not the known one.
+    pub fn record_status(&mut self, now: Instant, own: Incarnation, status: Status) -> bool {
+        let incarnation = status.standing.incarnation;
+        let node = incarnation.get_node();
+        let known = self.peers.get(&node).map(|peer| &peer.status);
+        let is_new = known.is_none_or(|known| known.standing.incarnation != incarnation);
+        let is_reordered = !is_new && known.is_some_and(|known| known.sent_at > status.sent_at);
+        if is_reordered || (known.is_none() && self.peers.len() >= MAX_PEER_COUNT) {
+            return false;
+        }
+        let peer = self.peers.entry(node).or_insert_with(|| Peer {
+            status: status.clone(),
+            received_at: now,
+            confirmed_at: None,
+            round_trips: VecDeque::new(),
+            round_trip: Duration::ZERO,
+        });
+        if let Some(echo) = status.echo.filter(|echo| echo.incarnation == own) {
+            peer.record_echo(now, echo);
+        }
+        (peer.status, peer.received_at) = (status, now);
+        is_new
+    }
+
+    pub fn create_echo(&self, now: Instant, node: NodeId) -> Option<Echo> {
+        self.peers.get(&node).map(|peer| Echo {
+            incarnation: peer.status.standing.incarnation,
+            sent_at: peer.status.sent_at,
+            held_for: now - peer.received_at,
+        })
+    }
+
+    /// Forgets silent peers, and adapts the tick.
+    pub fn refresh(&mut self, now: Instant) {
+        self.peers.retain(|_, peer| now - peer.received_at < PEER_EXPIRY);
+        let round_trip = self.iterate_reachable(now).map(|peer| peer.round_trip).max();
+        self.measured_tick = (round_trip.unwrap_or_default() * 2 / 5).clamp(MIN_TICK, MAX_TICK);
+        let ticks = self.iterate_reachable(now).map(|peer| peer.status.measured_tick);
+        self.tick = ticks.fold(self.measured_tick, Duration::max).min(MAX_TICK);
+    }
+
+    pub fn get_peer(&self, node: NodeId) -> Option<&Peer> {
+        self.peers.get(&node)
+    }
+
+    pub fn iterate_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.keys().copied()
+    }
+
+    /// Returns the peers that were lately heard and that hear this replica.
+    pub fn iterate_reachable(&self, now: Instant) -> impl Iterator<Item = &Peer> {
+        let timeout = Duration::from_millis(500) + self.tick * 10;
+        self.peers.values().filter(move |peer| {
+            let is_confirmed = |confirmed_at| now - confirmed_at < timeout + peer.round_trip;
+            peer.confirmed_at.is_some_and(is_confirmed)
+        })
+    }
+
+    pub fn list_standings(&self, now: Instant) -> Vec<Standing> {
+        self.iterate_reachable(now).map(|peer| peer.status.standing).collect()
+    }
+
+    /// Returns the last time at which a majority of `voters`, `own` included, heard this replica.
+    pub fn find_majority_time(
+        &self,
+        now: Instant,
+        own: Incarnation,
+        voters: &[Incarnation],
+    ) -> Option<Instant> {
+        let get_confirmation = |&voter: &Incarnation| {
+            if voter == own {
+                return Some(now);
+            }
+            let peer = self.peers.get(&voter.get_node())?;
+            peer.confirmed_at.filter(|_| peer.status.standing.can_write)
+        };
+        let mut times: Vec<Instant> = voters.iter().filter_map(get_confirmation).collect();
+        times.sort_unstable();
+        times.into_iter().nth_back(voters.len() / 2)
+    }
+}

@@ -1,0 +1,245 @@
+//! The rule by which all replicas compare logs when no majority of voters is left.
+//!
+//! 1. The replica with the best log proposes a new term to the incarnations that it has heard.
+//! 2. Each one whose log is no better promises: it becomes a new incarnation in that term.
+//! 3. With a promise from every member, the coordinator leads the term, and the new incarnations
+//!    are its voters.
+//!
+//! The proposal names incarnations, so all of them ran at one moment, and no disk changed between
+//! that moment and its promise. A saved entry was on a majority and only a minority lose disks, so
+//! one of those logs holds it, and therefore the best one does. The promises end every earlier
+//! voter, so the earlier membership commits nothing more. A majority stores the term, so it is
+//! never used again. `model` checks this argument exhaustively.
+
+use serde::{Deserialize, Serialize};
+use trackmesh_types::NodeId;
+
+use crate::{Incarnation, LogPosition, Membership, message::MAX_COUNTER};
+
+#[cfg(test)]
+mod model;
+
+/// The bits of a term above these count the recoveries that an operator forced without some member.
+const EPOCH_SHIFT: u32 = 40;
+
+pub fn get_epoch(term: u64) -> u64 {
+    term >> EPOCH_SHIFT
+}
+
+/// The facts about one replica on which recovery decides.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Standing {
+    pub incarnation: Incarnation,
+    pub term: u64,
+    /// The last entry on its disk.
+    pub position: LogPosition,
+    pub is_voter: bool,
+    pub knows_leader: bool,
+    pub can_write: bool,
+    /// Its disk is empty and was never initialized.
+    pub is_blank: bool,
+}
+
+impl Standing {
+    pub fn get_node(&self) -> NodeId {
+        self.incarnation.get_node()
+    }
+
+    /// Returns whether a forced recovery before `term` left this replica out. Its log may then
+    /// hold saved entries that the others have replaced.
+    pub fn has_diverged_from(&self, term: u64) -> bool {
+        self.position.index > 0 && get_epoch(self.term) < get_epoch(term)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RoundId {
+    pub coordinator: Incarnation,
+    pub term: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Proposal {
+    pub round: RoundId,
+    /// The last entry of the coordinator.
+    pub position: LogPosition,
+    /// Includes the coordinator.
+    pub participants: Vec<Incarnation>,
+}
+
+impl Proposal {
+    pub fn is_acceptable_to(&self, standing: &Standing) -> bool {
+        self.participants.contains(&standing.incarnation)
+            && (standing.term + 1..MAX_COUNTER).contains(&self.round.term)
+            && standing.position <= self.position
+            && !standing.knows_leader
+            && !standing.has_diverged_from(self.position.term)
+    }
+}
+
+/// Why this replica does not coordinate a recovery. Completes "waiting for".
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Obstacle {
+    #[error("the leader to bring this replica up to date")]
+    LeaderExists,
+    #[error("a majority of voting replicas, or else replicas {} to compare logs", join_nodes(.0))]
+    Unreachable(Vec<NodeId>),
+    #[error("free disk space on replicas {}", join_nodes(.0))]
+    DiskFull(Vec<NodeId>),
+    #[error(
+        "`root init` (first start) or `root recover` (lost disks), because the archives of \
+         replicas {} are empty",
+        join_nodes(.0)
+    )]
+    Blank(Vec<NodeId>),
+    #[error(
+        "an empty data directory on replicas {}, because `root recover` ran without them",
+        join_nodes(.0)
+    )]
+    Diverged(Vec<NodeId>),
+    #[error("replica {0}, which has the best log, to coordinate the recovery")]
+    BetterLog(NodeId),
+    #[error("`root replace` to make this replica a member")]
+    NotMember,
+}
+
+fn join_nodes(nodes: &[NodeId]) -> String {
+    nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ")
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RecoveryMode {
+    /// Needs every member, and loses nothing.
+    Unanimous,
+    /// On an operator's command: continues with the reachable members.
+    Forced,
+}
+
+/// One attempt, as its coordinator holds it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Round {
+    pub proposal: Proposal,
+    /// The members after the recovery.
+    members: Vec<NodeId>,
+    /// The standings of the other participants after their promises.
+    promises: Vec<Standing>,
+    /// Enough participants believe that they vote, so an ordinary election may still succeed.
+    pub has_voting_majority: bool,
+}
+
+impl Round {
+    /// Returns the round that `own` should coordinate, given the `others` that it reaches.
+    pub fn plan(
+        mode: RecoveryMode,
+        members: &[NodeId],
+        own: &Standing,
+        others: &[Standing],
+    ) -> Result<Self, Obstacle> {
+        let participants = select_participants(mode, members, own, others)?;
+        let count =
+            |predicate: fn(&&Standing) -> bool| participants.iter().filter(predicate).count();
+        let is_majority = |count: usize| count > members.len() / 2;
+        let rank = |standing: &&Standing| {
+            (standing.position, standing.can_write, std::cmp::Reverse(standing.get_node()))
+        };
+        let best = participants.iter().max_by_key(rank).unwrap_or(own);
+        if best.incarnation != own.incarnation {
+            return Err(Obstacle::BetterLog(best.get_node()));
+        }
+        let members = if is_majority(participants.len()) {
+            members.to_vec()
+        } else {
+            list_nodes(&participants, |_| true)
+        };
+        if !own.can_write || count(|standing| standing.can_write) <= members.len() / 2 {
+            return Err(Obstacle::DiskFull(list_nodes(&participants, |other| !other.can_write)));
+        }
+        let last_term = participants.iter().map(|standing| standing.term).fold(0, u64::max);
+        let term = match mode {
+            RecoveryMode::Unanimous => last_term + 1,
+            RecoveryMode::Forced => (get_epoch(last_term) + 1) << EPOCH_SHIFT,
+        };
+        let proposal = Proposal {
+            round: RoundId { coordinator: own.incarnation, term },
+            position: own.position,
+            participants: participants.iter().map(|standing| standing.incarnation).collect(),
+        };
+        let has_voting_majority = is_majority(count(|other| other.is_voter && other.can_write));
+        Ok(Self { proposal, members, promises: Vec::new(), has_voting_majority })
+    }
+
+    /// Records the standing of a participant that has promised for this round.
+    pub fn record_promise(&mut self, standing: Standing) {
+        let node = standing.get_node();
+        let is_other_participant = node != self.proposal.round.coordinator.get_node()
+            && self.proposal.participants.iter().any(|other| other.get_node() == node);
+        if is_other_participant {
+            self.promises.retain(|promise| promise.get_node() != node);
+            self.promises.push(standing);
+            self.promises.sort_unstable_by_key(Standing::get_node);
+        }
+    }
+
+    /// Returns whether the coordinator, with the standing `own`, may now promise and then lead.
+    pub fn is_complete(&self, own: &Standing) -> bool {
+        let stored_count = 1 + self.promises.iter().filter(|promise| promise.can_write).count();
+        self.promises.len() + 1 == self.proposal.participants.len()
+            && stored_count > self.members.len() / 2
+            && own.position == self.proposal.position
+            && self.proposal.is_acceptable_to(own)
+    }
+
+    /// Returns the voters of the new term. `own` is the incarnation of the coordinator's promise.
+    pub fn create_membership(&self, own: Incarnation) -> Membership {
+        let find_voter = |&node: &NodeId| {
+            let mut promised = self.promises.iter().map(|promise| promise.incarnation).chain([own]);
+            promised
+                .find(|voter| voter.get_node() == node)
+                .unwrap_or(Incarnation::placeholder(node))
+        };
+        Membership { voters: self.members.iter().map(find_voter).collect(), ..Default::default() }
+    }
+}
+
+fn list_nodes(standings: &[Standing], predicate: impl Fn(&Standing) -> bool) -> Vec<NodeId> {
+    standings.iter().filter(|standing| predicate(standing)).map(Standing::get_node).collect()
+}
+
+/// Returns the standings of the members that take part, sorted by node.
+fn select_participants(
+    mode: RecoveryMode,
+    members: &[NodeId],
+    own: &Standing,
+    others: &[Standing],
+) -> Result<Vec<Standing>, Obstacle> {
+    let find_standing =
+        |&node: &NodeId| [own].into_iter().chain(others).find(|other| other.get_node() == node);
+    let mut participants: Vec<Standing> =
+        members.iter().filter_map(find_standing).copied().collect();
+    let best_term = participants.iter().map(|standing| standing.position.term).fold(0, u64::max);
+    let diverged = list_nodes(&participants, |standing| standing.has_diverged_from(best_term));
+    if !members.contains(&own.get_node()) {
+        return Err(Obstacle::NotMember);
+    }
+    if diverged.contains(&own.get_node()) {
+        return Err(Obstacle::Diverged(diverged));
+    }
+    if participants.iter().any(|standing| standing.knows_leader) {
+        return Err(Obstacle::LeaderExists);
+    }
+    if mode == RecoveryMode::Forced {
+        participants.retain(|standing| !diverged.contains(&standing.get_node()));
+        return Ok(participants);
+    }
+    let blank = list_nodes(&participants, |standing| standing.is_blank);
+    if participants.len() < members.len() {
+        let unreachable = members.iter().filter(|node| find_standing(node).is_none());
+        Err(Obstacle::Unreachable(unreachable.copied().collect()))
+    } else if !diverged.is_empty() {
+        Err(Obstacle::Diverged(diverged))
+    } else if members.len() - blank.len() <= members.len() / 2 {
+        Err(Obstacle::Blank(blank))
+    } else {
+        Ok(participants)
+    }
+}

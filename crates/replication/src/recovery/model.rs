@@ -1,0 +1,1 @@
+//! Model check.

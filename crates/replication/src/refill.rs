@@ -1,0 +1,80 @@
+//! Fills the gaps in a replica's history from the other replicas, one chunk at a time.
+
+use std::time::Duration;
+
+use trackmesh_types::{Cycle, Instant, NodeId};
+
+use crate::{HistoryChunk, HistoryProgress, Storage, message::Body};
+
+pub const MAX_CHUNK_BYTES: u32 = 512 << 10;
+const MIN_CHUNK_BYTES: u32 = 16 << 10;
+/// A chunk occupies the link for about this long, which bounds the delay of a live entry.
+const CHUNK_AIRTIME_S: f64 = 0.05;
+/// The pause after a chunk, in multiples of its airtime.
+const PAUSE_FACTOR: f64 = 3.0;
+/// The timeout of a request allows for this many bytes, because a checkpoint is never split.
+const TIMEOUT_BYTES: usize = 4 << 20;
+const BUSY_INTERVAL: Duration = Duration::from_millis(50);
+const IDLE_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Refill {
+    link_rate_bit_s: f64,
+    pub due_at: Instant,
+    pub progress: HistoryProgress,
+    /// Selects the peer and the gap. Each request that brings nothing moves to the next pair.
+    attempt: usize,
+    is_waiting: bool,
+}
+
+impl Refill {
+    pub fn new(now: Instant, link_rate_bit_s: f64) -> Self {
+        let progress = HistoryProgress { is_checking: true, gaps: Vec::new() };
+        Self { link_rate_bit_s, due_at: now, progress, attempt: 0, is_waiting: false }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        !self.progress.is_checking && self.progress.gaps.is_empty()
+    }
+
+    /// Looks for gaps at once, after the log has skipped entries.
+    pub fn recheck_history(&mut self, now: Instant) {
+        (self.progress.is_checking, self.due_at) = (true, now);
+    }
+
+    /// Does one step of maintenance, and returns a request for one of `peers` if there is a gap.
+    pub fn run_step(
+        &mut self,
+        now: Instant,
+        storage: &mut dyn Storage,
+        expired_before: Cycle,
+        peers: &[NodeId],
+    ) -> Option<(NodeId, Body)> {
+        self.attempt += usize::from(std::mem::take(&mut self.is_waiting));
+        self.progress = storage.maintain_history(expired_before);
+        self.due_at = now + if self.is_complete() { IDLE_INTERVAL } else { BUSY_INTERVAL };
+        let gaps = &self.progress.gaps;
+        let gap = gaps[self.attempt.checked_div(peers.len())?.checked_rem(gaps.len())?];
+        let max_bytes = (self.link_rate_bit_s / 8.0 * CHUNK_AIRTIME_S) as u32;
+        let max_bytes = max_bytes.clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+        self.is_waiting = true;
+        self.due_at = now + IDLE_INTERVAL + self.compute_airtime(TIMEOUT_BYTES);
+        Some((peers[self.attempt % peers.len()], Body::HistoryRequest { gap, max_bytes }))
+    }
+
+    pub fn handle_response(
+        &mut self,
+        now: Instant,
+        storage: &mut dyn Storage,
+        chunk: Option<&HistoryChunk>,
+        byte_count: usize,
+    ) {
+        let is_stored = chunk.is_some_and(|chunk| storage.write_history(chunk).is_ok());
+        self.is_waiting = !is_stored;
+        let pause = self.compute_airtime(byte_count).mul_f64(PAUSE_FACTOR);
+        self.due_at = now + if is_stored { pause } else { pause + BUSY_INTERVAL };
+    }
+
+    fn compute_airtime(&self, byte_count: usize) -> Duration {
+        Duration::from_secs_f64(byte_count as f64 * 8.0 / self.link_rate_bit_s)
+    }
+}

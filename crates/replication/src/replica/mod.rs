@@ -1,0 +1,313 @@
+//! One root replica as a state machine without network I/O or clock.
+
+mod incoming;
+mod operation;
+mod timers;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use raft::eraftpb::{self, MessageType};
+use trackmesh_types::{Cycle, Instant, NodeId, Picture};
+
+use crate::{
+    Incarnation, NotReady, Storage, StorageOrigin,
+    consensus::Consensus,
+    message::{Body, Envelope, RaftMessage},
+    peers::{MIN_TICK, Peers},
+    reads::Reads,
+    recovery::{Obstacle, Round, RoundId, Standing},
+    refill::Refill,
+    transfers::Transfers,
+};
+
+/// The archive holds a keyframe after this many entries.
+const CHECKPOINT_INTERVAL: u64 = 60;
+/// A checkpoint follows its entry by this long, which puts it into the idle part of the cycle.
+const CHECKPOINT_DELAY: Duration = Duration::from_millis(300);
+/// The time that an answer may take before its request is repeated.
+const RETRY_TICKS: u32 = 5;
+const MIN_MAJORITY_GRACE: Duration = Duration::from_millis(1000);
+const MAX_MAJORITY_GRACE: Duration = Duration::from_millis(1600);
+
+#[derive(Clone, Debug)]
+pub struct ReplicaConfig {
+    pub id: NodeId,
+    /// One to five replicas. The log overrides this list once it holds a change of membership.
+    pub members: Vec<NodeId>,
+    /// Names the incarnation. Must differ at each start.
+    pub seed: u64,
+    /// The rate of the backbone, or of the radio if there is none.
+    pub link_rate_bit_s: f64,
+}
+
+#[derive(Debug)]
+pub enum ReplicaEvent {
+    /// The network may lose, delay and reorder the message. A bulk one should yield to all others.
+    Send { to: NodeId, bytes: Vec<u8>, is_bulk: bool },
+    /// A majority has synced this picture. Cycles increase; a replica that catches up skips some.
+    Saved(Arc<Picture>),
+    /// The last `Saved` is no older than any picture that was saved when the read was requested.
+    ReadReady { request_id: u64 },
+}
+
+/// After each call that takes `now`: drain `poll_event`, send the messages, call `flush_storage`,
+/// and drain `poll_event` again. The leader's sync then overlaps the transfer to its followers.
+pub struct Replica {
+    storage: Box<dyn Storage + Send>,
+    is_initialized: bool,
+    /// Set while writes fail. The replica then ignores Raft, as if it were paused.
+    write_error: Option<String>,
+    consensus: Consensus,
+    /// The source of the nonces of incarnations.
+    nonce: u64,
+    peers: Peers,
+    transfers: Transfers,
+    reads: Reads,
+    /// The context of the last read request from each follower, to drop duplicates.
+    last_read_contexts: BTreeMap<NodeId, Bytes>,
+    refill: Refill,
+    recovery: RecoveryState,
+    /// On a leader: the members that an operator has asked for, and when that request expires.
+    requested_members: Option<(Vec<NodeId>, Instant)>,
+    /// The last time at which this replica was joined to a leader that a majority heard.
+    majority_at: Option<Instant>,
+    announced_cycle: Option<Cycle>,
+    was_ready_leader: bool,
+    deadlines: Deadlines,
+    events: VecDeque<ReplicaEvent>,
+}
+
+#[derive(Default)]
+struct RecoveryState {
+    /// The round that this replica coordinates, and when it expires.
+    round: Option<(Round, Instant)>,
+    promise: Option<RoundId>,
+    /// Since when this replica could have started a round.
+    possible_since: Option<Instant>,
+    obstacle: Option<Obstacle>,
+}
+
+struct Deadlines {
+    tick: Instant,
+    status: Instant,
+    decode: Instant,
+    checkpoint: Instant,
+    write_retry: Instant,
+}
+
+impl Replica {
+    pub fn new(config: ReplicaConfig, mut storage: Box<dyn Storage + Send>, now: Instant) -> Self {
+        let log = storage.take_log();
+        let nonce = advance_nonce(config.seed);
+        let incarnation = match log.origin {
+            StorageOrigin::Created => Incarnation::first(config.id),
+            _ => Incarnation::from_nonce(config.id, nonce),
+        };
+        let members = if config.members.is_empty() { vec![config.id] } else { config.members };
+        let link_rate_bit_s = config.link_rate_bit_s.max(1000.0);
+        let never = Instant::NEVER;
+        let mut replica = Self {
+            storage,
+            is_initialized: log.origin != StorageOrigin::Unmarked,
+            write_error: None,
+            consensus: Consensus::new(incarnation, log, &members),
+            nonce,
+            peers: Peers::new(),
+            transfers: Transfers::new(link_rate_bit_s),
+            reads: Reads::default(),
+            last_read_contexts: BTreeMap::new(),
+            refill: Refill::new(now, link_rate_bit_s),
+            recovery: RecoveryState::default(),
+            requested_members: None,
+            majority_at: None,
+            announced_cycle: None,
+            was_ready_leader: false,
+            deadlines: Deadlines {
+                tick: now,
+                status: now,
+                decode: never,
+                checkpoint: never,
+                write_retry: never,
+            },
+            events: VecDeque::new(),
+        };
+        replica.process_output(now);
+        replica
+    }
+
+    /// Proposes the picture of a cycle. `ReplicaEvent::Saved` reports success. Nothing reports
+    /// failure, except that `is_leader` turns false.
+    pub fn propose(&mut self, now: Instant, picture: Arc<Picture>) -> Result<(), NotReady> {
+        self.consensus.propose_picture(picture)?;
+        self.process_output(now);
+        Ok(())
+    }
+
+    /// Asks for a `ReplicaEvent::ReadReady`. None comes if no majority confirms the read in 3 s.
+    pub fn request_read(&mut self, now: Instant, request_id: u64) {
+        self.reads.add_read(now, request_id);
+        self.process_output(now);
+    }
+
+    pub fn poll_event(&mut self) -> Option<ReplicaEvent> {
+        self.events.pop_front()
+    }
+
+    /// Performs the pending writes and syncs. Costs nothing if there are none.
+    pub fn flush_storage(&mut self, now: Instant) {
+        while self.consensus.has_writes() && self.write_error.is_none() {
+            self.attempt_writes(now);
+            self.process_output(now);
+        }
+    }
+
+    /// Returns whether this replica leads and has applied every entry of earlier leaders.
+    pub fn is_leader(&self) -> bool {
+        self.consensus.is_ready_leader()
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        self.consensus.get_leader().filter(|_| self.is_running()).map(Incarnation::get_node)
+    }
+
+    /// Returns whether this replica is in a majority that can save, or was until a moment ago. The
+    /// grace period outlasts a failover.
+    pub fn has_majority(&self, now: Instant) -> bool {
+        let grace = MIN_MAJORITY_GRACE + (self.peers.tick - MIN_TICK) * 10;
+        self.is_running()
+            && self.consensus.is_voter()
+            && self.majority_at.is_some_and(|at| now - at < grace.min(MAX_MAJORITY_GRACE))
+    }
+
+    pub fn term(&self) -> u64 {
+        self.consensus.node.raft.term
+    }
+
+    /// Returns the newest picture that this replica knows to be saved. Others may know newer ones.
+    pub fn newest_saved(&self) -> Option<Arc<Picture>> {
+        self.consensus.applied.picture.clone()
+    }
+
+    fn is_running(&self) -> bool {
+        self.write_error.is_none() && self.consensus.decode_error.is_none()
+    }
+
+    fn get_standing(&self) -> Standing {
+        Standing {
+            incarnation: self.consensus.get_incarnation(),
+            term: self.term(),
+            position: self.consensus.stored_position,
+            is_voter: self.consensus.is_voter(),
+            knows_leader: self.leader().is_some(),
+            can_write: self.is_running(),
+            is_blank: !self.is_initialized && self.consensus.stored_position.index == 0,
+        }
+    }
+
+    fn attempt_writes(&mut self, now: Instant) {
+        let checkpoint_index = self.consensus.checkpoint_index;
+        let result = self.consensus.flush_writes(self.storage.as_mut());
+        if self.consensus.checkpoint_index != checkpoint_index {
+            self.refill.recheck_history(now);
+        }
+        if result.is_err() != self.write_error.is_some() {
+            self.deadlines.status = now;
+        }
+        self.write_error = result.err().map(|error| error.to_string());
+        if self.write_error.is_some() {
+            self.consensus.step_down();
+            self.deadlines.write_retry = now + self.peers.tick * RETRY_TICKS;
+        } else if !self.is_leader() {
+            self.deadlines.decode = now;
+        }
+    }
+
+    /// Turns the output of Raft into events. Must follow every input to `consensus`.
+    fn process_output(&mut self, now: Instant) {
+        if !self.is_running() {
+            return;
+        }
+        let applied_index = self.consensus.applied.position.index;
+        self.consensus.process_ready();
+        self.process_reads(now);
+        if self.consensus.applied.position.index != applied_index {
+            self.storage.mark_committed(self.consensus.applied.position.index);
+        }
+        let output = std::mem::take(&mut self.consensus.output);
+        output.messages.iter().for_each(|message| self.send_raft_message(now, message));
+        if self.consensus.is_voter() {
+            self.announce_pictures(output.pictures);
+        }
+        let entry_count = self.consensus.applied.position.index - self.consensus.checkpoint_index;
+        if entry_count >= CHECKPOINT_INTERVAL {
+            self.deadlines.checkpoint = self.deadlines.checkpoint.min(now + CHECKPOINT_DELAY);
+        }
+        if self.was_ready_leader != self.is_leader() {
+            self.was_ready_leader = self.is_leader();
+            self.update_majority(now);
+            self.deadlines.status = now;
+        }
+    }
+
+    fn announce_pictures(&mut self, pictures: Vec<Arc<Picture>>) {
+        for picture in pictures.into_iter().chain(self.newest_saved()) {
+            if Some(picture.cycle) > self.announced_cycle {
+                self.announced_cycle = Some(picture.cycle);
+                self.events.push_back(ReplicaEvent::Saved(picture));
+            }
+        }
+        while let Some(request_id) = self.reads.pop_ready(self.consensus.applied.position.index) {
+            self.events.push_back(ReplicaEvent::ReadReady { request_id });
+        }
+    }
+
+    /// A read context is the incarnation and the round, big-endian so that later ones sort last.
+    fn process_reads(&mut self, now: Instant) {
+        let prefix = self.consensus.get_incarnation().0.to_be_bytes();
+        loop {
+            for state in self.consensus.output.read_states.drain(..) {
+                if let Some(Ok(round)) = state.request_ctx.strip_prefix(&prefix).map(<_>::try_from)
+                {
+                    self.reads.finish_round(u64::from_be_bytes(round), state.index);
+                }
+            }
+            let Some(round) = self.reads.start_round(now, self.peers.tick * RETRY_TICKS) else {
+                return;
+            };
+            self.consensus.node.read_index([prefix, round.to_be_bytes()].concat());
+            self.consensus.process_ready();
+        }
+    }
+
+    fn send_raft_message(&mut self, now: Instant, message: &eraftpb::Message) {
+        if self.transfers.is_duplicate(now, message) {
+            return;
+        }
+        let is_snapshot = message.msg_type == MessageType::MsgSnapshot;
+        let checkpoint = is_snapshot.then(|| self.consensus.applied.create_checkpoint());
+        if let Some(converted) = RaftMessage::from_raft(message, checkpoint) {
+            let byte_count =
+                self.send_body(converted.receiver.get_node(), Body::Raft(converted.into()));
+            self.transfers.record_sent(now, message, byte_count, self.peers.tick * RETRY_TICKS);
+        }
+    }
+
+    /// Returns the length of the message.
+    fn send_body(&mut self, to: NodeId, body: Body) -> usize {
+        let is_bulk = matches!(body, Body::HistoryResponse { chunk: Some(_), .. });
+        let bytes = Envelope { sender: self.consensus.get_incarnation(), body }.encode();
+        let byte_count = bytes.len();
+        self.events.push_back(ReplicaEvent::Send { to, bytes, is_bulk });
+        byte_count
+    }
+}
+
+/// One step of Knuth's MMIX generator, which has a full period and well-mixed high bits.
+fn advance_nonce(nonce: u64) -> u64 {
+    nonce.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407)
+}

@@ -1,0 +1,128 @@
+//! The status of a replica, and the commands of an operator.
+
+use std::time::Duration;
+
+use raft::StateRole;
+use trackmesh_types::{Instant, ReplicaState, ReplicaStatus};
+
+use super::Replica;
+use crate::{
+    AdminRequest, AdminResponse, Command, GroupStatus, Payload,
+    admin::replace_member,
+    message::Body,
+    recovery::{Obstacle, RecoveryMode},
+};
+
+/// A leader drops a change of members that is not repeated within this time.
+const MEMBER_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+
+impl Replica {
+    pub fn get_status(&self) -> ReplicaStatus {
+        let is_voter = self.consensus.is_voter() && self.is_running();
+        ReplicaStatus {
+            state: match self.consensus.node.raft.state {
+                _ if !is_voter => ReplicaState::Recovering,
+                StateRole::Leader => ReplicaState::Leader,
+                StateRole::Follower => ReplicaState::Follower,
+                StateRole::PreCandidate | StateRole::Candidate => ReplicaState::Candidate,
+            },
+            leader: self.leader(),
+            members: self.consensus.applied.group.membership.list_nodes(),
+            newest_saved_cycle: self
+                .consensus
+                .applied
+                .picture
+                .as_ref()
+                .map(|picture| picture.cycle),
+            history_complete: is_voter && self.refill.is_complete(),
+            waiting_for: self.describe_wait(),
+        }
+    }
+
+    fn describe_wait(&self) -> Option<String> {
+        let progress = &self.refill.progress;
+        if let Some(error) = &self.consensus.decode_error {
+            let index = self.consensus.applied.position.index + 1;
+            Some(format!("an empty data directory, because entry {index} is invalid: {error}"))
+        } else if let Some(error) = &self.write_error {
+            Some(format!("the disk to accept writes: {error}"))
+        } else if !self.consensus.is_voter() || self.leader().is_none() {
+            Some(match &self.recovery.obstacle {
+                Some(Obstacle::LeaderExists) if self.consensus.is_voter() => {
+                    "contact with the leader".to_owned()
+                }
+                Some(obstacle) => obstacle.to_string(),
+                None => "an election, or the comparison of all logs".to_owned(),
+            })
+        } else if !progress.gaps.is_empty() {
+            let count: u64 = progress.gaps.iter().map(|gap| gap.last_index - gap.after_index).sum();
+            Some(format!("{count} entries of history from the other replicas"))
+        } else {
+            progress.is_checking.then(|| "the check of the archive's checksums".to_owned())
+        }
+    }
+
+    pub fn handle_admin(&mut self, now: Instant, request: AdminRequest) -> AdminResponse {
+        let result = match request {
+            AdminRequest::GetStatus => Ok(()),
+            AdminRequest::Submit(command) => self.submit_command(now, command),
+            AdminRequest::ForceRecovery => self.force_recovery(now),
+        };
+        self.process_output(now);
+        if let Err(reason) = result {
+            return AdminResponse::Refused(reason);
+        }
+        AdminResponse::Accepted(GroupStatus {
+            replica: self.get_status(),
+            reachable: self.peers.list_standings(now).iter().map(|peer| peer.get_node()).collect(),
+            retention_cycles: self.consensus.applied.group.retention_cycles,
+        })
+    }
+
+    fn submit_command(&mut self, now: Instant, command: Command) -> Result<(), String> {
+        if let Command::ReplaceMember { old, new } = command {
+            replace_member(&self.consensus.list_members(), old, new)?;
+        }
+        if self.is_leader() {
+            self.execute_command(now, &command);
+        } else if let Some(leader) = self.leader() {
+            self.send_body(leader, Body::Command(command));
+        }
+        Ok(())
+    }
+
+    pub(super) fn execute_command(&mut self, now: Instant, command: &Command) {
+        if !self.is_leader() {
+            return;
+        }
+        match *command {
+            Command::ReplaceMember { old, new } => {
+                let members = replace_member(&self.consensus.list_members(), old, new).ok();
+                self.requested_members =
+                    members.map(|members| (members, now + MEMBER_REQUEST_TIMEOUT));
+            }
+            Command::SetRetention(cycle_count) => {
+                if cycle_count != self.consensus.applied.group.retention_cycles {
+                    self.consensus.propose_payload(Payload::Retention(cycle_count));
+                }
+            }
+        }
+    }
+
+    fn force_recovery(&mut self, now: Instant) -> Result<(), String> {
+        if self.recovery.round.is_some() {
+            return Ok(());
+        }
+        match self.plan_round(now, RecoveryMode::Forced) {
+            Ok(round) => {
+                self.start_round(now, round);
+                Ok(())
+            }
+            Err(Obstacle::LeaderExists) => Err("a leader exists, so no recovery is needed".into()),
+            Err(Obstacle::BetterLog(node)) => {
+                Err(format!("replica {node} has the best log: run the command there"))
+            }
+            Err(obstacle) => Err(format!("the recovery needs {obstacle}")),
+        }
+    }
+}

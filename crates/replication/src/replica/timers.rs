@@ -1,0 +1,188 @@
+//! The periodic work of a replica.
+
+use std::time::Duration;
+
+use trackmesh_types::{Instant, NodeId};
+
+use super::{CHECKPOINT_INTERVAL, RETRY_TICKS, Replica};
+use crate::{
+    Payload,
+    membership::{get_membership, plan_membership},
+    message::Body,
+    peers::{MIN_TICK, Peer, Status},
+    recovery::{RecoveryMode, Round},
+};
+
+const MAX_STATUS_INTERVAL: Duration = Duration::from_millis(250);
+/// While a majority believe that they vote, elections get this long before a recovery starts.
+const ELECTION_PRIORITY_TICKS: u32 = 50;
+const ROUND_TIMEOUT_TICKS: u32 = 25;
+
+/// Returns whether `deadline` has come, and if so clears it.
+fn take_deadline(deadline: &mut Instant, now: Instant) -> bool {
+    let is_due = *deadline <= now;
+    if is_due {
+        *deadline = Instant::NEVER;
+    }
+    is_due
+}
+
+impl Replica {
+    pub fn next_deadline(&self) -> Instant {
+        let super::Deadlines { tick, status, decode, checkpoint, write_retry } = self.deadlines;
+        tick.min(status).min(decode).min(checkpoint).min(write_retry).min(self.refill.due_at)
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        if take_deadline(&mut self.deadlines.write_retry, now) {
+            self.attempt_writes(now);
+            self.process_output(now);
+        }
+        if take_deadline(&mut self.deadlines.decode, now) {
+            self.consensus.decode_next_entry();
+        }
+        // Missed ticks are not made up, so a replica that was paused reads its input first.
+        if self.deadlines.tick <= now {
+            self.run_tick(now);
+            self.deadlines.tick = now + self.peers.tick;
+        }
+        if self.deadlines.status <= now {
+            self.broadcast_status(now);
+            self.deadlines.status = now + (self.peers.tick * RETRY_TICKS).min(MAX_STATUS_INTERVAL);
+        }
+        if take_deadline(&mut self.deadlines.checkpoint, now) {
+            self.save_checkpoint();
+        }
+        if self.refill.due_at <= now {
+            self.refill_history(now);
+        }
+    }
+
+    fn run_tick(&mut self, now: Instant) {
+        self.peers.refresh(now);
+        if self.is_running() && !self.consensus.has_writes() {
+            self.consensus.tick_timers();
+            self.transfers.expire_transfers(now, &mut self.consensus.node);
+            self.process_output(now);
+        }
+        self.update_majority(now);
+        self.update_membership(now);
+        self.update_recovery(now);
+        self.process_output(now);
+    }
+
+    pub(super) fn update_majority(&mut self, now: Instant) {
+        if self.is_leader() {
+            let voters = get_membership(&self.consensus.node.raft).voters;
+            let own = self.consensus.get_incarnation();
+            self.majority_at =
+                self.majority_at.max(self.peers.find_majority_time(now, own, &voters));
+        }
+    }
+
+    fn update_membership(&mut self, now: Instant) {
+        self.requested_members.take_if(|(_, expires_at)| *expires_at <= now);
+        if !self.is_leader() || self.consensus.node.raft.has_pending_conf() {
+            return;
+        }
+        let standings = self.peers.list_standings(now);
+        let running: Vec<_> = standings.iter().map(|standing| standing.incarnation).collect();
+        let members = self.consensus.list_members();
+        let members = self.requested_members.as_ref().map_or(&members, |(members, _)| members);
+        if let Some(membership) = plan_membership(&mut self.consensus.node.raft, members, &running)
+        {
+            self.consensus.propose_payload(Payload::Membership(membership));
+        }
+    }
+
+    pub(super) fn plan_round(
+        &self,
+        now: Instant,
+        mode: RecoveryMode,
+    ) -> Result<Round, crate::recovery::Obstacle> {
+        let others = self.peers.list_standings(now);
+        Round::plan(mode, &self.consensus.list_members(), &self.get_standing(), &others)
+    }
+
+    fn update_recovery(&mut self, now: Instant) {
+        self.recovery.round.take_if(|(_, expires_at)| *expires_at <= now);
+        if self.recovery.round.is_some() {
+            return;
+        }
+        match self.plan_round(now, RecoveryMode::Unanimous) {
+            Err(obstacle) => {
+                (self.recovery.obstacle, self.recovery.possible_since) = (Some(obstacle), None);
+            }
+            Ok(round) => {
+                self.recovery.obstacle = None;
+                let elapsed = now - *self.recovery.possible_since.get_or_insert(now);
+                if !round.has_voting_majority || elapsed > self.peers.tick * ELECTION_PRIORITY_TICKS
+                {
+                    self.start_round(now, round);
+                }
+            }
+        }
+    }
+
+    pub(super) fn start_round(&mut self, now: Instant, round: Round) {
+        self.recovery.round = Some((round, now + self.peers.tick * ROUND_TIMEOUT_TICKS));
+        self.deadlines.status = now;
+        self.complete_round(now);
+    }
+
+    /// Also repeats the proposal of an open recovery round.
+    fn broadcast_status(&mut self, now: Instant) {
+        let mut nodes = self.consensus.list_members();
+        nodes.extend(self.peers.iterate_nodes());
+        nodes.sort_unstable();
+        nodes.dedup();
+        nodes.retain(|&node| node != self.consensus.get_incarnation().get_node());
+        for node in nodes {
+            self.send_status(now, node);
+            if let Some((round, _)) = &self.recovery.round {
+                self.send_body(node, Body::Proposal(round.proposal.clone()));
+            }
+        }
+    }
+
+    pub(super) fn send_status(&mut self, now: Instant, to: NodeId) {
+        let status = Status {
+            sent_at: now,
+            echo: self.peers.create_echo(now, to),
+            standing: self.get_standing(),
+            measured_tick: self.peers.measured_tick,
+            majority_age: self.majority_at.filter(|_| self.is_leader()).map(|at| now - at),
+            promise: self.recovery.promise,
+        };
+        self.send_body(to, Body::Status(status));
+    }
+
+    /// After a failure, the next call of `process_output` schedules another attempt.
+    fn save_checkpoint(&mut self) {
+        let index = self.consensus.applied.position.index;
+        if index >= self.consensus.checkpoint_index + CHECKPOINT_INTERVAL
+            && !self.consensus.has_writes()
+            && self.storage.save_checkpoint(&self.consensus.applied.create_checkpoint()).is_ok()
+        {
+            self.consensus.checkpoint_index = index;
+        }
+    }
+
+    /// Asks near replicas first, and the leader last among equally near ones.
+    fn refill_history(&mut self, now: Instant) {
+        let can_refill = self.is_running() && self.consensus.is_voter();
+        let get_cost = |peer: &Peer| {
+            let node = peer.status.standing.get_node();
+            (peer.round_trip.as_millis() / MIN_TICK.as_millis(), self.leader() == Some(node), node)
+        };
+        let mut costs: Vec<_> =
+            self.peers.iterate_reachable(now).filter(|_| can_refill).map(get_cost).collect();
+        costs.sort_unstable();
+        let peers: Vec<NodeId> = costs.into_iter().map(|(_, _, node)| node).collect();
+        let expired_before = self.consensus.applied.group.expired_before;
+        let request = self.refill.run_step(now, self.storage.as_mut(), expired_before, &peers);
+        if let Some((peer, body)) = request {
+            self.send_body(peer, body);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! What a replica needs of its disk.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+use trackmesh_types::Cycle;
+
+use crate::{Checkpoint, Entry};
+
+/// The log is a checkpoint and the entries after it. History is the committed entries before that.
+///
+/// A write that returns `Ok` is durable. After an error the replica repeats the same call.
+pub trait Storage {
+    /// Hands over the log as it was found. Called once, first.
+    fn take_log(&mut self) -> StoredLog;
+
+    /// Stores `term`, and replaces the log from the first index of `entries` on, if there is one.
+    fn append_entries(&mut self, term: u64, entries: &[Entry]) -> io::Result<()>;
+
+    /// Notes that the stored entries up to `index` are committed. Need not be durable.
+    fn mark_committed(&mut self, index: u64);
+
+    /// Makes `checkpoint`, which is at the committed index, the start of the log.
+    fn save_checkpoint(&mut self, checkpoint: &Checkpoint) -> io::Result<()>;
+
+    /// Replaces the log with a later `checkpoint`. The committed entries become history.
+    fn install_checkpoint(&mut self, checkpoint: &Checkpoint) -> io::Result<()>;
+
+    /// Does a bounded step of checking history, and of deleting cycles before `expired_before`.
+    fn maintain_history(&mut self, expired_before: Cycle) -> HistoryProgress;
+
+    /// Returns the first committed entries that it holds within `gap`: at least one, and no more
+    /// once they reach `max_bytes`.
+    fn read_history(&mut self, gap: HistoryGap, max_bytes: usize) -> Option<HistoryChunk>;
+
+    /// Stores what `read_history` returned on another replica. Ignores a chunk that fills no gap.
+    fn write_history(&mut self, chunk: &HistoryChunk) -> io::Result<()>;
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum StorageOrigin {
+    /// This process created the storage, so no earlier incarnation of the replica exists.
+    Created,
+    /// An operator initialized it at some time. Its contents may be old.
+    Initialized,
+    /// It has no mark of initialization, as after the loss of a disk.
+    #[default]
+    Unmarked,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StoredLog {
+    pub origin: StorageOrigin,
+    pub term: u64,
+    pub checkpoint: Checkpoint,
+    pub entries: Vec<Entry>,
+    pub committed_index: u64,
+}
+
+/// The missing entries `after_index + 1..=last_index`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryGap {
+    pub after_index: u64,
+    pub last_index: u64,
+}
+
+/// Consecutive committed entries.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryChunk {
+    /// The state before `entries`. May be absent if they begin at the start of the gap.
+    pub checkpoint: Option<Checkpoint>,
+    pub entries: Vec<Entry>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct HistoryProgress {
+    /// Further steps have work to do, and may find more gaps.
+    pub is_checking: bool,
+    /// Newest first.
+    pub gaps: Vec<HistoryGap>,
+}

@@ -1,0 +1,118 @@
+//! The newest entries of the log, in memory, as the Raft library reads them.
+
+use std::collections::VecDeque;
+
+use raft::{
+    GetEntriesContext, RaftState, StorageError,
+    eraftpb::{self, EntryType},
+};
+
+use crate::{Entry, LogPosition, Payload};
+
+/// Applied entries that stay in memory. A checkpoint is about as large as ten entries, so a
+/// follower that lags by more catches up sooner from a checkpoint.
+const RETAINED_ENTRY_COUNT: u64 = 16;
+
+pub fn convert_to_raft_entry(entry: &Entry) -> eraftpb::Entry {
+    // The library delays elections and further changes while an entry of this type is unapplied.
+    let entry_type = match entry.payload {
+        Payload::Membership(_) => EntryType::EntryConfChangeV2,
+        _ => EntryType::EntryNormal,
+    };
+    let data = postcard::to_stdvec(&entry.payload).expect("a Vec can always grow").into();
+    let LogPosition { term, index } = entry.position;
+    eraftpb::Entry { entry_type, term, index, data, ..Default::default() }
+}
+
+pub fn convert_from_raft_entry(entry: &eraftpb::Entry) -> Entry {
+    // Only the entry that the library adds at the start of a term has no encoded payload.
+    let payload = postcard::from_bytes(&entry.data).unwrap_or(Payload::Empty);
+    Entry { position: LogPosition { term: entry.term, index: entry.index }, payload }
+}
+
+#[derive(Clone, Default)]
+pub struct LogWindow {
+    pub initial_state: RaftState,
+    /// The entry before `entries`.
+    start: LogPosition,
+    entries: VecDeque<eraftpb::Entry>,
+    applied_index: u64,
+}
+
+impl LogWindow {
+    pub fn reset_to(&mut self, start: LogPosition) {
+        (self.start, self.applied_index) = (start, start.index);
+        self.entries.clear();
+    }
+
+    /// Replaces the entries from the first index of `entries` on.
+    pub fn append_entries(&mut self, entries: Vec<eraftpb::Entry>) {
+        if let Some(first) = entries.first() {
+            self.entries.truncate((first.index - self.start.index - 1) as usize);
+            self.entries.extend(entries);
+        }
+    }
+
+    pub fn mark_applied(&mut self, index: u64) {
+        self.applied_index = index;
+        let is_old = |entry: &mut eraftpb::Entry| entry.index + RETAINED_ENTRY_COUNT <= index;
+        while let Some(entry) = self.entries.pop_front_if(is_old) {
+            self.start = LogPosition { term: entry.term, index: entry.index };
+        }
+    }
+
+    pub fn get_applied_index(&self) -> u64 {
+        self.applied_index
+    }
+
+    pub fn iterate_unapplied(&self) -> impl DoubleEndedIterator<Item = &eraftpb::Entry> {
+        self.entries.range((self.applied_index - self.start.index) as usize..)
+    }
+}
+
+impl raft::Storage for LogWindow {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(self.initial_state.clone())
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        let offset = low.checked_sub(self.start.index + 1).ok_or(StorageError::Compacted)?;
+        let requested = self.entries.iter().skip(offset as usize).take((high - low) as usize);
+        let mut entries = requested.cloned().collect();
+        raft::util::limit_size(&mut entries, max_size.into());
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        match index.checked_sub(self.start.index).ok_or(StorageError::Compacted)? {
+            0 => Ok(self.start.term),
+            offset => {
+                Ok(self.entries.get(offset as usize - 1).ok_or(StorageError::Unavailable)?.term)
+            }
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.start.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.start.index + self.entries.len() as u64)
+    }
+
+    /// Returns only the index. The checkpoint is attached when the message is encoded.
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<eraftpb::Snapshot> {
+        if self.applied_index == 0 {
+            return Err(StorageError::SnapshotTemporarilyUnavailable.into());
+        }
+        let mut snapshot = eraftpb::Snapshot::default();
+        snapshot.mut_metadata().index = self.applied_index;
+        Ok(snapshot)
+    }
+}
