@@ -1,6 +1,19 @@
 //! The radar, head and root roles, free of I/O.
+//!
+//! A driver feeds a [`Node`] its inputs and the time, and drains its frames and outputs. The daemon
+//! and the simulator are two such drivers.
 
-pub mod clustering;
+mod arrivals;
+mod clustering;
+mod context;
+mod head;
 mod io;
+mod merge;
+mod message;
+mod node;
+mod pictures;
+mod radar;
+mod sink;
 
 pub use io::*;
+pub use node::Node;

@@ -1,0 +1,77 @@
+//! Measures when a cycle's tracks arrive, so that deadlines follow the network's speed.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use trackmesh_types::Cycle;
+
+const SAMPLE_COUNT: usize = 7;
+
+/// Tracks the time from the start of a cycle until a given share of its tracks has arrived.
+pub struct ArrivalTimes {
+    share: f64,
+    /// The time and the running total of each arrival.
+    open_cycles: BTreeMap<Cycle, Vec<(Duration, usize)>>,
+    samples: VecDeque<Duration>,
+    median: Option<Duration>,
+}
+
+impl ArrivalTimes {
+    pub fn new(share: f64) -> Self {
+        Self { share, open_cycles: BTreeMap::new(), samples: VecDeque::new(), median: None }
+    }
+
+    pub fn record_arrival(&mut self, cycle: Cycle, elapsed: Duration, track_count: usize) {
+        let total = self.count_tracks(cycle) + track_count;
+        self.open_cycles.entry(cycle).or_default().push((elapsed, total));
+    }
+
+    pub fn count_tracks(&self, cycle: Cycle) -> usize {
+        self.open_cycles
+            .get(&cycle)
+            .and_then(|arrivals| arrivals.last())
+            .map_or(0, |&(_, total)| total)
+    }
+
+    /// Takes a sample from each cycle before `cycle`, and forgets its arrivals.
+    pub fn finish_cycles_before(&mut self, cycle: Cycle) {
+        for (_, arrivals) in self.open_cycles.extract_if(..cycle, |_, _| true) {
+            let threshold = arrivals.last().map_or(0.0, |&(_, total)| total as f64 * self.share);
+            self.samples.extend(
+                arrivals
+                    .iter()
+                    .find(|&&(_, total)| total as f64 >= threshold)
+                    .map(|&(time, _)| time),
+            );
+        }
+        self.samples.drain(..self.samples.len().saturating_sub(SAMPLE_COUNT));
+        let mut sorted = Vec::from(self.samples.clone());
+        sorted.sort_unstable();
+        // The lower median, because the first cycles of a network are its slowest.
+        self.median = sorted.get(sorted.len().saturating_sub(1) / 2).copied();
+    }
+
+    /// Returns the median over the last cycles.
+    pub fn get_typical_time(&self) -> Option<Duration> {
+        self.median
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn typical_time_ignores_stragglers_and_one_slow_cycle() {
+        let mut times = ArrivalTimes::new(0.9);
+        for (cycle, bulk_ms) in [(1, 40), (2, 700), (3, 42)] {
+            times.record_arrival(Cycle(cycle), Duration::from_millis(10), 50);
+            times.record_arrival(Cycle(cycle), Duration::from_millis(bulk_ms), 45);
+            times.record_arrival(Cycle(cycle), Duration::from_millis(900), 5);
+        }
+        times.finish_cycles_before(Cycle(4));
+        assert_eq!(times.get_typical_time(), Some(Duration::from_millis(42)));
+    }
+}

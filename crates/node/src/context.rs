@@ -1,0 +1,61 @@
+//! What every role needs while it handles one input.
+
+use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
+
+use trackmesh_mesh::{Destination, Mesh, Priority};
+use trackmesh_types::{Cycle, Instant, NodeId, Now};
+
+use crate::{Event, Output, Stage, message::Message};
+
+/// A report is worth delivering until the next cycle's report has replaced it.
+pub const REPORT_LIFETIME: Duration = Duration::from_millis(1200);
+pub const BACKGROUND_LIFETIME: Duration = Duration::from_millis(1500);
+
+pub struct Context<'a> {
+    pub id: NodeId,
+    pub now: Now,
+    pub mesh: &'a mut Mesh,
+    pub outputs: &'a mut VecDeque<Output>,
+}
+
+impl Context<'_> {
+    pub fn get_cycle(&self) -> Cycle {
+        self.mesh.network_time(self.now).to_cycle()
+    }
+
+    pub fn get_cycle_start(&self, cycle: Cycle) -> Instant {
+        self.mesh.to_instant(cycle.start_time())
+    }
+
+    /// Returns the cycles whose data is of use now. Clocks differ a little, so the next is one.
+    pub fn get_valid_cycles(&self) -> RangeInclusive<Cycle> {
+        let network_time = self.mesh.network_time(self.now);
+        network_time.to_cycle() - 2..=network_time.add_seconds(0.1).to_cycle()
+    }
+
+    pub fn is_due(&self, deadline: Instant) -> bool {
+        self.now.monotonic >= deadline
+    }
+
+    pub fn send_report(&mut self, destination: Destination, bytes: Vec<u8>) {
+        self.mesh.send(self.now, destination, Priority::Tracks, REPORT_LIFETIME, bytes);
+    }
+
+    pub fn send_in_background(&mut self, destination: Destination, message: &Message) {
+        self.mesh.send(
+            self.now,
+            destination,
+            Priority::Background,
+            BACKGROUND_LIFETIME,
+            message.encode(),
+        );
+    }
+
+    pub fn emit_event(&mut self, event: Event) {
+        self.outputs.push_back(Output::Event(event));
+    }
+
+    pub fn emit_stage(&mut self, cycle: Cycle, stage: Stage) {
+        self.emit_event(Event::Stage { cycle, stage });
+    }
+}

@@ -1,0 +1,119 @@
+//! The messages between nodes. The first byte names the kind; the frame names the format version.
+
+use serde::{Deserialize, Serialize};
+use trackmesh_fusion::{BiasStatistics, LabelUpdate, SyncRequest};
+use trackmesh_types::{BiasEstimate, BoundingBox, Cycle, NetworkTotals, NodeId, Scope};
+use trackmesh_wire::{CLUSTER_MESSAGE_TAG, CLUSTER_REPORT_TAG, RADAR_REPORT_TAG};
+
+const MESSAGE_TAG: u8 = 0xD0;
+const REPLICATION_TAG: u8 = 0xE0;
+const FORWARDED_TAG: u8 = 0xF0;
+const RETURNED_TAG: u8 = 0xF1;
+
+/// A payload, classified by its first byte.
+pub enum Payload<'a> {
+    RadarReport,
+    ClusterReport,
+    Clustering,
+    Replication(&'a [u8]),
+    /// From a replica to the leader: a payload that `origin` sent to the sink.
+    Forwarded {
+        origin: NodeId,
+        payload: &'a [u8],
+    },
+    /// From the leader to the replica that has the reverse path to `destination`.
+    Returned {
+        destination: NodeId,
+        payload: &'a [u8],
+    },
+    Message(Message),
+}
+
+impl<'a> Payload<'a> {
+    pub fn parse(bytes: &'a [u8]) -> Option<Self> {
+        let (&tag, body) = bytes.split_first()?;
+        let split_node = || {
+            body.split_first_chunk().map(|(id, payload)| (NodeId(u16::from_le_bytes(*id)), payload))
+        };
+        match tag {
+            RADAR_REPORT_TAG => Some(Self::RadarReport),
+            CLUSTER_REPORT_TAG => Some(Self::ClusterReport),
+            CLUSTER_MESSAGE_TAG => Some(Self::Clustering),
+            REPLICATION_TAG => Some(Self::Replication(body)),
+            FORWARDED_TAG => {
+                split_node().map(|(origin, payload)| Self::Forwarded { origin, payload })
+            }
+            RETURNED_TAG => {
+                split_node().map(|(destination, payload)| Self::Returned { destination, payload })
+            }
+            MESSAGE_TAG => postcard::from_bytes(body).ok().map(Self::Message),
+            _ => None,
+        }
+    }
+}
+
+/// The bytes that `wrap_forwarded` adds. Reports leave room for them, so that they stay one frame.
+pub const FORWARDING_OVERHEAD_BYTES: usize = 3;
+
+pub fn wrap_replication(bytes: &[u8]) -> Vec<u8> {
+    [&[REPLICATION_TAG], bytes].concat()
+}
+
+pub fn wrap_forwarded(origin: NodeId, payload: &[u8]) -> Vec<u8> {
+    [&[FORWARDED_TAG], &origin.0.to_le_bytes()[..], payload].concat()
+}
+
+pub fn wrap_returned(destination: NodeId, payload: &[u8]) -> Vec<u8> {
+    [&[RETURNED_TAG], &destination.0.to_le_bytes()[..], payload].concat()
+}
+
+/// The messages that are off the critical path.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Message {
+    SyncRequest(SyncRequest),
+    SyncReply(SyncReply),
+    HeadSummary(HeadSummary),
+    PictureRequest(PictureRequest),
+    PictureReply(PictureReply),
+}
+
+impl Message {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![MESSAGE_TAG]).expect("every field has a known length")
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SyncReply {
+    pub labels: LabelUpdate,
+    /// `None` until the root merge has evidence, so that the radar keeps its estimate.
+    pub bias: Option<BiasEstimate>,
+    pub totals: Option<NetworkTotals>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HeadSummary {
+    pub cycle: Cycle,
+    pub load: u32,
+    /// Sent every few cycles, since only the status page shows it.
+    pub region: Option<Vec<BoundingBox>>,
+    pub bias_statistics: Vec<BiasStatistics>,
+}
+
+/// Asks the sink for the pictures after `base`. The sink replies as soon as it has one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PictureRequest {
+    pub sequence: u64,
+    pub area: Option<BoundingBox>,
+    /// The last picture of `area` that the requester has.
+    pub base: Option<(Scope, Cycle)>,
+    /// The reply must bring the requester up to the newest picture that any client has.
+    pub needs_confirmation: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PictureReply {
+    pub request: PictureRequest,
+    /// Each is encoded against the one before it, and the first against the base or nothing.
+    pub pictures: Vec<Vec<u8>>,
+}

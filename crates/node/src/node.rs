@@ -1,0 +1,324 @@
+//! Joins the roles of one node, and dispatches its inputs to them.
+
+use std::{collections::VecDeque, time::Duration};
+
+use trackmesh_mesh::{Destination, Mesh, MeshConfig, MeshEvent, Priority, SinkOffer};
+use trackmesh_replication::Replica;
+use trackmesh_types::{
+    Frame, GeoPoint, Instant, NeighbourStatus, NodeId, NodeStatus, Now, Role, Scope,
+};
+use trackmesh_wire::decode_radar_message;
+
+use crate::{
+    Input, NodeConfig, Output,
+    clustering::Clustering,
+    context::{BACKGROUND_LIFETIME, Context},
+    head::Head,
+    message::{Message, Payload},
+    pictures::Pictures,
+    radar::Radar,
+    sink::Sink,
+};
+
+/// When, after the start of a cycle, a node next to the sink starts its background work.
+const IDLE_PHASE_START: Duration = Duration::from_millis(520);
+/// Each further hop starts this much earlier, so that relays can pass on many requests at once.
+const IDLE_PHASE_HOP_LEAD: Duration = Duration::from_millis(10);
+const MAX_LEAD_HOP_COUNT: u8 = 12;
+
+/// One radar or root replica.
+///
+/// After each `handle_input`, a driver calls `poll_transmit` and then `poll_output` until both
+/// return `None`, and sends `Input::Timeout` at `next_deadline`.
+pub struct Node {
+    id: NodeId,
+    position: Option<GeoPoint>,
+    /// The time of the last call.
+    now: Now,
+    deadline: Instant,
+    mesh: Mesh,
+    outputs: VecDeque<Output>,
+    roles: Roles,
+}
+
+struct Roles {
+    radar: Option<Radar>,
+    clustering: Clustering,
+    head: Head,
+    sink: Sink,
+    pictures: Pictures,
+    idle_phase_deadline: Instant,
+    scope: Option<Scope>,
+}
+
+impl Node {
+    pub fn new_radar(config: NodeConfig, now: Now) -> Self {
+        Self::new(config, None, now)
+    }
+
+    pub fn new_root(config: NodeConfig, replica: Replica, now: Now) -> Self {
+        Self::new(config, Some(replica), now)
+    }
+
+    fn new(config: NodeConfig, replica: Option<Replica>, now: Now) -> Self {
+        let NodeConfig { id, boot, seed, keys, radio, backbone, position, clustering, stale_limit } =
+            config;
+        let is_replica = replica.is_some();
+        let mut mesh = Mesh::new(MeshConfig { id, seed, keys, radio, backbone, is_replica }, now);
+        if let Some(position) = position {
+            mesh.set_position(position);
+        }
+        let clustering_seed =
+            seed.iter().fold(0, |hash: u64, &byte| hash.wrapping_mul(257) ^ u64::from(byte));
+        let roles = Roles {
+            radar: (!is_replica).then(|| Radar::new(boot)),
+            clustering: Clustering::new(id, clustering, clustering_seed, is_replica),
+            head: Head::new(),
+            sink: Sink::new(replica, stale_limit),
+            pictures: Pictures::new(radio.rate_bit_s),
+            idle_phase_deadline: Instant::NEVER,
+            scope: None,
+        };
+        let mut node = Self {
+            id,
+            position,
+            now,
+            deadline: now.monotonic,
+            mesh,
+            outputs: VecDeque::new(),
+            roles,
+        };
+        node.advance();
+        node
+    }
+
+    pub fn handle_input(&mut self, now: Now, input: Input) {
+        self.now = now;
+        let (mut context, roles) = self.split();
+        match input {
+            Input::Frame { interface, bytes } => context.mesh.handle_frame(now, interface, bytes),
+            Input::TrackList(list) => {
+                if let Some(radar) = &mut roles.radar {
+                    radar.handle_list(&mut context, &mut roles.clustering, list);
+                    context
+                        .mesh
+                        .set_sink_offer(SinkOffer::Candidate { rank: radar.count_tracks() });
+                }
+            }
+            Input::Timeout => {}
+            Input::Subscribe { area } => roles.pictures.subscribe(now.monotonic, area),
+            Input::Read { request_id, area } => {
+                roles.pictures.begin_read(now.monotonic, request_id, area)
+            }
+            Input::SetKeys(keys) => context.mesh.set_keys(keys),
+        }
+        if context.is_due(context.mesh.next_deadline()) {
+            context.mesh.handle_timeout(now);
+        }
+        self.advance();
+    }
+
+    /// Returns the next frame to send. `radio_queue_depth` counts the frames in the radio's queue.
+    pub fn poll_transmit(&mut self, now: Now, radio_queue_depth: usize) -> Option<Frame> {
+        self.now = now;
+        loop {
+            if let Some(frame) = self.mesh.poll_transmit(now, radio_queue_depth) {
+                return Some(frame);
+            }
+            // Looking for a next hop can turn a message into an event.
+            let event = self.mesh.poll_event()?;
+            let (mut context, roles) = self.split();
+            roles.handle_mesh_event(&mut context, event);
+            self.advance();
+        }
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        let now = self.now.monotonic;
+        // The replica syncs only now, so that its sync overlaps the replication of the entry.
+        if self.outputs.is_empty()
+            && let Some(replica) = self.roles.sink.replica_mut()
+        {
+            replica.flush_storage(now);
+            self.advance();
+        }
+        self.outputs.pop_front()
+    }
+
+    pub fn next_deadline(&self) -> Instant {
+        self.deadline.min(self.mesh.next_deadline())
+    }
+
+    /// After a change to the replica, the driver sends `Input::Timeout`.
+    pub fn replica_mut(&mut self) -> Option<&mut Replica> {
+        self.roles.sink.replica_mut()
+    }
+
+    pub fn get_status(&self, now: Now) -> NodeStatus {
+        let Roles { radar, clustering, head, sink, .. } = &self.roles;
+        let network_time = self.mesh.network_time(now);
+        let cycle = network_time.to_cycle();
+        let mut radars = sink.merge().map_or_else(Vec::new, |merge| merge.list_radars(cycle));
+        radars
+            .iter_mut()
+            .for_each(|radar| radar.duplicate_id |= self.mesh.is_duplicate_id(radar.id));
+        NodeStatus {
+            id: self.id,
+            role: if radar.is_some() { Role::Radar } else { Role::Root },
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            cycle,
+            position: radar.as_ref().and_then(Radar::get_position).or(self.position),
+            scope: self.mesh.get_sink().map(|sink| sink.scope),
+            clock_offset_ms: now.wall.seconds_since(network_time) * 1e3,
+            local_track_count: radar.as_ref().map_or(0, Radar::count_tracks),
+            head_load: head.get_load(),
+            neighbours: (self.mesh.neighbours())
+                .map(|neighbour| NeighbourStatus { id: neighbour.id, quality: neighbour.quality })
+                .collect(),
+            heads: sink
+                .merge()
+                .map_or_else(|| clustering.get_head_statuses(), |merge| merge.list_heads()),
+            radars,
+            replica: sink.replica().map(Replica::get_status),
+            counters: self.mesh.counters().map(|(name, count)| (name.to_owned(), count)).collect(),
+        }
+    }
+
+    fn split(&mut self) -> (Context<'_>, &mut Roles) {
+        let context = Context {
+            id: self.id,
+            now: self.now,
+            mesh: &mut self.mesh,
+            outputs: &mut self.outputs,
+        };
+        (context, &mut self.roles)
+    }
+
+    /// Runs the roles until no message for this node is left.
+    fn advance(&mut self) {
+        let (mut context, roles) = self.split();
+        let mut event = context.mesh.poll_event();
+        loop {
+            while let Some(current) = event {
+                roles.handle_mesh_event(&mut context, current);
+                event = context.mesh.poll_event();
+            }
+            roles.handle_timeouts(&mut context);
+            event = context.mesh.poll_event();
+            if event.is_none() {
+                break;
+            }
+        }
+        self.deadline = roles.next_deadline(&context);
+    }
+}
+
+impl Roles {
+    fn next_deadline(&self, context: &Context) -> Instant {
+        let deadlines = [
+            self.clustering.next_deadline(),
+            self.head.next_deadline(),
+            self.sink.next_deadline(context),
+            self.pictures.next_deadline(),
+        ];
+        deadlines.into_iter().fold(self.idle_phase_deadline, Instant::min)
+    }
+
+    fn handle_timeouts(&mut self, context: &mut Context) {
+        if context.is_due(self.clustering.next_deadline()) {
+            self.clustering.handle_timeout(context.now, context.mesh);
+        }
+        self.head.handle_timeout(context);
+        self.sink.advance(context, &mut self.pictures);
+        self.pictures.advance(context);
+        let scope = context.mesh.get_sink().map(|sink| sink.scope);
+        if scope.is_some() && std::mem::replace(&mut self.scope, scope) != scope {
+            // The new root merge needs this radar's sources before its next picture.
+            self.radar.iter_mut().for_each(|radar| radar.send_sync_request(context));
+        }
+        // The first test also catches a step of the network time.
+        if self.idle_phase_deadline - context.now.monotonic > Duration::from_secs(2) {
+            self.idle_phase_deadline =
+                context.get_cycle_start(context.get_cycle()) + IDLE_PHASE_START;
+        }
+        if context.is_due(self.idle_phase_deadline) {
+            self.run_idle_phase(context);
+        }
+    }
+
+    fn run_idle_phase(&mut self, context: &mut Context) {
+        let cycle = context.get_cycle();
+        self.head.handle_cycle(context, &self.clustering, cycle);
+        let totals = self.radar.as_mut().and_then(Radar::take_totals);
+        self.clustering.handle_cycle(context.now, context.mesh, cycle, totals);
+        if let Some(radar) = &mut self.radar {
+            radar.send_sync_request(context);
+        }
+        let hop_count =
+            context.mesh.get_sink().map_or(0, |sink| sink.hop_count.min(MAX_LEAD_HOP_COUNT));
+        self.idle_phase_deadline = context.get_cycle_start(cycle + 1)
+            + (IDLE_PHASE_START - IDLE_PHASE_HOP_LEAD * hop_count.into());
+    }
+
+    fn handle_mesh_event(&mut self, context: &mut Context, event: MeshEvent) {
+        match event {
+            MeshEvent::Delivered { origin, payload } => {
+                self.handle_payload(context, origin, payload)
+            }
+            // The node that is left with a radar's report combines it, so a dead head costs no cycle.
+            MeshEvent::Undeliverable { destination: Destination::Node(head), payload } => {
+                if let Ok(message) = decode_radar_message(&payload) {
+                    self.clustering.mark_unreachable(context.now, head);
+                    self.head.handle_report(context, &mut self.clustering, message);
+                }
+            }
+            MeshEvent::Undeliverable { destination: Destination::Sink, .. } => {}
+        }
+    }
+
+    fn handle_payload(&mut self, context: &mut Context, origin: NodeId, bytes: Vec<u8>) {
+        let now = context.now;
+        let Some(payload) = Payload::parse(&bytes) else { return };
+        match payload {
+            Payload::RadarReport => {
+                if let Ok(message) = decode_radar_message(&bytes) {
+                    self.head.handle_report(context, &mut self.clustering, message);
+                }
+            }
+            Payload::ClusterReport
+            | Payload::Message(Message::SyncRequest(_) | Message::HeadSummary(_)) => {
+                self.sink.handle_payload(context, origin, bytes);
+            }
+            Payload::Forwarded { origin: source, payload } => {
+                self.sink.merge_payload(context, origin, source, payload)
+            }
+            Payload::Returned { destination, payload } => {
+                let destination = Destination::Node(destination);
+                context.mesh.send(
+                    now,
+                    destination,
+                    Priority::Background,
+                    BACKGROUND_LIFETIME,
+                    payload.to_vec(),
+                );
+            }
+            Payload::Clustering => self.clustering.handle_message(now, origin, &bytes),
+            Payload::Replication(message) => {
+                if let Some(replica) = self.sink.replica_mut() {
+                    replica.handle_message(now.monotonic, origin, message);
+                }
+            }
+            Payload::Message(Message::SyncReply(reply)) => {
+                if let Some(radar) = &mut self.radar {
+                    radar.handle_sync_reply(context, reply);
+                }
+            }
+            Payload::Message(Message::PictureRequest(request)) => {
+                self.pictures.handle_request(now.monotonic, origin, request)
+            }
+            Payload::Message(Message::PictureReply(reply)) => {
+                self.pictures.handle_reply(context, &reply)
+            }
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! Brings pictures to the clients of this node, and confirms that a picture is the newest.
+
+mod server;
+mod subscriber;
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use trackmesh_types::{BoundingBox, Cycle, Instant, NodeId, Picture, Scope};
+
+use self::{server::Server, subscriber::Subscriber};
+use crate::{
+    Output,
+    context::Context,
+    message::{PictureReply, PictureRequest},
+};
+
+/// An older picture is history, such as an entry that commits after an outage, and is not served.
+const MAX_PICTURE_DELAY: Duration = Duration::from_millis(2800);
+const READ_LIFETIME: Duration = Duration::from_secs(10);
+const CONFIRMATION_RETRY_PERIOD: Duration = Duration::from_millis(250);
+
+struct Read {
+    request_id: u64,
+    token: u64,
+    expiry: Instant,
+}
+
+/// Numbers the requests for confirmation. Confirming one confirms all that began before it.
+#[derive(Default)]
+struct Tokens {
+    issued: u64,
+    requested: u64,
+    confirmed: u64,
+    retry_time: Instant,
+}
+
+impl Tokens {
+    fn issue_token(&mut self) -> u64 {
+        self.issued += 1;
+        self.issued
+    }
+}
+
+pub struct Pictures {
+    server: Server,
+    subscriber: Subscriber,
+    tokens: Tokens,
+    reads: VecDeque<Read>,
+    published: Option<(Scope, Cycle, Option<BoundingBox>)>,
+    /// The newest local picture was too old to publish, so what is published is not the newest.
+    is_behind: bool,
+}
+
+impl Pictures {
+    pub fn new(radio_rate_bit_s: f64) -> Self {
+        Self {
+            server: Server::new(radio_rate_bit_s),
+            subscriber: Subscriber::default(),
+            tokens: Tokens::default(),
+            reads: VecDeque::new(),
+            published: None,
+            is_behind: true,
+        }
+    }
+
+    pub fn next_deadline(&self) -> Instant {
+        let retry_time = if self.is_waiting_for_confirmation() {
+            self.tokens.retry_time
+        } else {
+            Instant::NEVER
+        };
+        self.subscriber.next_deadline().min(retry_time)
+    }
+
+    pub fn subscribe(&mut self, now: Instant, area: Option<BoundingBox>) {
+        self.subscriber.subscribe(now, area);
+    }
+
+    pub fn begin_read(&mut self, now: Instant, request_id: u64, area: Option<BoundingBox>) {
+        self.subscribe(now, area);
+        self.reads.push_back(Read {
+            request_id,
+            token: self.tokens.issue_token(),
+            expiry: now + READ_LIFETIME,
+        });
+    }
+
+    /// Takes a picture that this node has saved, or built as a partition root.
+    pub fn add_local_picture(&mut self, context: &mut Context, picture: Arc<Picture>) {
+        self.is_behind = !self.publish(context, picture.clone(), None);
+        if !self.is_behind {
+            self.server.add_picture(picture);
+        }
+    }
+
+    /// Returns a token if the replica should confirm its newest picture with the leader.
+    pub fn take_confirmation_request(&mut self, context: &Context) -> Option<u64> {
+        let is_due =
+            self.tokens.issued > self.tokens.requested || context.is_due(self.tokens.retry_time);
+        let is_replica_source = context
+            .mesh
+            .get_sink()
+            .is_some_and(|sink| sink.is_local && sink.scope == Scope::Global);
+        (is_due && is_replica_source && self.is_waiting_for_confirmation()).then(|| {
+            self.tokens.requested = self.tokens.issued;
+            self.tokens.retry_time = context.now.monotonic + CONFIRMATION_RETRY_PERIOD;
+            self.tokens.issued
+        })
+    }
+
+    pub fn confirm_reads(&mut self, token: u64) {
+        self.tokens.confirmed = self.tokens.confirmed.max(token);
+    }
+
+    pub fn handle_request(&mut self, now: Instant, origin: NodeId, request: PictureRequest) {
+        let token = if request.needs_confirmation { self.tokens.issue_token() } else { 0 };
+        self.server.add_request(now, origin, request, token);
+    }
+
+    pub fn handle_reply(&mut self, context: &mut Context, reply: &PictureReply) {
+        let Some((pictures, confirmed_token)) = self.subscriber.handle_reply(reply) else { return };
+        for picture in pictures {
+            self.is_behind = !self.publish(context, picture, reply.request.area);
+        }
+        self.confirm_reads(confirmed_token);
+    }
+
+    pub fn advance(&mut self, context: &mut Context) {
+        let now = context.now.monotonic;
+        self.reads.retain(|read| read.expiry > now);
+        self.server.remove_expired_requests(now);
+        if context.is_due(self.tokens.retry_time) {
+            self.tokens.requested = 0;
+            self.tokens.retry_time = now + CONFIRMATION_RETRY_PERIOD;
+        }
+        let sink = context.mesh.get_sink();
+        let unconfirmed_token =
+            self.reads.back().map(|read| read.token).filter(|&token| token > self.tokens.confirmed);
+        self.subscriber.advance(
+            context,
+            sink.filter(|sink| !sink.is_local).map(|sink| sink.scope),
+            unconfirmed_token,
+        );
+        let Some(sink) = sink else { return };
+        if self.is_behind || self.published.is_none_or(|(scope, ..)| scope != sink.scope) {
+            return;
+        }
+        // A partial picture claims nothing about other clients, so it needs no confirmation.
+        let confirmed_token = if sink.is_local && sink.scope != Scope::Global {
+            u64::MAX
+        } else {
+            self.tokens.confirmed
+        };
+        while let Some(read) = self.reads.pop_front_if(|read| read.token <= confirmed_token) {
+            context.outputs.push_back(Output::ReadReady { request_id: read.request_id });
+        }
+        if sink.is_local {
+            self.server.send_replies(context, confirmed_token);
+        }
+    }
+
+    fn is_waiting_for_confirmation(&self) -> bool {
+        let is_unconfirmed = |token: u64| token > self.tokens.confirmed;
+        self.reads.back().is_some_and(|read| is_unconfirmed(read.token))
+            || self.server.iterate_tokens().any(is_unconfirmed)
+    }
+
+    /// Hands `picture` to the clients unless they have it. Returns false if it is too old.
+    fn publish(
+        &mut self,
+        context: &mut Context,
+        picture: Arc<Picture>,
+        area: Option<BoundingBox>,
+    ) -> bool {
+        let delay_s =
+            context.mesh.network_time(context.now).seconds_since(picture.cycle.start_time());
+        if delay_s > MAX_PICTURE_DELAY.as_secs_f64() {
+            return false;
+        }
+        let is_known = self.published.is_some_and(|(scope, cycle, published_area)| {
+            scope == picture.scope
+                && (cycle > picture.cycle || (cycle == picture.cycle && published_area == area))
+        });
+        if !is_known {
+            self.published = Some((picture.scope, picture.cycle, area));
+            context.outputs.push_back(Output::Picture { picture, area });
+        }
+        true
+    }
+}

@@ -1,0 +1,109 @@
+//! Pulls pictures from the sink over the radio, for as long as a client asks for them.
+
+use std::{sync::Arc, time::Duration};
+
+use trackmesh_mesh::Destination;
+use trackmesh_types::{BoundingBox, Instant, Picture, Scope};
+use trackmesh_wire::{decode_picture, read_picture_header};
+
+use crate::{
+    context::Context,
+    message::{Message, PictureReply, PictureRequest},
+};
+
+const SUBSCRIPTION_LIFETIME: Duration = Duration::from_secs(3);
+const REQUEST_RETRY_PERIOD: Duration = Duration::from_millis(500);
+
+struct PendingRequest {
+    request: PictureRequest,
+    scope: Scope,
+    /// The reads that the reply confirms, or 0.
+    token: u64,
+    retry_time: Instant,
+}
+
+#[derive(Default)]
+pub struct Subscriber {
+    whole_picture_until: Instant,
+    area: Option<BoundingBox>,
+    area_until: Instant,
+    /// The last picture, with the area that it covers.
+    base: Option<(Arc<Picture>, Option<BoundingBox>)>,
+    pending: Option<PendingRequest>,
+}
+
+impl Subscriber {
+    pub fn next_deadline(&self) -> Instant {
+        self.pending.as_ref().map_or(Instant::NEVER, |pending| pending.retry_time)
+    }
+
+    /// One area is pulled at a time. Clients with different areas get the whole picture.
+    pub fn subscribe(&mut self, now: Instant, area: Option<BoundingBox>) {
+        if area.is_some() && (area == self.area || now >= self.area_until) {
+            (self.area, self.area_until) = (area, now + SUBSCRIPTION_LIFETIME);
+        } else {
+            self.whole_picture_until = now + SUBSCRIPTION_LIFETIME;
+        }
+    }
+
+    /// Keeps one request pending at the sink of `scope`, which is `None` if that is not remote.
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        scope: Option<Scope>,
+        unconfirmed_token: Option<u64>,
+    ) {
+        let now = context.now.monotonic;
+        let is_subscribed =
+            now < self.whole_picture_until.max(self.area_until) || unconfirmed_token.is_some();
+        let Some(scope) = scope.filter(|_| is_subscribed) else {
+            (self.pending, self.base) = (None, None);
+            return;
+        };
+        let area = self.area.filter(|_| {
+            now >= self.whole_picture_until && self.area_until > self.whole_picture_until
+        });
+        self.base.take_if(|(picture, base_area)| picture.scope != scope || *base_area != area);
+        // A read does not interrupt a transfer, nor the confirmation of an earlier read.
+        self.pending.take_if(|pending| {
+            let can_confirm =
+                unconfirmed_token.is_some() && pending.token == 0 && pending.request.base.is_some();
+            pending.scope != scope || pending.request.area != area || can_confirm
+        });
+        let pending = self.pending.get_or_insert_with(|| PendingRequest {
+            request: PictureRequest {
+                // The time is unique across restarts, unlike a counter.
+                sequence: context.mesh.network_time(context.now).0 as u64,
+                area,
+                base: self.base.as_ref().map(|(picture, _)| (picture.scope, picture.cycle)),
+                needs_confirmation: unconfirmed_token.is_some(),
+            },
+            scope,
+            token: unconfirmed_token.unwrap_or(0),
+            retry_time: now,
+        });
+        if context.is_due(pending.retry_time) {
+            pending.retry_time = now + REQUEST_RETRY_PERIOD;
+            context.send_in_background(
+                Destination::Sink,
+                &Message::PictureRequest(pending.request.clone()),
+            );
+        }
+    }
+
+    /// Returns the new pictures and the token that the reply confirms, if it answers the request.
+    pub fn handle_reply(&mut self, reply: &PictureReply) -> Option<(Vec<Arc<Picture>>, u64)> {
+        let pending =
+            self.pending.take_if(|pending| pending.request.sequence == reply.request.sequence)?;
+        let mut pictures = Vec::new();
+        for bytes in &reply.pictures {
+            let base = self.base.take().map(|(picture, _)| picture);
+            let is_delta = read_picture_header(bytes).ok()?.base_cycle.is_some();
+            let picture =
+                Arc::new(decode_picture(bytes, base.as_deref().filter(|_| is_delta)).ok()?);
+            self.base = Some((picture.clone(), pending.request.area));
+            pictures.push(picture);
+        }
+        Some((pictures, pending.token))
+    }
+}

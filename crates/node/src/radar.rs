@@ -1,0 +1,208 @@
+//! The radar role: reports each track list to the heads, and keeps its labels up to date.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rustc_hash::FxHashMap;
+use trackmesh_fusion::{LabelTable, SensorState, get_bias_prior, prepare_report};
+use trackmesh_mesh::Destination;
+use trackmesh_types::{
+    BiasEstimate, Boot, Cycle, Ecef, GeoPoint, Instant, LocalPlane, NetworkTotals, NodeId,
+    RadarHealth, RadarReport, ReportedTrack, Reporter, TrackId, TrackList,
+};
+use trackmesh_wire::encode_radar_report;
+
+use crate::{
+    Stage,
+    clustering::Clustering,
+    context::Context,
+    message::{Message, SyncReply},
+};
+
+/// A list whose time stamp has an age in this range is trusted, in seconds.
+const TRUSTED_LIST_AGES_S: std::ops::Range<f64> = -0.25..0.9;
+const FEED_TIMEOUT_CYCLES: u64 = 2;
+
+/// The part of a report that goes to one head.
+#[derive(Default)]
+struct Share {
+    tracks: Vec<ReportedTrack>,
+    ended_labels: Vec<TrackId>,
+}
+
+pub struct Radar {
+    boot: Boot,
+    labels: LabelTable,
+    bias: BiasEstimate,
+    totals: Option<NetworkTotals>,
+    last_list: Option<(Cycle, TrackList)>,
+    /// When the last untrusted list arrived, and the age of its time stamp in seconds.
+    last_untrusted_list: Option<(Instant, f64)>,
+}
+
+impl Radar {
+    pub fn new(boot: Boot) -> Self {
+        Self {
+            boot,
+            labels: LabelTable::default(),
+            bias: get_bias_prior(),
+            totals: None,
+            last_list: None,
+            last_untrusted_list: None,
+        }
+    }
+
+    pub fn get_position(&self) -> Option<GeoPoint> {
+        self.last_list.as_ref().map(|(_, list)| list.sensor_position)
+    }
+
+    pub fn count_tracks(&self) -> u32 {
+        self.last_list.as_ref().map_or(0, |(_, list)| list.tracks.len() as u32)
+    }
+
+    /// Returns the totals of the last reply, once.
+    pub fn take_totals(&mut self) -> Option<NetworkTotals> {
+        self.totals.take()
+    }
+
+    pub fn handle_list(
+        &mut self,
+        context: &mut Context,
+        clustering: &mut Clustering,
+        list: TrackList,
+    ) {
+        if !list.sensor_position.is_valid() {
+            return;
+        }
+        let Some(list_age_s) = self.find_list_age_s(context, &list) else { return };
+        let list_time = context.mesh.network_time(context.now).add_seconds(-list_age_s);
+        let cycle = list_time.add_seconds(0.5).to_cycle();
+        if self.last_list.as_ref().is_some_and(|(last_cycle, _)| *last_cycle == cycle) {
+            return;
+        }
+        context.mesh.set_position(list.sensor_position);
+        let ended_tracks = self.update_labels(cycle, &list);
+        let reporter =
+            Reporter { radar: context.id, boot: self.boot, label_version: self.labels.version() };
+        let cycle_start = list.time.add_seconds(cycle.start_time().seconds_since(list_time));
+        let report = prepare_report(&list, cycle_start, cycle, reporter, &self.bias, |number| {
+            self.labels.get_key(number)
+        });
+        send_report(context, clustering, report, &ended_tracks);
+        context.emit_stage(cycle, Stage::RadarReported);
+        self.last_list = Some((cycle, list));
+    }
+
+    /// Returns how long ago the sensor took `list`, or `None` if it may be old.
+    ///
+    /// The backlog after a pause has ages that differ from list to list. A sensor whose clock is
+    /// wrong has the same age each second, and its lists are taken to be of the current cycle.
+    fn find_list_age_s(&mut self, context: &Context, list: &TrackList) -> Option<f64> {
+        let age_s = context.now.wall.seconds_since(list.time);
+        if TRUSTED_LIST_AGES_S.contains(&age_s) {
+            return Some(age_s);
+        }
+        let (arrival, previous_age_s) =
+            self.last_untrusted_list.replace((context.now.monotonic, age_s))?;
+        let is_steady = context.now.monotonic - arrival > Duration::from_millis(500)
+            && (age_s - previous_age_s).abs() < 0.2;
+        let network_time = context.mesh.network_time(context.now);
+        is_steady.then(|| {
+            network_time.seconds_since(network_time.add_seconds(0.1).to_cycle().start_time())
+        })
+    }
+
+    /// Returns the label and the last position of each labelled track that has ended.
+    fn update_labels(&mut self, cycle: Cycle, list: &TrackList) -> Vec<(TrackId, Ecef)> {
+        let numbers = list.tracks.iter().map(|track| track.number);
+        let ended: FxHashMap<_, _> =
+            self.labels.update_numbers(cycle, numbers).into_iter().collect();
+        let previous_tracks = self.last_list.iter().flat_map(|(_, list)| &list.tracks);
+        previous_tracks
+            .filter_map(|track| Some((*ended.get(&track.number)?, track.position.to_ecef())))
+            .collect()
+    }
+
+    pub fn send_sync_request(&mut self, context: &mut Context) {
+        let Some(sink) = context.mesh.get_sink() else { return };
+        let network_time = context.mesh.network_time(context.now);
+        let cycle = network_time.to_cycle();
+        let sensor = self.last_list.as_ref().map(|(list_cycle, list)| SensorState {
+            position: list.sensor_position.into(),
+            range_m: list.sensor_range_m as u32,
+            track_count: list.tracks.len() as u32,
+            health: RadarHealth {
+                feed_ok: cycle.cycles_since(*list_cycle) < FEED_TIMEOUT_CYCLES,
+                version: [
+                    env!("CARGO_PKG_VERSION_MAJOR"),
+                    env!("CARGO_PKG_VERSION_MINOR"),
+                    env!("CARGO_PKG_VERSION_PATCH"),
+                ]
+                .map(|part| part.parse().unwrap_or(u8::MAX)),
+                key_id: context.mesh.key_id(),
+                clock_offset_ms: (context.now.wall.seconds_since(network_time) * 1e3) as i32,
+                next_hop: sink.next_hop,
+            },
+        });
+        let request = self.labels.create_request(cycle, self.boot, sensor, sink.scope);
+        context.send_in_background(Destination::Sink, &Message::SyncRequest(request));
+    }
+
+    pub fn handle_sync_reply(&mut self, context: &mut Context, reply: SyncReply) {
+        self.bias = reply.bias.unwrap_or(self.bias);
+        self.totals = reply.totals;
+        if self.labels.apply_update(&reply.labels) {
+            self.send_sync_request(context);
+        }
+    }
+}
+
+/// Returns the position of each track of `report`.
+pub fn compute_positions(report: &RadarReport) -> Vec<Ecef> {
+    let plane = LocalPlane::new(report.origin.into());
+    report.tracks.iter().map(|track| plane.unproject(track.position_m)).collect()
+}
+
+fn send_report(
+    context: &mut Context,
+    clustering: &mut Clustering,
+    mut report: RadarReport,
+    ended_tracks: &[(TrackId, Ecef)],
+) {
+    let mut positions = compute_positions(&report);
+    positions.extend(ended_tracks.iter().map(|&(_, position)| position));
+    let heads = clustering.assign_heads(
+        context.now,
+        context.mesh,
+        report.cycle,
+        report.origin.into(),
+        &positions,
+    );
+    // A radar without a head passes its tracks to the sink through its own combiner.
+    let own_id = context.id;
+    let mut heads = heads.into_iter().map(|head| head.unwrap_or(own_id));
+    let mut shares = BTreeMap::<NodeId, Share>::new();
+    for (track, head) in std::mem::take(&mut report.tracks).into_iter().zip(heads.by_ref()) {
+        shares.entry(head).or_default().tracks.push(track);
+    }
+    for (&(label, _), head) in ended_tracks.iter().zip(heads) {
+        shares.entry(head).or_default().ended_labels.push(label);
+    }
+    let max_bytes = context.mesh.max_payload_bytes();
+    let mut messages = Vec::new();
+    for (head, Share { tracks, ended_labels }) in shares {
+        let parts =
+            encode_radar_report(RadarReport { tracks, ..report.clone() }, &ended_labels, max_bytes);
+        messages.extend(parts.into_iter().map(|bytes| (head, bytes)));
+    }
+    rotate_for_cycle(&mut messages, report.cycle);
+    for (head, bytes) in messages {
+        context.send_report(Destination::Node(head), bytes);
+    }
+}
+
+/// Starts each cycle with another message, so that tracks take turns if the last ones expire.
+pub fn rotate_for_cycle<T>(messages: &mut [T], cycle: Cycle) {
+    // Multiples of the golden ratio spread evenly over any number of consecutive cycles.
+    let fraction = cycle.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 48;
+    messages.rotate_left((fraction as usize * messages.len()) >> 16);
+}

@@ -1,0 +1,257 @@
+//! The sink role: runs the root merge on the leader or a partition root, and feeds the leader from
+//! the other replicas.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use trackmesh_mesh::{Destination, Priority, SinkOffer};
+use trackmesh_replication::{Replica, ReplicaEvent};
+use trackmesh_types::{Cycle, Instant, NodeId, Picture, Scope};
+use trackmesh_wire::decode_cluster_message;
+
+use crate::{
+    Stage,
+    context::{BACKGROUND_LIFETIME, Context, REPORT_LIFETIME},
+    merge::Merge,
+    message::{Message, Payload, wrap_forwarded, wrap_replication, wrap_returned},
+    pictures::Pictures,
+};
+
+/// Bounds the reports that a replica keeps for the next leader.
+const MAX_RETAINED_COUNT: usize = 16_384;
+const REPLICATION_LIFETIME: Duration = Duration::from_secs(3);
+const HISTORY_LIFETIME: Duration = Duration::from_secs(10);
+
+/// A payload for the root merge, kept in case the leader fails before it has saved its effect.
+struct Retained {
+    expiry: Instant,
+    origin: NodeId,
+    payload: Vec<u8>,
+}
+
+pub struct Sink {
+    replica: Option<Replica>,
+    stale_limit: Duration,
+    merge: Option<Merge>,
+    /// The leader and its term, as last acted on.
+    leadership: Option<(NodeId, u64)>,
+    retained: VecDeque<Retained>,
+    /// The cycle of the last membership check.
+    members_cycle: Cycle,
+}
+
+impl Sink {
+    pub fn new(replica: Option<Replica>, stale_limit: Duration) -> Self {
+        Self {
+            replica,
+            stale_limit,
+            merge: None,
+            leadership: None,
+            retained: VecDeque::new(),
+            members_cycle: Cycle(0),
+        }
+    }
+
+    pub fn replica(&self) -> Option<&Replica> {
+        self.replica.as_ref()
+    }
+
+    pub fn replica_mut(&mut self) -> Option<&mut Replica> {
+        self.replica.as_mut()
+    }
+
+    pub fn merge(&self) -> Option<&Merge> {
+        self.merge.as_ref()
+    }
+
+    pub fn next_deadline(&self, context: &Context) -> Instant {
+        let replica_deadline = self.replica.as_ref().map_or(Instant::NEVER, Replica::next_deadline);
+        self.merge
+            .as_ref()
+            .map_or(replica_deadline, |merge| merge.next_deadline(context).min(replica_deadline))
+    }
+
+    /// Handles a payload that `origin` sent to the sink, and that reached this node by radio.
+    pub fn handle_payload(&mut self, context: &mut Context, origin: NodeId, payload: Vec<u8>) {
+        if self.merge.is_some() {
+            self.merge_payload(context, context.id, origin, &payload);
+        } else if let Some((leader, _)) = self.leadership {
+            forward_payload(context, leader, origin, &payload);
+        }
+        // A node that is about to become a partition root keeps the first reports too.
+        let now = context.now.monotonic;
+        while self.retained.front().is_some_and(|oldest| oldest.expiry <= now)
+            || self.retained.len() >= MAX_RETAINED_COUNT
+        {
+            self.retained.pop_front();
+        }
+        self.retained.push_back(Retained {
+            expiry: now + Duration::from_millis(900),
+            origin,
+            payload,
+        });
+    }
+
+    /// Gives the root merge a payload that reached the root tier at the node `entry`.
+    pub fn merge_payload(
+        &mut self,
+        context: &mut Context,
+        entry: NodeId,
+        origin: NodeId,
+        payload: &[u8],
+    ) {
+        let Some(merge) = &mut self.merge else { return };
+        match Payload::parse(payload) {
+            Some(Payload::ClusterReport) => {
+                if let Ok(message) = decode_cluster_message(payload) {
+                    merge.handle_report(context, origin, &message);
+                }
+            }
+            Some(Payload::Message(Message::HeadSummary(summary))) => {
+                merge.handle_summary(context, origin, summary)
+            }
+            Some(Payload::Message(Message::SyncRequest(request))) => {
+                let Some(reply) = merge.handle_sync_request(context, origin, &request) else {
+                    return;
+                };
+                let reply = Message::SyncReply(reply);
+                if entry == context.id {
+                    context.send_in_background(Destination::Node(origin), &reply);
+                } else {
+                    let payload = wrap_returned(origin, &reply.encode());
+                    context.mesh.send(
+                        context.now,
+                        Destination::Node(entry),
+                        Priority::Background,
+                        BACKGROUND_LIFETIME,
+                        payload,
+                    );
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Follows the state of the replica and the mesh, and closes the cycle when it is due.
+    pub fn advance(&mut self, context: &mut Context, pictures: &mut Pictures) {
+        self.drain_replica(context, pictures);
+        self.update_merge(context);
+        let Some(merge) = &mut self.merge else { return };
+        let Some(picture) = merge.handle_timeout(context) else { return };
+        context.emit_stage(picture.cycle, Stage::RootFused);
+        match self.replica.as_mut().filter(|_| picture.scope == Scope::Global) {
+            Some(replica) => {
+                if replica.propose(context.now.monotonic, picture).is_err() {
+                    // The registry is now ahead of the log. It starts again from the saved picture.
+                    self.merge = None;
+                }
+                self.drain_replica(context, pictures);
+            }
+            None => {
+                merge.release_picture(picture.cycle);
+                pictures.add_local_picture(context, picture);
+            }
+        }
+    }
+
+    fn drain_replica(&mut self, context: &mut Context, pictures: &mut Pictures) {
+        let Some(replica) = &mut self.replica else { return };
+        let now = context.now.monotonic;
+        if context.is_due(replica.next_deadline()) {
+            replica.handle_timeout(now);
+        }
+        if let Some(token) = pictures.take_confirmation_request(context) {
+            replica.request_read(now, token);
+        }
+        while let Some(event) = replica.poll_event() {
+            match event {
+                ReplicaEvent::Send { to, bytes, is_bulk } => {
+                    let (priority, lifetime) = if is_bulk {
+                        (Priority::Background, HISTORY_LIFETIME)
+                    } else {
+                        (Priority::Control, REPLICATION_LIFETIME)
+                    };
+                    context.mesh.send(
+                        context.now,
+                        Destination::Node(to),
+                        priority,
+                        lifetime,
+                        wrap_replication(&bytes),
+                    );
+                }
+                ReplicaEvent::Saved(picture) => {
+                    handle_saved_picture(context, pictures, self.merge.as_mut(), picture)
+                }
+                ReplicaEvent::ReadReady { request_id } => pictures.confirm_reads(request_id),
+            }
+        }
+        if std::mem::replace(&mut self.members_cycle, context.get_cycle()) != self.members_cycle {
+            context.mesh.set_replicas(&replica.get_status().members);
+        }
+        let rank = replica.newest_saved().map_or(0, |picture| picture.cycle.0 as u32);
+        context.mesh.set_sink_offer(if replica.has_majority(now) {
+            SinkOffer::Global
+        } else {
+            SinkOffer::Candidate { rank }
+        });
+    }
+
+    /// Starts or stops the root merge, and passes the retained payloads to a new one.
+    fn update_merge(&mut self, context: &mut Context) {
+        let local_scope =
+            context.mesh.get_sink().filter(|sink| sink.is_local).map(|sink| sink.scope);
+        let is_leader = self.replica.as_ref().is_some_and(Replica::is_leader);
+        let scope = local_scope.filter(|&scope| scope != Scope::Global || is_leader);
+        let leadership =
+            self.replica.as_ref().and_then(|replica| Some((replica.leader()?, replica.term())));
+        let leadership = leadership.filter(|&(leader, _)| leader != context.id || is_leader);
+        let has_new_leader = std::mem::replace(&mut self.leadership, leadership) != leadership;
+        let is_obsolete = |merge: &mut Merge| {
+            Some(merge.scope()) != scope || (has_new_leader && scope == Some(Scope::Global))
+        };
+        self.merge.take_if(is_obsolete);
+        let now = context.now.monotonic;
+        if let Some(scope) = scope.filter(|_| self.merge.is_none()) {
+            let saved = self.replica.as_ref().and_then(Replica::newest_saved);
+            self.merge = Some(Merge::new(context, scope, saved.as_deref(), self.stale_limit));
+            for retained in
+                std::mem::take(&mut self.retained).iter().filter(|retained| retained.expiry > now)
+            {
+                self.merge_payload(context, context.id, retained.origin, &retained.payload);
+            }
+        } else if let Some((leader, _)) =
+            leadership.filter(|_| has_new_leader && self.merge.is_none())
+        {
+            for retained in self.retained.iter().filter(|retained| retained.expiry > now) {
+                forward_payload(context, leader, retained.origin, &retained.payload);
+            }
+        }
+    }
+}
+
+fn forward_payload(context: &mut Context, leader: NodeId, origin: NodeId, payload: &[u8]) {
+    if leader == context.id {
+        return;
+    }
+    let is_report = payload.first() == Some(&trackmesh_wire::CLUSTER_REPORT_TAG);
+    let priority = if is_report { Priority::Tracks } else { Priority::Background };
+    context.mesh.send(
+        context.now,
+        Destination::Node(leader),
+        priority,
+        REPORT_LIFETIME,
+        wrap_forwarded(origin, payload),
+    );
+}
+
+fn handle_saved_picture(
+    context: &mut Context,
+    pictures: &mut Pictures,
+    merge: Option<&mut Merge>,
+    picture: Arc<Picture>,
+) {
+    if let Some(merge) = merge.filter(|merge| merge.scope() == Scope::Global) {
+        merge.release_picture(picture.cycle);
+    }
+    context.emit_stage(picture.cycle, Stage::Saved);
+    pictures.add_local_picture(context, picture);
+}
