@@ -1,0 +1,203 @@
+//! Runs radars, one head and the root merge in a closed loop, with lost messages and failovers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64;
+use trackmesh_fusion::{Combiner, LabelTable, Registry};
+use trackmesh_types::*;
+
+const FIRST_CYCLE: Cycle = Cycle(1_800_000_000);
+const ORIGIN: FixedPoint = FixedPoint { lat_e5: 6_300_000, lon_e5: 400_000 };
+const STALE_LIMIT_CYCLES: u64 = 30;
+
+/// A radar that holds stationary targets, 1 km apart, under its own track numbers.
+#[derive(Default)]
+struct Radar {
+    boot: Boot,
+    labels: LabelTable,
+    number_by_target: BTreeMap<u16, TrackNumber>,
+    is_cut_off: bool,
+}
+
+struct Network {
+    cycle: Cycle,
+    radars: Vec<Radar>,
+    registry: Registry,
+    loss: f64,
+    rng: Pcg64,
+}
+
+impl Network {
+    fn new(radar_count: usize, target_count: u16) -> Self {
+        let create_radar = |_| Radar {
+            number_by_target: (0..target_count).map(|target| (target, target)).collect(),
+            ..Radar::default()
+        };
+        Self {
+            cycle: FIRST_CYCLE,
+            radars: (0..radar_count).map(create_radar).collect(),
+            registry: Registry::new(Scope::Global, None, STALE_LIMIT_CYCLES),
+            loss: 0.0,
+            rng: Pcg64::seed_from_u64(1),
+        }
+    }
+
+    fn run_cycles(&mut self, cycle_count: usize) -> Picture {
+        (0..cycle_count).map(|_| self.run_cycle()).reduce(|_, picture| picture).unwrap()
+    }
+
+    fn run_cycle(&mut self) -> Picture {
+        self.cycle = self.cycle + 1;
+        let (cycle, scope) = (self.cycle, self.registry.scope());
+        let mut combiner = Combiner::new();
+        for (index, radar) in self.radars.iter_mut().enumerate() {
+            radar.labels.update_numbers(cycle, radar.number_by_target.values().copied());
+            if !radar.is_cut_off && !self.rng.random_bool(self.loss) {
+                combiner.add_report(create_report(NodeId(index as u16), radar, cycle));
+            }
+        }
+        self.registry.begin_cycle(cycle);
+        combiner.flush(cycle).iter().for_each(|report| self.registry.add_report(report));
+        let picture = self.registry.build_picture(cycle);
+        self.registry.prepare_next_cycle();
+        for (index, radar) in
+            self.radars.iter_mut().enumerate().filter(|(_, radar)| !radar.is_cut_off)
+        {
+            loop {
+                let request = radar.labels.create_request(cycle, radar.boot, None, scope);
+                let is_delivered = !self.rng.random_bool(self.loss);
+                let update = is_delivered
+                    .then(|| self.registry.handle_sync(NodeId(index as u16), &request, cycle));
+                let update = update.flatten().filter(|_| !self.rng.random_bool(self.loss));
+                if !update.is_some_and(|update| radar.labels.apply_update(&update)) {
+                    break;
+                }
+            }
+        }
+        picture
+    }
+
+    /// Asserts that the fresh tracks list each local track once, under the label that its radar has.
+    fn assert_consistent(&self, picture: &Picture) {
+        let fresh_tracks = picture.tracks.iter().filter(|track| !track.is_stale());
+        let actual: BTreeSet<_> = fresh_tracks
+            .flat_map(|track| {
+                track.sources.iter().map(|&source| (source, TrackKey::Labelled(track.id)))
+            })
+            .collect();
+        let expected = self.radars.iter().enumerate().flat_map(|(index, radar)| {
+            radar.number_by_target.values().map(move |&number| {
+                (
+                    Source { radar: NodeId(index as u16), boot: radar.boot, number },
+                    radar.labels.get_key(number),
+                )
+            })
+        });
+        assert_eq!(actual, expected.collect());
+    }
+}
+
+fn create_report(id: NodeId, radar: &Radar, cycle: Cycle) -> RadarReport {
+    let tracks = radar.number_by_target.iter().map(|(&target, &number)| ReportedTrack {
+        key: radar.labels.get_key(number),
+        domain: Domain::Surface,
+        position_m: [f64::from(target % 50 + 1) * 1000.0, f64::from(target / 50) * 1000.0],
+        velocity_mps: [0.0; 2],
+        altitude_m: None,
+        prediction_s: 0.0,
+        range_sigma_m: 15.0,
+        cross_range_sigma_m: 20.0,
+        velocity_sigma_mps: 1.0,
+        altitude_sigma_m: 60.0,
+    });
+    let reporter = Reporter { radar: id, boot: radar.boot, label_version: radar.labels.version() };
+    RadarReport {
+        cycle,
+        reporter,
+        origin: ORIGIN,
+        bias: BiasEstimate::default(),
+        tracks: tracks.collect(),
+    }
+}
+
+fn list_ids(picture: &Picture) -> Vec<TrackId> {
+    picture.tracks.iter().map(|track| track.id).collect()
+}
+
+#[test]
+fn a_table_larger_than_one_update_arrives_in_one_cycle() {
+    let mut network = Network::new(2, 2500);
+    let picture = network.run_cycle();
+    assert_eq!(picture.tracks.len(), 2500);
+    network.assert_consistent(&picture);
+}
+
+#[test]
+fn ids_survive_loss_track_breaks_and_failovers() {
+    let mut network = Network::new(4, 40);
+    let expected_ids = list_ids(&network.run_cycles(2));
+    network.loss = 0.2;
+    for round in 0..300 {
+        let (index, target) = (network.rng.random_range(0..4), network.rng.random_range(0..40));
+        network.radars[index].number_by_target.remove(&target);
+        let picture = network.run_cycle();
+        network.radars[index].number_by_target.insert(target, 100 + round);
+        if round % 17 == 0 {
+            network.registry = Registry::new(Scope::Global, Some(&picture), STALE_LIMIT_CYCLES);
+        }
+    }
+    network.loss = 0.0;
+    let picture = network.run_cycles(4);
+    assert_eq!(list_ids(&picture), expected_ids);
+    network.assert_consistent(&picture);
+}
+
+#[test]
+fn a_reboot_that_reuses_track_numbers_keeps_the_ids() {
+    let mut network = Network::new(1, 10);
+    let expected_ids = list_ids(&network.run_cycles(8));
+    network.radars[0].is_cut_off = true;
+    network.run_cycles(10);
+    let number_by_target = (0..10).map(|target| (target, 9 - target)).collect();
+    network.radars[0] = Radar { boot: 1, number_by_target, ..Radar::default() };
+    let picture = network.run_cycle();
+    assert_eq!(list_ids(&picture), expected_ids);
+    assert_eq!(picture.tracks[0].sources[0].number, 9);
+    network.assert_consistent(&picture);
+}
+
+#[test]
+fn a_track_is_lost_after_five_stale_cycles_and_expires_if_its_radar_is_silent() {
+    let mut network = Network::new(1, 2);
+    let ids = list_ids(&network.run_cycles(3));
+    network.radars[0].number_by_target.remove(&0);
+    assert_eq!(network.run_cycles(5).tracks[0].age_cycles, 5);
+    assert_eq!(network.run_cycle().ended, [EndedTrack { id: ids[0], reason: EndReason::Lost }]);
+    network.radars[0].is_cut_off = true;
+    assert_eq!(network.run_cycles(STALE_LIMIT_CYCLES as usize).tracks.len(), 1);
+    assert_eq!(network.run_cycle().ended, [EndedTrack { id: ids[1], reason: EndReason::Expired }]);
+    network.radars[0].is_cut_off = false;
+    let picture = network.run_cycles(3);
+    assert!(picture.tracks[0].id > ids[1]);
+    network.assert_consistent(&picture);
+}
+
+#[test]
+fn a_partition_keeps_global_ids_and_the_root_replaces_its_own() {
+    let mut network = Network::new(2, 5);
+    let saved = network.run_cycles(3);
+    let scope = Scope::Partial { root: NodeId(0), since: network.cycle };
+    network.registry = Registry::new(scope, None, STALE_LIMIT_CYCLES);
+    network.radars.iter_mut().for_each(|radar| _ = radar.number_by_target.insert(7, 70));
+    let partial = network.run_cycles(3);
+    assert_eq!(list_ids(&partial)[..5], list_ids(&saved));
+    assert!(partial.tracks[5].id.is_partial());
+    network.assert_consistent(&partial);
+
+    network.registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
+    let healed = network.run_cycles(2);
+    assert_eq!(list_ids(&healed)[..5], list_ids(&saved));
+    assert_eq!(healed.tracks[5].origin, Some(TrackOrigin::Replaces(partial.tracks[5].id)));
+    network.assert_consistent(&healed);
+}
