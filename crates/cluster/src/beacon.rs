@@ -1,5 +1,7 @@
 //! What each radar tells its one-hop neighbours, and the workload score that follows from it.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{GeoPoint, NodeId};
 
@@ -19,17 +21,24 @@ pub(crate) struct Beacon {
     pub sink_hop_count: u8,
 }
 
+impl Beacon {
+    /// Returns the score less twice the radar's own tracks, which already occupy its radio.
+    pub fn get_spare_score(&self) -> u32 {
+        self.score.saturating_sub(self.track_count.saturating_mul(2))
+    }
+}
+
 impl Payload for Beacon {
     const FORMAT: u8 = 0x01;
 }
 
 /// A neighbour that is a radar. Root replicas send no clustering beacon.
 #[derive(Clone, Copy, Debug)]
-#[expect(dead_code)]
 pub(crate) struct Peer {
     pub id: NodeId,
     pub position: GeoPoint,
     pub quality: f32,
+    pub age: Duration,
     pub beacon: Beacon,
 }
 
@@ -42,6 +51,7 @@ pub(crate) fn read_peers(network: &dyn Network) -> Vec<Peer> {
                 id: neighbour.id,
                 position: neighbour.position?,
                 quality: neighbour.quality,
+                age: neighbour.age,
                 beacon: Beacon::decode(neighbour.payload)?,
             })
         })

@@ -12,6 +12,7 @@ use trackmesh_wire::CLUSTER_MESSAGE_TAG;
 
 use crate::{
     Network,
+    balanced::BalancedPolicy,
     beacon::{Beacon, compute_score, read_peers},
     codec::Payload,
     policy::{Arrival, LocalState, Policy},
@@ -38,9 +39,8 @@ pub struct Clusterer {
     position_cycle: Cycle,
     /// The cycles in which this node was a head.
     head_cycles: Vec<Cycle>,
+    /// The local tracks that arrived since the last `handle_cycle`.
     arrivals: Vec<Arrival>,
-    /// The box around the arrivals of the last cycle.
-    arrival_bounds: Option<BoundingBox>,
 }
 
 impl Clusterer {
@@ -59,12 +59,14 @@ impl Clusterer {
                 suspects: BTreeMap::new(),
                 rng: Pcg64Mcg::seed_from_u64(seed),
             },
-            policy: Box::new(WholeRadarPolicy::new(policy)),
+            policy: match policy {
+                ClusteringPolicy::Balanced => Box::<BalancedPolicy>::default(),
+                _ => Box::new(WholeRadarPolicy::new(policy)),
+            },
             is_replica,
             position_cycle: Cycle::default(),
             head_cycles: Vec::new(),
             arrivals: Vec::new(),
-            arrival_bounds: None,
         }
     }
 
@@ -88,11 +90,10 @@ impl Clusterer {
     }
 
     /// Records local tracks that arrived at this head, its own included.
-    pub fn record_load(&mut self, cycle: Cycle, positions: &[Ecef], velocities: &[[f32; 2]]) {
-        if cycle < self.local.cycle {
-            return;
-        }
-        self.advance(self.local.now, cycle);
+    ///
+    /// Tracks that arrive after `handle_cycle` count towards the next cycle. Otherwise a congested
+    /// area would seem light, and would lose heads.
+    pub fn record_load(&mut self, positions: &[Ecef], velocities: &[[f32; 2]]) {
         let arrivals = positions.iter().zip(velocities);
         self.arrivals.extend(
             arrivals
@@ -114,9 +115,8 @@ impl Clusterer {
         // A radar whose feed is silent has no `assign_heads` call, and remains a head.
         self.record_role();
         self.local.beacon.head_load = self.is_head(cycle).then_some(self.arrivals.len() as u32);
-        self.arrival_bounds = bound_points(self.arrivals.iter().map(|arrival| arrival.position));
         self.update_beacon(network);
-        self.policy.handle_cycle(&mut self.local, network, &self.arrivals);
+        self.policy.handle_cycle(&mut self.local, network, &std::mem::take(&mut self.arrivals));
     }
 
     pub fn handle_timeout(&mut self, now: Instant, network: &mut dyn Network) {
@@ -160,15 +160,13 @@ impl Clusterer {
 
     /// Returns boxes whose union covers the tracks of this head.
     pub fn get_own_region(&self) -> Vec<BoundingBox> {
-        let region = self.policy.get_own_region(&self.local);
-        region.unwrap_or_else(|| self.arrival_bounds.into_iter().collect())
+        self.policy.get_own_region()
     }
 
     fn advance(&mut self, now: Instant, cycle: Cycle) {
         self.local.now = now;
         if cycle != self.local.cycle {
             self.local.cycle = cycle;
-            self.arrivals.clear();
             self.head_cycles.retain(|&past| past <= cycle && past + HISTORY_CYCLES >= cycle);
         }
     }
@@ -204,20 +202,4 @@ impl Clusterer {
             network.set_beacon_payload(local.beacon.encode());
         }
     }
-}
-
-/// Returns the smallest box around `points`, which must span less than 180° of longitude.
-pub(crate) fn bound_points(points: impl Iterator<Item = Ecef>) -> Option<BoundingBox> {
-    let wrap = |lon_deg: f64| (lon_deg + 180.0).rem_euclid(360.0) - 180.0;
-    let mut points = points.map(Ecef::to_geo_point);
-    let first = points.next()?;
-    let (mut south_deg, mut north_deg, mut west, mut east) =
-        (first.lat_deg, first.lat_deg, 0.0f64, 0.0f64);
-    for point in points {
-        let offset_deg = wrap(point.lon_deg - first.lon_deg);
-        (west, east) = (west.min(offset_deg), east.max(offset_deg));
-        (south_deg, north_deg) = (south_deg.min(point.lat_deg), north_deg.max(point.lat_deg));
-    }
-    let (west_deg, east_deg) = (wrap(first.lon_deg + west), wrap(first.lon_deg + east));
-    Some(BoundingBox { west_deg, south_deg, east_deg, north_deg })
 }

@@ -16,6 +16,11 @@ pub(crate) trait Payload: Serialize + DeserializeOwned {
         postcard::to_extend(self, vec![Self::FORMAT]).expect("a Vec accepts any number of bytes")
     }
 
+    /// Returns the encoding behind the tag by which a node recognizes a clustering message.
+    fn encode_message(&self) -> Vec<u8> {
+        [vec![trackmesh_wire::CLUSTER_MESSAGE_TAG], self.encode()].concat()
+    }
+
     fn decode(bytes: &[u8]) -> Option<Self> {
         let body = bytes.strip_prefix(&[Self::FORMAT])?;
         postcard::from_bytes(body).ok().filter(Self::is_valid)

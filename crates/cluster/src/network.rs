@@ -25,6 +25,8 @@ pub struct Neighbour<'a> {
     pub position: Option<GeoPoint>,
     /// The smoothed probability that a frame and its acknowledgement both arrive.
     pub quality: f32,
+    /// The time since the neighbour was last heard.
+    pub age: Duration,
     pub payload: &'a [u8],
 }
 
@@ -47,7 +49,5 @@ pub struct KnownAdvertisement<'a> {
     pub origin: NodeId,
     pub payload: &'a [u8],
     pub hop_count: u8,
-    /// The time since the origin was last known to run.
-    pub age: Duration,
     pub is_reachable: bool,
 }

@@ -34,6 +34,13 @@ impl LocalState {
         self.suspects.get(&head).is_some_and(|&until| self.now < until)
     }
 
+    /// Returns the distance to the farthest neighbour, or the sensor range if that is longer.
+    pub fn estimate_hop_length_m(&self) -> f64 {
+        let origin = self.position.unwrap_or_default().to_ecef();
+        let distances = self.peers.iter().map(|peer| peer.position.to_ecef().distance_m(origin));
+        distances.fold(self.sensor_range_m.max(1000.0), f64::max)
+    }
+
     pub fn find_peer(&self, id: NodeId) -> Option<&Peer> {
         self.peers.iter().find(|peer| peer.id == id)
     }
@@ -41,7 +48,6 @@ impl LocalState {
 
 /// A local track that arrived at this head.
 #[derive(Clone, Copy, Debug)]
-#[expect(dead_code)]
 pub(crate) struct Arrival {
     pub position: Ecef,
     /// East and north.
@@ -67,7 +73,7 @@ pub(crate) trait Policy: Send {
     fn assign_heads(
         &mut self,
         local: &mut LocalState,
-        network: &dyn Network,
+        network: &mut dyn Network,
         positions: &[Ecef],
     ) -> Vec<Option<NodeId>>;
 
@@ -75,6 +81,5 @@ pub(crate) trait Policy: Send {
 
     fn get_head_statuses(&self, local: &LocalState) -> Vec<HeadStatus>;
 
-    /// Returns the region that this head owns, or `None` if it takes whole radars.
-    fn get_own_region(&self, local: &LocalState) -> Option<Vec<BoundingBox>>;
+    fn get_own_region(&self) -> Vec<BoundingBox>;
 }

@@ -58,8 +58,8 @@ impl Clustering {
         self.clusterer.assign_heads(now.monotonic, network, cycle, radar, positions)
     }
 
-    pub fn record_load(&mut self, cycle: Cycle, positions: &[Ecef], velocities: &[[f32; 2]]) {
-        self.clusterer.record_load(cycle, positions, velocities);
+    pub fn record_load(&mut self, _cycle: Cycle, positions: &[Ecef], velocities: &[[f32; 2]]) {
+        self.clusterer.record_load(positions, velocities);
     }
 
     pub fn mark_unreachable(&mut self, now: Now, head: NodeId) {
@@ -92,6 +92,7 @@ impl Network for MeshNetwork<'_> {
                 id: neighbour.id,
                 position: neighbour.position,
                 quality: neighbour.quality,
+                age: Duration::ZERO,
                 payload: neighbour.payload,
             })
             .collect()
@@ -104,7 +105,6 @@ impl Network for MeshNetwork<'_> {
                 origin: known.origin,
                 payload: known.payload,
                 hop_count: known.hop_count,
-                age: known.age,
                 is_reachable: known.is_reachable,
             })
             .collect()

@@ -24,6 +24,10 @@ pub enum ClusteringPolicy {
     NuFtg,
     /// The same election, after which a radar joins the least loaded head.
     NuFtgLeastLoaded,
+    /// `NuFtg`, with overloaded clusters split by position. Radars are fewer hops from their heads
+    /// than under `Balanced`, but light heads break the `balance` promise and the root takes in
+    /// more tracks. Use it only for comparison (`journal/clustering-regions-or-splitting.md`).
+    NuFtgSplit,
     Heed,
     Leach,
 }

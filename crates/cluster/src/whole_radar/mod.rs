@@ -2,6 +2,7 @@
 
 mod heed;
 mod leach;
+mod split;
 
 use std::time::Duration;
 
@@ -9,11 +10,15 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{BoundingBox, ClusteringPolicy, Ecef, GeoPoint, HeadStatus, Instant, NodeId};
 
-use self::heed::{Announcement, Election, Outcome};
+use self::{
+    heed::{Announcement, Election, Outcome},
+    split::{Split, Splitter},
+};
 use crate::{
     Advertisement, Network,
     codec::Payload,
     policy::{Arrival, LocalState, Policy},
+    region::{RangeTable, bound_points},
 };
 
 const ITERATION_INTERVAL: Duration = Duration::from_millis(100);
@@ -42,10 +47,15 @@ struct HeadAdvertisement {
     announcement: Option<Announcement>,
     /// Under LEACH, where the head was when it was elected.
     position: Option<GeoPoint>,
+    split: Option<Split>,
 }
 
 impl Payload for HeadAdvertisement {
     const FORMAT: u8 = 0x02;
+
+    fn is_valid(&self) -> bool {
+        self.split.iter().all(Split::is_valid)
+    }
 }
 
 pub(crate) struct WholeRadarPolicy {
@@ -58,9 +68,12 @@ pub(crate) struct WholeRadarPolicy {
     election: Option<Election>,
     next_iteration: Instant,
     rotation: leach::Rotation,
+    splitter: Splitter,
     round: Option<u64>,
     uncovered_cycles: u32,
     contended_cycles: u32,
+    /// The box around the arrivals of the last cycle.
+    region: Option<BoundingBox>,
 }
 
 impl WholeRadarPolicy {
@@ -74,10 +87,17 @@ impl WholeRadarPolicy {
             election: None,
             next_iteration: Instant::NEVER,
             rotation: leach::Rotation::default(),
+            splitter: Splitter::default(),
             round: None,
             uncovered_cycles: 0,
             contended_cycles: 0,
+            region: None,
         }
+    }
+
+    /// Returns whether this node takes tracks, as an elected head or as the helper of one.
+    fn is_serving(&self) -> bool {
+        self.is_head || self.splitter.helped.is_some()
     }
 
     fn start_election(&mut self, local: &LocalState) {
@@ -96,9 +116,10 @@ impl WholeRadarPolicy {
     }
 
     /// Resigns if a neighbouring head has had a higher score for `CONTENTION_CYCLES`.
-    fn resolve_contention(&mut self, local: &LocalState) {
+    fn resolve_contention(&mut self, local: &LocalState, network: &dyn Network) {
+        let heads = read_advertisements(network);
         let is_contended = local.peers.iter().any(|peer| {
-            peer.beacon.head_load.is_some()
+            heads.iter().any(|(id, advertisement)| *id == peer.id && advertisement.is_head)
                 && peer.quality >= CONTENTION_QUALITY
                 && (peer.beacon.score, peer.id) > (local.beacon.score, local.id)
         });
@@ -116,9 +137,10 @@ impl WholeRadarPolicy {
             round: self.round.unwrap_or(0) as u8,
             announcement,
             position: self.elected_position,
+            split: self.splitter.split.clone().filter(|split| split.table.get_head_count() > 1),
         };
         let is_leach = self.policy == ClusteringPolicy::Leach;
-        network.set_advertisement((self.is_head || announcement.is_some()).then(|| {
+        network.set_advertisement((self.is_serving() || announcement.is_some()).then(|| {
             Advertisement {
                 payload: payload.encode(),
                 hop_limit: if is_leach { LEACH_HOP_LIMIT } else { NEIGHBOUR_HOP_LIMIT },
@@ -174,7 +196,16 @@ fn find_nearest_head(local: &LocalState, network: &dyn Network) -> Option<NodeId
 }
 
 impl Policy for WholeRadarPolicy {
-    fn handle_cycle(&mut self, local: &mut LocalState, network: &mut dyn Network, _: &[Arrival]) {
+    fn handle_cycle(
+        &mut self,
+        local: &mut LocalState,
+        network: &mut dyn Network,
+        arrivals: &[Arrival],
+    ) {
+        self.region = bound_points(arrivals.iter().map(|arrival| arrival.position));
+        if self.policy == ClusteringPolicy::NuFtgSplit {
+            self.splitter.handle_cycle(local, network, self.is_head, arrivals);
+        }
         if local.position.is_none() || self.election.is_some() {
             return;
         }
@@ -196,13 +227,19 @@ impl Policy for WholeRadarPolicy {
             }
             ClusteringPolicy::Heed => {}
             _ if needs_head => self.start_election(local),
-            _ => self.resolve_contention(local),
+            _ => self.resolve_contention(local, network),
         }
         self.advertise(network);
     }
 
     fn handle_timeout(&mut self, local: &mut LocalState, network: &mut dyn Network) {
-        let Some(election) = &mut self.election else { return };
+        if self.splitter.revision_time.take_if(|time| local.now >= *time).is_some() {
+            let byte_count = network.get_max_advertisement_bytes();
+            self.splitter.revise_split(local, RangeTable::compute_capacity(byte_count));
+            self.advertise(network);
+        }
+        let is_due = local.now >= self.next_iteration;
+        let Some(election) = self.election.as_mut().filter(|_| is_due) else { return };
         let round = self.round.unwrap_or(0) as u8;
         let heard: Vec<_> = read_advertisements(network)
             .into_iter()
@@ -220,24 +257,44 @@ impl Policy for WholeRadarPolicy {
         self.advertise(network);
     }
 
-    fn handle_message(&mut self, _: &LocalState, _: NodeId, _: &[u8]) {}
+    fn handle_message(&mut self, _: &LocalState, origin: NodeId, body: &[u8]) {
+        self.splitter.handle_message(origin, body);
+    }
 
     fn get_deadline(&self) -> Instant {
-        self.next_iteration
+        self.next_iteration.min(self.splitter.revision_time.unwrap_or(Instant::NEVER))
     }
 
     fn assign_heads(
         &mut self,
         local: &mut LocalState,
-        network: &dyn Network,
+        network: &mut dyn Network,
         positions: &[Ecef],
     ) -> Vec<Option<NodeId>> {
         self.head = if self.is_head { Some(local.id) } else { self.choose_head(local, network) };
-        vec![self.head.or_else(|| find_nearest_head(local, network)); positions.len()]
+        let head = self.head.or_else(|| find_nearest_head(local, network));
+        if self.policy != ClusteringPolicy::NuFtgSplit {
+            return vec![head; positions.len()];
+        }
+        let advertisements = read_advertisements(network);
+        let mut splits = (advertisements.iter())
+            .filter_map(|(id, advertisement)| Some((*id, advertisement.split.as_ref()?)));
+        let helped = splits.clone().find(|(_, split)| split.table.has_head(local.id));
+        self.splitter.helped = helped.map(|(id, split)| (id, split.clone()));
+        self.advertise(network);
+        let own_split = self.splitter.split.as_ref().filter(|_| self.is_head);
+        let split = own_split.or(splits.find(|(id, _)| Some(*id) == head).map(|(_, split)| split));
+        let is_usable = |helper: &NodeId| {
+            let is_advertised = advertisements.iter().any(|(id, _)| id == helper);
+            *helper == local.id || (is_advertised && !local.is_suspect(*helper))
+        };
+        split.map_or(vec![head; positions.len()], |split| {
+            split.route_tracks(positions).map(|helper| helper.filter(is_usable).or(head)).collect()
+        })
     }
 
     fn is_head(&self, _: &LocalState) -> bool {
-        self.is_head
+        self.is_serving()
     }
 
     fn get_head_statuses(&self, local: &LocalState) -> Vec<HeadStatus> {
@@ -250,7 +307,7 @@ impl Policy for WholeRadarPolicy {
             .collect()
     }
 
-    fn get_own_region(&self, _: &LocalState) -> Option<Vec<BoundingBox>> {
-        None
+    fn get_own_region(&self) -> Vec<BoundingBox> {
+        self.region.into_iter().collect()
     }
 }

@@ -1,0 +1,249 @@
+//! The duties of the one head in each zone that cuts its ranges.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use trackmesh_types::NodeId;
+
+use super::{
+    LEAD_CYCLES, MAX_SEARCH_HOPS, SETTLING_CYCLES,
+    coverage::{Coverage, STARVED_LOAD},
+    messages::{MessageBody, Phase, ZoneRecord},
+    sizing::{Sizing, compute_ideal_count, is_upset},
+    view::{View, Zone},
+};
+use crate::{
+    policy::LocalState,
+    region::{
+        Candidate, LoadProfile, LoadReport, LoadTarget, RangeTable, compute_distance, select_heads,
+    },
+};
+
+/// An end takes one cycle more than a cut. In it, the neighbouring zones cut for the added load.
+const END_LEAD_CYCLES: u64 = LEAD_CYCLES + 1;
+/// A head whose report is missing in this many successive cycles is replaced.
+const DEAD_CYCLES: u32 = 3;
+/// The ranges are cut anew when one exceeds both of these multiples: of the zone's mean head load,
+/// and of the network's.
+const ZONE_TOLERANCE: f64 = 1.05;
+const NETWORK_TOLERANCE: f64 = 1.18;
+/// The advertised load is updated when the measured load differs from it by this factor.
+const LOAD_UPDATE_RATIO: f64 = 1.3;
+/// A zone with fewer nominal loads than this ends, if a heavier zone can take its area. A whole
+/// number of heads cannot carry so little at an even load.
+const SETTLING_MIN_LOAD: f64 = 2.4;
+const SETTLED_MIN_LOAD: f64 = 1.6;
+/// A zone that can fill one head does not end in favour of a zone farther away than this.
+const MAX_HEIR_HOPS: u8 = 8;
+/// A settled zone ends only after it has been too light for this many cycles.
+const LIGHT_CYCLES: u32 = 3;
+const MAX_REPORT_COUNT: usize = 512;
+/// How many hops nearer to a range another radar must be to replace a working head.
+const SETTLING_INCUMBENCY: f64 = 0.4;
+const SETTLED_INCUMBENCY: f64 = 2.5;
+/// The cost of a radar in another zone, which that zone may be recruiting in the same cycle.
+const FOREIGN_COST: f64 = 3.0;
+
+/// What a coordinator knows besides its own state.
+pub(super) struct Context<'a> {
+    pub local: &'a LocalState,
+    pub view: &'a View,
+    pub zone: &'a Zone,
+    pub target: &'a LoadTarget,
+    pub max_head_count: usize,
+}
+
+pub(super) struct Coordinator {
+    /// The newest report of each head, those of neighbouring zones included.
+    reports: BTreeMap<NodeId, LoadReport>,
+    /// For each head whose report is missing, the number of successive cycles.
+    missed_cycles: BTreeMap<NodeId, u32>,
+    /// The table under which the reports of the last cycle were made.
+    reported_table: Option<RangeTable>,
+    sizing: Sizing,
+    light_cycles: u32,
+    coverage: Coverage,
+}
+
+impl Coordinator {
+    /// `predecessor` is a coordinator that fell silent, and counts as a dead head unless it reports.
+    pub fn new(record: &ZoneRecord, predecessor: Option<NodeId>) -> Self {
+        Self {
+            reports: BTreeMap::new(),
+            missed_cycles: predecessor.map(|id| (id, DEAD_CYCLES)).into_iter().collect(),
+            reported_table: None,
+            sizing: Sizing::default(),
+            light_cycles: 0,
+            coverage: Coverage::new(record.hop_limit),
+        }
+    }
+
+    pub fn handle_message(&mut self, origin: NodeId, body: MessageBody) {
+        match body {
+            MessageBody::Load(report) if self.reports.len() < MAX_REPORT_COUNT => {
+                self.reports.insert(origin, report);
+            }
+            MessageBody::Load(_) => {}
+            MessageBody::Coverage { hop_limit, sensor_range_km } => {
+                self.coverage.add_request(hop_limit, sensor_range_km);
+            }
+        }
+    }
+
+    /// Returns the record to advertise, after the reports of this cycle have arrived.
+    pub fn revise_record(&mut self, context: &Context) -> ZoneRecord {
+        let mut record = context.zone.record.clone();
+        let cycle = context.local.cycle;
+        let is_unmeasured = record.phase == Phase::Founded && cycle <= record.effective_cycle;
+        if record.is_ending() || is_unmeasured {
+            return record;
+        }
+        self.coverage.revise_record(context, &mut record);
+        let owners = context.view.get_owning_zones(cycle, context.target.get_nominal_load());
+        if owners.iter().all(|zone| zone.record.site != record.site) {
+            record.end(cycle + END_LEAD_CYCLES);
+        } else if self.review_reports(context) {
+            self.revise_table(context, &mut record);
+        }
+        record
+    }
+
+    /// Counts missing reports and drops old ones. Returns whether the rest describe the zone.
+    fn review_reports(&mut self, context: &Context) -> bool {
+        let cycle = context.local.cycle;
+        let table = context.zone.get_table(cycle);
+        // The last report of a head stands in for a missing one, unless the ranges have changed much.
+        let is_settled = cycle >= context.zone.record.settled_cycle + LEAD_CYCLES;
+        let is_unchanged = self.reported_table.replace(table.clone()).is_some_and(|previous| {
+            previous == *table || (is_settled && previous.get_heads().eq(table.get_heads()))
+        });
+        self.reports.retain(|&head, report| {
+            report.cycle == cycle
+                || (is_unchanged && report.cycle + 1 == cycle && table.has_head(head))
+        });
+        let is_missing = |head: &NodeId| self.reports.get(head).is_none_or(|r| r.cycle != cycle);
+        self.missed_cycles = (table.get_heads().filter(is_missing))
+            .map(|head| (head, self.missed_cycles.get(&head).map_or(1, |n| n.saturating_add(1))))
+            .collect();
+        let is_accounted = |head| self.reports.contains_key(&head) || self.is_dead(head);
+        // Waiting for an undecided head ends when another is dead or the mean load is exceeded.
+        let reported_load: f64 = self.reports.values().map(|report| f64::from(report.load)).sum();
+        let capacity = context.target.get_mean_load().unwrap_or(f64::INFINITY)
+            * context.zone.record.table.get_head_count() as f64;
+        !self.reports.is_empty()
+            && (table.get_heads().all(is_accounted) || reported_load > 1.5 * capacity)
+    }
+
+    fn is_dead(&self, head: NodeId) -> bool {
+        self.missed_cycles.get(&head).is_some_and(|&count| count >= DEAD_CYCLES)
+    }
+
+    fn revise_table(&mut self, context: &Context, record: &mut ZoneRecord) {
+        let Some(mean_load) = context.target.get_mean_load() else { return };
+        let cycle = context.local.cycle;
+        let reports: Vec<_> = self.reports.values().collect();
+        let kept_grid = (record.phase != Phase::Founded).then_some(record.table.grid);
+        let profile = LoadProfile::new(&reports, kept_grid);
+        let load = profile.get_load();
+        if record.phase == Phase::Founded
+            || is_upset(load / mean_load, record.table.get_head_count())
+        {
+            record.settled_cycle = cycle + SETTLING_CYCLES;
+        }
+        let is_settling = cycle < record.settled_cycle;
+        if self.should_end(context, load, is_settling) {
+            record.end(cycle + END_LEAD_CYCLES);
+            return;
+        }
+        let head_count = if is_settling {
+            compute_ideal_count(load / mean_load)
+        } else {
+            self.sizing.adjust_count(load / mean_load, record.table.get_head_count())
+        };
+        let candidates = self.list_candidates(context, is_settling);
+        let head_count = head_count.min(candidates.len()).min(context.max_head_count);
+        if head_count == 0 {
+            return;
+        }
+        let boundaries = profile.cut(head_count);
+        let vacancies = profile.describe_ranges(&boundaries, &record.table);
+        let hop_length_m = context.local.estimate_hop_length_m();
+        let heads = select_heads(&vacancies, &candidates, hop_length_m, mean_load);
+
+        let max_load =
+            (ZONE_TOLERANCE * load / head_count as f64).max(NETWORK_TOLERANCE * mean_load);
+        let is_recut = profile.compute_peak_load(&record.table) > max_load
+            || BTreeSet::from_iter(heads.iter().copied()) != record.table.get_heads().collect();
+        if is_recut {
+            record.table = RangeTable::new(profile.get_grid(), &heads, &boundaries);
+            record.effective_cycle = cycle + LEAD_CYCLES;
+            record.coordinator = choose_coordinator(context, &record.table, &candidates);
+        }
+        let load_ratio = (load + 1.0) / (f64::from(record.load) + 1.0);
+        let is_outdated = load_ratio.max(1.0 / load_ratio) > LOAD_UPDATE_RATIO;
+        if is_recut || is_outdated || record.phase != Phase::Measured {
+            (record.load, record.phase) = (load as u32, Phase::Measured);
+        }
+    }
+
+    fn should_end(&mut self, context: &Context, load: f64, is_settling: bool) -> bool {
+        let min_load = if is_settling { SETTLING_MIN_LOAD } else { SETTLED_MIN_LOAD };
+        let nominal_load = context.target.get_nominal_load().unwrap_or(0.0);
+        let is_light = load < min_load * nominal_load;
+        let max_hop_count =
+            if load < STARVED_LOAD * nominal_load { MAX_SEARCH_HOPS } else { MAX_HEIR_HOPS };
+        self.light_cycles = if is_light { self.light_cycles.saturating_add(1) } else { 0 };
+        // Both sides compare advertised loads, so two zones never end in favour of each other.
+        let record = &context.zone.record;
+        let rank = (record.load.max(load as u32), record.site);
+        let mut others = context.view.get_other_zones(record.site);
+        self.light_cycles >= if is_settling { 1 } else { LIGHT_CYCLES }
+            && others.any(|other| {
+                other.hop_count <= max_hop_count && (other.record.load, other.record.site) > rank
+            })
+    }
+
+    /// Returns the nominated radars that no other zone has a better claim to, each with a cost.
+    fn list_candidates(&self, context: &Context, is_settling: bool) -> Vec<(Candidate, f64)> {
+        let Context { zone, view, .. } = context;
+        let others = view.get_other_zones(zone.record.site);
+        let incumbency = if is_settling { SETTLING_INCUMBENCY } else { SETTLED_INCUMBENCY };
+        let get_cost = |candidate: &Candidate| {
+            let id = candidate.id;
+            let is_incumbent = zone.record.table.has_head(id);
+            let is_taken = others.clone().any(|other| {
+                let has_priority = other.record.coordinator == id
+                    || (other.record.site > zone.record.site && zone.record.coordinator != id);
+                other.record.table.has_head(id) && (has_priority || !is_incumbent)
+            });
+            let position = zone.plane.unproject(candidate.get_position());
+            let get_distance = |zone: &Zone| zone.site_ecef.distance_m(position);
+            let is_foreign = others.clone().any(|other| get_distance(other) < get_distance(zone));
+            match (is_taken || self.is_dead(id), is_incumbent) {
+                (true, _) => None,
+                (false, true) => Some(-incumbency),
+                (false, false) if is_foreign => Some(FOREIGN_COST),
+                // A head of a zone that is ending.
+                (false, false) if candidate.beacon.head_load.is_some() => Some(-incumbency / 2.0),
+                (false, false) => Some(0.0),
+            }
+        };
+        let nominated = self.reports.values().flat_map(|report| &report.candidates);
+        let unique: BTreeMap<_, _> =
+            nominated.map(|candidate| (candidate.id, *candidate)).collect();
+        unique.into_values().filter_map(|c| Some((c, get_cost(&c)?))).collect()
+    }
+}
+
+/// Keeps this node as long as it is a head, and otherwise names the most central head.
+fn choose_coordinator(
+    context: &Context,
+    table: &RangeTable,
+    candidates: &[(Candidate, f64)],
+) -> NodeId {
+    let own_id = context.local.id;
+    let get_rank = |head: &Candidate| {
+        (head.id != own_id, compute_distance(head.get_position(), table.grid.get_centre()) as u64)
+    };
+    let heads = candidates.iter().map(|(candidate, _)| candidate).filter(|c| table.has_head(c.id));
+    heads.min_by_key(|head| get_rank(head)).map_or(own_id, |head| head.id)
+}

@@ -1,0 +1,82 @@
+//! How far the record of a zone must spread.
+
+use std::collections::VecDeque;
+
+use super::{
+    BASE_HOP_LIMIT, MAX_SEARCH_HOPS,
+    coordinator::Context,
+    messages::{Phase, ZoneRecord},
+    view::Zone,
+};
+
+/// A radar that needs more than `BASE_HOP_LIMIT` repeats its request at this interval.
+pub(super) const REQUEST_INTERVAL_CYCLES: u64 = 5;
+/// The hop limit is the largest that was needed within this many cycles.
+const MEMORY_CYCLES: usize = 3 * REQUEST_INTERVAL_CYCLES as usize;
+const MAX_HOP_LIMIT: u8 = 96;
+/// A zone with fewer nominal loads than this cannot fill even one head.
+pub(super) const STARVED_LOAD: f64 = 0.7;
+/// A zone takes over area from an ending one if no other is nearer to it by this factor.
+const HEIR_DISTANCE_RATIO: f64 = 1.5;
+
+pub(super) struct Coverage {
+    requested_hop_limit: u8,
+    requested_sensor_range_km: u16,
+    needed_hop_limits: VecDeque<u8>,
+}
+
+impl Coverage {
+    pub fn new(hop_limit: u8) -> Self {
+        Self {
+            requested_hop_limit: hop_limit,
+            requested_sensor_range_km: 0,
+            needed_hop_limits: VecDeque::new(),
+        }
+    }
+
+    pub fn add_request(&mut self, hop_limit: u8, sensor_range_km: u16) {
+        self.requested_hop_limit = self.requested_hop_limit.max(hop_limit);
+        self.requested_sensor_range_km = self.requested_sensor_range_km.max(sensor_range_km);
+    }
+
+    pub fn revise_record(&mut self, context: &Context, record: &mut ZoneRecord) {
+        let requested = std::mem::take(&mut self.requested_hop_limit);
+        if self.needed_hop_limits.len() == MEMORY_CYCLES {
+            self.needed_hop_limits.pop_front();
+        }
+        self.needed_hop_limits.push_back(requested.max(compute_neighbour_need(context)));
+        let needed = self.needed_hop_limits.iter().copied().fold(BASE_HOP_LIMIT, u8::max);
+        // Each change is flooded, so one spare hop is kept.
+        if record.hop_limit != needed.saturating_add(1) {
+            record.hop_limit = needed.min(MAX_HOP_LIMIT);
+        }
+        record.sensor_range_km = record.sensor_range_km.max(self.requested_sensor_range_km);
+    }
+}
+
+/// Returns the hop limit with which this zone can take over the areas of lighter ones.
+fn compute_neighbour_need(context: &Context) -> u8 {
+    let own = &context.zone.record;
+    let nominal_load = context.target.get_nominal_load().unwrap_or(0.0);
+    let is_starved = |record: &ZoneRecord| {
+        record.phase == Phase::Measured && f64::from(record.load) < STARVED_LOAD * nominal_load
+    };
+    let mut others = context.view.get_zones().filter(|zone| zone.record.site != own.site);
+    let ending = others.clone().filter(|zone| zone.record.is_ending() && is_heir(context, zone));
+    let get_radius = |zone: &Zone| zone.record.hop_limit.saturating_sub(BASE_HOP_LIMIT / 2);
+    let needed = ending.map(|zone| zone.hop_count.saturating_add(get_radius(zone))).max();
+    // Starved zones and their neighbours search outwards until they hear each other. Doubling
+    // crosses a long and nearly empty area in a few cycles.
+    let is_searching = is_starved(own) || others.any(|zone| is_starved(&zone.record));
+    let doubled =
+        if is_searching { own.hop_limit.saturating_mul(2).min(MAX_SEARCH_HOPS) } else { 0 };
+    needed.unwrap_or(0).max(doubled)
+}
+
+fn is_heir(context: &Context, ending: &Zone) -> bool {
+    let get_distance = |zone: &Zone| zone.site_ecef.distance_m(ending.site_ecef);
+    let mut rivals = context.view.get_other_zones(context.zone.record.site);
+    ending.record.phase != Phase::Founded
+        && rivals
+            .all(|rival| HEIR_DISTANCE_RATIO * get_distance(rival) >= get_distance(context.zone))
+}

@@ -1,0 +1,101 @@
+//! The election of the first head of a zone, and of the successor of a silent coordinator.
+
+use std::{cmp::Reverse, time::Duration};
+
+use trackmesh_types::Instant;
+
+use super::{
+    BASE_HOP_LIMIT,
+    messages::{Phase, ZoneRecord},
+    view::{View, Zone},
+};
+use crate::{
+    policy::LocalState,
+    region::{Grid, RangeTable, Site},
+};
+
+/// The least distance between two sites, in hop lengths. A founder advertises it as the half width
+/// of its first grid.
+const SITE_SPACING: f64 = 3.0;
+/// A radar that is not the top scorer of its neighbourhood waits at least this long, which is
+/// enough to hear of a zone `SITE_SPACING` away.
+const RUNNER_UP_DELAY: Duration = Duration::from_millis(220);
+const RANK_DELAY: Duration = Duration::from_millis(30);
+/// How long a zone is silent before its first head takes over. Later heads wait longer.
+const TAKEOVER_DELAY: Duration = Duration::from_millis(500);
+const TAKEOVER_RANK_DELAY: Duration = Duration::from_millis(150);
+const MAX_RANK: usize = 6;
+
+/// Returns whether this radar has tracks and no zone for them.
+pub(super) fn needs_zone(local: &LocalState, view: &View) -> bool {
+    let mut zones = view.get_zones().filter(|zone| !zone.record.is_ending());
+    let position = local.position.unwrap_or_default().to_ecef();
+    let is_far = |zone: &Zone| {
+        zone.site_ecef.distance_m(position) > fit_first_grid(local).get_half_width_m()
+    };
+    local.beacon.track_count > 0
+        && zones.all(|zone| zone.record.phase == Phase::Founded && is_far(zone))
+}
+
+fn fit_first_grid(local: &LocalState) -> Grid {
+    let spacing_m = SITE_SPACING * local.estimate_hop_length_m();
+    Grid::fit([[-spacing_m; 2], [spacing_m; 2]].into_iter())
+}
+
+/// Returns how long this radar leaves the founding to neighbours with higher scores.
+pub(super) fn compute_founding_delay(local: &LocalState) -> Duration {
+    let own = (local.beacon.get_spare_score(), local.id);
+    let peers = local.peers.iter().filter(|peer| peer.beacon.track_count > 0);
+    match peers.filter(|peer| (peer.beacon.get_spare_score(), peer.id) > own).count() {
+        0 => Duration::ZERO,
+        rank => RUNNER_UP_DELAY + RANK_DELAY * rank.min(4 * MAX_RANK) as u32,
+    }
+}
+
+/// Returns the record of a zone at this radar, with this radar as its only head.
+pub(super) fn found_zone(local: &LocalState) -> Option<ZoneRecord> {
+    Some(ZoneRecord {
+        site: Site::new(local.position?),
+        coordinator: local.id,
+        phase: Phase::Founded,
+        load: local.beacon.score,
+        effective_cycle: local.cycle,
+        settled_cycle: local.cycle,
+        hop_limit: BASE_HOP_LIMIT,
+        sensor_range_km: (local.sensor_range_m / 1000.0 * 1.2).ceil() as u16,
+        table: RangeTable::new(fit_first_grid(local), &[local.id], &[]),
+    })
+}
+
+/// Returns whether the new zone of `record` must withdraw in favour of a nearby one.
+///
+/// A rival that must itself withdraw does not count. Otherwise a chain of rivals leaves one zone.
+pub(super) fn is_outranked(record: &ZoneRecord, view: &View) -> bool {
+    if record.phase != Phase::Founded || record.is_ending() {
+        return false;
+    }
+    let mut zones: Vec<_> = view.get_zones().filter(|zone| zone.is_live()).collect();
+    zones.sort_by_key(|Zone { record, .. }| Reverse((record.phase, record.load, record.site)));
+    let mut survivors: Vec<&Zone> = Vec::new();
+    for zone in zones {
+        let spacing_m = zone.record.table.grid.get_half_width_m();
+        let is_rival = |other: &&Zone| other.site_ecef.distance_m(zone.site_ecef) < spacing_m;
+        if zone.record.phase != Phase::Founded || !survivors.iter().any(is_rival) {
+            survivors.push(zone);
+        }
+    }
+    survivors.iter().all(|zone| zone.record.site != record.site)
+}
+
+/// Returns a silent zone in which this node is a head, and when this node takes it over.
+pub(super) fn find_takeover<'a>(
+    local: &LocalState,
+    view: &'a View,
+) -> Option<(&'a ZoneRecord, Instant)> {
+    view.get_zones().find_map(|zone| {
+        let record = &zone.record;
+        let mut successors = record.table.get_heads().filter(|&head| head != record.coordinator);
+        let rank = successors.position(|head| head == local.id)?.min(MAX_RANK);
+        Some((record, zone.silent_since? + TAKEOVER_DELAY + TAKEOVER_RANK_DELAY * rank as u32))
+    })
+}

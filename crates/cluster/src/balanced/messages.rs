@@ -1,0 +1,89 @@
+//! The advertisement and the messages of the balanced policy.
+
+use serde::{Deserialize, Serialize};
+use trackmesh_types::{Cycle, NodeId};
+
+use crate::{
+    codec::Payload,
+    region::{LoadReport, RangeTable, Site},
+};
+
+/// How far the load of a zone is known. A later variant outranks an earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Phase {
+    /// The load is the score of the founder.
+    Founded,
+    /// The load is that which the previous coordinator measured.
+    TakenOver,
+    Measured,
+}
+
+/// The whole state of a zone, as its coordinator advertises it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct ZoneRecord {
+    /// Names the zone. A position belongs to the zone with the nearest site.
+    pub site: Site,
+    pub coordinator: NodeId,
+    pub phase: Phase,
+    pub load: u32,
+    /// `table` applies from this cycle on. An empty table ends the zone.
+    pub effective_cycle: Cycle,
+    /// Before this cycle, heads are exchanged freely for better placed ones.
+    pub settled_cycle: Cycle,
+    /// How far this record spreads.
+    pub hop_limit: u8,
+    /// The longest sensor range of a radar that sees into the zone.
+    pub sensor_range_km: u16,
+    pub table: RangeTable,
+}
+
+impl ZoneRecord {
+    pub fn end(&mut self, cycle: Cycle) {
+        self.table = RangeTable::new(self.table.grid, &[], &[]);
+        self.effective_cycle = cycle;
+    }
+
+    pub fn is_ending(&self) -> bool {
+        self.table.get_head_count() == 0
+    }
+}
+
+/// Gives radars a route to a head. That of a coordinator also carries the record of its zone.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct HeadAdvertisement(pub Option<ZoneRecord>);
+
+impl Payload for HeadAdvertisement {
+    const FORMAT: u8 = 0x03;
+
+    fn is_valid(&self) -> bool {
+        self.0.iter().all(|record| record.table.is_valid() && record.site.to_geo_point().is_valid())
+    }
+}
+
+/// A message to the coordinator of the zone at `site`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct ZoneMessage {
+    pub site: Site,
+    pub body: MessageBody,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum MessageBody {
+    Load(LoadReport),
+    /// A radar with tracks in the zone needs at least these values in the record.
+    Coverage {
+        hop_limit: u8,
+        sensor_range_km: u16,
+    },
+}
+
+impl Payload for ZoneMessage {
+    const FORMAT: u8 = 0x11;
+
+    fn is_valid(&self) -> bool {
+        match &self.body {
+            MessageBody::Load(report) => report.is_valid(),
+            MessageBody::Coverage { .. } => true,
+        }
+    }
+}

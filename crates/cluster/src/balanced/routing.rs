@@ -1,0 +1,51 @@
+//! Finds the head for each track of a radar.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use rand::{RngCore, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use trackmesh_types::{Ecef, NodeId};
+
+use super::view::{View, Zone, find_nearest_zone};
+use crate::{policy::LocalState, region::Site};
+
+/// The range of an unreachable head is spread over other heads in this many slices.
+const SLICE_COUNT: u64 = 64;
+
+/// Returns the head of each position, and the sites of the zones that the positions lie in.
+pub(super) fn route_tracks(
+    local: &LocalState,
+    view: &View,
+    zones: &[&Zone],
+    positions: &[Ecef],
+) -> (Vec<Option<NodeId>>, BTreeSet<Site>) {
+    let mut usable: Vec<_> = zones
+        .iter()
+        .flat_map(|zone| zone.get_table(local.cycle).get_heads())
+        .filter(|&head| head == local.id || (view.is_reachable(head) && !local.is_suspect(head)))
+        .collect();
+    usable.sort_unstable();
+    let mut sites = BTreeSet::new();
+    let mut route_track = |position: Ecef| {
+        let zone = zones[find_nearest_zone(zones, position)?];
+        sites.insert(zone.record.site);
+        let table = zone.get_table(local.cycle);
+        let key = table.grid.to_key(zone.plane.project(position));
+        let (owner, keys) = table.find_range(key)?;
+        match usable.binary_search(&owner) {
+            Ok(_) => Some(owner),
+            Err(_) => find_substitute(&usable, owner, keys, key),
+        }
+    };
+    let heads = positions.iter().map(|&position| route_track(position)).collect();
+    (heads, sites)
+}
+
+/// Picks by rendezvous hashing, so that radars with slightly different `usable` mostly agree.
+fn find_substitute(usable: &[NodeId], owner: NodeId, keys: Range<u32>, key: u32) -> Option<NodeId> {
+    let slice = u64::from(key - keys.start) * SLICE_COUNT / u64::from(keys.end - keys.start);
+    usable.iter().copied().max_by_key(|head| {
+        let seed = slice << 32 | u64::from(owner.0) << 16 | u64::from(head.0);
+        Pcg64Mcg::seed_from_u64(seed).next_u64()
+    })
+}

@@ -1,0 +1,73 @@
+//! How many heads a zone needs. Every load here is a multiple of the mean head load.
+
+/// A zone whose heads carry more gains a head.
+const HIGH_LOAD: f64 = 1.18;
+/// A zone whose heads carry less for `LOW_CYCLES` loses a head, if the rest stay below `FULL_LOAD`.
+const LOW_LOAD: f64 = 0.82;
+const LOW_CYCLES: u32 = 3;
+/// A change of the head count leaves at most this load on each head.
+const FULL_LOAD: f64 = 1.1;
+/// Heads retire until the rest carry this load.
+const RETIREMENT_LOAD: f64 = 0.88;
+/// Outside these loads the zone has met a sudden change, and is sized from scratch.
+const UPSET_LOADS: std::ops::Range<f64> = 0.6..1.5;
+
+#[derive(Default)]
+pub(super) struct Sizing {
+    low_cycles: u32,
+}
+
+pub(super) fn is_upset(zone_load: f64, head_count: usize) -> bool {
+    !UPSET_LOADS.contains(&(zone_load / head_count as f64))
+        && compute_ideal_count(zone_load) != head_count
+}
+
+fn compute_min_count(zone_load: f64) -> usize {
+    ((zone_load / FULL_LOAD).ceil() as usize).max(1)
+}
+
+pub(super) fn compute_ideal_count(zone_load: f64) -> usize {
+    compute_min_count(zone_load).max(zone_load.round() as usize)
+}
+
+impl Sizing {
+    /// Returns the head count nearest to `head_count` that keeps the load of each within the band.
+    pub fn adjust_count(&mut self, zone_load: f64, head_count: usize) -> usize {
+        let head_load = zone_load / head_count as f64;
+        self.low_cycles = if head_load < LOW_LOAD { self.low_cycles.saturating_add(1) } else { 0 };
+        if head_load > HIGH_LOAD {
+            compute_min_count(zone_load)
+        } else if self.low_cycles >= LOW_CYCLES {
+            compute_min_count(zone_load).max((zone_load / RETIREMENT_LOAD) as usize)
+        } else {
+            head_count
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_load_that_oscillates_by_3_percent_changes_the_head_count_at_most_once() {
+        for zone_load in (10..400).map(|tenths| f64::from(tenths) / 10.0) {
+            let mut sizing = Sizing::default();
+            let mut counts = vec![compute_ideal_count(zone_load)];
+            for cycle in 0..200 {
+                let factor = if cycle / 10 % 2 == 0 { 0.97 } else { 1.03 };
+                counts.push(sizing.adjust_count(zone_load * factor, counts[cycle]));
+            }
+            counts.dedup();
+            assert!(counts.len() <= 2, "zone_load {zone_load}: {counts:?}");
+        }
+    }
+
+    #[test]
+    fn one_step_brings_an_overloaded_zone_into_the_band() {
+        for (zone_load, head_count) in [(1.2, 1), (25.0, 1), (30.0, 24)] {
+            let count = Sizing::default().adjust_count(zone_load, head_count);
+            assert!(zone_load / count as f64 <= FULL_LOAD);
+        }
+    }
+}

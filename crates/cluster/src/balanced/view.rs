@@ -1,0 +1,172 @@
+//! The zones and heads that one node has heard of.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use trackmesh_types::{Cycle, Ecef, Instant, LocalPlane, NodeId};
+
+use super::{
+    MAX_SEARCH_HOPS,
+    messages::{HeadAdvertisement, ZoneRecord},
+};
+use crate::{
+    Network,
+    codec::Payload,
+    policy::LocalState,
+    region::{RangeTable, Site},
+};
+
+/// A zone that nobody advertises for this long is forgotten. A takeover is faster.
+const ZONE_TIMEOUT: Duration = Duration::from_millis(2300);
+/// A zone with less than this share of the target load owns nothing while a heavier zone is
+/// known. So a radar that founded a zone in isolation takes no load from others on its return.
+const NEGLIGIBLE_LOAD_SHARE: f64 = 0.4;
+const MAX_SCHEDULE_LENGTH: usize = 5;
+
+pub(super) struct Zone {
+    /// The newest record. Its table may not apply yet.
+    pub record: ZoneRecord,
+    pub plane: LocalPlane,
+    pub site_ecef: Ecef,
+    pub hop_count: u8,
+    /// Since when no running node has advertised the zone.
+    pub silent_since: Option<Instant>,
+    /// Tables by effective cycle, ascending. Never empty.
+    schedule: Vec<(Cycle, RangeTable)>,
+}
+
+impl Zone {
+    /// Returns the table that applies in `cycle`, or the earliest known if none does yet.
+    pub fn get_table(&self, cycle: Cycle) -> &RangeTable {
+        let count = self.schedule.partition_point(|(effective, _)| *effective <= cycle);
+        &self.schedule[count.saturating_sub(1)].1
+    }
+
+    /// Returns the table that applies now, and those that follow.
+    pub fn get_tables(&self) -> impl Iterator<Item = &RangeTable> {
+        self.schedule.iter().map(|(_, table)| table)
+    }
+
+    /// Returns whether the zone is advertised and not about to end.
+    pub fn is_live(&self) -> bool {
+        self.silent_since.is_none() && !self.record.is_ending()
+    }
+
+    fn adopt(&mut self, record: ZoneRecord, hop_count: u8, cycle: Cycle) {
+        self.schedule.retain(|(effective, _)| *effective < record.effective_cycle);
+        self.schedule.push((record.effective_cycle, record.table.clone()));
+        while self.schedule.len() > MAX_SCHEDULE_LENGTH
+            || self.schedule.get(1).is_some_and(|(effective, _)| *effective <= cycle)
+        {
+            self.schedule.remove(0);
+        }
+        (self.record, self.hop_count, self.silent_since) = (record, hop_count, None);
+    }
+}
+
+/// A record, with the node that advertises it.
+struct Claim {
+    origin: NodeId,
+    hop_count: u8,
+    record: ZoneRecord,
+}
+
+#[derive(Default)]
+pub(super) struct View {
+    zones: BTreeMap<Site, Zone>,
+    /// The other nodes that advertise as heads and are reachable.
+    reachable: BTreeSet<NodeId>,
+    /// The nodes that advertise a record, with its site.
+    advertisers: BTreeSet<(NodeId, Site)>,
+}
+
+impl View {
+    /// Reads the advertisements of others. `published` is the record that this node advertises.
+    pub fn refresh(
+        &mut self,
+        local: &LocalState,
+        network: &dyn Network,
+        published: Option<&ZoneRecord>,
+    ) {
+        let own = published.cloned().map(|record| Claim { origin: local.id, hop_count: 0, record });
+        let mut claims: Vec<_> = own.into_iter().collect();
+        self.reachable.clear();
+        for known in network.get_advertisements().into_iter().filter(|known| known.is_reachable) {
+            let Some(HeadAdvertisement(record)) = HeadAdvertisement::decode(known.payload) else {
+                continue;
+            };
+            let (origin, hop_count) = (known.origin, known.hop_count);
+            self.reachable.insert(origin);
+            claims.extend(record.map(|record| Claim { origin, hop_count, record }));
+        }
+        self.advertisers = claims.iter().map(|claim| (claim.origin, claim.record.site)).collect();
+        for zone in self.zones.values_mut() {
+            zone.silent_since.get_or_insert(local.now);
+        }
+        for claim in self.select_claims(claims) {
+            let site = claim.record.site;
+            let zone = self.zones.entry(site).or_insert_with(|| Zone {
+                record: claim.record.clone(),
+                plane: site.to_plane(),
+                site_ecef: site.to_geo_point().to_ecef(),
+                hop_count: 0,
+                silent_since: None,
+                schedule: Vec::new(),
+            });
+            zone.adopt(claim.record, claim.hop_count, local.cycle);
+        }
+        let is_expired = |since| local.now - since >= ZONE_TIMEOUT;
+        self.zones.retain(|_, zone| !zone.silent_since.is_some_and(is_expired));
+    }
+
+    /// Returns the best claim for each site. After a partition heals, that of the heavier side.
+    fn select_claims(&self, mut claims: Vec<Claim>) -> Vec<Claim> {
+        claims.sort_by_key(|Claim { origin, record, .. }| {
+            let is_superseded = *origin != record.coordinator
+                && self.is_advertiser(record.coordinator, record.site);
+            let rank = (!is_superseded, record.phase, record.load, record.coordinator);
+            (record.site, std::cmp::Reverse(rank))
+        });
+        claims.dedup_by_key(|claim| claim.record.site);
+        claims
+    }
+
+    pub fn get_zones(&self) -> impl Iterator<Item = &Zone> + Clone {
+        self.zones.values()
+    }
+
+    pub fn find_zone(&self, site: Site) -> Option<&Zone> {
+        self.zones.get(&site)
+    }
+
+    /// Returns the live zones other than that at `site`.
+    pub fn get_other_zones(&self, site: Site) -> impl Iterator<Item = &Zone> + Clone {
+        self.get_zones().filter(move |zone| zone.record.site != site && zone.is_live())
+    }
+
+    /// Returns the zones that divide the plane among them in `cycle`.
+    pub fn get_owning_zones(&self, cycle: Cycle, target_load: Option<f64>) -> Vec<&Zone> {
+        let min_load = NEGLIGIBLE_LOAD_SHARE * target_load.unwrap_or(0.0);
+        let zones = self.get_zones().filter(|zone| zone.get_table(cycle).get_head_count() > 0);
+        let is_significant = |zone: &&Zone| f64::from(zone.record.load) >= min_load;
+        let has_significant =
+            zones.clone().filter(is_significant).any(|zone| zone.hop_count <= MAX_SEARCH_HOPS);
+        zones.filter(|zone| !has_significant || is_significant(zone)).collect()
+    }
+
+    pub fn is_reachable(&self, head: NodeId) -> bool {
+        self.reachable.contains(&head)
+    }
+
+    pub fn is_advertiser(&self, id: NodeId, site: Site) -> bool {
+        self.advertisers.contains(&(id, site))
+    }
+}
+
+/// Returns the index of the zone that owns `position`.
+pub(super) fn find_nearest_zone(zones: &[&Zone], position: Ecef) -> Option<usize> {
+    let distances = zones.iter().map(|zone| zone.site_ecef.distance_m(position)).enumerate();
+    distances.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(index, _)| index)
+}

@@ -1,0 +1,57 @@
+//! Matches ranges with heads.
+
+use pathfinding::prelude::{Matrix, kuhn_munkres_min};
+use trackmesh_types::NodeId;
+
+use super::{Candidate, compute_distance};
+
+// Every cost is in radio hops between a head and the centroid of its range.
+
+/// The cost of the lowest score, against the highest.
+const SCORE_WEIGHT: f64 = 0.4;
+/// The cost of holding one target load of local tracks, which the head's radio must also send.
+const OWN_TRACKS_WEIGHT: f64 = 0.8;
+/// A moving radar is charged the distance that it covers in this time.
+const SPEED_HORIZON_S: f64 = 150.0;
+/// The cost of one more hop from the head to the root.
+const SINK_HOP_WEIGHT: f64 = 0.1;
+/// Keeps a head with its range, for which it has accumulated association evidence.
+const SAME_RANGE_BONUS: f64 = 0.3;
+const COST_STEPS_PER_HOP: f64 = 1000.0;
+const MAX_COST: f64 = 1e6;
+
+/// A range that needs a head.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Vacancy {
+    pub centroid: [f64; 2],
+    /// The head that holds the middle of the range now.
+    pub incumbent: Option<NodeId>,
+}
+
+/// Returns one head for each vacancy, at the least total cost.
+///
+/// Each candidate comes with a cost of the caller's. There must be a candidate for each vacancy.
+pub(crate) fn select_heads(
+    vacancies: &[Vacancy],
+    candidates: &[(Candidate, f64)],
+    hop_length_m: f64,
+    target_load: f64,
+) -> Vec<NodeId> {
+    let max_score = candidates.iter().map(|(c, _)| c.beacon.score).fold(1, u32::max);
+    let costs = Matrix::from_fn(vacancies.len(), candidates.len(), |(row, column)| {
+        let (vacancy, (candidate, extra_cost)) = (&vacancies[row], &candidates[column]);
+        let beacon = candidate.beacon;
+        let distance_m = compute_distance(candidate.get_position(), vacancy.centroid)
+            + f64::from(beacon.speed_mps) * SPEED_HORIZON_S;
+        let is_incumbent = vacancy.incumbent == Some(candidate.id);
+        let cost = distance_m / hop_length_m
+            + SCORE_WEIGHT * (1.0 - f64::from(beacon.score) / f64::from(max_score))
+            + OWN_TRACKS_WEIGHT * (f64::from(beacon.track_count) / target_load).min(1.5)
+            + SINK_HOP_WEIGHT * f64::from(beacon.sink_hop_count)
+            - if is_incumbent { SAME_RANGE_BONUS } else { 0.0 }
+            + extra_cost;
+        (cost.clamp(-MAX_COST, MAX_COST) * COST_STEPS_PER_HOP) as i64
+    });
+    let (_, columns) = kuhn_munkres_min(&costs);
+    columns.into_iter().map(|column| candidates[column].0.id).collect()
+}

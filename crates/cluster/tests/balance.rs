@@ -1,0 +1,182 @@
+//! The `balance` promise of the balanced policy, on a model of the mesh.
+//!
+//! `SEED_COUNT=20 cargo test -p trackmesh-cluster --test balance` runs more seeds.
+
+mod model;
+
+use std::collections::BTreeSet;
+
+use model::{Area, Model, collect_heads};
+use trackmesh_types::ClusteringPolicy;
+
+const SECTOR: Area = [0.0, 0.0, 200.0, 100.0];
+const CORRIDOR: Area = [110.0, 50.0, 130.0, 52.0];
+const OPEN_SEA_TARGET_COUNT: usize = 4000;
+
+#[expect(clippy::disallowed_methods, reason = "the variable selects seeds, and is not an input")]
+fn get_seeds() -> std::ops::Range<u64> {
+    0..std::env::var("SEED_COUNT").map_or(1, |count| count.parse().unwrap())
+}
+
+fn create_open_sea(policy: ClusteringPolicy, seed: u64) -> Model {
+    let mut model = Model::new(policy, seed);
+    model.add_radars(220, SECTOR, 20.0);
+    model.add_radars(50, SECTOR, 70.0);
+    model.add_targets(OPEN_SEA_TARGET_COUNT, SECTOR, 60.0);
+    model
+}
+
+fn create_hotspot(policy: ClusteringPolicy, seed: u64) -> Model {
+    let mut model = create_open_sea(policy, seed);
+    model.add_targets(2000, CORRIDOR, 10.0);
+    model
+}
+
+/// Runs the 10 cycles that the promise excuses, then asserts it for `cycle_count` cycles.
+/// Returns the heads of the last cycle, and the number of heads that came or went.
+#[track_caller]
+fn assert_balanced(model: &mut Model, cycle_count: u64) -> (BTreeSet<usize>, usize) {
+    let (mut heads, mut change_count) = (BTreeSet::new(), 0);
+    let mut history = String::new();
+    for index in 0..10 + cycle_count {
+        let parts = model.run_cycle();
+        let previous = std::mem::replace(&mut heads, collect_heads(&parts));
+        let largest = parts.iter().max_by_key(|part| part.totals.radar_count).unwrap();
+        history += &format!(" {:.2}/{}", largest.compute_ratio(), largest.loads.len());
+        if index >= 10 {
+            change_count += heads.symmetric_difference(&previous).count();
+            for part in &parts {
+                assert!(part.is_balanced(), "cycle {index}: {part:?}\nratio/heads:{history}");
+            }
+        }
+    }
+    (heads, change_count)
+}
+
+#[test]
+fn a_hotspot_is_balanced_from_a_cold_start_with_few_head_changes() {
+    for seed in get_seeds() {
+        let mut model = create_hotspot(ClusteringPolicy::Balanced, seed);
+        let (heads, change_count) = assert_balanced(&mut model, 100);
+        assert!(change_count as f64 <= 0.005 * 100.0 * heads.len() as f64, "{change_count}");
+    }
+}
+
+#[test]
+fn a_crowd_that_appears_and_vanishes_at_once_is_balanced() {
+    for seed in get_seeds() {
+        let mut model = create_open_sea(ClusteringPolicy::Balanced, seed);
+        assert_balanced(&mut model, 3);
+        model.add_targets(8000, CORRIDOR, 10.0);
+        assert_balanced(&mut model, 8);
+        model.targets.truncate(OPEN_SEA_TARGET_COUNT);
+        assert_balanced(&mut model, 8);
+    }
+}
+
+#[test]
+fn a_crowd_that_crosses_zones_at_250_mps_is_balanced() {
+    for seed in get_seeds() {
+        let mut model = create_open_sea(ClusteringPolicy::Balanced, seed);
+        model.add_targets(1500, [60.0, 40.0, 65.0, 45.0], 10.0);
+        for target in &mut model.targets[OPEN_SEA_TARGET_COUNT..] {
+            target.velocity[0] += 250.0;
+        }
+        assert_balanced(&mut model, 150);
+    }
+}
+
+#[test]
+fn balance_returns_after_a_third_of_the_heads_and_then_all_of_them_die() {
+    for seed in get_seeds() {
+        let mut model = create_hotspot(ClusteringPolicy::Balanced, seed);
+        let (mut heads, _) = assert_balanced(&mut model, 3);
+        for step in [3, 1] {
+            for &head in heads.iter().step_by(step) {
+                model.radars[head].is_running = false;
+            }
+            heads = assert_balanced(&mut model, 8).0;
+        }
+    }
+}
+
+#[test]
+fn both_sides_of_a_partition_are_balanced_and_so_is_the_healed_network() {
+    for seed in get_seeds() {
+        let mut model = create_hotspot(ClusteringPolicy::Balanced, seed);
+        assert_balanced(&mut model, 3);
+        for border_m in [120_000.0, 0.0, 25_000.0, 0.0] {
+            for radar in &mut model.radars {
+                radar.side = u8::from(radar.body.position[0] < border_m);
+            }
+            assert_balanced(&mut model, 6);
+        }
+    }
+}
+
+#[test]
+fn a_radar_that_returns_from_isolation_unseats_no_head() {
+    for seed in get_seeds() {
+        let mut model = create_open_sea(ClusteringPolicy::Balanced, seed);
+        let (heads, _) = assert_balanced(&mut model, 3);
+        let index = (0..).find(|index| !heads.contains(index)).unwrap();
+        model.radars[index].side = 1;
+        let (mut heads, _) = assert_balanced(&mut model, 1);
+        model.radars[index].side = 0;
+        heads.remove(&index);
+        for _ in 0..8 {
+            let parts = model.run_cycle();
+            assert!(parts.iter().all(model::Part::is_balanced), "{parts:?}");
+            assert!(collect_heads(&parts).is_superset(&heads));
+        }
+    }
+}
+
+#[test]
+fn a_thin_line_with_one_hotspot_is_balanced() {
+    for seed in get_seeds() {
+        let mut model = Model::new(ClusteringPolicy::Balanced, seed);
+        for index in 0..60 {
+            let west = f64::from(index) * 10.0;
+            model.add_radars(2, [west, 0.0, west + 10.0, 4.0], 10.0);
+        }
+        model.add_targets(500, [0.0, 0.0, 600.0, 4.0], 30.0);
+        model.add_targets(3000, [100.0, 0.0, 104.0, 2.0], 10.0);
+        assert_balanced(&mut model, 30);
+    }
+}
+
+#[test]
+fn networks_of_any_size_in_one_clump_are_balanced() {
+    for seed in get_seeds() {
+        for (radar_count, target_count) in [(3, 10), (20, 100), (60, 30), (300, 1000)] {
+            let mut model = Model::new(ClusteringPolicy::Balanced, seed);
+            model.add_radars(radar_count, [0.0, 0.0, 20.0, 14.0], 20.0);
+            model.add_targets(target_count, [0.0, 0.0, 20.0, 14.0], 30.0);
+            assert_balanced(&mut model, 20);
+        }
+    }
+}
+
+#[test]
+fn splitting_caps_the_load_of_the_hotspot() {
+    let mut model = create_hotspot(ClusteringPolicy::NuFtgSplit, 1);
+    let parts = (0..20).map(|_| model.run_cycle()).last().unwrap();
+    let part = parts.iter().max_by_key(|part| part.totals.radar_count).unwrap();
+    let nominal_load = 12 * part.totals.track_count / part.totals.radar_count;
+    assert!(part.loads.values().all(|&load| load < 2 * nominal_load), "{part:?}");
+}
+
+#[test]
+fn whole_radar_policies_give_nearly_every_track_a_head_but_leave_the_hotspot() {
+    use ClusteringPolicy::{Heed, Leach, NuFtg, NuFtgLeastLoaded};
+    for policy in [NuFtg, NuFtgLeastLoaded, Heed, Leach] {
+        let mut model = create_hotspot(policy, 1);
+        let parts = (0..15).map(|_| model.run_cycle()).last().unwrap();
+        let part = parts.iter().max_by_key(|part| part.totals.radar_count).unwrap();
+        let load: u32 = part.loads.values().sum();
+        assert!(f64::from(load) > 0.97 * f64::from(part.totals.track_count), "{policy:?}");
+        assert!((5..100).contains(&part.loads.len()), "{policy:?}: {part:?}");
+        assert!(part.compute_ratio() > 2.0, "{policy:?}: {part:?}");
+    }
+}
