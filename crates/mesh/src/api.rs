@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use trackmesh_types::{GeoPoint, KeyRing, LinkConfig, NodeId, Scope};
 
 /// The longest payload of [`Mesh::send`](crate::Mesh::send).
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 /// The longest payload of a beacon.
 pub const MAX_BEACON_PAYLOAD_BYTES: usize = 64;
-/// The longest payload of an advertisement.
-pub const MAX_ADVERTISEMENT_BYTES: usize = 200;
+/// The longest payload of an advertisement. A small MTU lowers it; see
+/// [`Mesh::max_advertisement_bytes`](crate::Mesh::max_advertisement_bytes).
+pub const MAX_ADVERTISEMENT_BYTES: usize = 1000;
 /// The most discs in the scope of an advertisement.
 pub const MAX_SCOPE_DISCS: usize = 8;
 
@@ -34,7 +36,7 @@ pub enum Destination {
 }
 
 /// The order in which queued messages leave, first to last.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Priority {
     Control,
     Tracks,
@@ -79,6 +81,8 @@ pub struct Neighbour<'a> {
     /// The estimated probability that a frame and its acknowledgement both arrive. Smoothed over
     /// about 20 s, so an outage of a few seconds hardly changes it.
     pub quality: f32,
+    /// The time since the neighbour was last heard. It sends two beacons a second.
+    pub age: Duration,
     /// What the neighbour passed to [`Mesh::set_beacon_payload`](crate::Mesh::set_beacon_payload).
     pub payload: &'a [u8],
 }
@@ -116,7 +120,7 @@ pub struct KnownAdvertisement<'a> {
     /// The expected number of transmissions on the best route.
     pub cost: f32,
     pub hop_count: u8,
-    /// The time since the origin was last known to run, as of the last call that passed a time.
+    /// The time since the last new sign that the origin runs, as of the last call that passed a time.
     pub age: Duration,
     /// Cleared about 2 s after the origin has died. The entry is removed a few seconds later.
     pub is_reachable: bool,

@@ -1,7 +1,23 @@
-//! Neighbours, routes, delivery, sealing and network time.
+//! Neighbours, routes, delivery, sealing and network time, free of I/O.
+//!
+//! [`Mesh`] is the interface. `docs/mesh.md` describes the protocol and the frame format.
 
+mod advertisements;
 mod api;
+mod clock;
+mod counters;
+mod election;
+mod link;
+mod medium;
 mod mesh;
+mod packet;
+mod peer;
+mod records;
+mod routes;
+mod seal;
+mod session;
+mod time;
+mod transfer;
 
 pub use api::*;
 pub use mesh::Mesh;

@@ -1,112 +1,370 @@
-//! The interface of the mesh. So far it is a network of one node: no frame is sent or read.
+//! The state of one node's mesh, and its public interface. The submodules hold the protocol.
 
-use std::{collections::VecDeque, time::Duration};
+mod advertising;
+mod forwarding;
+mod hello;
+mod next_hop;
+mod receive;
+mod sink;
+mod time_sync;
+mod transfers;
+mod transmit;
 
-use trackmesh_types::{Frame, GeoPoint, Instant, Interface, KeyRing, NodeId, Now, Scope, UnixTime};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
 
-use crate::api::*;
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use rustc_hash::FxHashMap;
+use sha2::{Digest, Sha256};
+use trackmesh_types::{Frame, GeoPoint, Instant, Interface, KeyRing, NodeId, Now, UnixTime};
 
+use self::{hello::HelloSchedule, sink::SinkState, time_sync::ReplicaContact};
+use crate::{
+    advertisements::Advertisements,
+    api::*,
+    clock::NetworkClock,
+    counters::Counters,
+    election::Election,
+    medium::Medium,
+    packet::{Packet, PacketId, SeenPackets},
+    peer::PeerKey,
+    records::{MAX_PACKET_OVERHEAD_BYTES, PayloadKind},
+    routes::{Peers, ReversePaths, RouteTable},
+    seal::{Sealer, SessionId},
+    time::{LocalClock, MILLISECOND, Micros, NEVER, SECOND, to_duration},
+    transfer::{MAX_TRANSFER_LIFETIME, OutgoingTransfers, Reassembler},
+};
+
+/// The longest encoding of an advertisement record without its payload.
+const MAX_ADVERTISEMENT_OVERHEAD_BYTES: usize = 32 + 9 * MAX_SCOPE_DISCS;
+const DUPLICATE_ID_ALARM_TIME: Micros = 10 * SECOND;
+
+/// One node's part of the mesh.
+///
+/// After each call that takes `&mut self`, call [`poll_transmit`](Self::poll_transmit) and
+/// [`poll_event`](Self::poll_event) until they return `None`, and arrange a call of
+/// [`handle_timeout`](Self::handle_timeout) at [`next_deadline`](Self::next_deadline).
 pub struct Mesh {
-    config: MeshConfig,
-    start: Now,
-    offer: SinkOffer,
+    id: NodeId,
+    is_replica: bool,
+    rng: Pcg64Mcg,
+    local_clock: LocalClock,
+    /// The latest local time that a call has passed.
+    now: Micros,
+    clock: NetworkClock,
+
+    sealer: Sealer,
+    session: SessionId,
+    last_stamp: Micros,
+    radio: Medium,
+    backbone: Option<Medium>,
+    /// Sealed control frames, which leave before any packet.
+    outbox: VecDeque<Frame>,
+
+    position: Option<GeoPoint>,
+    beacon_payload: Vec<u8>,
+    schedule: HelloSchedule,
+    peers: Peers,
+    /// The other replicas, on a replica.
+    replicas: BTreeMap<NodeId, ReplicaContact>,
+    /// Routes to the replicas and to the partition root, which reach the whole network.
+    anchor_routes: RouteTable,
+    advertiser_routes: RouteTable,
+    reverse_paths: ReversePaths,
+    advertisements: Advertisements,
+    election: Election,
+    sink: SinkState,
+
+    next_sequence: u32,
+    next_packet_id: PacketId,
+    packets: FxHashMap<PacketId, Packet>,
+    /// Packets without a next hop, by the time of their next attempt.
+    parked_packets: BTreeSet<(Micros, PacketId)>,
+    /// The peers whose links are not idle.
+    active_links: BTreeSet<PeerKey>,
+    seen_packets: SeenPackets,
+    outgoing: OutgoingTransfers,
+    reassembler: Reassembler,
+
     events: VecDeque<MeshEvent>,
+    /// When each ID was last seen in use by two nodes.
+    duplicate_ids: BTreeMap<NodeId, Micros>,
+    counters: Counters,
 }
 
 impl Mesh {
     pub fn new(config: MeshConfig, now: Now) -> Self {
+        let MeshConfig { id, is_replica, .. } = config;
+        let digest = Sha256::new_with_prefix("trackmesh mesh").chain_update(config.seed).finalize();
+        let mut rng = Pcg64Mcg::from_seed(std::array::from_fn(|index| digest[index]));
+        let local_clock = LocalClock::new(now.monotonic, rng.random());
+        let time = local_clock.to_local(now.monotonic);
+        let claim_delay = if is_replica { 0 } else { rng.random_range(60..160) * MILLISECOND };
         Self {
-            config,
-            start: now,
-            offer: SinkOffer::Candidate { rank: 0 },
+            id,
+            is_replica,
+            local_clock,
+            now: time,
+            clock: NetworkClock::new(time, now.wall.0.saturating_sub(time)),
+            sealer: Sealer::new(&config.keys),
+            session: rng.random(),
+            last_stamp: 0,
+            radio: Medium::new(config.radio),
+            backbone: config.backbone.map(Medium::new),
+            outbox: VecDeque::new(),
+            position: None,
+            beacon_payload: Vec::new(),
+            schedule: HelloSchedule::new(time, &mut rng),
+            peers: Peers::default(),
+            replicas: BTreeMap::new(),
+            anchor_routes: RouteTable::default(),
+            advertiser_routes: RouteTable::default(),
+            reverse_paths: ReversePaths::default(),
+            advertisements: Advertisements::new(id, rng.random()),
+            election: Election::new(time, id, is_replica, claim_delay),
+            sink: SinkState::new(time),
+            next_sequence: rng.random(),
+            next_packet_id: 0,
+            packets: FxHashMap::default(),
+            parked_packets: BTreeSet::new(),
+            active_links: BTreeSet::new(),
+            seen_packets: SeenPackets::default(),
+            outgoing: OutgoingTransfers::default(),
+            reassembler: Reassembler::default(),
             events: VecDeque::new(),
+            duplicate_ids: BTreeMap::new(),
+            counters: Counters::default(),
+            rng,
         }
     }
 
-    pub fn handle_frame(&mut self, _now: Now, _interface: Interface, _bytes: &[u8]) {}
+    /// Takes in a datagram. Any bytes are safe.
+    pub fn handle_frame(&mut self, now: Now, interface: Interface, bytes: &[u8]) {
+        self.advance_time(now);
+        self.receive_frame(interface, bytes);
+    }
 
-    pub fn handle_timeout(&mut self, _now: Now) {}
+    /// Does what is due. Calling it early is harmless.
+    pub fn handle_timeout(&mut self, now: Now) {
+        self.advance_time(now);
+        if self.now >= self.sink.update_at {
+            self.update_sink();
+        }
+        self.run_hello_timers();
+        self.probe_replicas();
+        self.retry_parked_packets();
+        self.advance_transfers();
+    }
 
-    pub fn poll_transmit(&mut self, _now: Now, _radio_queue_depth: usize) -> Option<Frame> {
-        None
+    /// Returns the next frame to send. `radio_queue_depth` counts the frames that the radio has
+    /// been given and has not finished sending.
+    pub fn poll_transmit(&mut self, now: Now, radio_queue_depth: usize) -> Option<Frame> {
+        self.advance_time(now);
+        self.make_next_frame(radio_queue_depth)
     }
 
     pub fn next_deadline(&self) -> Instant {
-        Instant::NEVER
+        let deadlines = [
+            self.sink.update_at,
+            self.schedule.get_next_deadline(),
+            self.get_probe_deadline(),
+            self.parked_packets.first().map_or(NEVER, |&(time, _)| time),
+            self.outgoing.get_next_deadline(),
+            self.get_link_deadline(),
+        ];
+        self.local_clock.to_instant(deadlines.into_iter().fold(NEVER, Micros::min))
     }
 
     pub fn poll_event(&mut self) -> Option<MeshEvent> {
         self.events.pop_front()
     }
 
+    /// Sends a message, which is dropped if it has not arrived after `lifetime`.
+    ///
+    /// A payload of up to [`max_payload_bytes`](Self::max_payload_bytes) travels as one packet,
+    /// and lives for at most 5 s. A longer one, up to [`MAX_MESSAGE_BYTES`], is fragmented.
     pub fn send(
         &mut self,
-        _now: Now,
+        now: Now,
         destination: Destination,
-        _priority: Priority,
-        _lifetime: Duration,
+        priority: Priority,
+        lifetime: Duration,
         payload: Vec<u8>,
     ) {
-        self.events.push_back(match destination {
-            Destination::Node(id) if id != self.config.id => {
-                MeshEvent::Undeliverable { destination, payload }
-            }
-            _ => MeshEvent::Delivered { origin: self.config.id, payload },
-        });
+        self.advance_time(now);
+        self.counters.messages_sent += 1;
+        let expires_at =
+            self.now + lifetime.as_micros().min(MAX_TRANSFER_LIFETIME as u128) as Micros;
+        if self.is_local(destination) {
+            self.deliver(self.id, payload);
+        } else if payload.len() <= self.max_payload_bytes() {
+            self.originate_packet(
+                destination,
+                priority,
+                PayloadKind::Message,
+                expires_at,
+                payload.into(),
+            );
+        } else {
+            self.start_transfer(destination, priority, expires_at, payload);
+        }
     }
 
+    /// Returns the longest payload that fits in one frame on the radio.
     pub fn max_payload_bytes(&self) -> usize {
-        self.config.radio.mtu_bytes - 60
+        self.radio.get_body_capacity().saturating_sub(MAX_PACKET_OVERHEAD_BYTES)
     }
 
-    pub fn set_position(&mut self, _position: GeoPoint) {}
+    /// Returns the longest payload of an advertisement.
+    pub fn max_advertisement_bytes(&self) -> usize {
+        let frame_limit =
+            self.radio.get_body_capacity().saturating_sub(MAX_ADVERTISEMENT_OVERHEAD_BYTES);
+        frame_limit.min(MAX_ADVERTISEMENT_BYTES)
+    }
 
-    pub fn set_beacon_payload(&mut self, _payload: Vec<u8>) {}
+    /// Names the root replicas, on a replica: its backbone peers, and the clocks that it follows.
+    pub fn set_replicas(&mut self, members: &[NodeId]) {
+        self.replicas.retain(|id, _| members.contains(id));
+        for &id in members.iter().filter(|&&id| id != self.id) {
+            self.replicas.entry(id).or_insert_with(|| ReplicaContact::new(self.now));
+        }
+    }
 
+    pub fn set_position(&mut self, position: GeoPoint) {
+        self.position = Some(position).filter(|position| position.is_valid());
+    }
+
+    /// Sets what the neighbours read in [`Neighbour::payload`] after the next beacon.
+    /// Bytes past [`MAX_BEACON_PAYLOAD_BYTES`] are cut off.
+    pub fn set_beacon_payload(&mut self, mut payload: Vec<u8>) {
+        payload.truncate(MAX_BEACON_PAYLOAD_BYTES);
+        self.beacon_payload = payload;
+    }
+
+    /// Returns the nodes that this node has heard on the radio in the last few seconds.
     pub fn neighbours(&self) -> impl Iterator<Item = Neighbour<'_>> {
-        std::iter::empty()
+        let is_neighbour = |key: &PeerKey| key.interface == Interface::Radio && key.id != self.id;
+        (self.peers.iter())
+            .filter(move |(key, peer)| {
+                is_neighbour(key) && self.now - peer.get_two_way_time() < 5 * SECOND
+            })
+            .map(|(key, peer)| Neighbour {
+                id: key.id,
+                position: peer.position,
+                quality: peer.get_quality(),
+                age: to_duration(self.now - peer.heard_at),
+                payload: &peer.payload,
+            })
     }
 
-    pub fn set_advertisement(&mut self, _advertisement: Option<Advertisement>) {}
+    /// Sets or withdraws the advertisement of this node. Bytes past
+    /// [`max_advertisement_bytes`](Self::max_advertisement_bytes) are cut off.
+    pub fn set_advertisement(&mut self, mut advertisement: Option<Advertisement>) {
+        if let Some(advertisement) = &mut advertisement {
+            advertisement.payload.truncate(self.max_advertisement_bytes());
+        }
+        if self.advertisements.set_own(advertisement, self.position) {
+            self.schedule.advertise_at = self.now;
+        }
+    }
 
+    /// Returns the advertisements of other nodes, ascending by origin.
     pub fn advertisements(&self) -> impl Iterator<Item = KnownAdvertisement<'_>> {
-        std::iter::empty()
+        self.advertiser_routes.iter().filter_map(|(origin, route)| {
+            let content = self.advertisements.get(origin)?.content.as_ref()?;
+            let path = route.best_path.filter(|_| route.is_offered(self.now))?;
+            Some(KnownAdvertisement {
+                origin,
+                payload: &content.payload,
+                cost: f32::from(path.cost) / f32::from(crate::peer::HOP_COST),
+                hop_count: path.hop_count,
+                age: to_duration(self.now - route.advanced_at),
+                is_reachable: route.is_reachable(self.now),
+            })
+        })
     }
 
     pub fn set_sink_offer(&mut self, offer: SinkOffer) {
-        self.offer = offer;
+        let is_global = |offer| offer == SinkOffer::Global;
+        let previous_offer = std::mem::replace(&mut self.sink.offer, offer);
+        if is_global(previous_offer) != is_global(offer) {
+            self.update_sink();
+        }
     }
 
+    /// Returns `None` during an election, and until the network time can be trusted.
     pub fn get_sink(&self) -> Option<Sink> {
-        let partial = Scope::Partial { root: self.config.id, since: self.start.wall.to_cycle() };
-        let scope = if self.offer == SinkOffer::Global { Scope::Global } else { partial };
-        Some(Sink { scope, is_local: true, hop_count: 0, next_hop: None })
+        self.describe_sink()
     }
 
     pub fn network_time(&self, now: Now) -> UnixTime {
-        UnixTime(self.start.wall.0 + (now.monotonic - self.start.monotonic).as_micros() as i64)
+        UnixTime(self.clock.to_network_time(self.local_clock.to_local(now.monotonic)))
     }
 
+    /// Returns the moment at which the network time will be, or was, `time`.
     pub fn to_instant(&self, time: UnixTime) -> Instant {
-        Instant(self.start.monotonic.0.saturating_add_signed(time.0 - self.start.wall.0))
+        self.local_clock.to_instant(time.0.saturating_sub(self.clock.offset))
     }
 
     pub fn set_keys(&mut self, keys: KeyRing) {
-        self.config.keys = keys;
+        self.sealer = Sealer::new(&keys);
     }
 
     /// Returns a fingerprint of the key that this node seals with.
     pub fn key_id(&self) -> u32 {
-        0
+        self.sealer.get_fingerprint()
     }
 
     /// Returns whether two running nodes were seen to use `id` in the last 10 s.
-    pub fn is_duplicate_id(&self, _id: NodeId) -> bool {
-        false
+    pub fn is_duplicate_id(&self, id: NodeId) -> bool {
+        self.duplicate_ids
+            .get(&id)
+            .is_some_and(|&seen_at| self.now - seen_at < DUPLICATE_ID_ALARM_TIME)
     }
 
     /// Returns the totals since the start, by name. They include `relayed_bytes`.
     pub fn counters(&self) -> impl Iterator<Item = (&'static str, u64)> {
-        std::iter::empty()
+        self.counters.to_pairs()
+    }
+
+    fn advance_time(&mut self, now: Now) {
+        let time = self.local_clock.to_local(now.monotonic);
+        self.clock.wall_offset = now.wall.0.saturating_sub(time);
+        if time - self.now > SECOND {
+            // The process was paused. Its claims have expired, but their makers may be well.
+            self.election.postpone_claim(time + 300 * MILLISECOND);
+        }
+        self.now = self.now.max(time);
+    }
+
+    fn get_cycle(&self) -> i64 {
+        self.clock.to_network_time(self.now).div_euclid(SECOND)
+    }
+
+    fn get_medium(&self, interface: Interface) -> &Medium {
+        match (interface, &self.backbone) {
+            (Interface::Backbone, Some(backbone)) => backbone,
+            _ => &self.radio,
+        }
+    }
+
+    fn record_duplicate_id(&mut self, id: NodeId) {
+        self.counters.duplicate_ids_detected += u64::from(!self.is_duplicate_id(id));
+        self.duplicate_ids.insert(id, self.now);
+    }
+}
+
+/// Borrows only the two media, so that the caller can hold a peer at the same time.
+fn select_medium<'a>(
+    radio: &'a mut Medium,
+    backbone: &'a mut Option<Medium>,
+    interface: Interface,
+) -> &'a mut Medium {
+    match (interface, backbone) {
+        (Interface::Backbone, Some(backbone)) => backbone,
+        _ => radio,
     }
 }

@@ -1,0 +1,204 @@
+//! Decides which node is the sink: the root majority if it is joined to this node, else one
+//! elected partition root.
+//!
+//! Each claim carries the last time at which its maker was known to be joined to this node both
+//! ways. Relaying never advances that time, so a claim whose maker is cut off expires on all nodes
+//! at about the same moment.
+
+use smallvec::SmallVec;
+use trackmesh_types::{Cycle, NodeId};
+
+use crate::{
+    records::{Claim, ClaimRecord},
+    time::{MILLISECOND, Micros, decode_age, encode_age},
+};
+
+/// A claim is fresh up to this age. A node without a fresh claim asks its neighbours for one.
+const FRESH_AGE: Micros = 900 * MILLISECOND;
+/// Above this age a node starts to elect a successor, so that one is ready at the expiry.
+const ELECTION_AGE: Micros = 1400 * MILLISECOND;
+const EXPIRY_AGE: Micros = 1800 * MILLISECOND;
+/// A new claim takes effect when no greater one has appeared for this long.
+const SETTLE_TIME: Micros = 250 * MILLISECOND;
+/// A claim that has stood for this long is no longer challenged by rank.
+const ESTABLISH_TIME: Micros = 1000 * MILLISECOND;
+/// The most by which a claim ages in one hop, when no beacon is lost.
+const AGE_PER_HOP: Micros = 35 * MILLISECOND;
+/// The ages above include this many hops.
+const INCLUDED_HOP_COUNT: u8 = 6;
+const MAX_CLAIMS: usize = 4;
+
+#[derive(Clone, Copy)]
+struct KnownClaim {
+    claim: Claim,
+    confirmed_at: Micros,
+    learned_at: Micros,
+    is_established: bool,
+}
+
+pub struct Election {
+    own_id: NodeId,
+    is_replica: bool,
+    /// Greatest first. Only the last can be fresh.
+    claims: SmallVec<[KnownClaim; MAX_CLAIMS]>,
+    own_claim: Option<Claim>,
+    last_since: Cycle,
+    /// No claim is made before this time, in which a new or resumed node learns the current one.
+    listen_until: Micros,
+    /// Spreads the claims of radars in time, so that most of them are never made.
+    claim_delay: Micros,
+    /// Added to the age limits on a node that is far from its sink.
+    age_allowance: Micros,
+}
+
+impl Election {
+    pub fn new(now: Micros, own_id: NodeId, is_replica: bool, claim_delay: Micros) -> Self {
+        Self {
+            own_id,
+            is_replica,
+            claims: SmallVec::new(),
+            own_claim: None,
+            last_since: Cycle(0),
+            listen_until: now + ELECTION_AGE + claim_delay,
+            claim_delay,
+            age_allowance: 0,
+        }
+    }
+
+    pub fn set_hop_count(&mut self, hop_count: u8) {
+        self.age_allowance =
+            Micros::from(hop_count.saturating_sub(INCLUDED_HOP_COUNT)) * AGE_PER_HOP;
+    }
+
+    pub fn postpone_claim(&mut self, until: Micros) {
+        self.listen_until = self.listen_until.max(until);
+    }
+
+    /// Returns the claim whose maker is the sink of this node.
+    pub fn get_active_claim(&self, now: Micros) -> Option<Claim> {
+        let known = self.claims.iter().find(|known| now < self.get_time(known, EXPIRY_AGE))?;
+        (known.is_established || now >= known.learned_at + SETTLE_TIME).then_some(known.claim)
+    }
+
+    pub fn get_fresh_claim(&self, now: Micros) -> Option<Claim> {
+        let known = self.claims.iter().find(|known| now < self.get_time(known, FRESH_AGE))?;
+        Some(known.claim)
+    }
+
+    /// Returns whether this node lacks a fresh confirmation of its greatest claim, or waits for
+    /// the end of an election.
+    pub fn is_unsettled(&self, now: Micros) -> bool {
+        self.claims.first().is_none_or(|known| {
+            now >= self.get_time(known, FRESH_AGE)
+                || (!known.is_established && now < known.learned_at + SETTLE_TIME)
+        })
+    }
+
+    pub fn get_own_claim(&self) -> Option<Claim> {
+        self.own_claim
+    }
+
+    pub fn has_claim_of(&self, node: NodeId) -> bool {
+        (self.claims.iter())
+            .any(|known| matches!(known.claim, Claim::Partial { root, .. } if root == node))
+    }
+
+    pub fn make_records(&self, now: Micros) -> SmallVec<[ClaimRecord; 2]> {
+        let make_record = |known: &KnownClaim| ClaimRecord {
+            claim: known.claim,
+            age_ms: encode_age(now - known.confirmed_at),
+            is_established: known.is_established,
+        };
+        self.claims.iter().map(make_record).collect()
+    }
+
+    /// Returns the greatest of a neighbour's claims that was fresh when it sent them.
+    pub fn find_fresh_record(&self, records: &[ClaimRecord]) -> Option<Claim> {
+        let age_limit = FRESH_AGE + (self.age_allowance - AGE_PER_HOP).max(0);
+        let is_fresh = |record: &&ClaimRecord| decode_age(record.age_ms) < age_limit;
+        records.iter().filter(is_fresh).map(|record| record.claim).max()
+    }
+
+    /// Records that the maker of `claim` was joined to this node at `confirmed_at`.
+    pub fn confirm(
+        &mut self,
+        now: Micros,
+        claim: Claim,
+        confirmed_at: Micros,
+        is_established: bool,
+    ) {
+        let is_own = matches!(claim, Claim::Partial { root, .. } if root == self.own_id);
+        if is_own && self.own_claim != Some(claim) {
+            return;
+        }
+        match self.claims.binary_search_by(|known| claim.cmp(&known.claim)) {
+            Ok(index) => {
+                let known = &mut self.claims[index];
+                known.confirmed_at = known.confirmed_at.max(confirmed_at);
+                known.is_established |= is_established;
+            }
+            Err(index) => {
+                let known = KnownClaim { claim, confirmed_at, learned_at: now, is_established };
+                self.claims.insert(index, known);
+            }
+        }
+        self.remove_beaten_claims(now);
+    }
+
+    /// Makes or renews the claim of this node, if it is the best candidate that it knows of.
+    pub fn stand(&mut self, now: Micros, cycle: Cycle, rank: u32) {
+        self.remove_beaten_claims(now);
+        if self.own_claim.is_none() && now >= self.listen_until {
+            let since = cycle.max(self.last_since + 1);
+            let claim =
+                Claim::Partial { is_replica: self.is_replica, rank, root: self.own_id, since };
+            if self.claims.iter().all(|known| self.may_challenge(now, claim, known)) {
+                self.own_claim = Some(claim);
+                self.last_since = since;
+            }
+        }
+        if let Some(claim) = self.own_claim {
+            let own = self.claims.iter().find(|known| known.claim == claim);
+            let is_established = own.is_some_and(|own| now >= own.learned_at + ESTABLISH_TIME);
+            self.confirm(now, claim, now, is_established);
+        }
+    }
+
+    /// Returns the next time at which the passing of time alone changes the election.
+    pub fn get_next_deadline(&self, now: Micros) -> Option<Micros> {
+        let claim_times = self.claims.iter().flat_map(|known| {
+            let ages = [FRESH_AGE, ELECTION_AGE + self.claim_delay, EXPIRY_AGE];
+            ages.map(|age| self.get_time(known, age))
+                .into_iter()
+                .chain([known.learned_at + SETTLE_TIME])
+        });
+        claim_times.chain([self.listen_until]).filter(|&time| time > now).min()
+    }
+
+    fn may_challenge(&self, now: Micros, claim: Claim, known: &KnownClaim) -> bool {
+        let outranks_radar =
+            self.is_replica && matches!(known.claim, Claim::Partial { is_replica: false, .. });
+        now >= self.get_time(known, ELECTION_AGE + self.claim_delay)
+            || (claim > known.claim && (!known.is_established || outranks_radar))
+    }
+
+    fn remove_beaten_claims(&mut self, now: Micros) {
+        let expired_before = now - EXPIRY_AGE - self.age_allowance;
+        let own_claim = self.own_claim;
+        self.claims
+            .retain(|known| known.confirmed_at > expired_before || Some(known.claim) == own_claim);
+        let fresh_claim = self.get_fresh_claim(now);
+        self.claims.retain(|known| Some(known.claim) >= fresh_claim);
+        while self.claims.len() > MAX_CLAIMS {
+            self.claims.remove(MAX_CLAIMS - 1);
+        }
+        if own_claim < fresh_claim {
+            self.own_claim = None;
+        }
+    }
+
+    /// Returns the time at which `known` reaches `age`, unless it is confirmed again.
+    fn get_time(&self, known: &KnownClaim, age: Micros) -> Micros {
+        known.confirmed_at + age + self.age_allowance
+    }
+}

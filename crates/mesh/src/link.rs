@@ -1,0 +1,329 @@
+//! Reliable delivery over one hop: the queue, the frames in flight and the acknowledgements.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use smallvec::SmallVec;
+
+use crate::{
+    medium::Medium,
+    packet::{Class, PacketId},
+    records::{Ack, Cost},
+    time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND},
+};
+
+/// An acknowledgement still counts this long after its frame timed out.
+const LATE_ACK_TIME: Micros = 2 * SECOND;
+const MAX_LOST_FLIGHTS: usize = 256;
+/// Each stamp is named in this many acknowledgements, if that many are sent.
+const ACK_REPORT_COUNT: u8 = 3;
+const MAX_ACK_STAMPS: usize = 32;
+const MAX_TIMEOUT: Micros = 1500 * MILLISECOND;
+/// A link that has failed is not tried again for this long, unless it shows a sign of life.
+const DOWN_TIME: Micros = 300 * MILLISECOND;
+
+/// One copy of a packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PacketCopy {
+    pub packet: PacketId,
+    pub attempt: u16,
+}
+
+/// Orders a queue: by class, then oldest packet first, then by the index of the copy.
+pub type QueueKey = (Class, PacketId, u8);
+
+pub struct QueueEntry {
+    pub attempt: u16,
+    pub airtime: Micros,
+}
+
+/// A frame with packets that awaits its acknowledgement.
+pub struct Flight {
+    pub stamp: Micros,
+    /// When the radio started to send the frame, at the earliest.
+    pub departed_at: Micros,
+    pub airtime: Micros,
+    pub copies: SmallVec<[PacketCopy; 2]>,
+}
+
+struct ReceivedFrame {
+    stamp: Micros,
+    received_at: Micros,
+    report_count: u8,
+}
+
+pub struct Link {
+    queue: BTreeMap<QueueKey, QueueEntry>,
+    queued_airtime: Micros,
+    /// Background packets wait until then, for others to share their frame.
+    pub hold_until: Micros,
+    /// Ascending by stamp.
+    flights: VecDeque<Flight>,
+    flight_airtime: Micros,
+    lost_flights: VecDeque<Flight>,
+    /// When the newest acknowledged frame left.
+    acked_departure: Micros,
+    /// By how much round trips have lately exceeded the idle timeout. Halves in a few seconds.
+    excess_delay: Micros,
+    /// The same, of the newest round trip, and when that ended.
+    last_excess: (Micros, Micros),
+    /// The queueing delay that the peer advertises.
+    pub peer_queue_delay: Micros,
+    /// Rounds of timeouts since the last sign that frames arrive.
+    failure_count: u8,
+    lost_frame_count: u8,
+    failed_at: Micros,
+    last_lost_stamp: Micros,
+    received_frames: VecDeque<ReceivedFrame>,
+    pub ack_due_at: Micros,
+    /// The next acknowledgement is to be repeated, because its loss would delay tracks.
+    needs_second_ack: bool,
+}
+
+impl Default for Link {
+    fn default() -> Self {
+        Self {
+            queue: BTreeMap::new(),
+            queued_airtime: 0,
+            hold_until: LONG_AGO,
+            flights: VecDeque::new(),
+            flight_airtime: 0,
+            lost_flights: VecDeque::new(),
+            acked_departure: LONG_AGO,
+            excess_delay: 0,
+            last_excess: (0, LONG_AGO),
+            peer_queue_delay: 0,
+            failure_count: 0,
+            lost_frame_count: 0,
+            failed_at: LONG_AGO,
+            last_lost_stamp: LONG_AGO,
+            received_frames: VecDeque::new(),
+            ack_due_at: NEVER,
+            needs_second_ack: false,
+        }
+    }
+}
+
+/// The queue.
+impl Link {
+    pub fn enqueue(&mut self, key: QueueKey, entry: QueueEntry) {
+        self.queued_airtime += entry.airtime;
+        if let Some(replaced) = self.queue.insert(key, entry) {
+            self.queued_airtime -= replaced.airtime;
+        }
+    }
+
+    pub fn get_first_entry(&self) -> Option<(QueueKey, PacketCopy)> {
+        self.get_entries().next()
+    }
+
+    pub fn retain_entries(&mut self, is_kept: impl Fn(PacketId) -> bool) {
+        self.queue.retain(|&(_, packet, _), _| is_kept(packet));
+        self.queued_airtime = self.queue.values().map(|entry| entry.airtime).sum();
+    }
+
+    pub fn get_entries(&self) -> impl Iterator<Item = (QueueKey, PacketCopy)> {
+        self.queue
+            .iter()
+            .map(|(&key, entry)| (key, PacketCopy { packet: key.1, attempt: entry.attempt }))
+    }
+
+    pub fn remove_entry(&mut self, key: QueueKey) {
+        self.queued_airtime -= self.queue.remove(&key).map_or(0, |entry| entry.airtime);
+    }
+
+    pub fn get_queued_airtime(&self) -> Micros {
+        self.queued_airtime
+    }
+
+    /// Returns the airtime of what is queued or unacknowledged.
+    pub fn get_pending_airtime(&self) -> Micros {
+        self.queued_airtime + self.flight_airtime
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.queue.is_empty() && self.flights.is_empty() && self.ack_due_at == NEVER
+    }
+
+    /// The window covers an idle round trip, and shrinks while the peer's radio has a long queue.
+    pub fn has_window_room(&self, now: Micros, medium: &Medium, class: Class) -> bool {
+        let (full_airtime, idle_timeout) = (medium.get_full_airtime(), medium.get_idle_timeout());
+        let window = idle_timeout + full_airtime;
+        let (excess, measured_at) = self.last_excess;
+        let excess =
+            if now - measured_at < 200 * MILLISECOND { excess } else { self.peer_queue_delay };
+        let window = window * window / (window + (excess - idle_timeout).max(0));
+        let share = if class >= Class::Background { 2 } else { 1 };
+        self.flight_airtime < (window / share).max(full_airtime * 3 / 2)
+    }
+}
+
+/// Frames in flight.
+impl Link {
+    pub fn add_flight(&mut self, flight: Flight) {
+        self.flight_airtime += flight.airtime;
+        self.flights.push_back(flight);
+    }
+
+    /// Records that the frame with `stamp` is still in the driver's queue.
+    pub fn postpone_departure(&mut self, now: Micros, stamp: Micros) {
+        if let Ok(index) = self.flights.binary_search_by_key(&stamp, |flight| flight.stamp) {
+            let flight = &mut self.flights[index];
+            flight.departed_at = flight.departed_at.max(now - flight.airtime);
+        }
+    }
+
+    /// Returns the flights that `ack` names. The first is the one that its hold time refers to,
+    /// if the flag is set.
+    pub fn handle_ack(
+        &mut self,
+        now: Micros,
+        medium: &mut Medium,
+        ack: &Ack,
+    ) -> (SmallVec<[Flight; 2]>, bool) {
+        let last_stamp = now + Micros::from(ack.last_stamp.wrapping_sub(now as u32) as i32);
+        let mut flights = SmallVec::<[Flight; 2]>::new();
+        flights.extend(self.remove_flight(last_stamp));
+        let has_sample = !flights.is_empty();
+        if let Some(Flight { departed_at, airtime, .. }) = flights.first() {
+            let round_trip = now - departed_at - airtime - Micros::from(ack.hold_us);
+            medium.record_round_trip(round_trip);
+            let excess = (round_trip - medium.get_idle_timeout()).clamp(0, MAX_TIMEOUT);
+            self.excess_delay = self.excess_delay.max(excess);
+            self.last_excess = (excess, now);
+        }
+        for &difference in &ack.differences {
+            flights.extend(self.remove_flight(last_stamp - Micros::from(difference)));
+        }
+        for flight in &flights {
+            self.acked_departure = self.acked_departure.max(flight.departed_at);
+            (self.failure_count, self.lost_frame_count) = (0, 0);
+        }
+        (flights, has_sample)
+    }
+
+    fn remove_flight(&mut self, stamp: Micros) -> Option<Flight> {
+        if let Ok(index) = self.flights.binary_search_by_key(&stamp, |flight| flight.stamp) {
+            self.flight_airtime -= self.flights[index].airtime;
+            return self.flights.remove(index);
+        }
+        let index = self.lost_flights.binary_search_by_key(&stamp, |flight| flight.stamp).ok()?;
+        self.lost_flights.remove(index)
+    }
+
+    /// Returns when the oldest frame in flight counts as lost.
+    pub fn get_loss_time(&self, medium: &Medium) -> Micros {
+        let Some(flight) = self.flights.front() else { return NEVER };
+        let idle_timeout = medium.get_idle_timeout();
+        let idle_deadline = flight.departed_at + flight.airtime + idle_timeout;
+        // A frame that left later by more than the jitter has arrived, so no queue holds this one.
+        if self.acked_departure > flight.departed_at + idle_timeout / 4 {
+            return idle_deadline;
+        }
+        let queue_delay = self.excess_delay.max(self.peer_queue_delay * 3 / 2);
+        let backoff = idle_timeout * ((1 << self.failure_count.saturating_sub(2).min(4)) - 1);
+        let deadline = idle_deadline + (queue_delay + backoff).min(MAX_TIMEOUT);
+        // The acknowledgement may be waiting in the queue of this node's own radio.
+        let (backlog, measured_at) = medium.get_backlog();
+        deadline.max((idle_deadline + backlog).min(measured_at + idle_timeout / 4))
+    }
+
+    /// Returns the packets of the frames that have timed out.
+    pub fn take_lost_copies(&mut self, now: Micros, medium: &Medium) -> Vec<PacketCopy> {
+        let mut copies = Vec::new();
+        while self.get_loss_time(medium) <= now
+            && let Some(flight) = self.flights.pop_front()
+        {
+            self.flight_airtime -= flight.airtime;
+            if flight.departed_at > self.acked_departure {
+                self.lost_frame_count = self.lost_frame_count.saturating_add(1);
+                self.last_lost_stamp = flight.stamp;
+                if flight.stamp >= self.failed_at || self.failure_count == 0 {
+                    self.failure_count = self.failure_count.saturating_add(1);
+                    self.failed_at = now;
+                }
+            }
+            copies.extend(&flight.copies);
+            if self.lost_flights.len() == MAX_LOST_FLIGHTS {
+                self.lost_flights.pop_front();
+            }
+            self.lost_flights.push_back(flight);
+        }
+        copies
+    }
+
+    /// Records that the peer received a frame that was sent at `sent_at`.
+    pub fn record_success(&mut self, sent_at: Micros) {
+        if sent_at > self.last_lost_stamp {
+            (self.failure_count, self.lost_frame_count) = (0, 0);
+        }
+    }
+
+    pub fn get_failure_count(&self) -> u8 {
+        self.failure_count
+    }
+
+    /// Returns the frames that were lost in a row, up to the number that proves an outage.
+    pub fn count_lost_frames(&self) -> Cost {
+        self.lost_frame_count.min(6).into()
+    }
+
+    pub fn is_down(&self, now: Micros) -> bool {
+        self.failure_count >= 4 && now - self.failed_at < DOWN_TIME
+    }
+
+    /// Call this once a beacon interval.
+    pub fn decay(&mut self, now: Micros) {
+        self.excess_delay -= self.excess_delay / 4;
+        self.lost_flights.retain(|flight| now - flight.stamp < LATE_ACK_TIME);
+    }
+}
+
+/// Acknowledgements for the peer's frames.
+impl Link {
+    pub fn record_received_frame(
+        &mut self,
+        now: Micros,
+        stamp: Micros,
+        ack_delay: Micros,
+        is_urgent: bool,
+    ) {
+        let is_spent = |frame: &ReceivedFrame| {
+            frame.report_count > 0 && now - frame.received_at > 100 * MILLISECOND
+        };
+        while self.received_frames.pop_front_if(|frame| is_spent(frame)).is_some() {}
+        if self.received_frames.len() == MAX_ACK_STAMPS {
+            self.received_frames.pop_front();
+        }
+        self.received_frames.push_back(ReceivedFrame { stamp, received_at: now, report_count: 0 });
+        let unreported_count =
+            self.received_frames.iter().filter(|frame| frame.report_count == 0).count();
+        let ack_delay = if unreported_count >= MAX_ACK_STAMPS / 3 { 0 } else { ack_delay };
+        self.ack_due_at = self.ack_due_at.min(now + ack_delay);
+        self.needs_second_ack |= is_urgent;
+    }
+
+    /// Returns an acknowledgement with at most `max_count` stamps, if any stamp is to be reported.
+    pub fn make_ack(&self, now: Micros, max_count: usize) -> Option<Ack> {
+        let mut frames = self.received_frames.iter().rev().take(max_count);
+        let last = frames.next().filter(|_| self.ack_due_at != NEVER)?;
+        Some(Ack {
+            last_stamp: last.stamp as u32,
+            hold_us: (now - last.received_at).clamp(0, u32::MAX.into()) as u32,
+            differences: frames.map(|frame| (last.stamp - frame.stamp) as i32).collect(),
+        })
+    }
+
+    pub fn record_sent_ack(&mut self, now: Micros, repeat_delay: Micros) {
+        self.received_frames.retain_mut(|frame| {
+            frame.report_count += 1;
+            frame.report_count < ACK_REPORT_COUNT
+        });
+        self.ack_due_at =
+            if std::mem::take(&mut self.needs_second_ack) { now + repeat_delay } else { NEVER };
+    }
+
+    pub fn clear_acks(&mut self) {
+        self.received_frames.clear();
+        (self.ack_due_at, self.needs_second_ack) = (NEVER, false);
+    }
+}

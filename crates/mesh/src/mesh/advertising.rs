@@ -1,0 +1,130 @@
+//! Floods changed advertisements through their scopes, and repairs what the flood missed.
+
+use rand::Rng;
+use trackmesh_types::{FrameKind, GeoPoint, Interface, NodeId};
+
+use super::{Mesh, receive::Arrival};
+use crate::{
+    MAX_SCOPE_DISCS,
+    peer::PeerKey,
+    records::{AdvertisementRecord, Record, RouteRecord, RouteRole, encode_into, get_encoded_size},
+    time::MILLISECOND,
+};
+
+/// With at most this many neighbours few others repeat a broadcast, so this node does.
+const SPARSE_NEIGHBOUR_COUNT: usize = 6;
+
+impl Mesh {
+    pub(super) fn refresh_advertisements(&mut self) {
+        self.advertiser_routes.refresh(self.now, &self.peers);
+        self.advertisements.refresh(self.position.map(GeoPoint::to_ecef), |origin| {
+            let route = self.advertiser_routes.get(origin)?;
+            Some(route.best_path.map_or(u8::MAX, |path| path.hop_count))
+        });
+    }
+
+    /// Returns the routes that this node offers to itself and to other advertisers.
+    pub(super) fn make_advertiser_records(&self) -> impl Iterator<Item = RouteRecord> {
+        let origins = self.advertiser_routes.iter().map(|(origin, _)| origin).chain([self.id]);
+        origins
+            .filter(|&origin| {
+                self.advertisements.get(origin).is_some_and(|stored| stored.content.is_some())
+            })
+            .filter_map(|origin| self.make_advertiser_record(origin))
+    }
+
+    fn make_advertiser_record(&self, origin: NodeId) -> Option<RouteRecord> {
+        let stored = self.advertisements.get(origin).filter(|stored| stored.is_relayed)?;
+        let role = RouteRole::Advertiser { version: stored.version };
+        if origin == self.id {
+            return Some(self.make_own_route_record(role));
+        }
+        Some(RouteRecord {
+            role,
+            ..self.advertiser_routes.get(origin)?.make_record(self.now, origin)?
+        })
+    }
+
+    fn make_advertisement(&self, origin: NodeId) -> Option<Record<'static>> {
+        let content = self.advertisements.get(origin)?.content.clone();
+        Some(Record::Advertisement(AdvertisementRecord {
+            route: self.make_advertiser_record(origin)?,
+            content,
+        }))
+    }
+
+    pub(super) fn broadcast_advertisements(&mut self) {
+        let mut bodies: Vec<Vec<u8>> = Vec::new();
+        for origin in self.advertisements.take_broadcasts() {
+            let Some(record) = self.make_advertisement(origin) else { continue };
+            let size = get_encoded_size(&record);
+            if bodies.last().is_none_or(|body| body.len() + size > self.radio.get_body_capacity()) {
+                bodies.push(Vec::new());
+            }
+            encode_into(bodies.last_mut().expect("a body was just added"), &record);
+        }
+        let copy_count = if self.peers.len() <= SPARSE_NEIGHBOUR_COUNT { 2 } else { 1 };
+        for body in bodies.iter().cycle().take(bodies.len() * copy_count) {
+            self.queue_control_frame(Interface::Radio, None, FrameKind::Control, body);
+        }
+    }
+
+    pub(super) fn send_advertisement(&mut self, receiver: PeerKey, origin: NodeId) {
+        if let Some(record) = self.make_advertisement(origin) {
+            self.send_record(receiver, &record);
+        }
+    }
+
+    fn send_record(&mut self, receiver: PeerKey, record: &Record) {
+        let mut body = Vec::new();
+        encode_into(&mut body, record);
+        self.queue_control_frame(receiver.interface, Some(receiver.id), FrameKind::Control, &body);
+    }
+
+    pub(super) fn handle_advertiser_route(&mut self, arrival: Arrival, record: &RouteRecord) {
+        if self.add_advertiser_offer(arrival, record)
+            && self.advertisements.start_request(self.now, record.origin)
+        {
+            self.send_record(arrival.peer, &Record::AdvertisementRequest(record.origin));
+        }
+    }
+
+    /// Returns whether the record names a version that this node lacks.
+    fn add_advertiser_offer(&mut self, arrival: Arrival, record: &RouteRecord) -> bool {
+        let RouteRole::Advertiser { version } = record.role else { return false };
+        let Some(peer) = self.peers.get(&arrival.peer).filter(|peer| peer.is_usable(self.now))
+        else {
+            return false;
+        };
+        if record.origin == self.id || arrival.peer.interface != Interface::Radio {
+            return false;
+        }
+        let confirmed_at = self.get_confirmation_time(arrival, record.age_ms);
+        self.advertiser_routes.add_offer(self.now, (arrival.peer.id, peer), record, confirmed_at);
+        self.advertiser_routes.get(record.origin).is_some()
+            && self.advertisements.check_version(record.origin, version, confirmed_at)
+    }
+
+    pub(super) fn handle_advertisement(&mut self, arrival: Arrival, record: AdvertisementRecord) {
+        let AdvertisementRecord { route, content } = record;
+        let RouteRole::Advertiser { version } = route.role else { return };
+        let is_within_limits = content.as_ref().is_none_or(|content| {
+            content.discs.len() <= MAX_SCOPE_DISCS
+                && content.payload.len() <= self.max_advertisement_bytes()
+        });
+        if is_within_limits && self.add_advertiser_offer(arrival, &route) {
+            let confirmed_at = self.get_confirmation_time(arrival, route.age_ms);
+            let path = self.advertiser_routes.get(route.origin).and_then(|route| route.best_path);
+            let stored = self.advertisements.store(route.origin, version, content, confirmed_at);
+            stored.update_scope(
+                path.map_or(u8::MAX, |path| path.hop_count),
+                self.position.map(GeoPoint::to_ecef),
+            );
+            if stored.is_relayed {
+                let time = self.now + self.rng.random_range(2 * MILLISECOND..30 * MILLISECOND);
+                self.schedule.advertise_at = self.schedule.advertise_at.min(time);
+            }
+        }
+        self.advertisements.count_copy(route.origin, version);
+    }
+}

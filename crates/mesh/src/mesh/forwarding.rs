@@ -1,0 +1,313 @@
+//! The life of a packet on this node: acceptance, attempts, and delivery or failure.
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use trackmesh_types::NodeId;
+
+use super::{Mesh, next_hop::Transmission, receive::Arrival, sink::Uplink};
+use crate::{
+    Destination, MeshEvent, Priority,
+    link::{PacketCopy, QueueEntry},
+    packet::{Class, MAX_PACKET_LIFETIME, Packet, PacketId, SeenPacket, get_deviation},
+    records::{MAX_PATH_LENGTH, PacketHeader, PacketName, PayloadKind, Target},
+    routes::MAX_HOP_COUNT,
+    time::{MILLISECOND, Micros, decode_age},
+};
+
+/// The most packets that a radar holds. A replica holds more, for its transfers on the backbone.
+const MAX_PACKETS: usize = 2048;
+const MAX_REPLICA_PACKETS: usize = 32_768;
+const MAX_RETARGET_COUNT: u8 = 3;
+/// Attempts at one node, after which the packet is treated as if it had no next hop.
+const MAX_TRIED_HOPS: usize = 12;
+const PARK_TIME: Micros = 20 * MILLISECOND;
+const MAX_PARK_COUNT: u8 = 3;
+/// How long a relay holds a background packet for the sink, for others to share its frame.
+const BATCH_TIME: Micros = 12 * MILLISECOND;
+
+impl Mesh {
+    pub(super) fn take_sequence(&mut self) -> u32 {
+        self.next_sequence = self.next_sequence.wrapping_add(1);
+        self.next_sequence
+    }
+
+    pub(super) fn originate_packet(
+        &mut self,
+        destination: Destination,
+        priority: Priority,
+        kind: PayloadKind,
+        expires_at: Micros,
+        payload: Bytes,
+    ) {
+        let target = match destination {
+            Destination::Node(node) => Target::Node(node),
+            // A gateway that names itself is replaced at the first attempt, if there is another.
+            Destination::Sink => Target::Sink {
+                gateway: self.choose_gateway(priority, None).unwrap_or(self.id),
+                retarget_count: 0,
+            },
+        };
+        let cycle = self.get_cycle();
+        let header = PacketHeader {
+            name: PacketName { origin: self.id, sequence: self.take_sequence() },
+            target,
+            priority,
+            kind,
+            cycle: cycle as u8,
+            lifetime_ms: 0,
+            hop_count: 0,
+            detour_count: 0,
+            path: SmallVec::new(),
+        };
+        self.accept_packet(Packet::new(
+            header,
+            payload,
+            cycle,
+            expires_at.min(self.now + MAX_PACKET_LIFETIME),
+        ));
+    }
+
+    pub(super) fn receive_packet(
+        &mut self,
+        arrival: Arrival,
+        mut header: PacketHeader,
+        payload: &[u8],
+    ) {
+        let (now, name, sender) = (self.now, header.name, arrival.peer.id);
+        let expires_at =
+            now - arrival.lateness + decode_age(header.lifetime_ms).min(MAX_PACKET_LIFETIME);
+        if expires_at <= now || header.hop_count >= MAX_HOP_COUNT {
+            return self.counters.messages_expired += 1;
+        }
+        let is_delivered = self.is_target(header.target);
+        let is_duplicate = |seen: &mut SeenPacket| {
+            if is_delivered { seen.is_delivered } else { !seen.needs_relay(&header, sender) }
+        };
+        if self.seen_packets.get_mut(name).is_some_and(is_duplicate) {
+            return self.counters.messages_duplicated += 1;
+        }
+        let seen =
+            SeenPacket { is_delivered, deviation: get_deviation(&header), next_hops: [None; 2] };
+        self.seen_packets.insert(now, name, seen);
+        if name.origin != self.id
+            && self.reverse_paths.record_packet(now, name, header.hop_count, arrival.peer)
+        {
+            self.record_duplicate_id(name.origin);
+        }
+        if is_delivered {
+            return self.deliver_packet(&header, payload);
+        }
+        if payload.len() > self.max_payload_bytes() {
+            return self.counters.messages_overflowed += 1;
+        }
+        self.counters.relayed_bytes += payload.len() as u64;
+        header.hop_count += 1;
+        if sender != name.origin {
+            header.path.push(sender);
+        }
+        header.path.drain(..header.path.len().saturating_sub(MAX_PATH_LENGTH));
+        if let Target::NodeVia { node, waypoint } = header.target
+            && waypoint == self.id
+        {
+            header.target = Target::Node(node);
+        }
+        let own_cycle = self.get_cycle();
+        let cycle = own_cycle + i64::from(header.cycle.wrapping_sub(own_cycle as u8) as i8).min(1);
+        self.accept_packet(Packet::new(header, Bytes::copy_from_slice(payload), cycle, expires_at));
+    }
+
+    fn is_target(&self, target: Target) -> bool {
+        match target {
+            Target::Node(node) | Target::NodeVia { node, .. } => node == self.id,
+            Target::Sink { .. } => self.get_uplink() == Some(Uplink::Local),
+        }
+    }
+
+    fn deliver_packet(&mut self, header: &PacketHeader, payload: &[u8]) {
+        let origin = header.name.origin;
+        let result = match header.kind {
+            PayloadKind::Message => return self.deliver(origin, payload.to_vec()),
+            PayloadKind::Fragment => postcard::take_from_bytes(payload)
+                .map(|(fragment, data)| self.handle_fragment(origin, fragment, data)),
+            PayloadKind::TransferStatus => postcard::from_bytes(payload)
+                .map(|status| self.handle_transfer_status(origin, &status)),
+            PayloadKind::TimeProbe => {
+                postcard::from_bytes(payload).map(|probe| self.handle_probe(origin, probe))
+            }
+        };
+        self.counters.frames_malformed += u64::from(result.is_err());
+    }
+
+    pub(super) fn deliver(&mut self, origin: NodeId, payload: Vec<u8>) {
+        self.counters.messages_delivered += 1;
+        self.events.push_back(MeshEvent::Delivered { origin, payload });
+    }
+
+    pub(super) fn report_undeliverable(&mut self, destination: Destination, payload: Vec<u8>) {
+        self.counters.messages_undeliverable += 1;
+        self.events.push_back(MeshEvent::Undeliverable { destination, payload });
+    }
+
+    fn accept_packet(&mut self, packet: Packet) {
+        let max_count = if self.is_replica { MAX_REPLICA_PACKETS } else { MAX_PACKETS };
+        if self.packets.len() >= max_count {
+            self.evict_packets(max_count * 7 / 8);
+        }
+        self.next_packet_id += 1;
+        self.start_attempt(self.next_packet_id, packet);
+    }
+
+    /// Keeps the `kept_count` packets that would leave first.
+    fn evict_packets(&mut self, kept_count: usize) {
+        let mut keys: Vec<_> =
+            self.packets.iter().map(|(&id, packet)| (packet.get_class(false), id)).collect();
+        keys.sort_unstable();
+        for (_, id) in keys.split_off(kept_count) {
+            self.packets.remove(&id);
+            self.counters.messages_overflowed += 1;
+        }
+        self.remove_expired_packets();
+    }
+
+    pub(super) fn remove_expired_packets(&mut self) {
+        let count = self.packets.len();
+        self.packets.retain(|_, packet| self.now < packet.expires_at);
+        self.counters.messages_expired += (count - self.packets.len()) as u64;
+        self.parked_packets.retain(|(_, id)| self.packets.contains_key(id));
+        for key in &self.active_links {
+            if let Some(peer) = self.peers.get_mut(key) {
+                peer.link.retain_entries(|id| self.packets.contains_key(&id));
+            }
+        }
+    }
+
+    /// Queues the next round of copies of a packet that is not in `self.packets`.
+    fn start_attempt(&mut self, id: PacketId, mut packet: Packet) {
+        if self.now >= packet.expires_at {
+            return self.counters.messages_expired += 1;
+        }
+        packet.attempt = packet.attempt.wrapping_add(1);
+        packet.pending_count = 0;
+        let mut plan = SmallVec::new();
+        if packet.tried_hops.len() < MAX_TRIED_HOPS && self.is_gateway_valid(packet.header.target) {
+            plan = self.plan_attempt(&packet);
+        }
+        if plan.is_empty() && self.retarget_packet(&mut packet) {
+            plan = self.plan_attempt(&packet);
+        }
+        if plan.is_empty() {
+            return self.park_packet(id, packet);
+        }
+        self.counters.retransmissions += u64::from(!packet.tried_hops.is_empty());
+        for transmission in plan {
+            self.enqueue_copies(id, &mut packet, &transmission);
+        }
+        self.packets.insert(id, packet);
+    }
+
+    fn is_gateway_valid(&self, target: Target) -> bool {
+        let Target::Sink { gateway: id, .. } = target else { return true };
+        self.get_uplink().is_some() || self.get_gateways().any(|gateway| gateway.id == id)
+    }
+
+    /// Points a packet for the sink at another gateway. Returns whether there is one.
+    fn retarget_packet(&mut self, packet: &mut Packet) -> bool {
+        let header = &mut packet.header;
+        let Target::Sink { gateway, retarget_count: retarget_count @ ..MAX_RETARGET_COUNT } =
+            header.target
+        else {
+            return false;
+        };
+        let Some(gateway) = self.choose_gateway(header.priority, Some(gateway)) else {
+            return false;
+        };
+        header.target = Target::Sink { gateway, retarget_count: retarget_count + 1 };
+        header.detour_count = 0;
+        header.path.clear();
+        packet.tried_hops.clear();
+        true
+    }
+
+    /// Holds a packet without a next hop for a later attempt, or gives it up.
+    fn park_packet(&mut self, id: PacketId, mut packet: Packet) {
+        let header = &packet.header;
+        let destination = match header.target {
+            Target::Node(node) | Target::NodeVia { node, .. } => Destination::Node(node),
+            Target::Sink { .. } => Destination::Sink,
+        };
+        if self.is_local(destination) {
+            return self.deliver_packet(header, &packet.payload);
+        }
+        // The node can send tracks elsewhere, but nothing can take the place of the sink.
+        let may_wait = match destination {
+            Destination::Sink => {
+                self.get_gateways().next().is_some() || packet.park_count < MAX_PARK_COUNT
+            }
+            Destination::Node(_) => {
+                header.priority != Priority::Tracks && packet.park_count < MAX_PARK_COUNT
+            }
+        };
+        if may_wait {
+            let park_time =
+                PARK_TIME * Micros::from(packet.park_count.saturating_sub(2).clamp(1, 5));
+            packet.park_count = packet.park_count.saturating_add(1);
+            packet.tried_hops.clear();
+            self.parked_packets.insert((self.now + park_time, id));
+            self.packets.insert(id, packet);
+        } else if header.kind == PayloadKind::Message {
+            self.report_undeliverable(destination, packet.payload.into());
+        }
+    }
+
+    pub(super) fn retry_parked_packets(&mut self) {
+        while let Some(&(time, id)) = self.parked_packets.first()
+            && time <= self.now
+        {
+            self.parked_packets.pop_first();
+            if let Some(packet) = self.packets.remove(&id) {
+                self.start_attempt(id, packet);
+            }
+        }
+    }
+
+    fn enqueue_copies(&mut self, id: PacketId, packet: &mut Packet, transmission: &Transmission) {
+        let key = transmission.peer;
+        let airtime = self.get_medium(key.interface).get_airtime(packet.payload.len());
+        let Some(peer) = self.peers.get_mut(&key) else { return };
+        let is_batched = packet.get_class(false) == Class::Background
+            && matches!(packet.header.target, Target::Sink { .. })
+            && packet.header.hop_count > 0
+            && packet.tried_hops.is_empty();
+        if is_batched && peer.link.get_queued_airtime() == 0 {
+            peer.link.hold_until = self.now + BATCH_TIME;
+        }
+        for index in 0..transmission.copy_count {
+            let is_spare = index > 0 && transmission.has_spare_copies;
+            let entry = QueueEntry { attempt: packet.attempt, airtime };
+            peer.link.enqueue((packet.get_class(is_spare), id, index), entry);
+            packet.pending_count += u8::from(!is_spare);
+        }
+        packet.tried_hops.push(key);
+        self.active_links.insert(key);
+        if let Some(seen) = self.seen_packets.get_mut(packet.header.name)
+            && seen.next_hops[0] != Some(key.id)
+        {
+            seen.next_hops = [Some(key.id), seen.next_hops[0]];
+        }
+    }
+
+    /// Starts the next attempt once every copy of the current one is lost.
+    pub(super) fn handle_lost_copy(&mut self, copy: PacketCopy) {
+        let Some(packet) =
+            self.packets.get_mut(&copy.packet).filter(|packet| packet.attempt == copy.attempt)
+        else {
+            return;
+        };
+        packet.pending_count = packet.pending_count.saturating_sub(1);
+        if packet.pending_count == 0
+            && let Some(packet) = self.packets.remove(&copy.packet)
+        {
+            self.start_attempt(copy.packet, packet);
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! Opens frames, verifies their sessions and hands out their records.
+
+use smallvec::SmallVec;
+use trackmesh_types::Interface;
+
+use super::{Mesh, select_medium};
+use crate::{
+    Priority,
+    peer::{PeerKey, Receipt},
+    records::{Ack, Echo, Record},
+    seal::{Header, OpenError},
+    time::{MILLISECOND, Micros, SECOND},
+};
+
+const MAX_PEERS: usize = 2048;
+/// An echo verifies a session only if it names a frame that is at most this old.
+const MAX_ECHO_AGE: Micros = 3 * SECOND;
+/// The sender has long given up a frame that is this late, as after a pause of this process.
+pub const MAX_LATENESS: Micros = 2 * SECOND;
+/// The backbone delivers a hundred frames in this time, which share a few acknowledgements.
+const BACKBONE_ACK_DELAY: Micros = MILLISECOND / 2;
+
+type Records<'a> = SmallVec<[Record<'a>; 2]>;
+
+/// A frame from a verified session.
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    pub peer: PeerKey,
+    pub is_broadcast: bool,
+    pub stamp: Micros,
+    /// The earliest local time at which the frame can have been sent.
+    pub sent_at: Micros,
+    /// How much longer the frame took than the fastest one on its link.
+    pub lateness: Micros,
+}
+
+fn parse_records(mut body: &[u8]) -> Option<Records<'_>> {
+    let mut records = Records::new();
+    while !body.is_empty() {
+        let (record, rest) = postcard::take_from_bytes(body).ok()?;
+        records.push(record);
+        body = rest;
+    }
+    Some(records)
+}
+
+impl Mesh {
+    pub(super) fn receive_frame(&mut self, interface: Interface, bytes: &[u8]) {
+        self.counters.frames_received += 1;
+        let has_interface = interface == Interface::Radio || self.backbone.is_some();
+        let (header, body) = match self.sealer.open(self.id, interface, bytes) {
+            Ok(opened) if has_interface => opened,
+            Ok(_) | Err(OpenError::Foreign) => return self.counters.frames_foreign += 1,
+            Err(OpenError::Truncated) => return self.counters.frames_truncated += 1,
+            Err(OpenError::Forged) => return self.counters.frames_forged += 1,
+        };
+        // A broadcast can come back to its sender.
+        if (header.sender, header.session) == (self.id, self.session) {
+            return;
+        }
+        let Some(records) = parse_records(&body) else {
+            return self.counters.frames_malformed += 1;
+        };
+        if let Some(arrival) = self.admit_frame(&header, &records) {
+            self.handle_records(arrival, records, body.len());
+        }
+    }
+
+    /// Returns `None` for a frame that may be a replay.
+    fn admit_frame(&mut self, header: &Header, records: &Records) -> Option<Arrival> {
+        let (now, key) = (self.now, PeerKey { id: header.sender, interface: header.interface });
+        if self.peers.len() >= MAX_PEERS && !self.peers.contains_key(&key) {
+            self.counters.frames_unverified += 1;
+            return None;
+        }
+        let echo = self.find_own_echo(records);
+        let receipt = Receipt { session: header.session, stamp: header.stamp, received_at: now };
+        let peer = self.peers.entry(key).or_default();
+        let mut is_duplicate_id = header.sender == self.id;
+        if !peer.has_session(header.session) {
+            if peer.is_from_retired_session(header) {
+                self.counters.frames_replayed += 1;
+                return None;
+            }
+            if echo.is_none_or(|echo| now - echo.stamp > MAX_ECHO_AGE) {
+                peer.unverified_receipt = Some(receipt);
+                self.counters.frames_unverified += 1;
+                self.handle_unverified_frame(key, header.receiver.is_none(), records);
+                return None;
+            }
+            is_duplicate_id |= peer.start_session(now, header);
+        }
+        let session = peer.session.as_mut()?;
+        let Some(lateness) = session.accept_frame(now, header.stamp) else {
+            self.counters.frames_replayed += 1;
+            return None;
+        };
+        if let Some(echo) = echo {
+            let echoed_at = (echo.stamp + Micros::from(echo.hold_us)).min(now);
+            session.record_response(echoed_at, header.stamp);
+            select_medium(&mut self.radio, &mut self.backbone, key.interface)
+                .record_round_trip(now - echoed_at);
+        }
+        let sent_at = session.to_earliest_time(header.stamp).min(now);
+        if peer.last_receipt.is_none_or(|last| last.stamp < header.stamp) {
+            peer.last_receipt = Some(receipt);
+        }
+        match echo {
+            Some(echo) if echo.is_challenge => peer.needs_echo = true,
+            Some(echo) => peer.record_reached(echo.stamp),
+            None => {}
+        }
+        peer.heard_at = peer.heard_at.max(sent_at);
+        if is_duplicate_id {
+            self.record_duplicate_id(header.sender);
+        }
+        let is_broadcast = header.receiver.is_none();
+        (header.sender != self.id).then_some(Arrival {
+            peer: key,
+            is_broadcast,
+            stamp: header.stamp,
+            sent_at,
+            lateness,
+        })
+    }
+
+    /// Finds the echo of a frame that this node has sent in its current session.
+    fn find_own_echo(&self, records: &Records) -> Option<Echo> {
+        let is_own = |echo: &&Echo| {
+            (echo.node, echo.session) == (self.id, self.session)
+                && (0..=self.last_stamp).contains(&echo.stamp)
+        };
+        records.iter().find_map(|record| match record {
+            Record::Hello(hello) => hello.echoes.iter().find(is_own).copied(),
+            _ => None,
+        })
+    }
+
+    fn handle_records(&mut self, arrival: Arrival, records: Records, body_bytes: usize) {
+        let mut priority = None;
+        for record in records {
+            match record {
+                Record::Packet(..) if arrival.is_broadcast || arrival.lateness > MAX_LATENESS => {}
+                Record::Packet(header, payload) => {
+                    priority = Some(header.priority.min(priority.unwrap_or(Priority::Background)));
+                    self.receive_packet(arrival, header, payload);
+                }
+                Record::Ack(ack) => self.handle_ack(arrival, &ack),
+                Record::Hello(hello) => self.handle_hello(arrival, hello),
+                Record::Advertisement(record) => self.handle_advertisement(arrival, record),
+                Record::AdvertisementRequest(origin) => {
+                    self.send_advertisement(arrival.peer, origin)
+                }
+            }
+        }
+        if let Some(priority) = priority
+            && let Some(peer) = self.peers.get_mut(&arrival.peer)
+        {
+            let is_radio = arrival.peer.interface == Interface::Radio;
+            let is_urgent = is_radio && priority == Priority::Tracks;
+            let ack_delay = if is_radio { 0 } else { BACKBONE_ACK_DELAY };
+            peer.link.record_received_frame(self.now, arrival.stamp, ack_delay, is_urgent);
+            self.active_links.insert(arrival.peer);
+            if is_urgent {
+                self.sink.record_airtime(self.radio.get_airtime(body_bytes));
+            }
+        }
+    }
+
+    fn handle_ack(&mut self, arrival: Arrival, ack: &Ack) {
+        let Some(peer) = self.peers.get_mut(&arrival.peer) else { return };
+        let medium = select_medium(&mut self.radio, &mut self.backbone, arrival.peer.interface);
+        let (flights, has_sample) = peer.link.handle_ack(self.now, medium, ack);
+        if let (true, Some(session)) = (has_sample, &mut peer.session) {
+            let held_until = (flights[0].stamp + Micros::from(ack.hold_us)).min(self.now);
+            session.record_response(held_until, arrival.stamp);
+        }
+        for flight in flights {
+            peer.record_reached(flight.stamp);
+            for copy in flight.copies {
+                self.packets.remove(&copy.packet);
+            }
+        }
+    }
+}

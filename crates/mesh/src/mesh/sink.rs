@@ -1,0 +1,211 @@
+//! This node's part in the election of the sink, and its way to the sink.
+
+use trackmesh_types::{Cycle, NodeId, Scope};
+
+use super::Mesh;
+use crate::{
+    Destination, Sink, SinkOffer,
+    peer::PeerKey,
+    records::{Claim, RouteRole},
+    routes::{Path, Route},
+    time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND},
+};
+
+/// A replica still takes messages for the global sink for this long after its offer has lapsed.
+const LAPSE_TOLERANCE: Micros = 1800 * MILLISECOND;
+
+pub struct SinkState {
+    pub offer: SinkOffer,
+    /// When the offer was last global.
+    global_at: Micros,
+    /// The role in this node's own anchor route, if it has one.
+    pub role: Option<RouteRole>,
+    /// The hops to the nearest gateway, when there last was one.
+    pub hop_count: Option<u8>,
+    /// The fresh claim as of the last update.
+    fresh_claim: Option<Claim>,
+    pub update_at: Micros,
+    /// The airtime of the tracks that arrived in this cycle, and its smoothed value.
+    airtime: Micros,
+    load: Micros,
+}
+
+impl SinkState {
+    pub fn new(now: Micros) -> Self {
+        Self {
+            offer: SinkOffer::Candidate { rank: 0 },
+            global_at: LONG_AGO,
+            role: None,
+            hop_count: None,
+            fresh_claim: None,
+            update_at: now,
+            airtime: 0,
+            load: 0,
+        }
+    }
+
+    pub fn record_airtime(&mut self, airtime: Micros) {
+        self.airtime += airtime;
+    }
+
+    /// Call this once a cycle. The gain is low because senders react seconds later.
+    pub fn update_load(&mut self) {
+        self.load += (std::mem::take(&mut self.airtime) - self.load) / 8;
+    }
+}
+
+/// How a gateway passes on a message for the sink.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Uplink {
+    Local,
+    Backbone(NodeId),
+}
+
+/// A node that takes messages for the sink off the radio.
+pub struct Gateway<'a> {
+    pub id: NodeId,
+    pub route: &'a Route,
+    pub path: Path,
+    pub load: Micros,
+}
+
+impl Mesh {
+    fn offers_global(&self) -> bool {
+        self.sink.offer == SinkOffer::Global && self.clock.is_confirmed
+    }
+
+    fn get_active_claim(&self) -> Option<Claim> {
+        if self.offers_global() {
+            Some(Claim::Global)
+        } else {
+            self.election.get_active_claim(self.now)
+        }
+    }
+
+    /// Returns whether this node runs the root merge of its greatest claim.
+    pub(super) fn is_sink(&self) -> bool {
+        let own_claim = self.election.get_own_claim();
+        self.offers_global() || (own_claim.is_some() && own_claim == self.get_active_claim())
+    }
+
+    pub(super) fn is_local(&self, destination: Destination) -> bool {
+        match destination {
+            Destination::Sink => self.get_uplink() == Some(Uplink::Local),
+            Destination::Node(id) => id == self.id,
+        }
+    }
+
+    /// Returns `None` unless this node is a gateway.
+    pub(super) fn get_uplink(&self) -> Option<Uplink> {
+        if self.is_sink() {
+            return Some(Uplink::Local);
+        }
+        let claim = self.get_active_claim()?;
+        let serves_claim = |&id: &NodeId| {
+            self.get_backbone_peer(id).is_some_and(|peer| peer.served_claim == Some(claim))
+        };
+        let has_just_lapsed =
+            claim == Claim::Global && self.now - self.sink.global_at < LAPSE_TOLERANCE;
+        let backbone = self.replicas.keys().copied().find(serves_claim).map(Uplink::Backbone);
+        backbone.or(has_just_lapsed.then_some(Uplink::Local))
+    }
+
+    pub(super) fn get_gateways(&self) -> impl Iterator<Item = Gateway<'_>> {
+        let scope = self.get_active_claim().map(Claim::to_scope);
+        self.anchor_routes.iter().filter_map(move |(id, route)| {
+            let load_ms = match (route.role, scope?) {
+                (RouteRole::GlobalGateway { load_ms }, Scope::Global) => load_ms,
+                (
+                    RouteRole::PartialGateway { root, load_ms, .. },
+                    Scope::Partial { root: active_root, .. },
+                ) if root == active_root => load_ms,
+                _ => return None,
+            };
+            let path = route.best_path.filter(|_| route.is_offered(self.now))?;
+            Some(Gateway { id, route, path, load: Micros::from(load_ms) * MILLISECOND })
+        })
+    }
+
+    fn find_nearest_gateway(&self) -> Option<Gateway<'_>> {
+        self.get_gateways()
+            .min_by_key(|gateway| (!gateway.route.is_reachable(self.now), gateway.path.cost))
+    }
+
+    /// Returns the next hop towards the sink, unless the sink is local.
+    pub(super) fn get_parent(&self) -> Option<PeerKey> {
+        match self.get_uplink() {
+            Some(Uplink::Local) => None,
+            Some(Uplink::Backbone(id)) => Some(PeerKey::on_backbone(id)),
+            None => Some(PeerKey::on_radio(self.find_nearest_gateway()?.path.next_hop)),
+        }
+    }
+
+    pub(super) fn describe_sink(&self) -> Option<Sink> {
+        let scope = self.get_active_claim()?.to_scope();
+        let (is_local, hop_count, next_hop) = match self.get_uplink() {
+            Some(Uplink::Local) => (true, 0, None),
+            Some(Uplink::Backbone(id)) => (false, 1, Some(id)),
+            None => match self.find_nearest_gateway() {
+                Some(Gateway { path, .. }) => (false, path.hop_count, Some(path.next_hop)),
+                None => (false, self.sink.hop_count.unwrap_or(u8::MAX), None),
+            },
+        };
+        (scope != Scope::Global || self.clock.is_confirmed).then_some(Sink {
+            scope,
+            is_local,
+            hop_count,
+            next_hop,
+        })
+    }
+
+    /// Advances the election, and tells the neighbours what has changed.
+    pub(super) fn update_sink(&mut self) {
+        let now = self.now;
+        if self.offers_global() {
+            self.sink.global_at = now;
+            // An offer outlasts the loss of the majority by up to a second, which the election of
+            // a cut-off side cannot wait for.
+            let confirmed_at = self.get_majority_contact_time().clamp(now - SECOND, now);
+            self.election.confirm(now, Claim::Global, confirmed_at, true);
+        } else {
+            let rank = if let SinkOffer::Candidate { rank } = self.sink.offer { rank } else { 0 };
+            self.election.stand(now, Cycle(self.get_cycle().max(0) as u64), rank);
+        }
+        let (fresh_claim, role) = (self.election.get_fresh_claim(now), self.choose_role());
+        if fresh_claim.is_some() {
+            let gateway_hop_count =
+                self.find_nearest_gateway().map(|gateway| gateway.path.hop_count);
+            let hop_count = if self.get_uplink().is_some() { Some(0) } else { gateway_hop_count };
+            self.sink.hop_count = hop_count.or(self.sink.hop_count);
+            self.election.set_hop_count(self.sink.hop_count.unwrap_or(0));
+        }
+        let get_kind = |role: Option<RouteRole>| role.as_ref().map(std::mem::discriminant);
+        if (fresh_claim.is_some() && fresh_claim != self.sink.fresh_claim)
+            || get_kind(role) != get_kind(self.sink.role)
+        {
+            self.trigger_hello();
+        }
+        (self.sink.fresh_claim, self.sink.role) = (fresh_claim, role);
+        self.sink.update_at = self.election.get_next_deadline(now).unwrap_or(NEVER);
+        if self.election.is_unsettled(now) {
+            let question_at = self.get_next_question_time();
+            if question_at <= now {
+                self.trigger_hello();
+            } else {
+                self.sink.update_at = self.sink.update_at.min(question_at);
+            }
+        }
+    }
+
+    fn choose_role(&self) -> Option<RouteRole> {
+        let load_ms = (self.sink.load / MILLISECOND).min(u16::MAX.into()) as u16;
+        let own_claim = self.election.get_own_claim().filter(|_| !self.offers_global());
+        match own_claim.or_else(|| self.get_uplink().and(self.get_active_claim())) {
+            Some(Claim::Global) => Some(RouteRole::GlobalGateway { load_ms }),
+            Some(Claim::Partial { root, .. }) => {
+                Some(RouteRole::PartialGateway { root, is_replica: self.is_replica, load_ms })
+            }
+            None => self.is_replica.then_some(RouteRole::Replica),
+        }
+    }
+}

@@ -1,0 +1,273 @@
+//! Decides which frame leaves next, and fills it with packets and acknowledgements.
+
+use smallvec::SmallVec;
+use trackmesh_types::{Frame, FrameKind, Interface, NodeId};
+
+use super::{Mesh, select_medium};
+use crate::{
+    link::{Flight, Link, PacketCopy, QueueKey},
+    packet::Class,
+    peer::PeerKey,
+    records::{PacketHeader, Record, encode_into},
+    seal::Header,
+    time::{MILLISECOND, Micros, NEVER},
+};
+
+/// Background transfers pause from this long before the start of a cycle until `TRACKS_PHASE`.
+const TRACKS_GUARD: Micros = 20 * MILLISECOND;
+const TRACKS_PHASE: Micros = 200 * MILLISECOND;
+/// The most queue entries that are tried for the remaining room of a frame.
+const MAX_SKIPPED_ENTRIES: usize = 4;
+const MAX_OUTBOX_FRAMES: usize = 256;
+/// Control frames are dropped rather than queued behind this many frames in the radio.
+const MAX_RADIO_QUEUE_DEPTH: usize = 192;
+const MIN_ACK_BYTES: usize = 11;
+const ACK_REPEAT_DELAY: Micros = 2 * MILLISECOND;
+
+impl Mesh {
+    pub(super) fn queue_control_frame(
+        &mut self,
+        interface: Interface,
+        receiver: Option<NodeId>,
+        kind: FrameKind,
+        body: &[u8],
+    ) {
+        let is_too_long = body.len() > self.get_medium(interface).get_body_capacity();
+        if !is_too_long && self.outbox.len() < MAX_OUTBOX_FRAMES {
+            let bytes = self.seal_body(interface, receiver, body);
+            self.outbox.push_back(Frame { interface, receiver, kind, bytes });
+        }
+    }
+
+    fn seal_body(
+        &mut self,
+        interface: Interface,
+        receiver: Option<NodeId>,
+        body: &[u8],
+    ) -> Vec<u8> {
+        self.last_stamp = self.now.max(self.last_stamp + 1);
+        let header = Header {
+            interface,
+            receiver,
+            sender: self.id,
+            session: self.session,
+            stamp: self.last_stamp,
+        };
+        self.sealer.seal(&header, body)
+    }
+
+    pub(super) fn make_next_frame(&mut self, radio_queue_depth: usize) -> Option<Frame> {
+        self.record_queue_depth(radio_queue_depth);
+        while let Some(frame) = self.outbox.pop_front() {
+            if frame.interface == Interface::Backbone || radio_queue_depth < MAX_RADIO_QUEUE_DEPTH {
+                return Some(self.record_frame(frame, None));
+            }
+        }
+        if self.active_links.is_empty() {
+            return None;
+        }
+        self.detect_losses();
+        loop {
+            let (key, has_packets) = self.choose_link()?;
+            if let Some(frame) = self.make_data_frame(key, has_packets) {
+                return Some(frame);
+            }
+        }
+    }
+
+    fn record_queue_depth(&mut self, radio_queue_depth: usize) {
+        self.radio.record_queue_depth(self.now, radio_queue_depth);
+        for frame in self.radio.get_queued_frames() {
+            if let Some(peer) = frame.peer.and_then(|key| self.peers.get_mut(&key)) {
+                peer.link.postpone_departure(self.now, frame.stamp);
+            }
+        }
+        if let Some(backbone) = &mut self.backbone {
+            backbone.record_queue_depth(self.now, 0);
+        }
+    }
+
+    fn record_frame(&mut self, frame: Frame, acknowledging_peer: Option<PeerKey>) -> Frame {
+        self.counters.frames_sent += 1;
+        let medium = select_medium(&mut self.radio, &mut self.backbone, frame.interface);
+        medium.record_transmission(
+            self.last_stamp.max(self.now),
+            frame.bytes.len(),
+            acknowledging_peer,
+        );
+        frame
+    }
+
+    /// Retries what has timed out, drops queue entries that are obsolete, and retires idle links.
+    fn detect_losses(&mut self) {
+        let mut lost_copies = Vec::new();
+        self.active_links.retain(|key| {
+            let Some(peer) = self.peers.get_mut(key) else { return false };
+            let link = &mut peer.link;
+            let previous_failure_count = link.get_failure_count();
+            let medium = select_medium(&mut self.radio, &mut self.backbone, key.interface);
+            lost_copies.extend(link.take_lost_copies(self.now, medium));
+            // What is queued for a link that keeps failing is routed again.
+            let has_failed = link.get_failure_count() > previous_failure_count.max(1);
+            while let Some((entry_key, copy)) = link.get_first_entry() {
+                let is_current = self
+                    .packets
+                    .get(&copy.packet)
+                    .is_some_and(|packet| packet.attempt == copy.attempt);
+                if is_current && !has_failed {
+                    break;
+                }
+                link.remove_entry(entry_key);
+                lost_copies.extend(Some(copy).filter(|_| is_current && !entry_key.0.is_spare()));
+            }
+            !link.is_idle()
+        });
+        for copy in lost_copies {
+            self.handle_lost_copy(copy);
+        }
+    }
+
+    /// Returns the first entry of the link's queue, and the earliest time at which it may leave.
+    fn get_ready_time(&self, interface: Interface, link: &Link) -> Option<(QueueKey, Micros)> {
+        let (key @ (class, ..), _) = link.get_first_entry()?;
+        let medium = self.get_medium(interface);
+        if !link.has_window_room(self.now, medium, class) {
+            return None;
+        }
+        let hold_until = match class {
+            _ if interface == Interface::Backbone => self.now,
+            Class::Background if link.get_queued_airtime() < medium.get_full_airtime() * 2 => {
+                link.hold_until
+            }
+            Class::BackgroundFragment => {
+                self.now + TRACKS_GUARD + TRACKS_PHASE
+                    - self.clock.get_phase(self.now + TRACKS_GUARD)
+            }
+            _ => self.now,
+        };
+        Some((key, medium.get_next_send_time(self.now).max(hold_until)))
+    }
+
+    fn get_active_links(&self) -> impl Iterator<Item = (PeerKey, &Link)> {
+        self.active_links.iter().filter_map(|&key| Some((key, &self.peers.get(&key)?.link)))
+    }
+
+    pub(super) fn get_link_deadline(&self) -> Micros {
+        let get_deadline = |(key, link): (PeerKey, &Link)| {
+            let ready_time =
+                self.get_ready_time(key.interface, link).map_or(NEVER, |(_, time)| time);
+            ready_time.min(link.ack_due_at).min(link.get_loss_time(self.get_medium(key.interface)))
+        };
+        self.get_active_links().map(get_deadline).min().unwrap_or(NEVER)
+    }
+
+    /// Returns the link that sends next, and whether it may send packets. Acknowledgements come first.
+    fn choose_link(&self) -> Option<(PeerKey, bool)> {
+        let get_entry = |(key, link): (PeerKey, &Link)| {
+            let (entry, ready_time) = self.get_ready_time(key.interface, link)?;
+            (ready_time <= self.now).then_some((entry, key))
+        };
+        let ack_link = self
+            .get_active_links()
+            .find(|(_, link)| link.ack_due_at <= self.now)
+            .map(|(key, _)| key);
+        let packet_link = self.get_active_links().filter_map(get_entry).min().map(|(_, key)| key);
+        match ack_link {
+            Some(key) => Some((key, packet_link == ack_link)),
+            None => packet_link.map(|key| (key, true)),
+        }
+    }
+
+    /// Returns `None` if every entry that was due has become obsolete.
+    fn make_data_frame(&mut self, key: PeerKey, has_packets: bool) -> Option<Frame> {
+        let capacity = self.get_medium(key.interface).get_body_capacity();
+        let mut body = Vec::new();
+        let copies =
+            if has_packets { self.take_packets(key, capacity, &mut body) } else { SmallVec::new() };
+        let link = &mut self.peers.get_mut(&key)?.link;
+        let room = capacity - body.len();
+        if room >= MIN_ACK_BYTES || copies.is_empty() {
+            if let Some(ack) = link.make_ack(self.now, 1 + room.saturating_sub(MIN_ACK_BYTES) / 5) {
+                encode_into(&mut body, &Record::Ack(ack));
+                link.record_sent_ack(self.now, ACK_REPEAT_DELAY);
+            } else if link.ack_due_at != NEVER {
+                link.clear_acks();
+            }
+        }
+        if body.is_empty() {
+            return None;
+        }
+        let bytes = self.seal_body(key.interface, Some(key.id), &body);
+        let acknowledging_peer = (!copies.is_empty()).then_some(key);
+        if !copies.is_empty() {
+            let airtime = self.get_medium(key.interface).get_airtime(body.len());
+            let departed_at = self.get_medium(key.interface).get_departure_time(self.now);
+            let flight = Flight { stamp: self.last_stamp, departed_at, airtime, copies };
+            self.peers.get_mut(&key)?.link.add_flight(flight);
+        }
+        let frame = Frame {
+            interface: key.interface,
+            receiver: Some(key.id),
+            kind: FrameKind::Data,
+            bytes,
+        };
+        Some(self.record_frame(frame, acknowledging_peer))
+    }
+
+    /// Moves packets from the queue of a link into `body`, while they fit.
+    fn take_packets(
+        &mut self,
+        key: PeerKey,
+        capacity: usize,
+        body: &mut Vec<u8>,
+    ) -> SmallVec<[PacketCopy; 2]> {
+        let mut copies = SmallVec::<[PacketCopy; 2]>::new();
+        let mut taken_entries = SmallVec::<[QueueKey; 4]>::new();
+        let mut spare_ids = SmallVec::<[_; 2]>::new();
+        let mut skipped_count = 0;
+        let Some(peer) = self.peers.get(&key) else { return copies };
+        for (entry_key, copy) in peer.link.get_entries() {
+            let is_current = |packet: &&crate::packet::Packet| {
+                packet.attempt == copy.attempt && self.now < packet.expires_at
+            };
+            let Some(packet) = self.packets.get(&copy.packet).filter(is_current) else {
+                taken_entries.push(entry_key);
+                continue;
+            };
+            let length = body.len();
+            // Two copies in one frame would be lost together.
+            if length + packet.payload.len() < capacity && !copies.contains(&copy) {
+                let (target, is_detour) = self.get_forwarded_target(packet.header.target, key);
+                let header = PacketHeader {
+                    target,
+                    lifetime_ms: ((packet.expires_at - self.now) / MILLISECOND) as u16,
+                    detour_count: packet.header.detour_count.saturating_add(is_detour.into()),
+                    ..packet.header.clone()
+                };
+                encode_into(body, &Record::Packet(header, &packet.payload));
+            }
+            if body.len() > length && body.len() <= capacity {
+                copies.push(copy);
+                taken_entries.push(entry_key);
+                spare_ids.extend(entry_key.0.is_spare().then_some(copy.packet));
+                continue;
+            }
+            body.truncate(length);
+            if copies.is_empty() {
+                // It does not fit in an empty frame of this interface, and is left to expire.
+                taken_entries.push(entry_key);
+            }
+            skipped_count += 1;
+            if skipped_count == MAX_SKIPPED_ENTRIES {
+                break;
+            }
+        }
+        for id in spare_ids {
+            self.packets.entry(id).and_modify(|packet| packet.pending_count += 1);
+        }
+        self.peers.entry(key).and_modify(|peer| {
+            taken_entries.into_iter().for_each(|entry| peer.link.remove_entry(entry))
+        });
+        copies
+    }
+}

@@ -1,0 +1,145 @@
+//! The packets that this node is responsible for, and the names of those that it has seen.
+
+use std::cmp::Reverse;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use trackmesh_types::NodeId;
+
+use crate::{
+    Priority,
+    peer::PeerKey,
+    records::{PacketHeader, PacketName, PayloadKind, Target},
+    time::{Micros, SECOND},
+};
+
+/// No packet lives longer, so a name need not be remembered for longer.
+pub const MAX_PACKET_LIFETIME: Micros = 5 * SECOND;
+const MAX_SEEN_NAMES: usize = 200_000;
+
+/// Counts up in the order in which this node accepts packets.
+pub type PacketId = u64;
+
+/// The queues of a link, in the order in which they are served.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    Control,
+    /// Newer cycles first. A spare copy uses only airtime that no first copy of its cycle needs.
+    Tracks {
+        cycle: Reverse<i64>,
+        is_spare: bool,
+    },
+    /// After the tracks, so that a replica that catches up over the radio does not starve them.
+    ControlFragment,
+    Background,
+    BackgroundFragment,
+}
+
+impl Class {
+    pub fn is_spare(self) -> bool {
+        matches!(self, Self::Tracks { is_spare: true, .. })
+    }
+}
+
+/// A packet stays here until some next hop acknowledges it.
+pub struct Packet {
+    pub header: PacketHeader,
+    pub payload: Bytes,
+    pub cycle: i64,
+    pub expires_at: Micros,
+    /// Counts the rounds of transmissions. Copies from earlier rounds are not sent or waited for.
+    pub attempt: u16,
+    /// The copies of this attempt that have neither timed out nor been given up.
+    pub pending_count: u8,
+    /// The next hops since the packet was last parked, once for each attempt.
+    pub tried_hops: SmallVec<[PeerKey; 4]>,
+    pub park_count: u8,
+}
+
+impl Packet {
+    pub fn new(header: PacketHeader, payload: Bytes, cycle: i64, expires_at: Micros) -> Self {
+        let tried_hops = SmallVec::new();
+        Self {
+            header,
+            payload,
+            cycle,
+            expires_at,
+            attempt: 0,
+            pending_count: 0,
+            tried_hops,
+            park_count: 0,
+        }
+    }
+
+    pub fn get_class(&self, is_spare: bool) -> Class {
+        match (self.header.priority, self.header.kind == PayloadKind::Fragment) {
+            (Priority::Control, false) => Class::Control,
+            (Priority::Control, true) => Class::ControlFragment,
+            (Priority::Tracks, _) => Class::Tracks { cycle: Reverse(self.cycle), is_spare },
+            (Priority::Background, false) => Class::Background,
+            (Priority::Background, true) => Class::BackgroundFragment,
+        }
+    }
+
+    pub fn has_visited(&self, node: NodeId) -> bool {
+        self.header.name.origin == node || self.header.path.contains(&node)
+    }
+
+    pub fn count_tries(&self, next_hop: PeerKey) -> usize {
+        self.tried_hops.iter().filter(|&&tried| tried == next_hop).count()
+    }
+}
+
+/// What this node did with a packet.
+#[derive(Clone, Default)]
+pub struct SeenPacket {
+    pub is_delivered: bool,
+    /// That of the copy which this node relayed.
+    pub deviation: Deviation,
+    /// The last next hops to which this node sent the packet.
+    pub next_hops: [Option<NodeId>; 2],
+}
+
+impl SeenPacket {
+    /// Returns whether a further copy must be relayed too. It must if it has deviated further, or
+    /// comes from a next hop of the first: then it may be the first one on its way back.
+    pub fn needs_relay(&self, header: &PacketHeader, sender: NodeId) -> bool {
+        !self.is_delivered
+            && (get_deviation(header) > self.deviation || self.next_hops.contains(&Some(sender)))
+    }
+}
+
+/// How often a packet has changed its gateway, and how many detours it has taken since.
+pub type Deviation = (u8, u8);
+
+pub fn get_deviation(header: &PacketHeader) -> Deviation {
+    match header.target {
+        Target::Sink { retarget_count, .. } => (retarget_count, header.detour_count),
+        _ => (0, header.detour_count),
+    }
+}
+
+/// Remembers each name for longer than a packet lives, in two generations.
+#[derive(Default)]
+pub struct SeenPackets {
+    current: FxHashMap<PacketName, SeenPacket>,
+    previous: FxHashMap<PacketName, SeenPacket>,
+    rotated_at: Micros,
+}
+
+impl SeenPackets {
+    pub fn get_mut(&mut self, name: PacketName) -> Option<&mut SeenPacket> {
+        self.current.get_mut(&name).or_else(|| self.previous.get_mut(&name))
+    }
+
+    pub fn insert(&mut self, now: Micros, name: PacketName, seen: SeenPacket) {
+        if now - self.rotated_at > MAX_PACKET_LIFETIME + SECOND
+            || self.current.len() >= MAX_SEEN_NAMES
+        {
+            self.previous = std::mem::take(&mut self.current);
+            self.rotated_at = now;
+        }
+        self.current.insert(name, seen);
+    }
+}

@@ -1,0 +1,227 @@
+//! What a node knows of one other node on one interface.
+
+use smallvec::SmallVec;
+use trackmesh_types::{GeoPoint, Interface, NodeId};
+
+use crate::{
+    link::Link,
+    records::{Claim, Cost, Echo, LinkReport},
+    seal::{Header, SessionId},
+    session::Session,
+    time::{LONG_AGO, MILLISECOND, Micros, SECOND},
+};
+
+pub const BEACON_INTERVAL: Micros = 500 * MILLISECOND;
+/// The cost of one hop without loss.
+pub const HOP_COST: Cost = 16;
+/// A link carries no packets once either end has not heard the other for this long.
+const LINK_TIMEOUT: Micros = 3 * SECOND;
+/// A longer run of lost beacons is an outage, which says nothing about the loss of the link.
+const MAX_COUNTED_LOSS_RUN: u8 = 3;
+/// The reception estimate forgets with this time constant, in beacons.
+const RECEPTION_MEMORY: f32 = 40.0;
+const MAX_RETIRED_SESSIONS: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PeerKey {
+    pub id: NodeId,
+    pub interface: Interface,
+}
+
+impl PeerKey {
+    pub fn on_radio(id: NodeId) -> Self {
+        Self { id, interface: Interface::Radio }
+    }
+
+    pub fn on_backbone(id: NodeId) -> Self {
+        Self { id, interface: Interface::Backbone }
+    }
+}
+
+/// A frame that this node can echo.
+#[derive(Clone, Copy)]
+pub struct Receipt {
+    pub session: SessionId,
+    pub stamp: Micros,
+    pub received_at: Micros,
+}
+
+/// Estimates the share of a peer's broadcasts that arrive.
+#[derive(Default)]
+struct ReceptionEstimate {
+    last_sequence: Option<u8>,
+    received_weight: f32,
+    sent_weight: f32,
+}
+
+impl ReceptionEstimate {
+    fn record_broadcast(&mut self, sequence: u8) {
+        let gap = self.last_sequence.map_or(1, |last| sequence.wrapping_sub(last));
+        if gap == 0 || gap > u8::MAX - 4 {
+            return;
+        }
+        self.last_sequence = Some(sequence);
+        let sent_count = f32::from(gap.min(MAX_COUNTED_LOSS_RUN + 1));
+        let decay = 1.0 - sent_count / RECEPTION_MEMORY;
+        self.received_weight = self.received_weight * decay + 1.0;
+        self.sent_weight = self.sent_weight * decay + sent_count;
+    }
+
+    /// Starts low, because a new neighbour is usually at the edge of the reach.
+    fn get_share(&self) -> f32 {
+        (self.received_weight + 1.0) / (self.sent_weight + 2.0)
+    }
+}
+
+pub struct Peer {
+    pub session: Option<Session>,
+    /// The newest frame of `session`.
+    pub last_receipt: Option<Receipt>,
+    /// The newest frame of a session that has yet to answer a challenge.
+    pub unverified_receipt: Option<Receipt>,
+    /// Earlier sessions, each with the last stamp that was received from it.
+    retired_sessions: SmallVec<[(SessionId, Micros); 1]>,
+    /// The peer has challenged this node.
+    pub needs_echo: bool,
+    /// The send time of the newest frame from the peer.
+    pub heard_at: Micros,
+    /// The send time of the newest frame that the peer is known to have received.
+    pub reached_at: Micros,
+    /// The send time of the newest hello from the peer.
+    pub hello_at: Micros,
+    /// When this node last sent the peer a unicast hello.
+    pub greeted_at: Micros,
+    inbound: ReceptionEstimate,
+    outbound_share: f32,
+    pub position: Option<GeoPoint>,
+    pub payload: Vec<u8>,
+    /// The peer's network time minus its local time.
+    pub time_offset: Option<Micros>,
+    pub is_time_confirmed: bool,
+    /// The claim that the peer is a sink of.
+    pub served_claim: Option<Claim>,
+    /// The nodes that the peer hears well.
+    pub neighbour_ids: Vec<NodeId>,
+    pub link: Link,
+}
+
+impl Default for Peer {
+    fn default() -> Self {
+        Self {
+            session: None,
+            last_receipt: None,
+            unverified_receipt: None,
+            retired_sessions: SmallVec::new(),
+            needs_echo: false,
+            heard_at: LONG_AGO,
+            reached_at: LONG_AGO,
+            hello_at: LONG_AGO,
+            greeted_at: LONG_AGO,
+            inbound: ReceptionEstimate::default(),
+            outbound_share: 0.5,
+            position: None,
+            payload: Vec::new(),
+            time_offset: None,
+            is_time_confirmed: false,
+            served_claim: None,
+            neighbour_ids: Vec::new(),
+            link: Link::default(),
+        }
+    }
+}
+
+impl Peer {
+    pub fn has_session(&self, id: SessionId) -> bool {
+        self.session.as_ref().is_some_and(|session| session.id == id)
+    }
+
+    pub fn is_from_retired_session(&self, header: &Header) -> bool {
+        self.retired_sessions
+            .iter()
+            .any(|&(id, stamp)| id == header.session && header.stamp <= stamp)
+    }
+
+    /// Replaces the session. Returns whether it had been replaced before, which a restart cannot
+    /// cause: two running nodes share the ID.
+    pub fn start_session(&mut self, now: Micros, header: &Header) -> bool {
+        let has_returned = self.retired_sessions.iter().any(|&(id, _)| id == header.session);
+        if let Some(receipt) = self.last_receipt.take() {
+            self.retired_sessions.truncate(MAX_RETIRED_SESSIONS - 1);
+            self.retired_sessions.insert(0, (receipt.session, receipt.stamp));
+            self.inbound.last_sequence = None;
+        }
+        self.session = Some(Session::new(now, header));
+        self.unverified_receipt = None;
+        self.time_offset = None;
+        self.link.clear_acks();
+        has_returned
+    }
+
+    pub fn record_broadcast(&mut self, sequence: u8) {
+        self.inbound.record_broadcast(sequence);
+    }
+
+    pub fn record_link_report(&mut self, sent_at: Micros, report: &LinkReport) {
+        self.outbound_share = f32::from(report.reception.max(1)) / 255.0;
+        self.record_reached(sent_at - Micros::from(report.age) * LinkReport::AGE_UNIT);
+    }
+
+    pub fn record_reached(&mut self, sent_at: Micros) {
+        self.reached_at = self.reached_at.max(sent_at);
+        self.link.record_success(sent_at);
+    }
+
+    pub fn make_link_report(&self, now: Micros, node: NodeId) -> Option<LinkReport> {
+        let age = now - self.heard_at;
+        (age < LinkReport::MAX_AGE).then(|| LinkReport {
+            node,
+            reception: (self.inbound.get_share() * 255.0) as u8,
+            age: (age / LinkReport::AGE_UNIT + 1) as u8,
+        })
+    }
+
+    /// Returns a challenge for an unverified session, and the echo that the peer has asked for.
+    pub fn take_echoes(&mut self, now: Micros, node: NodeId) -> impl Iterator<Item = Echo> + use<> {
+        let challenge =
+            self.unverified_receipt.filter(|receipt| now - receipt.received_at < SECOND);
+        let answer = self.last_receipt.filter(|_| std::mem::take(&mut self.needs_echo));
+        [(challenge, true), (answer, false)].into_iter().filter_map(
+            move |(receipt, is_challenge)| {
+                let Receipt { session, stamp, received_at } = receipt?;
+                let hold_us = u32::try_from(now - received_at).ok()?;
+                Some(Echo { node, session, stamp, hold_us, is_challenge })
+            },
+        )
+    }
+
+    /// Returns the last time at which any frame of the peer arrived.
+    pub fn get_last_activity(&self) -> Micros {
+        self.unverified_receipt.map_or(LONG_AGO, |receipt| receipt.received_at).max(self.heard_at)
+    }
+
+    /// Returns the last time at which the link is known to have worked in both directions.
+    pub fn get_two_way_time(&self) -> Micros {
+        self.heard_at.min(self.reached_at + BEACON_INTERVAL)
+    }
+
+    pub fn is_usable(&self, now: Micros) -> bool {
+        now - self.get_two_way_time() < LINK_TIMEOUT
+    }
+
+    /// Returns the probability that a frame and its acknowledgement both arrive.
+    pub fn get_quality(&self) -> f32 {
+        self.inbound.get_share() * self.outbound_share
+    }
+
+    /// Returns the expected delay of the link. A retransmission takes about as long as two hops.
+    pub fn get_cost(&self) -> Cost {
+        let retransmission_count = 1.0 / self.get_quality().max(0.05) - 1.0;
+        (f32::from(HOP_COST) * (1.0 + 2.0 * retransmission_count)) as Cost
+    }
+
+    /// Returns the number of beacons that are overdue, in the direction that has the most.
+    pub fn count_missed_beacons(&self, now: Micros) -> Cost {
+        let silence = now - self.get_two_way_time() - 60 * MILLISECOND;
+        (silence / BEACON_INTERVAL).clamp(0, 10) as Cost
+    }
+}

@@ -1,0 +1,302 @@
+//! The records in a frame body, encoded with postcard one after another.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use trackmesh_types::{Cycle, FixedPoint, NodeId, Scope};
+
+use crate::{Priority, seal::SessionId, time::Micros};
+
+/// The most relays that a packet remembers.
+pub const MAX_PATH_LENGTH: usize = 5;
+/// The longest encoding of a [`Record::Packet`] with an empty payload.
+pub const MAX_PACKET_OVERHEAD_BYTES: usize = 44;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Record<'a> {
+    Packet(PacketHeader, &'a [u8]),
+    Ack(Ack),
+    Hello(Hello<'a>),
+    Advertisement(AdvertisementRecord),
+    /// Asks the receiver for the advertisement of this origin.
+    AdvertisementRequest(NodeId),
+}
+
+pub fn encode_into(buffer: &mut Vec<u8>, value: &impl Serialize) {
+    postcard::to_io(value, buffer).expect("writing to a vector does not fail");
+}
+
+pub fn get_encoded_size(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("counting bytes does not fail")
+}
+
+/// Names a packet in the whole network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PacketName {
+    pub origin: NodeId,
+    /// Counts up from a random value at each start of the origin.
+    #[serde(with = "postcard::fixint::le")]
+    pub sequence: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Target {
+    Node(NodeId),
+    /// A node on a reverse path, reached through `waypoint`, which knows the way from there.
+    NodeVia {
+        node: NodeId,
+        waypoint: NodeId,
+    },
+    /// Any sink. Relays keep to `gateway` while it works.
+    Sink {
+        gateway: NodeId,
+        retarget_count: u8,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PayloadKind {
+    Message,
+    Fragment,
+    TransferStatus,
+    TimeProbe,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PacketHeader {
+    pub name: PacketName,
+    pub target: Target,
+    pub priority: Priority,
+    pub kind: PayloadKind,
+    /// The low bits of the cycle in which the origin sent the packet.
+    pub cycle: u8,
+    /// What is left of the lifetime.
+    pub lifetime_ms: u16,
+    pub hop_count: u8,
+    /// The hops so far that did not lower the cost to the target.
+    pub detour_count: u8,
+    /// The last relays before the sender of the frame. The packet does not return to them.
+    pub path: SmallVec<[NodeId; MAX_PATH_LENGTH]>,
+}
+
+/// Acknowledges frames by their stamps.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Ack {
+    /// The low bits of the stamp of the frame that arrived last.
+    #[serde(with = "postcard::fixint::le")]
+    pub last_stamp: u32,
+    /// The time from the arrival of that frame to this acknowledgement.
+    pub hold_us: u32,
+    /// The stamps of other frames, each as `last_stamp` minus the stamp.
+    pub differences: SmallVec<[i32; 8]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HelloKind {
+    /// The first frame of a broadcast. Gaps in `sequence` measure the loss of the link.
+    Broadcast { sequence: u8 },
+    /// A unicast that the receiver answers at once.
+    Request,
+    /// A unicast answer, or a further frame of a long hello.
+    Statement,
+}
+
+/// What a node tells its neighbours about itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hello<'a> {
+    pub kind: HelloKind,
+    /// Left out of the further frames of a long hello.
+    #[serde(borrow)]
+    pub state: Option<NodeState<'a>>,
+    pub echoes: Vec<Echo>,
+    pub links: Vec<LinkReport>,
+    pub routes: Vec<RouteRecord>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeState<'a> {
+    /// The network time minus the frame's stamp.
+    pub time_offset: Micros,
+    pub is_time_confirmed: bool,
+    pub position: Option<FixedPoint>,
+    /// How long frames have lately queued for the sender's radio.
+    pub queue_delay_ms: u16,
+    pub is_sink: bool,
+    pub claims: SmallVec<[ClaimRecord; 2]>,
+    pub payload: &'a [u8],
+}
+
+/// Names a frame that the sender has received, which proves to `node` that the sender is live.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Echo {
+    pub node: NodeId,
+    pub session: SessionId,
+    pub stamp: Micros,
+    /// The time from the arrival of that frame to this echo.
+    pub hold_us: u32,
+    /// The sender has not verified `session`, and needs an echo in return.
+    pub is_challenge: bool,
+}
+
+/// How the sender hears `node`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LinkReport {
+    #[serde(with = "fixed_node_id")]
+    pub node: NodeId,
+    /// The share of frames that arrive, in 255ths.
+    pub reception: u8,
+    /// The age of the newest frame, in units of [`LinkReport::AGE_UNIT`].
+    pub age: u8,
+}
+
+impl LinkReport {
+    pub const AGE_UNIT: Micros = 16_000;
+    pub const MAX_AGE: Micros = 255 * Self::AGE_UNIT;
+}
+
+mod fixed_node_id {
+    use serde::{Deserializer, Serializer};
+    use trackmesh_types::NodeId;
+
+    pub fn serialize<S: Serializer>(id: &NodeId, serializer: S) -> Result<S::Ok, S::Error> {
+        postcard::fixint::le::serialize(&id.0, serializer)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<NodeId, D::Error> {
+        postcard::fixint::le::deserialize(deserializer).map(NodeId)
+    }
+}
+
+/// The expected delay of a route, in sixteenths of a hop without loss.
+pub type Cost = u16;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RouteRecord {
+    pub origin: NodeId,
+    /// The time since the origin was known to run and to be joined to the sender both ways.
+    pub age_ms: u16,
+    pub cost: Cost,
+    pub hop_count: u8,
+    pub role: RouteRole,
+}
+
+/// The reason why a node is the origin of a route.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RouteRole {
+    /// It has an advertisement, which has this version.
+    Advertiser {
+        #[serde(with = "postcard::fixint::le")]
+        version: u16,
+    },
+    /// It is a replica that takes no messages for the sink now.
+    Replica,
+    /// It takes messages for the global sink, which keep its radio busy for `load_ms` a cycle.
+    GlobalGateway { load_ms: u16 },
+    /// It takes messages for the partition root `root`.
+    PartialGateway { root: NodeId, is_replica: bool, load_ms: u16 },
+}
+
+/// A claim to be the sink. The greatest claim wins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Claim {
+    Partial { is_replica: bool, rank: u32, root: NodeId, since: Cycle },
+    Global,
+}
+
+impl Claim {
+    pub fn to_scope(self) -> Scope {
+        match self {
+            Self::Partial { root, since, .. } => Scope::Partial { root, since },
+            Self::Global => Scope::Global,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ClaimRecord {
+    pub claim: Claim,
+    /// As in [`RouteRecord::age_ms`].
+    pub age_ms: u16,
+    /// The election that chose this claim is over.
+    pub is_established: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AdvertisementRecord {
+    pub route: RouteRecord,
+    /// `None` withdraws the advertisement.
+    pub content: Option<AdvertisementContent>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdvertisementContent {
+    pub hop_limit: u8,
+    /// The position of the origin when this version was made, if there are discs.
+    pub origin_position: Option<CoarsePoint>,
+    /// Centres, with radii in kilometres.
+    pub discs: Vec<(CoarsePoint, u16)>,
+    pub payload: Vec<u8>,
+}
+
+/// Latitude and longitude in hundredths of a degree.
+pub type CoarsePoint = [i16; 2];
+
+/// Precedes the data in a packet of kind [`PayloadKind::Fragment`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FragmentHeader {
+    pub transfer: u32,
+    pub index: u32,
+    pub count: u32,
+    /// What is left of the lifetime of the whole message.
+    pub lifetime_ms: u32,
+    pub requests_status: bool,
+}
+
+impl FragmentHeader {
+    pub const MAX_BYTES: usize = 16;
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TransferStatus {
+    pub transfer: u32,
+    /// The index of the first fragment that has not arrived.
+    pub first_missing: u32,
+    /// Bit `n` is set if fragment `first_missing + n` has arrived.
+    pub received_mask: u64,
+}
+
+/// Compares the clocks of two replicas.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum TimeProbe {
+    Request { sent_at: Micros },
+    Response { request_sent_at: Micros, wall: Micros, confirmed_time: Option<Micros> },
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overhead_constants_are_the_worst_case() {
+        let node = NodeId(u16::MAX);
+        let header = PacketHeader {
+            name: PacketName { origin: node, sequence: u32::MAX },
+            target: Target::NodeVia { node, waypoint: node },
+            priority: Priority::Background,
+            kind: PayloadKind::TimeProbe,
+            cycle: u8::MAX,
+            lifetime_ms: u16::MAX,
+            hop_count: u8::MAX,
+            detour_count: u8::MAX,
+            path: [node; MAX_PATH_LENGTH].into(),
+        };
+        let payload = [0; 60_000];
+        let packet_size = get_encoded_size(&Record::Packet(header, &payload));
+        assert!(packet_size - payload.len() <= MAX_PACKET_OVERHEAD_BYTES);
+
+        let (index, count, lifetime_ms) = (1 << 20, 1 << 20, 1 << 27);
+        let fragment =
+            FragmentHeader { transfer: u32::MAX, index, count, lifetime_ms, requests_status: true };
+        assert_eq!(get_encoded_size(&fragment), FragmentHeader::MAX_BYTES);
+    }
+}

@@ -1,0 +1,132 @@
+//! The frame header, and AES-256-GCM over the frame body.
+
+use aes_gcm::{AeadInOut, AesGcm, KeyInit, aead::consts::U12, aes::Aes256};
+use sha2::{Digest, Sha256};
+use trackmesh_types::{Interface, KeyRing, NetworkKey, NodeId};
+
+use crate::time::Micros;
+
+const FORMAT_VERSION: u8 = 1;
+const BROADCAST_FLAG: u8 = 1;
+const BACKBONE_FLAG: u8 = 2;
+const TAG_BYTES: usize = 12;
+/// The last 12 bytes of the header are the nonce: sender, session and stamp.
+const NONCE_OFFSET: usize = 4;
+pub const HEADER_BYTES: usize = 16;
+pub const SEAL_OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;
+
+/// Drawn at random at each start of a node.
+pub type SessionId = u32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Header {
+    pub interface: Interface,
+    /// `None` in a broadcast.
+    pub receiver: Option<NodeId>,
+    pub sender: NodeId,
+    pub session: SessionId,
+    /// The sender's local time, strictly increasing from frame to frame. 48 bits.
+    pub stamp: Micros,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum OpenError {
+    Truncated,
+    Foreign,
+    Forged,
+}
+
+struct Key {
+    fingerprint: u32,
+    cipher: AesGcm<Aes256, U12, U12>,
+}
+
+impl Key {
+    fn new(key: &NetworkKey) -> Self {
+        let digest = Sha256::new_with_prefix("trackmesh key ID").chain_update(key.0).finalize();
+        Self {
+            fingerprint: u32::from_le_bytes([digest[0], digest[1], digest[2], digest[3]]),
+            cipher: AesGcm::new(&key.0.into()),
+        }
+    }
+}
+
+pub struct Sealer {
+    primary: Key,
+    secondary: Option<Key>,
+}
+
+impl Sealer {
+    pub fn new(keys: &KeyRing) -> Self {
+        Self { primary: Key::new(&keys.primary), secondary: keys.secondary.as_ref().map(Key::new) }
+    }
+
+    pub fn get_fingerprint(&self) -> u32 {
+        self.primary.fingerprint
+    }
+
+    pub fn seal(&self, header: &Header, body: &[u8]) -> Vec<u8> {
+        let mut first_byte = FORMAT_VERSION << 4;
+        if header.receiver.is_none() {
+            first_byte |= BROADCAST_FLAG;
+        }
+        if header.interface == Interface::Backbone {
+            first_byte |= BACKBONE_FLAG;
+        }
+        let mut frame = Vec::with_capacity(body.len() + SEAL_OVERHEAD_BYTES);
+        frame.extend([first_byte, self.primary.fingerprint as u8]);
+        frame.extend(header.receiver.unwrap_or_default().0.to_le_bytes());
+        frame.extend(header.sender.0.to_le_bytes());
+        frame.extend(header.session.to_le_bytes());
+        frame.extend(&header.stamp.to_le_bytes()[..6]);
+        frame.extend(body);
+        let (head, body) = frame.split_at_mut(HEADER_BYTES);
+        let nonce = head[NONCE_OFFSET..].try_into().expect("the header ends in 12 nonce bytes");
+        let tag = (self.primary.cipher.encrypt_inout_detached(nonce, head, body.into()))
+            .expect("a frame is shorter than the 64 GiB that AES-GCM allows");
+        frame.extend(tag);
+        frame
+    }
+
+    /// Returns the header and the plain body of a frame that reached `own_id` on `interface`.
+    pub fn open(
+        &self,
+        own_id: NodeId,
+        interface: Interface,
+        frame: &[u8],
+    ) -> Result<(Header, Vec<u8>), OpenError> {
+        let (head, rest) = frame.split_first_chunk::<HEADER_BYTES>().ok_or(OpenError::Truncated)?;
+        let (ciphertext, tag) = rest.split_last_chunk::<TAG_BYTES>().ok_or(OpenError::Truncated)?;
+        let header = parse_header(head).ok_or(OpenError::Foreign)?;
+        if header.interface != interface || header.receiver.is_some_and(|id| id != own_id) {
+            return Err(OpenError::Foreign);
+        }
+        let nonce = head[NONCE_OFFSET..].try_into().expect("the header ends in 12 nonce bytes");
+        let mut error = OpenError::Foreign;
+        // Both keys can have the same first fingerprint byte.
+        let keys = std::iter::once(&self.primary).chain(&self.secondary);
+        for key in keys.filter(|key| key.fingerprint as u8 == head[1]) {
+            let mut body = ciphertext.to_vec();
+            let buffer = body.as_mut_slice().into();
+            match key.cipher.decrypt_inout_detached(nonce, head, buffer, tag.into()) {
+                Ok(()) => return Ok((header, body)),
+                Err(_) => error = OpenError::Forged,
+            }
+        }
+        Err(error)
+    }
+}
+
+fn parse_header(head: &[u8; HEADER_BYTES]) -> Option<Header> {
+    let read_integer = |range: std::ops::Range<usize>| {
+        head[range].iter().rev().fold(0u64, |value, &byte| value << 8 | u64::from(byte))
+    };
+    let is_backbone = head[0] & BACKBONE_FLAG != 0;
+    (head[0] >> 4 == FORMAT_VERSION).then(|| Header {
+        interface: if is_backbone { Interface::Backbone } else { Interface::Radio },
+        receiver: (head[0] & BROADCAST_FLAG == 0).then(|| NodeId(read_integer(2..4) as u16)),
+        sender: NodeId(read_integer(4..6) as u16),
+        session: read_integer(6..10) as SessionId,
+        stamp: read_integer(10..16) as Micros,
+    })
+}
