@@ -1,0 +1,134 @@
+//! An archive in a directory of the operating system.
+
+use std::{
+    fs::{self, File, TryLockError},
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use super::{DirectoryEntry, FileSystem};
+
+#[derive(Debug)]
+pub struct DiskFileSystem {
+    root: PathBuf,
+    is_full: Arc<AtomicBool>,
+    lock: OnceLock<File>,
+}
+
+impl DiskFileSystem {
+    pub fn new(root: impl Into<PathBuf>) -> Self {
+        Self { root: root.into(), is_full: Arc::default(), lock: OnceLock::new() }
+    }
+
+    /// Makes every write fail as on a full disk while `is_full` is set. For fault injection.
+    pub fn with_full_flag(self, is_full: Arc<AtomicBool>) -> Self {
+        Self { is_full, ..self }
+    }
+
+    /// Runs `operation` on the absolute path, and names that path in its error.
+    fn access<T>(
+        &self,
+        path: &str,
+        operation: impl FnOnce(&Path) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let path = self.root.join(path);
+        operation(&path)
+            .map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+    }
+}
+
+/// Creates `directory` and its ancestors, durably.
+fn create_directory(directory: &Path) -> io::Result<()> {
+    if directory.as_os_str().is_empty() || directory.is_dir() {
+        return Ok(());
+    }
+    directory.parent().map_or(Ok(()), create_directory)?;
+    fs::create_dir_all(directory)?;
+    sync_parent(directory)
+}
+
+fn sync_parent(path: &Path) -> io::Result<()> {
+    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+    File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
+}
+
+impl FileSystem for DiskFileSystem {
+    fn lock_for_writing(&self) -> io::Result<()> {
+        if self.lock.get().is_some() {
+            return Ok(());
+        }
+        self.access("", |root| {
+            create_directory(root)?;
+            let directory = File::open(root)?;
+            directory.try_lock().map_err(|error| match error {
+                TryLockError::Error(error) => error,
+                TryLockError::WouldBlock => io::Error::other("another process uses this archive"),
+            })?;
+            self.lock.get_or_init(|| directory);
+            Ok(())
+        })
+    }
+
+    fn list_directory(&self, path: &str) -> io::Result<Vec<DirectoryEntry>> {
+        let describe = |entry: io::Result<fs::DirEntry>| {
+            let entry = entry?;
+            // A file can be renamed between the listing and this call.
+            let length = entry.metadata().map_or(0, |metadata| metadata.len());
+            Ok(DirectoryEntry { name: entry.file_name().to_string_lossy().into_owned(), length })
+        };
+        let mut entries: Vec<DirectoryEntry> =
+            self.access(path, |path| match fs::read_dir(path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+                listing => listing?.map(describe).collect(),
+            })?;
+        entries.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+        Ok(entries)
+    }
+
+    fn read_file(&self, path: &str) -> io::Result<Vec<u8>> {
+        self.access(path, |path| fs::read(path))
+    }
+
+    fn write_tail(&self, path: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.access(path, |path| {
+            if self.is_full.load(Ordering::Relaxed) {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+            if offset == 0 {
+                path.parent().map_or(Ok(()), create_directory)?;
+            }
+            let file =
+                File::options().write(true).create(offset == 0).truncate(false).open(path)?;
+            if file.metadata()?.len() != offset {
+                file.set_len(offset)?;
+            }
+            file.write_all_at(bytes, offset)
+        })
+    }
+
+    fn sync_file(&self, path: &str) -> io::Result<()> {
+        self.access(path, |path| File::open(path)?.sync_data())
+    }
+
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
+        self.access(to, |to| {
+            to.parent().map_or(Ok(()), create_directory)?;
+            fs::rename(self.root.join(from), to)?;
+            sync_parent(to)
+        })
+    }
+
+    fn remove_file(&self, path: &str) -> io::Result<()> {
+        self.access(path, |path| fs::remove_file(path))
+    }
+
+    fn get_free_bytes(&self) -> Option<u64> {
+        let statistics = rustix::fs::statvfs(&self.root).ok()?;
+        Some(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+}

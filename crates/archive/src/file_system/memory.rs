@@ -1,0 +1,149 @@
+//! An archive in memory, with the faults of a disk, for simulation and tests.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+};
+
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+
+use super::{DirectoryEntry, FileSystem};
+
+/// Clones share one disk.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryFileSystem(Arc<Mutex<Disk>>);
+
+#[derive(Debug, Default)]
+struct Disk {
+    files: BTreeMap<String, File>,
+    is_full: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+struct File {
+    /// Shared with copies of the disk until either side writes.
+    bytes: Arc<Vec<u8>>,
+    synced_length: usize,
+}
+
+impl MemoryFileSystem {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Returns an independent disk with the present contents, which is not full.
+    pub fn copy_disk(&self) -> Self {
+        let files = self.lock_disk().files.clone();
+        Self(Arc::new(Mutex::new(Disk { files, is_full: false })))
+    }
+
+    /// Drops the unsynced writes. With `torn_seed`, a random part of each stays and may be garbled.
+    pub fn lose_power(&self, torn_seed: Option<u64>) {
+        let mut rng = torn_seed.map(Pcg64Mcg::seed_from_u64);
+        let mut disk = self.lock_disk();
+        for file in disk.files.values_mut().filter(|file| file.synced_length < file.bytes.len()) {
+            let bytes = Arc::make_mut(&mut file.bytes);
+            match &mut rng {
+                None => bytes.truncate(file.synced_length),
+                Some(rng) => {
+                    bytes.truncate(rng.random_range(file.synced_length..=bytes.len()));
+                    let intact_length = rng.random_range(file.synced_length..=bytes.len());
+                    if rng.random() {
+                        bytes[intact_length..].fill(0);
+                    }
+                }
+            }
+            file.synced_length = bytes.len();
+        }
+    }
+
+    /// Makes every write fail, or succeed again.
+    pub fn set_full(&self, is_full: bool) {
+        self.lock_disk().is_full = is_full;
+    }
+
+    /// Inverts one random byte of the disk, if it has any.
+    pub fn corrupt_byte(&self, seed: u64) {
+        let mut offset = Pcg64Mcg::seed_from_u64(seed).random_range(0..self.count_bytes().max(1));
+        for file in self.lock_disk().files.values_mut() {
+            if offset < file.bytes.len() as u64 {
+                Arc::make_mut(&mut file.bytes)[offset as usize] ^= 0xFF;
+                return;
+            }
+            offset -= file.bytes.len() as u64;
+        }
+    }
+
+    pub fn count_bytes(&self) -> u64 {
+        self.lock_disk().files.values().map(|file| file.bytes.len() as u64).sum()
+    }
+
+    fn lock_disk(&self) -> MutexGuard<'_, Disk> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl FileSystem for MemoryFileSystem {
+    fn lock_for_writing(&self) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn list_directory(&self, path: &str) -> io::Result<Vec<DirectoryEntry>> {
+        let prefix = if path.is_empty() { String::new() } else { format!("{path}/") };
+        let describe = |(path, file): (&String, &File)| {
+            let name = path.strip_prefix(&prefix)?.split('/').next()?.to_owned();
+            Some(DirectoryEntry { name, length: file.bytes.len() as u64 })
+        };
+        let mut entries: Vec<_> = self.lock_disk().files.iter().filter_map(describe).collect();
+        entries.dedup_by(|a, b| a.name == b.name);
+        Ok(entries)
+    }
+
+    fn read_file(&self, path: &str) -> io::Result<Vec<u8>> {
+        Ok(self.lock_disk().files.get(path).ok_or(io::ErrorKind::NotFound)?.bytes.to_vec())
+    }
+
+    fn write_tail(&self, path: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut disk = self.lock_disk();
+        if disk.is_full {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        if offset == 0 {
+            disk.files.insert(path.to_owned(), File::default());
+        }
+        let file = disk.files.get_mut(path).ok_or(io::ErrorKind::NotFound)?;
+        file.synced_length = file.synced_length.min(offset as usize);
+        let contents = Arc::make_mut(&mut file.bytes);
+        contents.resize(offset as usize, 0);
+        contents.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn sync_file(&self, path: &str) -> io::Result<()> {
+        let mut disk = self.lock_disk();
+        let file = disk.files.get_mut(path).ok_or(io::ErrorKind::NotFound)?;
+        file.synced_length = file.bytes.len();
+        Ok(())
+    }
+
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut disk = self.lock_disk();
+        let mut file = disk.files.remove(from).ok_or(io::ErrorKind::NotFound)?;
+        // A renamed segment is complete, so the spare capacity of its buffer would stay unused.
+        if let Some(bytes) = Arc::get_mut(&mut file.bytes) {
+            bytes.shrink_to_fit();
+        }
+        disk.files.insert(to.to_owned(), file);
+        Ok(())
+    }
+
+    fn remove_file(&self, path: &str) -> io::Result<()> {
+        self.lock_disk().files.remove(path).map(drop).ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    fn get_free_bytes(&self) -> Option<u64> {
+        None
+    }
+}

@@ -1,0 +1,208 @@
+//! Queries on the saved cycles. They block on the disk, and never see an uncommitted entry.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use trackmesh_types::{Cycle, EndReason, EndedTrack, Picture, Track, TrackId};
+use trackmesh_wire::{TrackCursor, decode_picture};
+
+use crate::{
+    ArchiveError, FileSystem,
+    catalog::{SegmentFile, Store, contains_archive, list_log_paths},
+    segment::Segment,
+};
+
+const SECONDS_PER_DAY: f64 = 86_400.0;
+/// The growth rate is measured over this many segments, which is about an hour.
+const GROWTH_SEGMENT_COUNT: usize = 60;
+
+/// Clones share one cache.
+#[derive(Clone)]
+pub struct ArchiveReader {
+    store: Store,
+    /// The last query for a picture, from which one for a later cycle continues.
+    last_replay: Arc<Mutex<Option<Replay>>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct TrackHistory {
+    /// After a merge, the points are those of the surviving track.
+    pub points: Vec<(Cycle, Track)>,
+    pub ends: Vec<(Cycle, EndedTrack)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct ArchiveStatistics {
+    pub byte_count: u64,
+    pub oldest_cycle: Option<Cycle>,
+    pub newest_cycle: Option<Cycle>,
+    /// The growth of the last hour, before any deletion.
+    pub bytes_per_day: Option<f64>,
+    pub free_bytes: Option<u64>,
+    /// The time until the disk is full, if nothing is deleted.
+    pub days_left: Option<f64>,
+}
+
+/// A position in the pictures of one segment.
+struct Replay {
+    segment: Segment,
+    decoded_count: usize,
+    picture: Option<Arc<Picture>>,
+}
+
+impl Replay {
+    fn can_reach(&self, cycle: Cycle) -> bool {
+        let has_passed = self.picture.as_ref().is_none_or(|picture| picture.cycle > cycle);
+        !has_passed && cycle <= self.segment.compute_span().last_cycle
+    }
+
+    /// Moves to the first picture at or after `cycle`.
+    fn advance_to(&mut self, cycle: Cycle) -> Result<(), ArchiveError> {
+        for encoded in self.segment.iterate_pictures().skip(self.decoded_count) {
+            if self.picture.as_ref().is_some_and(|picture| picture.cycle >= cycle) {
+                break;
+            }
+            self.picture = Some(Arc::new(decode_picture(&encoded.bytes, self.picture.as_deref())?));
+            self.decoded_count += 1;
+        }
+        Ok(())
+    }
+}
+
+impl ArchiveReader {
+    pub(crate) fn new(store: Store) -> Self {
+        Self { store, last_replay: Arc::default() }
+    }
+
+    /// Opens an archive or a backup without changing it. Later writes by others stay invisible.
+    pub fn open(file_system: Arc<dyn FileSystem>) -> Result<Self, ArchiveError> {
+        if !contains_archive(file_system.as_ref())? {
+            return Err(ArchiveError::NotFound);
+        }
+        let store = Store::open(file_system)?;
+        for path in list_log_paths(store.file_system.as_ref())? {
+            let segment = store.read_segment(&path)?;
+            store.lock_catalog().insert_segment(SegmentFile::describe(path, &segment));
+        }
+        Ok(Self::new(store))
+    }
+
+    pub fn read_picture(&self, cycle: Cycle) -> Result<Option<Arc<Picture>>, ArchiveError> {
+        Ok(self.read_first_picture_from(cycle)?.filter(|picture| picture.cycle == cycle))
+    }
+
+    /// Returns the saved pictures of the cycles `from..=to`, in order. Ends after an error.
+    pub fn iterate_pictures(
+        &self,
+        from: Cycle,
+        to: Cycle,
+    ) -> impl Iterator<Item = Result<Arc<Picture>, ArchiveError>> + use<> {
+        // A cache of its own keeps other queries from resetting the position.
+        let (reader, mut next_cycle) = (Self::new(self.store.clone()), Some(from));
+        std::iter::from_fn(move || {
+            let result = reader.read_first_picture_from(next_cycle.take()?).transpose()?;
+            if let Ok(picture) = &result {
+                next_cycle = (picture.cycle < to).then(|| picture.cycle + 1);
+                (picture.cycle <= to).then_some(())?;
+            }
+            Some(result)
+        })
+    }
+
+    fn read_first_picture_from(&self, cycle: Cycle) -> Result<Option<Arc<Picture>>, ArchiveError> {
+        let cached = self.lock_replay().take_if(|replay| replay.can_reach(cycle));
+        let mut replay = match cached {
+            Some(replay) => replay,
+            None => match self.load_segment_from(cycle)? {
+                Some(segment) => Replay { segment, decoded_count: 0, picture: None },
+                None => return Ok(None),
+            },
+        };
+        replay.advance_to(cycle)?;
+        let picture = replay.picture.clone().filter(|picture| picture.cycle >= cycle);
+        *self.lock_replay() = Some(replay);
+        Ok(picture)
+    }
+
+    /// Returns the states of track `id` in the cycles `from..=to`, and follows it through merges.
+    ///
+    /// The time grows with the range: it reads every segment there until the track ends.
+    pub fn read_track_history(
+        &self,
+        mut id: TrackId,
+        mut from: Cycle,
+        to: Cycle,
+    ) -> Result<TrackHistory, ArchiveError> {
+        let mut history = TrackHistory::default();
+        while from <= to
+            && let Some(segment) = self.load_segment_from(from)?
+        {
+            while let Some((cycle, reason)) = follow_track(&segment, id, from, to, &mut history)? {
+                history.ends.push((cycle, EndedTrack { id, reason }));
+                let EndReason::Merged { into } = reason else { return Ok(history) };
+                if history.ends.iter().any(|(_, end)| end.id == into) {
+                    return Ok(history);
+                }
+                (id, from) = (into, from.max(cycle));
+            }
+            let last_cycle = segment.compute_span().last_cycle;
+            if last_cycle >= to || last_cycle < from {
+                break;
+            }
+            from = last_cycle + 1;
+        }
+        Ok(history)
+    }
+
+    /// Counts only what is listed so far if the directory cannot be read.
+    pub fn get_statistics(&self) -> ArchiveStatistics {
+        if let Err(error) = self.store.list_all_shards() {
+            tracing::warn!(%error, "cannot list the history of the archive");
+        }
+        let free_bytes = self.store.file_system.get_free_bytes();
+        let catalog = self.store.lock_catalog();
+        let with_pictures = || catalog.segments.values().filter(|file| file.span.last_cycle.0 > 0);
+        let recent = || with_pictures().rev().take(GROWTH_SEGMENT_COUNT);
+        let seconds: u64 =
+            recent().map(|file| file.span.last_cycle.cycles_since(file.span.first_cycle)).sum();
+        let recent_bytes: u64 = recent().map(|file| file.length).sum();
+        let bytes_per_day =
+            (seconds > 0).then(|| recent_bytes as f64 / seconds as f64 * SECONDS_PER_DAY);
+        ArchiveStatistics {
+            byte_count: catalog.segments.values().map(|file| file.length).sum(),
+            oldest_cycle: with_pictures().next().map(|file| file.span.first_cycle),
+            newest_cycle: with_pictures().next_back().map(|file| file.span.last_cycle),
+            bytes_per_day,
+            free_bytes,
+            days_left: free_bytes.zip(bytes_per_day).map(|(free, per_day)| free as f64 / per_day),
+        }
+    }
+
+    fn load_segment_from(&self, cycle: Cycle) -> Result<Option<Segment>, ArchiveError> {
+        self.store.list_all_shards()?;
+        self.store.load_segment(|catalog| catalog.find_by_cycle(cycle))
+    }
+
+    fn lock_replay(&self) -> MutexGuard<'_, Option<Replay>> {
+        self.last_replay.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Adds the states of track `id` in `segment` and `from..=to` to `history`. Returns its end.
+fn follow_track(
+    segment: &Segment,
+    id: TrackId,
+    from: Cycle,
+    to: Cycle,
+    history: &mut TrackHistory,
+) -> Result<Option<(Cycle, EndReason)>, ArchiveError> {
+    let mut cursor = TrackCursor::new(id);
+    for encoded in segment.iterate_pictures().take_while(|encoded| encoded.cycle <= to) {
+        if let Some(reason) = cursor.advance(&encoded.bytes)? {
+            return Ok(Some((encoded.cycle, reason)));
+        }
+        if let Some(track) = cursor.get_track().filter(|_| encoded.cycle >= from) {
+            history.points.push((encoded.cycle, track.clone()));
+        }
+    }
+    Ok(None)
+}

@@ -1,0 +1,166 @@
+//! The format of a segment file: a header, a checkpoint, then entries, terms and commit marks.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
+use trackmesh_replication::{Checkpoint, EncodedPicture, Entry};
+use trackmesh_types::Cycle;
+
+use crate::ArchiveError;
+
+const MAGIC: [u8; 8] = *b"TMARCHIV";
+const FORMAT_VERSION: u32 = 1;
+const HEADER_LENGTH: usize = 16;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Record<'a> {
+    /// The first record, and only that one.
+    Checkpoint(Cow<'a, Checkpoint>),
+    /// Replaces the uncommitted entries from its index on.
+    Entry(Cow<'a, Entry>),
+    Term(u64),
+    /// The entries up to this index are committed.
+    Commit(u64),
+}
+
+fn compute_checksum(length: &[u8], body: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(length);
+    hasher.update(body);
+    hasher.finalize().to_le_bytes()
+}
+
+impl Record<'_> {
+    pub fn append_to(&self, bytes: &mut Vec<u8>) {
+        let body = postcard::to_stdvec(self).expect("a Vec can always grow");
+        let length = (body.len() as u32).to_le_bytes();
+        bytes.extend(length);
+        bytes.extend(compute_checksum(&length, &body));
+        bytes.extend_from_slice(&body);
+    }
+
+    /// Returns the first record of `bytes` and what follows it, unless it is torn or corrupt.
+    fn split_first(bytes: &[u8]) -> Option<(Self, &[u8])> {
+        let (length, bytes) = bytes.split_first_chunk()?;
+        let (checksum, bytes) = bytes.split_first_chunk()?;
+        let (body, rest) = bytes.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        (compute_checksum(length, body) == *checksum).then_some(())?;
+        Some((postcard::from_bytes(body).ok()?, rest))
+    }
+}
+
+pub fn append_entry_records(bytes: &mut Vec<u8>, entries: &[Entry]) {
+    entries.iter().for_each(|entry| Record::Entry(Cow::Borrowed(entry)).append_to(bytes));
+}
+
+/// Returns the first bytes of a segment that begins at `checkpoint`.
+pub fn encode_segment_start(checkpoint: &Checkpoint) -> Vec<u8> {
+    let version = FORMAT_VERSION.to_le_bytes();
+    let mut bytes = [&MAGIC[..], &version, &compute_checksum(&MAGIC, &version)].concat();
+    Record::Checkpoint(Cow::Borrowed(checkpoint)).append_to(&mut bytes);
+    bytes
+}
+
+/// The committed contents of a segment: the entries `first_index + 1..=last_index`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Span {
+    /// The index of the checkpoint.
+    pub first_index: u64,
+    pub last_index: u64,
+    /// The cycles of the first and the last picture, that of the checkpoint included. 0 if none.
+    pub first_cycle: Cycle,
+    pub last_cycle: Cycle,
+}
+
+impl Span {
+    pub fn from_checkpoint(checkpoint: &Checkpoint) -> Self {
+        let index = checkpoint.position.index;
+        let cycle = checkpoint.picture.as_ref().map_or(Cycle(0), |picture| picture.cycle);
+        Self { first_index: index, last_index: index, first_cycle: cycle, last_cycle: cycle }
+    }
+
+    pub fn extend_by(&mut self, entries: &[Entry]) {
+        for entry in entries {
+            self.last_index = entry.position.index;
+            self.last_cycle = entry.get_picture().map_or(self.last_cycle, |picture| picture.cycle);
+            if self.first_cycle == Cycle(0) {
+                self.first_cycle = self.last_cycle;
+            }
+        }
+    }
+}
+
+/// The valid prefix of a segment file.
+#[derive(Debug, Default)]
+pub struct Segment {
+    pub checkpoint: Checkpoint,
+    pub entries: Vec<Entry>,
+    pub committed_count: usize,
+    pub term: u64,
+    pub valid_length: u64,
+}
+
+impl Segment {
+    /// `path` is only for errors.
+    pub fn parse(path: &str, bytes: &[u8]) -> Result<Self, ArchiveError> {
+        let damaged = || ArchiveError::Damaged { path: path.to_owned() };
+        let (header, records) = bytes.split_first_chunk::<HEADER_LENGTH>().ok_or_else(damaged)?;
+        let version: [u8; 4] = std::array::from_fn(|index| header[MAGIC.len() + index]);
+        if !header.starts_with(&MAGIC) || !header.ends_with(&compute_checksum(&MAGIC, &version)) {
+            return Err(damaged());
+        }
+        let version = u32::from_le_bytes(version);
+        if version != FORMAT_VERSION {
+            return Err(ArchiveError::UnsupportedVersion { path: path.to_owned(), version });
+        }
+        let Some((Record::Checkpoint(checkpoint), mut records)) = Record::split_first(records)
+        else {
+            return Err(damaged());
+        };
+        let mut segment = Self { checkpoint: checkpoint.into_owned(), ..Self::default() };
+        while let Some((record, rest)) = Record::split_first(records)
+            && segment.apply_record(record).is_some()
+        {
+            records = rest;
+        }
+        segment.valid_length = (bytes.len() - records.len()) as u64;
+        Ok(segment)
+    }
+
+    /// Returns `None` if `record` contradicts the earlier ones.
+    fn apply_record(&mut self, record: Record) -> Option<()> {
+        let count_entries_to =
+            |index: u64| usize::try_from(index.checked_sub(self.checkpoint.position.index)?).ok();
+        let uncommitted = self.committed_count..=self.entries.len();
+        match record {
+            Record::Checkpoint(_) => return None,
+            Record::Entry(entry) => {
+                let offset = count_entries_to(entry.position.index)?.checked_sub(1)?;
+                self.entries.truncate(uncommitted.contains(&offset).then_some(offset)?);
+                self.entries.push(entry.into_owned());
+            }
+            Record::Term(term) => self.term = term,
+            Record::Commit(index) => {
+                self.committed_count =
+                    count_entries_to(index).filter(|count| uncommitted.contains(count))?;
+            }
+        }
+        Some(())
+    }
+
+    pub fn get_committed_entries(&self) -> &[Entry] {
+        &self.entries[..self.committed_count]
+    }
+
+    /// Returns the keyframe, if there is one, then the committed deltas.
+    pub fn iterate_pictures(&self) -> impl Iterator<Item = &EncodedPicture> {
+        let deltas = self.get_committed_entries().iter().filter_map(Entry::get_picture);
+        self.checkpoint.picture.iter().chain(deltas)
+    }
+
+    pub fn compute_span(&self) -> Span {
+        let mut span = Span::from_checkpoint(&self.checkpoint);
+        span.extend_by(self.get_committed_entries());
+        span
+    }
+}
