@@ -185,7 +185,7 @@ impl Sink {
             }
         }
         if std::mem::replace(&mut self.members_cycle, context.get_cycle()) != self.members_cycle {
-            drop(replica.get_status().members);
+            context.mesh.set_replicas(&replica.get_status().members);
         }
         let rank = replica.newest_saved().map_or(0, |picture| picture.cycle.0 as u32);
         context.mesh.set_sink_offer(if replica.has_majority(now) {
