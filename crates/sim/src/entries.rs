@@ -1,5 +1,6 @@
 //! Converts node events and faults to entries of the event log. The harness shares these.
 
+use trackmesh_archive::SyncedPicture;
 use trackmesh_node::{Event, Stage};
 use trackmesh_scenario::{FaultAction, ScheduledFault};
 use trackmesh_types::NodeId;
@@ -26,6 +27,12 @@ fn convert_stage(stage: Stage) -> recording::Stage {
         Stage::RootFused => recording::Stage::RootFused,
         Stage::Saved => recording::Stage::Saved,
     }
+}
+
+/// The digest covers the term and the index, which name a log entry whatever its encoding.
+pub fn create_synced(node: NodeId, synced: &SyncedPicture) -> Entry {
+    let entry_digest = synced.term.rotate_left(32) ^ synced.index;
+    Entry::Synced { node, cycle: synced.cycle, entry_digest }
 }
 
 pub fn create_fault_started(fault: &ScheduledFault, nodes: Vec<NodeId>) -> Entry {

@@ -1,3 +1,19 @@
 //! Runs the node logic on virtual time.
+//!
+//! [`simulate`] drives the real nodes and archives through a scenario, and writes the run directory
+//! that `trackmesh-verify` checks. A run depends on the scenario and the [`Options`] alone, not on
+//! the number of threads in the current rayon pool. Computing and syncing take no virtual time.
 
+mod clients;
 pub mod entries;
+mod faults;
+mod host;
+mod options;
+mod read_probe;
+mod scheduler;
+pub mod search;
+mod settle;
+mod simulation;
+
+pub use options::{Options, Stress};
+pub use simulation::{Outcome, simulate};

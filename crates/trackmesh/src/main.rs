@@ -7,7 +7,10 @@ mod commands;
 use std::process::ExitCode;
 
 use clap::{Parser, ValueEnum};
-use tracing_subscriber::filter::LevelFilter;
+use tracing_subscriber::{
+    filter::{LevelFilter, Targets},
+    prelude::*,
+};
 
 use crate::commands::{Command, Outcome};
 
@@ -19,6 +22,9 @@ struct Arguments {
     /// The least severe log messages to print: error, warn, info, debug or trace
     #[arg(long, global = true, default_value = "info", help_heading = "Logging")]
     log_level: LevelFilter,
+    /// Other levels for some modules, such as trackmesh_mesh=debug,trackmesh_node::sink=trace
+    #[arg(long, global = true, value_name = "MODULE=LEVEL,...", help_heading = "Logging")]
+    log_filter: Option<Targets>,
     /// The format of the log on standard error
     #[arg(long, global = true, default_value = "text", help_heading = "Logging")]
     log_format: LogFormat,
@@ -32,14 +38,15 @@ enum LogFormat {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
+    let filter = arguments.log_filter.unwrap_or_default().with_default(arguments.log_level);
     let log = tracing_subscriber::fmt()
         .with_writer(std::io::stderr)
-        .with_max_level(arguments.log_level)
+        .with_max_level(LevelFilter::TRACE)
         .with_target(false)
         .log_internal_errors(false);
     match arguments.log_format {
-        LogFormat::Text => log.init(),
-        LogFormat::Json => log.json().flatten_event(true).init(),
+        LogFormat::Text => log.finish().with(filter).init(),
+        LogFormat::Json => log.json().flatten_event(true).finish().with(filter).init(),
     }
     match arguments.command.run() {
         Ok(Outcome::Success) => ExitCode::SUCCESS,

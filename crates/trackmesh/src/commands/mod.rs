@@ -3,6 +3,9 @@
 mod connection;
 mod export;
 mod keygen;
+mod run_arguments;
+mod search;
+mod simulate;
 mod status;
 mod truth;
 mod verify;
@@ -18,6 +21,10 @@ pub enum Command {
     Status(status::Arguments),
     /// Write saved cycles as CSV or GeoJSON, by time, area or track ID
     Export(export::Arguments),
+    /// Run a scenario in one process on virtual time; exits 1 if a promise broke
+    Simulate(simulate::Arguments),
+    /// Simulate random scenarios with overlapping faults; exits 1 if a promise broke
+    Search(search::Arguments),
     /// Check a recorded run against the promises; exits 1 if one broke
     Verify(verify::Arguments),
     /// Write the ground truth of a recorded run as CSV
@@ -39,6 +46,8 @@ impl Command {
             Self::Watch(arguments) => watch::run(arguments),
             Self::Status(arguments) => status::run(arguments),
             Self::Export(arguments) => export::run(arguments),
+            Self::Simulate(arguments) => simulate::run(arguments),
+            Self::Search(arguments) => search::run(arguments),
             Self::Verify(arguments) => verify::run(arguments),
             Self::Truth(arguments) => truth::run(arguments),
             Self::Keygen(arguments) => keygen::run(arguments),

@@ -28,7 +28,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
         clock_tolerance_ms: arguments.clock_tolerance_ms.into(),
         example_limit: arguments.examples,
     };
-    let report = verify_run(&arguments.directories, &options)?;
+    verify_and_print(&arguments.directories, &options)
+}
+
+pub fn verify_and_print(
+    directories: &[PathBuf],
+    options: &VerifyOptions,
+) -> anyhow::Result<Outcome> {
+    let report = verify_run(directories, options)?;
     print!("{}", report.format_summary());
     Ok(if report.has_passed() { Outcome::Success } else { Outcome::CheckFailed })
 }

@@ -1,0 +1,220 @@
+//! The recording clients: the failover logic of the client library over a link without delay.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
+
+use trackmesh_client::Failover;
+use trackmesh_types::{ChangeLog, Changes, Cycle, Instant, NodeId, Picture, Scope};
+use trackmesh_verify::recording::{ClientId, Entry, PictureRecorder, Receipt};
+use trackmesh_wire::stream::Announcement;
+
+use crate::{
+    host::{HostEvent, HostInput},
+    options::to_unix_time,
+    scheduler::Scheduler,
+};
+
+/// The client API does not stream an older picture.
+const MAX_LIVE_AGE: Duration = Duration::from_millis(1500);
+const SUBSCRIBE_INTERVAL: Duration = Duration::from_millis(700);
+
+/// The state of the client API of one node.
+#[derive(Default)]
+struct Server {
+    /// The newest picture, and when the node published it.
+    newest: Option<(Arc<Picture>, Instant)>,
+    change_log: ChangeLog,
+    subscribe_at: Instant,
+}
+
+struct Client {
+    id: ClientId,
+    /// The radar that a partition client asks. `None` for a client of the replicas.
+    radar: Option<NodeId>,
+    endpoints: Vec<NodeId>,
+    failover: Failover,
+    last_picture: Option<(Cycle, Scope)>,
+}
+
+pub(crate) struct Clients {
+    clients: Vec<Client>,
+    next_id: ClientId,
+    servers: BTreeMap<NodeId, Server>,
+    recorder: PictureRecorder,
+    deadline: Instant,
+    /// The global cycles that any client has received.
+    pub global_cycles: BTreeSet<Cycle>,
+}
+
+impl Clients {
+    pub fn create(run_directory: &Path) -> io::Result<Self> {
+        Ok(Self {
+            clients: Vec::new(),
+            next_id: 0,
+            servers: BTreeMap::new(),
+            recorder: PictureRecorder::create(run_directory)?,
+            deadline: Instant(0),
+            global_cycles: BTreeSet::new(),
+        })
+    }
+
+    /// `endpoints` are in the order of preference.
+    pub fn start_client(
+        &mut self,
+        now: Instant,
+        endpoints: Vec<NodeId>,
+        radar: Option<NodeId>,
+    ) -> Entry {
+        let (id, failover) = (self.next_id, Failover::new(now, endpoints.len()));
+        self.next_id += 1;
+        self.clients.push(Client { id, radar, endpoints, failover, last_picture: None });
+        self.deadline = now;
+        Entry::ClientStarted { client: id, node: radar }
+    }
+
+    /// Starts and stops partition clients, so that exactly `radars` have one.
+    pub fn set_partition_clients(&mut self, now: Instant, radars: &[NodeId]) -> Vec<Entry> {
+        let mut entries = self.stop_clients(|radar| radar.is_some_and(|id| !radars.contains(&id)));
+        for &radar in radars {
+            if self.clients.iter().all(|client| client.radar != Some(radar)) {
+                entries.push(self.start_client(now, vec![radar], Some(radar)));
+            }
+        }
+        entries
+    }
+
+    pub fn stop_clients(&mut self, is_stopped: impl Fn(Option<NodeId>) -> bool) -> Vec<Entry> {
+        let stopped = self.clients.extract_if(.., |client| is_stopped(client.radar));
+        stopped.map(|client| Entry::ClientStopped { client: client.id }).collect()
+    }
+
+    pub fn get_newest_picture(&self, node: NodeId) -> Option<&Picture> {
+        self.servers.get(&node)?.newest.as_ref().map(|(picture, _)| &**picture)
+    }
+
+    /// Call [`Self::poll`] afterwards.
+    pub fn publish_picture(&mut self, now: Instant, node: NodeId, picture: Arc<Picture>) {
+        let server = self.servers.entry(node).or_default();
+        server.change_log.record_picture(&picture);
+        server.newest = Some((picture, now));
+    }
+
+    pub fn disconnect_server(&mut self, now: Instant, node: NodeId) {
+        self.servers.remove(&node);
+        for client in &mut self.clients {
+            if let Some(index) = client.endpoints.iter().position(|&id| id == node) {
+                client.failover.handle_disconnect(now, index);
+            }
+        }
+        self.deadline = now;
+    }
+
+    pub fn next_deadline(&self) -> Instant {
+        self.deadline
+    }
+
+    /// Lets each client hear its nodes, choose one, and take its picture. `barrier` is the time that
+    /// the hosts have reached, which is `now` or slightly later.
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        barrier: Instant,
+        scheduler: &mut Scheduler,
+    ) -> io::Result<()> {
+        self.deadline = Instant::NEVER;
+        for client in &mut self.clients {
+            let route = client.select_server(now, &self.servers, scheduler);
+            if let Some(node) = route.filter(|&node| scheduler.get_host(node).is_running()) {
+                let server = self.servers.entry(node).or_default();
+                if now >= server.subscribe_at {
+                    server.subscribe_at = now + SUBSCRIBE_INTERVAL;
+                    let event = HostEvent::Input(HostInput::Subscribe);
+                    scheduler.update_host(node, |host| host.schedule_event(barrier, event));
+                }
+                if let Some(receipt) = client.take_picture(now, node, server, scheduler) {
+                    if receipt.picture.scope == Scope::Global {
+                        self.global_cycles.insert(receipt.picture.cycle);
+                    }
+                    self.recorder.record(receipt)?;
+                }
+            }
+            self.deadline = self.deadline.min(client.failover.next_deadline(now));
+        }
+        Ok(())
+    }
+}
+
+impl Client {
+    fn select_server(
+        &mut self,
+        now: Instant,
+        servers: &BTreeMap<NodeId, Server>,
+        scheduler: &Scheduler,
+    ) -> Option<NodeId> {
+        for (index, node) in self.endpoints.iter().enumerate() {
+            if scheduler.get_host(*node).is_running() {
+                let newest = servers.get(node).and_then(|server| server.newest.as_ref());
+                let announcement = newest.map(|(picture, published_at)| Announcement {
+                    cycle: picture.cycle,
+                    scope: picture.scope,
+                    age_ms: (now - *published_at).as_millis() as u32,
+                });
+                self.failover.handle_heartbeat(now, index, announcement);
+            }
+        }
+        self.failover.update_route(now).map(|route| self.endpoints[route.endpoint_index])
+    }
+
+    fn take_picture(
+        &mut self,
+        now: Instant,
+        node: NodeId,
+        server: &Server,
+        scheduler: &Scheduler,
+    ) -> Option<Receipt> {
+        let (picture, published_at) = server.newest.as_ref()?;
+        if now - *published_at > MAX_LIVE_AGE
+            || Some(picture.cycle) <= self.failover.get_last_cycle()
+            || !self.failover.accept_picture(now, picture.cycle, picture.scope)
+        {
+            return None;
+        }
+        self.failover.handle_progress(now);
+        let changes = match self.last_picture.replace((picture.cycle, picture.scope)) {
+            None => Some(Changes::from_picture(picture)),
+            Some((_, scope)) if scope != picture.scope => None,
+            Some((after, _)) => (server.change_log.collect_changes(after, picture))
+                .or_else(|| read_archived_changes(scheduler, node, after, picture)),
+        };
+        Some(Receipt {
+            client: self.id,
+            time: to_unix_time(now),
+            server: node,
+            changes: changes.unwrap_or_else(|| Changes::from_reset(picture)),
+            picture: picture.clone(),
+        })
+    }
+}
+
+/// Covers the pictures that a replica saved before its start or while it was catching up.
+fn read_archived_changes(
+    scheduler: &Scheduler,
+    node: NodeId,
+    after: Cycle,
+    picture: &Picture,
+) -> Option<Changes> {
+    let disk = scheduler.get_host(node).disk.as_ref().filter(|_| picture.scope == Scope::Global)?;
+    let mut log = ChangeLog::default();
+    for cycle in (after.0 + 1..picture.cycle.0).map(Cycle) {
+        if let Some(saved) = disk.reader.as_ref()?.read_picture(cycle).ok()? {
+            log.record_picture(&saved);
+        }
+    }
+    log.record_picture(picture);
+    log.collect_changes(after, picture)
+}

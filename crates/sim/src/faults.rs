@@ -1,0 +1,139 @@
+//! Starts and ends the faults of the scenario.
+
+use std::collections::BTreeMap;
+
+use trackmesh_archive::MemoryFileSystem;
+use trackmesh_scenario::{DiskState, FaultAction, FaultCandidate, LinkFaults, ScheduledFault};
+use trackmesh_types::{NodeId, NodeStatus, ReplicaState};
+
+use crate::{
+    entries::{create_fault_ended, create_fault_started},
+    host::Host,
+    simulation::Simulation,
+};
+
+pub(crate) struct Fault {
+    pub schedule: ScheduledFault,
+    /// The nodes that the fault hits. `None` unless it is active.
+    nodes: Option<Vec<NodeId>>,
+    old_disks: BTreeMap<NodeId, MemoryFileSystem>,
+    /// The counter of each node one cycle before the fault.
+    earlier_relayed_bytes: BTreeMap<NodeId, u64>,
+}
+
+impl Fault {
+    pub fn new(schedule: ScheduledFault) -> Self {
+        Self {
+            schedule,
+            nodes: None,
+            old_disks: BTreeMap::new(),
+            earlier_relayed_bytes: BTreeMap::new(),
+        }
+    }
+}
+
+/// Yields the action of each active fault that hits `node`.
+pub(crate) fn list_active_actions(
+    faults: &[Fault],
+    node: NodeId,
+) -> impl Iterator<Item = FaultAction> {
+    let hits_node = move |fault: &&Fault| fault.nodes.as_ref().is_some_and(|n| n.contains(&node));
+    faults.iter().filter(hits_node).map(|fault| fault.schedule.action)
+}
+
+fn get_relayed_bytes(status: &NodeStatus) -> u64 {
+    status.counters.get("relayed_bytes").copied().unwrap_or(0)
+}
+
+impl Simulation {
+    fn list_statuses(&self) -> impl Iterator<Item = NodeStatus> {
+        self.scheduler.hosts().iter().filter_map(|host| host.get_status(self.now))
+    }
+
+    pub(crate) fn copy_disks(&mut self, index: usize) {
+        let copy_disk =
+            |host: &Host| Some((host.spec.id, host.disk.as_ref()?.file_system.copy_disk()));
+        self.faults[index].old_disks =
+            self.scheduler.hosts().iter().filter_map(copy_disk).collect();
+    }
+
+    pub(crate) fn sample_relayed_bytes(&mut self, index: usize) {
+        let samples = self.list_statuses().map(|status| (status.id, get_relayed_bytes(&status)));
+        self.faults[index].earlier_relayed_bytes = samples.collect();
+    }
+
+    pub(crate) fn start_fault(&mut self, index: usize) -> anyhow::Result<()> {
+        let Fault { schedule, ref earlier_relayed_bytes, .. } = self.faults[index];
+        let to_candidate = |status: NodeStatus| FaultCandidate {
+            id: status.id,
+            is_leader: status.replica.as_ref().is_some_and(|r| r.state == ReplicaState::Leader),
+            head_load: status.head_load,
+            relayed_bytes: get_relayed_bytes(&status)
+                .saturating_sub(earlier_relayed_bytes.get(&status.id).copied().unwrap_or(0)),
+        };
+        let candidates: Vec<_> = self.list_statuses().map(to_candidate).collect();
+        let nodes = self.environment.network.select_nodes(&schedule, &candidates);
+        tracing::debug!(time_s = schedule.start_s, action = ?schedule.action, ?nodes, "fault starts");
+        self.log_entry(create_fault_started(&schedule, nodes.clone()))?;
+        self.faults[index].nodes = Some(nodes.clone());
+        self.apply_active_faults(&nodes);
+        for node in nodes {
+            self.scheduler.update_host(node, |host| match schedule.action {
+                FaultAction::Kill { .. } => host.kill_node(self.now, &self.environment, false),
+                FaultAction::Pause => host.pause_node(self.now),
+                _ => {}
+            });
+        }
+        Ok(())
+    }
+
+    /// Does nothing unless the fault is active.
+    pub(crate) fn end_fault(&mut self, index: usize) -> anyhow::Result<()> {
+        let fault = &mut self.faults[index];
+        let Some(nodes) = fault.nodes.take() else { return Ok(()) };
+        let (schedule, mut old_disks) = (fault.schedule, std::mem::take(&mut fault.old_disks));
+        self.log_entry(create_fault_ended(&schedule))?;
+        if let FaultAction::Kill { disk: DiskState::Empty | DiskState::Old } = schedule.action {
+            for &node in &nodes {
+                self.scheduler.update_host(node, |host| {
+                    let Some(disk) = &mut host.disk else { return };
+                    disk.file_system =
+                        old_disks.remove(&node).unwrap_or_else(MemoryFileSystem::new);
+                });
+            }
+        }
+        self.apply_active_faults(&nodes);
+        for node in nodes {
+            match schedule.action {
+                FaultAction::Kill { .. } => self.start_node(node),
+                FaultAction::Pause => self.scheduler.update_host(node, |h| h.resume_node(self.now)),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Derives the links, and the clocks and disks of `nodes`, from the faults that are active.
+    fn apply_active_faults(&mut self, nodes: &[NodeId]) {
+        self.environment.link_faults = LinkFaults::default();
+        for fault in &self.faults {
+            if let Some(nodes) = &fault.nodes {
+                self.environment.link_faults.add(&fault.schedule.action, nodes);
+            }
+        }
+        for &node in nodes {
+            let (mut clock_offset_s, mut is_disk_full) = (0.0, false);
+            for action in list_active_actions(&self.faults, node) {
+                match action {
+                    FaultAction::ClockSkew { offset_ms } => clock_offset_s += offset_ms / 1e3,
+                    FaultAction::DiskFull => is_disk_full = true,
+                    _ => {}
+                }
+            }
+            self.scheduler.update_host(node, |host| {
+                host.clock_offset_s = clock_offset_s;
+                host.disk.iter().for_each(|disk| disk.file_system.set_full(is_disk_full));
+            });
+        }
+    }
+}

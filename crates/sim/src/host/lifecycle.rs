@@ -1,0 +1,84 @@
+//! Starts, kills, pauses and resumes the node of a host.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use rand::Rng;
+use trackmesh_node::{Node, NodeConfig};
+use trackmesh_replication::{Replica, ReplicaConfig};
+use trackmesh_types::{Boot, Instant, KeyRing, NetworkKey, NodeId, Role};
+use trackmesh_verify::recording::Entry;
+
+use super::{Environment, Host, HostEvent, Notification};
+
+const NETWORK_KEY: NetworkKey = NetworkKey([0x5A; 32]);
+const STALE_LIMIT: Duration = Duration::from_secs(600);
+const FIRST_BOOT: Boot = 32_774_400;
+
+impl Host {
+    pub fn start_node(&mut self, now: Instant, environment: &Environment) -> anyhow::Result<()> {
+        let Environment { scenario, network, options, .. } = environment;
+        let id = self.spec.id;
+        let is_root = self.spec.role == Role::Root;
+        // As in the daemon, a boot number follows the clock.
+        self.boot = (self.boot + 1).max(FIRST_BOOT + (now.0 / 1_000_000) as Boot);
+        self.started_at = now;
+        let config = NodeConfig {
+            id,
+            boot: self.boot,
+            seed: self.rng.random(),
+            keys: KeyRing { primary: NETWORK_KEY, secondary: None },
+            radio: scenario.radio.to_link_config(),
+            backbone: scenario.backbone.to_link_config().filter(|_| is_root),
+            position: is_root.then(|| network.get_position(id)),
+            clustering: options.clustering,
+            stale_limit: STALE_LIMIT,
+        };
+        let clocks = self.read_clocks(now);
+        self.node = Some(Box::new(match &mut self.disk {
+            None => Node::new_radar(config, clocks),
+            Some(disk) => {
+                let archive = (disk.open_archive(id))
+                    .with_context(|| format!("replica {id} cannot open its archive"))?;
+                let replica_config = ReplicaConfig {
+                    id,
+                    members: (1..=scenario.roots.len() as u16).map(NodeId).collect(),
+                    seed: self.rng.random(),
+                    link_rate_bit_s: config.backbone.unwrap_or(config.radio).rate_bit_s,
+                };
+                let replica = Replica::new(replica_config, Box::new(archive), clocks.monotonic);
+                Node::new_root(config, replica, clocks)
+            }
+        }));
+        self.wake_time = now;
+        self.log_entry(now, Entry::NodeStarted { node: id, boot: self.boot });
+        Ok(())
+    }
+
+    pub fn kill_node(&mut self, now: Instant, environment: &Environment, is_crash: bool) {
+        if self.node.take().is_none() {
+            return;
+        }
+        self.backlog = None;
+        self.wake_time = Instant::NEVER;
+        if let Some(disk) = &self.disk {
+            let has_torn_writes = environment.options.stress.has_torn_writes;
+            disk.file_system.lose_power(has_torn_writes.then(|| self.rng.random()));
+        }
+        self.log_entry(now, Entry::NodeDied { node: self.spec.id, is_crash });
+        self.notifications.push((now, Notification::Disconnected));
+    }
+
+    pub fn pause_node(&mut self, now: Instant) {
+        self.backlog = Some(Vec::new());
+        self.wake_time = Instant::NEVER;
+        self.log_entry(now, Entry::NodePaused { node: self.spec.id });
+    }
+
+    pub fn resume_node(&mut self, now: Instant) {
+        let Some(backlog) = self.backlog.take() else { return };
+        backlog.into_iter().for_each(|input| self.events.push(now, HostEvent::Input(input)));
+        self.wake_time = now;
+        self.log_entry(now, Entry::NodeResumed { node: self.spec.id });
+    }
+}

@@ -1,0 +1,248 @@
+//! One simulated machine: a node with its clocks, links, disk and pending events.
+
+mod disk;
+mod lifecycle;
+mod links;
+mod queue;
+
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
+    time::Duration,
+};
+
+use rand::SeedableRng;
+use rand_pcg::Pcg64Mcg;
+use tracing::{Level, level_filters::LevelFilter};
+use trackmesh_node::{Input, Node, Output};
+use trackmesh_scenario::{LinkFaults, Network, NodeSpec, Scenario, World};
+use trackmesh_types::{Boot, Instant, NodeStatus, Now, Picture, Role, TrackList};
+use trackmesh_verify::recording::Entry;
+
+pub(crate) use self::links::Datagram;
+use self::{disk::Disk, links::Links, queue::EventQueue};
+use crate::{
+    Options,
+    entries::convert_event,
+    options::{to_instant, to_unix_time},
+};
+
+/// Stands in for the socket buffers of a paused process.
+const MAX_BACKLOG_INPUTS: usize = 4096;
+/// A node that asks this often in a row for a timeout that has passed would never sleep.
+const MAX_EXPIRED_DEADLINES: u32 = 10_000;
+/// The monotonic clock of a node at its start.
+const INITIAL_UPTIME: Duration = Duration::from_secs(1);
+
+/// What all hosts can read. It changes only between the windows of the scheduler.
+pub(crate) struct Environment {
+    pub scenario: Scenario,
+    pub options: Options,
+    pub network: Network,
+    pub link_faults: LinkFaults,
+    pub world: World,
+    /// No frame arrives sooner than this after it was sent.
+    pub lookahead: Duration,
+}
+
+pub(crate) enum HostEvent {
+    /// The first bit of a datagram reaches the interface.
+    Arrival(Datagram),
+    /// The sensor hands over its list of the current step.
+    Scan,
+    Input(HostInput),
+}
+
+pub(crate) enum HostInput {
+    Datagram(Datagram),
+    TrackList(Box<TrackList>),
+    Subscribe,
+    Read { request_id: u64 },
+}
+
+pub(crate) enum Notification {
+    Entry(Entry),
+    Picture(Arc<Picture>),
+    ReadReady {
+        request_id: u64,
+    },
+    /// The connections of the clients broke.
+    Disconnected,
+}
+
+pub(crate) struct Host {
+    pub spec: NodeSpec,
+    pub links: Links,
+    pub disk: Option<Disk>,
+    pub clock_offset_s: f64,
+    pub notifications: Vec<(Instant, Notification)>,
+    node: Option<Box<Node>>,
+    boot: Boot,
+    started_at: Instant,
+    /// The inputs that wait while the node is paused. `None` while it is not.
+    backlog: Option<Vec<HostInput>>,
+    events: EventQueue<HostEvent>,
+    /// The deadline of the node, or the next departure from its radio if that is earlier.
+    wake_time: Instant,
+    expired_deadline_count: u32,
+    rng: Pcg64Mcg,
+}
+
+impl Host {
+    pub fn new(spec: NodeSpec, scenario: &Scenario) -> Self {
+        Self {
+            spec,
+            links: Links::new(spec.id, scenario),
+            disk: (spec.role == Role::Root).then(Disk::new),
+            clock_offset_s: 0.0,
+            notifications: Vec::new(),
+            node: None,
+            boot: 0,
+            started_at: Instant(0),
+            backlog: None,
+            events: EventQueue::new(),
+            wake_time: Instant::NEVER,
+            expired_deadline_count: 0,
+            rng: Pcg64Mcg::seed_from_u64(scenario.seed.rotate_left(16) ^ u64::from(spec.id.0)),
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.node.is_some() && self.backlog.is_none()
+    }
+
+    /// Returns `None` unless the node is running.
+    pub fn get_status(&self, now: Instant) -> Option<NodeStatus> {
+        let node = self.node.as_ref().filter(|_| self.is_running())?;
+        Some(node.get_status(self.read_clocks(now)))
+    }
+
+    pub fn schedule_event(&mut self, time: Instant, event: HostEvent) {
+        self.events.push(time, event);
+    }
+
+    pub fn get_next_time(&self) -> Instant {
+        self.events.get_next_time().min(self.wake_time)
+    }
+
+    pub fn log_entry(&mut self, now: Instant, entry: Entry) {
+        self.notifications.push((now, Notification::Entry(entry)));
+    }
+
+    /// Handles the events before `end`. A panic of the node counts as a crash of its process.
+    pub fn run_until(&mut self, end: Instant, environment: &Environment) {
+        while let now = self.get_next_time()
+            && now < end
+        {
+            // The span has the highest level, so that it labels the events of every filter.
+            let _span = (LevelFilter::current() >= Level::DEBUG).then(|| {
+                let time_s = now.0 as f64 / 1e6;
+                tracing::error_span!("node", id = self.spec.id.0, time_s).entered()
+            });
+            if catch_unwind(AssertUnwindSafe(|| self.handle_next_event(now, environment))).is_err()
+            {
+                tracing::error!(node = self.spec.id.0, time_us = now.0, "the node panicked");
+                self.kill_node(now, environment, true);
+            }
+        }
+    }
+
+    fn handle_next_event(&mut self, now: Instant, environment: &Environment) {
+        match self.events.pop_due(now) {
+            None => self.drive_node(now, None, environment),
+            Some(_) if self.node.is_none() => {}
+            Some(HostEvent::Arrival(datagram)) => {
+                let transceiver = self.links.get_transceiver(datagram.interface);
+                if let Some(delivery) = transceiver.receive(now, datagram.bytes.len()) {
+                    self.events.push(delivery, HostEvent::Input(HostInput::Datagram(datagram)));
+                }
+            }
+            Some(HostEvent::Scan) => {
+                let Some(sensor) = environment.world.get_sensor(self.spec.id) else { return };
+                let cycle_start =
+                    self.read_clocks(to_instant(environment.world.step().into())).wall;
+                let list = Box::new(sensor.build_track_list(self.boot, cycle_start));
+                self.deliver_input(now, HostInput::TrackList(list), environment);
+            }
+            Some(HostEvent::Input(input)) => self.deliver_input(now, input, environment),
+        }
+    }
+
+    fn deliver_input(&mut self, now: Instant, input: HostInput, environment: &Environment) {
+        if let Some(backlog) = &mut self.backlog {
+            if backlog.len() < MAX_BACKLOG_INPUTS {
+                backlog.push(input);
+            }
+            return;
+        }
+        self.expired_deadline_count = 0;
+        let input = match input {
+            HostInput::Datagram(Datagram { interface, ref bytes }) => {
+                Input::Frame { interface, bytes }
+            }
+            HostInput::TrackList(list) => Input::TrackList(*list),
+            HostInput::Subscribe => Input::Subscribe { area: None },
+            HostInput::Read { request_id } => Input::Read { request_id, area: None },
+        };
+        self.drive_node(now, Some(input), environment);
+    }
+
+    /// Feeds `input`, or else a timeout if one is due, and drains the frames and the outputs.
+    fn drive_node(&mut self, now: Instant, input: Option<Input>, environment: &Environment) {
+        let clocks = self.read_clocks(now);
+        let Some(node) = &mut self.node else { return };
+        let is_timeout_due = input.is_none() && node.next_deadline() <= clocks.monotonic;
+        if let Some(input) = input.or(is_timeout_due.then_some(Input::Timeout)) {
+            node.handle_input(clocks, input);
+        }
+        let mut transmit_frames = |node: &mut Node| {
+            let mut frame_count = 0;
+            while let Some(frame) =
+                node.poll_transmit(clocks, self.links.radio.get_send_queue_depth(now))
+            {
+                self.links.send_frame(now, frame, environment, &mut self.rng);
+                frame_count += 1;
+            }
+            frame_count
+        };
+        transmit_frames(node);
+        // Polling the outputs syncs the disk, which can release more frames.
+        loop {
+            while let Some(output) = node.poll_output() {
+                self.notifications.extend(convert_output(&self.spec, output).map(|n| (now, n)));
+            }
+            if transmit_frames(node) == 0 {
+                break;
+            }
+        }
+        let syncs = self.disk.iter().flat_map(|disk| disk.syncs.try_iter());
+        self.notifications.extend(syncs.map(|entry| (now, Notification::Entry(entry))));
+
+        let wait = node.next_deadline() - clocks.monotonic;
+        self.expired_deadline_count =
+            if wait.is_zero() { self.expired_deadline_count + 1 } else { 0 };
+        assert!(
+            self.expired_deadline_count < MAX_EXPIRED_DEADLINES,
+            "next_deadline never advances"
+        );
+        let departure = self.links.radio.get_next_departure(now).unwrap_or(Instant::NEVER);
+        self.wake_time = (now + wait).min(departure);
+    }
+
+    fn read_clocks(&self, now: Instant) -> Now {
+        Now {
+            monotonic: Instant(0) + INITIAL_UPTIME + (now - self.started_at),
+            wall: to_unix_time(now).add_seconds(self.clock_offset_s),
+        }
+    }
+}
+
+fn convert_output(spec: &NodeSpec, output: Output) -> Option<Notification> {
+    match output {
+        Output::Picture { picture, area } => {
+            area.is_none().then_some(Notification::Picture(picture))
+        }
+        Output::ReadReady { request_id } => Some(Notification::ReadReady { request_id }),
+        Output::Event(event) => Some(Notification::Entry(convert_event(spec.id, event))),
+    }
+}

@@ -1,0 +1,80 @@
+//! Heals the faults after the scenario, waits for the replicas, and reads their archives back.
+
+use std::time::Duration;
+
+use rayon::prelude::*;
+use trackmesh_types::{ReplicaState, Role};
+use trackmesh_verify::recording::{Entry, PictureDigest};
+
+use crate::simulation::Simulation;
+
+/// The clients stay for this long, to receive the pictures of the last cycles.
+const CLIENT_GRACE: Duration = Duration::from_millis(1900);
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(120);
+const SETTLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+impl Simulation {
+    pub(crate) fn heal_and_settle(&mut self) -> anyhow::Result<()> {
+        self.log_entry(Entry::RunEnded)?;
+        (0..self.faults.len()).try_for_each(|index| self.end_fault(index))?;
+        self.run_until(self.now + CLIENT_GRACE)?;
+        let entries = self.clients.stop_clients(|_| true);
+        entries.into_iter().try_for_each(|entry| self.log_entry(entry))?;
+
+        let deadline = self.now + SETTLE_TIMEOUT;
+        while let Some(problem) = self.find_unsettled_replica() {
+            if self.now >= deadline {
+                self.outcome.problems.push(format!("{SETTLE_TIMEOUT:?} after healing, {problem}"));
+                break;
+            }
+            self.run_until(self.now + SETTLE_POLL_INTERVAL)?;
+        }
+        self.read_back_archives()?;
+        self.log_bias_estimates()
+    }
+
+    fn find_unsettled_replica(&self) -> Option<String> {
+        let last_cycle = self.clients.global_cycles.last().copied();
+        // A replica that has crashed will not settle, and is reported as a crash.
+        let roots = self.scheduler.hosts().iter().filter(|host| host.spec.role == Role::Root);
+        roots.filter_map(|host| host.get_status(self.now)).find_map(|status| {
+            let replica = status.replica?;
+            let is_settled = replica.state != ReplicaState::Recovering
+                && replica.history_complete
+                && replica.newest_saved_cycle >= last_cycle;
+            (!is_settled).then(|| format!("replica {} has not caught up: {replica:?}", status.id))
+        })
+    }
+
+    fn read_back_archives(&mut self) -> anyhow::Result<()> {
+        let archives: Vec<_> = (self.scheduler.hosts().iter())
+            .filter_map(|host| Some((host.spec.id, host.disk.as_ref()?.reader.clone()?)))
+            .collect();
+        let cycles = &self.clients.global_cycles;
+        let entries: Vec<_> = (archives.par_iter())
+            .flat_map_iter(|&(node, ref reader)| {
+                let read_back = move |&cycle| {
+                    let picture = reader.read_picture(cycle).ok().flatten();
+                    Entry::ReadBack {
+                        node,
+                        cycle,
+                        digest: picture.map(|p| PictureDigest::compute(&p)),
+                    }
+                };
+                let size = Entry::ArchiveSize { node, bytes: reader.get_statistics().byte_count };
+                cycles.iter().map(read_back).chain([size])
+            })
+            .collect();
+        entries.into_iter().try_for_each(|entry| self.log_entry(entry))
+    }
+
+    fn log_bias_estimates(&mut self) -> anyhow::Result<()> {
+        let roots = self.scheduler.hosts().iter().filter(|host| host.spec.role == Role::Root);
+        let leader = roots.filter_map(|host| host.get_status(self.now)).find(|status| {
+            status.replica.as_ref().is_some_and(|r| r.state == ReplicaState::Leader)
+        });
+        (leader.into_iter().flat_map(|status| status.radars)).try_for_each(|radar| {
+            self.log_entry(Entry::BiasEstimate { radar: radar.id, estimate: radar.bias })
+        })
+    }
+}

@@ -1,0 +1,277 @@
+//! The main loop, and the timeline of everything that is not an event of a single host.
+
+use std::{collections::BTreeSet, path::Path, time::Duration};
+
+use anyhow::Context;
+use trackmesh_scenario::{
+    DiskState, FaultAction, LinkFaults, Network, PartitionClients, Scenario, Selector, Transceiver,
+    World,
+};
+use trackmesh_types::{Instant, NodeId, NodeStatus, Role};
+use trackmesh_verify::recording::{
+    Entry, EventLog, Manifest, Mode, NodeList, NodeListEntry, prepare_run_directory,
+};
+
+use crate::{
+    Options,
+    clients::Clients,
+    faults::{Fault, list_active_actions},
+    host::{Environment, Host, HostEvent, HostInput, Notification},
+    options::{FIRST_CYCLE, to_instant, to_unix_time},
+    read_probe::ReadProbe,
+    scheduler::Scheduler,
+};
+
+/// A link with a shorter delay gets this one, which bounds the number of windows.
+const MIN_LOOKAHEAD: Duration = Duration::from_micros(100);
+/// The time from the start of a cycle until a node has the list of its sensor.
+const FEED_DELAY: Duration = Duration::from_micros(200);
+/// Not a divisor of a cycle, so that reads meet every phase of it.
+const READ_PROBE_INTERVAL: Duration = Duration::from_millis(137);
+
+/// What the simulator observed, beyond the recording.
+#[derive(Debug, Default)]
+pub struct Outcome {
+    /// Crashes, out-of-date reads, and replicas that did not settle.
+    pub problems: Vec<String>,
+    /// The status of each running node at the end of the scenario, before healing.
+    pub statuses: Vec<NodeStatus>,
+}
+
+/// Actions at one time happen in this order. The numbers are steps and fault indices.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Action {
+    BeginStep(u32),
+    StartNode(NodeId),
+    CopyDisks(usize),
+    SampleRelays(usize),
+    EndFault(usize),
+    StartFault(usize),
+    UpdatePartitionClients,
+    ProbeReads,
+}
+
+pub(crate) struct Simulation {
+    pub now: Instant,
+    pub environment: Environment,
+    pub scheduler: Scheduler,
+    pub clients: Clients,
+    pub faults: Vec<Fault>,
+    pub outcome: Outcome,
+    timeline: BTreeSet<(Instant, Action)>,
+    partition_clients: PartitionClients,
+    read_probe: ReadProbe,
+    event_log: EventLog,
+}
+
+/// Runs `scenario` on the current rayon pool, and records it in `run_directory`.
+///
+/// Calls `report_progress` with the number of cycles that are complete.
+pub fn simulate(
+    scenario: &Scenario,
+    options: Options,
+    run_directory: &Path,
+    mut report_progress: impl FnMut(u32),
+) -> anyhow::Result<Outcome> {
+    let mut simulation = Simulation::create(scenario, options, run_directory)
+        .with_context(|| format!("cannot write to {}", run_directory.display()))?;
+    for cycle_count in 1..=scenario.duration_s {
+        simulation.run_until(to_instant(cycle_count.into()))?;
+        report_progress(cycle_count);
+    }
+    let hosts = simulation.scheduler.hosts().iter();
+    simulation.outcome.statuses = hosts.filter_map(|h| h.get_status(simulation.now)).collect();
+    simulation.heal_and_settle()?;
+    simulation.event_log.flush()?;
+    Ok(simulation.outcome)
+}
+
+impl Simulation {
+    fn create(scenario: &Scenario, options: Options, run_directory: &Path) -> anyhow::Result<Self> {
+        let network = Network::new(scenario);
+        prepare_run_directory(run_directory)?;
+        scenario.save(run_directory)?;
+        Manifest::new(Mode::Simulated, options.clustering, FIRST_CYCLE).write(run_directory)?;
+        let nodes = (network.nodes().iter())
+            .map(|node| NodeListEntry { id: node.id, role: node.role, pid: None, api: None })
+            .collect();
+        NodeList { first_cycle: FIRST_CYCLE, nodes }.write(run_directory)?;
+
+        let mut simulation = Self {
+            now: Instant(0),
+            scheduler: Scheduler::new(
+                network.nodes().iter().map(|&n| Host::new(n, scenario)).collect(),
+            ),
+            environment: Environment {
+                scenario: scenario.clone(),
+                options,
+                network,
+                link_faults: LinkFaults::default(),
+                world: World::new(scenario),
+                lookahead: compute_lookahead(scenario),
+            },
+            clients: Clients::create(run_directory)?,
+            faults: scenario.list_faults().into_iter().map(Fault::new).collect(),
+            outcome: Outcome::default(),
+            timeline: build_timeline(scenario, options),
+            partition_clients: PartitionClients::default(),
+            read_probe: ReadProbe::default(),
+            event_log: EventLog::create(run_directory, "simulator")?,
+        };
+        let mut roots = simulation.list_roots();
+        for _ in 0..scenario.clients {
+            let entry = simulation.clients.start_client(Instant(0), roots.clone(), None);
+            simulation.log_entry(entry)?;
+            roots.rotate_left(1);
+        }
+        Ok(simulation)
+    }
+
+    /// Handles everything before `end`.
+    pub(crate) fn run_until(&mut self, end: Instant) -> anyhow::Result<()> {
+        while self.now < end {
+            while let Some(&(time, action)) = self.timeline.first()
+                && time <= self.now
+            {
+                self.timeline.pop_first();
+                self.perform_action(action)?;
+            }
+            self.dispatch_notifications()?;
+            if self.clients.next_deadline() <= self.now {
+                self.clients.poll(self.now, self.now, &mut self.scheduler)?;
+            }
+            let next_action = self.timeline.first().map_or(Instant::NEVER, |&(time, _)| time);
+            let limit = end.min(next_action).min(self.clients.next_deadline());
+            self.now = self.scheduler.run_window(limit, &self.environment);
+            self.dispatch_notifications()?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn log_entry(&mut self, entry: Entry) -> anyhow::Result<()> {
+        Ok(self.event_log.append(to_unix_time(self.now), entry)?)
+    }
+
+    pub(crate) fn start_node(&mut self, node: NodeId) {
+        let start = |host: &mut Host| host.start_node(self.now, &self.environment);
+        if let Err(error) = self.scheduler.update_host(node, start) {
+            self.outcome.problems.push(format!("{error:#}"));
+        }
+    }
+
+    fn perform_action(&mut self, action: Action) -> anyhow::Result<()> {
+        match action {
+            Action::BeginStep(step) => self.begin_step(step),
+            Action::StartNode(node) => self.start_node(node),
+            Action::CopyDisks(index) => self.copy_disks(index),
+            Action::SampleRelays(index) => self.sample_relayed_bytes(index),
+            Action::EndFault(index) => self.end_fault(index)?,
+            Action::StartFault(index) => self.start_fault(index)?,
+            Action::UpdatePartitionClients => self.update_partition_clients()?,
+            Action::ProbeReads => self.probe_reads(),
+        }
+        Ok(())
+    }
+
+    fn begin_step(&mut self, step: u32) {
+        let now = self.now;
+        self.environment.network.advance_to(step);
+        self.environment.world.advance();
+        self.scheduler.update_hosts(|host| {
+            let node = host.spec.id;
+            if step > 0 {
+                let (cycle, usage) = (FIRST_CYCLE + u64::from(step - 1), host.links.take_usage());
+                host.log_entry(now, Entry::RadioUsage { node, cycle, usage });
+            }
+            host.links.in_reach = self.environment.network.list_in_reach(node);
+            host.schedule_event(now + FEED_DELAY, HostEvent::Scan);
+        });
+        self.timeline.insert((to_instant(f64::from(step + 1)), Action::BeginStep(step + 1)));
+        if step < self.environment.scenario.duration_s {
+            self.timeline.insert((now, Action::UpdatePartitionClients));
+        }
+    }
+
+    fn update_partition_clients(&mut self) -> anyhow::Result<()> {
+        let radars = self.partition_clients.update(
+            &self.environment.network,
+            &self.environment.link_faults,
+            |node| self.scheduler.get_host(node).is_running(),
+            |node| list_active_actions(&self.faults, node).any(|a| a == FaultAction::DiskFull),
+        );
+        let entries = self.clients.set_partition_clients(self.now, radars);
+        entries.into_iter().try_for_each(|entry| self.log_entry(entry))
+    }
+
+    fn probe_reads(&mut self) {
+        let request_id = self.read_probe.begin_read(self.clients.global_cycles.last().copied());
+        for node in self.list_roots() {
+            let event = HostEvent::Input(HostInput::Read { request_id });
+            self.scheduler.update_host(node, |host| host.schedule_event(self.now, event));
+        }
+        self.timeline.insert((self.now + READ_PROBE_INTERVAL, Action::ProbeReads));
+    }
+
+    fn list_roots(&self) -> Vec<NodeId> {
+        let nodes = self.environment.network.nodes().iter();
+        nodes.take_while(|node| node.role == Role::Root).map(|node| node.id).collect()
+    }
+
+    fn dispatch_notifications(&mut self) -> anyhow::Result<()> {
+        for (time, node, notification) in self.scheduler.take_notifications() {
+            let describe =
+                |problem| format!("at {:.3} s, node {node} {problem}", time.0 as f64 / 1e6);
+            match notification {
+                Notification::Entry(entry) => {
+                    if matches!(entry, Entry::NodeDied { is_crash: true, .. }) {
+                        self.outcome.problems.push(describe("panicked".to_owned()));
+                    }
+                    self.event_log.append(to_unix_time(time), entry)?;
+                }
+                Notification::Picture(picture) => {
+                    self.clients.publish_picture(time, node, picture);
+                    self.clients.poll(time, self.now, &mut self.scheduler)?;
+                }
+                Notification::ReadReady { request_id } => {
+                    let answer = self.clients.get_newest_picture(node);
+                    let violation = self.read_probe.check_answer(request_id, answer);
+                    self.outcome.problems.extend(violation.map(describe));
+                }
+                Notification::Disconnected => self.clients.disconnect_server(time, node),
+            }
+        }
+        Ok(())
+    }
+}
+
+fn compute_lookahead(scenario: &Scenario) -> Duration {
+    let mut delay = Transceiver::new_radio(&scenario.radio).get_min_delay();
+    if scenario.backbone.enabled {
+        delay = delay.min(Transceiver::new_backbone(&scenario.backbone).get_min_delay());
+    }
+    delay.max(MIN_LOOKAHEAD)
+}
+
+fn build_timeline(scenario: &Scenario, options: Options) -> BTreeSet<(Instant, Action)> {
+    let mut timeline = BTreeSet::from([(Instant(0), Action::BeginStep(0))]);
+    let nodes = scenario.list_nodes().into_iter();
+    timeline.extend(nodes.map(|node| (to_instant(node.start_s), Action::StartNode(node.id))));
+    if options.stress.probes_reads {
+        timeline.insert((Instant(0), Action::ProbeReads));
+    }
+    for fault in scenario.list_faults() {
+        let (start, index) = (to_instant(fault.start_s), fault.index);
+        timeline.insert((start, Action::StartFault(index)));
+        if let Some(end_s) = fault.end_s {
+            timeline.insert((to_instant(end_s).max(Instant(start.0 + 1)), Action::EndFault(index)));
+        }
+        if fault.action == (FaultAction::Kill { disk: DiskState::Old }) {
+            let copy_s = fault.start_s - DiskState::OLD_COPY_AGE_S;
+            timeline.insert((to_instant(copy_s), Action::CopyDisks(index)));
+        }
+        if fault.select == Some(Selector::BusiestRelay) {
+            timeline.insert((to_instant(fault.start_s - 1.0), Action::SampleRelays(index)));
+        }
+    }
+    timeline
+}

@@ -1,0 +1,53 @@
+//! `trackmesh simulate`.
+
+use std::{
+    fs,
+    io::{IsTerminal, stderr},
+    num::NonZeroUsize,
+    path::PathBuf,
+    time::Instant,
+};
+
+use trackmesh_scenario::Scenario;
+use trackmesh_sim::{Options, simulate};
+use trackmesh_verify::VerifyOptions;
+
+use super::{Outcome, run_arguments::RunArguments, verify::verify_and_print};
+
+/// More threads cost processor time and gain no speed (`journal/simulator.md`).
+const MAX_DEFAULT_THREADS: usize = 8;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A scenario file, or the name of a shipped scenario
+    scenario: PathBuf,
+    #[command(flatten)]
+    run: RunArguments,
+    /// The number of threads, which does not change the result [default: the cores, at most 8]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
+    let Arguments { scenario: name, run, threads } = arguments;
+    let scenario = run.apply_overrides(Scenario::load(&name)?);
+    let run_directory = run.get_run_directory(&name);
+    let default_thread_count = std::thread::available_parallelism()?.get().min(MAX_DEFAULT_THREADS);
+    let thread_count = threads.map_or(default_thread_count, NonZeroUsize::get);
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?;
+
+    let options = Options { clustering: run.get_clustering(), ..Options::default() };
+    let report_progress = |cycle_count| {
+        if stderr().is_terminal() {
+            eprint!("cycle {cycle_count} of {}\r", scenario.duration_s);
+        }
+    };
+    let start = Instant::now();
+    let outcome = pool.install(|| simulate(&scenario, options, &run_directory, report_progress))?;
+    let (cycle_count, elapsed) = (scenario.duration_s, start.elapsed());
+    eprintln!("Simulated {cycle_count} cycles in {elapsed:.1?} into {}", run_directory.display());
+    fs::write(run_directory.join("statuses.json"), serde_json::to_vec(&outcome.statuses)?)?;
+    outcome.problems.iter().for_each(|problem| eprintln!("warning: {problem}"));
+
+    pool.install(|| verify_and_print(&[run_directory], &VerifyOptions::default()))
+}
