@@ -1,7 +1,7 @@
 //! Changes of the voters: how they reach the Raft library, and when a leader proposes one.
 
 use raft::{
-    ProgressState, Raft,
+    Raft,
     eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState},
 };
 use trackmesh_types::NodeId;
@@ -99,8 +99,7 @@ pub fn plan_membership(
     set_learners(raft, &list_ids(&joining));
     let has_caught_up = |learner: &&Incarnation| {
         raft.prs().get(learner.0).is_some_and(|progress| {
-            progress.state == ProgressState::Replicate
-                && progress.matched + MAX_LEARNER_LAG >= raft.raft_log.committed
+            progress.matched >= raft.raft_log.committed.saturating_sub(MAX_LEARNER_LAG).max(1)
         })
     };
     let find_voter = |&node: &NodeId| {

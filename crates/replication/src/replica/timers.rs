@@ -134,6 +134,7 @@ impl Replica {
     fn broadcast_status(&mut self, now: Instant) {
         let mut nodes = self.consensus.list_members();
         nodes.extend(self.peers.iterate_nodes());
+        nodes.extend(self.requested_members.iter().flat_map(|(members, _)| members));
         nodes.sort_unstable();
         nodes.dedup();
         nodes.retain(|&node| node != self.consensus.get_incarnation().get_node());

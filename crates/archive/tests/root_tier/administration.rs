@@ -1,0 +1,154 @@
+//! The procedures of an operator.
+
+use std::sync::Arc;
+
+use trackmesh_archive::{Archive, MemoryFileSystem, back_up_archive, restore_archive};
+use trackmesh_replication::{AdminRequest, AdminResponse, Command};
+use trackmesh_types::NodeId;
+
+use crate::cluster::{BACKBONE, Cluster, Station, millis, seconds};
+
+fn submit_command(cluster: &mut Cluster, index: usize, command: Command) {
+    let response = cluster.send_admin_request(index, AdminRequest::Submit(command));
+    assert!(matches!(response, AdminResponse::Accepted(_)), "{response:?}");
+    cluster.run_for(seconds(2));
+}
+
+#[test]
+fn empty_disks_start_only_after_init() {
+    let mut cluster = Cluster::new_stopped(3, BACKBONE, 1);
+    (0..3).for_each(|index| cluster.restart_station(index));
+    cluster.run_for(seconds(10));
+    assert!(cluster.saved.is_empty());
+    assert!(cluster.get_status(0).waiting_for.unwrap().contains("`root init`"));
+    for index in 0..3 {
+        cluster.kill_station(index);
+        Archive::create(Arc::new(cluster.stations[index].disk.clone())).unwrap();
+        cluster.restart_station(index);
+    }
+    cluster.expect_convergence(&[0, 1, 2], seconds(3));
+}
+
+#[test]
+fn any_member_is_replaced_while_the_others_run() {
+    for (station_count, old) in [(1, 0), (3, 0), (3, 1), (5, 4)] {
+        let mut cluster = Cluster::new(station_count, BACKBONE, 1);
+        cluster.run_for(seconds(100));
+        let (old_id, new_id) = (NodeId(old as u16), NodeId(station_count as u16));
+        cluster.members.retain(|&member| member != old_id);
+        cluster.members.push(new_id);
+        cluster.stations.push(Station::default());
+        cluster.restart_station(station_count);
+        cluster.run_for(seconds(2));
+        assert!(cluster.get_status(station_count).waiting_for.is_some());
+        let command = Command::ReplaceMember { old: Some(old_id), new: new_id };
+        submit_command(&mut cluster, station_count - 1, command);
+        let indexes: Vec<usize> = (0..=station_count).filter(|&index| index != old).collect();
+        cluster.expect_convergence(&indexes, seconds(5));
+        assert!(indexes.iter().all(|&index| cluster.get_status(index).members == cluster.members));
+        // The new members recover from a power cut without the old one.
+        (0..=station_count).for_each(|index| cluster.kill_station(index));
+        indexes.iter().for_each(|&index| cluster.restart_station(index));
+        cluster.expect_convergence(&indexes, seconds(5));
+    }
+}
+
+#[test]
+fn invalid_requests_are_refused() {
+    let mut cluster = Cluster::new(5, BACKBONE, 1);
+    let replace = |old: Option<u16>, new| {
+        AdminRequest::Submit(Command::ReplaceMember { old: old.map(NodeId), new: NodeId(new) })
+    };
+    for (request, reason) in [
+        (replace(Some(9), 8), "replica 9 is not a member"),
+        (replace(Some(1), 2), "replica 2 is already a member"),
+        (replace(None, 8), "the root tier has at most 5 members"),
+        (AdminRequest::ForceRecovery, "a leader exists, so no recovery is needed"),
+    ] {
+        assert_eq!(cluster.send_admin_request(1, request), AdminResponse::Refused(reason.into()));
+    }
+}
+
+#[test]
+fn a_forced_recovery_continues_alone_and_admits_the_others_only_when_empty() {
+    let mut cluster = Cluster::new(3, BACKBONE, 1);
+    cluster.run_for(millis(500));
+    (0..2).for_each(|index| cluster.kill_station(index));
+    cluster.run_for(seconds(5));
+    cluster.checks_promises = false;
+    cluster.send_admin_request(2, AdminRequest::ForceRecovery);
+    cluster.expect_convergence(&[2], seconds(3));
+    assert_eq!(cluster.get_status(2).members, [NodeId(2)]);
+    cluster.restart_station(0);
+    submit_command(&mut cluster, 2, Command::ReplaceMember { old: None, new: NodeId(0) });
+    assert!(cluster.get_status(0).waiting_for.unwrap().contains("`root recover` ran without"));
+    assert_eq!(cluster.get_status(2).members, [NodeId(2)]);
+    for index in 0..2 {
+        cluster.kill_station(index);
+        cluster.stations[index].disk = MemoryFileSystem::new();
+        cluster.restart_station(index);
+        submit_command(
+            &mut cluster,
+            2,
+            Command::ReplaceMember { old: None, new: NodeId(index as u16) },
+        );
+    }
+    cluster.expect_convergence(&[0, 1, 2], seconds(5));
+}
+
+#[test]
+fn a_majority_of_lost_disks_needs_a_forced_recovery_on_the_best_log() {
+    let mut cluster = Cluster::new(3, BACKBONE, 1);
+    cluster.run_for(millis(500));
+    for index in 0..2 {
+        cluster.kill_station(index);
+        cluster.stations[index].disk = MemoryFileSystem::new();
+        cluster.restart_station(index);
+    }
+    assert_eq!(cluster.run_until(seconds(5), |cluster| cluster.find_leader().is_some()), None);
+    let refusal =
+        AdminResponse::Refused("replica 2 has the best log: run the command there".into());
+    assert_eq!(cluster.send_admin_request(0, AdminRequest::ForceRecovery), refusal);
+    cluster.send_admin_request(2, AdminRequest::ForceRecovery);
+    cluster.expect_convergence(&[0, 1, 2], seconds(5));
+}
+
+#[test]
+fn a_retention_limit_reaches_every_replica_and_deletes_only_older_cycles() {
+    let mut cluster = Cluster::new(3, BACKBONE, 1);
+    cluster.run_for(seconds(300));
+    let follower = cluster.list_followers()[0];
+    submit_command(&mut cluster, follower, Command::SetRetention(Some(100)));
+    cluster.kill_station(follower);
+    cluster.stations[follower].disk = MemoryFileSystem::new();
+    cluster.restart_station(follower);
+    cluster.run_for(seconds(3));
+    submit_command(&mut cluster, follower, Command::SetRetention(None));
+    let newest_cycle = *cluster.saved.keys().next_back().unwrap();
+    cluster.saved.retain(|&cycle, _| cycle >= newest_cycle - 100);
+    cluster.expect_convergence(&[0, 1, 2], seconds(3));
+    for station in &cluster.stations {
+        let oldest_cycle = station.reader.as_ref().unwrap().get_statistics().oldest_cycle;
+        assert!(oldest_cycle > Some(newest_cycle - 170));
+    }
+}
+
+#[test]
+fn a_restored_backup_holds_every_cycle_that_was_saved_before_it() {
+    let mut cluster = Cluster::new(1, BACKBONE, 1);
+    let backup = MemoryFileSystem::new();
+    let mut copied_bytes = Vec::new();
+    for duration_s in [500, 70] {
+        cluster.run_for(seconds(duration_s) + millis(100));
+        let source = Arc::new(cluster.stations[0].disk.clone());
+        let summary = back_up_archive(source, Arc::new(backup.clone())).unwrap();
+        assert_eq!(summary.newest_cycle, cluster.saved.keys().next_back().copied());
+        copied_bytes.push(summary.copied_bytes);
+    }
+    assert!(copied_bytes[1] < copied_bytes[0] / 3, "the second backup is incremental");
+    cluster.kill_station(0);
+    cluster.stations[0].disk = MemoryFileSystem::new();
+    restore_archive(Arc::new(backup), Arc::new(cluster.stations[0].disk.clone())).unwrap();
+    cluster.restart_station(0);
+    cluster.expect_convergence(&[0], seconds(3));
+}

@@ -1,0 +1,380 @@
+//! A root tier on virtual time. It checks the promises on saved cycles at every event.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use trackmesh_archive::{Archive, ArchiveReader, MemoryFileSystem};
+use trackmesh_replication::{AdminRequest, AdminResponse, Replica, ReplicaConfig, ReplicaEvent};
+use trackmesh_types::{Cycle, Instant, NodeId, Picture, ReplicaState, ReplicaStatus};
+use trackmesh_wire::generate_sample_picture;
+
+const FIRST_CYCLE: u64 = 1_800_000_000;
+
+pub fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+pub fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Network {
+    pub delay: Duration,
+    /// A random extra delay of up to this much, which reorders messages.
+    pub jitter: Duration,
+    pub loss: f64,
+    pub duplication: f64,
+    /// The share of messages that arrive seconds late.
+    pub straggler_share: f64,
+    /// The share of messages with a changed byte.
+    pub mutation_share: f64,
+    pub rate_bit_s: f64,
+}
+
+pub const BACKBONE: Network = Network {
+    delay: Duration::from_millis(2),
+    jitter: Duration::from_micros(200),
+    loss: 0.0,
+    duplication: 0.0,
+    straggler_share: 0.0,
+    mutation_share: 0.0,
+    rate_bit_s: 1e9,
+};
+
+pub const RADIO: Network = Network {
+    delay: Duration::from_millis(60),
+    jitter: Duration::from_millis(120),
+    loss: 0.05,
+    rate_bit_s: 1e6,
+    ..BACKBONE
+};
+
+#[derive(Default)]
+pub struct Station {
+    pub disk: MemoryFileSystem,
+    pub replica: Option<Replica>,
+    pub reader: Option<ArchiveReader>,
+    pub is_paused: bool,
+    pub sent_bytes: usize,
+    announced_cycle: Option<Cycle>,
+    proposed_cycle: Option<Cycle>,
+}
+
+/// The stations that have synced each entry, by its cycle and term.
+type SyncLog = Arc<Mutex<BTreeMap<(Cycle, u64), BTreeSet<usize>>>>;
+
+pub struct Cluster {
+    pub now: Instant,
+    pub rng: Pcg64Mcg,
+    pub network: Network,
+    pub cycle_length: Duration,
+    pub track_count: usize,
+    pub members: Vec<NodeId>,
+    pub stations: Vec<Station>,
+    /// Directed pairs of stations between which nothing passes.
+    pub cuts: BTreeSet<(usize, usize)>,
+    /// Every picture that any replica announced, with the time of the first announcement.
+    pub saved: BTreeMap<Cycle, (Instant, Arc<Picture>)>,
+    /// The newest saved cycle at the start of each unanswered read.
+    pub pending_reads: BTreeMap<u64, Option<Cycle>>,
+    /// Cleared by tests that leave the fault budget.
+    pub checks_promises: bool,
+    syncs: SyncLog,
+    in_flight: BTreeMap<(Instant, u64), (usize, usize, Vec<u8>)>,
+    next_proposal_at: Instant,
+    sequence: u64,
+}
+
+impl Cluster {
+    /// Returns a cluster whose stations have empty disks and do not run.
+    pub fn new_stopped(station_count: usize, network: Network, seed: u64) -> Self {
+        Self {
+            now: Instant(0),
+            rng: Pcg64Mcg::seed_from_u64(seed),
+            network,
+            cycle_length: seconds(1),
+            track_count: 10,
+            members: (0..station_count as u16).map(NodeId).collect(),
+            stations: (0..station_count).map(|_| Station::default()).collect(),
+            cuts: BTreeSet::new(),
+            saved: BTreeMap::new(),
+            pending_reads: BTreeMap::new(),
+            checks_promises: true,
+            syncs: SyncLog::default(),
+            in_flight: BTreeMap::new(),
+            next_proposal_at: Instant(0),
+            sequence: 0,
+        }
+    }
+
+    /// Returns a cluster that has run for 5 s.
+    pub fn new(station_count: usize, network: Network, seed: u64) -> Self {
+        let mut cluster = Self::new_stopped(station_count, network, seed);
+        (0..station_count).for_each(|index| cluster.create_station(index));
+        cluster.run_for(seconds(5));
+        cluster
+    }
+
+    pub fn create_station(&mut self, index: usize) {
+        self.start_replica(
+            index,
+            Archive::create(Arc::new(self.stations[index].disk.clone())).unwrap(),
+        );
+    }
+
+    pub fn restart_station(&mut self, index: usize) {
+        self.start_replica(
+            index,
+            Archive::open(Arc::new(self.stations[index].disk.clone())).unwrap(),
+        );
+    }
+
+    fn start_replica(&mut self, index: usize, mut archive: Archive) {
+        let syncs = Arc::clone(&self.syncs);
+        archive.set_sync_observer(Box::new(move |synced| {
+            syncs.lock().unwrap().entry((synced.cycle, synced.term)).or_default().insert(index);
+        }));
+        let config = ReplicaConfig {
+            id: NodeId(index as u16),
+            members: self.members.clone(),
+            seed: self.rng.random(),
+            link_rate_bit_s: self.network.rate_bit_s,
+        };
+        self.stations[index] = Station {
+            disk: self.stations[index].disk.clone(),
+            reader: Some(archive.reader()),
+            replica: Some(Replica::new(config, Box::new(archive), self.now)),
+            ..Station::default()
+        };
+    }
+
+    pub fn kill_station(&mut self, index: usize) {
+        let station = &mut self.stations[index];
+        (station.replica, station.is_paused) = (None, false);
+        station.disk.lose_power(Some(self.rng.random()));
+    }
+
+    pub fn isolate_station(&mut self, index: usize) {
+        self.cuts
+            .extend((0..self.stations.len()).flat_map(|other| [(index, other), (other, index)]));
+    }
+
+    pub fn get_replica(&self, index: usize) -> &Replica {
+        self.stations[index].replica.as_ref().expect("the station runs")
+    }
+
+    pub fn get_status(&self, index: usize) -> ReplicaStatus {
+        self.get_replica(index).get_status()
+    }
+
+    pub fn list_running(&self) -> Vec<usize> {
+        let is_running = |station: &Station| station.replica.is_some() && !station.is_paused;
+        (0..self.stations.len()).filter(|&index| is_running(&self.stations[index])).collect()
+    }
+
+    pub fn find_leader(&self) -> Option<usize> {
+        let leaders = self.list_running().into_iter().filter(|&i| self.get_replica(i).is_leader());
+        leaders.max_by_key(|&index| self.get_replica(index).term())
+    }
+
+    pub fn list_followers(&self) -> Vec<usize> {
+        self.list_running().into_iter().filter(|&index| Some(index) != self.find_leader()).collect()
+    }
+
+    pub fn send_admin_request(&mut self, index: usize, request: AdminRequest) -> AdminResponse {
+        let response =
+            self.stations[index].replica.as_mut().unwrap().handle_admin(self.now, request);
+        self.drain_events(index);
+        response
+    }
+
+    pub fn request_read(&mut self, index: usize) {
+        self.sequence += 1;
+        self.pending_reads.insert(self.sequence, self.saved.keys().next_back().copied());
+        self.stations[index].replica.as_mut().unwrap().request_read(self.now, self.sequence);
+        self.drain_events(index);
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        self.run_until(duration, |_| false);
+    }
+
+    /// Returns the time that passed until `predicate` held, or `None` after `timeout`.
+    pub fn run_until(
+        &mut self,
+        timeout: Duration,
+        predicate: impl Fn(&Self) -> bool,
+    ) -> Option<Duration> {
+        let start = self.now;
+        while !predicate(self) {
+            if !self.run_next_event(start + timeout) {
+                self.now = start + timeout;
+                return None;
+            }
+        }
+        Some(self.now - start)
+    }
+
+    /// Runs until a picture that is newer than every saved one is saved.
+    #[track_caller]
+    pub fn expect_progress(&mut self, timeout: Duration) {
+        let count = self.saved.len();
+        let elapsed = self.run_until(timeout, |cluster| cluster.saved.len() > count);
+        assert!(
+            elapsed.is_some(),
+            "nothing was saved in {timeout:?}: {}",
+            self.describe_stations()
+        );
+    }
+
+    /// Runs until the stations at `indexes` vote and have all history, then reads it back.
+    #[track_caller]
+    pub fn expect_convergence(&mut self, indexes: &[usize], timeout: Duration) {
+        let newest_cycle = self.saved.keys().next_back().copied();
+        let has_converged = |status: ReplicaStatus| {
+            status.state != ReplicaState::Recovering
+                && status.history_complete
+                && status.newest_saved_cycle > newest_cycle
+        };
+        let elapsed = self.run_until(timeout, |cluster| {
+            indexes.iter().all(|&index| has_converged(cluster.get_status(index)))
+        });
+        assert!(elapsed.is_some(), "no convergence in {timeout:?}: {}", self.describe_stations());
+        for &index in indexes {
+            let reader = self.stations[index].reader.as_ref().unwrap();
+            for (&cycle, (_, picture)) in self.saved.range(..=newest_cycle.unwrap_or_default()) {
+                let stored = reader.read_picture(cycle).unwrap();
+                assert!(stored.as_ref() == Some(picture), "station {index} lacks cycle {cycle}");
+            }
+        }
+    }
+
+    pub fn describe_stations(&self) -> String {
+        let describe = |index| format!("\n{index}: {:?}", self.get_status(index));
+        self.list_running().into_iter().map(describe).collect()
+    }
+
+    /// Returns false if no event is due by `limit`.
+    fn run_next_event(&mut self, limit: Instant) -> bool {
+        let timers =
+            self.list_running().into_iter().map(|i| (self.get_replica(i).next_deadline(), i));
+        let (timer_at, timer_index) = timers.min().unwrap_or((Instant::NEVER, 0));
+        let arrival_at = self.in_flight.keys().next().map_or(Instant::NEVER, |&(time, _)| time);
+        let time = timer_at.min(arrival_at).min(self.next_proposal_at);
+        if time > limit {
+            return false;
+        }
+        self.now = self.now.max(time);
+        if time == arrival_at {
+            self.deliver_next_message();
+        } else if time == timer_at {
+            self.stations[timer_index].replica.as_mut().unwrap().handle_timeout(self.now);
+            self.drain_events(timer_index);
+        } else {
+            self.next_proposal_at = self.now + self.cycle_length;
+            self.list_running().into_iter().for_each(|index| self.propose_picture(index));
+        }
+        true
+    }
+
+    fn deliver_next_message(&mut self) {
+        let ((_, sequence), (from, to, bytes)) = self.in_flight.pop_first().unwrap();
+        let Some(station) = self.stations.get_mut(to) else { return };
+        if station.is_paused {
+            // The message waits in a socket buffer, which drops most of a long pause's input.
+            if self.rng.random_bool(0.7) {
+                self.in_flight.insert((self.now + millis(500), sequence), (from, to, bytes));
+            }
+        } else if let Some(replica) = &mut station.replica {
+            replica.handle_message(self.now, NodeId(from as u16), &bytes);
+            self.drain_events(to);
+        }
+    }
+
+    /// Every leader proposes its own picture for the present cycle, so a split brain shows.
+    fn propose_picture(&mut self, index: usize) {
+        let cycle = Cycle(FIRST_CYCLE + self.now.0 / self.cycle_length.as_micros() as u64);
+        let station = &mut self.stations[index];
+        let replica = station.replica.as_mut().unwrap();
+        if !replica.is_leader() {
+            station.proposed_cycle = None;
+            return;
+        }
+        let base = replica.newest_saved();
+        if station.proposed_cycle > base.as_ref().map(|base| base.cycle)
+            && self.rng.random_bool(0.7)
+        {
+            return;
+        }
+        let picture =
+            generate_sample_picture(base.as_deref(), cycle, self.track_count, self.rng.random());
+        if replica.propose(self.now, Arc::new(picture)).is_ok() {
+            station.proposed_cycle = Some(cycle);
+        }
+        self.drain_events(index);
+    }
+
+    fn drain_events(&mut self, index: usize) {
+        for is_flushed in [false, true] {
+            while let Some(event) = self.stations[index].replica.as_mut().unwrap().poll_event() {
+                self.handle_event(index, event);
+            }
+            if !is_flushed {
+                self.stations[index].replica.as_mut().unwrap().flush_storage(self.now);
+            }
+        }
+    }
+
+    fn handle_event(&mut self, index: usize, event: ReplicaEvent) {
+        match event {
+            ReplicaEvent::Send { to, bytes, .. } => self.send_message(index, to.0.into(), bytes),
+            ReplicaEvent::Saved(picture) => {
+                let previous = self.stations[index].announced_cycle.replace(picture.cycle);
+                assert!(previous < Some(picture.cycle));
+                let cycle = picture.cycle;
+                let (_, first) = self.saved.entry(cycle).or_insert((self.now, picture.clone()));
+                let syncs = self.syncs.lock().unwrap();
+                let holders = syncs.range((cycle, 0)..=(cycle, u64::MAX)).map(|(_, set)| set.len());
+                if self.checks_promises {
+                    assert!(*first == picture, "two pictures were saved for cycle {cycle}");
+                    assert!(holders.max() > Some(self.members.len() / 2), "{cycle} is not synced");
+                }
+            }
+            ReplicaEvent::ReadReady { request_id } => {
+                let required_cycle = self.pending_reads.remove(&request_id).unwrap();
+                let is_current = self.stations[index].announced_cycle >= required_cycle;
+                assert!(
+                    is_current || !self.checks_promises,
+                    "station {index} served an old picture"
+                );
+            }
+        }
+    }
+
+    fn send_message(&mut self, from: usize, to: usize, mut bytes: Vec<u8>) {
+        self.stations[from].sent_bytes += bytes.len();
+        let (network, rng) = (self.network, &mut self.rng);
+        if self.cuts.contains(&(from, to)) || rng.random_bool(network.loss) {
+            return;
+        }
+        if rng.random_bool(network.mutation_share) {
+            let index = rng.random_range(0..bytes.len());
+            bytes[index] = if rng.random() { rng.random() } else { rng.random_range(0..12) };
+        }
+        for _ in 0..1 + usize::from(rng.random_bool(network.duplication)) {
+            let airtime = Duration::from_secs_f64(bytes.len() as f64 * 8.0 / network.rate_bit_s);
+            let is_straggler = rng.random_bool(network.straggler_share);
+            let jitter =
+                if is_straggler { seconds(6) } else { network.jitter }.mul_f64(rng.random());
+            self.sequence += 1;
+            let arrival = (self.now + network.delay + airtime + jitter, self.sequence);
+            self.in_flight.insert(arrival, (from, to, bytes.clone()));
+        }
+    }
+}

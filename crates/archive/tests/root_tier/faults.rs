@@ -1,0 +1,209 @@
+//! One fault at a time, with the time that it may cost.
+
+use trackmesh_archive::MemoryFileSystem;
+use trackmesh_types::ReplicaState;
+
+use crate::cluster::{BACKBONE, Cluster, Network, RADIO, millis, seconds};
+
+const ALL: [usize; 5] = [0, 1, 2, 3, 4];
+
+fn is_voter(cluster: &Cluster, index: usize) -> bool {
+    cluster.get_status(index).state != ReplicaState::Recovering
+}
+
+#[test]
+fn every_size_saves_every_cycle_and_all_replicas_learn_it_at_once() {
+    for station_count in [1, 3, 5] {
+        let mut cluster = Cluster::new(station_count, BACKBONE, 1);
+        for _ in 0..70 {
+            cluster.expect_progress(millis(1010));
+            cluster.run_for(millis(3));
+            let newest_cycle = cluster.saved.keys().next_back().copied();
+            assert!(
+                (0..station_count)
+                    .all(|i| cluster.get_status(i).newest_saved_cycle == newest_cycle)
+            );
+        }
+        cluster.expect_convergence(&ALL[..station_count], seconds(2));
+    }
+}
+
+#[test]
+fn a_majority_starts_without_the_others() {
+    let mut cluster = Cluster::new_stopped(5, BACKBONE, 1);
+    (2..5).for_each(|index| cluster.create_station(index));
+    cluster.expect_progress(millis(1100));
+}
+
+#[test]
+fn failover_on_a_backbone_takes_about_300_ms() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(5, BACKBONE, seed);
+        cluster.run_for(millis(seed * 47));
+        let followers = cluster.list_followers();
+        cluster.kill_station(cluster.find_leader().unwrap());
+        let has_leader = |cluster: &Cluster| {
+            assert!(followers.iter().all(|&i| cluster.get_replica(i).has_majority(cluster.now)));
+            cluster.find_leader().is_some()
+        };
+        assert!(cluster.run_until(millis(320), has_leader).is_some(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_slow_radio_keeps_its_leader_and_sends_each_entry_about_once() {
+    let mut cluster = Cluster::new_stopped(5, RADIO, 1);
+    cluster.track_count = 2000;
+    ALL.into_iter().for_each(|index| cluster.create_station(index));
+    cluster.run_for(seconds(20));
+    let leader = cluster.find_leader().unwrap();
+    let (term, saved_count) = (cluster.get_replica(leader).term(), cluster.saved.len());
+    let (sent_bytes, stored_bytes) =
+        (cluster.stations[leader].sent_bytes, cluster.stations[leader].disk.count_bytes());
+    let lacks_majority = |c: &Cluster| ALL.iter().any(|&i| !c.get_replica(i).has_majority(c.now));
+    assert_eq!(cluster.run_until(seconds(30), lacks_majority), None);
+    assert_eq!(cluster.get_replica(leader).term(), term);
+    assert!(cluster.saved.len() >= saved_count + 28);
+    let entry_bytes = (cluster.stations[leader].disk.count_bytes() - stored_bytes) as usize;
+    assert!(cluster.stations[leader].sent_bytes - sent_bytes < entry_bytes * 4 * 3 / 2);
+    cluster.kill_station(leader);
+    cluster.run_for(millis(200));
+    cluster.expect_progress(seconds(4));
+}
+
+#[test]
+fn a_lossy_backbone_saves_every_cycle() {
+    let mut cluster = Cluster::new(5, Network { loss: 0.1, ..BACKBONE }, 1);
+    (0..100).for_each(|_| cluster.expect_progress(millis(1600)));
+}
+
+#[test]
+fn a_leader_that_only_hears_is_deposed_and_confirms_no_read() {
+    let mut cluster = Cluster::new(5, BACKBONE, 1);
+    let leader = cluster.find_leader().unwrap();
+    cluster.cuts.extend(ALL.map(|other| (leader, other)));
+    cluster.request_read(leader);
+    cluster.run_for(millis(1100));
+    assert!(!cluster.get_replica(leader).is_leader());
+    assert!(!cluster.get_replica(leader).has_majority(cluster.now));
+    cluster.expect_progress(millis(1100));
+    cluster.request_read(leader);
+    cluster.run_for(seconds(4));
+    assert_eq!(cluster.pending_reads.len(), 2);
+    cluster.cuts.clear();
+    cluster.expect_convergence(&ALL, seconds(3));
+}
+
+#[test]
+fn a_resumed_leader_confirms_a_read_only_after_it_has_caught_up() {
+    let mut cluster = Cluster::new(5, BACKBONE, 1);
+    let leader = cluster.find_leader().unwrap();
+    cluster.stations[leader].is_paused = true;
+    cluster.run_for(seconds(6));
+    cluster.stations[leader].is_paused = false;
+    assert!(!cluster.get_replica(leader).has_majority(cluster.now));
+    cluster.request_read(leader);
+    assert!(cluster.run_until(millis(500), |cluster| cluster.pending_reads.is_empty()).is_some());
+}
+
+#[test]
+fn a_replica_with_any_disk_votes_within_200_ms_and_refills_its_history() {
+    for disk_state in ["kept", "empty", "old", "corrupt"] {
+        let mut cluster = Cluster::new(3, BACKBONE, 1);
+        cluster.run_for(seconds(100));
+        let index = cluster.find_leader().unwrap();
+        let old_disk = cluster.stations[index].disk.copy_disk();
+        cluster.run_for(seconds(100));
+        cluster.kill_station(index);
+        match disk_state {
+            "empty" => cluster.stations[index].disk = MemoryFileSystem::new(),
+            "old" => cluster.stations[index].disk = old_disk,
+            "corrupt" => (0..8).for_each(|seed| cluster.stations[index].disk.corrupt_byte(seed)),
+            _ => {}
+        }
+        cluster.run_for(seconds(30));
+        cluster.restart_station(index);
+        assert!(!is_voter(&cluster, index));
+        assert!(cluster.run_until(millis(200), |cluster| is_voter(cluster, index)).is_some());
+        cluster.expect_convergence(&ALL[..3], seconds(3));
+    }
+}
+
+/// Plain Raft loses a saved cycle here: the wiped replica and the stale one form a majority.
+#[test]
+fn a_wiped_replica_does_not_elect_a_stale_one() {
+    let mut cluster = Cluster::new(3, BACKBONE, 1);
+    let (leader, followers) = (cluster.find_leader().unwrap(), cluster.list_followers());
+    let (stale, wiped) = (followers[0], followers[1]);
+    cluster.isolate_station(stale);
+    cluster.run_for(seconds(3));
+    [leader, wiped].into_iter().for_each(|index| cluster.kill_station(index));
+    cluster.stations[wiped].disk = MemoryFileSystem::new();
+    cluster.restart_station(wiped);
+    cluster.cuts.clear();
+    assert_eq!(cluster.run_until(seconds(10), |cluster| cluster.find_leader().is_some()), None);
+    let expected =
+        format!("a majority of voting replicas, or else replicas {leader} to compare logs");
+    assert_eq!(cluster.get_status(wiped).waiting_for, Some(expected));
+    cluster.restart_station(leader);
+    cluster.expect_convergence(&ALL[..3], seconds(3));
+}
+
+#[test]
+fn the_loss_of_a_majority_or_of_all_power_ends_with_the_restart() {
+    for (station_count, killed_count) in [(1, 1), (3, 2), (3, 3), (5, 3), (5, 5)] {
+        let mut cluster = Cluster::new(station_count, BACKBONE, 1);
+        cluster.run_for(seconds(70));
+        (0..killed_count).for_each(|index| cluster.kill_station(index));
+        cluster.run_for(seconds(15));
+        assert!(
+            cluster
+                .list_running()
+                .iter()
+                .all(|&i| !cluster.get_replica(i).has_majority(cluster.now))
+        );
+        (0..killed_count).for_each(|index| cluster.restart_station(index));
+        let all_have_majority =
+            |c: &Cluster| (0..station_count).all(|i| c.get_replica(i).has_majority(c.now));
+        assert!(cluster.run_until(millis(500), all_have_majority).is_some());
+        cluster.expect_convergence(&ALL[..station_count], seconds(3));
+    }
+}
+
+#[test]
+fn full_disks_on_a_majority_stop_saving_until_they_have_space() {
+    let mut cluster = Cluster::new(5, BACKBONE, 1);
+    let followers = cluster.list_followers();
+    let full = [cluster.find_leader().unwrap(), followers[0], followers[1]];
+    cluster.run_for(millis(500));
+    full.iter().for_each(|&index| cluster.stations[index].disk.set_full(true));
+    let saved_count = cluster.saved.len();
+    cluster.run_for(seconds(10));
+    assert_eq!((cluster.saved.len(), cluster.find_leader()), (saved_count, None));
+    assert!(cluster.get_status(full[0]).waiting_for.unwrap().contains("disk"));
+    full.iter().for_each(|&index| cluster.stations[index].disk.set_full(false));
+    assert!(cluster.run_until(millis(500), |cluster| cluster.find_leader().is_some()).is_some());
+    cluster.expect_convergence(&ALL, seconds(3));
+}
+
+#[test]
+fn a_leader_with_a_full_disk_steps_down() {
+    let mut cluster = Cluster::new(3, BACKBONE, 1);
+    let leader = cluster.find_leader().unwrap();
+    cluster.stations[leader].disk.set_full(true);
+    (0..5).for_each(|_| cluster.expect_progress(millis(1400)));
+    assert_ne!(cluster.find_leader(), Some(leader));
+}
+
+#[test]
+fn a_full_disk_on_a_minority_does_not_block_the_comparison_of_logs() {
+    let mut cluster = Cluster::new(5, BACKBONE, 1);
+    cluster.stations[0].disk.set_full(true);
+    cluster.run_for(seconds(3));
+    (1..4).for_each(|index| cluster.kill_station(index));
+    (1..4).for_each(|index| cluster.restart_station(index));
+    cluster.run_for(millis(100));
+    cluster.expect_progress(seconds(2));
+    cluster.stations[0].disk.set_full(false);
+    cluster.expect_convergence(&ALL, seconds(3));
+}

@@ -1,0 +1,141 @@
+//! Seeded sequences of overlapping faults within the fault budget, then a demand to converge.
+
+use std::collections::BTreeSet;
+
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_pcg::Pcg64Mcg;
+use trackmesh_archive::MemoryFileSystem;
+
+use crate::cluster::{BACKBONE, Cluster, Network, RADIO, millis, seconds};
+
+const FAULT_COUNT: usize = 120;
+
+struct FaultInjector {
+    cluster: Cluster,
+    rng: Pcg64Mcg,
+    old_disks: Vec<Vec<MemoryFileSystem>>,
+    /// The stations that have lost data and not refilled it. Always a minority.
+    damaged: BTreeSet<usize>,
+}
+
+impl FaultInjector {
+    fn new(seed: u64, mutation_share: f64) -> Self {
+        let mut rng = Pcg64Mcg::seed_from_u64(seed);
+        let station_count = *[1, 3, 3, 3, 5, 5, 5].choose(&mut rng).unwrap();
+        let network = Network {
+            loss: *[0.0, 0.05, 0.2].choose(&mut rng).unwrap(),
+            duplication: 0.02,
+            straggler_share: *[0.0, 0.02].choose(&mut rng).unwrap(),
+            mutation_share,
+            ..*[BACKBONE, BACKBONE, RADIO].choose(&mut rng).unwrap()
+        };
+        let mut cluster = Cluster::new_stopped(station_count, network, seed);
+        cluster.cycle_length = millis(*[20, 100, 1000].choose(&mut rng).unwrap());
+        (cluster.track_count, cluster.checks_promises) = (3, mutation_share == 0.0);
+        (0..station_count).for_each(|index| cluster.create_station(index));
+        Self { cluster, rng, old_disks: vec![Vec::new(); station_count], damaged: BTreeSet::new() }
+    }
+
+    fn inject_faults(&mut self) {
+        for _ in 0..FAULT_COUNT {
+            self.inject_fault();
+            let limit_ms = *[3, 30, 300, 2000].choose(&mut self.rng).unwrap();
+            self.cluster.run_for(millis(self.rng.random_range(0..limit_ms)));
+            for index in self.cluster.list_running() {
+                if self.cluster.get_status(index).history_complete {
+                    self.damaged.remove(&index);
+                }
+                if self.rng.random_bool(0.3) {
+                    self.cluster.request_read(index);
+                }
+            }
+        }
+    }
+
+    fn inject_fault(&mut self) {
+        let (cluster, rng) = (&mut self.cluster, &mut self.rng);
+        let station_count = cluster.stations.len();
+        let leader = cluster.find_leader().filter(|_| rng.random_bool(0.4));
+        let index = leader.unwrap_or_else(|| rng.random_range(0..station_count));
+        match rng.random_range(0..16) {
+            0 => cluster.kill_station(index),
+            1..=3 => {
+                cluster.kill_station(index);
+                self.damage_disk(index);
+                self.cluster.restart_station(index);
+            }
+            4 => {
+                (0..station_count).for_each(|index| cluster.kill_station(index));
+                self.damage_disk(index);
+                (0..station_count).for_each(|index| self.cluster.restart_station(index));
+            }
+            5 => cluster.stations[index].is_paused = true,
+            6 => cluster.stations[index].disk.set_full(true),
+            7 => cluster.isolate_station(index),
+            8 => cluster.cuts.extend((0..station_count).map(|other| (index, other))),
+            9 => drop(cluster.cuts.insert((rng.random_range(0..station_count), index))),
+            10 | 11 => self.old_disks[index].push(cluster.stations[index].disk.copy_disk()),
+            _ => self.heal_faults(),
+        }
+    }
+
+    fn damage_disk(&mut self, index: usize) {
+        let other_count = self.damaged.iter().filter(|&&other| other != index).count();
+        if other_count >= self.cluster.stations.len() / 2 {
+            return;
+        }
+        let disk = &mut self.cluster.stations[index].disk;
+        match (self.rng.random_range(0..4), self.old_disks[index].choose(&mut self.rng)) {
+            (0, _) => *disk = MemoryFileSystem::new(),
+            (1, Some(old_disk)) => *disk = old_disk.copy_disk(),
+            (2, _) => disk.corrupt_byte(self.rng.random()),
+            _ => return,
+        }
+        self.damaged.insert(index);
+    }
+
+    fn heal_faults(&mut self) {
+        self.cluster.cuts.clear();
+        for index in 0..self.cluster.stations.len() {
+            self.cluster.stations[index].is_paused = false;
+            self.cluster.stations[index].disk.set_full(false);
+            if self.cluster.stations[index].replica.is_none() {
+                self.cluster.restart_station(index);
+            }
+        }
+    }
+}
+
+/// `TRACKMESH_SEEDS=A..B` runs other seeds than `default`.
+fn run_seeds(default: std::ops::Range<u64>, run_seed: impl Fn(u64) + std::panic::RefUnwindSafe) {
+    let parse_range = |text: String| {
+        let (start, end) = text.split_once("..")?;
+        Some(start.parse().ok()?..end.parse().ok()?)
+    };
+    let seeds = std::env::var("TRACKMESH_SEEDS").ok().and_then(parse_range).unwrap_or(default);
+    let fails = |&seed: &u64| std::panic::catch_unwind(|| run_seed(seed)).is_err();
+    assert_eq!(seeds.filter(fails).collect::<Vec<u64>>(), [0u64; 0], "failing seeds");
+}
+
+#[test]
+fn no_saved_cycle_is_lost_under_random_faults() {
+    run_seeds(0..150, |seed| {
+        let mut injector = FaultInjector::new(seed, 0.0);
+        injector.inject_faults();
+        injector.heal_faults();
+        let cluster = &mut injector.cluster;
+        cluster.network.loss = 0.0;
+        cluster.expect_progress(seconds(10));
+        cluster.expect_convergence(&cluster.list_running(), seconds(120));
+    });
+}
+
+/// Sealing keeps changed messages from a real replica. Here they may stall it, but not crash it.
+#[test]
+fn mutated_messages_never_panic() {
+    run_seeds(0..60, |seed| {
+        let mut injector = FaultInjector::new(seed, 0.05);
+        injector.inject_faults();
+        assert!(injector.cluster.now.0 > 0);
+    });
+}
