@@ -17,6 +17,7 @@ const RECORDING_DELAY: Duration = Duration::from_millis(300);
 const QUEUE_CAPACITY: usize = 1024;
 
 /// One picture that one client has fully decoded.
+#[derive(Clone)]
 pub struct Receipt {
     pub client: ClientId,
     /// When decoding was complete.

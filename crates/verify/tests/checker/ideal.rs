@@ -1,0 +1,347 @@
+//! A system that reads the ground truth, and so keeps every promise. Tests alter its recording.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    path::Path,
+    sync::Arc,
+};
+
+use trackmesh_scenario::{Observation, Scenario, TargetId, World};
+use trackmesh_types::{
+    Changes, ClusteringPolicy, Cycle, Domain, EndReason, EndedTrack, GeoPoint, LocalPlane, NodeId,
+    Picture, Role, Scope, Source, Track, TrackId, UnixTime,
+};
+use trackmesh_verify::{
+    Report, VerifyOptions, ViolationKind,
+    recording::{
+        ClientId, Entry, EventLog, FaultAction, FaultId, Manifest, Mode, PictureDigest,
+        PictureRecorder, Receipt,
+    },
+    verify_run,
+};
+
+pub const FIRST_CYCLE: Cycle = Cycle(1_800_000_000);
+pub const ROOTS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+pub const HEADS: [NodeId; 3] = [NodeId(4), NodeId(5), NodeId(6)];
+pub const PARTITION_CLIENT: ClientId = 9;
+pub const SYNC_DELAY_S: f64 = 0.15;
+pub const DELIVERY_DELAY_S: f64 = 0.2;
+
+const ROOTS_TOML: &str = "
+    clients = 2
+    roots = [{ position_km = [0, 0] }, { position_km = [5, 0] }, { position_km = [10, 0] }]
+";
+
+/// 30 radars and 120 moving targets, with breaks and clutter.
+pub const BUSY_SECTOR: &str = "
+    duration_s = 80
+    radars = [{ kind = 'boat', count = 30, area_km = [0, 0, 25, 25], speed_mps = [5, 20] }]
+    targets = [
+        { domain = 'surface', count = 80, area_km = [0, 0, 25, 25], speed_mps = [1, 20] },
+        { domain = 'air', count = 40, area_km = [0, 0, 25, 25], speed_mps = [30, 280] },
+    ]
+";
+
+/// Returns 5 still radars that hold `targets` throughout, for 10 cycles after the warm-up.
+pub fn describe_still_sector(targets: &str) -> String {
+    format!(
+        "duration_s = 20
+        targets = [{targets}]
+        [[radars]]
+        kind = 'truck'
+        count = 5
+        area_km = [0, 0, 1, 1]
+        speed_mps = [0, 0]
+        track_break_rate = 0
+        false_track_rate = 0"
+    )
+}
+
+pub fn to_time(time_s: f64) -> UnixTime {
+    FIRST_CYCLE.start_time().add_seconds(time_s)
+}
+
+pub fn to_cycle(step: usize) -> Cycle {
+    FIRST_CYCLE + step as u64
+}
+
+/// Moves `track` east by `east_m`.
+pub fn shift_track(track: &mut Track, east_m: f64) {
+    let plane = LocalPlane::new(track.position.into());
+    track.position = plane.unproject([east_m, 0.0]).to_geo_point().into();
+}
+
+/// Moves `track` along its velocity for one cycle.
+pub fn predict_track(track: &mut Track) {
+    let plane = LocalPlane::new(track.position.into());
+    track.position = plane.unproject(track.velocity_mps()).to_geo_point().into();
+}
+
+/// Builds the pictures of one scope.
+struct Registry {
+    scope: Scope,
+    tracks: BTreeMap<TargetId, Track>,
+    /// The targets whose sources are all known to have ended.
+    unheld_targets: BTreeSet<TargetId>,
+    next_track_id: TrackId,
+    previous_cycle: Option<Cycle>,
+}
+
+impl Registry {
+    fn new(scope: Scope, next_track_id: TrackId) -> Self {
+        let (tracks, unheld_targets) = Default::default();
+        Self { scope, tracks, unheld_targets, next_track_id, previous_cycle: None }
+    }
+
+    fn build_picture(&mut self, world: &World, is_heard: impl Fn(NodeId) -> bool) -> Picture {
+        let mut reports = BTreeMap::<TargetId, Vec<(Source, &Observation)>>::new();
+        for sensor in world.sensors().iter().filter(|sensor| is_heard(sensor.id())) {
+            for observation in sensor.observations() {
+                let number = sensor.get_number(1, observation);
+                let source = Source { radar: sensor.id(), boot: 1, number };
+                reports.entry(observation.target).or_default().push((source, observation));
+            }
+        }
+        let mut ended = Vec::new();
+        self.tracks.retain(|target, track| {
+            track.age_cycles += 1;
+            predict_track(track);
+            if reports.contains_key(target) {
+                self.unheld_targets.remove(target);
+            } else if track.sources.iter().all(|source| is_heard(source.radar)) {
+                self.unheld_targets.insert(*target);
+            }
+            let is_lost = track.age_cycles > 5 && self.unheld_targets.remove(target);
+            ended.extend(is_lost.then_some(EndedTrack { id: track.id, reason: EndReason::Lost }));
+            !is_lost
+        });
+        for (target, reports) in reports {
+            let id = self.tracks.get(&target).map_or(self.next_track_id, |track| track.id);
+            self.next_track_id.0 += u64::from(id == self.next_track_id);
+            self.tracks.insert(target, fuse_reports(id, &reports));
+        }
+        let mut tracks: Vec<_> = self.tracks.values().cloned().collect();
+        tracks.sort_by_key(|track| track.id);
+        ended.sort_by_key(|ended| ended.id);
+        let cycle = to_cycle(world.step() as usize);
+        let previous_cycle = self.previous_cycle.replace(cycle);
+        let (scope, next_track_id) = (self.scope, self.next_track_id);
+        Picture { cycle, previous_cycle, scope, tracks, ended, radars: Vec::new(), next_track_id }
+    }
+}
+
+/// Returns the mean of the reports, weighted by their inverse variances.
+fn fuse_reports(id: TrackId, reports: &[(Source, &Observation)]) -> Track {
+    let first = reports[0].1;
+    let plane = LocalPlane::new(first.position.to_geo_point());
+    let weights = reports.iter().map(|(_, o)| (1.0 / (o.covariance.xx + o.covariance.yy), o));
+    let total_weight: f64 = weights.clone().map(|(weight, _)| weight).sum();
+    let mean_m = [0, 1].map(|axis| {
+        let terms = weights.clone().map(|(weight, o)| weight * plane.project(o.position)[axis]);
+        terms.sum::<f64>() / total_weight
+    });
+    let position: GeoPoint = plane.unproject(mean_m).to_geo_point();
+    Track {
+        id,
+        domain: if first.is_air { Domain::Air } else { Domain::Surface },
+        position: position.into(),
+        velocity_dm_s: first.velocity_mps.map(|mps| (mps * 10.0) as i16),
+        altitude_m: first.altitude_m.map(|metres| metres as i32),
+        accuracy_m: total_weight.sqrt().recip().round() as u32,
+        age_cycles: 0,
+        sources: reports.iter().map(|&(source, _)| source).collect(),
+        origin: None,
+    }
+}
+
+/// The radars that are cut off, and when.
+#[derive(Default)]
+pub struct Partition {
+    pub nodes: Vec<NodeId>,
+    pub steps: Range<usize>,
+}
+
+/// A run before its pictures are saved and delivered.
+pub struct Run {
+    pub scenario: Scenario,
+    /// By step.
+    pub pictures: Vec<Picture>,
+    pub partial_pictures: Vec<Picture>,
+    pub events: Vec<(f64, Entry)>,
+}
+
+impl Run {
+    pub fn new(scenario_toml: &str) -> Self {
+        Self::with_partition(scenario_toml, &Partition::default())
+    }
+
+    pub fn with_partition(scenario_toml: &str, partition: &Partition) -> Self {
+        let text = format!("{ROOTS_TOML}{scenario_toml}\n[radio]\noutage_share = 0");
+        let scenario = Scenario::parse(&text, Path::new("test.toml")).unwrap();
+        let nodes = scenario.list_nodes();
+        let mut events: Vec<_> =
+            nodes.iter().map(|node| (0.0, Entry::NodeStarted { node: node.id, boot: 1 })).collect();
+        events.extend(
+            (0..scenario.clients).map(|client| (0.0, Entry::ClientStarted { client, node: None })),
+        );
+        events.push((scenario.duration_s.into(), Entry::RunEnded));
+        let mut run = Self { scenario, pictures: Vec::new(), partial_pictures: Vec::new(), events };
+
+        let mut world = World::new(&run.scenario);
+        let mut global = Registry::new(Scope::Global, TrackId(1));
+        let mut partial = partition.nodes.first().map(|&root| {
+            run.add_partition_events(partition);
+            let since = to_cycle(partition.steps.start);
+            Registry::new(Scope::Partial { root, since }, TrackId::first_partial(root, since))
+        });
+        for step in 0..run.scenario.duration_s as usize {
+            world.advance();
+            let is_cut_off =
+                |node| partition.steps.contains(&step) && partition.nodes.contains(&node);
+            run.pictures.push(global.build_picture(&world, |node| !is_cut_off(node)));
+            if let Some(partial) = partial.as_mut().filter(|_| partition.steps.contains(&step)) {
+                run.partial_pictures.push(partial.build_picture(&world, is_cut_off));
+            }
+            let radars =
+                nodes.iter().filter(|node| node.role == Role::Radar && !is_cut_off(node.id));
+            let sensors = radars.filter_map(|node| world.get_sensor(node.id));
+            let track_count: usize = sensors.map(|sensor| sensor.observations().len()).sum();
+            let (cycle, load) = (to_cycle(step), (track_count / HEADS.len()) as u32);
+            run.events.extend(
+                HEADS.map(|node| (step as f64 + 1.0, Entry::HeadLoad { node, cycle, load })),
+            );
+        }
+        run
+    }
+
+    fn add_partition_events(&mut self, partition: &Partition) {
+        let (start_s, end_s) = (partition.steps.start as f64, partition.steps.end as f64);
+        let (fault, client) = (FaultId { index: 0, repetition: 0 }, PARTITION_CLIENT);
+        let (action, nodes) = (FaultAction::Partition { one_way: false }, partition.nodes.clone());
+        self.events.extend([
+            (start_s, Entry::ClientStarted { client, node: Some(nodes[0]) }),
+            (start_s, Entry::FaultStarted { fault, action, nodes }),
+            (end_s, Entry::FaultEnded { fault }),
+            (end_s, Entry::ClientStopped { client }),
+        ]);
+    }
+
+    /// Returns the ID of a track that is fresh, with at least 2 sources, in every picture.
+    pub fn find_steady_id(&self, skip_count: usize) -> TrackId {
+        let is_steady = |id: &TrackId| {
+            let mut tracks = self.pictures.iter().map(|picture| picture.find_track(*id));
+            tracks.all(|track| track.is_some_and(|t| !t.is_stale() && t.sources.len() >= 2))
+        };
+        self.pictures[0]
+            .tracks
+            .iter()
+            .map(|track| track.id)
+            .filter(is_steady)
+            .nth(skip_count)
+            .unwrap()
+    }
+
+    /// Applies `edit` to track `id` in the pictures of `steps`.
+    pub fn edit_track(
+        &mut self,
+        id: TrackId,
+        steps: Range<usize>,
+        mut edit: impl FnMut(&mut Track),
+    ) {
+        for picture in &mut self.pictures[steps] {
+            picture.tracks.iter_mut().filter(|track| track.id == id).for_each(&mut edit);
+            picture.tracks.sort_by_key(|track| track.id);
+        }
+    }
+
+    /// Saves each picture on every replica, and delivers it to every client.
+    pub fn deliver(self) -> Recording {
+        let Self { scenario, pictures, partial_pictures, mut events } = self;
+        let mut receipts = Vec::new();
+        for picture in pictures.into_iter().chain(partial_pictures).map(Arc::new) {
+            let (cycle, digest) = (picture.cycle, Some(PictureDigest::compute(&picture)));
+            let start_s = cycle.cycles_since(FIRST_CYCLE) as f64;
+            let (clients, server) = match picture.scope {
+                Scope::Global => (0..scenario.clients, ROOTS[0]),
+                Scope::Partial { root, .. } => (PARTITION_CLIENT..PARTITION_CLIENT + 1, root),
+            };
+            for node in ROOTS.into_iter().filter(|_| picture.scope == Scope::Global) {
+                events
+                    .push((start_s + SYNC_DELAY_S, Entry::Synced { node, cycle, entry_digest: 1 }));
+                events.push((scenario.duration_s.into(), Entry::ReadBack { node, cycle, digest }));
+            }
+            receipts.extend(clients.map(|client| Receipt {
+                client,
+                time: to_time(start_s + DELIVERY_DELAY_S),
+                server,
+                picture: picture.clone(),
+                changes: Changes::from_picture(&picture),
+            }));
+        }
+        Recording { scenario, events, receipts }
+    }
+
+    pub fn verify(self) -> Report {
+        self.deliver().verify()
+    }
+}
+
+pub struct Recording {
+    pub scenario: Scenario,
+    pub events: Vec<(f64, Entry)>,
+    pub receipts: Vec<Receipt>,
+}
+
+impl Recording {
+    pub fn find_receipt(&mut self, client: ClientId, step: usize) -> &mut Receipt {
+        let mut receipts = self.receipts.iter_mut();
+        receipts.find(|r| r.client == client && r.picture.cycle == to_cycle(step)).unwrap()
+    }
+
+    /// Makes `client` skip the pictures of `steps`, and learn their ends with the next picture.
+    pub fn skip_pictures(&mut self, client: ClientId, steps: Range<usize>) {
+        let mut changes = Changes::default();
+        for step in steps.start..=steps.end {
+            changes.append(&self.find_receipt(client, step).changes);
+        }
+        self.find_receipt(client, steps.end).changes = changes;
+        let cycles = to_cycle(steps.start)..to_cycle(steps.end);
+        self.receipts.retain(|r| r.client != client || !cycles.contains(&r.picture.cycle));
+    }
+
+    pub fn write(self, directory: &Path) {
+        self.scenario.save(directory).unwrap();
+        Manifest::new(Mode::Simulated, ClusteringPolicy::Balanced, FIRST_CYCLE)
+            .write(directory)
+            .unwrap();
+        let mut log = EventLog::create(directory, "ideal").unwrap();
+        for (time_s, entry) in self.events {
+            log.append(to_time(time_s), entry).unwrap();
+        }
+        let mut recorder = PictureRecorder::create(directory).unwrap();
+        for receipt in self.receipts {
+            recorder.record(receipt).unwrap();
+        }
+    }
+
+    pub fn verify(self) -> Report {
+        let directory = tempfile::tempdir().unwrap();
+        self.write(directory.path());
+        verify_run(&[directory.path()], &VerifyOptions::default()).unwrap()
+    }
+}
+
+/// Asserts that the run has exactly the `expected` kinds of violation, under these promises.
+#[track_caller]
+pub fn assert_violations(report: &Report, expected: &[(&str, ViolationKind)]) {
+    let actual: Vec<_> = (report.promises.list_tallies().into_iter())
+        .flat_map(|(name, tally)| {
+            tally.kinds.iter().map(move |(kind, counts)| (name, kind, counts))
+        })
+        .filter(|(_, _, counts)| counts.violations > 0)
+        .map(|(name, &kind, _)| (name, kind))
+        .collect();
+    assert_eq!(actual, expected, "\n{}", report.format_summary());
+    assert_eq!(report.has_passed(), expected.is_empty(), "\n{}", report.format_summary());
+}

@@ -1,0 +1,7 @@
+//! Shows that the checker accepts the recording of an ideal system, and rejects each defect.
+
+mod defects;
+mod figures;
+mod ideal;
+mod partitions;
+mod recordings;

@@ -1,0 +1,75 @@
+//! Partitions, and the loss of the root majority.
+
+use trackmesh_types::{NodeId, TrackId};
+use trackmesh_verify::{ViolationKind::*, recording::Entry};
+
+use crate::{defects::add_double, ideal::*};
+
+fn make_partitioned_run() -> Run {
+    let partition = Partition { nodes: (20..30).map(NodeId).collect(), steps: 20..50 };
+    Run::with_partition(BUSY_SECTOR, &partition)
+}
+
+#[test]
+fn the_ideal_system_keeps_every_promise_in_a_partition() {
+    let report = make_partitioned_run().verify();
+    assert_violations(&report, &[]);
+    assert!(report.promises.partial_label.checked > 10_000, "the partial pictures were not judged");
+    let connected_counts = [19, 20, 49, 50].map(|step| report.cycles[step].connected_radars);
+    assert_eq!(connected_counts, [30, 20, 20, 30]);
+    let is_checked = [19, 20, 29, 30].map(|step| report.cycles[step].is_balance_checked);
+    assert_eq!(is_checked, [true, false, false, true]);
+}
+
+#[test]
+fn a_node_must_serve_a_partial_picture_after_three_cycles() {
+    for (delay_cycles, expected) in [(3, &[][..]), (4, &[("partial_label", NoPartialPicture)])] {
+        let mut run = make_partitioned_run();
+        run.partial_pictures.drain(..delay_cycles);
+        assert_violations(&run.verify(), expected);
+    }
+}
+
+#[test]
+fn a_partial_picture_is_judged_after_five_cycles() {
+    for (steps, expected) in [(0..5, &[][..]), (2..6, &[("partial_label", Double)])] {
+        let mut run = make_partitioned_run();
+        let mut tracks = run.partial_pictures[0].tracks.iter();
+        let id = tracks.find(|track| track.sources.len() >= 4).unwrap().id;
+        add_double(&mut run.partial_pictures, id, TrackId(id.0 + 100_000), steps);
+        assert_violations(&run.verify(), expected);
+    }
+}
+
+#[test]
+fn a_global_track_cannot_be_fresh_from_a_radar_that_is_cut_off() {
+    let mut run = make_partitioned_run();
+    let id = run.find_steady_id(0);
+    let mut partial_tracks = run.partial_pictures[10].tracks.iter();
+    let cut_off_sources = partial_tracks.next().unwrap().sources.clone();
+    let mut track = run.pictures[30].find_track(id).unwrap().clone();
+    (track.id, track.sources) = (TrackId(1_000_000), cut_off_sources);
+    run.pictures[30].tracks.push(track);
+    let kinds = run.verify().promises.no_silent_drop.kinds;
+    assert_eq!(kinds[&WrongAge].by_step, [(30, 1)].into());
+}
+
+#[test]
+fn nothing_is_due_until_restarted_replicas_count_again() {
+    let mut run = Run::new(BUSY_SECTOR);
+    for node in [ROOTS[1], ROOTS[2]] {
+        run.events.push((20.0, Entry::NodeDied { node, is_crash: false }));
+        run.events.push((30.0, Entry::NodeStarted { node, boot: 2 }));
+    }
+    let mut recording = run.deliver();
+    (0..2).for_each(|client| recording.skip_pictures(client, 20..34));
+    let report = recording.verify();
+    // The surviving replica is cut off, and its clients got no partial picture.
+    assert_violations(&report, &[("partial_label", NoPartialPicture)]);
+    let steps = report.promises.partial_label.kinds[&NoPartialPicture].by_step.keys();
+    assert!(steps.copied().eq(23..30));
+    let is_due = [19, 20, 35, 36].map(|step| report.cycles[step].due_targets > 0);
+    assert_eq!(is_due, [true, false, false, true]);
+    // The majority is back at 33 s, and the next picture arrives at 34.2 s.
+    assert_eq!(report.longest_gap_ms, Some(1200.0));
+}
