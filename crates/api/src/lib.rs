@@ -5,6 +5,7 @@
 //! has no timer while no client is connected.
 
 mod access;
+mod archive;
 mod area;
 mod config;
 mod connection;

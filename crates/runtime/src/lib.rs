@@ -1,10 +1,15 @@
 //! Sockets, timers and configuration of one node process. Linux only.
 
+pub mod admin;
 pub mod boot;
 pub mod clock;
 pub mod config;
+pub mod daemon;
+pub mod deployment;
 pub mod feed;
 pub mod keys;
 pub mod link;
 mod log_limit;
+mod request;
 pub mod socket;
+mod status_log;

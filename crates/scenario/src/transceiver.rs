@@ -83,6 +83,13 @@ impl Transceiver {
         Some(end)
     }
 
+    /// Returns what [`receive`](Self::receive) would, if no other frame is queued before that call.
+    pub fn predict_delivery(&self, arrival: Instant, payload_bytes: usize) -> Instant {
+        let busy_until_ns = self.busy_until_ns[if self.is_half_duplex { SEND } else { RECEIVE }];
+        let start_ns = arrival.0.saturating_mul(1_000).max(busy_until_ns);
+        to_instant(start_ns.saturating_add(self.compute_airtime_ns(payload_bytes)))
+    }
+
     pub fn draw_delay(&self, rng: &mut impl Rng) -> Duration {
         Duration::from_micros(draw_uniform(rng, self.delay_bounds_us) as u64)
     }
@@ -109,6 +116,10 @@ impl Transceiver {
         self.queues[direction].partition_point(|&end_ns| to_instant(end_ns) <= now)
     }
 
+    fn compute_airtime_ns(&self, payload_bytes: usize) -> u64 {
+        ((payload_bytes + FRAME_OVERHEAD_BYTES) as f64 * self.ns_per_byte).ceil() as u64
+    }
+
     /// Returns the start and the end of the airtime.
     fn reserve_airtime(
         &mut self,
@@ -116,14 +127,13 @@ impl Transceiver {
         now: Instant,
         payload_bytes: usize,
     ) -> Option<[Instant; 2]> {
+        let airtime_ns = self.compute_airtime_ns(payload_bytes);
         let queue = &mut self.queues[direction];
         while queue.pop_front_if(|end_ns| to_instant(*end_ns) <= now).is_some() {}
         if payload_bytes > self.mtu_bytes || queue.len() >= self.queue_frames {
             self.counters.dropped_frames += 1;
             return None;
         }
-        let airtime_ns =
-            ((payload_bytes + FRAME_OVERHEAD_BYTES) as f64 * self.ns_per_byte).ceil() as u64;
         let busy_until_ns =
             &mut self.busy_until_ns[if self.is_half_duplex { SEND } else { direction }];
         let start_ns = now.0.saturating_mul(1_000).max(*busy_until_ns);

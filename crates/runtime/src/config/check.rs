@@ -30,6 +30,24 @@ pub fn check_config(config: &Config) -> anyhow::Result<()> {
 }
 
 impl Config {
+    /// Checks that this node and `other` can be members of one network.
+    pub fn check_compatibility(&self, other: &Self) -> anyhow::Result<()> {
+        ensure!(self.id != other.id, "both have id {}", self.id);
+        ensure!(self.clustering == other.clustering, "clustering differs");
+        let (radio, other_radio) = (&self.radio, &other.radio);
+        ensure!(radio.subnet.trunc() == other_radio.subnet.trunc(), "radio.subnet differs");
+        ensure!(radio.port == other_radio.port, "radio.port differs");
+        ensure!(radio.mtu_bytes == other_radio.mtu_bytes, "radio.mtu_bytes differs");
+        let has_same_group = radio.multicast_group == other_radio.multicast_group;
+        ensure!(has_same_group, "radio.multicast_group differs");
+        let [replicas, other_replicas] = [self, other].map(|c| BTreeSet::from_iter(&c.replicas));
+        ensure!(
+            replicas.is_empty() || other_replicas.is_empty() || replicas == other_replicas,
+            "replicas differs"
+        );
+        Ok(())
+    }
+
     /// Describes the settings that are legal but unwise.
     pub fn list_warnings(&self) -> Vec<&'static str> {
         let warnings = [

@@ -80,6 +80,9 @@ pub struct ApiConfig {
     pub token_file: Option<PathBuf>,
     pub tls_certificate_file: Option<PathBuf>,
     pub tls_key_file: Option<PathBuf>,
+    /// The base URLs to which the console fails over.
+    pub replica_urls: Vec<String>,
+    pub coastline_file: Option<PathBuf>,
 }
 
 impl Config {
@@ -104,7 +107,12 @@ impl Config {
         let mut config: Self = toml::from_str(text)?;
         check::check_config(&config)?;
         let api = &mut config.api;
-        let api_paths = [&mut api.token_file, &mut api.tls_certificate_file, &mut api.tls_key_file];
+        let api_paths = [
+            &mut api.token_file,
+            &mut api.tls_certificate_file,
+            &mut api.tls_key_file,
+            &mut api.coastline_file,
+        ];
         let paths = [&mut config.key_file, &mut config.data_directory];
         for path in paths.into_iter().chain(api_paths.into_iter().flatten()) {
             *path = directory.join(&path);
@@ -155,7 +163,14 @@ impl BackboneConfig {
 impl Default for ApiConfig {
     fn default() -> Self {
         let listen = (Ipv4Addr::LOCALHOST, 7480).into();
-        Self { listen, token_file: None, tls_certificate_file: None, tls_key_file: None }
+        Self {
+            listen,
+            token_file: None,
+            tls_certificate_file: None,
+            tls_key_file: None,
+            replica_urls: Vec::new(),
+            coastline_file: None,
+        }
     }
 }
 

@@ -69,3 +69,15 @@ fn each_error_names_its_key() {
         assert!(message.contains(expected), "expected {expected:?} in {message:?}");
     }
 }
+
+#[test]
+fn two_nodes_need_different_ids_and_the_same_radio_plan() {
+    let check = |first: &str, second: &str| {
+        let result = parse_config(first)?.check_compatibility(&parse_config(second)?);
+        anyhow::Ok(result.err().map(|error| error.to_string()))
+    };
+    assert_eq!(check(RADAR, ROOT).unwrap(), None);
+    assert_eq!(check(RADAR, RADAR).unwrap().unwrap(), "both have id 273");
+    let other_subnet = ROOT.replace("10.77.", "10.78.");
+    assert_eq!(check(RADAR, &other_subnet).unwrap().unwrap(), "radio.subnet differs");
+}

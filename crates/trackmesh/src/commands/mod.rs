@@ -3,11 +3,16 @@
 mod connection;
 mod export;
 mod keygen;
+mod radar;
+mod root;
 mod run_arguments;
 mod search;
 mod simulate;
 mod status;
 mod truth;
+mod up;
+mod up_child;
+mod validate;
 mod verify;
 mod watch;
 
@@ -15,6 +20,10 @@ use clap::Subcommand;
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// Run a scenario with one process for each node, and check it; exits 1 if a promise broke
+    Up(up::Arguments),
+    #[command(name = trackmesh_harness::CHILD_SUBCOMMAND, hide = true)]
+    UpChild(up_child::Arguments),
     /// Follow the live picture, failing over between nodes
     Watch(watch::Arguments),
     /// Show nodes, the fleet and alarms; exits 1 on an alarm
@@ -29,6 +38,12 @@ pub enum Command {
     Verify(verify::Arguments),
     /// Write the ground truth of a recorded run as CSV
     Truth(truth::Arguments),
+    /// Run one radar node
+    Radar(radar::Arguments),
+    /// Run one root replica
+    Root(root::Arguments),
+    /// Check node configurations and scenarios without running them
+    Validate(validate::Arguments),
     /// Write a new network key to a file
     Keygen(keygen::Arguments),
 }
@@ -43,6 +58,11 @@ pub enum Outcome {
 impl Command {
     pub fn run(self) -> anyhow::Result<Outcome> {
         match self {
+            Self::Up(arguments) => up::run(arguments),
+            Self::UpChild(arguments) => up_child::run(arguments),
+            Self::Radar(arguments) => radar::run(arguments),
+            Self::Root(arguments) => root::run(arguments),
+            Self::Validate(arguments) => validate::run(arguments),
             Self::Watch(arguments) => watch::run(arguments),
             Self::Status(arguments) => status::run(arguments),
             Self::Export(arguments) => export::run(arguments),

@@ -1,0 +1,36 @@
+//! Serves the history from the archive of a root replica.
+
+use std::{io, ops::RangeInclusive, sync::Arc};
+
+use trackmesh_archive::ArchiveReader;
+use trackmesh_types::{Cycle, Picture, TrackId};
+
+use crate::{History, TrackHistory};
+
+impl History for ArchiveReader {
+    fn get_cycle_range(&self) -> Option<RangeInclusive<Cycle>> {
+        let statistics = self.get_statistics();
+        Some(statistics.oldest_cycle?..=statistics.newest_cycle?)
+    }
+
+    fn visit_pictures(
+        &self,
+        cycles: RangeInclusive<Cycle>,
+        visit: &mut dyn FnMut(Arc<Picture>),
+    ) -> io::Result<()> {
+        let (from, to) = cycles.into_inner();
+        let result = if from == to {
+            // Unlike the iterator, this continues from the previous request.
+            self.read_picture(from).map(|picture| picture.into_iter().for_each(visit))
+        } else {
+            self.iterate_pictures(from, to).try_for_each(|picture| picture.map(&mut *visit))
+        };
+        result.map_err(io::Error::other)
+    }
+
+    fn read_track(&self, id: TrackId, cycles: RangeInclusive<Cycle>) -> io::Result<TrackHistory> {
+        let (from, to) = cycles.into_inner();
+        let history = self.read_track_history(id, from, to).map_err(io::Error::other)?;
+        Ok(TrackHistory { points: history.points, ended: history.ends })
+    }
+}

@@ -1,0 +1,77 @@
+//! Waits until each local replica has settled, and reads every cycle back through its API.
+
+use std::{
+    ops::RangeInclusive,
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, ensure};
+use trackmesh_client::NodeClient;
+use trackmesh_types::{Cycle, NodeId, NodeStatus, ReplicaState};
+use trackmesh_verify::recording::{Entry, PictureDigest};
+
+use super::{Launcher, disks};
+use crate::{event_sink::EventSink, plan::Plan};
+
+pub const SETTLE_TIMEOUT: Duration = Duration::from_secs(120);
+const INTERRUPTED_SETTLE_TIMEOUT: Duration = Duration::from_secs(10);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const STATUS_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Starts one thread for each local replica, so that the launcher can go on with its schedule.
+pub fn start_read_back(
+    launcher: &Launcher,
+    cycles: RangeInclusive<Cycle>,
+) -> anyhow::Result<Vec<JoinHandle<anyhow::Result<()>>>> {
+    let timeout =
+        if launcher.is_interrupted() { INTERRUPTED_SETTLE_TIMEOUT } else { SETTLE_TIMEOUT };
+    let start_reader = |id| {
+        let (plan, events, cycles) =
+            (launcher.plan.clone(), launcher.events.clone(), cycles.clone());
+        let read = move || {
+            read_replica(&plan, id, cycles, timeout, &events)
+                .with_context(|| format!("replica {id}"))
+        };
+        Ok(thread::Builder::new().name("read-back".into()).spawn(read)?)
+    };
+    let replicas = launcher.plan.list_replicas();
+    replicas.filter(|&id| launcher.supervisor.has_process(id)).map(start_reader).collect()
+}
+
+fn read_replica(
+    plan: &Plan,
+    node: NodeId,
+    cycles: RangeInclusive<Cycle>,
+    timeout: Duration,
+    events: &EventSink,
+) -> anyhow::Result<()> {
+    let mut client = NodeClient::new(&plan.build_client_config(&[node]), REQUEST_TIMEOUT)?;
+    let is_settled = |status: &NodeStatus| {
+        status.replica.as_ref().is_some_and(|replica| {
+            replica.history_complete && replica.newest_saved_cycle >= Some(*cycles.end())
+        })
+    };
+    let deadline = Instant::now() + timeout;
+    let status = loop {
+        match client.fetch_status() {
+            Ok(status) if is_settled(&status) => break status,
+            result if Instant::now() > deadline => break result?,
+            _ => thread::sleep(STATUS_INTERVAL),
+        }
+    };
+    if status.replica.as_ref().is_some_and(|replica| replica.state == ReplicaState::Leader) {
+        for radar in &status.radars {
+            events.append_entry(Entry::BiasEstimate { radar: radar.id, estimate: radar.bias });
+        }
+    }
+    let bytes = disks::count_bytes(&plan.get_archive_directory(node))?;
+    events.append_entry(Entry::ArchiveSize { node, bytes });
+    for cycle in (cycles.start().0..=cycles.end().0).map(Cycle) {
+        let picture = client.fetch_picture(cycle).with_context(|| format!("cycle {cycle}"))?;
+        let digest = picture.map(|picture| PictureDigest::compute(&picture));
+        events.append_entry(Entry::ReadBack { node, cycle, digest });
+    }
+    ensure!(is_settled(&status), "not settled after {timeout:?}: {:?}", status.replica);
+    Ok(())
+}

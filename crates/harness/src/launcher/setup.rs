@@ -1,0 +1,208 @@
+//! Prepares the directories and ports of a run, starts its processes, and chooses its first cycle.
+
+use std::{
+    collections::BTreeSet,
+    fs::{self, File},
+    net::{SocketAddr, SocketAddrV4, ToSocketAddrs, UdpSocket},
+    path::{self, Path},
+    sync::{Arc, atomic::AtomicBool},
+};
+
+use anyhow::{Context, ensure};
+use hmac::Mac;
+use trackmesh_runtime::{clock, daemon::raise_file_limit, keys};
+use trackmesh_scenario::Scenario;
+use trackmesh_types::{NetworkKey, UnixTime};
+use trackmesh_verify::recording::{self, Entry, Manifest, Mode};
+
+use super::{
+    Launcher, RunOptions, clients::Clients, disks, faults::FaultDriver, peers::PeerExchange,
+    processes::Supervisor, progress::Progress,
+};
+use crate::{
+    event_sink::EventSink,
+    plan::{DEFAULT_BASE_PORT, Placement, Plan, create_mac},
+    schedule::Schedule,
+};
+
+/// Ten years.
+const ENDLESS_DURATION_S: u32 = 315_360_000;
+/// The least time from the readiness of every process to the first cycle.
+const START_MARGIN_S: f64 = 0.5;
+/// The time that a launcher which starts during the run allows for starting its nodes.
+const LATE_START_MARGIN_S: f64 = 1.0;
+
+/// Resolves `name[:port]` to an IPv4 address.
+pub fn parse_host(text: &str) -> anyhow::Result<SocketAddrV4> {
+    let text = text.trim();
+    let mut addresses = match text.contains(':') {
+        true => text.to_socket_addrs(),
+        false => (text, DEFAULT_BASE_PORT).to_socket_addrs(),
+    }?;
+    let to_v4 = |address| if let SocketAddr::V4(address) = address { Some(address) } else { None };
+    addresses.find_map(to_v4).context("the host has no IPv4 address")
+}
+
+/// Returns the launcher, and the locks that keep other runs out of its directories.
+pub fn start_run(
+    mut options: RunOptions,
+    is_interrupted: Arc<AtomicBool>,
+) -> anyhow::Result<(Launcher, [File; 2])> {
+    raise_file_limit();
+    if options.is_endless {
+        options.scenario.duration_s = ENDLESS_DURATION_S;
+    }
+    let (mut plan, socket) = build_plan(&options)?;
+    let locks = [
+        lock_directory(&plan.run_directory, "run.lock")?,
+        lock_directory(&plan.data_directory, "data.lock")?,
+    ];
+    let first_cycle = options.share.as_ref().map(|share| share.first_cycle);
+    let previous = Schedule::read(&plan.get_schedule_file()).ok();
+    let previous = previous.filter(|schedule| Some(schedule.first_cycle) == first_cycle);
+    let is_resumed = previous.is_some();
+    let mut schedule = previous.unwrap_or_default();
+    let end_s = f64::from(options.scenario.duration_s);
+    if let Some(first_cycle) = first_cycle {
+        schedule.first_cycle = first_cycle;
+        let time_s = schedule.read_time_s();
+        ensure!(time_s < end_s, "the run ended {:.0} s ago; check --start-time", time_s - end_s);
+    }
+    if !is_resumed {
+        clear_directories(&plan, &options)?;
+    }
+    let key = keys::read_key_file(&plan.key_file)?.primary;
+    plan.api_token = (!plan.placement.is_loopback()).then(|| derive_api_token(&key));
+    options.scenario.save(&plan.run_directory)?;
+    plan.write()?;
+    let events = EventSink::create(&plan, "launcher")?;
+    if is_resumed {
+        log_power_loss(&plan, &events)?;
+    }
+
+    let progress = Progress::new(&plan, &options);
+    let is_late = first_cycle.is_some() && schedule.read_time_s() > -LATE_START_MARGIN_S;
+    let start_s = if is_late { (schedule.read_time_s() + LATE_START_MARGIN_S).ceil() } else { 0.0 };
+    if is_resumed && is_late {
+        schedule.resume_times_s.push(start_s);
+    } else if is_resumed {
+        disks::remove_disks(&plan)?;
+    }
+    let mut faults = FaultDriver::new(&options.scenario, &schedule, start_s);
+    faults.choose_nodes(&mut schedule, start_s as u32, end_s, &[]);
+    let (mut supervisor, reports) = Supervisor::new(&plan, events.clone())?;
+    supervisor.start_processes(&schedule, start_s, &reports, &is_interrupted)?;
+    if first_cycle.is_none() {
+        schedule.first_cycle = clock::read_wall_clock().add_seconds(START_MARGIN_S).to_cycle() + 1;
+    }
+    schedule.write(&plan.get_schedule_file())?;
+    Manifest::new(Mode::Processes, plan.clustering, schedule.first_cycle)
+        .write(&plan.run_directory)?;
+    supervisor.release_processes(&schedule)?;
+    progress.announce_start(&schedule);
+
+    let launcher = Launcher {
+        peers: PeerExchange::new(socket, &plan.placement, &key, schedule.first_cycle),
+        clients: Clients::start(&plan, events.clone(), schedule.resume_times_s.len())?,
+        planning_step: start_s as u32,
+        plan,
+        schedule,
+        events,
+        supervisor,
+        reports,
+        faults,
+        progress,
+        end_s,
+        is_interrupted,
+    };
+    Ok((launcher, locks))
+}
+
+fn build_plan(options: &RunOptions) -> anyhow::Result<(Plan, UdpSocket)> {
+    let node_count = options.scenario.list_nodes().len();
+    let run_directory = path::absolute(&options.run_directory)?;
+    let data_directory =
+        path::absolute(options.data_directory.clone().unwrap_or(run_directory.join("data")))?;
+    let (placement, socket, key_file) = match &options.share {
+        None => {
+            let (placement, socket) = Placement::reserve_loopback(node_count)?;
+            (placement, socket, data_directory.join("run.key"))
+        }
+        Some(share) => {
+            let (host_index, host_count) = (share.host_index, share.hosts.len());
+            ensure!(host_index < host_count, "--host-index {host_index} is not below {host_count}");
+            let placement = Placement { hosts: share.hosts.clone(), host_index };
+            let socket = placement.reserve_ports(node_count)?;
+            (placement, socket, path::absolute(&share.key_file)?)
+        }
+    };
+    let plan = Plan {
+        run_directory,
+        data_directory,
+        key_file,
+        clustering: options.clustering,
+        is_recorded: !options.is_endless,
+        api_token: None,
+        placement,
+        network: Scenario { targets: Vec::new(), faults: Vec::new(), ..options.scenario.clone() },
+    };
+    Ok((plan, socket))
+}
+
+fn lock_directory(directory: &Path, name: &str) -> anyhow::Result<File> {
+    let open = || fs::create_dir_all(directory).and_then(|()| File::create(directory.join(name)));
+    let file = open().with_context(|| format!("cannot write to {}", directory.display()))?;
+    ensure!(file.try_lock().is_ok(), "another run is using {}", directory.display());
+    Ok(file)
+}
+
+/// Removes what an earlier run left, and makes a key unless the hosts share one.
+fn clear_directories(plan: &Plan, options: &RunOptions) -> anyhow::Result<()> {
+    recording::prepare_run_directory(&plan.run_directory)?;
+    disks::remove_disks(plan)?;
+    File::create(plan.get_log_file())?;
+    if options.share.is_none() {
+        let _ = fs::remove_file(&plan.key_file);
+        keys::create_key_file(&plan.key_file)?;
+    }
+    Ok(())
+}
+
+fn derive_api_token(key: &NetworkKey) -> String {
+    hex::encode(create_mac(key, "api token").finalize().into_bytes())
+}
+
+/// Logs that the nodes and clients of the previous launcher stopped with its newest record.
+fn log_power_loss(plan: &Plan, events: &EventSink) -> anyhow::Result<()> {
+    if !plan.is_recorded {
+        return Ok(());
+    }
+    let (mut newest_time, mut changes) = (UnixTime(0), Vec::new());
+    recording::read_records(&plan.run_directory, |record| {
+        newest_time = newest_time.max(record.time);
+        if let Entry::NodeStarted { .. }
+        | Entry::NodeDied { .. }
+        | Entry::ClientStarted { .. }
+        | Entry::ClientStopped { .. } = record.entry
+        {
+            changes.push(record);
+        }
+    })?;
+    changes.sort_by_key(|record| record.time);
+    let (mut nodes, mut clients) = (BTreeSet::new(), BTreeSet::new());
+    for record in changes {
+        match record.entry {
+            Entry::NodeStarted { node, .. } => nodes.insert(node),
+            Entry::NodeDied { node, .. } => nodes.remove(&node),
+            Entry::ClientStarted { client, .. } => clients.insert(client),
+            Entry::ClientStopped { client } => clients.remove(&client),
+            _ => false,
+        };
+    }
+    let deaths = nodes.into_iter().map(|node| Entry::NodeDied { node, is_crash: false });
+    let stops = clients.into_iter().map(|client| Entry::ClientStopped { client });
+    deaths
+        .chain(stops)
+        .for_each(|entry| events.append_entry_at(UnixTime(newest_time.0 + 1), entry));
+    events.flush_events()
+}

@@ -1,0 +1,233 @@
+//! The radio and backbone emulator under the UDP sockets of one node.
+//!
+//! The sender reserves its own airtime, draws loss and delay for each receiver, and sends the
+//! datagram at once with its arrival time in front. The receiver holds it until then, reserves its
+//! own airtime, and delivers it when that ends. All times here are scenario times.
+
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, VecDeque},
+    net::UdpSocket,
+    os::fd::{AsFd, BorrowedFd},
+    time::Duration,
+};
+
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use trackmesh_runtime::{
+    keys::generate_random_bytes,
+    link::ReceivedFrame,
+    socket::{BatchReceiver, bind_socket},
+};
+use trackmesh_scenario::{LinkFaults, Network, Scenario, Transceiver};
+use trackmesh_types::{Frame, FrameKind, Instant, Interface, NodeId};
+use trackmesh_verify::recording::RadioUsage;
+
+use crate::plan::{Placement, Port};
+
+/// One byte for the interface, and the arrival time in microseconds as a little-endian `u64`.
+const HEADER_BYTES: usize = 9;
+const INTERFACES: [Interface; 2] = [Interface::Radio, Interface::Backbone];
+/// Together these bound the memory that datagrams from outside the run can hold.
+const MAX_IN_FLIGHT_COUNT: usize = 1 << 15;
+const MAX_FLIGHT_TIME: Duration = Duration::from_secs(600);
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct InFlightFrame {
+    arrival: Instant,
+    /// Keeps the order of frames with equal arrival times.
+    sequence: u64,
+    is_beacon: bool,
+    bytes: Vec<u8>,
+}
+
+/// One interface. Frames move from `in_flight` through `transceiver` to `queued`.
+struct Channel {
+    transceiver: Transceiver,
+    in_flight: BinaryHeap<Reverse<InFlightFrame>>,
+    /// With their delivery times, ascending.
+    queued: VecDeque<(Instant, InFlightFrame)>,
+}
+
+pub struct Emulator {
+    id: NodeId,
+    placement: Placement,
+    network: Network,
+    in_reach: Vec<NodeId>,
+    pub link_faults: LinkFaults,
+    main_socket: UdpSocket,
+    beacon_socket: UdpSocket,
+    receiver: BatchReceiver,
+    /// Indexed like `INTERFACES`.
+    channels: [Channel; 2],
+    rng: Pcg64Mcg,
+    /// Earlier frames arrived while the node had no power.
+    start_time: Instant,
+    /// The shortest delay of any link of this node.
+    min_delay: Duration,
+    last_read_time: Instant,
+    received_count: u64,
+    usage: RadioUsage,
+    reported_airtime_ns: u64,
+}
+
+impl Emulator {
+    pub fn bind(
+        id: NodeId,
+        scenario: &Scenario,
+        placement: &Placement,
+        start_time: Instant,
+    ) -> anyhow::Result<Self> {
+        let (radio, backbone) = (&scenario.radio, &scenario.backbone);
+        let channels = [
+            Channel::new(Transceiver::new_radio(radio)),
+            Channel::new(Transceiver::new_backbone(backbone)),
+        ];
+        let has_backbone = backbone.enabled && usize::from(id.0) <= scenario.roots.len();
+        let delays = channels.iter().map(|channel| channel.transceiver.get_min_delay());
+        let mut network = Network::new(scenario);
+        network.advance_to((start_time.0 / 1_000_000) as u32);
+        let seed = generate_random_bytes()?[..16].try_into()?;
+        Ok(Self {
+            id,
+            placement: placement.clone(),
+            in_reach: network.list_in_reach(id),
+            network,
+            link_faults: LinkFaults::default(),
+            main_socket: bind_socket(placement.get_bind_address(id, Port::Main).into())?,
+            beacon_socket: bind_socket(placement.get_bind_address(id, Port::Beacon).into())?,
+            receiver: BatchReceiver::new(HEADER_BYTES + radio.mtu_bytes.max(backbone.mtu_bytes)),
+            min_delay: delays.take(1 + usize::from(has_backbone)).min().unwrap_or_default(),
+            channels,
+            rng: Pcg64Mcg::from_seed(seed),
+            start_time,
+            last_read_time: Instant(0),
+            received_count: 0,
+            usage: RadioUsage::default(),
+            reported_airtime_ns: 0,
+        })
+    }
+
+    pub fn get_network(&self) -> &Network {
+        &self.network
+    }
+
+    pub fn advance_network(&mut self, step: u32) {
+        if step > self.network.step() {
+            self.network.advance_to(step);
+            self.in_reach = self.network.list_in_reach(self.id);
+        }
+    }
+
+    /// Appends the frames whose airtime has ended by `now`.
+    pub fn receive_frames(&mut self, now: Instant, frames: &mut Vec<ReceivedFrame>) {
+        self.read_sockets(now);
+        for (channel, interface) in self.channels.iter_mut().zip(INTERFACES) {
+            channel.reserve_arrivals(now);
+            while let Some((time, frame)) = channel.queued.pop_front_if(|(time, _)| *time <= now) {
+                let arrival = frame.is_beacon.then_some(time);
+                frames.push(ReceivedFrame { interface, bytes: frame.bytes, arrival });
+            }
+        }
+    }
+
+    fn read_sockets(&mut self, now: Instant) {
+        self.last_read_time = now;
+        for (socket, is_beacon) in [(&self.beacon_socket, true), (&self.main_socket, false)] {
+            self.receiver.receive(socket, |datagram| {
+                if let Some((&[interface, ref arrival @ ..], bytes)) =
+                    datagram.bytes.split_first_chunk::<HEADER_BYTES>()
+                    && let Some(channel) = self.channels.get_mut(usize::from(interface))
+                    && let arrival = Instant(u64::from_le_bytes(*arrival))
+                    && (self.start_time..now + MAX_FLIGHT_TIME).contains(&arrival)
+                    && channel.in_flight.len() < MAX_IN_FLIGHT_COUNT
+                {
+                    self.received_count += 1;
+                    let (sequence, bytes) = (self.received_count, bytes.to_vec());
+                    let frame = InFlightFrame { arrival, sequence, is_beacon, bytes };
+                    channel.in_flight.push(Reverse(frame));
+                }
+            });
+        }
+    }
+
+    pub fn send_frame(&mut self, now: Instant, frame: &Frame) {
+        let channel = &mut self.channels[frame.interface as usize];
+        channel.reserve_arrivals(now);
+        let transceiver = &mut channel.transceiver;
+        let previous_sent_bytes = transceiver.counters().sent_bytes;
+        let Some(departure) = transceiver.send(now, frame.bytes.len()) else { return };
+        if frame.interface == Interface::Radio {
+            let bytes_on_air = transceiver.counters().sent_bytes - previous_sent_bytes;
+            self.usage.add_sent_frame(frame.kind, bytes_on_air as usize);
+        }
+        let port = if frame.kind == FrameKind::Beacon { Port::Beacon } else { Port::Main };
+        let mut datagram = [&[frame.interface as u8; HEADER_BYTES], &frame.bytes[..]].concat();
+        for &receiver in frame.receiver.as_ref().map_or(&self.in_reach[..], std::slice::from_ref) {
+            let faults = &self.link_faults;
+            let loss =
+                self.network.compute_loss(frame.interface, self.id, receiver, departure, faults);
+            if self.rng.random::<f64>() >= loss {
+                let arrival = departure + transceiver.draw_delay(&mut self.rng);
+                datagram[1..HEADER_BYTES].copy_from_slice(&arrival.0.to_le_bytes());
+                // The host of the receiver may be down, which loses the frame.
+                let _ =
+                    self.main_socket.send_to(&datagram, self.placement.get_address(receiver, port));
+            }
+        }
+    }
+
+    pub fn get_radio_queue_depth(&self, now: Instant) -> usize {
+        self.channels[0].transceiver.get_send_queue_depth(now)
+    }
+
+    /// Returns the earliest time at which a known frame, other than a beacon, can be delivered.
+    pub fn next_deadline(&self) -> Instant {
+        self.channels.iter().map(Channel::next_deadline).min().unwrap_or(Instant::NEVER)
+    }
+
+    /// Returns the socket to watch until `deadline`, or `None` if no new frame can arrive by then.
+    pub fn get_descriptor(&self, deadline: Instant) -> Option<BorrowedFd<'_>> {
+        (deadline > self.last_read_time + self.min_delay).then(|| self.main_socket.as_fd())
+    }
+
+    /// Returns what the radio did since the last call.
+    pub fn take_usage(&mut self) -> RadioUsage {
+        let airtime_ns = self.channels[0].transceiver.counters().airtime_ns;
+        let previous_ns = std::mem::replace(&mut self.reported_airtime_ns, airtime_ns);
+        let airtime_s = (airtime_ns - previous_ns) as f32 / 1e9;
+        RadioUsage { airtime_s, ..std::mem::take(&mut self.usage) }
+    }
+}
+
+impl Channel {
+    fn new(transceiver: Transceiver) -> Self {
+        Self { transceiver, in_flight: BinaryHeap::new(), queued: VecDeque::new() }
+    }
+
+    /// Charges airtime for the frames that have arrived by `now`, at their own arrival times, so a
+    /// beacon that is read late costs the same as one that is read at once.
+    fn reserve_arrivals(&mut self, now: Instant) {
+        while self.in_flight.peek().is_some_and(|Reverse(frame)| frame.arrival <= now) {
+            if let Some(Reverse(frame)) = self.in_flight.pop()
+                && let Some(time) = self.transceiver.receive(frame.arrival, frame.bytes.len())
+            {
+                self.queued.push_back((time, frame));
+            }
+        }
+    }
+
+    fn next_deadline(&self) -> Instant {
+        if let Some((time, _)) = self.queued.iter().find(|(_, frame)| !frame.is_beacon) {
+            return *time;
+        }
+        let frames = self.in_flight.iter().map(|Reverse(frame)| frame);
+        let first = frames.filter(|frame| !frame.is_beacon).min_by_key(|frame| frame.arrival);
+        first.map_or(Instant::NEVER, |frame| {
+            self.transceiver.predict_delivery(frame.arrival, frame.bytes.len())
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,99 @@
+//! One radar or root as a process of a run: the product's daemon on an emulated link.
+
+mod emulator;
+mod platform;
+mod usage;
+
+use std::sync::{Arc, atomic::AtomicBool};
+
+use anyhow::Context;
+use trackmesh_api::ApiConfig;
+use trackmesh_archive::{Archive, DiskFileSystem};
+use trackmesh_node::NodeConfig;
+use trackmesh_runtime::{
+    clock,
+    config::DEFAULT_STALE_LIMIT,
+    daemon::{Daemon, DaemonSetup, RoleSetup},
+    deployment::get_api_thread_count,
+    feed::{FeedConfig, open_feed},
+    keys,
+};
+use trackmesh_types::{Boot, Instant, NodeId, Role};
+use trackmesh_verify::recording::Entry;
+
+use self::{emulator::Emulator, platform::EmulatedPlatform};
+use crate::{
+    child::wait_for_schedule,
+    event_sink::EventSink,
+    plan::{Plan, Port},
+};
+
+/// Opens the sockets of node `id`, and runs it from scenario time `start_s`.
+pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Result<()> {
+    let _span = tracing::info_span!("node", id = id.0).entered();
+    let scenario = &plan.network;
+    let emulator = Emulator::bind(id, scenario, &plan.placement, Instant((start_s * 1e6) as u64))?;
+    let network = emulator.get_network();
+    let role = network.get_node(id).context("the scenario lacks this node")?.role;
+    let is_root = role == Role::Root;
+    let events = EventSink::create(plan, &format!("node-{id}"))?;
+    let is_disk_full = Arc::new(AtomicBool::new(false));
+    let role_setup = if is_root {
+        RoleSetup::Root {
+            archive: Box::new(open_archive(plan, id, boot, &events, &is_disk_full)?),
+            replicas: plan.list_replicas().collect(),
+            data_directory: plan.get_replica_directory(id),
+        }
+    } else {
+        let listen = plan.placement.get_bind_address(id, Port::Feed).into();
+        RoleSetup::Radar { feed: open_feed(&FeedConfig::Native { listen })? }
+    };
+    let keys = keys::read_key_file(&plan.key_file)?;
+    let api = ApiConfig {
+        address: plan.placement.get_bind_address(id, Port::Main).into(),
+        token: plan.api_token.clone(),
+        thread_count: get_api_thread_count(role),
+        tour_file: Some(plan.get_tour_file()),
+        ..ApiConfig::default()
+    };
+    let node = NodeConfig {
+        id,
+        boot,
+        seed: keys::generate_random_bytes()?,
+        keys,
+        radio: scenario.radio.to_link_config(),
+        backbone: scenario.backbone.to_link_config().filter(|_| is_root),
+        position: is_root.then(|| network.get_position(id)),
+        clustering: plan.clustering,
+        stale_limit: DEFAULT_STALE_LIMIT,
+    };
+    let key_file = plan.key_file.clone();
+    let daemon = Daemon::open(DaemonSetup { node, role: role_setup, api, key_file })?;
+
+    let schedule = wait_for_schedule(plan)?;
+    let start_time = schedule.get_schedule().to_unix_time(start_s).max(clock::read_wall_clock());
+    let platform = EmulatedPlatform::new(id, emulator, schedule, events.clone(), is_disk_full);
+    clock::sleep_until(start_time);
+    events.append_entry_at(start_time, Entry::NodeStarted { node: id, boot });
+    events.flush_events()?;
+    daemon.run(platform)
+}
+
+fn open_archive(
+    plan: &Plan,
+    id: NodeId,
+    boot: Boot,
+    events: &EventSink,
+    is_disk_full: &Arc<AtomicBool>,
+) -> anyhow::Result<Archive> {
+    let directory = plan.get_archive_directory(id);
+    let file_system = DiskFileSystem::new(&directory).with_full_flag(Arc::clone(is_disk_full));
+    let open = if boot == 1 { Archive::create } else { Archive::open };
+    let mut archive = open(Arc::new(file_system))
+        .with_context(|| format!("cannot open the archive {}", directory.display()))?;
+    let events = events.clone();
+    archive.set_sync_observer(Box::new(move |picture| {
+        events.append_and_flush(trackmesh_sim::entries::create_synced(id, &picture));
+    }));
+    Ok(archive)
+}

@@ -1,0 +1,191 @@
+//! Joins the emulator, the faults and the event log beneath the daemon.
+
+use std::{
+    os::fd::BorrowedFd,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use trackmesh_node::{Event, Node};
+use trackmesh_runtime::{
+    clock,
+    daemon::Platform,
+    link::{Link, ReceivedFrame},
+};
+use trackmesh_scenario::FaultAction;
+use trackmesh_types::{Frame, Instant, NodeId, NodeStatus, Now, ReplicaState};
+use trackmesh_verify::recording::Entry;
+
+use super::{emulator::Emulator, usage::UsageMeter};
+use crate::{
+    child::{ChildMessage, NodeReport, send_message},
+    event_sink::EventSink,
+    schedule::ScheduleReader,
+};
+
+const STEP_US: u64 = 1_000_000;
+/// Each node does its bookkeeping once in this window of a cycle, when the tracks have left. It
+/// does so at a wake-up that it has anyway, or else by a timer in the second half of the window.
+const REPORT_WINDOW_US: [u64; 2] = [600_000, 800_000];
+
+pub struct EmulatedPlatform {
+    id: NodeId,
+    emulator: Emulator,
+    schedule: ScheduleReader,
+    events: EventSink,
+    is_disk_full: Arc<AtomicBool>,
+    clock_offset_s: f64,
+    /// The scenario time until which the faults above hold.
+    faults_expiry: Instant,
+    /// The monotonic time of the first cycle. Negative if the host booted after it.
+    origin_us: i64,
+    /// The step whose report is due next.
+    report_step: u32,
+    relayed_bytes: u64,
+    usage_meter: UsageMeter,
+    /// A failure inside a method of `Link`, which `inspect_node` returns.
+    result: anyhow::Result<()>,
+}
+
+impl EmulatedPlatform {
+    pub fn new(
+        id: NodeId,
+        emulator: Emulator,
+        schedule: ScheduleReader,
+        events: EventSink,
+        is_disk_full: Arc<AtomicBool>,
+    ) -> Self {
+        let mut usage_meter = UsageMeter::default();
+        usage_meter.take_usage();
+        Self {
+            id,
+            report_step: emulator.get_network().step(),
+            emulator,
+            schedule,
+            events,
+            is_disk_full,
+            clock_offset_s: 0.0,
+            faults_expiry: Instant(0),
+            origin_us: 0,
+            relayed_bytes: 0,
+            usage_meter,
+            result: Ok(()),
+        }
+    }
+
+    fn to_scenario_time(&self, time: Instant) -> Instant {
+        Instant(time.0.saturating_add_signed(-self.origin_us))
+    }
+
+    fn to_monotonic_time(&self, time: Instant) -> Instant {
+        Instant(time.0.saturating_add_signed(self.origin_us))
+    }
+
+    /// Applies the faults of `now`, and returns it as scenario time.
+    fn update_faults(&mut self, now: Instant) -> Instant {
+        if self.to_scenario_time(now) < self.faults_expiry {
+            return self.to_scenario_time(now);
+        }
+        if let Err(error) = self.schedule.reload_schedule() {
+            self.result = Err(error);
+        }
+        let schedule = self.schedule.get_schedule();
+        // Hosts agree through their wall clocks, so follow the corrections of this one.
+        let clocks = clock::read_clocks();
+        let elapsed_us = clocks.wall.0 - schedule.first_cycle.start_time().0;
+        self.origin_us = clocks.monotonic.0 as i64 - elapsed_us;
+        let time_s = elapsed_us as f64 / 1e6;
+        self.emulator.advance_network(time_s as u32);
+        self.emulator.link_faults = schedule.build_link_faults(time_s);
+        self.clock_offset_s = schedule.get_clock_offset_s(self.id, time_s);
+        let is_disk_full = schedule.has_active_action(self.id, FaultAction::DiskFull, time_s);
+        self.is_disk_full.store(is_disk_full, Ordering::Relaxed);
+        let expiry_s = schedule.find_next_change_s(time_s, time_s.floor() + 1.0);
+        self.faults_expiry = Instant((expiry_s * 1e6) as u64);
+        self.to_scenario_time(now)
+    }
+
+    /// Spreads the timers of the nodes, so that they do not compete for the cores.
+    fn get_report_deadline(&self) -> Instant {
+        let half_window_us = (REPORT_WINDOW_US[1] - REPORT_WINDOW_US[0]) / 2;
+        let stagger_us = u64::from(self.id.0) * 997 % half_window_us;
+        Instant(u64::from(self.report_step) * STEP_US + REPORT_WINDOW_US[1] - stagger_us)
+    }
+
+    fn report_cycle(&mut self, step: u32, status: &NodeStatus) -> anyhow::Result<()> {
+        let (node, usage) = (self.id, self.usage_meter.take_usage());
+        let cycle = self.schedule.get_schedule().first_cycle + step.into();
+        let (cpu_s, peak_rss_bytes) = (usage.cpu_s, usage.peak_rss_bytes);
+        self.events.append_entry(Entry::ProcessUsage { node, cpu_s, peak_rss_bytes });
+        let radio_usage = self.emulator.take_usage();
+        self.events.append_entry(Entry::RadioUsage { node, cycle, usage: radio_usage });
+        self.events.flush_events()?;
+        let relayed_bytes = status.counters.get("relayed_bytes").copied().unwrap_or(0);
+        let replica_state = status.replica.as_ref().map(|replica| replica.state);
+        Ok(send_message(&ChildMessage::Node(NodeReport {
+            id: node,
+            step,
+            is_leader: replica_state == Some(ReplicaState::Leader),
+            head_load: status.head_load,
+            relayed_bytes: relayed_bytes
+                - std::mem::replace(&mut self.relayed_bytes, relayed_bytes),
+            run_queue_ms: usage.run_queue_ms,
+        }))?)
+    }
+}
+
+impl Link for EmulatedPlatform {
+    fn receive(&mut self, now: Instant, frames: &mut Vec<ReceivedFrame>) {
+        let (now, first_index) = (self.update_faults(now), frames.len());
+        self.emulator.receive_frames(now, frames);
+        for frame in &mut frames[first_index..] {
+            frame.arrival = frame.arrival.map(|arrival| self.to_monotonic_time(arrival));
+        }
+    }
+
+    fn send(&mut self, now: Instant, frame: Frame) {
+        let now = self.update_faults(now);
+        self.emulator.send_frame(now, &frame);
+    }
+
+    fn get_radio_queue_depth(&mut self, now: Instant) -> usize {
+        self.emulator.get_radio_queue_depth(self.to_scenario_time(now))
+    }
+
+    fn next_deadline(&self) -> Instant {
+        self.to_monotonic_time(self.emulator.next_deadline().min(self.get_report_deadline()))
+    }
+
+    fn list_descriptors<'a>(&'a self, deadline: Instant, descriptors: &mut Vec<BorrowedFd<'a>>) {
+        descriptors.extend(self.emulator.get_descriptor(self.to_scenario_time(deadline)));
+    }
+}
+
+impl Platform for EmulatedPlatform {
+    fn read_clocks(&mut self) -> Now {
+        let now = clock::read_clocks();
+        self.update_faults(now.monotonic);
+        Now { wall: now.wall.add_seconds(self.clock_offset_s), ..now }
+    }
+
+    fn record_event(&mut self, event: Event) {
+        let is_stage = matches!(event, Event::Stage { .. });
+        let entry = trackmesh_sim::entries::convert_event(self.id, event);
+        // The checker needs every load, also that of a head that is killed in this cycle.
+        if is_stage { self.events.append_entry(entry) } else { self.events.append_and_flush(entry) }
+    }
+
+    fn inspect_node(&mut self, now: Now, node: &Node) -> anyhow::Result<()> {
+        let time_us = self.to_scenario_time(now.monotonic).0;
+        if time_us >= u64::from(self.report_step) * STEP_US + REPORT_WINDOW_US[0] {
+            let step = ((time_us - REPORT_WINDOW_US[0]) / STEP_US) as u32;
+            self.report_step = step + 1;
+            self.report_cycle(step, &node.get_status(now))?;
+            // Moving the network takes too long for the start of a cycle.
+            self.emulator.advance_network(step + 1);
+        }
+        std::mem::replace(&mut self.result, Ok(()))
+    }
+}

@@ -1,0 +1,96 @@
+//! Runs a node from its configuration file, on real interfaces.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use trackmesh_api::{ApiConfig, TlsConfig};
+use trackmesh_archive::{Archive, DiskFileSystem};
+use trackmesh_node::NodeConfig;
+use trackmesh_types::Role;
+
+use crate::{
+    boot, clock,
+    config::{BackboneConfig, Config},
+    daemon::{Daemon, DaemonSetup, Platform, RoleSetup},
+    feed, keys,
+    link::UdpLink,
+};
+
+impl Platform for UdpLink {}
+
+/// Runs the node of `config` until SIGINT or SIGTERM.
+pub fn run_node(config: &Config) -> anyhow::Result<()> {
+    let _span = tracing::info_span!("node", id = config.id.0).entered();
+    config.list_warnings().into_iter().for_each(|warning| tracing::warn!("{warning}"));
+    let keys = keys::read_key_file(&config.key_file)?;
+    let api = load_api_config(config)?;
+    // The ports also keep a second process from opening the data directory of this node.
+    let link = UdpLink::bind(config.id, &config.radio, config.backbone.as_ref())?;
+    let boot = boot::advance_boot(&config.data_directory, clock::read_wall_clock())?;
+    let role = match &config.feed {
+        Some(feed) => RoleSetup::Radar { feed: feed::open_feed(feed)? },
+        None => {
+            let directory = config.get_archive_directory();
+            let archive = Archive::open(Arc::new(DiskFileSystem::new(&directory)))
+                .with_context(|| format!("cannot open the archive {}", directory.display()))?;
+            RoleSetup::Root {
+                archive: Box::new(archive),
+                replicas: config.replicas.clone(),
+                data_directory: config.data_directory.clone(),
+            }
+        }
+    };
+    let node = NodeConfig {
+        id: config.id,
+        boot,
+        seed: keys::generate_random_bytes()?,
+        keys,
+        radio: config.radio.to_link_config(),
+        backbone: config.backbone.as_ref().map(BackboneConfig::to_link_config),
+        position: config.get_position(),
+        clustering: config.clustering,
+        stale_limit: config.get_stale_limit(),
+    };
+    let daemon = Daemon::open(DaemonSetup { node, role, api, key_file: config.key_file.clone() })?;
+    tracing::info!(
+        boot,
+        version = env!("CARGO_PKG_VERSION"),
+        api = daemon.get_api_url(),
+        "started"
+    );
+    daemon.run(link)
+}
+
+/// Checks the files that `config` names, without opening a socket or writing.
+pub fn check_files(config: &Config) -> anyhow::Result<()> {
+    keys::read_key_file(&config.key_file)?;
+    load_api_config(config).map(drop)
+}
+
+/// Returns the number of threads of the API server. Radars have few clients and little memory.
+pub fn get_api_thread_count(role: Role) -> usize {
+    match role {
+        Role::Radar => 1,
+        Role::Root => 4,
+    }
+}
+
+fn load_api_config(config: &Config) -> anyhow::Result<ApiConfig> {
+    let api = config.api.clone();
+    let token = api.token_file.map(|path| {
+        let text = keys::read_text_file(&path);
+        text.with_context(|| format!("cannot read api.token_file {}", path.display()))
+    });
+    let tls_files = api.tls_certificate_file.zip(api.tls_key_file);
+    let api_config = ApiConfig {
+        address: api.listen,
+        token: token.transpose()?.map(|text| text.trim().to_owned()),
+        tls: tls_files.map(|(certificate_file, key_file)| TlsConfig { certificate_file, key_file }),
+        thread_count: get_api_thread_count(config.get_role()),
+        replica_urls: api.replica_urls,
+        coastline_file: api.coastline_file,
+        ..ApiConfig::default()
+    };
+    api_config.validate()?;
+    Ok(api_config)
+}

@@ -1,0 +1,55 @@
+//! Logs the changes of a node's state that matter to an operator. The node logic itself is silent.
+
+use std::time::Duration;
+
+use trackmesh_node::Node;
+use trackmesh_types::{Instant, Now, ReplicaState, Scope};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Checks start this far into a cycle, when its tracks have left.
+const IDLE_PHASE_US: i64 = 500_000;
+
+#[derive(Default, PartialEq)]
+struct State {
+    scope: Option<Scope>,
+    is_head: bool,
+    replica_state: Option<ReplicaState>,
+    waiting_for: Option<String>,
+}
+
+/// Has no timer: it checks when the event loop is awake anyway.
+#[derive(Default)]
+pub struct StatusLog {
+    next_check_time: Instant,
+    state: State,
+}
+
+impl StatusLog {
+    pub fn log_changes(&mut self, now: Now, node: &Node) {
+        let phase_us = now.wall.0 - now.wall.to_cycle().start_time().0;
+        if now.monotonic < self.next_check_time || phase_us < IDLE_PHASE_US {
+            return;
+        }
+        self.next_check_time = now.monotonic + CHECK_INTERVAL;
+        let status = node.get_status(now);
+        let state = State {
+            scope: status.scope,
+            is_head: status.head_load.is_some(),
+            replica_state: status.replica.as_ref().map(|replica| replica.state),
+            waiting_for: status.replica.and_then(|replica| replica.waiting_for),
+        };
+        if state == self.state {
+            return;
+        }
+        tracing::info!(
+            cycle = status.cycle.0,
+            scope = state.scope.map(tracing::field::debug),
+            is_head = state.is_head,
+            neighbour_count = status.neighbours.len(),
+            replica_state = state.replica_state.map(tracing::field::debug),
+            waiting_for = state.waiting_for,
+            "state changed"
+        );
+        self.state = state;
+    }
+}

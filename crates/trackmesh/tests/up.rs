@@ -1,0 +1,138 @@
+//! `trackmesh up` on a tiny scenario. A busy host may break the promises that have deadlines, so
+//! these tests check the machinery, and leave the promises to the simulated tests.
+
+mod common;
+
+use std::{collections::BTreeSet, fs, path::Path};
+
+use common::{Program, wait_until};
+use nix::sys::signal::Signal;
+use serde_json::Value;
+use tempfile::TempDir;
+use trackmesh_runtime::clock;
+use trackmesh_verify::recording::{Entry, read_records};
+
+const SCENARIO: &str = r#"
+duration_s = 12
+warmup_s = 6
+clients = 2
+roots = [{ position_km = [0, 0] }, { position_km = [5, 0] }, { position_km = [10, 0] }]
+radars = [{ kind = "boat", count = 5, area_km = [0, 2, 10, 10], speed_mps = [5, 10] }]
+targets = [{ domain = "surface", count = 30, area_km = [0, 0, 10, 10], speed_mps = [1, 10] }]
+"#;
+
+const FAULTS: &str = r#"
+faults = [
+  { at_s = 6, action = "kill", select = "root", duration_s = 2, disk = "empty" },
+  { at_s = 7, action = "pause", select = "radar", duration_s = 1 },
+]
+"#;
+
+fn create_directory(scenario: &str) -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join("tiny.toml"), scenario).unwrap();
+    directory
+}
+
+fn read_json(path: &Path) -> Option<Value> {
+    serde_json::from_slice(&fs::read(path).ok()?).ok()
+}
+
+fn list_pids(run_directory: &Path) -> Vec<u64> {
+    let list = wait_until("nodes.json exists", || read_json(&run_directory.join("nodes.json")));
+    list["nodes"].as_array().unwrap().iter().filter_map(|node| node["pid"].as_u64()).collect()
+}
+
+/// A zombie counts as ended, because the init process of a container may never reap it.
+fn has_ended(pid: u64) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/stat")).map_or(true, |stat| stat.contains(") Z "))
+}
+
+fn list_entries(run_directory: &Path) -> Vec<Entry> {
+    let mut entries = Vec::new();
+    // The directory does not exist before the launcher has started.
+    let _ = read_records(run_directory, |record| entries.push(record.entry));
+    entries
+}
+
+fn count_entries(entries: &[Entry], is_match: impl Fn(&Entry) -> bool) -> usize {
+    entries.iter().filter(|entry| is_match(entry)).count()
+}
+
+/// Asserts that clients got global pictures, and that all three replicas returned each unchanged.
+fn assert_read_back(entries: &[Entry]) {
+    let mut picture_count = 0;
+    for entry in entries {
+        if let Entry::Received { scope: trackmesh_types::Scope::Global, digest, .. } = entry {
+            let is_copy = |entry: &Entry| matches!(entry, Entry::ReadBack { digest: Some(saved), .. } if saved == digest);
+            assert_eq!(count_entries(entries, is_copy), 3, "{entry:?}");
+            picture_count += 1;
+        }
+    }
+    assert!(picture_count > 0);
+}
+
+#[test]
+fn a_run_applies_its_faults_reads_back_and_stops_every_process() {
+    let directory = create_directory(&format!("{SCENARIO}{FAULTS}"));
+    let run_directory = directory.path().join("run");
+    let launcher = Program::start(directory.path(), "up tiny.toml --out run");
+    let pids = list_pids(&run_directory);
+    assert_eq!(BTreeSet::from_iter(&pids).len(), 8);
+    let second_launcher = Program::start(directory.path(), "up tiny.toml --out run");
+    assert_eq!(second_launcher.wait_for_exit_code(), Some(2));
+    assert!(matches!(launcher.wait_for_exit_code(), Some(0 | 1)));
+    assert!(pids.into_iter().chain(list_pids(&run_directory)).all(has_ended));
+
+    let entries = list_entries(&run_directory);
+    assert_eq!(count_entries(&entries, |e| matches!(e, Entry::NodeDied { .. })), 1);
+    assert_eq!(count_entries(&entries, |e| matches!(e, Entry::NodeStarted { boot: 2, .. })), 1);
+    assert_eq!(count_entries(&entries, |e| matches!(e, Entry::FaultEnded { .. })), 2);
+    assert_read_back(&entries);
+    let report = read_json(&run_directory.join("report.json")).unwrap();
+    assert_eq!(report["mode"], "processes");
+    assert_eq!(report["promises"]["saved_cycles"]["violations"], 0);
+}
+
+#[test]
+fn the_nodes_die_with_their_launcher() {
+    let directory = create_directory(SCENARIO);
+    let launcher = Program::start(directory.path(), "up tiny.toml --out run --forever");
+    let pids = list_pids(&directory.path().join("run"));
+    assert!(!pids.iter().copied().any(has_ended));
+    launcher.send_signal(Signal::SIGKILL);
+    wait_until("every node has ended", || pids.iter().copied().all(has_ended).then_some(()));
+}
+
+#[test]
+fn three_launchers_share_a_run_and_one_resumes_after_its_death() {
+    let directory = create_directory(SCENARIO);
+    let path = directory.path();
+    assert_eq!(Program::start(path, "keygen run.key").wait_for_exit_code(), Some(0));
+    // The process ID keeps these loopback addresses apart from those of other test runs.
+    let [_, _, high, low] = std::process::id().to_be_bytes();
+    let hosts = [1, 2, 3].map(|index| format!("127.{high}.{low}.{}:9000", 200 + index)).join(",");
+    let start_time = clock::read_wall_clock().to_cycle() + 3;
+    let start_launcher = |index: usize| {
+        let share = format!("--hosts {hosts} --host-index {index} --start-time {start_time}");
+        let paths = format!("--key-file run.key --out host{index} --data data{index}");
+        Program::start(path, &format!("up tiny.toml --duration-s 20 {share} {paths}"))
+    };
+    let [first, second, third] = [0, 1, 2].map(start_launcher);
+    let is_sync = |entry: &Entry| matches!(entry, Entry::Synced { .. });
+    let has_synced = || list_entries(&path.join("host1")).iter().any(is_sync).then_some(());
+    wait_until("replica 2 has synced a picture", has_synced);
+    let pids = list_pids(&path.join("host1"));
+    drop(second);
+    wait_until("its nodes have ended", || pids.iter().copied().all(has_ended).then_some(()));
+    for launcher in [start_launcher(1), first, third] {
+        assert_eq!(launcher.wait_for_exit_code(), Some(0));
+    }
+
+    let entries = ["host0", "host1", "host2"].map(|name| list_entries(&path.join(name))).concat();
+    assert_eq!(count_entries(&entries, |e| matches!(e, Entry::NodeDied { .. })), 3);
+    assert_eq!(count_entries(&entries, |e| matches!(e, Entry::NodeStarted { boot: 2, .. })), 3);
+    assert_read_back(&entries);
+    let checker = Program::start(path, "verify host0 host1 host2");
+    assert!(matches!(checker.wait_for_exit_code(), Some(0 | 1)));
+}
