@@ -9,7 +9,7 @@ use trackmesh_verify::recording::{Entry, PictureDigest};
 use crate::simulation::Simulation;
 
 /// The clients stay for this long, to receive the pictures of the last cycles.
-const CLIENT_GRACE: Duration = Duration::from_millis(1900);
+const CLIENT_GRACE: Duration = Duration::from_millis(3900);
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(120);
 const SETTLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
