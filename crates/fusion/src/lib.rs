@@ -6,6 +6,7 @@ mod combiner;
 mod estimate;
 mod grid;
 mod labels;
+mod neighbours;
 mod prepare;
 mod registry;
 mod sync;

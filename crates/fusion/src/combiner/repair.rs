@@ -10,15 +10,17 @@ use super::{
     batch::{Batch, Group, MemberIndex},
     information::Information,
 };
-use crate::{CovarianceExt, Grid, compute_distance_squared, estimate::compute_residual};
+use crate::{
+    compute_distance_squared,
+    estimate::compute_residual,
+    neighbours::{NeighbourPair, find_neighbours, to_member_scale},
+};
 
 /// A member whose residual exceeds this leaves its group. The margin over `ASSOCIATION_GATE` keeps
 /// it from joining again in the next cycle.
 const EVICTION_GATE: f64 = 60.0;
 /// Two groups are neighbours within this distance, measured with the errors of single members.
 const NEIGHBOUR_GATE: f64 = 30.0;
-/// The most neighbours that one group is repaired against.
-const MAX_NEIGHBOUR_COUNT: usize = 12;
 /// What the first exchange of labelled members between two groups must gain. Noise gains this
 /// much with a probability under 10⁻⁵, at the worst separation of the two targets.
 const FIRST_EXCHANGE_PENALTY: f64 = 18.0;
@@ -77,7 +79,11 @@ fn find_outlier(batch: &Batch, group: &Group) -> Option<MemberIndex> {
 /// Exchanges members between neighbouring groups where that explains the tracks much better.
 pub fn repair_neighbours(batch: &mut Batch, evidence: &mut Evidence, cycle: Cycle) {
     let mut slots = Vec::new();
-    for pair in find_neighbours(&batch.groups) {
+    let estimates: Vec<Estimate> = (batch.groups.iter())
+        .map(|group| to_member_scale(&group.estimate, group.members.len()))
+        .collect();
+    for NeighbourPair { indexes: mut pair, .. } in find_neighbours(&estimates, NEIGHBOUR_GATE) {
+        pair.sort_by_key(|&index| batch.groups[index].label);
         pair.iter().for_each(|&index| batch.groups[index].is_contested = true);
         let groups = pair.map(|index| &batch.groups[index]);
         if !groups.iter().all(|group| group.is_open())
@@ -99,43 +105,6 @@ pub fn repair_neighbours(batch: &mut Batch, evidence: &mut Evidence, cycle: Cycl
             pair.into_iter().for_each(|index| batch.update_estimate(index));
         }
     }
-}
-
-/// Returns each pair of neighbouring groups once, in the order of their labels.
-fn find_neighbours(groups: &[Group]) -> Vec<[usize; 2]> {
-    let to_member_scale = |group: &Group| {
-        let (estimate, count) = (group.estimate, group.members.len().max(1) as f64);
-        Estimate {
-            position_covariance: estimate.position_covariance.scale(count),
-            velocity_variance: estimate.velocity_variance * count,
-            altitude_variance: estimate.altitude_variance * count,
-            ..estimate
-        }
-    };
-    let variances: Vec<f64> =
-        groups.iter().map(|group| to_member_scale(group).position_covariance.trace()).collect();
-    let get_radius_m = |variance: f64| (2.0 * NEIGHBOUR_GATE * variance).sqrt();
-    let mean_variance = variances.iter().sum::<f64>() / groups.len() as f64;
-    let positions = groups.iter().map(|group| group.estimate.position_m);
-    let grid = Grid::new(2.0 * get_radius_m(mean_variance), positions);
-    let (mut pairs, mut neighbours) = (Vec::new(), Vec::new());
-    for (index, group) in groups.iter().enumerate() {
-        // The group with the larger variance finds the pair.
-        grid.visit_within(group.estimate.position_m, get_radius_m(variances[index]), |other| {
-            if other != index && (variances[other], other) < (variances[index], index) {
-                let estimates = [group, &groups[other]].map(to_member_scale);
-                let distance = compute_distance_squared(&estimates[0], &estimates[1]);
-                if distance < NEIGHBOUR_GATE {
-                    neighbours.push((distance, other));
-                }
-            }
-        });
-        neighbours.sort_by(|a, b| a.0.total_cmp(&b.0));
-        pairs.extend(neighbours.drain(..).take(MAX_NEIGHBOUR_COUNT).map(|(_, other)| {
-            if group.label < groups[other].label { [index, other] } else { [other, index] }
-        }));
-    }
-    pairs
 }
 
 /// Exchanges between two halves of one target would sort the members by their noise, and hide the

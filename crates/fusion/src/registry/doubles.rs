@@ -3,12 +3,13 @@
 //! A radar holds each target once. So two tracks of a common radar are two targets, and two nearby
 //! tracks of disjoint radars are most likely one.
 
-use std::collections::BTreeMap;
-
 use trackmesh_types::{Cycle, Estimate, Source, TrackId};
 
-use super::{Registry, claims::PendingClaim, track::TrackState};
-use crate::{CovarianceExt, Grid, compute_distance_squared};
+use super::{Registry, surplus::NeighbourGraph, track::TrackState};
+use crate::{
+    CovarianceExt, Grid, compute_distance_squared,
+    neighbours::{find_neighbours, to_member_scale},
+};
 
 /// The chi-square of five degrees of freedom that is exceeded with a probability of 10⁻⁸.
 const MERGE_GATE: f64 = 46.0;
@@ -31,6 +32,12 @@ struct Probe<'a> {
 }
 
 impl Probe<'_> {
+    /// A coasting track merges only with a new one: its target may have gone, and any older track
+    /// nearby was another target while both had data.
+    fn is_coasting(&self) -> bool {
+        self.age_cycles > MAX_RECENT_AGE_CYCLES || self.track.sources_ended.is_some()
+    }
+
     fn compute_variance(&self) -> f64 {
         self.estimate.position_covariance.trace()
     }
@@ -55,18 +62,21 @@ impl Registry {
     pub(super) fn merge_doubles(&mut self) {
         let cycle = self.open_cycle - 1;
         let probes = self.collect_probes(cycle);
-        let (recent, coasting): (Vec<&Probe>, Vec<&Probe>) =
-            probes.iter().partition(|probe| probe.age_cycles <= MAX_RECENT_AGE_CYCLES);
-        let mut pairs = find_pairs_among(&recent, cycle);
-        let neighbours = list_neighbours(&pairs);
+        let (coasting, recent): (Vec<&Probe>, Vec<&Probe>) =
+            probes.iter().partition(|probe| probe.is_coasting());
+        let ids: Vec<TrackId> = recent.iter().map(|probe| probe.id).collect();
+        let estimates: Vec<Estimate> = (recent.iter())
+            .map(|probe| to_member_scale(&probe.estimate, probe.track.sources.len()))
+            .collect();
+        let neighbours = find_neighbours(&estimates, MERGE_GATE);
+        let mut pairs: Vec<Pair> = (neighbours.iter())
+            .filter_map(|pair| gate_pair(recent[pair.indexes[0]], recent[pair.indexes[1]], cycle))
+            .collect();
         let new_probes: Vec<&Probe> =
             recent.into_iter().filter(|probe| is_new(probe.track, cycle)).collect();
         pairs.extend(find_pairs_with(&new_probes, coasting.into_iter(), cycle));
         self.merge_pairs(pairs);
-        // The youngest tracks go first, so that the older IDs survive.
-        for (id, neighbour_ids) in neighbours.into_iter().rev() {
-            self.dissolve_track(id, &neighbour_ids, cycle);
-        }
+        self.dissolve_surplus_tracks(&NeighbourGraph::new(&ids, &estimates, &neighbours), cycle);
     }
 
     fn collect_probes(&self, cycle: Cycle) -> Vec<Probe<'_>> {
@@ -95,26 +105,6 @@ impl Registry {
             }
         }
     }
-
-    /// Removes a track that is made of sources that its neighbours lack, such as a third track
-    /// between two targets. No single merge can remove it, because it shares radars with each.
-    fn dissolve_track(&mut self, id: TrackId, neighbour_ids: &[TrackId], cycle: Cycle) {
-        let is_fresh = |track: &&TrackState| track.data.is_some_and(|data| data.cycle >= cycle);
-        let Some(track) = self.tracks.get(&id).filter(is_fresh) else { return };
-        let find_vacancy = |&source: &Source| {
-            let is_vacant =
-                |track: &TrackState| track.sources.iter().all(|other| other.radar != source.radar);
-            let to = *neighbour_ids
-                .iter()
-                .find(|id| self.tracks.get(id).filter(is_fresh).is_some_and(is_vacant))?;
-            Some(PendingClaim { source, from: Some(id), to, cycle })
-        };
-        if let Some(claims) =
-            track.live_sources().iter().map(find_vacancy).collect::<Option<Vec<_>>>()
-        {
-            self.move_sources(&claims);
-        }
-    }
 }
 
 fn is_new(track: &TrackState, cycle: Cycle) -> bool {
@@ -136,17 +126,18 @@ fn can_be_one_target(first: &TrackState, second: &TrackState) -> bool {
 
 /// Returns the pair if the two tracks pass the gate.
 fn gate_pair(first: &Probe, second: &Probe, cycle: Cycle) -> Option<Pair> {
-    let (older, newer) =
-        if first.age_cycles >= second.age_cycles { (first, second) } else { (second, first) };
-    let is_coasting = older.age_cycles > MAX_RECENT_AGE_CYCLES;
-    if is_coasting && !(is_new(newer.track, cycle) && newer.age_cycles <= MAX_RECENT_AGE_CYCLES) {
+    let (older, newer) = if first.is_coasting() { (first, second) } else { (second, first) };
+    let is_coasting = older.is_coasting();
+    if is_coasting && (newer.is_coasting() || !is_new(newer.track, cycle)) {
         return None;
     }
     let mut chi_square = compute_distance_squared(&first.estimate, &second.estimate);
     if is_coasting {
         chi_square += compute_speed_chi_square(&older.estimate, &newer.estimate);
     }
-    if chi_square > if is_coasting { REACQUISITION_GATE } else { MERGE_GATE } {
+    let is_recent = older.age_cycles <= MAX_RECENT_AGE_CYCLES;
+    let gate = if is_recent { MERGE_GATE } else { REACQUISITION_GATE };
+    if chi_square > gate || !can_be_one_target(first.track, second.track) {
         return None;
     }
     // The normalizing terms of the likelihood keep a vague track from winning over a precise one.
@@ -169,22 +160,6 @@ fn build_grid(probes: &[&Probe]) -> Grid {
     Grid::new(GRID_CELL_M, probes.iter().map(|probe| probe.estimate.position_m))
 }
 
-/// Finds each pair once, from the track with the larger variance.
-fn find_pairs_among(probes: &[&Probe], cycle: Cycle) -> Vec<Pair> {
-    let grid = build_grid(probes);
-    let mut pairs = Vec::new();
-    for probe in probes {
-        let radius_m = (2.0 * MERGE_GATE * probe.compute_variance()).sqrt();
-        grid.visit_within(probe.estimate.position_m, radius_m, |index| {
-            let other = probes[index];
-            if (other.compute_variance(), other.id) < (probe.compute_variance(), probe.id) {
-                pairs.extend(gate_pair(probe, other, cycle));
-            }
-        });
-    }
-    pairs
-}
-
 /// Finds the mergeable pairs of one of `indexed` and one of `others`. A pair may come twice.
 fn find_pairs_with<'a>(
     indexed: &[&Probe],
@@ -198,22 +173,10 @@ fn find_pairs_with<'a>(
         let radius_m = (MERGE_GATE * (probe.compute_variance() + max_variance)).sqrt();
         grid.visit_within(probe.estimate.position_m, radius_m, |index| {
             let other = indexed[index];
-            let pair = gate_pair(probe, other, cycle).filter(|_| other.id != probe.id);
-            pairs.extend(pair.filter(|_| can_be_one_target(probe.track, other.track)));
+            if other.id != probe.id {
+                pairs.extend(gate_pair(probe, other, cycle));
+            }
         });
     }
     pairs
-}
-
-/// Returns the tracks with two or more neighbours in the gate, and those neighbours, nearest first.
-fn list_neighbours(pairs: &[Pair]) -> BTreeMap<TrackId, Vec<TrackId>> {
-    let mut sorted: Vec<&Pair> = pairs.iter().collect();
-    sorted.sort_by(|a, b| a.cost.total_cmp(&b.cost));
-    let mut neighbours = BTreeMap::<_, Vec<_>>::new();
-    for &Pair { ids: [first, second], .. } in sorted {
-        neighbours.entry(first).or_default().push(second);
-        neighbours.entry(second).or_default().push(first);
-    }
-    neighbours.retain(|_, ids| ids.len() >= 2);
-    neighbours
 }

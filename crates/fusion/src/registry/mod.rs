@@ -9,6 +9,7 @@ mod doubles;
 mod ingest;
 mod picture;
 mod radars;
+mod surplus;
 mod track;
 
 use std::collections::BTreeMap;

@@ -17,6 +17,8 @@ const MAX_CHANGES_PER_UPDATE: usize = 1000;
 const ACTIVE_CYCLES: u64 = 2;
 /// How long a sign of two nodes with one ID keeps the alarm raised.
 const DUPLICATE_ALARM_CYCLES: u64 = 30;
+/// Covers the errors of a position, and the motion of a radar since its last request.
+const RANGE_MARGIN_M: f64 = 100.0;
 const MAX_MOVEMENT_PER_CYCLE_M: f64 = 1000.0;
 
 #[derive(Debug)]
@@ -171,6 +173,16 @@ impl Registry {
             })
         });
         statuses.collect()
+    }
+
+    /// Returns whether `radar` may hold a target at `position_m`. An unknown range has no limit.
+    pub(super) fn is_in_range(&self, radar: NodeId, position_m: [f64; 2]) -> bool {
+        let sensor = self.radars.get(&radar).and_then(|state| state.sensor);
+        sensor.zip(self.plane).is_none_or(|(sensor, plane)| {
+            let origin = GeoPoint::from(sensor.position).to_ecef();
+            origin.distance_m(plane.unproject(position_m))
+                <= f64::from(sensor.range_m) + RANGE_MARGIN_M
+        })
     }
 
     pub(super) fn list_coverage(&self, cycle: Cycle) -> Vec<RadarCoverage> {

@@ -8,7 +8,7 @@ use super::Progress;
 use crate::{compute_distance_squared, fuse_estimates, predict_estimate};
 
 /// Two estimates of one track and cycle that lie further apart than this are of two targets.
-const CONFLICT_CHI_SQUARE: f64 = 150.0;
+const CONFLICT_CHI_SQUARE: f64 = 60.0;
 
 /// The newest radar data of a track.
 #[derive(Clone, Copy, Debug)]
