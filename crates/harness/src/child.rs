@@ -66,6 +66,11 @@ pub fn run_child(spec_json: &str) -> anyhow::Result<()> {
     // SIGKILL also ends a paused process. The check covers a death before this call.
     prctl::set_pdeathsig(Signal::SIGKILL)?;
     ensure!(getppid().as_raw() as u32 == spec.launcher_pid, "the launcher has exited");
+    // Otherwise `ps` shows the `exe` of `/proc/self/exe`.
+    prctl::set_name(match spec.task {
+        Task::Generator => c"trackmesh-feed",
+        Task::Node { .. } => c"trackmesh-node",
+    })?;
     let plan = Plan::read(&spec.run_directory)?;
     match spec.task {
         Task::Generator => {

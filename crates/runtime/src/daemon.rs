@@ -187,6 +187,7 @@ impl<P: Platform> EventLoop<P> {
                 self.reload_keys();
             }
             let now = self.read_clocks();
+            self.status_log.log_stall(now, now.monotonic - wake_time);
             self.status_log.log_changes(now, &self.node);
             self.platform.inspect_node(now, &self.node)?;
         }

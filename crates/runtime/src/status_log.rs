@@ -5,6 +5,10 @@ use std::time::Duration;
 use trackmesh_node::Node;
 use trackmesh_types::{Instant, Now, ReplicaState, Scope};
 
+use crate::log_limit::LogLimit;
+
+/// For this long the node acknowledges no frame, which its neighbours take for a broken link.
+const STALL_DURATION: Duration = Duration::from_millis(100);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Checks start this far into a cycle, when its tracks have left.
 const IDLE_PHASE_US: i64 = 500_000;
@@ -22,9 +26,20 @@ struct State {
 pub struct StatusLog {
     next_check_time: Instant,
     state: State,
+    stall_limit: LogLimit,
 }
 
 impl StatusLog {
+    /// `duration` is how long one iteration of the event loop took.
+    pub fn log_stall(&mut self, now: Now, duration: Duration) {
+        if duration > STALL_DURATION
+            && let Some(stall_count) = self.stall_limit.admit_message(now.monotonic)
+        {
+            let duration_ms = duration.as_millis() as u64;
+            tracing::warn!(duration_ms, stall_count, "the event loop stalled");
+        }
+    }
+
     pub fn log_changes(&mut self, now: Now, node: &Node) {
         let phase_us = now.wall.0 - now.wall.to_cycle().start_time().0;
         if now.monotonic < self.next_check_time || phase_us < IDLE_PHASE_US {
