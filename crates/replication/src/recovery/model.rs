@@ -1,1 +1,369 @@
-//! Model check.
+//! An exhaustive check of incarnations and recovery on three replicas, one of which loses disks.
+//!
+//! Recovery is the real `Round` and `Proposal`. Raft is abstract: a replica reads the state of the
+//! sender in place of a message, and the sender acts on the answer in a separate, arbitrarily late
+//! step. So votes, acknowledgements and promises outlive the incarnations that gave them.
+
+use stateright::{Checker, Model, Property};
+
+use super::*;
+
+const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
+/// The replica whose disk can roll back. It also wins ties for the best log.
+const FAULTY_INDEX: usize = 0;
+
+/// The number of each replica's incarnation.
+type Voters = [u8; 3];
+
+/// The incoming and the outgoing voters. They are equal outside a change.
+type Configuration = [Voters; 2];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct ModelEntry {
+    term: u8,
+    /// Tells apart the entries of two leaders with one term.
+    author: (u8, u8),
+    configuration: Option<Configuration>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Disk {
+    term: u8,
+    log: Vec<ModelEntry>,
+    committed_count: u8,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+enum Role {
+    #[default]
+    Follower,
+    /// The incarnations that have voted.
+    Candidate([Option<u8>; 3]),
+    /// The incarnation and the log length of each acknowledgement, and the voters of a recovery.
+    Leader([Option<(u8, u8)>; 3], Option<Voters>),
+    Coordinator(Round),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Node {
+    incarnation: u8,
+    disk: Disk,
+    has_voted: bool,
+    role: Role,
+}
+
+impl Node {
+    /// As in the Raft library, a change takes effect when it is committed.
+    fn get_configuration(&self) -> Configuration {
+        if let Role::Leader(_, Some(voters)) = self.role {
+            return [voters; 2];
+        }
+        let committed = &self.disk.log[..self.disk.committed_count.into()];
+        committed.iter().rev().find_map(|entry| entry.configuration).unwrap_or_default()
+    }
+
+    fn has_quorum(&self, has_answered: impl Fn(usize, u8) -> bool) -> bool {
+        let count_answers = |voters: Voters| (0..3).filter(|&i| has_answered(i, voters[i])).count();
+        self.get_configuration().into_iter().all(|voters| count_answers(voters) >= 2)
+    }
+
+    fn get_standing(&self, index: usize) -> Standing {
+        let last_term = self.disk.log.last().map_or(0, |entry| entry.term);
+        Standing {
+            incarnation: Incarnation((index as u64) << 48 | u64::from(self.incarnation)),
+            term: self.disk.term.into(),
+            position: LogPosition { term: last_term.into(), index: self.disk.log.len() as u64 },
+            is_voter: self
+                .get_configuration()
+                .iter()
+                .any(|voters| voters[index] == self.incarnation),
+            // Safety must not rest on timers, so every lease may have expired.
+            knows_leader: false,
+            can_write: true,
+            is_blank: false,
+        }
+    }
+
+    fn enter_term(&mut self, term: u8) {
+        (self.disk.term, self.has_voted, self.role) = (term, false, Role::Follower);
+    }
+
+    fn append_entry(&mut self, index: usize, configuration: Option<Configuration>) {
+        let (term, author) = (self.disk.term, (index as u8, self.incarnation));
+        self.disk.log.push(ModelEntry { term, author, configuration });
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct State {
+    nodes: [Node; 3],
+    old_disk: Disk,
+    restart_count: u8,
+    /// The longest log that any leader has committed.
+    saved: Vec<ModelEntry>,
+    has_conflict: bool,
+}
+
+/// The first index is the replica that acts, and the second is its sender or subject.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    Campaign(usize),
+    Vote(usize, usize),
+    Win(usize),
+    Replicate(usize, usize),
+    Commit(usize),
+    ChangeVoters(usize),
+    Propose(usize),
+    Promise(usize, usize),
+    CompleteRound(usize),
+    Restart(usize),
+    CopyDisk,
+    RestartWithOldDisk,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Rule {
+    Implemented,
+    /// Plain Raft: a restarted replica keeps its vote.
+    KeepIncarnation,
+    /// A majority of the replicas compare logs.
+    CompareMajority,
+}
+
+struct RecoveryModel {
+    rule: Rule,
+    max_term: u8,
+    max_restart_count: u8,
+    max_log_length: usize,
+}
+
+impl RecoveryModel {
+    /// Returns `None` if `action` is not enabled.
+    fn apply_action(&self, state: &mut State, action: Action) -> Option<()> {
+        match action {
+            Action::Campaign(index) => start_campaign(&mut state.nodes[index], index),
+            Action::Vote(voter, candidate) => cast_vote(&mut state.nodes, voter, candidate),
+            Action::Win(index) => win_election(&mut state.nodes[index], index),
+            Action::Replicate(follower, leader) => {
+                replicate_log(&mut state.nodes, follower, leader)
+            }
+            Action::Commit(index) => commit_entries(state, index),
+            Action::ChangeVoters(index) => change_voters(&mut state.nodes[index], index),
+            Action::Propose(index) => self.propose_round(&mut state.nodes, index),
+            Action::Promise(index, coordinator) => {
+                make_promise(&mut state.nodes, index, coordinator)
+            }
+            Action::CompleteRound(index) => complete_round(&mut state.nodes[index], index),
+            Action::Restart(index) => {
+                self.restart_node(state, index, state.nodes[index].disk.clone())
+            }
+            Action::CopyDisk => {
+                state.old_disk = state.nodes[FAULTY_INDEX].disk.clone();
+                (state.restart_count < self.max_restart_count).then_some(())
+            }
+            // The old disk is empty until the first copy.
+            Action::RestartWithOldDisk => {
+                self.restart_node(state, FAULTY_INDEX, state.old_disk.clone())
+            }
+        }
+    }
+
+    fn restart_node(&self, state: &mut State, index: usize, disk: Disk) -> Option<()> {
+        let node = &mut state.nodes[index];
+        if self.rule == Rule::KeepIncarnation {
+            node.has_voted &= disk == node.disk;
+        } else {
+            (node.incarnation, node.has_voted) = (node.incarnation + 1, false);
+        }
+        (node.disk, node.role) = (disk, Role::Follower);
+        state.restart_count += 1;
+        if state.restart_count == self.max_restart_count {
+            state.old_disk = Disk::default();
+        }
+        Some(())
+    }
+
+    fn propose_round(&self, nodes: &mut [Node; 3], index: usize) -> Option<()> {
+        let member_count = if self.rule == Rule::CompareMajority { 2 } else { 3 };
+        let standings: Vec<Standing> = (0..3).map(|i| nodes[i].get_standing(i)).collect();
+        let members = &NODES[..member_count];
+        let round =
+            Round::plan(RecoveryMode::Unanimous, members, &standings[index], &standings).ok()?;
+        matches!(nodes[index].role, Role::Follower).then_some(())?;
+        (round.proposal.round.term <= self.max_term.into()).then_some(())?;
+        nodes[index].role = Role::Coordinator(round);
+        Some(())
+    }
+}
+
+fn start_campaign(node: &mut Node, index: usize) -> Option<()> {
+    node.get_standing(index).is_voter.then_some(())?;
+    node.enter_term(node.disk.term + 1);
+    let votes = std::array::from_fn(|voter| (voter == index).then_some(node.incarnation));
+    (node.has_voted, node.role) = (true, Role::Candidate(votes));
+    Some(())
+}
+
+fn cast_vote(nodes: &mut [Node; 3], voter_index: usize, candidate_index: usize) -> Option<()> {
+    let [voter, candidate] = nodes.get_disjoint_mut([voter_index, candidate_index]).ok()?;
+    let (own, other) = (voter.get_standing(voter_index), candidate.get_standing(candidate_index));
+    let configuration = candidate.get_configuration();
+    let is_addressed = configuration.iter().any(|voters| voters[voter_index] == voter.incarnation);
+    let Role::Candidate(votes) = &mut candidate.role else { return None };
+    let is_free = own.term < other.term || (own.term == other.term && !voter.has_voted);
+    (is_addressed && is_free && own.position <= other.position).then_some(())?;
+    voter.enter_term(candidate.disk.term);
+    (voter.has_voted, votes[voter_index]) = (true, Some(voter.incarnation));
+    Some(())
+}
+
+fn win_election(node: &mut Node, index: usize) -> Option<()> {
+    let Role::Candidate(votes) = node.role else { return None };
+    node.has_quorum(|voter, incarnation| votes[voter] == Some(incarnation)).then_some(())?;
+    node.role = Role::Leader([None; 3], None);
+    node.append_entry(index, None);
+    Some(())
+}
+
+fn replicate_log(nodes: &mut [Node; 3], follower_index: usize, leader_index: usize) -> Option<()> {
+    let [follower, leader] = nodes.get_disjoint_mut([follower_index, leader_index]).ok()?;
+    let Role::Leader(acknowledgements, _) = &mut leader.role else { return None };
+    (follower.disk.term <= leader.disk.term).then_some(())?;
+    acknowledgements[follower_index] = Some((follower.incarnation, leader.disk.log.len() as u8));
+    (follower.disk, follower.has_voted, follower.role) =
+        (leader.disk.clone(), true, Role::Follower);
+    Some(())
+}
+
+fn commit_entries(state: &mut State, index: usize) -> Option<()> {
+    let node = &mut state.nodes[index];
+    let Role::Leader(mut acknowledgements, _) = node.role else { return None };
+    let length = node.disk.log.len() as u8;
+    acknowledgements[index] = Some((node.incarnation, length));
+    let is_stored =
+        |voter: usize, incarnation| acknowledgements[voter] == Some((incarnation, length));
+    (node.disk.committed_count < length && node.has_quorum(is_stored)).then_some(())?;
+    acknowledgements[index] = None;
+    (node.disk.committed_count, node.role) = (length, Role::Leader(acknowledgements, None));
+    state.has_conflict |= node.disk.log.iter().zip(&state.saved).any(|(own, saved)| own != saved);
+    if node.disk.log.len() > state.saved.len() {
+        state.saved.clone_from(&node.disk.log);
+    }
+    Some(())
+}
+
+/// Enters a joint configuration with the incarnations that have caught up, or leaves it.
+fn change_voters(node: &mut Node, index: usize) -> Option<()> {
+    let Role::Leader(acknowledgements, _) = node.role else { return None };
+    let [voters, outgoing] = node.get_configuration();
+    let running = std::array::from_fn(|i| acknowledgements[i].map_or(voters[i], |(id, _)| id));
+    let next = if voters == outgoing { [running, voters] } else { [voters; 2] };
+    let is_settled = usize::from(node.disk.committed_count) == node.disk.log.len();
+    (is_settled && next != [voters, outgoing]).then(|| node.append_entry(index, Some(next)))
+}
+
+fn accept_proposal(node: &mut Node, proposal: &Proposal) {
+    node.incarnation += 1;
+    node.enter_term(proposal.round.term as u8);
+}
+
+fn make_promise(nodes: &mut [Node; 3], index: usize, coordinator_index: usize) -> Option<()> {
+    let [node, coordinator] = nodes.get_disjoint_mut([index, coordinator_index]).ok()?;
+    let Role::Coordinator(round) = &mut coordinator.role else { return None };
+    round.proposal.is_acceptable_to(&node.get_standing(index)).then_some(())?;
+    accept_proposal(node, &round.proposal);
+    round.record_promise(node.get_standing(index));
+    Some(())
+}
+
+fn complete_round(node: &mut Node, index: usize) -> Option<()> {
+    let Role::Coordinator(round) = node.role.clone() else { return None };
+    round.is_complete(&node.get_standing(index)).then_some(())?;
+    accept_proposal(node, &round.proposal);
+    let membership = round.create_membership(node.get_standing(index).incarnation);
+    let voters = std::array::from_fn(|i| membership.voters.get(i).map_or(u8::MAX, |id| id.0 as u8));
+    (node.has_voted, node.role) = (true, Role::Leader([None; 3], Some(voters)));
+    node.append_entry(index, Some([voters; 2]));
+    Some(())
+}
+
+impl Model for RecoveryModel {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::default()]
+    }
+
+    fn actions(&self, _: &State, actions: &mut Vec<Action>) {
+        use Action::*;
+        actions.extend([CopyDisk, RestartWithOldDisk]);
+        for index in 0..3 {
+            let own_actions =
+                [Campaign, Win, Commit, ChangeVoters, Propose, CompleteRound, Restart];
+            actions.extend(own_actions.map(|create_action| create_action(index)));
+            for other in (0..3).filter(|&other| other != index) {
+                actions.extend([
+                    Vote(index, other),
+                    Replicate(index, other),
+                    Promise(index, other),
+                ]);
+            }
+        }
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut next = state.clone();
+        self.apply_action(&mut next, action).map(|()| next)
+    }
+
+    fn within_boundary(&self, state: &State) -> bool {
+        let is_bounded = |node: &Node| {
+            node.disk.term <= self.max_term && node.disk.log.len() <= self.max_log_length
+        };
+        state.restart_count <= self.max_restart_count && state.nodes.iter().all(is_bounded)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        fn has_saved(state: &State, predicate: impl Fn(&[ModelEntry]) -> bool) -> bool {
+            state.restart_count > 0 && predicate(&state.saved)
+        }
+        vec![
+            Property::always("no saved entry is replaced", |_, state: &State| !state.has_conflict),
+            Property::sometimes("a recovery keeps a saved entry", |_, state| {
+                has_saved(state, |log| log.len() > 1 && log[1].author.1 > 0 && log[0].author.1 == 0)
+            }),
+            Property::sometimes("a new incarnation joins by joint consensus", |_, state| {
+                has_saved(state, |log| {
+                    log.iter().filter_map(|e| e.configuration).any(|[a, b]| a != b)
+                })
+            }),
+        ]
+    }
+}
+
+fn check_model(rule: Rule, max_term: u8, max_restart_count: u8) -> impl Checker<RecoveryModel> {
+    let model = RecoveryModel { rule, max_term, max_restart_count, max_log_length: 4 };
+    let finish_when = stateright::HasDiscoveries::AnyFailures;
+    let checker = model.checker().finish_when(finish_when).threads(4).spawn_dfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker
+}
+
+#[test]
+fn no_saved_entry_is_replaced() {
+    check_model(Rule::Implemented, 2, 2).assert_properties();
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn no_saved_entry_is_replaced_in_three_terms() {
+    check_model(Rule::Implemented, 3, 2).assert_properties();
+}
+
+#[test]
+fn weaker_rules_replace_a_saved_entry() {
+    for rule in [Rule::KeepIncarnation, Rule::CompareMajority] {
+        check_model(rule, 2, 1).assert_any_discovery("no saved entry is replaced");
+    }
+}
