@@ -20,8 +20,9 @@ struct Arguments {
     #[command(subcommand)]
     command: Command,
     /// The least severe log messages to print: error, warn, info, debug or trace
-    #[arg(long, global = true, default_value = "info", help_heading = "Logging")]
-    log_level: LevelFilter,
+    /// [default: info, and error in a simulation]
+    #[arg(long, global = true, help_heading = "Logging")]
+    log_level: Option<LevelFilter>,
     /// Other levels for some modules, such as trackmesh_mesh=debug,trackmesh_node::sink=trace
     #[arg(long, global = true, value_name = "MODULE=LEVEL,...", help_heading = "Logging")]
     log_filter: Option<Targets>,
@@ -38,7 +39,11 @@ enum LogFormat {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let filter = arguments.log_filter.unwrap_or_default().with_default(arguments.log_level);
+    let level = arguments.log_level.unwrap_or(match arguments.command {
+        Command::Simulate(_) | Command::Search(_) => LevelFilter::ERROR,
+        _ => LevelFilter::INFO,
+    });
+    let filter = arguments.log_filter.unwrap_or_default().with_default(level);
     let log = tracing_subscriber::fmt()
         .with_writer(std::io::stderr)
         .with_max_level(LevelFilter::TRACE)

@@ -31,6 +31,8 @@ use crate::{
 const MAX_BACKLOG_INPUTS: usize = 4096;
 /// A node that asks this often in a row for a timeout that has passed would never sleep.
 const MAX_EXPIRED_DEADLINES: u32 = 10_000;
+/// The debug log names the events that take this long in real time.
+const SLOW_EVENT_DURATION: Duration = Duration::from_millis(20);
 /// The monotonic clock of a node at its start.
 const INITIAL_UPTIME: Duration = Duration::from_secs(1);
 
@@ -135,14 +137,20 @@ impl Host {
             && now < end
         {
             // The span has the highest level, so that it labels the events of every filter.
-            let _span = (LevelFilter::current() >= Level::DEBUG).then(|| {
+            let debug_scope = (LevelFilter::current() >= Level::DEBUG).then(|| {
                 let time_s = now.0 as f64 / 1e6;
-                tracing::error_span!("node", id = self.spec.id.0, time_s).entered()
+                let span = tracing::error_span!("node", id = self.spec.id.0, time_s).entered();
+                (span, std::time::Instant::now())
             });
             if catch_unwind(AssertUnwindSafe(|| self.handle_next_event(now, environment))).is_err()
             {
                 tracing::error!(node = self.spec.id.0, time_us = now.0, "the node panicked");
                 self.kill_node(now, environment, true);
+            }
+            if let Some((_span, start)) = debug_scope
+                && start.elapsed() >= SLOW_EVENT_DURATION
+            {
+                tracing::debug!(elapsed = ?start.elapsed(), "an event took long to compute");
             }
         }
     }
