@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use trackmesh_cluster::{self as cluster, Clusterer, Network};
-use trackmesh_mesh::{
-    Advertisement, AdvertisementScope, Destination, Disc, MAX_ADVERTISEMENT_BYTES, Mesh, Priority,
-};
+use trackmesh_mesh::{Advertisement, AdvertisementScope, Destination, Disc, Mesh, Priority};
 use trackmesh_types::{
     BoundingBox, ClusteringPolicy, Cycle, Ecef, GeoPoint, HeadStatus, Instant, NetworkTotals,
     NodeId, Now,
@@ -58,7 +56,7 @@ impl Clustering {
         self.clusterer.assign_heads(now.monotonic, network, cycle, radar, positions)
     }
 
-    pub fn record_load(&mut self, _cycle: Cycle, positions: &[Ecef], velocities: &[[f32; 2]]) {
+    pub fn record_load(&mut self, positions: &[Ecef], velocities: &[[f32; 2]]) {
         self.clusterer.record_load(positions, velocities);
     }
 
@@ -92,7 +90,7 @@ impl Network for MeshNetwork<'_> {
                 id: neighbour.id,
                 position: neighbour.position,
                 quality: neighbour.quality,
-                age: Duration::ZERO,
+                age: neighbour.age,
                 payload: neighbour.payload,
             })
             .collect()
@@ -111,7 +109,7 @@ impl Network for MeshNetwork<'_> {
     }
 
     fn get_max_advertisement_bytes(&self) -> usize {
-        MAX_ADVERTISEMENT_BYTES
+        self.mesh.max_advertisement_bytes()
     }
 
     fn get_sink_hop_count(&self) -> Option<u8> {

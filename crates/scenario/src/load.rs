@@ -27,7 +27,14 @@ pub const SHIPPED_SCENARIOS: &[(&str, &str)] = embed_scenarios!(
     "narrowband",
     "scale",
     "failures",
-    "blackout"
+    "blackout",
+    "tiny",
+    "clumped",
+    "thin",
+    "split",
+    "one-way",
+    "travelling-crowd",
+    "sudden-crowd"
 );
 
 const SAVED_FILE_NAME: &str = "scenario.toml";

@@ -1,5 +1,6 @@
 //! One module for each subcommand. Each has an `Arguments` type and a `run` function.
 
+mod compare;
 mod connection;
 mod export;
 mod keygen;
@@ -34,6 +35,8 @@ pub enum Command {
     Simulate(simulate::Arguments),
     /// Simulate random scenarios with overlapping faults; exits 1 if a promise broke
     Search(search::Arguments),
+    /// Run a scenario under each clustering policy, and print and plot them side by side
+    Compare(compare::Arguments),
     /// Check a recorded run against the promises; exits 1 if one broke
     Verify(verify::Arguments),
     /// Write the ground truth of a recorded run as CSV
@@ -67,6 +70,7 @@ impl Command {
             Self::Status(arguments) => status::run(arguments),
             Self::Export(arguments) => export::run(arguments),
             Self::Simulate(arguments) => simulate::run(arguments),
+            Self::Compare(arguments) => compare::run(arguments),
             Self::Search(arguments) => search::run(arguments),
             Self::Verify(arguments) => verify::run(arguments),
             Self::Truth(arguments) => truth::run(arguments),

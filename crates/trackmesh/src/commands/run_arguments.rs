@@ -22,7 +22,7 @@ pub struct RunArguments {
     clustering: Option<ClusteringPolicy>,
 }
 
-fn parse_policy(text: &str) -> Result<ClusteringPolicy, serde::de::value::Error> {
+pub fn parse_policy(text: &str) -> Result<ClusteringPolicy, serde::de::value::Error> {
     ClusteringPolicy::deserialize(text.into_deserializer())
 }
 
