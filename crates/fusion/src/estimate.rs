@@ -2,6 +2,13 @@
 
 use trackmesh_types::{AxisMap, Covariance, Estimate, LocalPlane};
 
+/// Two estimates of one target exceed this chi-square with a probability of about 10⁻⁸. A narrower
+/// gate makes doubles, and within the gate the assignment decides.
+pub(crate) const ASSOCIATION_GATE: f64 = 45.0;
+/// Two estimates beyond this chi-square are of two targets. The margin over `ASSOCIATION_GATE`
+/// keeps a source that has left a track from joining it again.
+pub(crate) const SEPARATION_GATE: f64 = 60.0;
+
 /// The standard deviation of a target's turn rate, about half of a standard-rate turn.
 const TURN_RATE_SIGMA_RAD_S: f64 = 0.025;
 /// The standard deviation of a target's acceleration in any direction, apart from turns.

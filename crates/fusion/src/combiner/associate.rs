@@ -6,11 +6,11 @@ use super::{
     batch::{Batch, Group, MemberIndex},
     information::compute_dilution,
 };
-use crate::{Candidate, CovarianceExt, Grid, compute_distance_squared, solve_assignment};
+use crate::{
+    Candidate, CovarianceExt, Grid, compute_distance_squared, estimate::ASSOCIATION_GATE,
+    solve_assignment,
+};
 
-/// Two estimates of one target exceed this chi-square with a probability of about 10⁻⁸. A narrower
-/// gate makes doubles, and within the gate the assignment decides.
-pub const ASSOCIATION_GATE: f64 = 45.0;
 /// The most groups that one track competes for. It bounds the time of an assignment.
 const MAX_CANDIDATE_COUNT: usize = 12;
 /// How many pairs of a track and a nearby group are collected before they are gated.

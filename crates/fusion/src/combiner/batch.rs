@@ -69,6 +69,9 @@ pub struct Group {
     pub sent_count: usize,
     /// Another group is close enough for their members to be confused.
     pub is_contested: bool,
+    /// The nearest neighbour that has at least twice as many members. Such a group is probably the
+    /// smaller part of a track whose other members are at another head.
+    pub dominant_neighbour: Option<u32>,
     /// The radars whose track with `label` has arrived but is now in another group.
     departed_radars: SmallVec<[u16; 4]>,
 }
@@ -81,6 +84,7 @@ impl Group {
             members: smallvec![index],
             sent_count: 0,
             is_contested: false,
+            dominant_neighbour: None,
             departed_radars: SmallVec::new(),
         }
     }
@@ -118,6 +122,8 @@ pub struct Batch {
     pub origin: FixedPoint,
     pub radars: Vec<Radar>,
     pub groups: Vec<Group>,
+    /// The labelled members that fit no group, and go to the root alone.
+    pub outliers: Vec<MemberIndex>,
     pub has_unsent_tracks: bool,
     plane: LocalPlane,
     radar_indexes: FxHashMap<NodeId, u16>,
@@ -131,6 +137,7 @@ impl Batch {
             origin,
             radars: Vec::new(),
             groups: Vec::new(),
+            outliers: Vec::new(),
             has_unsent_tracks: false,
             plane: LocalPlane::new(origin.into()),
             radar_indexes: FxHashMap::default(),
@@ -209,7 +216,7 @@ impl Batch {
                 group.add_member(index, &member.estimate);
             } else {
                 group.departed_radars.push(index.radar);
-                radar.free_tracks.push(index.track);
+                self.outliers.push(index);
             }
             self.has_unsent_tracks = true;
         }

@@ -7,28 +7,21 @@
 mod associate;
 mod batch;
 mod information;
+mod output;
 mod repair;
 
 use std::collections::BTreeMap;
 
-use rustc_hash::FxHashMap;
-use trackmesh_types::{Claim, ClusterReport, ClusterTrack, Cycle, NodeId, RadarReport, TrackKey};
+use trackmesh_types::{ClusterReport, Cycle, RadarReport};
 
-use self::{
-    batch::{Batch, Group, MemberIndex},
-    repair::Evidence,
-};
+use self::{batch::Batch, output::ClaimHistory, repair::Evidence};
 use crate::{
     BiasStatistics,
     bias::{BiasAccumulator, are_statistics_due},
-    estimate::compute_residual,
 };
 
 /// The number of cycles that can be open at once.
 const MAX_OPEN_CYCLES: usize = 4;
-/// In a crowd, a new track that fits its group worse than this chi-square goes to the root alone:
-/// its own group may be at another head. A right member exceeds it with a probability of 10⁻³.
-const CONTESTED_GATE: f64 = 20.0;
 /// The weight in the bias statistics of a group whose members may belong to a neighbour. Such
 /// groups confirm whatever bias the radars have applied.
 const CONTESTED_WEIGHT: f64 = 0.05;
@@ -40,8 +33,7 @@ const MEMORY_CYCLES: u64 = 4;
 pub struct Combiner {
     batches: BTreeMap<Cycle, Batch>,
     evidence: Evidence,
-    /// When this head first claimed each unlabelled track for a labelled group.
-    claim_cycles: FxHashMap<(NodeId, TrackKey), Cycle>,
+    claim_history: ClaimHistory,
 }
 
 impl Combiner {
@@ -71,21 +63,8 @@ impl Combiner {
         repair::repair_neighbours(batch, &mut self.evidence, cycle);
 
         self.evidence.remove_older_than(cycle - MEMORY_CYCLES);
-        self.claim_cycles.retain(|_, first_cycle| *first_cycle + MEMORY_CYCLES >= cycle);
-        let mut writer = ReportWriter {
-            batch,
-            claim_cycles: &mut self.claim_cycles,
-            report: ClusterReport {
-                cycle,
-                origin: batch.origin,
-                tracks: Vec::with_capacity(batch.groups.len()),
-            },
-        };
-        batch.groups.iter().for_each(|group| writer.write_group(group));
-        let report = writer.report;
-        for group in &mut batch.groups {
-            group.sent_count = group.members.len();
-        }
+        self.claim_history.remove_older_than(cycle - MEMORY_CYCLES);
+        let report = output::write_report(batch, &mut self.claim_history, cycle);
         (!report.tracks.is_empty()).then_some(report)
     }
 
@@ -112,63 +91,5 @@ impl Combiner {
             return Vec::new();
         }
         accumulators.iter().filter_map(BiasAccumulator::to_statistics).collect()
-    }
-}
-
-struct ReportWriter<'a> {
-    batch: &'a Batch,
-    claim_cycles: &'a mut FxHashMap<(NodeId, TrackKey), Cycle>,
-    report: ClusterReport,
-}
-
-impl ReportWriter<'_> {
-    fn write_group(&mut self, group: &Group) {
-        let batch = self.batch;
-        let mut members = batch::MemberList::new();
-        for &index in group.get_unsent_members() {
-            if self.is_doubtful(group, index) {
-                self.report.tracks.push(ClusterTrack {
-                    label: None,
-                    estimate: batch.get_member(index).estimate,
-                    claims: vec![batch.build_claim(index)],
-                });
-            } else {
-                members.push(index);
-            }
-        }
-        let own_key = group.label.map(TrackKey::Labelled);
-        let mut claims: Vec<Claim> =
-            Vec::with_capacity(if own_key.is_none() { members.len() } else { 0 });
-        claims.extend(
-            members
-                .iter()
-                .map(|&index| batch.build_claim(index))
-                .filter(|claim| Some(claim.key) != own_key),
-        );
-        if members.is_empty() || (group.sent_count > 0 && claims.is_empty()) {
-            return;
-        }
-        let is_whole = members.len() == group.members.len();
-        let estimate = if is_whole { group.estimate } else { batch.fuse_members(&members) };
-        self.report.tracks.push(ClusterTrack { label: group.label, estimate, claims });
-    }
-
-    /// Returns whether the root should associate an unlabelled member itself: it fits a contested
-    /// group poorly, or the root has already refused to bind it as this head proposed.
-    fn is_doubtful(&mut self, group: &Group, index: MemberIndex) -> bool {
-        if group.label.is_none() {
-            return false;
-        }
-        let member = self.batch.get_member(index);
-        if matches!(member.key, TrackKey::Labelled(_)) {
-            return false;
-        }
-        let reporter = self.batch.radars[usize::from(index.radar)].reporter;
-        let first_cycle =
-            *self.claim_cycles.entry((reporter.radar, member.key)).or_insert(self.report.cycle);
-        let was_refused = first_cycle < self.report.cycle && first_cycle <= reporter.label_version;
-        was_refused
-            || (group.is_contested
-                && compute_residual(&member.estimate, &group.estimate) > CONTESTED_GATE)
     }
 }

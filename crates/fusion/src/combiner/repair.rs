@@ -6,19 +6,15 @@ use rustc_hash::FxHashMap;
 use trackmesh_types::{Cycle, Estimate, NodeId, TrackId, TrackKey};
 
 use super::{
-    associate::ASSOCIATION_GATE,
     batch::{Batch, Group, MemberIndex},
     information::Information,
 };
 use crate::{
     compute_distance_squared,
-    estimate::compute_residual,
+    estimate::{ASSOCIATION_GATE, SEPARATION_GATE, compute_residual},
     neighbours::{NeighbourPair, find_neighbours, to_member_scale},
 };
 
-/// A member whose residual exceeds this leaves its group. The margin over `ASSOCIATION_GATE` keeps
-/// it from joining again in the next cycle.
-const EVICTION_GATE: f64 = 60.0;
 /// Two groups are neighbours within this distance, measured with the errors of single members.
 const NEIGHBOUR_GATE: f64 = 30.0;
 /// What the first exchange of labelled members between two groups must gain. Noise gains this
@@ -51,14 +47,14 @@ impl Evidence {
     }
 }
 
-/// Frees the members that are far from the rest of their group, worst first.
+/// Removes the members that are far from the rest of their group, worst first.
 pub fn evict_outliers(batch: &mut Batch) {
     for group_index in 0..batch.groups.len() {
         while let Some(index) = find_outlier(batch, &batch.groups[group_index]) {
             let key = batch.get_member(index).key;
             batch.groups[group_index].remove_member(index, key);
             batch.update_estimate(group_index);
-            batch.radars[usize::from(index.radar)].free_tracks.push(index.track);
+            batch.outliers.push(index);
         }
     }
 }
@@ -71,7 +67,7 @@ fn find_outlier(batch: &Batch, group: &Group) -> Option<MemberIndex> {
         (compute_residual(&batch.get_member(index).estimate, &group.estimate), index)
     });
     let (_, index) = residuals
-        .filter(|(residual, _)| *residual > EVICTION_GATE)
+        .filter(|(residual, _)| *residual > SEPARATION_GATE)
         .max_by(|a, b| a.0.total_cmp(&b.0))?;
     Some(index)
 }
@@ -82,7 +78,9 @@ pub fn repair_neighbours(batch: &mut Batch, evidence: &mut Evidence, cycle: Cycl
     let estimates: Vec<Estimate> = (batch.groups.iter())
         .map(|group| to_member_scale(&group.estimate, group.members.len()))
         .collect();
-    for NeighbourPair { indexes: mut pair, .. } in find_neighbours(&estimates, NEIGHBOUR_GATE) {
+    let mut neighbours = find_neighbours(&estimates, NEIGHBOUR_GATE);
+    neighbours.sort_by(|a, b| a.distance.total_cmp(&b.distance));
+    for NeighbourPair { indexes: mut pair, .. } in neighbours {
         pair.sort_by_key(|&index| batch.groups[index].label);
         pair.iter().for_each(|&index| batch.groups[index].is_contested = true);
         let groups = pair.map(|index| &batch.groups[index]);
@@ -95,7 +93,9 @@ pub fn repair_neighbours(batch: &mut Batch, evidence: &mut Evidence, cycle: Cycl
             merge_unlabelled_group(batch, pair);
             continue;
         }
-        let mut search = PairSearch::new(batch, groups, &mut slots);
+        let is_minor =
+            [0, 1].map(|side| 2 * groups[side].members.len() <= groups[1 - side].members.len());
+        let mut search = PairSearch::new(batch, groups, is_minor, &mut slots);
         search.weigh_evidence(batch, evidence, cycle);
         let exchange_count = search.order_exchanges();
         for slot in &slots[..exchange_count] {
@@ -103,6 +103,9 @@ pub fn repair_neighbours(batch: &mut Batch, evidence: &mut Evidence, cycle: Cycl
         }
         if exchange_count > 0 {
             pair.into_iter().for_each(|index| batch.update_estimate(index));
+        }
+        if let Some(side) = is_minor.iter().position(|&is_minor| is_minor) {
+            batch.groups[pair[side]].dominant_neighbour.get_or_insert(pair[1 - side] as u32);
         }
     }
 }
@@ -159,7 +162,12 @@ struct PairSearch<'a> {
 }
 
 impl<'a> PairSearch<'a> {
-    fn new(batch: &Batch, groups: [&Group; 2], slots: &'a mut Vec<Slot>) -> Self {
+    fn new(
+        batch: &Batch,
+        groups: [&Group; 2],
+        is_minor: [bool; 2],
+        slots: &'a mut Vec<Slot>,
+    ) -> Self {
         let [first, second] = groups;
         let first_members = first
             .get_unsent_members()
@@ -172,7 +180,11 @@ impl<'a> PairSearch<'a> {
             .filter(|index| first.find_member(index.radar).is_none())
             .map(|&index| [None, Some(index)]);
         slots.clear();
-        slots.extend(first_members.chain(second_members).map(|indexes| {
+        // A vacancy in a minor group says nothing: that radar's member may be at another head.
+        let is_allowed = |indexes: &[Option<MemberIndex>; 2]| {
+            (0..2).all(|side| indexes[side].is_some() || !is_minor[side])
+        };
+        slots.extend(first_members.chain(second_members).filter(is_allowed).map(|indexes| {
             let members = indexes.map(|index| index.map(|index| batch.get_member(index)));
             let [leaving, joining] = members.map(|member| {
                 member.map_or_else(Information::default, |m| Information::new(&m.estimate))

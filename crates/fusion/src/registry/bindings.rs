@@ -124,6 +124,14 @@ impl Registry {
         }
     }
 
+    /// Lets the radar use the label of `source` again, if it was withheld.
+    pub(super) fn release_label(&mut self, source: Source) {
+        let open_cycle = self.open_cycle;
+        if let Some(binding) = self.find_binding_mut(source).filter(|binding| binding.is_withheld) {
+            (binding.is_withheld, binding.changed) = (false, open_cycle);
+        }
+    }
+
     /// Makes the radars send the sources of the track `id` without their label.
     pub(super) fn withhold_label(&mut self, id: TrackId) {
         let open_cycle = self.open_cycle;

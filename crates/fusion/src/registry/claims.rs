@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, mem};
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use trackmesh_types::{Cycle, Estimate, Source, TrackId, TrackOrigin};
+use trackmesh_types::{Cycle, Estimate, Source, TrackId};
 
 use super::{Registry, track::TrackData};
 use crate::CovarianceExt;
@@ -24,21 +24,19 @@ pub struct PendingClaim {
 #[derive(Debug)]
 pub struct PendingTrack {
     pub data: TrackData,
-    pub origin: Option<TrackOrigin>,
-    /// Each source with the track to which it was bound.
-    pub members: Vec<(Source, Option<TrackId>)>,
+    pub sources: Vec<Source>,
 }
 
 impl Registry {
     /// Applies the claims and new tracks that heads have sent since the last picture.
     pub(super) fn apply_pending_claims(&mut self) {
         let mut claims = mem::take(&mut self.pending_claims);
-        for PendingTrack { data, origin, members } in mem::take(&mut self.pending_tracks) {
-            let to = self.create_track(data.cycle, origin);
+        for PendingTrack { data, sources } in mem::take(&mut self.pending_tracks) {
+            let to = self.create_track(data.cycle, None);
             self.tracks.entry(to).and_modify(|track| track.data = Some(data));
-            claims.extend(members.into_iter().map(|(source, from)| PendingClaim {
+            claims.extend(sources.into_iter().map(|source| PendingClaim {
                 source,
-                from,
+                from: None,
                 to,
                 cycle: data.cycle,
             }));
@@ -66,12 +64,7 @@ impl Registry {
             return None;
         }
         let to = self.resolve_label(claim.to)?;
-        let open_cycle = self.open_cycle;
-        if let Some(binding) =
-            self.find_binding_mut(claim.source).filter(|binding| binding.is_withheld)
-        {
-            (binding.is_withheld, binding.changed) = (false, open_cycle);
-        }
+        self.release_label(claim.source);
         (bound_id != Some(to)).then_some(PendingClaim { to, ..claim })
     }
 

@@ -8,11 +8,10 @@ use trackmesh_types::{Cycle, Estimate, Source, TrackId};
 use super::{Registry, surplus::NeighbourGraph, track::TrackState};
 use crate::{
     CovarianceExt, Grid, compute_distance_squared,
+    estimate::ASSOCIATION_GATE,
     neighbours::{find_neighbours, to_member_scale},
 };
 
-/// The chi-square of five degrees of freedom that is exceeded with a probability of 10⁻⁸.
-const MERGE_GATE: f64 = 46.0;
 /// The gate for a coasting track, whose covariance already allows for a manoeuvre.
 const REACQUISITION_GATE: f64 = 30.0;
 /// A track that is stale for longer than this merges only with a track that is new.
@@ -31,7 +30,19 @@ struct Probe<'a> {
     age_cycles: u64,
 }
 
-impl Probe<'_> {
+impl<'a> Probe<'a> {
+    /// Returns `None` for a track that cannot merge.
+    fn new(id: TrackId, track: &'a TrackState, cycle: Cycle) -> Option<Self> {
+        let data = track.data.as_ref().filter(|_| !track.sources.is_empty())?;
+        let age_cycles = cycle.cycles_since(data.cycle);
+        (age_cycles <= MAX_REACQUISITION_AGE_CYCLES).then(|| Self {
+            id,
+            track,
+            estimate: data.predict_to(cycle),
+            age_cycles,
+        })
+    }
+
     /// A coasting track merges only with a new one: its target may have gone, and any older track
     /// nearby was another target while both had data.
     fn is_coasting(&self) -> bool {
@@ -51,24 +62,33 @@ struct Pair {
 impl Registry {
     /// Merges the tracks that clients have not seen yet with each other and with older tracks.
     pub(super) fn merge_new_tracks(&mut self, cycle: Cycle) {
-        let probes = self.collect_probes(cycle);
-        let new_probes: Vec<&Probe> =
-            probes.iter().filter(|probe| !probe.track.is_published).collect();
-        let pairs = find_pairs_with(&new_probes, probes.iter(), cycle);
+        self.new_ids.retain(|id| self.tracks.get(id).is_some_and(|track| !track.is_published));
+        let find_probe = |&id: &TrackId| Probe::new(id, self.tracks.get(&id)?, cycle);
+        let probes: Vec<Probe> = self.new_ids.iter().filter_map(find_probe).collect();
+        let new_probes: Vec<&Probe> = probes.iter().collect();
+        let mut pairs = find_pairs_with(&new_probes, probes.iter(), cycle);
+        for probe in &probes {
+            let ids = self.index.find_nearby(&probe.estimate, ASSOCIATION_GATE);
+            let others = ids.iter().filter_map(find_probe);
+            pairs.extend(others.filter_map(|other| gate_pair(probe, &other, cycle)));
+        }
+        let coasting: Vec<Probe> = self.index.coasting_ids.iter().filter_map(find_probe).collect();
+        pairs.extend(find_pairs_with(&new_probes, coasting.iter(), cycle));
         self.merge_pairs(pairs);
     }
 
     /// Searches all tracks of the last picture.
     pub(super) fn merge_doubles(&mut self) {
         let cycle = self.open_cycle - 1;
-        let probes = self.collect_probes(cycle);
+        let probes: Vec<Probe> =
+            self.tracks.iter().filter_map(|(&id, track)| Probe::new(id, track, cycle)).collect();
         let (coasting, recent): (Vec<&Probe>, Vec<&Probe>) =
             probes.iter().partition(|probe| probe.is_coasting());
         let ids: Vec<TrackId> = recent.iter().map(|probe| probe.id).collect();
         let estimates: Vec<Estimate> = (recent.iter())
             .map(|probe| to_member_scale(&probe.estimate, probe.track.sources.len()))
             .collect();
-        let neighbours = find_neighbours(&estimates, MERGE_GATE);
+        let neighbours = find_neighbours(&estimates, ASSOCIATION_GATE);
         let mut pairs: Vec<Pair> = (neighbours.iter())
             .filter_map(|pair| gate_pair(recent[pair.indexes[0]], recent[pair.indexes[1]], cycle))
             .collect();
@@ -77,20 +97,6 @@ impl Registry {
         pairs.extend(find_pairs_with(&new_probes, coasting.into_iter(), cycle));
         self.merge_pairs(pairs);
         self.dissolve_surplus_tracks(&NeighbourGraph::new(&ids, &estimates, &neighbours), cycle);
-    }
-
-    fn collect_probes(&self, cycle: Cycle) -> Vec<Probe<'_>> {
-        let probes = self.tracks.iter().filter_map(|(&id, track)| {
-            let data = track.data.as_ref().filter(|_| !track.sources.is_empty())?;
-            let age_cycles = cycle.cycles_since(data.cycle);
-            (age_cycles <= MAX_REACQUISITION_AGE_CYCLES).then(|| Probe {
-                id,
-                track,
-                estimate: data.predict_to(cycle),
-                age_cycles,
-            })
-        });
-        probes.collect()
     }
 
     /// Merges the likeliest pairs first, and skips a pair that earlier merges have ruled out.
@@ -136,7 +142,7 @@ fn gate_pair(first: &Probe, second: &Probe, cycle: Cycle) -> Option<Pair> {
         chi_square += compute_speed_chi_square(&older.estimate, &newer.estimate);
     }
     let is_recent = older.age_cycles <= MAX_RECENT_AGE_CYCLES;
-    let gate = if is_recent { MERGE_GATE } else { REACQUISITION_GATE };
+    let gate = if is_recent { ASSOCIATION_GATE } else { REACQUISITION_GATE };
     if chi_square > gate || !can_be_one_target(first.track, second.track) {
         return None;
     }
@@ -170,7 +176,7 @@ fn find_pairs_with<'a>(
     let max_variance = indexed.iter().map(|probe| probe.compute_variance()).fold(0.0, f64::max);
     let mut pairs = Vec::new();
     for probe in others {
-        let radius_m = (MERGE_GATE * (probe.compute_variance() + max_variance)).sqrt();
+        let radius_m = (ASSOCIATION_GATE * (probe.compute_variance() + max_variance)).sqrt();
         grid.visit_within(probe.estimate.position_m, radius_m, |index| {
             let other = indexed[index];
             if other.id != probe.id {

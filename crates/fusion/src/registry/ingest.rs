@@ -1,12 +1,13 @@
 //! Takes in cluster reports: refreshes known tracks at once, and queues everything else.
 
-use trackmesh_types::{
-    Claim, ClusterReport, Cycle, LocalPlane, Source, TrackId, TrackKey, TrackOrigin,
-};
+use std::cmp::Reverse;
+
+use trackmesh_types::{Claim, ClusterReport, Cycle, LocalPlane, Source, TrackId, TrackKey};
 
 use super::{
     Registry,
     claims::{PendingClaim, PendingTrack},
+    referrals::Referral,
     track::{GeodeticState, TrackData},
 };
 use crate::PlaneTransform;
@@ -19,7 +20,6 @@ struct Member {
     bound_id: Option<TrackId>,
     /// The head knew `bound_id`, or the label was withheld, so the head's choice overrides it.
     may_move: bool,
-    is_labelled: bool,
 }
 
 impl Registry {
@@ -34,9 +34,12 @@ impl Registry {
                 .iter()
                 .filter_map(|claim| self.resolve_claim(claim, report.cycle))
                 .collect();
-            match track.label {
-                Some(label) => self.add_labelled_track(label, data, &members),
-                None => self.add_unlabelled_track(data, &members),
+            match (track.label, &track.claims[..]) {
+                (Some(label), _) => self.add_labelled_track(label, data, &members),
+                (None, &[Claim { key: TrackKey::Labelled(label), .. }]) => {
+                    self.queue_referral(label, data, &members);
+                }
+                (None, _) => self.add_unlabelled_track(data, &members),
             }
         }
     }
@@ -58,31 +61,27 @@ impl Registry {
                 let source = Source { radar, boot, number };
                 let binding = self.find_binding(source);
                 let may_move = binding.is_some_and(|binding| binding.is_withheld);
-                Some(Member {
-                    source,
-                    bound_id: binding.map(|binding| binding.id),
-                    may_move,
-                    is_labelled: false,
-                })
+                Some(Member { source, bound_id: binding.map(|binding| binding.id), may_move })
             }
             TrackKey::Labelled(label) => {
                 let id = self.resolve_label(label)?;
                 let source = self.tracks[&id].find_live_source(radar)?;
                 // A head repeats a swap until the radar has its new labels. Applying it twice would undo it.
                 let is_current = self.find_binding(source)?.changed <= claim.reporter.label_version;
-                is_current.then_some(Member {
-                    source,
-                    bound_id: Some(id),
-                    may_move: true,
-                    is_labelled: true,
-                })
+                is_current.then_some(Member { source, bound_id: Some(id), may_move: true })
             }
         }
     }
 
     fn add_labelled_track(&mut self, label: TrackId, data: TrackData, members: &[Member]) {
         let id = self.refresh_track(label, data).unwrap_or_else(|id| {
-            self.withhold_label(id);
+            // A labelled part does not name its sources. If no head refers the wrong ones, the
+            // radars send them all without the label, and the claims then name them.
+            let previous =
+                self.tracks.get_mut(&id).and_then(|t| t.conflict_cycle.replace(data.cycle));
+            if previous.is_some_and(|cycle| (1..=2).contains(&data.cycle.cycles_since(cycle))) {
+                self.withhold_label(id);
+            }
             id
         });
         self.queue_claims(id, data, members);
@@ -90,27 +89,37 @@ impl Registry {
 
     fn add_unlabelled_track(&mut self, data: TrackData, members: &[Member]) {
         // A source whose label has not reached its radar yet still identifies its track.
-        let known_ids = || {
-            members.iter().filter(|member| !member.is_labelled).filter_map(|member| member.bound_id)
-        };
+        let known_ids = || members.iter().filter_map(|member| member.bound_id);
         let count_votes = |id: TrackId| known_ids().filter(|&other| other == id).count();
-        let majority_id = known_ids().min_by_key(|&id| (std::cmp::Reverse(count_votes(id)), id));
-        let conflicting_id = match majority_id.map(|id| self.refresh_track(id, data)) {
-            Some(Ok(id)) => return self.queue_claims(id, data, members),
-            Some(Err(id)) => Some(id),
-            None => None,
+        let Some(id) = known_ids().min_by_key(|&id| (Reverse(count_votes(id)), id)) else {
+            if !members.is_empty() {
+                let sources = members.iter().map(|member| member.source).collect();
+                self.pending_tracks.push(PendingTrack { data, sources });
+                self.progress.new_count += 1;
+            }
+            return;
         };
-        let is_free = |member: &&Member| {
-            member.may_move || member.bound_id.is_none_or(|id| Some(id) == conflicting_id)
-        };
-        let members: Vec<_> =
-            members.iter().filter(is_free).map(|member| (member.source, member.bound_id)).collect();
-        if !members.is_empty() {
-            let origin =
-                members.iter().find_map(|&(_, bound_id)| bound_id).map(TrackOrigin::SplitFrom);
-            self.pending_tracks.push(PendingTrack { data, origin, members });
-            self.progress.new_count += 1;
+        let is_consistent = self.tracks[&id].is_consistent_with(&data);
+        if is_consistent {
+            // It cannot conflict.
+            let _ = self.refresh_track(id, data);
+            self.queue_claims(id, data, members);
+        } else {
+            self.queue_referral(id, data, members);
         }
+    }
+
+    /// Queues `data` as that of those `members` that are sources of the track of `label`.
+    fn queue_referral(&mut self, label: TrackId, data: TrackData, members: &[Member]) {
+        let Some(id) = self.resolve_label(label) else { return };
+        let Some(track) = self.tracks.get_mut(&id) else { return };
+        let own_members = members.iter().filter(|member| member.bound_id == Some(id));
+        let referral = Referral { id, data, sources: own_members.map(|m| m.source).collect() };
+        track.referred_count += referral.sources.len().max(1);
+        if data.cycle >= self.open_cycle && 2 * track.referred_count > track.sources.len() {
+            track.stop_waiting(&mut self.progress);
+        }
+        self.referrals.push(referral);
     }
 
     fn queue_claims(&mut self, id: TrackId, data: TrackData, members: &[Member]) {

@@ -6,9 +6,11 @@
 mod bindings;
 mod claims;
 mod doubles;
+mod index;
 mod ingest;
 mod picture;
 mod radars;
+mod referrals;
 mod surplus;
 mod track;
 
@@ -16,13 +18,15 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 use trackmesh_types::{
-    Cycle, EndReason, EndedTrack, GeoPoint, LocalPlane, NodeId, Picture, Scope, TrackId,
+    Cycle, EndReason, EndedTrack, GeoPoint, LocalPlane, NodeId, Picture, Scope, Source, TrackId,
     TrackOrigin,
 };
 
 use self::{
     claims::{PendingClaim, PendingTrack},
+    index::TrackIndex,
     radars::RadarState,
+    referrals::Referral,
     track::TrackState,
 };
 
@@ -60,6 +64,12 @@ pub struct Registry {
     ended: Vec<EndedTrack>,
     pending_claims: Vec<PendingClaim>,
     pending_tracks: Vec<PendingTrack>,
+    referrals: Vec<Referral>,
+    /// The cycle in which each source was last moved on its own estimate.
+    protected_sources: FxHashMap<Source, Cycle>,
+    /// Includes every track that is not published yet.
+    new_ids: Vec<TrackId>,
+    index: TrackIndex,
     progress: Progress,
 }
 
@@ -84,6 +94,10 @@ impl Registry {
             ended: Vec::new(),
             pending_claims: Vec::new(),
             pending_tracks: Vec::new(),
+            referrals: Vec::new(),
+            protected_sources: FxHashMap::default(),
+            new_ids: Vec::new(),
+            index: TrackIndex::default(),
             progress: Progress::default(),
         };
         if let Some(picture) = saved {
@@ -109,6 +123,7 @@ impl Registry {
     pub fn prepare_next_cycle(&mut self) {
         self.merge_doubles();
         self.remove_silent_radars();
+        self.update_index(self.open_cycle);
         let oldest_cycle = self.open_cycle - self.stale_limit_cycles;
         self.aliases.retain(|_, alias| alias.created >= oldest_cycle);
     }
@@ -135,6 +150,7 @@ impl Registry {
         }
         if self.scope != Scope::Global && !self.aliases.contains_key(&label) {
             self.tracks.insert(label, TrackState::new(cycle, None));
+            self.new_ids.push(label);
             return label;
         }
         if !label.is_partial() {
@@ -151,6 +167,7 @@ impl Registry {
         let id = self.next_track_id;
         self.next_track_id = TrackId(id.0 + 1);
         self.tracks.insert(id, TrackState::new(cycle, origin));
+        self.new_ids.push(id);
         id
     }
 

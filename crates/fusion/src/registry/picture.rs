@@ -26,6 +26,8 @@ impl Registry {
     pub fn build_picture(&mut self, cycle: Cycle) -> Picture {
         self.open_cycle = cycle;
         self.apply_pending_claims();
+        self.update_index(cycle);
+        self.resolve_referrals(cycle);
         self.merge_new_tracks(cycle);
         self.end_tracks(cycle);
         let mut tracks = Vec::with_capacity(self.tracks.len());
@@ -157,6 +159,7 @@ fn publish_track(
     track: &mut TrackState,
     cycle: Cycle,
 ) -> Option<Track> {
+    track.referred_count = 0;
     let data = track.data.as_ref().filter(|_| !track.sources.is_empty())?;
     let estimate = data.predict_to(cycle);
     let converted = track.geodetic.filter(|_| data.cycle == cycle);

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use trackmesh_types::{Cycle, Estimate, FixedPoint, LocalPlane, NodeId, Source, TrackOrigin};
 
 use super::Progress;
-use crate::{compute_distance_squared, fuse_estimates, predict_estimate};
-
-/// Two estimates of one track and cycle that lie further apart than this are of two targets.
-const CONFLICT_CHI_SQUARE: f64 = 60.0;
+use crate::{
+    CovarianceExt, compute_distance_squared, estimate::SEPARATION_GATE, fuse_estimates,
+    predict_estimate,
+};
 
 /// The newest radar data of a track.
 #[derive(Clone, Copy, Debug)]
@@ -65,6 +65,10 @@ pub struct TrackState {
     pub is_published: bool,
     /// The track had data in the last cycle and counts as missing in `Progress`.
     pub is_awaited: bool,
+    /// How many sources heads have referred to the root since the last picture.
+    pub referred_count: usize,
+    /// The last cycle in which two parts of the track disagreed.
+    pub conflict_cycle: Option<Cycle>,
 }
 
 impl TrackState {
@@ -78,6 +82,8 @@ impl TrackState {
             origin,
             is_published: false,
             is_awaited: false,
+            referred_count: 0,
+            conflict_cycle: None,
         }
     }
 
@@ -101,30 +107,37 @@ impl TrackState {
         self.sources = self.sources.iter().copied().filter(|&other| other != source).collect();
     }
 
-    /// Keeps the newer data, and fuses data of one cycle. Returns false if the two conflict.
+    /// Keeps the newer data, and fuses data of one cycle. If the two conflict, it keeps the more
+    /// precise one, which has more sources, and returns false.
     pub fn add_data(&mut self, mut data: TrackData) -> bool {
+        let mut is_consistent = true;
         if let Some(current) = &self.data {
             if data.cycle < current.cycle || (data.cycle == current.cycle && data.is_borrowed) {
                 return true;
             }
             if data.cycle == current.cycle && !current.is_borrowed {
-                if compute_distance_squared(&current.estimate, &data.estimate) > CONFLICT_CHI_SQUARE
-                {
+                let get_volume = |data: &TrackData| {
+                    data.estimate.position_covariance.determinant()
+                        * data.estimate.velocity_variance.powi(2)
+                };
+                is_consistent = self.is_consistent_with(&data);
+                if is_consistent {
+                    data.estimate = fuse_estimates(&current.estimate, &data.estimate);
+                } else if get_volume(current) <= get_volume(&data) {
                     return false;
                 }
-                data.estimate = fuse_estimates(&current.estimate, &data.estimate);
             }
         }
         self.data = Some(data);
         self.geodetic = None;
-        true
+        is_consistent
     }
 
     /// Returns whether `data` could be of the target that this track has followed.
     pub fn is_consistent_with(&self, data: &TrackData) -> bool {
         self.data.is_none_or(|current| {
             compute_distance_squared(&current.predict_to(data.cycle), &data.estimate)
-                <= CONFLICT_CHI_SQUARE
+                <= SEPARATION_GATE
         })
     }
 
