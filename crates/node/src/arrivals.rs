@@ -15,12 +15,12 @@ pub struct ArrivalTimes {
     /// The time and the running total of each arrival.
     open_cycles: BTreeMap<Cycle, Vec<(Duration, usize)>>,
     samples: VecDeque<Duration>,
-    median: Option<Duration>,
+    typical_time: Option<Duration>,
 }
 
 impl ArrivalTimes {
     pub fn new(share: f64) -> Self {
-        Self { share, open_cycles: BTreeMap::new(), samples: VecDeque::new(), median: None }
+        Self { share, open_cycles: BTreeMap::new(), samples: VecDeque::new(), typical_time: None }
     }
 
     pub fn record_arrival(&mut self, cycle: Cycle, elapsed: Duration, track_count: usize) {
@@ -49,13 +49,12 @@ impl ArrivalTimes {
         self.samples.drain(..self.samples.len().saturating_sub(SAMPLE_COUNT));
         let mut sorted = Vec::from(self.samples.clone());
         sorted.sort_unstable();
-        // The lower median, because the first cycles of a network are its slowest.
-        self.median = sorted.get(sorted.len().saturating_sub(1) / 2).copied();
+        self.typical_time = sorted.get(sorted.len() / 4).copied();
     }
 
-    /// Returns the median over the last cycles.
+    /// Returns the lower quartile over the last cycles, which recovers from a disturbance in two.
     pub fn get_typical_time(&self) -> Option<Duration> {
-        self.median
+        self.typical_time
     }
 }
 
@@ -72,6 +71,6 @@ mod tests {
             times.record_arrival(Cycle(cycle), Duration::from_millis(900), 5);
         }
         times.finish_cycles_before(Cycle(4));
-        assert_eq!(times.get_typical_time(), Some(Duration::from_millis(42)));
+        assert_eq!(times.get_typical_time(), Some(Duration::from_millis(40)));
     }
 }

@@ -21,6 +21,9 @@ use crate::{
 /// A list whose time stamp has an age in this range is trusted, in seconds.
 const TRUSTED_LIST_AGES_S: std::ops::Range<f64> = -0.25..0.9;
 const FEED_TIMEOUT_CYCLES: u64 = 2;
+/// For this many lists a radar sends nothing that has no head. When a whole network starts at
+/// once, its raw tracks would congest the root radios and delay the first election.
+const ELECTION_LIST_COUNT: u64 = 2;
 
 /// The part of a report that goes to one head.
 #[derive(Default)]
@@ -34,6 +37,7 @@ pub struct Radar {
     labels: LabelTable,
     bias: BiasEstimate,
     totals: Option<NetworkTotals>,
+    list_count: u64,
     last_list: Option<(Cycle, TrackList)>,
     /// When the last untrusted list arrived, and the age of its time stamp in seconds.
     last_untrusted_list: Option<(Instant, f64)>,
@@ -46,6 +50,7 @@ impl Radar {
             labels: LabelTable::default(),
             bias: get_bias_prior(),
             totals: None,
+            list_count: 0,
             last_list: None,
             last_untrusted_list: None,
         }
@@ -87,7 +92,10 @@ impl Radar {
         let report = prepare_report(&list, cycle_start, cycle, reporter, &self.bias, |number| {
             self.labels.get_key(number)
         });
-        send_report(context, clustering, report, &ended_tracks);
+        self.list_count += 1;
+        // A radar without a head passes its tracks to the sink through its own combiner.
+        let fallback_head = (self.list_count > ELECTION_LIST_COUNT).then_some(context.id);
+        send_report(context, clustering, report, &ended_tracks, fallback_head);
         context.emit_stage(cycle, Stage::RadarReported);
         self.last_list = Some((cycle, list));
     }
@@ -167,6 +175,7 @@ fn send_report(
     clustering: &mut Clustering,
     mut report: RadarReport,
     ended_tracks: &[(TrackId, Ecef)],
+    fallback_head: Option<NodeId>,
 ) {
     let mut positions = compute_positions(&report);
     positions.extend(ended_tracks.iter().map(|&(_, position)| position));
@@ -177,10 +186,8 @@ fn send_report(
         report.origin.into(),
         &positions,
     );
-    // A radar without a head passes its tracks to the sink through its own combiner.
-    let own_id = context.id;
-    let mut heads = heads.into_iter().map(|head| head.unwrap_or(own_id));
-    let mut shares = BTreeMap::<NodeId, Share>::new();
+    let mut heads = heads.into_iter().map(|head| head.or(fallback_head));
+    let mut shares = BTreeMap::<Option<NodeId>, Share>::new();
     for (track, head) in std::mem::take(&mut report.tracks).into_iter().zip(heads.by_ref()) {
         shares.entry(head).or_default().tracks.push(track);
     }
@@ -190,6 +197,7 @@ fn send_report(
     let max_bytes = context.mesh.max_payload_bytes();
     let mut messages = Vec::new();
     for (head, Share { tracks, ended_labels }) in shares {
+        let Some(head) = head else { continue };
         let parts =
             encode_radar_report(RadarReport { tracks, ..report.clone() }, &ended_labels, max_bytes);
         messages.extend(parts.into_iter().map(|bytes| (head, bytes)));

@@ -104,6 +104,8 @@ impl Merge {
         }
         let elapsed = context.now.monotonic - context.get_cycle_start(cycle);
         self.arrival_times.record_arrival(cycle, elapsed, message.report.tracks.len());
+        let (track_count, progress) = (message.report.tracks.len(), self.registry.progress());
+        tracing::trace!(%cycle, %head, track_count, progress.missing_count, ?elapsed, "report");
         if cycle >= current_cycle {
             self.last_arrival = context.now.monotonic;
         }
@@ -149,6 +151,7 @@ impl Merge {
             return None;
         }
         let cycle = context.get_cycle().max(self.next_cycle);
+        tracing::debug!(%cycle, progress = ?self.registry.progress(), "closing");
         context.emit_stage(cycle, Stage::RootClosed);
         let picture = self.registry.build_picture(cycle);
         (self.next_cycle, self.is_blocked) = (cycle + 1, true);
