@@ -5,12 +5,17 @@ use std::{io, ops::RangeInclusive, sync::Arc};
 use trackmesh_archive::ArchiveReader;
 use trackmesh_types::{Cycle, Picture, TrackId};
 
-use crate::{History, TrackHistory};
+use crate::{History, HistorySummary, TrackHistory};
 
 impl History for ArchiveReader {
-    fn get_cycle_range(&self) -> Option<RangeInclusive<Cycle>> {
+    fn read_summary(&self) -> HistorySummary {
         let statistics = self.get_statistics();
-        Some(statistics.oldest_cycle?..=statistics.newest_cycle?)
+        let cycles = statistics.oldest_cycle.zip(statistics.newest_cycle);
+        HistorySummary {
+            cycles: cycles.map(|(oldest, newest)| oldest..=newest),
+            byte_count: statistics.byte_count,
+            days_left: statistics.days_left,
+        }
     }
 
     fn visit_pictures(

@@ -16,6 +16,28 @@ use crate::{
     hub::{Hub, run_job},
 };
 
+/// The page connects to other nodes, and loads nothing from them.
+const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; connect-src *; img-src 'self' data:";
+
+#[cfg(console)]
+macro_rules! embed_asset {
+    ($name:literal, $content_type:literal) => {
+        ($name, $content_type, include_bytes!(concat!(env!("OUT_DIR"), "/", $name)))
+    };
+}
+
+/// The name, the content type and the content of each file.
+static ASSETS: &[(&str, &str, &[u8])] = &[
+    #[cfg(console)]
+    embed_asset!("index.html", "text/html; charset=utf-8"),
+    #[cfg(console)]
+    embed_asset!("style.css", "text/css"),
+    #[cfg(console)]
+    embed_asset!("app.js", "text/javascript"),
+    #[cfg(console)]
+    embed_asset!("worker.js", "text/javascript"),
+];
+
 #[derive(Serialize)]
 pub struct Settings {
     #[serde(flatten)]
@@ -40,6 +62,31 @@ pub async fn get_coastline(State(hub): State<Arc<Hub>>) -> Result<Response, ApiE
     Ok(([(header::CONTENT_TYPE, "application/geo+json")], bytes).into_response())
 }
 
+/// Returns what to tell the user if this binary was built without the console.
+pub fn get_console_requirement() -> Option<&'static str> {
+    ASSETS.is_empty().then_some(
+        "This build has no console. Install Node.js 18 or newer with npm, run \
+         `cargo clean --release -p trackmesh-api`, and build again.",
+    )
+}
+
+/// The files hold no data of the network, so they need no token.
 pub async fn get_asset(uri: Uri) -> Result<Response, ApiError> {
-    Err(ApiError::from_not_found(format!("no resource has the path {}", uri.path())))
+    let name = match uri.path() {
+        "/" => "index.html",
+        path => path.trim_start_matches('/'),
+    };
+    if let Some(requirement) = get_console_requirement().filter(|_| name == "index.html") {
+        return Ok(requirement.into_response());
+    }
+    let &(_, content_type, bytes) =
+        (ASSETS.iter().find(|asset| asset.0 == name)).ok_or_else(|| {
+            ApiError::from_not_found(format!("no resource has the path {}", uri.path()))
+        })?;
+    let headers = [
+        (header::CONTENT_TYPE, content_type),
+        (header::CACHE_CONTROL, "no-cache"),
+        (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
+    ];
+    Ok((headers, bytes).into_response())
 }

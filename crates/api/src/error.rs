@@ -50,10 +50,7 @@ impl ApiError {
 
 impl From<io::Error> for ApiError {
     fn from(error: io::Error) -> Self {
-        match error.kind() {
-            io::ErrorKind::WouldBlock => Self::from_unavailable(error),
-            _ => Self::new(StatusCode::INTERNAL_SERVER_ERROR, error),
-        }
+        Self::new(StatusCode::INTERNAL_SERVER_ERROR, error)
     }
 }
 

@@ -11,11 +11,9 @@ use trackmesh_types::{Changes, Cycle, EndedTrack, Picture, Scope, Track, TrackId
 
 use crate::snapshot::{Format, View};
 
-/// The saved pictures. Methods may block. They fail with `io::ErrorKind::WouldBlock` if the answer
-/// could be wrong because this replica is still filling in its history.
+/// The saved pictures. Methods may block.
 pub trait History: Send + Sync {
-    /// Returns the oldest and the newest saved cycle.
-    fn get_cycle_range(&self) -> Option<RangeInclusive<Cycle>>;
+    fn read_summary(&self) -> HistorySummary;
 
     /// Calls `visit` with each saved picture of `cycles`, in order.
     fn visit_pictures(
@@ -26,6 +24,15 @@ pub trait History: Send + Sync {
 
     /// Returns the history of track `id`, which continues in the track that it merged into.
     fn read_track(&self, id: TrackId, cycles: RangeInclusive<Cycle>) -> io::Result<TrackHistory>;
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct HistorySummary {
+    /// From the oldest saved cycle to the newest.
+    pub cycles: Option<RangeInclusive<Cycle>>,
+    pub byte_count: u64,
+    /// The time until the disk is full, if nothing is deleted.
+    pub days_left: Option<f64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -63,6 +63,13 @@ struct Subscriptions {
     last_request: Option<(Instant, Area)>,
 }
 
+impl Subscriptions {
+    /// A node pulls one area at a time, so each request covers the areas of all clients.
+    fn unite_with(&self, area: Area) -> Area {
+        self.areas.values().copied().fold(area, unite_areas)
+    }
+}
+
 /// No critical section leaves its state half changed, so a poisoned mutex is usable.
 pub fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
@@ -147,6 +154,7 @@ impl Hub {
         };
         let deadline = Instant::now() + READ_TIMEOUT;
         while Instant::now() < deadline {
+            let area = lock_mutex(&self.subscriptions).unite_with(area);
             (self.send_request)(NodeRequest::Read { request_id, area });
             let answer = timeout(READ_RETRY_INTERVAL, receiver.wait_for(is_answer)).await;
             if let Some(snapshot) = answer.ok().and_then(|answer| answer.ok()?.clone()) {
@@ -287,7 +295,7 @@ impl Subscription {
         }) {
             return;
         }
-        let area = subscriptions.areas.values().copied().fold(self.area, unite_areas);
+        let area = subscriptions.unite_with(self.area);
         subscriptions.last_request = Some((Instant::now(), area));
         drop(subscriptions);
         (self.hub.send_request)(NodeRequest::Subscribe { area });

@@ -20,6 +20,7 @@ mod snapshot;
 mod stream;
 
 pub use config::{ApiConfig, TlsConfig, Tour};
+pub use console::get_console_requirement;
 pub use error::StartError;
-pub use history::{History, TrackHistory};
+pub use history::{History, HistorySummary, TrackHistory};
 pub use server::{ApiServer, NodeRequest, StatusReply};

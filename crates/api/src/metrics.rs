@@ -10,7 +10,11 @@ use prometheus_client::{
 };
 use trackmesh_types::{NodeStatus, ReplicaState, Scope};
 
-use crate::{error::ApiError, hub::Hub, snapshot::Snapshot};
+use crate::{
+    error::ApiError,
+    hub::{Hub, run_job},
+    snapshot::Snapshot,
+};
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -30,6 +34,13 @@ pub async fn get_metrics(State(hub): State<Arc<Hub>>) -> Result<impl IntoRespons
     gauges.add_replica(&status);
     if let Some(snapshot) = hub.get_newest() {
         gauges.add_picture(&snapshot);
+    }
+    if let Some(history) = hub.history.clone() {
+        let summary = run_job(move || Ok(history.read_summary())).await?;
+        gauges.add_value("archive_bytes", "The size of the archive", summary.byte_count as f64);
+        if let Some(days_left) = summary.days_left {
+            gauges.add_value("archive_days_left", "Days until the disk is full", days_left);
+        }
     }
     for (name, &value) in &status.counters {
         registry.register(name, "Total since the start of the process", ConstCounter::new(value));

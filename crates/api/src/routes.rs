@@ -1,6 +1,6 @@
 //! The request handlers. `openapi.yaml` describes them.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use axum::{
     Json, Router,
@@ -23,7 +23,7 @@ use crate::{
     area::Area,
     console,
     error::ApiError,
-    hub::Hub,
+    hub::{Hub, run_job},
     metrics,
     snapshot::{Format, View},
     stream::{Cursor, Selection, build_heartbeat_body},
@@ -115,6 +115,15 @@ fn get_history(hub: &Hub) -> Result<Arc<dyn History>, ApiError> {
     history.ok_or_else(|| ApiError::from_not_found("only a root replica keeps saved cycles"))
 }
 
+/// Fails while the replica fills in its history, because absent data then proves nothing.
+async fn read_complete_range(hub: &Hub) -> Result<Option<RangeInclusive<Cycle>>, ApiError> {
+    let history = get_history(hub)?;
+    if !hub.fetch_status().await?.replica.is_some_and(|replica| replica.history_complete) {
+        return Err(ApiError::from_unavailable("this replica is still filling in its history"));
+    }
+    run_job(move || Ok(history.read_summary().cycles)).await
+}
+
 async fn get_picture(
     State(hub): State<Arc<Hub>>,
     query: Parameters<LiveQuery>,
@@ -167,7 +176,7 @@ async fn get_heartbeats(State(hub): State<Arc<Hub>>) -> Response {
 }
 
 async fn get_saved_range(State(hub): State<Arc<Hub>>) -> Result<Response, ApiError> {
-    let (first, last) = get_history(&hub)?.get_cycle_range().map(|r| r.into_inner()).unzip();
+    let (first, last) = read_complete_range(&hub).await?.map(|r| r.into_inner()).unzip();
     Ok(Json(serde_json::json!({ "first": first, "last": last })).into_response())
 }
 
@@ -189,6 +198,7 @@ async fn get_saved_picture(
     };
     match hub.build_text_body(build).await? {
         bytes if bytes.is_empty() => {
+            read_complete_range(&hub).await?;
             Err(ApiError::from_not_found(format!("this replica has no saved cycle {cycle}")))
         }
         bytes => Ok(build_response(format, bytes)),
@@ -202,7 +212,8 @@ async fn get_track_history(
 ) -> Result<Response, ApiError> {
     let (id, query) = (id?.parse::<TrackId>().map_err(ApiError::from_bad_request)?, query?);
     let history = get_history(&hub)?;
-    let (first, last) = history.get_cycle_range().map(|r| r.into_inner()).unwrap_or_default();
+    let (first, last) =
+        read_complete_range(&hub).await?.map(|r| r.into_inner()).unwrap_or_default();
     if query.from.zip(query.to).is_some_and(|(from, to)| from > to) {
         return Err(ApiError::from_bad_request("from must not be greater than to"));
     }

@@ -65,6 +65,8 @@ struct ChangeLogEntry {
 
 impl ChangeLog {
     pub fn record_picture(&mut self, picture: &Picture) {
+        // A radar gets a cycle twice when the area that it pulls changes.
+        self.entries.pop_back_if(|entry| entry.cycle == picture.cycle);
         let newest_cycle = self.entries.back().map(|entry| entry.cycle);
         if self.scope != Some(picture.scope) || newest_cycle != picture.previous_cycle {
             self.entries.clear();

@@ -177,29 +177,31 @@ fn an_oversized_request_is_refused() {
 }
 
 #[test]
-fn status_and_metrics_come_from_one_snapshot_of_the_node() {
-    let node = TestNode::start_radar();
+fn an_incomplete_history_never_claims_that_data_is_absent() {
+    let node = TestNode::start_root(&generate_pictures(2, 5));
+    node.status.lock().unwrap().replica.as_mut().unwrap().history_complete = false;
+    assert_eq!(node.fetch_json("/v1/pictures/101").0, 200);
+    for path in ["/v1/pictures/99", "/v1/pictures", "/v1/tracks/1"] {
+        assert_eq!(node.fetch_json(path).0, 503, "{path}");
+    }
+}
+
+#[test]
+fn status_and_metrics_come_from_the_status_of_the_node() {
+    let node = TestNode::start_root(&[]);
     node.publish_pictures(&generate_pictures(1, 50));
-    let status: NodeStatus = serde_json::from_value(json!({
-        "id": 7, "role": "radar", "version": "0.1.0", "cycle": 100, "scope": "global",
-        "clock_offset_ms": 0.0, "local_track_count": 3, "neighbours": [], "radars": [],
-        "heads": [{"id": 1, "load": 30, "region": []}, {"id": 2, "load": 10, "region": []}],
-        "counters": {"frames_sent": 12},
-    }))
-    .unwrap();
-    let [status_text, metrics] = ["/v1/status", "/metrics"].map(|path| {
-        thread::scope(|scope| {
-            let client = scope.spawn(|| node.build_request(path).send().unwrap().text().unwrap());
-            let reply = node.wait_for_request(|request| match request {
-                NodeRequest::Status(reply) => Some(reply),
-                _ => None,
-            });
-            reply.send_status(status.clone());
-            client.join().unwrap()
-        })
-    });
-    assert_eq!(serde_json::from_str::<NodeStatus>(&status_text).unwrap(), status);
-    for expected in ["frames_sent_total 12", "head_load_ratio 1.5", "picture_tracks 50"] {
+    let status: NodeStatus = serde_json::from_value(node.fetch_json("/v1/status").1).unwrap();
+    assert_eq!(status, build_status());
+    let metrics = node.build_request("/metrics").send().unwrap().text().unwrap();
+    for expected in
+        ["frames_sent_total 12", "head_load_ratio 1.5", "picture_tracks 50", "archive_days_left 30"]
+    {
         assert!(metrics.contains(&format!("\ntrackmesh_{expected}")), "{metrics}");
     }
+}
+
+#[test]
+fn the_front_page_is_the_console_or_says_what_that_needs() {
+    let page = TestNode::start_radar().build_request("/").send().unwrap().text().unwrap();
+    assert!(page.contains(trackmesh_api::get_console_requirement().unwrap_or("app.js")));
 }

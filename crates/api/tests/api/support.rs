@@ -5,9 +5,9 @@ use std::{
     time::Duration,
 };
 
-use serde_json::Value;
-use trackmesh_api::{ApiConfig, ApiServer, History, NodeRequest, TrackHistory};
-use trackmesh_types::{Cycle, NodeId, Picture, Scope, TrackId, TrackOrigin};
+use serde_json::{Value, json};
+use trackmesh_api::{ApiConfig, ApiServer, History, HistorySummary, NodeRequest, TrackHistory};
+use trackmesh_types::{Cycle, NodeId, NodeStatus, Picture, Scope, TrackId, TrackOrigin};
 use trackmesh_wire::generate_sample_picture;
 
 /// Only a failing test waits this long.
@@ -38,11 +38,23 @@ pub fn list_ended_ids(pictures: &[Arc<Picture>]) -> Vec<TrackId> {
     ids
 }
 
+pub fn build_status() -> NodeStatus {
+    let status = json!({
+        "id": 7, "role": "root", "version": "0.1.0", "cycle": 100, "scope": "global",
+        "clock_offset_ms": 0.0, "local_track_count": 0, "neighbours": [], "radars": [],
+        "heads": [{"id": 1, "load": 30, "region": []}, {"id": 2, "load": 10, "region": []}],
+        "replica": {"state": "leader", "members": [7], "history_complete": true},
+        "counters": {"frames_sent": 12},
+    });
+    serde_json::from_value(status).unwrap()
+}
+
 pub struct MemoryHistory(pub Vec<Arc<Picture>>);
 
 impl History for MemoryHistory {
-    fn get_cycle_range(&self) -> Option<RangeInclusive<Cycle>> {
-        Some(self.0.first()?.cycle..=self.0.last()?.cycle)
+    fn read_summary(&self) -> HistorySummary {
+        let cycles = self.0.first().zip(self.0.last()).map(|(a, b)| a.cycle..=b.cycle);
+        HistorySummary { cycles, byte_count: 0, days_left: Some(30.0) }
     }
 
     fn visit_pictures(
@@ -68,6 +80,7 @@ impl History for MemoryHistory {
 /// A server whose node the test plays.
 pub struct TestNode {
     pub server: ApiServer,
+    pub status: Arc<Mutex<NodeStatus>>,
     requests: Mutex<mpsc::Receiver<NodeRequest>>,
 }
 
@@ -75,8 +88,13 @@ impl TestNode {
     pub fn start(config: ApiConfig, saved: Option<&[Arc<Picture>]>) -> Self {
         let history = saved.map(|saved| Arc::new(MemoryHistory(saved.into())) as Arc<dyn History>);
         let (sender, receiver) = mpsc::channel();
-        let server = ApiServer::start(config, history, move |request| drop(sender.send(request)));
-        Self { server: server.unwrap(), requests: receiver.into() }
+        let status = Arc::new(Mutex::new(build_status()));
+        let current_status = status.clone();
+        let server = ApiServer::start(config, history, move |request| match request {
+            NodeRequest::Status(reply) => reply.send_status(current_status.lock().unwrap().clone()),
+            request => drop(sender.send(request)),
+        });
+        Self { server: server.unwrap(), status, requests: receiver.into() }
     }
 
     pub fn start_root(saved: &[Arc<Picture>]) -> Self {

@@ -44,6 +44,9 @@ impl Progress {
 
     pub fn announce_start(&self, schedule: &Schedule) {
         self.print_line(&format!("Console: {}/", self.replica_urls[0]));
+        if let Some(requirement) = trackmesh_api::get_console_requirement() {
+            self.print_line(requirement);
+        }
         let first_cycle = schedule.first_cycle;
         self.print_line(&format!("The first cycle is {first_cycle}. Ctrl-C ends the run."));
     }

@@ -1,0 +1,56 @@
+//! Bundles the console in `web/` into `OUT_DIR`, and sets `cfg(console)` if that succeeds.
+//!
+//! Without Node.js the crate builds without the console, unless `TRACKMESH_REQUIRE_CONSOLE` is set.
+
+use std::{
+    env,
+    fs::{self, File},
+    io,
+    path::Path,
+    process::Command,
+};
+
+const WEB_DIRECTORY: &str = "../../web";
+const REQUIRE_VARIABLE: &str = "TRACKMESH_REQUIRE_CONSOLE";
+
+fn main() {
+    println!("cargo::rustc-check-cfg=cfg(console)");
+    println!("cargo::rerun-if-env-changed={REQUIRE_VARIABLE}");
+    for input in ["src", "build.js", "package-lock.json", "tsconfig.json"] {
+        println!("cargo::rerun-if-changed={WEB_DIRECTORY}/{input}");
+    }
+    match build_console(Path::new(WEB_DIRECTORY)) {
+        Ok(()) => println!("cargo::rustc-cfg=console"),
+        Err(error) if env::var_os(REQUIRE_VARIABLE).is_some() => {
+            println!("cargo::error=cannot build the console: {error}");
+        }
+        Err(error) => {
+            println!("cargo::warning=building without the console, which needs Node.js: {error}");
+        }
+    }
+}
+
+fn build_console(web_directory: &Path) -> io::Result<()> {
+    // Builds of different profiles share `node_modules`.
+    let lock_file = File::open(web_directory.join("package-lock.json"))?;
+    lock_file.lock()?;
+    let installed_at = fs::metadata(web_directory.join("node_modules/.package-lock.json"))
+        .and_then(|metadata| metadata.modified());
+    if installed_at.ok() < Some(lock_file.metadata()?.modified()?) {
+        let arguments = ["ci", "--omit=dev", "--ignore-scripts", "--no-audit", "--no-fund"];
+        run_program("npm", &arguments, web_directory)?;
+    }
+    let output_directory = env::var("OUT_DIR").map_err(io::Error::other)?;
+    run_program("node", &["build.js", &output_directory], web_directory)
+}
+
+fn run_program(program: &str, arguments: &[&str], directory: &Path) -> io::Result<()> {
+    let output = (Command::new(program).args(arguments).current_dir(directory).output())
+        .map_err(|error| io::Error::other(format!("cannot run {program}: {error}")))?;
+    if output.status.success() {
+        return Ok(());
+    }
+    let message = String::from_utf8_lossy(&output.stderr);
+    let first_lines: Vec<_> = message.lines().take(6).collect();
+    Err(io::Error::other(format!("{program} failed: {}", first_lines.join(" "))))
+}

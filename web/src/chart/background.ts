@@ -1,0 +1,163 @@
+/** What lies beneath the tracks: radar coverage, land and the graticule. */
+
+import type { GeoJSON } from "geojson";
+
+import type { Radar } from "../api";
+import { isWatching } from "../feed/frame";
+import { formatAngle, METRES_PER_NM, RADIANS_PER_DEGREE, wrapLongitude } from "../units";
+import { addCircle, addLine, COLOR, type Context, drawLabel, strokeShape } from "./paint";
+import { projectToWorld, type View } from "./view";
+
+const HATCH_SPACING_PIXELS = 9;
+const GRATICULE_STEPS_MINUTES = [0.1, 0.2, 0.5, 1, 2, 5, 10, 20, 30, 60, 120, 300, 600, 1800];
+const SCALE_CHOICES_NM = [0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 2, 5, 10, 20, 50, 100, 200, 500];
+const MIN_GRATICULE_PIXELS = 150;
+/** Canvas paths have 32-bit coordinates, which must not be tiny. */
+const LAND_SCALE = 1e5;
+
+export interface Land {
+  areas: Path2D;
+  lines: Path2D;
+}
+
+/** Hatches the sea, except where a radar that is heard and has a working feed watches it. */
+export function drawCoverage(context: Context, view: View, radars: Radar[]) {
+  context.fillStyle = COLOR.unwatchedSea;
+  context.fillRect(0, 0, view.width, view.height);
+  context.fillStyle = context.createPattern(drawHatchTile(), "repeat") ?? COLOR.hatch;
+  context.fillRect(0, 0, view.width, view.height);
+  context.fillStyle = COLOR.watchedSea;
+  for (const radar of radars.filter(isWatching)) {
+    const [center, radius] = [view.project(radar), getRangePixels(view, radar)];
+    if (!view.contains(center, radius)) continue;
+    context.beginPath();
+    addCircle(context, center, radius);
+    context.fill();
+  }
+}
+
+export function getRangePixels(view: View, radar: Radar): number {
+  return radar.range_km * 1000 * view.getPixelsPerMetre(radar.lat);
+}
+
+function drawHatchTile(): HTMLCanvasElement {
+  const [tile, size] = [document.createElement("canvas"), HATCH_SPACING_PIXELS];
+  tile.width = tile.height = size;
+  const context = tile.getContext("2d") as Context;
+  context.fillStyle = COLOR.hatch;
+  for (let index = 0; index < size; index++) context.fillRect(index, size - 1 - index, 1, 1);
+  return tile;
+}
+
+export function projectLand(geoJson: GeoJSON, originLon: number): Land {
+  const land = { areas: new Path2D(), lines: new Path2D() };
+  const addRing = (path: Path2D, ring: number[][]) => {
+    let previousX: number | undefined;
+    const points = ring.map(([lon, lat]): [number, number] => {
+      const [x, y] = projectToWorld({ lat, lon }, originLon);
+      // A ring stays continuous where it crosses the far side of the earth.
+      previousX = x + 2 * Math.PI * Math.round(((previousX ?? x) - x) / (2 * Math.PI));
+      return [previousX * LAND_SCALE, y * LAND_SCALE];
+    });
+    addLine(path, points);
+  };
+  const addObject = (object: GeoJSON | null): void => {
+    switch (object?.type) {
+      case "FeatureCollection":
+        return object.features.forEach(addObject);
+      case "GeometryCollection":
+        return object.geometries.forEach(addObject);
+      case "Feature":
+        return addObject(object.geometry);
+      case "MultiPolygon":
+        return object.coordinates.flat().forEach((ring) => addRing(land.areas, ring));
+      case "Polygon":
+        return object.coordinates.forEach((ring) => addRing(land.areas, ring));
+      case "MultiLineString":
+        return object.coordinates.forEach((line) => addRing(land.lines, line));
+      case "LineString":
+        return addRing(land.lines, object.coordinates);
+    }
+  };
+  addObject(geoJson);
+  return land;
+}
+
+export function drawLand(context: Context, { transform }: View, land: Land) {
+  const scale = transform.k / LAND_SCALE;
+  context.save();
+  context.transform(scale, 0, 0, scale, transform.x, transform.y);
+  Object.assign(context, { fillStyle: COLOR.land, strokeStyle: COLOR.coast, lineWidth: 1 / scale });
+  context.fill(land.areas, "evenodd");
+  context.stroke(land.areas);
+  context.stroke(land.lines);
+  context.restore();
+}
+
+export function drawGraticule(context: Context, view: View) {
+  const { meridians, parallels } = listGraticule(view);
+  strokeShape(context, { color: COLOR.graticule }, (path) => {
+    for (const { pixel } of meridians)
+      addLine(path, [
+        [pixel, 0],
+        [pixel, view.height],
+      ]);
+    for (const { pixel } of parallels)
+      addLine(path, [
+        [0, pixel],
+        [view.width, pixel],
+      ]);
+  });
+}
+
+/** Draws the labels of the graticule and the scale bar. */
+export function drawMargins(context: Context, view: View) {
+  const { meridians, parallels } = listGraticule(view);
+  for (const { pixel, text } of meridians) drawLabel(context, text, [pixel + 4, 10], COLOR.muted);
+  for (const { pixel, text } of parallels) {
+    if (pixel > 32 && pixel < view.height - 40)
+      drawLabel(context, text, [6, pixel - 8], COLOR.muted);
+  }
+  const pixelsPerMile = view.getPixelsPerMetre() * METRES_PER_NM;
+  const miles = SCALE_CHOICES_NM.findLast((choice) => choice * pixelsPerMile <= 190) ?? 0.01;
+  const [left, right, y] = [14.5, 14.5 + Math.round(miles * pixelsPerMile), view.height - 14.5];
+  const addBar = (path: CanvasPath) =>
+    addLine(path, [
+      [left, y - 6],
+      [left, y],
+      [right, y],
+      [right, y - 6],
+    ]);
+  strokeShape(context, { color: COLOR.watchedSea, width: 4 }, addBar);
+  strokeShape(context, { color: COLOR.text }, addBar);
+  drawLabel(context, `${miles} NM`, [left + 7, y - 9], COLOR.text);
+}
+
+function listGraticule(view: View) {
+  const topLeft = view.unproject([0, 0]);
+  const south = view.unproject([0, view.height]).lat;
+  const pixelsPerLonDegree = view.transform.k * RADIANS_PER_DEGREE;
+  const listLines = (from: number, to: number, pixels: number, hemispheres: string) => {
+    const minMinutes = ((to - from) * 60 * MIN_GRATICULE_PIXELS) / pixels;
+    const stepMinutes = GRATICULE_STEPS_MINUTES.find((step) => step >= minMinutes) ?? 3600;
+    const firstIndex = Math.ceil((from * 60) / stepMinutes);
+    const length = Math.floor((to * 60) / stepMinutes) - firstIndex + 1;
+    return Array.from({ length }, (_, index) => {
+      const degrees = ((firstIndex + index) * stepMinutes) / 60;
+      return {
+        degrees,
+        text: formatAngle(wrapLongitude(degrees), hemispheres, stepMinutes < 1 ? 1 : 0),
+      };
+    });
+  };
+  const snap = (pixel: number) => Math.round(pixel) + 0.5;
+  const east = topLeft.lon + view.width / pixelsPerLonDegree;
+  return {
+    meridians: listLines(topLeft.lon, east, view.width, "EW").map(({ degrees, text }) => {
+      return { pixel: snap((degrees - topLeft.lon) * pixelsPerLonDegree), text };
+    }),
+    parallels: listLines(south, topLeft.lat, view.height, "NS").map(({ degrees, text }) => {
+      return { pixel: snap(view.project({ lat: degrees, lon: 0 })[1]), text };
+    }),
+  };
+}

@@ -1,0 +1,209 @@
+/** The chart: three stacked canvases, the camera, the pointer and the drawing loop. */
+
+import { effect, untracked } from "@preact/signals";
+import { pointer, select } from "d3-selection";
+import { zoom, zoomIdentity, zoomTransform } from "d3-zoom";
+
+import type { Position } from "../api";
+import { COLUMN, type Frame, readTrack, ROW_LENGTH } from "../feed/frame";
+import { selectTrack } from "../selection";
+import * as state from "../state";
+import { EARTH_RADIUS_M, RADIANS_PER_DEGREE } from "../units";
+import {
+  drawCoverage,
+  drawGraticule,
+  drawLand,
+  drawMargins,
+  type Land,
+  projectLand,
+} from "./background";
+import { drawNodes, drawRegionsAndLinks } from "./network";
+import { drawHover, drawRuler, drawSelection, drawTrackLabels } from "./overlay";
+import { LabelSpace, resetCanvas } from "./paint";
+import { createTrackRenderer, type TrackRenderer } from "./renderers";
+import { Sprites } from "./sprites";
+import { type Point, projectToWorld, View } from "./view";
+
+/** Pixels for each radian of longitude: from a hemisphere down to under a metre a pixel. */
+const SCALE_EXTENT: [number, number] = [600, 2e7];
+const PICK_PIXELS = 14;
+/** Tracks stop when pictures do, so that a frozen feed does not look alive. */
+const MAX_ADVANCE_S = 1.8;
+/** The chart is redrawn when a track of this speed has moved `MIN_STEP_PIXELS`. */
+const FAST_TRACK_MPS = 300;
+const MIN_STEP_PIXELS = 0.2;
+
+export class Chart {
+  private readonly backgroundCanvas = document.createElement("canvas");
+  private readonly overlayCanvas = document.createElement("canvas");
+  private readonly zoomBehaviour = zoom<HTMLElement, unknown>().scaleExtent(SCALE_EXTENT);
+  private readonly renderTracks: TrackRenderer;
+  private originLon?: number;
+  private sprites?: Sprites;
+  private land?: Land;
+  private pointerAt?: Point;
+  private isDirty = { background: true, tracks: true, overlay: true };
+  private drawnElapsedS = 0;
+
+  constructor(private readonly element: HTMLElement) {
+    // Started before the loop of deck.gl, so that both draw the same state in each frame.
+    this.scheduleFrame();
+    const trackContainer = document.createElement("div");
+    element.append(this.backgroundCanvas, trackContainer, this.overlayCanvas);
+    this.renderTracks = createTrackRenderer(trackContainer, () => this.invalidateAll());
+    this.zoomBehaviour.clickDistance(4).on("zoom", () => this.invalidateAll());
+    select(element)
+      .call(this.zoomBehaviour)
+      .on("click", (event) => this.handleClick(pointer(event)))
+      .on("pointermove", (event) => this.handlePointer(pointer(event)))
+      .on("pointerleave", () => this.handlePointer(undefined));
+    new ResizeObserver(() => this.invalidateAll()).observe(element);
+    const { picture, filter, showsVectors, showsNetwork, network, replicas, coastline } = state;
+    const inputs = [picture, filter, showsVectors, showsNetwork, network, replicas, coastline];
+    for (const input of [...inputs, state.selectedRadarId])
+      input.subscribe(() => this.invalidateAll());
+    for (const input of [state.selection, state.ruler])
+      input.subscribe(() => (this.isDirty.overlay = true));
+    effect(() => {
+      const request = state.viewRequest.value;
+      if (request) untracked(() => this.moveCamera(request.center, request.zoomFactor));
+    });
+  }
+
+  private invalidateAll() {
+    this.isDirty = { background: true, tracks: true, overlay: true };
+  }
+
+  private getView(): View {
+    const { clientWidth, clientHeight } = this.element;
+    return new View(clientWidth, clientHeight, this.originLon ?? 0, zoomTransform(this.element));
+  }
+
+  private moveCamera(center?: Position, zoomFactor?: number) {
+    const [target, frame] = [select(this.element), state.picture.value?.frame];
+    if (center)
+      this.zoomBehaviour.translateTo(target, ...projectToWorld(center, this.originLon ?? 0));
+    else if (zoomFactor) this.zoomBehaviour.scaleBy(target, zoomFactor);
+    else if (frame) this.fitFrame(frame);
+  }
+
+  /** Shows every track and the range of every radar. */
+  private fitFrame({ radars, rows, trackCount }: Frame) {
+    const tracks = Array.from({ length: trackCount }, (_, index) => {
+      const row = index * ROW_LENGTH;
+      return { lat: rows[row + COLUMN.lat], lon: rows[row + COLUMN.lon], range_km: 1 };
+    });
+    const discs = [...radars, ...tracks];
+    if (discs.length === 0) return;
+    this.originLon ??= discs[0].lon;
+    let [left, top, right, bottom] = [Infinity, Infinity, -Infinity, -Infinity];
+    for (const disc of discs) {
+      const [x, y] = projectToWorld(disc, this.originLon);
+      const radius =
+        (disc.range_km * 1000) / EARTH_RADIUS_M / Math.cos(disc.lat * RADIANS_PER_DEGREE);
+      [left, right] = [Math.min(left, x - radius), Math.max(right, x + radius)];
+      [top, bottom] = [Math.min(top, y - radius), Math.max(bottom, y + radius)];
+    }
+    const { width, height } = this.getView();
+    const scale = Math.max(
+      SCALE_EXTENT[0],
+      Math.min(width / (right - left), height / (bottom - top)),
+    );
+    const transform = zoomIdentity
+      .translate(width / 2, height / 2)
+      .scale(scale)
+      .translate(-(left + right) / 2, -(top + bottom) / 2);
+    this.zoomBehaviour.transform(select(this.element), transform);
+  }
+
+  private findTrackAt(point: Point) {
+    const index = this.sprites?.findNearest(point, PICK_PIXELS);
+    return this.sprites && index !== undefined ? readTrack(this.sprites.frame, index) : undefined;
+  }
+
+  private handlePointer(point: Point | undefined) {
+    this.pointerAt = point;
+    state.cursor.value =
+      point && this.originLon !== undefined ? this.getView().unproject(point) : undefined;
+    this.isDirty.overlay = true;
+  }
+
+  private handleClick(point: Point) {
+    const [view, track, ruler] = [this.getView(), this.findTrackAt(point), state.ruler.value];
+    if (ruler) {
+      const end = { position: track ?? view.unproject(point), track };
+      state.ruler.value = ruler.length === 1 ? [...ruler, end] : [end];
+      return;
+    }
+    const radar = this.sprites?.frame.radars.find((candidate) => {
+      const [x, y] = view.project(candidate);
+      return state.showsNetwork.value && Math.hypot(x - point[0], y - point[1]) < PICK_PIXELS / 2;
+    });
+    selectTrack(radar ? undefined : track);
+    state.selectedRadarId.value = radar?.id;
+  }
+
+  private scheduleFrame() {
+    requestAnimationFrame(() => {
+      this.scheduleFrame();
+      this.drawFrame();
+    });
+  }
+
+  private drawFrame() {
+    const shown = state.picture.value;
+    if (shown && this.originLon === undefined) this.fitFrame(shown.frame);
+    if (!shown || this.originLon === undefined) return;
+    const { frame } = shown;
+    const view = this.getView();
+    const isMoving = (state.replay.value?.speed ?? 1) === 1;
+    const advanceS = Math.min(MAX_ADVANCE_S, (performance.now() - shown.receivedAt) / 1000);
+    const elapsedS = isMoving ? Math.min(shown.ageS, MAX_ADVANCE_S) + advanceS : 0;
+    const stepM = Math.abs(elapsedS - this.drawnElapsedS) * FAST_TRACK_MPS;
+    if (this.sprites?.frame !== frame || this.sprites.filter !== state.filter.value) {
+      this.sprites = new Sprites(frame, state.filter.value, this.originLon);
+    }
+    if (this.isDirty.background) this.drawBackground(view, frame);
+    if (this.isDirty.tracks || stepM * view.getPixelsPerMetre() >= MIN_STEP_PIXELS) {
+      this.drawnElapsedS = elapsedS;
+      this.drawTracks(view, this.sprites);
+      this.isDirty.overlay = true;
+    }
+    if (this.isDirty.overlay) this.drawOverlay(view, this.sprites);
+    this.isDirty = { background: false, tracks: false, overlay: false };
+  }
+
+  private drawBackground(view: View, { radars }: Frame) {
+    const [context, coastline] = [resetCanvas(this.backgroundCanvas, view), state.coastline.value];
+    drawCoverage(context, view, radars);
+    if (coastline) drawLand(context, view, (this.land ??= projectLand(coastline, view.originLon)));
+    drawGraticule(context, view);
+    if (showsLiveNetwork()) drawRegionsAndLinks(context, view, radars);
+  }
+
+  private drawTracks(view: View, sprites: Sprites) {
+    sprites.update(view, this.drawnElapsedS);
+    this.renderTracks(view, sprites, state.showsVectors.value);
+    const { hiddenCount, vectorS } = sprites;
+    const summary = { hiddenCount, airVectorS: vectorS.air, surfaceVectorS: vectorS.surface };
+    if (JSON.stringify(summary) !== JSON.stringify(state.chartSummary.value)) {
+      state.chartSummary.value = summary;
+    }
+  }
+
+  private drawOverlay(view: View, sprites: Sprites) {
+    const [context, space] = [resetCanvas(this.overlayCanvas, view), new LabelSpace()];
+    if (showsLiveNetwork()) drawNodes(context, view, sprites.frame.radars, space);
+    drawTrackLabels(context, sprites, space);
+    drawMargins(context, view);
+    drawSelection(context, view, sprites.frame, this.drawnElapsedS);
+    const hovered = this.pointerAt && this.findTrackAt(this.pointerAt);
+    if (hovered) drawHover(context, view, hovered, this.drawnElapsedS);
+    drawRuler(context, view, this.drawnElapsedS);
+  }
+}
+
+/** The state of the network is not saved, so a replay does not show it. */
+function showsLiveNetwork(): boolean {
+  return state.showsNetwork.value && !state.replay.value;
+}

@@ -1,0 +1,142 @@
+/** What lies above the tracks: their labels, the selection and the ruler. */
+
+import type { Track } from "../api";
+import { type Frame, readTrack } from "../feed/frame";
+import * as state from "../state";
+import {
+  formatAltitude,
+  formatBearing,
+  formatDuration,
+  formatRange,
+  formatSpeed,
+  measureLine,
+} from "../units";
+import { getRangePixels } from "./background";
+import {
+  addCircle,
+  addLine,
+  COLOR,
+  type Context,
+  drawLabel,
+  type LabelSpace,
+  strokeShape,
+} from "./paint";
+import type { Sprites } from "./sprites";
+import { SYMBOLS } from "./symbols";
+import type { Point, View } from "./view";
+
+const MAX_TRACKS_WITH_IDS = 150;
+const MAX_AGE_LABEL_CANDIDATES = 400;
+
+/** Labels stale tracks with their age, and all tracks with their ID once there is room. */
+export function drawTrackLabels(context: Context, sprites: Sprites, space: LabelSpace) {
+  const showsIds = sprites.visibleCount <= MAX_TRACKS_WITH_IDS;
+  const selectedId = state.selection.value?.track.id;
+  const staleCount = sprites.batches.reduce(
+    (sum, b, i) => sum + (SYMBOLS[i].isStale ? b.length : 0),
+    0,
+  );
+  // In a crowd of stale tracks a sample tells the age, and more labels would hide the tracks.
+  const [clearance, gap] = staleCount > MAX_TRACKS_WITH_IDS ? [45, 60] : [13, 0];
+  for (const [symbolIndex, batch] of [...sprites.batches.entries()].reverse()) {
+    const { isStale, color } = SYMBOLS[symbolIndex];
+    if (!isStale && !showsIds) continue;
+    for (let index = 0; index < Math.min(batch.length, MAX_AGE_LABEL_CANDIDATES); index++) {
+      const track = readTrack(sprites.frame, batch.trackIndexes[index]);
+      const text = [showsIds && track.id, isStale && formatDuration(track.age_cycles)]
+        .filter(Boolean)
+        .join(" ");
+      const [x, y] = batch.getPosition(index);
+      const start: Point = [x + sprites.sizePixels / 2 + 2, y + sprites.sizePixels / 3];
+      if (
+        track.id !== selectedId &&
+        space.reserve(start, context.measureText(text).width + gap, clearance)
+      ) {
+        drawLabel(context, text, start, color);
+      }
+    }
+  }
+}
+
+export function drawSelection(context: Context, view: View, frame: Frame, elapsedS: number) {
+  const radar = frame.radars.find(({ id }) => id === state.selectedRadarId.value);
+  if (radar) {
+    const center = view.project(radar);
+    strokeShape(context, { color: COLOR.network, width: 1.5, dash: [6, 4] }, (path) => {
+      addCircle(path, center, getRangePixels(view, radar));
+    });
+    drawBrackets(context, center, `R${radar.id}`, COLOR.text);
+  }
+  if (!state.selection.value) return;
+  const { track, trail, absence } = state.selection.value;
+  const center = view.projectTrack(track, absence ? 0 : elapsedS);
+  const trailPoints = [...trail.map((point) => view.project(point)), center];
+  strokeShape(context, { color: COLOR.watchedSea, width: 4 }, (path) => addLine(path, trailPoints));
+  strokeShape(context, { color: COLOR.text, width: 1.5 }, (path) => addLine(path, trailPoints));
+  if (absence) return drawBrackets(context, center, `${track.id} last position`, COLOR.alarm);
+  const sources = frame.radars.filter(({ id }) => track.sources.some(([source]) => source === id));
+  strokeShape(context, { color: `${COLOR.text}70`, dash: [2, 4] }, (path) => {
+    for (const source of sources) addLine(path, [center, view.project(source)]);
+  });
+  strokeShape(context, { color: COLOR.text }, (path) => {
+    for (const source of sources) addCircle(path, view.project(source), 3);
+    addCircle(path, center, track.accuracy_m * view.getPixelsPerMetre(track.lat));
+  });
+  drawBrackets(context, center, describeTrack(track), COLOR.text);
+}
+
+export function drawHover(context: Context, view: View, track: Track, elapsedS: number) {
+  if (track.id === state.selection.value?.track.id) return;
+  const center = view.projectTrack(track, elapsedS);
+  strokeShape(context, { color: COLOR.text }, (path) => addCircle(path, center, 12));
+  drawTag(context, describeTrack(track), [center[0] + 18, center[1] - 18], COLOR.text);
+}
+
+export function drawRuler(context: Context, view: View, elapsedS: number) {
+  const [ends, cursor] = [state.ruler.value ?? [], state.cursor.value];
+  const points = ends.map(({ position, track }) => {
+    return track ? view.projectTrack(track, elapsedS) : view.project(position);
+  });
+  if (points.length === 1 && cursor) points.push(view.project(cursor));
+  const addRuler = (path: CanvasPath) => {
+    addLine(path, points);
+    for (const point of points) addCircle(path, point, 4);
+  };
+  strokeShape(context, { color: COLOR.watchedSea, width: 4 }, addRuler);
+  strokeShape(context, { color: COLOR.ruler, width: 1.5 }, addRuler);
+  if (points.length < 2) return;
+  const { rangeM, bearingDeg } = measureLine(view.unproject(points[0]), view.unproject(points[1]));
+  const text = `${formatBearing(bearingDeg)}T  ${formatRange(rangeM)}`;
+  drawTag(context, text, [points[1][0] + 14, points[1][1] + 18], COLOR.ruler);
+}
+
+function describeTrack(track: Track): string {
+  const parts = [track.id, formatBearing(track.course_deg), formatSpeed(track.speed_mps)];
+  if (track.alt_m !== null) parts.push(formatAltitude(track.alt_m));
+  if (track.age_cycles > 0) parts.push(`stale ${formatDuration(track.age_cycles)}`);
+  return parts.join("  ");
+}
+
+function drawBrackets(context: Context, [x, y]: Point, text: string, color: string) {
+  strokeShape(context, { color, width: 2 }, (path) => {
+    for (const dx of [-14, 14]) {
+      for (const dy of [-14, 14]) {
+        addLine(path, [
+          [x + dx / 2, y + dy],
+          [x + dx, y + dy],
+          [x + dx, y + dy / 2],
+        ]);
+      }
+    }
+  });
+  drawTag(context, text, [x + 22, y - 22], color);
+}
+
+function drawTag(context: Context, text: string, [x, y]: Point, color: string) {
+  const width = context.measureText(text).width + 12;
+  strokeShape(context, { color }, (path) => path.roundRect(x - 0.5, y - 10.5, width, 20, 3));
+  context.fillStyle = COLOR.watchedSea;
+  context.fill();
+  context.fillStyle = color;
+  context.fillText(text, x + 6, y);
+}

@@ -1,0 +1,83 @@
+/** The colours of the chart, and drawing steps that its layers share. */
+
+import type { Point, View } from "./view";
+
+export type Context = CanvasRenderingContext2D;
+
+/** style.css repeats those that the panels use. */
+export const COLOR = {
+  watchedSea: "#06131f",
+  unwatchedSea: "#20252c",
+  hatch: "#303740",
+  land: "#33332a",
+  coast: "#75735a",
+  graticule: "#9fb8d022",
+  muted: "#8ea2b5",
+  text: "#e8f0f7",
+  surface: "#3fd9ad",
+  air: "#79b4ff",
+  stale: "#ffb03d",
+  alarm: "#ff6262",
+  network: "#c9a2ff",
+  ruler: "#fff27a",
+};
+
+/** Resizes the canvas to `view`, clears it, and sets one unit to one CSS pixel. */
+export function resetCanvas(canvas: HTMLCanvasElement, view: View): Context {
+  const [width, height] = [view.width, view.height].map((size) =>
+    Math.round(size * devicePixelRatio),
+  );
+  if (canvas.width !== width || canvas.height !== height) Object.assign(canvas, { width, height });
+  const context = canvas.getContext("2d") as Context;
+  context.reset();
+  context.scale(devicePixelRatio, devicePixelRatio);
+  context.font = "11px ui-monospace, 'DejaVu Sans Mono', Consolas, monospace";
+  context.textBaseline = "middle";
+  context.lineJoin = "round";
+  return context;
+}
+
+export function addCircle(path: CanvasPath, [x, y]: Point, radius: number) {
+  path.moveTo(x + radius, y);
+  path.arc(x, y, radius, 0, 2 * Math.PI);
+}
+
+export function addLine(path: CanvasPath, points: Point[]) {
+  points.forEach(([x, y], index) => (index === 0 ? path.moveTo(x, y) : path.lineTo(x, y)));
+}
+
+export function strokeShape(
+  context: Context,
+  style: { color: string; width?: number; dash?: number[] },
+  build: (path: CanvasPath) => void,
+) {
+  context.beginPath();
+  build(context);
+  context.strokeStyle = style.color;
+  context.lineWidth = style.width ?? 1;
+  context.setLineDash(style.dash ?? []);
+  context.stroke();
+  context.setLineDash([]);
+}
+
+/** Draws `text` with a dark outline, which keeps it legible over tracks. */
+export function drawLabel(context: Context, text: string, [x, y]: Point, color: string) {
+  context.strokeStyle = COLOR.watchedSea;
+  context.lineWidth = 4;
+  context.strokeText(text, x, y);
+  context.fillStyle = color;
+  context.fillText(text, x, y);
+}
+
+/** Hands out screen space, so that labels do not overlap. */
+export class LabelSpace {
+  private readonly boxes: { x: number; y: number; width: number }[] = [];
+
+  reserve([x, y]: Point, width: number, clearance = 13): boolean {
+    const isFree = this.boxes.every(
+      (box) => Math.abs(box.y - y) > clearance || box.x > x + width || x > box.x + box.width,
+    );
+    if (isFree) this.boxes.push({ x, y, width });
+    return isFree;
+  }
+}

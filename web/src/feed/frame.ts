@@ -1,0 +1,129 @@
+/** A picture with its tracks in typed arrays, which move from the worker without a copy. */
+
+import type { Picture, Radar, Source, Track } from "../api";
+
+/** The numbers of one track in `Frame.rows`. */
+export const COLUMN = {
+  /** The node in an ID of the form p<node>-<sequence>, or -1. */
+  idNode: 0,
+  idSequence: 1,
+  isAir: 2,
+  lat: 3,
+  lon: 4,
+  /** NaN if unknown. */
+  altitudeM: 5,
+  speedMps: 6,
+  courseDeg: 7,
+  accuracyM: 8,
+  ageCycles: 9,
+  sourceStart: 10,
+  sourceCount: 11,
+} as const;
+export const ROW_LENGTH = 12;
+
+/** A radar is often unheard for a cycle or two on a lossy radio, while its tracks arrive. */
+const SILENT_CYCLE_COUNT = 3;
+
+export interface Frame extends Omit<Picture, "tracks"> {
+  trackCount: number;
+  staleCount: number;
+  rows: Float64Array<ArrayBuffer>;
+  /** Three numbers for each source. */
+  sources: Uint32Array<ArrayBuffer>;
+  /** Maps the IDs that a partition gave to the global IDs that replace them. */
+  replacements: Map<string, string>;
+}
+
+export function packFrame({ tracks, ...summary }: Picture): Frame {
+  const rows = new Float64Array(tracks.length * ROW_LENGTH);
+  const sources = new Uint32Array(3 * tracks.reduce((sum, track) => sum + track.sources.length, 0));
+  const replacements = new Map<string, string>();
+  let [sourceEnd, staleCount] = [0, 0];
+  tracks.forEach((track, index) => {
+    const row = index * ROW_LENGTH;
+    [rows[row + COLUMN.idNode], rows[row + COLUMN.idSequence]] = parseId(track.id);
+    rows[row + COLUMN.isAir] = Number(track.domain === "air");
+    rows[row + COLUMN.lat] = track.lat;
+    rows[row + COLUMN.lon] = track.lon;
+    rows[row + COLUMN.altitudeM] = track.alt_m ?? NaN;
+    rows[row + COLUMN.speedMps] = track.speed_mps;
+    rows[row + COLUMN.courseDeg] = track.course_deg;
+    rows[row + COLUMN.accuracyM] = track.accuracy_m;
+    rows[row + COLUMN.ageCycles] = track.age_cycles;
+    rows[row + COLUMN.sourceStart] = sourceEnd;
+    rows[row + COLUMN.sourceCount] = track.sources.length;
+    for (const source of track.sources) for (const value of source) sources[sourceEnd++] = value;
+    if (track.age_cycles > 0) staleCount++;
+    if (track.replaces) replacements.set(track.replaces, track.id);
+  });
+  return { ...summary, trackCount: tracks.length, staleCount, rows, sources, replacements };
+}
+
+export function readTrack({ rows, sources }: Frame, index: number): Track {
+  const row = rows.subarray(index * ROW_LENGTH);
+  const [node, sequence] = [row[COLUMN.idNode], row[COLUMN.idSequence]];
+  const readSource = (_: unknown, position: number): Source => {
+    const start = row[COLUMN.sourceStart] + 3 * position;
+    return [sources[start], sources[start + 1], sources[start + 2]];
+  };
+  return {
+    id: node < 0 ? String(sequence) : `p${node}-${sequence}`,
+    domain: row[COLUMN.isAir] ? "air" : "surface",
+    lat: row[COLUMN.lat],
+    lon: row[COLUMN.lon],
+    alt_m: Number.isNaN(row[COLUMN.altitudeM]) ? null : row[COLUMN.altitudeM],
+    speed_mps: row[COLUMN.speedMps],
+    course_deg: row[COLUMN.courseDeg],
+    accuracy_m: row[COLUMN.accuracyM],
+    age_cycles: row[COLUMN.ageCycles],
+    sources: Array.from({ length: row[COLUMN.sourceCount] }, readSource),
+  };
+}
+
+export function findTrack(frame: Frame, id: string): Track | undefined {
+  const [node, sequence] = parseId(id);
+  for (let index = 0, row = 0; index < frame.trackCount; index++, row += ROW_LENGTH) {
+    if (frame.rows[row + COLUMN.idSequence] === sequence && frame.rows[row] === node) {
+      return readTrack(frame, index);
+    }
+  }
+  return undefined;
+}
+
+/** Returns the track of `frame` that continues `track`: itself, or what it merged into. */
+export function findSuccessor(frame: Frame, track: Track): Track | undefined {
+  let id = frame.replacements.get(track.id) ?? track.id;
+  // Each merge leads to an older ID, so the chain ends.
+  for (let end; (end = frame.ended.find((ended) => ended.id === id)); id = end.into) {
+    if (end.into === undefined) return undefined;
+  }
+  // A reset or a jump in a replay hides the ends, but the sources still identify the target.
+  return findTrack(frame, id) ?? findTrackWithSource(frame, track.sources);
+}
+
+export function isHeard(radar: Radar): boolean {
+  return radar.age_cycles < SILENT_CYCLE_COUNT;
+}
+
+export function isWatching(radar: Radar): boolean {
+  return isHeard(radar) && radar.feed_ok;
+}
+
+function findTrackWithSource(frame: Frame, expected: Source[]): Track | undefined {
+  const { rows, sources } = frame;
+  const numbers = new Set(expected.map(([, , number]) => number));
+  const keys = new Set(expected.map(String));
+  for (let index = 0, start = 0; index < frame.trackCount; index++) {
+    const end = start + 3 * rows[index * ROW_LENGTH + COLUMN.sourceCount];
+    for (; start < end; start += 3) {
+      if (numbers.has(sources[start + 2]) && keys.has(String(sources.subarray(start, start + 3)))) {
+        return readTrack(frame, index);
+      }
+    }
+  }
+  return undefined;
+}
+
+function parseId(id: string): number[] {
+  return id.startsWith("p") ? id.slice(1).split("-").map(Number) : [-1, Number(id)];
+}

@@ -1,0 +1,63 @@
+/** The entry point of the console. */
+
+import { effect } from "@preact/signals";
+import { render } from "preact";
+
+import { Chart } from "./chart/chart";
+import { connectToNodes } from "./connection";
+import * as state from "./state";
+import { Banner, HEADLINES } from "./ui/banner";
+import { StatusLine, Timeline } from "./ui/footer";
+import { Panels } from "./ui/panels";
+import { handleKey, Toolbar } from "./ui/toolbar";
+
+function Narration() {
+  const text = state.settings.value?.narration;
+  return text ? (
+    <p key={text} class="narration" role="status">
+      {text}
+    </p>
+  ) : null;
+}
+
+function TokenForm() {
+  const submit = (event: SubmitEvent) => {
+    event.preventDefault();
+    const input = (event.target as HTMLFormElement).elements[0] as HTMLInputElement;
+    state.token.value = input.value.trim();
+    sessionStorage.setItem("token", state.token.value);
+  };
+  if (!state.needsToken.value) return null;
+  return (
+    <form class="panel token" onSubmit={submit}>
+      <h2>
+        {state.token.value ? "The node has not accepted the token" : "This node needs a token"}
+      </h2>
+      <input type="password" aria-label="API token" pattern="\s*[!-~]+\s*" required autoFocus />
+      <button>Connect</button>
+    </form>
+  );
+}
+
+render(
+  <>
+    <Banner />
+    <Toolbar />
+    <main>
+      <div class="chart" />
+      <Panels />
+      <Narration />
+      <TokenForm />
+    </main>
+    <Timeline />
+    <StatusLine />
+  </>,
+  document.body,
+);
+effect(() => {
+  document.body.dataset.feed = state.feedState.value;
+  document.title = `${HEADLINES[state.feedState.value][0]} · Trackmesh`;
+});
+addEventListener("keydown", handleKey);
+new Chart(document.querySelector(".chart") as HTMLElement);
+connectToNodes();

@@ -1,0 +1,141 @@
+/** Search, filters, layers and tools, and their keys. */
+
+import { useSignal } from "@preact/signals";
+import type { ComponentChildren } from "preact";
+
+import { SHAPES, STALE_BAR, type TrackSymbol } from "../chart/symbols";
+import { selectById, selectTrack } from "../selection";
+import * as state from "../state";
+import { formatCount } from "../units";
+
+const ZOOM_STEP = 1.6;
+
+const ACTIONS: Record<string, (() => void) | undefined> = {
+  "/": () => document.querySelector<HTMLElement>("input[type=search]")?.focus(),
+  v: () => (state.showsVectors.value = !state.showsVectors.value),
+  n: () => (state.showsNetwork.value = !state.showsNetwork.value),
+  m: () => (state.ruler.value = state.ruler.value ? undefined : []),
+  f: () => (state.viewRequest.value = {}),
+  l: () => (state.replay.value = undefined),
+  "+": () => (state.viewRequest.value = { zoomFactor: ZOOM_STEP }),
+  "-": () => (state.viewRequest.value = { zoomFactor: 1 / ZOOM_STEP }),
+  escape: () => (state.ruler.value ? (state.ruler.value = undefined) : selectTrack(undefined)),
+};
+
+export function handleKey(event: KeyboardEvent) {
+  const isTyping = event.target instanceof HTMLInputElement && event.target.type !== "range";
+  const action = ACTIONS[event.key.toLowerCase()];
+  if (!action || isTyping || event.ctrlKey || event.metaKey || event.altKey) return;
+  event.preventDefault();
+  action();
+}
+
+export function Toolbar() {
+  const { hiddenCount } = state.chartSummary.value;
+  return (
+    <nav class="toolbar">
+      <Search />
+      <div class="group" role="group" aria-label="Tracks to show">
+        <FilterButton name="surface" label="Surface" symbol={{}} />
+        <FilterButton name="air" label="Air" symbol={{ domain: "air" }} />
+        <FilterButton name="single" label="Single radar" symbol={{ isSingle: true }} />
+        <FilterButton name="stale" label="Stale" symbol={{ isStale: true }} />
+      </div>
+      <label>
+        Speed ≥
+        <input
+          type="number"
+          min="0"
+          placeholder="0"
+          value={state.filter.value.minSpeedKn || ""}
+          onInput={({ currentTarget }) => {
+            state.filter.value = {
+              ...state.filter.value,
+              minSpeedKn: currentTarget.valueAsNumber || 0,
+            };
+          }}
+        />
+        kn
+      </label>
+      {hiddenCount > 0 && (
+        <button class="is-warning" onClick={() => (state.filter.value = state.ALL_TRACKS)}>
+          {formatCount(hiddenCount)} hidden · show all
+        </button>
+      )}
+      <div class="group trailing">
+        <KeyButton shortcut="v" isPressed={state.showsVectors.value}>
+          Vectors
+        </KeyButton>
+        <KeyButton shortcut="n" isPressed={state.showsNetwork.value}>
+          Network
+        </KeyButton>
+        <KeyButton shortcut="m" isPressed={Boolean(state.ruler.value)}>
+          Measure
+        </KeyButton>
+      </div>
+      <div class="group">
+        <KeyButton shortcut="-">−</KeyButton>
+        <KeyButton shortcut="f">Fit</KeyButton>
+        <KeyButton shortcut="+">+</KeyButton>
+      </div>
+    </nav>
+  );
+}
+
+function Search() {
+  const isMissing = useSignal(false);
+  const submit = (event: SubmitEvent) => {
+    event.preventDefault();
+    const input = (event.target as HTMLFormElement).elements[0] as HTMLInputElement;
+    isMissing.value = !selectById(input.value);
+    if (!isMissing.value) input.blur();
+  };
+  return (
+    <form onSubmit={submit}>
+      <input
+        type="search"
+        required
+        placeholder="Track ID, or R17 for a radar"
+        aria-label="Search by ID"
+        aria-invalid={isMissing.value}
+        onInput={() => (isMissing.value = false)}
+        onFocus={({ currentTarget }) => currentTarget.select()}
+      />
+      {isMissing.value && <output class="is-alarm">Not in this picture</output>}
+    </form>
+  );
+}
+
+function KeyButton(props: { shortcut: string; isPressed?: boolean; children: ComponentChildren }) {
+  const title = `Key: ${props.shortcut.toUpperCase()}`;
+  return (
+    <button title={title} aria-pressed={props.isPressed} onClick={ACTIONS[props.shortcut]}>
+      {props.children}
+    </button>
+  );
+}
+
+/** Doubles as the legend of its symbol. */
+function FilterButton(props: {
+  name: "air" | "surface" | "single" | "stale";
+  label: string;
+  symbol: Partial<TrackSymbol>;
+}) {
+  const filter = state.filter.value;
+  const toggle = () => (state.filter.value = { ...filter, [props.name]: !filter[props.name] });
+  return (
+    <button class="filter" aria-pressed={filter[props.name]} onClick={toggle}>
+      <SymbolIcon {...props.symbol} />
+      {props.label}
+    </button>
+  );
+}
+
+export function SymbolIcon({ domain = "surface", isSingle, isStale }: Partial<TrackSymbol>) {
+  return (
+    <svg class={`symbol ${isStale ? "stale" : domain}`} viewBox="-16 -16 32 32" aria-hidden="true">
+      <path d={SHAPES[domain]} fill={isSingle ? "none" : "currentColor"} />
+      {isStale && <path d={STALE_BAR} />}
+    </svg>
+  );
+}
