@@ -14,6 +14,7 @@ use std::{
 };
 
 use anyhow::Context;
+use trackmesh_replication::{AdminRequest, AdminResponse};
 
 use crate::request::{Request, RequestSender};
 
@@ -22,6 +23,21 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 
 pub fn get_admin_socket_path(data_directory: &Path) -> PathBuf {
     data_directory.join("admin.sock")
+}
+
+/// Sends `request` to the root that runs on `data_directory`.
+pub fn send_admin_request(
+    data_directory: &Path,
+    request: &AdminRequest,
+) -> anyhow::Result<AdminResponse> {
+    let path = get_admin_socket_path(data_directory);
+    let exchange = || {
+        let stream = UnixStream::connect(&path)?;
+        stream.set_read_timeout(Some(TIMEOUT * 2))?;
+        writeln!(&stream, "{}", serde_json::to_string(request)?)?;
+        anyhow::Ok(serde_json::from_reader(BufReader::new(stream))?)
+    };
+    exchange().with_context(|| format!("no running replica answers on {}", path.display()))
 }
 
 /// Removes the socket file when dropped. The thread ends with the process.

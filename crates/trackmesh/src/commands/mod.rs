@@ -6,6 +6,7 @@ mod export;
 mod keygen;
 mod radar;
 mod root;
+mod root_admin;
 mod run_arguments;
 mod search;
 mod simulate;
@@ -43,7 +44,7 @@ pub enum Command {
     Truth(truth::Arguments),
     /// Run one radar node
     Radar(radar::Arguments),
-    /// Run one root replica
+    /// Run one root replica, or administer the root tier
     Root(root::Arguments),
     /// Check node configurations and scenarios without running them
     Validate(validate::Arguments),

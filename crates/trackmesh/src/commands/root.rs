@@ -2,19 +2,27 @@
 
 use std::path::PathBuf;
 
+use anyhow::Context;
 use trackmesh_runtime::{config::Config, deployment};
 use trackmesh_types::Role;
 
-use super::Outcome;
+use super::{Outcome, root_admin};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The configuration file of this root
-    #[arg(long, value_name = "FILE")]
-    config: PathBuf,
+    /// The configuration file of this root (required)
+    #[arg(long, global = true, value_name = "FILE")]
+    config: Option<PathBuf>,
+    #[command(subcommand)]
+    command: Option<root_admin::Command>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
-    deployment::run_node(&Config::load(&arguments.config, Role::Root)?)?;
-    Ok(Outcome::Success)
+    // clap cannot require an argument that subcommands share.
+    let path = arguments.config.context("the argument --config <FILE> is required")?;
+    let config = Config::load(&path, Role::Root)?;
+    match arguments.command {
+        Some(command) => command.run(&config),
+        None => deployment::run_node(&config).map(|()| Outcome::Success),
+    }
 }

@@ -1,0 +1,199 @@
+//! The subcommands of `trackmesh root`. `docs/root-tier.md` gives the procedures.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, bail, ensure};
+use trackmesh_archive::{Archive, CopySummary, DiskFileSystem, back_up_archive, restore_archive};
+use trackmesh_replication::{AdminRequest, AdminResponse, Command as GroupCommand, GroupStatus};
+use trackmesh_runtime::{admin::send_admin_request, config::Config};
+use trackmesh_types::NodeId;
+
+use super::Outcome;
+
+const CYCLES_PER_DAY: u64 = 86_400;
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Create the archive of a new root tier; run once on each station, before its first start
+    Init,
+    /// Make a running station a member of the root tier, in place of another
+    Replace {
+        /// The ID of the member to remove; omit it to add a member after `recover`
+        #[arg(long, value_name = "ID")]
+        old: Option<u16>,
+        /// The ID of the new member, which runs with an empty data directory
+        #[arg(long, value_name = "ID")]
+        new: u16,
+    },
+    /// Continue without the replicas that this one cannot reach; can lose saved cycles
+    Recover {
+        /// Carry out the recovery; without this, the command only states the risks
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
+    /// Show or set for how long all replicas keep saved cycles
+    Retention {
+        /// Delete cycles that are older than this many days, now and from now on
+        #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+        days: Option<u32>,
+        /// Keep all cycles, which is the default
+        #[arg(long, conflicts_with = "days")]
+        off: bool,
+    },
+    /// Copy the archive, also while the replica runs; a repeated backup copies only what is new
+    Backup {
+        #[arg(long, value_name = "DIRECTORY")]
+        to: PathBuf,
+    },
+    /// Copy a backup into the empty archive directory of a stopped replica
+    Restore {
+        #[arg(long, value_name = "DIRECTORY")]
+        from: PathBuf,
+    },
+}
+
+impl Command {
+    pub fn run(self, config: &Config) -> anyhow::Result<Outcome> {
+        let directory = config.get_archive_directory();
+        match self {
+            Self::Init => initialize_archive(&directory)?,
+            Self::Replace { old, new } => replace_member(config, old.map(NodeId), NodeId(new))?,
+            Self::Recover { accept_data_loss } => force_recovery(config, accept_data_loss)?,
+            Self::Retention { days, off } => set_retention(config, days, off)?,
+            Self::Backup { to } => {
+                let summary = back_up_archive(open_directory(&directory), open_directory(&to));
+                return report_copy(summary, &directory, &to);
+            }
+            Self::Restore { from } => {
+                let summary = restore_archive(open_directory(&from), open_directory(&directory));
+                return report_copy(summary, &from, &directory);
+            }
+        }
+        Ok(Outcome::Success)
+    }
+}
+
+fn open_directory(directory: &Path) -> Arc<DiskFileSystem> {
+    Arc::new(DiskFileSystem::new(directory))
+}
+
+fn initialize_archive(directory: &Path) -> anyhow::Result<()> {
+    Archive::create(open_directory(directory))
+        .with_context(|| format!("cannot initialize {}", directory.display()))?;
+    println!("Initialized {}. The root tier starts once all replicas run.", directory.display());
+    Ok(())
+}
+
+fn report_copy(
+    summary: Result<CopySummary, trackmesh_archive::ArchiveError>,
+    source: &Path,
+    destination: &Path,
+) -> anyhow::Result<Outcome> {
+    let (source, destination) = (source.display(), destination.display());
+    let summary = summary.with_context(|| format!("cannot copy {source} to {destination}"))?;
+    let newest_cycle = summary.newest_cycle.map_or("none".to_owned(), |cycle| cycle.to_string());
+    println!(
+        "Copied {} bytes to {destination}. Newest cycle: {newest_cycle}.",
+        summary.copied_bytes
+    );
+    summary.damaged_paths.iter().for_each(|path| eprintln!("error: {source}/{path} is damaged"));
+    Ok(if summary.damaged_paths.is_empty() { Outcome::Success } else { Outcome::CheckFailed })
+}
+
+fn request_status(config: &Config, request: &AdminRequest) -> anyhow::Result<GroupStatus> {
+    match send_admin_request(&config.data_directory, request)? {
+        AdminResponse::Accepted(status) => Ok(status),
+        AdminResponse::Refused(reason) => bail!("replica {} refuses: {reason}", config.id),
+    }
+}
+
+/// Repeats `request` until the status satisfies `is_done`.
+fn repeat_request(
+    config: &Config,
+    request: &AdminRequest,
+    is_done: impl Fn(&GroupStatus) -> bool,
+) -> anyhow::Result<GroupStatus> {
+    let start_time = Instant::now();
+    loop {
+        let status = request_status(config, request)?;
+        if is_done(&status) {
+            return Ok(status);
+        }
+        ensure!(
+            start_time.elapsed() < COMMAND_TIMEOUT,
+            "no effect in {COMMAND_TIMEOUT:?}: replica {} reaches replicas [{}] and waits for {}",
+            config.id,
+            join_ids(&status.reachable),
+            status.replica.waiting_for.as_deref().unwrap_or("nothing"),
+        );
+        thread::sleep(POLL_INTERVAL);
+    }
+}
+
+fn join_ids(ids: &[NodeId]) -> String {
+    ids.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ")
+}
+
+fn replace_member(config: &Config, old: Option<NodeId>, new: NodeId) -> anyhow::Result<()> {
+    let request = AdminRequest::Submit(GroupCommand::ReplaceMember { old, new });
+    let status = repeat_request(config, &request, |status| status.replica.members.contains(&new))
+        .with_context(|| format!("replica {new} did not become a member"))?;
+    let members = join_ids(&status.replica.members);
+    println!("The members are {members}. Set `replicas` to them in each root's configuration.");
+    Ok(())
+}
+
+fn set_retention(config: &Config, days: Option<u32>, is_off: bool) -> anyhow::Result<()> {
+    let cycle_count = days.map(|days| u64::from(days) * CYCLES_PER_DAY);
+    let status = if days.is_some() || is_off {
+        let request = AdminRequest::Submit(GroupCommand::SetRetention(cycle_count));
+        repeat_request(config, &request, |status| {
+            status.replica.leader.is_some() && status.retention_cycles == cycle_count
+        })?
+    } else {
+        request_status(config, &AdminRequest::GetStatus)?
+    };
+    match status.retention_cycles {
+        Some(count) => println!("Saved cycles are deleted after {} days.", count / CYCLES_PER_DAY),
+        None => println!("Saved cycles are never deleted."),
+    }
+    Ok(())
+}
+
+fn force_recovery(config: &Config, accepts_data_loss: bool) -> anyhow::Result<()> {
+    let GroupStatus { replica, reachable, .. } = request_status(config, &AdminRequest::GetStatus)?;
+    if let Some(leader) = replica.leader {
+        bail!("replica {leader} is the leader, so no recovery is needed");
+    }
+    let (present, absent): (Vec<NodeId>, Vec<NodeId>) =
+        replica.members.iter().partition(|&id| *id == config.id || reachable.contains(id));
+    let newest_cycle = replica.newest_saved_cycle.map_or("none".to_owned(), |c| c.to_string());
+    println!("Recovery continues from the log of replica {}.", config.id);
+    println!("Its newest saved cycle: {newest_cycle}. Reachable members: {}.", join_ids(&present));
+    println!("Risks:");
+    println!("- Saved cycles that no reachable member holds are lost for good.");
+    println!("- The track IDs that those cycles issued are issued again.");
+    if !absent.is_empty() {
+        let absent = join_ids(&absent);
+        println!("- If replicas {absent} still run elsewhere, two global pictures can exist.");
+        println!("- Replicas {absent} can return only with an empty archive directory.");
+    }
+    if present.len() <= replica.members.len() / 2 {
+        println!("- The root tier shrinks to the reachable members, until `root replace --new`.");
+    }
+    ensure!(accepts_data_loss, "nothing was changed; pass --accept-data-loss to recover");
+    request_status(config, &AdminRequest::ForceRecovery)?;
+    let is_recovered = |status: &GroupStatus| {
+        status.replica.leader.is_some() && status.replica.members.len() < 2 * present.len()
+    };
+    let status = repeat_request(config, &AdminRequest::GetStatus, is_recovered)?;
+    println!("Recovered. The members are {}.", join_ids(&status.replica.members));
+    Ok(())
+}

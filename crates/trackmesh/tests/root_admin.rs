@@ -1,0 +1,111 @@
+//! The life cycle of a root tier, on real processes and disks.
+
+mod common;
+
+use std::{fs, path::Path, sync::Arc};
+
+use common::{Program, wait_until};
+use nix::sys::signal::Signal;
+use trackmesh_archive::{ArchiveReader, DiskFileSystem};
+use trackmesh_replication::{AdminRequest, AdminResponse, GroupStatus};
+use trackmesh_runtime::admin::send_admin_request;
+use trackmesh_types::{Cycle, NodeId, Picture};
+
+/// Writes `1.toml` to `4.toml`. Station 4 is configured to replace station 3.
+fn write_configs(directory: &Path) {
+    // The process ID picks a loopback subnet, so that concurrent test runs do not collide.
+    let [_, _, high, low] = std::process::id().to_be_bytes();
+    let prefix = format!("127.{}.{low}", high | 0x80);
+    let addresses: String = (1..=4).map(|id| format!("{id} = '{prefix}.{id}:7500'\n")).collect();
+    for id in 1..=4 {
+        let config = format!(
+            "id = {id}\nkey_file = 'key'\ndata_directory = 'data{id}'\nposition = [63, 4]\n\
+             replicas = [1, 2, {}]\napi.listen = '127.0.0.1:0'\n\
+             [radio]\nsubnet = '{prefix}.0/24'\nrate_mbit_s = 10\n\
+             [backbone]\nrate_mbit_s = 1000\n[backbone.addresses]\n{addresses}",
+            id.max(3)
+        );
+        fs::write(directory.join(format!("{id}.toml")), config).unwrap();
+    }
+}
+
+#[track_caller]
+fn expect_exit_code(directory: &Path, arguments: &str, code: i32) {
+    assert_eq!(
+        Program::start(directory, arguments).wait_for_exit_code(),
+        Some(code),
+        "{arguments}"
+    );
+}
+
+fn start_root(directory: &Path, id: u16) -> Program {
+    Program::start(directory, &format!("root --config {id}.toml --log-level warn"))
+}
+
+fn wait_for_status(
+    directory: &Path,
+    id: u16,
+    is_expected: impl Fn(&GroupStatus) -> bool,
+) -> GroupStatus {
+    let data_directory = directory.join(format!("data{id}"));
+    wait_until(&format!("replica {id} has the expected status"), || {
+        match send_admin_request(&data_directory, &AdminRequest::GetStatus) {
+            Ok(AdminResponse::Accepted(status)) if is_expected(&status) => Some(status),
+            _ => None,
+        }
+    })
+}
+
+/// Returns a cycle after `cycle` that replica `id` has saved, with all history before it.
+fn wait_for_cycle_after(directory: &Path, id: u16, cycle: Cycle) -> Cycle {
+    let is_expected = |GroupStatus { replica, .. }: &GroupStatus| {
+        replica.history_complete && replica.newest_saved_cycle > Some(cycle)
+    };
+    wait_for_status(directory, id, is_expected).replica.newest_saved_cycle.unwrap()
+}
+
+fn read_picture(directory: &Path, id: u16, cycle: Cycle) -> Arc<Picture> {
+    let file_system = DiskFileSystem::new(directory.join(format!("data{id}/archive")));
+    ArchiveReader::open(Arc::new(file_system)).unwrap().read_picture(cycle).unwrap().unwrap()
+}
+
+#[test]
+fn a_saved_cycle_survives_replace_recover_and_restore() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    write_configs(directory);
+    expect_exit_code(directory, "keygen key", 0);
+    (1..=3).for_each(|id| expect_exit_code(directory, &format!("root init --config {id}.toml"), 0));
+    expect_exit_code(directory, "root init --config 1.toml", 2);
+    expect_exit_code(directory, "root retention --config 1.toml", 2);
+    let [first, second, third] = [1, 2, 3].map(|id| start_root(directory, id));
+    let cycle = wait_for_cycle_after(directory, 1, Cycle(0));
+    let picture = read_picture(directory, 1, cycle);
+
+    expect_exit_code(directory, "root retention --days 30 --config 2.toml", 0);
+    expect_exit_code(directory, "root recover --accept-data-loss --config 2.toml", 2);
+    drop(third);
+    let fourth = start_root(directory, 4);
+    expect_exit_code(directory, "root replace --old 9 --new 4 --config 1.toml", 2);
+    expect_exit_code(directory, "root replace --old 3 --new 4 --config 1.toml", 0);
+    let newest_cycle = wait_for_cycle_after(directory, 4, cycle);
+
+    drop((first, second));
+    wait_for_status(directory, 4, |status| status.reachable.is_empty());
+    expect_exit_code(directory, "root recover --config 4.toml", 2);
+    expect_exit_code(directory, "root recover --accept-data-loss --config 4.toml", 0);
+    let newest_cycle = wait_for_cycle_after(directory, 4, newest_cycle + 1);
+
+    expect_exit_code(directory, "root backup --to backup --config 4.toml", 0);
+    expect_exit_code(directory, "root restore --from backup --config 4.toml", 2);
+    fourth.send_signal(Signal::SIGTERM);
+    assert_eq!(fourth.wait_for_exit_code(), Some(0));
+    fs::remove_dir_all(directory.join("data4/archive")).unwrap();
+    expect_exit_code(directory, "root restore --from backup --config 4.toml", 0);
+    let _fourth = start_root(directory, 4);
+    wait_for_cycle_after(directory, 4, newest_cycle + 1);
+    let status = wait_for_status(directory, 4, |_| true);
+    assert_eq!(status.replica.members, [NodeId(4)]);
+    assert_eq!(status.retention_cycles, Some(30 * 86_400));
+    assert_eq!(read_picture(directory, 4, cycle), picture);
+}
