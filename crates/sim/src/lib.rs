@@ -16,4 +16,4 @@ mod settle;
 mod simulation;
 
 pub use options::{Options, Stress};
-pub use simulation::{Outcome, simulate};
+pub use simulation::{Outcome, SlowEvent, simulate};

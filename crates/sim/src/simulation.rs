@@ -36,6 +36,28 @@ pub struct Outcome {
     pub problems: Vec<String>,
     /// The status of each running node at the end of the scenario, before healing.
     pub statuses: Vec<NodeStatus>,
+    /// For each role, in and after the warm-up. Unlike the rest, this differs from run to run.
+    pub slowest_events: Vec<SlowEvent>,
+}
+
+/// One input of a node. Virtual time hides its cost, but a real process stalls for that long.
+#[derive(Clone, Copy, Debug)]
+pub struct SlowEvent {
+    pub node: NodeId,
+    pub role: Role,
+    pub time: Instant,
+    pub cpu_time: Duration,
+}
+
+fn find_slowest_events(hosts: &[Host]) -> Vec<SlowEvent> {
+    let find_slowest = |role, phase: usize| {
+        let peers = hosts.iter().filter(|host| host.spec.role == role);
+        let host = peers.max_by_key(|host| host.slowest_events[phase])?;
+        let (cpu_time, time) = host.slowest_events[phase];
+        (!cpu_time.is_zero()).then_some(SlowEvent { node: host.spec.id, role, time, cpu_time })
+    };
+    let roles = [Role::Root, Role::Radar].into_iter();
+    roles.flat_map(|role| (0..2).filter_map(move |phase| find_slowest(role, phase))).collect()
 }
 
 /// Actions at one time happen in this order. The numbers are steps and fault indices.
@@ -83,6 +105,7 @@ pub fn simulate(
     simulation.outcome.statuses = hosts.filter_map(|h| h.get_status(simulation.now)).collect();
     simulation.heal_and_settle()?;
     simulation.event_log.flush()?;
+    simulation.outcome.slowest_events = find_slowest_events(simulation.scheduler.hosts());
     Ok(simulation.outcome)
 }
 

@@ -4,6 +4,7 @@ mod disk;
 mod lifecycle;
 mod links;
 mod queue;
+mod stopwatch;
 
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
@@ -20,7 +21,7 @@ use trackmesh_types::{Boot, Instant, NodeStatus, Now, Picture, Role, TrackList};
 use trackmesh_verify::recording::Entry;
 
 pub(crate) use self::links::Datagram;
-use self::{disk::Disk, links::Links, queue::EventQueue};
+use self::{disk::Disk, links::Links, queue::EventQueue, stopwatch::measure_cpu_time};
 use crate::{
     Options,
     entries::convert_event,
@@ -31,7 +32,7 @@ use crate::{
 const MAX_BACKLOG_INPUTS: usize = 4096;
 /// A node that asks this often in a row for a timeout that has passed would never sleep.
 const MAX_EXPIRED_DEADLINES: u32 = 10_000;
-/// The debug log names the events that take this long in real time.
+/// The debug log names the events that take this much processor time.
 const SLOW_EVENT_DURATION: Duration = Duration::from_millis(20);
 /// The monotonic clock of a node at its start.
 const INITIAL_UPTIME: Duration = Duration::from_secs(1);
@@ -78,6 +79,8 @@ pub(crate) struct Host {
     pub disk: Option<Disk>,
     pub clock_offset_s: f64,
     pub notifications: Vec<(Instant, Notification)>,
+    /// The processor time and the time of the slowest event, in and after the warm-up.
+    pub slowest_events: [(Duration, Instant); 2],
     node: Option<Box<Node>>,
     boot: Boot,
     started_at: Instant,
@@ -98,6 +101,7 @@ impl Host {
             disk: (spec.role == Role::Root).then(Disk::new),
             clock_offset_s: 0.0,
             notifications: Vec::new(),
+            slowest_events: Default::default(),
             node: None,
             boot: 0,
             started_at: Instant(0),
@@ -137,21 +141,21 @@ impl Host {
             && now < end
         {
             // The span has the highest level, so that it labels the events of every filter.
-            let debug_scope = (LevelFilter::current() >= Level::DEBUG).then(|| {
+            let _span = (LevelFilter::current() >= Level::DEBUG).then(|| {
                 let time_s = now.0 as f64 / 1e6;
-                let span = tracing::error_span!("node", id = self.spec.id.0, time_s).entered();
-                (span, std::time::Instant::now())
+                tracing::error_span!("node", id = self.spec.id.0, time_s).entered()
             });
-            if catch_unwind(AssertUnwindSafe(|| self.handle_next_event(now, environment))).is_err()
-            {
-                tracing::error!(node = self.spec.id.0, time_us = now.0, "the node panicked");
+            let handle_event = AssertUnwindSafe(|| self.handle_next_event(now, environment));
+            let (result, cpu_time) = measure_cpu_time(|| catch_unwind(handle_event));
+            if result.is_err() {
                 self.kill_node(now, environment, true);
             }
-            if let Some((_span, start)) = debug_scope
-                && start.elapsed() >= SLOW_EVENT_DURATION
-            {
-                tracing::debug!(elapsed = ?start.elapsed(), "an event took long to compute");
+            if cpu_time >= SLOW_EVENT_DURATION {
+                tracing::debug!(?cpu_time, "an event took long to compute");
             }
+            let is_warmup = now < to_instant(environment.scenario.warmup_s.into());
+            let slowest = &mut self.slowest_events[usize::from(!is_warmup)];
+            *slowest = (*slowest).max((cpu_time, now));
         }
     }
 
