@@ -1,5 +1,8 @@
 //! A uniform grid for radius queries over a fixed set of points.
 
+/// The most points that one query examines. It bounds the time of a query in any crowd.
+const MAX_EXAMINED_COUNT: usize = 4096;
+
 /// Points sorted by cell. The grid wraps around, so its memory follows the number of points and
 /// not their extent, and the cells of one row are contiguous.
 #[derive(Clone, Debug, Default)]
@@ -52,8 +55,45 @@ impl Grid {
     }
 
     /// Calls `visit` once with the index of each position within `radius_m` of `centre_m`.
+    /// It omits the rest after it has examined 4,096 points.
     #[inline]
     pub fn visit_within(&self, centre_m: [f64; 2], radius_m: f64, mut visit: impl FnMut(usize)) {
+        let (x, y) = (centre_m[0] as f32, centre_m[1] as f32);
+        let radius_squared = (radius_m * radius_m) as f32;
+        let mut remaining_count = MAX_EXAMINED_COUNT;
+        self.visit_rows(centre_m, radius_m, |points| {
+            let points = &points[..points.len().min(remaining_count)];
+            remaining_count -= points.len();
+            for point in points {
+                let [dx, dy] = [point.position_m[0] - x, point.position_m[1] - y];
+                if dx * dx + dy * dy <= radius_squared {
+                    visit(point.index as usize);
+                }
+            }
+        });
+    }
+
+    /// Reduces `radius_m`, but not below one cell, until a query examines at most `max_count` points.
+    #[inline]
+    pub fn limit_radius(&self, centre_m: [f64; 2], mut radius_m: f64, max_count: usize) -> f64 {
+        // The limit on the iterations covers an infinite radius.
+        for _ in 0..32 {
+            if radius_m * self.cells_per_metre <= 1.0 {
+                break;
+            }
+            let mut count = 0;
+            self.visit_rows(centre_m, radius_m, |points| count += points.len());
+            if count <= max_count {
+                break;
+            }
+            radius_m *= 0.6;
+        }
+        radius_m
+    }
+
+    /// Calls `visit` with runs of points that cover the square around the circle.
+    #[inline]
+    fn visit_rows(&self, centre_m: [f64; 2], radius_m: f64, mut visit: impl FnMut(&[Point])) {
         if self.points.is_empty() {
             return;
         }
@@ -65,16 +105,8 @@ impl Grid {
         };
         let (first_column, column_count) = to_cell_range(centre_m[0]);
         let (first_row, row_count) = to_cell_range(centre_m[1]);
-        let (x, y) = (centre_m[0] as f32, centre_m[1] as f32);
-        let radius_squared = (radius_m * radius_m) as f32;
         let mut visit_cells = |first: usize, end: usize| {
-            let range = self.cell_starts[first] as usize..self.cell_starts[end] as usize;
-            for point in &self.points[range] {
-                let [dx, dy] = [point.position_m[0] - x, point.position_m[1] - y];
-                if dx * dx + dy * dy <= radius_squared {
-                    visit(point.index as usize);
-                }
-            }
+            visit(&self.points[self.cell_starts[first] as usize..self.cell_starts[end] as usize]);
         };
         let end_column = first_column + column_count;
         for row in first_row..first_row + row_count {

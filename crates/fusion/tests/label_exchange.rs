@@ -60,7 +60,7 @@ impl Network {
         self.registry.begin_cycle(cycle);
         combiner.flush(cycle).iter().for_each(|report| self.registry.add_report(report));
         let picture = self.registry.build_picture(cycle);
-        self.registry.prepare_next_cycle();
+        while self.registry.prepare_next_cycle() {}
         for (index, radar) in
             self.radars.iter_mut().enumerate().filter(|(_, radar)| !radar.is_cut_off)
         {

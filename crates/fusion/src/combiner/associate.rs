@@ -61,9 +61,10 @@ pub fn assign_free_tracks(batch: &mut Batch) {
 #[inline]
 fn compute_gain(track: &Estimate, radar: u16, group: &Group) -> Option<f64> {
     let distance = compute_distance_squared(track, &group.estimate);
-    (distance < ASSOCIATION_GATE && group.is_open() && group.find_member(radar).is_none()).then(
-        || (ASSOCIATION_GATE + 4.0 - distance - compute_dilution(track, &group.estimate)).max(0.01),
-    )
+    (distance < ASSOCIATION_GATE && !group.members.is_empty() && group.find_member(radar).is_none())
+        .then(|| {
+            (ASSOCIATION_GATE + 4.0 - distance - compute_dilution(track, &group.estimate)).max(0.01)
+        })
 }
 
 /// Limits each row from `first_candidate` on to its `MAX_CANDIDATE_COUNT` best candidates.

@@ -97,12 +97,6 @@ impl Group {
         &self.members[self.sent_count..]
     }
 
-    /// Returns whether tracks may still join. The root alone knows what became of a group that
-    /// was sent without a label.
-    pub fn is_open(&self) -> bool {
-        !self.members.is_empty() && (self.label.is_some() || self.sent_count == 0)
-    }
-
     #[inline]
     pub fn add_member(&mut self, index: MemberIndex, estimate: &Estimate) {
         self.estimate = fuse_estimates(&self.estimate, estimate);
@@ -124,6 +118,9 @@ pub struct Batch {
     pub groups: Vec<Group>,
     /// The labelled members that fit no group, and go to the root alone.
     pub outliers: Vec<MemberIndex>,
+    /// The pairs of neighbouring groups, nearest first, among the first `searched_group_count`.
+    pub neighbours: Vec<[u32; 2]>,
+    pub searched_group_count: usize,
     pub has_unsent_tracks: bool,
     plane: LocalPlane,
     radar_indexes: FxHashMap<NodeId, u16>,
@@ -138,6 +135,8 @@ impl Batch {
             radars: Vec::new(),
             groups: Vec::new(),
             outliers: Vec::new(),
+            neighbours: Vec::new(),
+            searched_group_count: 0,
             has_unsent_tracks: false,
             plane: LocalPlane::new(origin.into()),
             radar_indexes: FxHashMap::default(),

@@ -12,7 +12,7 @@ use super::{
 use crate::{
     compute_distance_squared,
     estimate::{ASSOCIATION_GATE, SEPARATION_GATE, compute_residual},
-    neighbours::{NeighbourPair, find_neighbours, to_member_scale},
+    neighbours::{find_neighbours, to_member_scale},
 };
 
 /// Two groups are neighbours within this distance, measured with the errors of single members.
@@ -75,16 +75,12 @@ fn find_outlier(batch: &Batch, group: &Group) -> Option<MemberIndex> {
 /// Exchanges members between neighbouring groups where that explains the tracks much better.
 pub fn repair_neighbours(batch: &mut Batch, evidence: &mut Evidence, cycle: Cycle) {
     let mut slots = Vec::new();
-    let estimates: Vec<Estimate> = (batch.groups.iter())
-        .map(|group| to_member_scale(&group.estimate, group.members.len()))
-        .collect();
-    let mut neighbours = find_neighbours(&estimates, NEIGHBOUR_GATE);
-    neighbours.sort_by(|a, b| a.distance.total_cmp(&b.distance));
-    for NeighbourPair { indexes: mut pair, .. } in neighbours {
+    update_neighbours(batch);
+    for pair_index in 0..batch.neighbours.len() {
+        let mut pair = batch.neighbours[pair_index].map(|index| index as usize);
         pair.sort_by_key(|&index| batch.groups[index].label);
-        pair.iter().for_each(|&index| batch.groups[index].is_contested = true);
         let groups = pair.map(|index| &batch.groups[index]);
-        if !groups.iter().all(|group| group.is_open())
+        if groups.iter().any(|group| group.members.is_empty())
             || groups.iter().all(|group| group.get_unsent_members().is_empty())
         {
             continue;
@@ -110,6 +106,24 @@ pub fn repair_neighbours(batch: &mut Batch, evidence: &mut Evidence, cycle: Cycl
     }
 }
 
+/// Searches for neighbours if the groups have grown by a tenth, so that the many small supplements
+/// of a large batch together cost a few searches.
+fn update_neighbours(batch: &mut Batch) {
+    if batch.groups.len() * 10 <= batch.searched_group_count * 11 {
+        return;
+    }
+    batch.searched_group_count = batch.groups.len();
+    let estimates: Vec<Estimate> = (batch.groups.iter())
+        .map(|group| to_member_scale(&group.estimate, group.members.len()))
+        .collect();
+    let mut pairs = find_neighbours(&estimates, NEIGHBOUR_GATE);
+    pairs.sort_by(|a, b| a.distance.total_cmp(&b.distance));
+    batch.neighbours = pairs.iter().map(|pair| pair.indexes.map(|index| index as u32)).collect();
+    for &index in batch.neighbours.as_flattened() {
+        batch.groups[index as usize].is_contested = true;
+    }
+}
+
 /// Exchanges between two halves of one target would sort the members by their noise, and hide the
 /// double from the root.
 fn may_be_one_target([first, second]: [&Group; 2]) -> bool {
@@ -123,7 +137,7 @@ fn merge_unlabelled_group(batch: &mut Batch, [from, into]: [usize; 2]) {
     let is_unlabelled =
         |&index: &MemberIndex| matches!(batch.get_member(index).key, TrackKey::Unlabelled(_));
     let group = &batch.groups[from];
-    if group.label.is_none() && group.members.iter().all(is_unlabelled) {
+    if group.label.is_none() && group.sent_count == 0 && group.members.iter().all(is_unlabelled) {
         let members = std::mem::take(&mut batch.groups[from].members);
         batch.groups[into].members.extend(members);
         batch.update_estimate(into);

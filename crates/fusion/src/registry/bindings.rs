@@ -37,18 +37,18 @@ impl Registry {
         self.radars.get_mut(&source.radar)?.bindings.get_mut(&source.number)
     }
 
-    /// Binds an unbound source to the track `id`, which has no live source of that radar.
-    pub(super) fn bind_source(&mut self, source: Source, id: TrackId, first_cycle: Cycle) {
-        if let (Some(radar), Some(track)) =
-            (self.radars.get_mut(&source.radar), self.tracks.get_mut(&id))
-        {
-            debug_assert!(
-                radar.boot == source.boot && track.find_live_source(source.radar).is_none()
-            );
+    /// Binds sources, each with its first cycle, to the track `id`, which lacks their radars.
+    pub(super) fn bind_sources(&mut self, id: TrackId, sources: &[(Source, Cycle)]) {
+        let Some(track) = self.tracks.get_mut(&id).filter(|_| !sources.is_empty()) else { return };
+        for &(source, first_cycle) in sources {
+            debug_assert!(track.find_live_source(source.radar).is_none());
             let binding = Binding { id, first_cycle, changed: self.open_cycle, is_withheld: false };
-            radar.bindings.insert(source.number, binding);
-            track.add_source(source);
+            self.radars.entry(source.radar).and_modify(|radar| {
+                debug_assert_eq!(radar.boot, source.boot);
+                radar.bindings.insert(source.number, binding);
+            });
         }
+        track.add_sources(sources.iter().map(|&(source, _)| source));
     }
 
     /// Unbinds a source that goes on, which may leave its track without sources.
@@ -76,14 +76,16 @@ impl Registry {
     /// No target may be left with two sources of one radar. A track that loses all its sources
     /// merges with the track that took one of them.
     pub(super) fn move_sources(&mut self, claims: &[PendingClaim]) {
-        let previous: Vec<_> =
-            claims.iter().map(|claim| self.unbind_source(claim.source)).collect();
-        for (claim, binding) in claims.iter().zip(previous) {
-            self.bind_source(
-                claim.source,
-                claim.to,
-                binding.map_or(claim.cycle, |binding| binding.first_cycle),
-            );
+        let mut moves: Vec<_> = (claims.iter())
+            .map(|claim| {
+                let binding = claim.from.and_then(|_| self.unbind_source(claim.source));
+                (claim.to, (claim.source, binding.map_or(claim.cycle, |b| b.first_cycle)))
+            })
+            .collect();
+        moves.sort_by_key(|&(id, _)| id);
+        for moves in moves.chunk_by(|a, b| a.0 == b.0) {
+            let sources: Vec<_> = moves.iter().map(|&(_, source)| source).collect();
+            self.bind_sources(moves[0].0, &sources);
         }
         for claim in claims {
             let is_empty =
@@ -104,11 +106,11 @@ impl Registry {
         let Some(merged) = self.remove_track(merged_id, EndReason::Merged { into: id }) else {
             return;
         };
-        for &source in merged.live_sources() {
-            let first_cycle =
-                self.find_binding(source).map_or(self.open_cycle, |binding| binding.first_cycle);
-            self.bind_source(source, id, first_cycle);
-        }
+        let get_first_cycle =
+            |source| self.find_binding(source).map_or(self.open_cycle, |b| b.first_cycle);
+        let sources: Vec<_> =
+            merged.live_sources().iter().map(|&source| (source, get_first_cycle(source))).collect();
+        self.bind_sources(id, &sources);
         let Some(track) = self.tracks.get_mut(&id) else { return };
         if track.sources.is_empty() {
             (track.sources, track.sources_ended) = (merged.sources, merged.sources_ended);

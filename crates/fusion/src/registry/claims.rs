@@ -8,6 +8,8 @@ use trackmesh_types::{Cycle, Estimate, Source, TrackId};
 use super::{Registry, track::TrackData};
 use crate::CovarianceExt;
 
+/// More new sources than this are bound before the cycle closes.
+const MAX_PENDING_SOURCE_COUNT: usize = 2000;
 /// The variance of one local track over that of a well observed cluster track.
 const SINGLE_SOURCE_VARIANCE_RATIO: f64 = 16.0;
 
@@ -30,7 +32,23 @@ pub struct PendingTrack {
 impl Registry {
     /// Applies the claims and new tracks that heads have sent since the last picture.
     pub(super) fn apply_pending_claims(&mut self) {
-        let mut claims = mem::take(&mut self.pending_claims);
+        let claims = mem::take(&mut self.pending_claims);
+        self.apply_with_pending_tracks(claims);
+    }
+
+    /// Binds new sources before the cycle closes if there are many, as in a cold start, so that
+    /// closing it takes a bounded time. Moves wait, because the two halves of a swap may arrive apart.
+    pub(super) fn apply_excess_claims(&mut self) {
+        if self.pending_source_count > MAX_PENDING_SOURCE_COUNT {
+            let claims = self.pending_claims.extract_if(.., |claim| claim.from.is_none()).collect();
+            self.apply_with_pending_tracks(claims);
+            self.merge_new_tracks(self.open_cycle);
+        }
+    }
+
+    fn apply_with_pending_tracks(&mut self, mut claims: Vec<PendingClaim>) {
+        self.update_index(self.open_cycle);
+        self.pending_source_count = 0;
         for PendingTrack { data, sources } in mem::take(&mut self.pending_tracks) {
             let to = self.create_track(data.cycle, None);
             self.tracks.entry(to).and_modify(|track| track.data = Some(data));
@@ -120,6 +138,6 @@ impl Registry {
         let data = self.resolve_label(claim.to).and_then(|id| self.tracks[&id].data).map(widen);
         let id = self.create_track(claim.cycle, None);
         self.tracks.entry(id).and_modify(|track| track.data = data);
-        self.bind_source(claim.source, id, claim.cycle);
+        self.bind_sources(id, &[(claim.source, claim.cycle)]);
     }
 }

@@ -41,6 +41,8 @@ impl Registry {
                 }
                 (None, _) => self.add_unlabelled_track(data, &members),
             }
+            self.pending_source_count += members.iter().filter(|m| m.bound_id.is_none()).count();
+            self.apply_excess_claims();
         }
     }
 

@@ -8,6 +8,7 @@ mod claims;
 mod doubles;
 mod index;
 mod ingest;
+mod maintenance;
 mod picture;
 mod radars;
 mod referrals;
@@ -25,6 +26,7 @@ use trackmesh_types::{
 use self::{
     claims::{PendingClaim, PendingTrack},
     index::TrackIndex,
+    maintenance::Maintenance,
     radars::RadarState,
     referrals::Referral,
     track::TrackState,
@@ -64,12 +66,15 @@ pub struct Registry {
     ended: Vec<EndedTrack>,
     pending_claims: Vec<PendingClaim>,
     pending_tracks: Vec<PendingTrack>,
+    /// The unbound sources in `pending_claims` and `pending_tracks`.
+    pending_source_count: usize,
     referrals: Vec<Referral>,
     /// The cycle in which each source was last moved on its own estimate.
     protected_sources: FxHashMap<Source, Cycle>,
-    /// Includes every track that is not published yet.
+    /// The tracks that have not been searched for a double yet.
     new_ids: Vec<TrackId>,
     index: TrackIndex,
+    maintenance: Maintenance,
     progress: Progress,
 }
 
@@ -94,10 +99,12 @@ impl Registry {
             ended: Vec::new(),
             pending_claims: Vec::new(),
             pending_tracks: Vec::new(),
+            pending_source_count: 0,
             referrals: Vec::new(),
             protected_sources: FxHashMap::default(),
             new_ids: Vec::new(),
             index: TrackIndex::default(),
+            maintenance: Maintenance::Done,
             progress: Progress::default(),
         };
         if let Some(picture) = saved {
@@ -117,15 +124,6 @@ impl Registry {
     /// Makes data before `cycle` count as late, also if the cycles before it had no picture.
     pub fn begin_cycle(&mut self, cycle: Cycle) {
         self.open_cycle = self.open_cycle.max(cycle);
-    }
-
-    /// Merges doubles and drops obsolete state. Call it once after each picture has left.
-    pub fn prepare_next_cycle(&mut self) {
-        self.merge_doubles();
-        self.remove_silent_radars();
-        self.update_index(self.open_cycle);
-        let oldest_cycle = self.open_cycle - self.stale_limit_cycles;
-        self.aliases.retain(|_, alias| alias.created >= oldest_cycle);
     }
 
     fn get_or_create_plane(&mut self, origin: GeoPoint) -> LocalPlane {

@@ -2,6 +2,7 @@
 
 use std::mem;
 
+use rustc_hash::FxHashSet;
 use trackmesh_types::{
     Covariance, Cycle, EndReason, EndedTrack, Estimate, GeoPoint, LocalPlane, Picture, Track,
     TrackId,
@@ -10,6 +11,7 @@ use trackmesh_types::{
 use super::{
     Alias, Progress, Registry,
     bindings::Binding,
+    maintenance::Maintenance,
     radars::RadarState,
     track::{GeodeticState, TrackData, TrackState},
 };
@@ -26,7 +28,6 @@ impl Registry {
     pub fn build_picture(&mut self, cycle: Cycle) -> Picture {
         self.open_cycle = cycle;
         self.apply_pending_claims();
-        self.update_index(cycle);
         self.resolve_referrals(cycle);
         self.merge_new_tracks(cycle);
         self.end_tracks(cycle);
@@ -41,6 +42,7 @@ impl Registry {
         let expected_count = tracks.iter().filter(|track| !track.is_stale()).count();
         self.progress = Progress { expected_count, missing_count: expected_count, new_count: 0 };
         self.open_cycle = cycle + 1;
+        self.maintenance = Maintenance::FindDoubles;
         Picture {
             cycle,
             previous_cycle: self.last_picture_cycle.replace(cycle),
@@ -54,14 +56,17 @@ impl Registry {
 
     fn end_tracks(&mut self, cycle: Cycle) {
         // The target of a merge stays for one picture, so that clients can follow the merge.
-        let is_merge_target = |id: TrackId| {
-            self.ended.iter().any(|ended| matches!(ended.reason, EndReason::Merged { into } if self.resolve_label(into) == Some(id)))
-        };
-        let ends: Vec<_> = (self.tracks.iter())
-            .filter_map(|(&id, track)| {
-                Some((id, find_end_reason(track, cycle, self.stale_limit_cycles)?))
+        let merge_targets: FxHashSet<TrackId> = (self.ended.iter())
+            .filter_map(|ended| match ended.reason {
+                EndReason::Merged { into } => self.resolve_label(into),
+                EndReason::Lost | EndReason::Expired => None,
             })
-            .filter(|&(id, _)| !is_merge_target(id))
+            .collect();
+        let ends: Vec<_> = (self.index.overdue_ids.iter())
+            .filter(|id| !merge_targets.contains(id))
+            .filter_map(|&id| {
+                Some((id, find_end_reason(self.tracks.get(&id)?, cycle, self.stale_limit_cycles)?))
+            })
             .collect();
         for (id, reason) in ends {
             for source in self.tracks[&id].live_sources().to_vec() {

@@ -102,9 +102,8 @@ impl Registry {
             };
             (distance < gate).then_some((distance + penalty, id))
         };
-        let ids = self.index.find_nearby(&referral.data.estimate, ASSOCIATION_GATE);
-        let (cost, id) =
-            ids.into_iter().filter_map(compute_cost).min_by(|a, b| a.0.total_cmp(&b.0))?;
+        let ids = self.index.recent.find_nearby(&referral.data.predict_to(self.open_cycle));
+        let (cost, id) = ids.filter_map(compute_cost).min_by(|a, b| a.0.total_cmp(&b.0))?;
         (misfit - cost > MIN_MOVE_GAIN).then_some(id)
     }
 

@@ -5,8 +5,10 @@
 //! the sources of that radar along a chain of neighbours. A real track finds no such chain for most
 //! of its radars. The heads then repair the sources that a chain has misplaced.
 
+use std::cmp::Reverse;
+
 use smallvec::{SmallVec, smallvec};
-use trackmesh_types::{Cycle, Estimate, NodeId, Source, TrackId};
+use trackmesh_types::{Cycle, NodeId, Source, TrackId};
 
 use super::{Registry, claims::PendingClaim, track::TrackState};
 use crate::neighbours::NeighbourPair;
@@ -16,26 +18,51 @@ const MAX_CHAIN_COST: f64 = 56.0;
 const LINK_COST: f64 = 5.0;
 /// The most tracks that the search for one chain visits.
 const MAX_VISIT_COUNT: usize = 64;
+/// The tracks that one step tries to dissolve, and the most that one cycle tries.
+const SUSPECTS_PER_STEP: usize = 200;
+const MAX_SUSPECT_COUNT: usize = 4000;
 
-/// The tracks that have neighbours, by their index in the search for pairs.
-pub struct NeighbourGraph<'a> {
-    ids: &'a [TrackId],
-    estimates: &'a [Estimate],
-    edges: Vec<SmallVec<[(u32, f32); 4]>>,
+/// The graph of neighbouring tracks in one cycle, and the tracks that may be surplus.
+#[derive(Debug)]
+pub struct SurplusSearch {
+    cycle: Cycle,
+    nodes: Vec<Node>,
+    /// Indexes of `nodes`. The last has the fewest sources, and of those it is the youngest.
+    suspects: Vec<usize>,
 }
 
-impl<'a> NeighbourGraph<'a> {
-    pub fn new(ids: &'a [TrackId], estimates: &'a [Estimate], pairs: &[NeighbourPair]) -> Self {
-        let mut edges = vec![SmallVec::new(); ids.len()];
-        for &NeighbourPair { indexes: [first, second], distance } in pairs {
-            edges[first].push((second as u32, distance as f32));
-            edges[second].push((first as u32, distance as f32));
-        }
-        Self { ids, estimates, edges }
-    }
+#[derive(Debug)]
+struct Node {
+    id: TrackId,
+    position_m: [f64; 2],
+    /// The index of each neighbour, and its distance.
+    edges: SmallVec<[(u32, f32); 2]>,
+}
 
-    fn iterate_edges(&self, node: usize) -> impl Iterator<Item = (usize, f64)> {
-        self.edges[node].iter().map(|&(other, distance)| (other as usize, distance.into()))
+impl SurplusSearch {
+    /// `tracks` are sorted by ID, and `pairs` holds indexes of them.
+    pub fn new<'a>(
+        tracks: impl Iterator<Item = (TrackId, [f64; 2], &'a TrackState)>,
+        pairs: &[NeighbourPair],
+        cycle: Cycle,
+    ) -> Self {
+        let (mut nodes, sources): (Vec<_>, Vec<_>) = tracks
+            .map(|(id, position_m, track)| {
+                (Node { id, position_m, edges: SmallVec::new() }, track.live_sources())
+            })
+            .unzip();
+        let mut is_suspect = vec![false; nodes.len()];
+        for &NeighbourPair { indexes: [first, second], distance } in pairs {
+            for (node, other) in [(first, second), (second, first)] {
+                nodes[node].edges.push((other as u32, distance as f32));
+                is_suspect[node] =
+                    is_suspect[node] || has_other_radar(sources[other], sources[node]);
+            }
+        }
+        let mut suspects: Vec<usize> = (0..nodes.len()).filter(|&node| is_suspect[node]).collect();
+        suspects.sort_by_key(|&node| Reverse(sources[node].len()));
+        suspects.drain(..suspects.len().saturating_sub(MAX_SUSPECT_COUNT));
+        Self { cycle, nodes, suspects }
     }
 }
 
@@ -49,42 +76,29 @@ struct Step {
 }
 
 impl Registry {
-    /// Dissolves each surplus track of `graph`: the smallest first, and of those the youngest.
-    pub(super) fn dissolve_surplus_tracks(&mut self, graph: &NeighbourGraph, cycle: Cycle) {
-        let get_sources = |node: usize| -> &[Source] {
-            self.tracks.get(&graph.ids[node]).map_or(&[], TrackState::live_sources)
-        };
-        let mut suspects: Vec<(usize, usize)> = (0..graph.ids.len())
-            .rev()
-            .filter(|&node| !graph.edges[node].is_empty())
-            .map(|node| (node, get_sources(node)))
-            .filter(|&(node, sources)| {
-                graph
-                    .iterate_edges(node)
-                    .any(|(other, _)| has_other_radar(get_sources(other), sources))
-            })
-            .map(|(node, sources)| (sources.len(), node))
-            .collect();
-        suspects.sort_by_key(|&(source_count, _)| source_count);
-        for (_, node) in suspects {
-            if let Some(claims) = self.plan_dissolution(graph, node, cycle) {
+    /// Dissolves the surplus tracks among the next suspects. Returns whether more suspects remain.
+    pub(super) fn dissolve_surplus_tracks(&mut self, search: &mut SurplusSearch) -> bool {
+        for _ in 0..SUSPECTS_PER_STEP {
+            let Some(node) = search.suspects.pop() else { return false };
+            if let Some(claims) = self.plan_dissolution(&search.nodes, node, search.cycle) {
                 self.move_sources(&claims);
             }
         }
+        true
     }
 
     /// Returns the moves that leave the track of `node` without sources, if there are any.
     fn plan_dissolution(
         &self,
-        graph: &NeighbourGraph,
+        nodes: &[Node],
         node: usize,
         cycle: Cycle,
     ) -> Option<Vec<PendingClaim>> {
-        let track = self.tracks.get(&graph.ids[node])?;
+        let track = self.tracks.get(&nodes[node].id)?;
         track.data.filter(|data| data.cycle >= cycle)?;
         let mut claims = Vec::new();
         for source in track.live_sources() {
-            let chain = self.find_chain(graph, node, source.radar)?;
+            let chain = self.find_chain(nodes, node, source.radar)?;
             for link in chain.windows(2) {
                 let source = self.tracks[&link[0]].find_live_source(source.radar)?;
                 claims.push(PendingClaim { source, from: Some(link[0]), to: link[1], cycle });
@@ -94,12 +108,7 @@ impl Registry {
     }
 
     /// Returns the cheapest chain from `start` to a track in the range of `radar` that lacks it.
-    fn find_chain(
-        &self,
-        graph: &NeighbourGraph,
-        start: usize,
-        radar: NodeId,
-    ) -> Option<Vec<TrackId>> {
+    fn find_chain(&self, nodes: &[Node], start: usize, radar: NodeId) -> Option<Vec<TrackId>> {
         let mut steps: SmallVec<[Step; MAX_VISIT_COUNT]> =
             smallvec![Step { node: start, cost: 0.0, previous: 0, is_expanded: false }];
         loop {
@@ -107,22 +116,22 @@ impl Registry {
                 steps.iter().copied().enumerate().filter(|(_, step)| !step.is_expanded);
             let (index, step) = open_steps.min_by(|a, b| a.1.cost.total_cmp(&b.1.cost))?;
             steps[index].is_expanded = true;
-            let track = self.tracks.get(&graph.ids[step.node]);
+            let track = self.tracks.get(&nodes[step.node].id);
             let Some(track) = track.filter(|track| !track.live_sources().is_empty()) else {
                 continue;
             };
             if track.find_live_source(radar).is_none() {
-                if !self.is_in_range(radar, graph.estimates[step.node].position_m) {
+                if !self.is_in_range(radar, nodes[step.node].position_m) {
                     continue;
                 }
                 let get_previous = |&index: &usize| (index > 0).then(|| steps[index].previous);
                 let indexes = std::iter::successors(Some(index), get_previous);
-                let mut chain: Vec<_> = indexes.map(|index| graph.ids[steps[index].node]).collect();
+                let mut chain: Vec<_> = indexes.map(|index| nodes[steps[index].node].id).collect();
                 chain.reverse();
                 return Some(chain);
             }
-            for (node, distance) in graph.iterate_edges(step.node) {
-                let cost = step.cost + distance + LINK_COST;
+            for &(node, distance) in &nodes[step.node].edges {
+                let (node, cost) = (node as usize, step.cost + f64::from(distance) + LINK_COST);
                 let next = Step { node, cost, previous: index, is_expanded: false };
                 match steps.iter().position(|other| other.node == node) {
                     Some(known) if cost < steps[known].cost => steps[known] = next,

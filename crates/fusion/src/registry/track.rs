@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use trackmesh_types::{Cycle, Estimate, FixedPoint, LocalPlane, NodeId, Source, TrackOrigin};
 
 use super::Progress;
@@ -9,6 +10,9 @@ use crate::{
     CovarianceExt, compute_distance_squared, estimate::SEPARATION_GATE, fuse_estimates,
     predict_estimate,
 };
+
+/// A track that is stale for longer than this is coasting.
+pub const MAX_RECENT_AGE_CYCLES: u64 = 2;
 
 /// The newest radar data of a track.
 #[derive(Clone, Copy, Debug)]
@@ -91,20 +95,30 @@ impl TrackState {
         if self.sources_ended.is_some() { &[] } else { &self.sources }
     }
 
+    /// A coasting track merges only with a new one: its target may have gone, and any older track
+    /// nearby was another target while both had data.
+    pub fn is_coasting(&self, cycle: Cycle) -> bool {
+        self.sources_ended.is_some()
+            || self.data.is_none_or(|data| cycle.cycles_since(data.cycle) > MAX_RECENT_AGE_CYCLES)
+    }
+
     pub fn find_live_source(&self, radar: NodeId) -> Option<Source> {
         self.live_sources().iter().copied().find(|source| source.radar == radar)
     }
 
-    pub fn add_source(&mut self, source: Source) {
-        let (before, after) = self
-            .live_sources()
-            .split_at(self.live_sources().partition_point(|&other| other < source));
-        self.sources = before.iter().chain([&source]).chain(after).copied().collect();
+    /// Adds live `sources` of radars that the track lacks.
+    pub fn add_sources(&mut self, sources: impl Iterator<Item = Source>) {
+        let mut sources: SmallVec<[Source; 32]> =
+            self.live_sources().iter().copied().chain(sources).collect();
+        sources.sort_unstable();
+        self.sources = sources[..].into();
         self.sources_ended = None;
     }
 
     pub fn remove_source(&mut self, source: Source) {
-        self.sources = self.sources.iter().copied().filter(|&other| other != source).collect();
+        let sources: SmallVec<[Source; 32]> =
+            self.sources.iter().copied().filter(|&other| other != source).collect();
+        self.sources = sources[..].into();
     }
 
     /// Keeps the newer data, and fuses data of one cycle. If the two conflict, it keeps the more

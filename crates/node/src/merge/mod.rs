@@ -27,6 +27,8 @@ const ARRIVAL_SHARE: f64 = 0.98;
 const START_DELAY: Duration = Duration::from_millis(30);
 /// The work between cycles starts this long after the picture, so that it does not delay saving it.
 const MAINTENANCE_DELAY: Duration = Duration::from_millis(40);
+/// Lets the node serve its other roles between two steps of that work.
+const MAINTENANCE_PAUSE: Duration = Duration::from_millis(1);
 const HEAD_TIMEOUT_CYCLES: u64 = 2;
 
 pub struct Merge {
@@ -179,9 +181,12 @@ impl Merge {
     }
 
     fn run_maintenance(&mut self, context: &mut Context) {
+        if self.registry.prepare_next_cycle() {
+            self.maintenance_deadline = context.now.monotonic + MAINTENANCE_PAUSE;
+            return;
+        }
         self.maintenance_deadline = Instant::NEVER;
         let cycle = self.next_cycle - 1;
-        self.registry.prepare_next_cycle();
         self.solver.solve(cycle);
         let track_count = self.arrival_times.count_tracks(cycle - 1) as u32;
         if track_count > 0 {

@@ -1,0 +1,60 @@
+//! The work between two pictures, in steps that are short enough to share a thread with consensus.
+
+use std::mem;
+
+use super::{Registry, doubles::Pair, surplus::SurplusSearch};
+
+const PAIRS_PER_STEP: usize = 2000;
+
+/// The next step.
+#[derive(Debug, Default)]
+pub enum Maintenance {
+    #[default]
+    FindDoubles,
+    /// The pairs are sorted, the likeliest last.
+    MergeDoubles(Vec<Pair>, SurplusSearch),
+    DissolveSurplus(SurplusSearch),
+    RemoveObsoleteState,
+    UpdateIndex,
+    Done,
+}
+
+impl Registry {
+    /// Does one step of merging doubles and dropping obsolete state, and returns whether more
+    /// remain. Call it after each picture has left, until it returns false.
+    pub fn prepare_next_cycle(&mut self) -> bool {
+        self.maintenance = match mem::take(&mut self.maintenance) {
+            Maintenance::FindDoubles => {
+                let (pairs, search) = self.find_doubles();
+                Maintenance::MergeDoubles(pairs, search)
+            }
+            Maintenance::MergeDoubles(mut pairs, search) => {
+                let likeliest = pairs.split_off(pairs.len().saturating_sub(PAIRS_PER_STEP));
+                self.merge_pairs(likeliest);
+                if pairs.is_empty() {
+                    Maintenance::DissolveSurplus(search)
+                } else {
+                    Maintenance::MergeDoubles(pairs, search)
+                }
+            }
+            Maintenance::DissolveSurplus(mut search) => {
+                if self.dissolve_surplus_tracks(&mut search) {
+                    Maintenance::DissolveSurplus(search)
+                } else {
+                    Maintenance::RemoveObsoleteState
+                }
+            }
+            Maintenance::RemoveObsoleteState => {
+                self.remove_silent_radars();
+                let oldest_cycle = self.open_cycle - self.stale_limit_cycles;
+                self.aliases.retain(|_, alias| alias.created >= oldest_cycle);
+                Maintenance::UpdateIndex
+            }
+            Maintenance::UpdateIndex | Maintenance::Done => {
+                self.update_index(self.open_cycle);
+                Maintenance::Done
+            }
+        };
+        !matches!(self.maintenance, Maintenance::Done)
+    }
+}
