@@ -127,7 +127,17 @@ impl Daemon {
             }
         };
         let (node_time, status_log) = (now.monotonic, StatusLog::default());
-        EventLoop { node, platform, feed, services, node_time, status_log }.run()
+        EventLoop {
+            node,
+            platform,
+            feed,
+            services,
+            node_time,
+            status_log,
+            wake_count: 0,
+            timeout_count: 0,
+        }
+        .run()
     }
 }
 
@@ -148,6 +158,8 @@ struct EventLoop<P> {
     /// The newest time that the node has seen. A deferred beacon must not turn it back.
     node_time: Instant,
     status_log: StatusLog,
+    wake_count: u64,
+    timeout_count: u64,
 }
 
 #[derive(Default)]
@@ -161,6 +173,7 @@ impl<P: Platform> EventLoop<P> {
         let mut frames = Vec::new();
         while !self.services.is_stop_requested.load(Ordering::Relaxed) {
             let readiness = self.wait_for_input()?;
+            self.wake_count += 1;
             let wake_time = clock::read_monotonic_clock();
             self.platform.receive(wake_time, &mut frames);
             let has_frames = !frames.is_empty();
@@ -177,6 +190,7 @@ impl<P: Platform> EventLoop<P> {
             // A deadline that expired after `wake_time` waits for the next iteration, which first
             // reads the frames that arrived meanwhile. One of them may cancel the timeout.
             if self.node.next_deadline() <= wake_time {
+                self.timeout_count += 1;
                 self.handle_input(Input::Timeout);
             }
             if readiness.has_requests {
@@ -286,7 +300,10 @@ impl<P: Platform> EventLoop<P> {
                 self.handle_input(Input::Read { request_id, area });
             }
             Request::Api(NodeRequest::Status(reply)) => {
-                reply.send_status(self.node.get_status(now));
+                let mut status = self.node.get_status(now);
+                status.counters.insert("wake_ups".into(), self.wake_count);
+                status.counters.insert("timeouts".into(), self.timeout_count);
+                reply.send_status(status);
             }
             Request::Admin(request, reply) => {
                 if let Some(replica) = self.node.replica_mut() {

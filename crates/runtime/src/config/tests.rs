@@ -5,7 +5,7 @@ id = 273
 key_file = "network.key"
 data_directory = "/var/lib/trackmesh"
 [radio]
-subnet = "10.77.0.0/16"
+subnet = "198.18.0.0/16"
 rate_mbit_s = 10
 [feed]
 format = "native"
@@ -19,11 +19,11 @@ data_directory = "data"
 replicas = [1, 2, 3]
 position = [63, 4.5]
 [radio]
-subnet = "10.77.0.0/16"
+subnet = "198.18.0.0/16"
 rate_mbit_s = 10
 [backbone]
 rate_mbit_s = 1000
-addresses = { 1 = "10.0.0.1:7402", 2 = "10.0.0.2:7402", 3 = "10.0.0.3:7402" }
+addresses = { 1 = "192.0.2.1:7402", 2 = "192.0.2.2:7402", 3 = "192.0.2.3:7402" }
 "#;
 
 fn parse_config(text: &str) -> anyhow::Result<Config> {
@@ -36,8 +36,8 @@ fn a_radar_derives_its_address_and_resolves_its_paths() {
     assert_eq!(config.get_role(), Role::Radar);
     assert_eq!(config.key_file, Path::new("/etc/trackmesh/network.key"));
     assert_eq!(config.data_directory, Path::new("/var/lib/trackmesh"));
-    assert_eq!(config.radio.get_node_address(config.id), Some(Ipv4Addr::new(10, 77, 1, 17)));
-    assert_eq!(config.radio.get_broadcast_address(), Ipv4Addr::new(10, 77, 255, 255));
+    assert_eq!(config.radio.get_node_address(config.id), Some(Ipv4Addr::new(198, 18, 1, 17)));
+    assert_eq!(config.radio.get_broadcast_address(), Ipv4Addr::new(198, 18, 255, 255));
 }
 
 #[test]
@@ -78,6 +78,6 @@ fn two_nodes_need_different_ids_and_the_same_radio_plan() {
     };
     assert_eq!(check(RADAR, ROOT).unwrap(), None);
     assert_eq!(check(RADAR, RADAR).unwrap().unwrap(), "both have id 273");
-    let other_subnet = ROOT.replace("10.77.", "10.78.");
+    let other_subnet = ROOT.replace("198.18.", "198.19.");
     assert_eq!(check(RADAR, &other_subnet).unwrap().unwrap(), "radio.subnet differs");
 }
