@@ -37,6 +37,8 @@ pub struct Clusterer {
     is_replica: bool,
     /// The cycle in which `local.position` was last set.
     position_cycle: Cycle,
+    /// The cycle of the last `handle_cycle`.
+    reported_cycle: Cycle,
     /// The cycles in which this node was a head.
     head_cycles: Vec<Cycle>,
     /// The local tracks that arrived since the last `handle_cycle`.
@@ -65,6 +67,7 @@ impl Clusterer {
             },
             is_replica,
             position_cycle: Cycle::default(),
+            reported_cycle: Cycle::default(),
             head_cycles: Vec::new(),
             arrivals: Vec::new(),
         }
@@ -93,11 +96,12 @@ impl Clusterer {
     ///
     /// Tracks that arrive after `handle_cycle` count towards the next cycle. Otherwise a congested
     /// area would seem light, and would lose heads.
-    pub fn record_load(&mut self, positions: &[Ecef], velocities: &[[f32; 2]]) {
+    pub fn record_load(&mut self, cycle: Cycle, positions: &[Ecef], velocities: &[[f32; 2]]) {
+        let is_late = cycle <= self.reported_cycle;
         let arrivals = positions.iter().zip(velocities);
         self.arrivals.extend(
             arrivals
-                .map(|(&position, &velocity_mps)| Arrival { position, velocity_mps })
+                .map(|(&position, &velocity_mps)| Arrival { position, velocity_mps, is_late })
                 .take(MAX_ARRIVAL_COUNT - self.arrivals.len()),
         );
     }
@@ -110,6 +114,7 @@ impl Clusterer {
         totals: Option<NetworkTotals>,
     ) {
         self.advance(now, cycle);
+        self.reported_cycle = cycle;
         self.local.totals = totals.filter(|totals| totals.radar_count > 0);
         self.local.suspects.retain(|_, until| now < *until);
         // A radar whose feed is silent has no `assign_heads` call, and remains a head.

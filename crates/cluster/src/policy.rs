@@ -52,6 +52,8 @@ pub(crate) struct Arrival {
     pub position: Ecef,
     /// East and north.
     pub velocity_mps: [f32; 2],
+    /// It arrived after the load of its cycle was reported.
+    pub is_late: bool,
 }
 
 pub(crate) trait Policy: Send {

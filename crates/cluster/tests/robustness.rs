@@ -97,7 +97,7 @@ fn run_cycle(clusterers: &mut [Clusterer], channel: &mut SharedChannel, cycle_in
                 assert_eq!(heads.len(), positions.len());
                 for (head, &position) in heads.into_iter().zip(&positions) {
                     if let Some(head) = head.and_then(|id| clusterers.get_mut(usize::from(id.0))) {
-                        head.record_load(&[position], &[[0.0; 2]]);
+                        head.record_load(cycle, &[position], &[[0.0; 2]]);
                     }
                 }
             } else if time_ms == 600 {

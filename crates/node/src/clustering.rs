@@ -56,8 +56,8 @@ impl Clustering {
         self.clusterer.assign_heads(now.monotonic, network, cycle, radar, positions)
     }
 
-    pub fn record_load(&mut self, positions: &[Ecef], velocities: &[[f32; 2]]) {
-        self.clusterer.record_load(positions, velocities);
+    pub fn record_load(&mut self, cycle: Cycle, positions: &[Ecef], velocities: &[[f32; 2]]) {
+        self.clusterer.record_load(cycle, positions, velocities);
     }
 
     pub fn mark_unreachable(&mut self, now: Now, head: NodeId) {

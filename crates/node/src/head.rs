@@ -114,7 +114,7 @@ impl Head {
                 .iter()
                 .map(|track| track.velocity_mps.map(|value| value as f32))
                 .collect();
-            clustering.record_load(&compute_positions(&report), &velocities);
+            clustering.record_load(cycle, &compute_positions(&report), &velocities);
         }
         self.combiner.add_report(report);
     }

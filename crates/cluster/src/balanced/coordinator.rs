@@ -13,9 +13,7 @@ use super::{
 };
 use crate::{
     policy::LocalState,
-    region::{
-        Candidate, LoadProfile, LoadReport, LoadTarget, RangeTable, compute_distance, select_heads,
-    },
+    region::{Candidate, LoadProfile, LoadReport, RangeTable, compute_distance, select_heads},
 };
 
 /// An end takes one cycle more than a cut. In it, the neighbouring zones cut for the added load.
@@ -48,7 +46,9 @@ pub(super) struct Context<'a> {
     pub local: &'a LocalState,
     pub view: &'a View,
     pub zone: &'a Zone,
-    pub target: &'a LoadTarget,
+    /// `None` until the first totals arrive.
+    pub nominal_load: Option<f64>,
+    pub mean_load: f64,
     pub max_head_count: usize,
 }
 
@@ -98,7 +98,7 @@ impl Coordinator {
             return record;
         }
         self.coverage.revise_record(context, &mut record);
-        let owners = context.view.get_owning_zones(cycle, context.target.get_nominal_load());
+        let owners = context.view.get_owning_zones(cycle, context.nominal_load);
         if owners.iter().all(|zone| zone.record.site != record.site) {
             record.end(cycle + END_LEAD_CYCLES);
         } else if self.review_reports(context) {
@@ -125,10 +125,9 @@ impl Coordinator {
             .map(|head| (head, self.missed_cycles.get(&head).map_or(1, |n| n.saturating_add(1))))
             .collect();
         let is_accounted = |head| self.reports.contains_key(&head) || self.is_dead(head);
-        // Waiting for an undecided head ends when another is dead or the mean load is exceeded.
+        // An overload can itself be what delays a report, so it is acted on without waiting.
         let reported_load: f64 = self.reports.values().map(|report| f64::from(report.load)).sum();
-        let capacity = context.target.get_mean_load().unwrap_or(f64::INFINITY)
-            * context.zone.record.table.get_head_count() as f64;
+        let capacity = context.mean_load * context.zone.record.table.get_head_count() as f64;
         !self.reports.is_empty()
             && (table.get_heads().all(is_accounted) || reported_load > 1.5 * capacity)
     }
@@ -138,13 +137,14 @@ impl Coordinator {
     }
 
     fn revise_table(&mut self, context: &Context, record: &mut ZoneRecord) {
-        let Some(mean_load) = context.target.get_mean_load() else { return };
+        let mean_load = context.mean_load;
         let cycle = context.local.cycle;
         let reports: Vec<_> = self.reports.values().collect();
         let kept_grid = (record.phase != Phase::Founded).then_some(record.table.grid);
         let profile = LoadProfile::new(&reports, kept_grid);
         let load = profile.get_load();
         if record.phase == Phase::Founded
+            || context.nominal_load.is_none()
             || is_upset(load / mean_load, record.table.get_head_count())
         {
             record.settled_cycle = cycle + SETTLING_CYCLES;
@@ -187,7 +187,7 @@ impl Coordinator {
 
     fn should_end(&mut self, context: &Context, load: f64, is_settling: bool) -> bool {
         let min_load = if is_settling { SETTLING_MIN_LOAD } else { SETTLED_MIN_LOAD };
-        let nominal_load = context.target.get_nominal_load().unwrap_or(0.0);
+        let nominal_load = context.nominal_load.unwrap_or(0.0);
         let is_light = load < min_load * nominal_load;
         let max_hop_count =
             if load < STARVED_LOAD * nominal_load { MAX_SEARCH_HOPS } else { MAX_HEIR_HOPS };

@@ -57,7 +57,7 @@ impl Coverage {
 /// Returns the hop limit with which this zone can take over the areas of lighter ones.
 fn compute_neighbour_need(context: &Context) -> u8 {
     let own = &context.zone.record;
-    let nominal_load = context.target.get_nominal_load().unwrap_or(0.0);
+    let nominal_load = context.nominal_load.unwrap_or(0.0);
     let is_starved = |record: &ZoneRecord| {
         record.phase == Phase::Measured && f64::from(record.load) < STARVED_LOAD * nominal_load
     };

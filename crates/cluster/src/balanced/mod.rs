@@ -28,7 +28,7 @@ use crate::{
     Advertisement, Disc, Network,
     codec::Payload,
     policy::{Arrival, LocalState, Policy},
-    region::{LoadTarget, RangeTable, Site},
+    region::{LoadTarget, RangeTable, Site, estimate_mean_load},
 };
 
 /// A table applies this many cycles after the measurement, when it and the routes have spread.
@@ -51,8 +51,6 @@ const REPEAT_DELAY: Duration = Duration::from_millis(90);
 const LISTENING_DURATION: Duration = Duration::from_millis(1400);
 /// How long after founding a zone the founder checks for a rival.
 const RIVAL_CHECK_DELAY: Duration = Duration::from_millis(170);
-/// The target load for sampling, until the first totals arrive.
-const INITIAL_TARGET_LOAD: f64 = 2000.0;
 
 /// A destination and an encoded message.
 type Outgoing = (NodeId, Vec<u8>);
@@ -162,7 +160,8 @@ impl BalancedPolicy {
             local,
             view: &self.view,
             zone,
-            target: &self.target,
+            nominal_load: self.target.get_nominal_load(),
+            mean_load: self.target.get_mean_load().unwrap_or_else(|| estimate_mean_load(local)),
             max_head_count: RangeTable::compute_capacity(network.get_max_advertisement_bytes()),
         }));
         self.synchronize(local, network);
@@ -199,8 +198,19 @@ impl BalancedPolicy {
         }
         let target_load = self.target.get_nominal_load();
         let zones = self.view.get_owning_zones(local.cycle + LEAD_CYCLES, target_load);
-        let target_load = target_load.unwrap_or(INITIAL_TARGET_LOAD);
-        let (reports, region) = head::build_reports(local, &zones, arrivals, target_load);
+        let target_load = target_load.unwrap_or_else(|| estimate_mean_load(local));
+        // After a handover, late tracks of the old range would be counted by two heads.
+        let owners = self.get_owning_zones(local);
+        let is_owned = |position| {
+            routing::find_owner(&owners, local.cycle, position)
+                .is_some_and(|owner| owner.head == local.id)
+        };
+        let arrivals: Vec<_> = arrivals
+            .iter()
+            .copied()
+            .filter(|arrival| !arrival.is_late || is_owned(arrival.position))
+            .collect();
+        let (reports, region) = head::build_reports(local, &zones, &arrivals, target_load);
         self.region = region;
         let reports = reports.into_iter().filter(|(zone, _)| zone.silent_since.is_none());
         reports

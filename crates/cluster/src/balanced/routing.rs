@@ -4,13 +4,29 @@ use std::{collections::BTreeSet, ops::Range};
 
 use rand::{RngCore, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use trackmesh_types::{Ecef, NodeId};
+use trackmesh_types::{Cycle, Ecef, NodeId};
 
 use super::view::{View, Zone, find_nearest_zone};
 use crate::{policy::LocalState, region::Site};
 
 /// The range of an unreachable head is spread over other heads in this many slices.
 const SLICE_COUNT: u64 = 64;
+
+/// Where one position lies.
+pub(super) struct Owner {
+    pub head: NodeId,
+    site: Site,
+    keys: Range<u32>,
+    key: u32,
+}
+
+pub(super) fn find_owner(zones: &[&Zone], cycle: Cycle, position: Ecef) -> Option<Owner> {
+    let zone = zones[find_nearest_zone(zones, position)?];
+    let table = zone.get_table(cycle);
+    let key = table.grid.to_key(zone.plane.project(position));
+    let (head, keys) = table.find_range(key)?;
+    Some(Owner { head, site: zone.record.site, keys, key })
+}
 
 /// Returns the head of each position, and the sites of the zones that the positions lie in.
 pub(super) fn route_tracks(
@@ -27,14 +43,11 @@ pub(super) fn route_tracks(
     usable.sort_unstable();
     let mut sites = BTreeSet::new();
     let mut route_track = |position: Ecef| {
-        let zone = zones[find_nearest_zone(zones, position)?];
-        sites.insert(zone.record.site);
-        let table = zone.get_table(local.cycle);
-        let key = table.grid.to_key(zone.plane.project(position));
-        let (owner, keys) = table.find_range(key)?;
-        match usable.binary_search(&owner) {
-            Ok(_) => Some(owner),
-            Err(_) => find_substitute(&usable, owner, keys, key),
+        let owner = find_owner(zones, local.cycle, position)?;
+        sites.insert(owner.site);
+        match usable.binary_search(&owner.head) {
+            Ok(_) => Some(owner.head),
+            Err(_) => find_substitute(&usable, &owner),
         }
     };
     let heads = positions.iter().map(|&position| route_track(position)).collect();
@@ -42,10 +55,11 @@ pub(super) fn route_tracks(
 }
 
 /// Picks by rendezvous hashing, so that radars with slightly different `usable` mostly agree.
-fn find_substitute(usable: &[NodeId], owner: NodeId, keys: Range<u32>, key: u32) -> Option<NodeId> {
+fn find_substitute(usable: &[NodeId], owner: &Owner) -> Option<NodeId> {
+    let Owner { keys, key, .. } = owner;
     let slice = u64::from(key - keys.start) * SLICE_COUNT / u64::from(keys.end - keys.start);
     usable.iter().copied().max_by_key(|head| {
-        let seed = slice << 32 | u64::from(owner.0) << 16 | u64::from(head.0);
+        let seed = slice << 32 | u64::from(owner.head.0) << 16 | u64::from(head.0);
         Pcg64Mcg::seed_from_u64(seed).next_u64()
     })
 }

@@ -14,4 +14,4 @@ pub(crate) use grid::{Grid, Site};
 pub(crate) use report::{Candidate, LoadReport, list_candidates, predict_positions};
 pub(crate) use selection::{Vacancy, select_heads};
 pub(crate) use table::RangeTable;
-pub(crate) use target::LoadTarget;
+pub(crate) use target::{LoadTarget, estimate_mean_load};

@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 
 use trackmesh_types::NetworkTotals;
 
+use crate::policy::LocalState;
+
 const RADARS_PER_HEAD: f64 = 12.0;
 /// Few tracks cannot be divided evenly, so a head serves up to this many radars to reach
 /// `MIN_USEFUL_LOAD`. With the tolerances of a zone, this stays within one head for 25 radars.
@@ -12,9 +14,11 @@ const MIN_USEFUL_LOAD: f64 = 600.0;
 /// The target follows the measured mean head load between these multiples of the nominal load.
 const MIN_SCALE: f64 = 0.65;
 const MAX_SCALE: f64 = 1.15;
-const HISTORY_LENGTH: usize = 3;
+/// The head count answers a change of the target about this many cycles later. Following it any
+/// faster makes the head count oscillate (`journal/clustering-zones.md`).
+const HISTORY_LENGTH: usize = 6;
 /// Totals that vary by more than this factor within the history describe a transient.
-const STABLE_RATIO: f64 = 1.12;
+const STABLE_RATIO: f64 = 1.15;
 
 pub(crate) struct LoadTarget {
     history: VecDeque<NetworkTotals>,
@@ -37,11 +41,14 @@ impl LoadTarget {
         self.history.push_back(totals);
         if !self.is_stable(|totals| totals.track_count) || !self.is_stable(|t| t.radar_count) {
             self.scale = 1.0;
-        } else if self.is_stable(|totals| totals.head_count) {
-            let head_count = self.history.iter().map(|totals| totals.head_count).fold(1, u32::max);
-            let mean_load = f64::from(totals.track_count) / f64::from(head_count);
-            self.scale = (mean_load / compute_nominal_load(totals)).clamp(MIN_SCALE, MAX_SCALE);
+            return;
         }
+        // The scale moves only as far as every head count of the history agrees.
+        let nominal_count = f64::from(totals.track_count) / compute_nominal_load(totals);
+        let [high, low] = self
+            .find_extremes(|totals| totals.head_count)
+            .map(|count| (nominal_count / count.max(1.0)).clamp(MIN_SCALE, MAX_SCALE));
+        self.scale = self.scale.clamp(low, high);
     }
 
     /// Returns the tracks of 12 average radars.
@@ -57,11 +64,26 @@ impl LoadTarget {
         Some(self.get_nominal_load()? * self.scale)
     }
 
-    fn is_stable(&self, get_value: impl Fn(&NetworkTotals) -> u32) -> bool {
-        let values = self.history.iter().map(get_value);
-        let (low, high) = values.fold((u32::MAX, 0), |(low, high), v| (low.min(v), high.max(v)));
-        self.history.len() == HISTORY_LENGTH && f64::from(high) <= STABLE_RATIO * f64::from(low)
+    fn is_stable(&self, get_value: fn(&NetworkTotals) -> u32) -> bool {
+        let [low, high] = self.find_extremes(get_value);
+        self.history.len() == HISTORY_LENGTH && high <= STABLE_RATIO * low
     }
+
+    /// Returns the lowest and the highest value of the history.
+    fn find_extremes(&self, get_value: fn(&NetworkTotals) -> u32) -> [f64; 2] {
+        let values = self.history.iter().map(get_value);
+        [values.clone().min(), values.max()].map(|value| f64::from(value.unwrap_or(0)))
+    }
+}
+
+/// Returns a stand-in for the mean head load from neighbour information, until totals arrive.
+///
+/// The lower quartile leaves out the radars of a hotspot, which are a small part of the network.
+pub(crate) fn estimate_mean_load(local: &LocalState) -> f64 {
+    let beacons = local.peers.iter().map(|peer| peer.beacon).chain([local.beacon]);
+    let mut track_counts: Vec<_> = beacons.map(|beacon| beacon.track_count).collect();
+    track_counts.sort_unstable();
+    (f64::from(track_counts[track_counts.len() / 4]) * RADARS_PER_HEAD).max(MIN_USEFUL_LOAD)
 }
 
 fn compute_nominal_load(totals: NetworkTotals) -> f64 {

@@ -18,8 +18,8 @@ const SENSOR_RANGE_M: f64 = 12_000.0;
 const MESSAGE_LOSS: f64 = 0.03;
 const TICK_MS: u64 = 20;
 const FIRST_CYCLE: Cycle = Cycle(1_800_000_000);
-/// The totals of a cycle reach the radars in time for the next.
-const TOTALS_DELAY_CYCLES: usize = 1;
+/// The totals of a cycle reach the radars this many cycles later.
+const TOTALS_DELAY_CYCLES: usize = 2;
 
 /// `[x_min, y_min, x_max, y_max]` in km.
 pub type Area = [f64; 4];
@@ -202,7 +202,7 @@ impl Model {
                 }
                 loads[head_index] += 1;
                 let velocity = target.velocity.map(|value| value as f32);
-                self.radars[head_index].clusterer.record_load(&[position], &[velocity]);
+                self.radars[head_index].clusterer.record_load(cycle, &[position], &[velocity]);
             }
         }
         let mut parts = BTreeMap::<usize, Part>::new();
