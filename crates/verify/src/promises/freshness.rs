@@ -20,9 +20,11 @@ use crate::{
     view::MatchedPicture,
 };
 
-/// The mean cosine under the hypothesis "fresh", which is a wrapped Cauchy distribution. Tracks
-/// with a mean cosine of at least 0.34 do not drift toward an alarm.
-const FRESH_CONCENTRATION: f64 = 0.6;
+/// The mean cosine under the hypothesis "fresh", which is a wrapped Cauchy distribution, for a
+/// track that fuses all its sources. Samples with about half this mean do not drift to an alarm.
+const TRACK_CONCENTRATION: f64 = 0.6;
+/// An area has many samples, so it can use a hypothesis that even reshuffled tracks satisfy.
+const AREA_CONCENTRATION: f64 = 0.25;
 /// A fresh track raises a false alarm in fewer than e⁻²⁰ of its samples.
 const ALARM_THRESHOLD: f64 = 20.0;
 /// Smaller noise is hidden by the rounding of positions.
@@ -35,8 +37,22 @@ struct TrackState {
     cusum: f64,
 }
 
-/// The cosine of one sample, and where it was taken.
-type Sample = (f64, Region);
+struct Sample {
+    cosine: f64,
+    /// The correlation to expect between the data in the track and that of all its sources. It is
+    /// below 1 if the claimed accuracy shows that only some sources arrived in time.
+    coupling: f64,
+    region: Region,
+}
+
+impl Sample {
+    /// Returns the log-likelihood ratio of "predicted" over "fresh".
+    fn compute_evidence(&self, full_concentration: f64) -> f64 {
+        let concentration = full_concentration * self.coupling;
+        let squared = concentration * concentration;
+        ((1.0 + squared - 2.0 * concentration * self.cosine) / (1.0 - squared)).ln()
+    }
+}
 
 #[derive(Default)]
 pub struct FreshnessChecker {
@@ -66,13 +82,13 @@ impl FreshnessChecker {
             });
         };
         for (track, mut state, sample) in samples {
-            if let Some((cosine, region)) = sample {
-                self.cosine_sum += cosine;
+            if let Some(sample) = sample {
+                self.cosine_sum += sample.cosine;
                 self.sample_count += 1;
-                let evidence = compute_evidence(cosine);
+                let evidence = sample.compute_evidence(AREA_CONCENTRATION);
                 *area_evidence.entry(None).or_default() += evidence;
-                *area_evidence.entry(Some(region)).or_default() += evidence;
-                if update_cusum(&mut state.cusum, evidence) {
+                *area_evidence.entry(Some(sample.region)).or_default() += evidence;
+                if update_cusum(&mut state.cusum, sample.compute_evidence(TRACK_CONCENTRATION)) {
                     report(track.id.0, format!("track {}", track.id), Some(track));
                 }
             }
@@ -106,13 +122,17 @@ impl FreshnessChecker {
         let previous = self.tracks.get(&track.id);
         let cusum = previous.map_or(0.0, |previous| previous.cusum);
         let measure = |previous: &TrackState| {
-            let innovation_m = fuse_innovations(matched, track_index)?;
+            let (innovation_m, coupling) = fuse_innovations(matched, track_index)?;
             let change_m = [0, 1].map(|axis| error_m[axis] - previous.error_m[axis]);
             let [innovation_length_m, change_length_m] =
                 [innovation_m, change_m].map(|[east, north]| (east * east + north * north).sqrt());
             let dot_product = innovation_m[0] * change_m[0] + innovation_m[1] * change_m[1];
             let cosine = dot_product / (innovation_length_m * change_length_m).max(1e-12);
-            (innovation_length_m >= MIN_INNOVATION_M).then(|| (cosine, to_region(target)))
+            (innovation_length_m >= MIN_INNOVATION_M).then(|| Sample {
+                cosine,
+                coupling,
+                region: to_region(target),
+            })
         };
         let is_testable = is_successive && !track.is_stale();
         let sample = previous
@@ -122,32 +142,32 @@ impl FreshnessChecker {
     }
 }
 
-/// Returns how far the new noise of the listed sources moves their best linear fusion.
-fn fuse_innovations(matched: &MatchedPicture, track_index: usize) -> Option<[f64; 2]> {
+/// Returns how far the new noise of the listed sources moves their best linear fusion, and
+/// `Sample::coupling`.
+fn fuse_innovations(matched: &MatchedPicture, track_index: usize) -> Option<([f64; 2], f64)> {
     let scene = matched.scene;
-    let sources = matched.picture.tracks[track_index].sources.iter();
+    let track = &matched.picture.tracks[track_index];
+    let mut worst_variance_m2: f64 = 0.0;
     let ([mut xx, mut xy, mut yy], mut weighted) = ([0.0; 3], [0.0; 2]);
-    for (source, record) in sources.zip(&matched.matching.tracks[track_index].sources) {
+    for (source, record) in track.sources.iter().zip(&matched.matching.tracks[track_index].sources)
+    {
         let Some(record) = record.filter(|record| record.last_step == scene.step) else { continue };
         let observation = scene.truth.get_observation(source.radar, record.observation_index);
         let covariance = observation.covariance;
         let determinant = covariance.xx * covariance.yy - covariance.xy * covariance.xy;
         let inverse = [covariance.yy, -covariance.xy, covariance.xx].map(|v| v / determinant);
         let [east, north] = observation.innovation_m;
+        worst_variance_m2 = worst_variance_m2.max(covariance.xx + covariance.yy);
         (xx, xy, yy) = (xx + inverse[0], xy + inverse[1], yy + inverse[2]);
         weighted[0] += inverse[0] * east + inverse[1] * north;
         weighted[1] += inverse[1] * east + inverse[2] * north;
     }
     let determinant = xx * yy - xy * xy;
     let fused = [yy * weighted[0] - xy * weighted[1], xx * weighted[1] - xy * weighted[0]];
-    (determinant > 0.0).then(|| fused.map(|value| value / determinant))
-}
-
-/// Returns the log-likelihood ratio of "predicted" over "fresh" for one sample.
-fn compute_evidence(cosine: f64) -> f64 {
-    let concentration = FRESH_CONCENTRATION;
-    let squared = concentration * concentration;
-    ((1.0 + squared - 2.0 * concentration * cosine) / (1.0 - squared)).ln()
+    // No fresh track is worse than its worst source, whatever it claims.
+    let claimed_variance_m2 = f64::from(track.accuracy_m).powi(2).min(worst_variance_m2);
+    let coupling = ((xx + yy) / determinant / claimed_variance_m2).sqrt().min(1.0);
+    (determinant > 0.0).then(|| (fused.map(|value| value / determinant), coupling))
 }
 
 /// Returns whether the sum crossed the threshold, and then restarts it.

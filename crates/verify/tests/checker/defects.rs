@@ -2,6 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
+use trackmesh_scenario::World;
 use trackmesh_types::{EndReason, EndedTrack, Picture, Track, TrackId};
 use trackmesh_verify::{ViolationKind::*, recording::Entry};
 
@@ -242,9 +243,29 @@ fn one_predicted_track_passed_off_as_fresh_is_caught() {
 
 #[test]
 fn one_predicted_picture_passed_off_as_fresh_is_caught() {
-    let mut run = Run::new(BUSY_SECTOR);
-    pass_off_predictions(&mut run, 40..41, |_| true);
+    let targets =
+        "{ domain = 'surface', count = 1000, area_km = [2, 2, 8, 8], speed_mps = [0, 0] }";
+    let mut run = Run::new(&describe_still_sector(targets));
+    pass_off_predictions(&mut run, 15..16, |_| true);
     assert_violations(&run.verify(), &[("no_silent_drop", NotFresh)]);
+}
+
+#[test]
+fn a_track_that_fuses_only_one_of_its_sources_is_fresh() {
+    let mut run = Run::new(BUSY_SECTOR);
+    let mut world = World::new(&run.scenario);
+    for (step, picture) in run.pictures.iter_mut().enumerate() {
+        world.advance();
+        for track in picture.tracks.iter_mut().filter(|track| !track.is_stale()) {
+            let source = track.sources[step % track.sources.len()];
+            let sensor = world.get_sensor(source.radar).unwrap();
+            let mut observations = sensor.observations().iter();
+            let used = observations.find(|o| sensor.get_number(1, o) == source.number).unwrap();
+            track.position = used.position.to_geo_point().into();
+            track.accuracy_m = (used.covariance.xx + used.covariance.yy).sqrt() as u32;
+        }
+    }
+    assert_violations(&run.verify(), &[]);
 }
 
 #[test]

@@ -1,0 +1,47 @@
+# Testing freshness instead of believing it
+
+## Problem
+
+Track age rewards a system that shows a prediction and calls it age 0. Positions cannot expose
+that: one second of dead reckoning errs by 1 to 7 m, and the sensors by 15 to 42 m. The only thing
+that a prediction cannot know is the noise that the generator draws in that cycle.
+
+## The sample
+
+For a matched track of age 0, `d` is the change of its error since the last picture, and `w` is the
+new noise of its listed sources, weighted by inverse covariance. Taking errors instead of positions
+removes turns, and taking their change removes constant bias. For a prediction, `d` is independent
+of `w`, so the angle between them is uniform whatever the system does.
+
+## Options
+
+The rates are calculated, for the default sensor.
+
+| statistic | evidence per predicted sample | verdict |
+|---|---|---|
+| Regression slope over the run | – | Passes a system that fakes one cycle in ten, and a source change dominates it. |
+| Sign of `d·w`, likelihood ratio of 0.5 against 0.75 | 0.14 | Robust, but one track needs 140 cycles, which is longer than most runs. |
+| Gaussian likelihood ratio | 1.25 | Needs a model of the scale of `d`, which depends on the system under test. |
+| **Angle, uniform against wrapped Cauchy with concentration c** | −ln(1 − c²): 0.45 at 0.6 | Bounded per sample and free of scale. Chosen. |
+
+A CUSUM with threshold 20 runs for each track, each 25 km square and the whole picture, so a fake
+cannot hide among honest tracks. An ideal fusion measures a mean cosine of 0.82, and the product
+0.69 to 0.70.
+
+## A wrong guess
+
+The first version used c = 0.6 everywhere. On `reference` it raised 19 alarms in steps 2 to 5. It
+assumed that a fresh track holds the data of all its listed sources, but while the network forms a
+track often holds only a few, and sources move between tracks. One source of 15 gives a mean cosine
+near 0.1 to 0.25, and c = 0.6 drifts toward an alarm below 0.34. Such a track is fresh by the
+definition, so the test was wrong.
+
+Two changes fixed it:
+
+- c is scaled by the best possible accuracy over the claimed one, which is the correlation between
+  a fusion of some sources and that of all. The claim is capped at the worst source, so inflating
+  `accuracy_m` cannot turn the test off, and it would show in `accuracy_honesty`.
+- Areas use c = 0.25. They need 310 predicted samples instead of 45, which one picture of `small`
+  exceeds sixfold.
+
+A test now feeds tracks that use one source, a different one in each cycle, and expects no alarm.
