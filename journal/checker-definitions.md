@@ -1,0 +1,40 @@
+# Where the promises needed a reading
+
+The checker follows the stated promises. Where a sentence allowed two readings it takes the
+stricter, unless no system could meet that.
+
+## One pair of rules cannot both hold
+
+`stable_ids` allows a new ID only after a gap in which no *running* radar held the target, or after
+expiry. `exactly_once` demands that a track ends within 8 cycles after established radars ended all
+its sources. And an ended ID may not return.
+
+Let a target leave the cover of connected radar A, while cut-off radar B starts to hold it. The root
+cannot know of B, so it must end the track as lost. After healing the target is due again and must
+get a new ID, although a running radar held it throughout. The root sees the same inputs as when the
+target has really gone, so no system can keep all three rules.
+
+The replacement excuses exactly this case: the track ended as `lost`, **and** over 3 successive
+cycles passed in which no connected radar held the target. `no_silent_drop` separately checks that
+`lost` was true. A track that merely went stale during a partition must still resume its ID.
+
+## Readings
+
+| sentence | reading | why |
+|---|---|---|
+| "within 5 sigma in position, velocity and altitude together" | One Mahalanobis distance of at most 5, in the same domain. | Stricter than three separate tests. |
+| A double needs "4 successive pictures" of a due target | The target must be due in the last of them only. | Stricter, and it matches "whole within 3 cycles" after healing. |
+| A ghost counts from when "established radars ended" the sources | The radar must stay established for 3 more cycles. | A radar that is cut off just after the end cannot report it. |
+| `lost` after "5 stale cycles" | The age that the track would have is at least 5. | Five cycles without data have then passed. |
+| An untrue `merged` | The survivor shares no target with the ended track, and none that is confusable. | This promise has no ambiguous cases, and a merge that the sensors cannot refute is not a lie. |
+| Loads "account for what was merged" | They sum to at least the number of fresh tracks. | A picture lists all sources, not those that were sent, so no higher bound is known. |
+| `balance` "in a partition" | The partition's own members must also have been stable for 10 cycles. | One radar that drifts away is no change of membership for the network, but cannot have a head at once. |
+| A restarted replica counts "3 cycles after it is joined" | Three successive cycles. | It cannot catch up while it is cut off again. |
+| An event at a cycle boundary | Within 10 ms counts as at the boundary. | Stricter: a resume 0.1 ms late would otherwise excuse one more cycle than in simulation. |
+
+## Evidence that it can fail
+
+The tests build a recording from an ideal system that reads the ground truth, and put in one defect
+each. They assert the exact set of violation kinds, on both sides of most limits. The first ideal
+system was itself wrong: it kept a track whose source had ended just before its radar was cut off,
+and the checker reported the ghost.
