@@ -1,0 +1,208 @@
+//! The archive's files: their format, and what damage to them costs.
+
+use std::{path::Path, sync::Arc};
+
+use trackmesh_archive::{
+    Archive, ArchiveError, ArchiveReader, DiskFileSystem, FileSystem, MemoryFileSystem,
+    back_up_archive,
+};
+use trackmesh_replication::{
+    Checkpoint, EncodedPicture, Entry, GroupState, Incarnation, LogPosition, Membership, Payload,
+    Storage,
+};
+use trackmesh_types::{Cycle, EndReason, Picture, TrackId};
+use trackmesh_wire::{encode_picture, generate_sample_picture};
+
+const LOG_PATH: &str = "log/000000000000.seg";
+
+fn get_cycle(index: u64) -> Cycle {
+    Cycle(1_800_000_000 + index)
+}
+
+fn encode(picture: &Picture, base: Option<&Picture>) -> EncodedPicture {
+    EncodedPicture { cycle: picture.cycle, bytes: encode_picture(picture, base).into() }
+}
+
+fn generate_pictures(count: u64, track_count: usize) -> Vec<Picture> {
+    let mut pictures: Vec<Picture> = Vec::new();
+    for index in 1..=count {
+        pictures.push(generate_sample_picture(pictures.last(), get_cycle(index), track_count, 1));
+    }
+    pictures
+}
+
+/// Saves `pictures` from index 1 on, with a checkpoint after every `segment_length` of them.
+fn write_archive(
+    file_system: Arc<dyn FileSystem>,
+    pictures: &[Picture],
+    segment_length: u64,
+) -> Archive {
+    let mut archive = Archive::create(file_system).unwrap();
+    let bases = [None].into_iter().chain(pictures.iter().map(Some));
+    for ((index, picture), base) in (1..).zip(pictures).zip(bases) {
+        let position = LogPosition { term: 1, index };
+        let entry = Entry { position, payload: Payload::Picture(encode(picture, base)) };
+        archive.append_entries(1, &[entry]).unwrap();
+        archive.mark_committed(index);
+        if index % segment_length == 0 {
+            let (group, picture) = (GroupState::default(), Some(encode(picture, None)));
+            archive.save_checkpoint(&Checkpoint { position, group, picture }).unwrap();
+        }
+    }
+    archive
+}
+
+fn read_all_pictures(reader: &ArchiveReader) -> Vec<Picture> {
+    let pictures = reader.iterate_pictures(Cycle(0), Cycle(u64::MAX));
+    pictures.map(|picture| Picture::clone(&picture.unwrap())).collect()
+}
+
+#[test]
+fn every_cycle_reads_back_from_a_real_disk_in_any_order() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_disk = || Arc::new(DiskFileSystem::new(directory.path().join("archive")));
+    let pictures = generate_pictures(25, 300);
+    let archive = write_archive(open_disk(), &pictures, 10);
+    assert!(Archive::open(open_disk()).is_err(), "a second writer is refused");
+    drop(archive);
+    let reader = Archive::open(open_disk()).unwrap().reader();
+    for picture in pictures.iter().rev().chain(pictures.iter().step_by(3)) {
+        assert_eq!(reader.read_picture(picture.cycle).unwrap().as_deref(), Some(picture));
+    }
+    assert_eq!(read_all_pictures(&reader), pictures);
+    assert!([0, 26].iter().all(|&index| reader.read_picture(get_cycle(index)).unwrap().is_none()));
+    let statistics = reader.get_statistics();
+    assert_eq!(statistics.oldest_cycle, Some(get_cycle(1)));
+    assert_eq!(statistics.newest_cycle, Some(get_cycle(25)));
+    assert!(statistics.days_left > Some(0.0));
+}
+
+#[test]
+fn an_uncommitted_entry_is_invisible_and_can_be_replaced() {
+    let disk = Arc::new(MemoryFileSystem::new());
+    let pictures = generate_pictures(3, 5);
+    let mut archive = write_archive(disk.clone(), &pictures[..1], 10);
+    for (term, picture) in [(1, &pictures[1]), (2, &pictures[2])] {
+        let payload = Payload::Picture(encode(picture, Some(&pictures[0])));
+        let entry = Entry { position: LogPosition { term, index: 2 }, payload };
+        archive.append_entries(term, &[entry]).unwrap();
+        assert_eq!(read_all_pictures(&archive.reader()), pictures[..1]);
+    }
+    let mut archive = Archive::open(disk).unwrap();
+    assert_eq!(read_all_pictures(&archive.reader()), pictures[..1]);
+    archive.mark_committed(2);
+    assert_eq!(read_all_pictures(&archive.reader()), [pictures[0].clone(), pictures[2].clone()]);
+}
+
+#[test]
+fn the_history_of_a_track_follows_merges() {
+    let pictures = generate_pictures(50, 20);
+    let reader = write_archive(Arc::new(MemoryFileSystem::new()), &pictures, 10).reader();
+    let mut merge_count = 0;
+    for first_id in pictures[14].tracks.iter().map(|track| track.id).chain([TrackId(55)]) {
+        let (mut id, mut expected_points, mut expected_ends) = (first_id, Vec::new(), Vec::new());
+        for picture in &pictures[14..45] {
+            if let Some(&end) = picture.ended.iter().find(|end| end.id == id) {
+                expected_ends.push((picture.cycle, end));
+                let EndReason::Merged { into } = end.reason else { break };
+                (id, merge_count) = (into, merge_count + 1);
+            }
+            expected_points
+                .extend(picture.find_track(id).map(|track| (picture.cycle, track.clone())));
+        }
+        let history = reader.read_track_history(first_id, get_cycle(15), get_cycle(45)).unwrap();
+        assert_eq!((history.points, history.ends), (expected_points, expected_ends));
+    }
+    assert!(merge_count > 2);
+}
+
+#[test]
+fn a_changed_or_missing_byte_costs_only_what_follows_it() {
+    let disk = MemoryFileSystem::new();
+    let pictures = generate_pictures(4, 2);
+    write_archive(Arc::new(disk.clone()), &pictures, 10);
+    let bytes = disk.read_file(LOG_PATH).unwrap();
+    let mut previous_count = 0;
+    for offset in 0..bytes.len() {
+        let changed_tail = [&[!bytes[offset]], &bytes[offset + 1..]].concat();
+        for tail in [&changed_tail[..], &[]] {
+            let damaged = disk.copy_disk();
+            damaged.write_tail(LOG_PATH, offset as u64, tail).unwrap();
+            let kept = read_all_pictures(&Archive::open(Arc::new(damaged)).unwrap().reader());
+            assert!(pictures.starts_with(&kept) && kept.len() >= previous_count, "offset {offset}");
+            previous_count = kept.len();
+        }
+    }
+    assert_eq!(previous_count, 3);
+}
+
+#[test]
+fn damage_that_a_query_finds_is_refilled() {
+    let (disk, pictures) = (MemoryFileSystem::new(), generate_pictures(25, 20));
+    let mut archive = write_archive(Arc::new(disk.clone()), &pictures, 10);
+    let mut peer = Archive::open(Arc::new(disk.copy_disk())).unwrap();
+    while peer.maintain_history(Cycle(0)).is_checking {}
+    let file = &disk.list_directory("history/00000000").unwrap()[1];
+    disk.write_tail(&format!("history/00000000/{}", file.name), file.length - 700, &[0; 700])
+        .unwrap();
+    let result = archive.reader().read_picture(get_cycle(19));
+    assert!(matches!(result, Err(ArchiveError::Damaged { .. })));
+    while let Some(&gap) = archive.maintain_history(Cycle(0)).gaps.first() {
+        archive.write_history(&peer.read_history(gap, 1).unwrap()).unwrap();
+    }
+    assert_eq!(read_all_pictures(&archive.reader()), pictures);
+}
+
+#[test]
+fn a_backup_is_not_overwritten_by_an_older_archive() {
+    let pictures = generate_pictures(25, 2);
+    let [newer, older, backup] = [(); 3].map(|()| Arc::new(MemoryFileSystem::new()));
+    write_archive(newer.clone(), &pictures, 10);
+    write_archive(older.clone(), &pictures[..22], 10);
+    back_up_archive(newer, backup.clone()).unwrap();
+    assert!(matches!(back_up_archive(older, backup.clone()), Err(ArchiveError::ForeignBackup)));
+    assert_eq!(read_all_pictures(&ArchiveReader::open(backup).unwrap()), pictures);
+}
+
+#[test]
+fn a_later_format_version_is_refused_and_left_alone() {
+    let disk = Arc::new(MemoryFileSystem::new());
+    let start = [&b"TMARCHIV"[..], &2u32.to_le_bytes()].concat();
+    let bytes = [&start[..], &crc32fast::hash(&start).to_le_bytes()].concat();
+    disk.write_tail(LOG_PATH, 0, &bytes).unwrap();
+    let result = Archive::open(disk.clone());
+    assert!(matches!(result, Err(ArchiveError::UnsupportedVersion { version: 2, .. })));
+    assert_eq!(disk.read_file(LOG_PATH).unwrap(), bytes);
+}
+
+/// Writes `pictures` and one entry of each other kind, and returns the files with their paths.
+fn write_golden_archive(pictures: &[Picture]) -> Vec<(String, Vec<u8>)> {
+    let disk = Arc::new(MemoryFileSystem::new());
+    let mut archive = write_archive(disk.clone(), pictures, 3);
+    let membership =
+        Membership { voters: vec![Incarnation(7)], outgoing_voters: vec![Incarnation(9)] };
+    let payloads = [Payload::Empty, Payload::Membership(membership), Payload::Retention(Some(60))];
+    for (index, payload) in (pictures.len() as u64 + 1..).zip(payloads) {
+        let entry = Entry { position: LogPosition { term: 2, index }, payload };
+        archive.append_entries(2, &[entry]).unwrap();
+    }
+    let read_directory = |directory: &str| {
+        let path = format!("{directory}/{}", disk.list_directory(directory).unwrap()[0].name);
+        (path.clone(), disk.read_file(&path).unwrap())
+    };
+    ["history/00000000", "log"].map(read_directory).to_vec()
+}
+
+/// If this fails, the format has changed: raise its version, and keep reading the old one.
+#[test]
+fn format_version_1_is_read_and_written_unchanged() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden");
+    let golden = Arc::new(DiskFileSystem::new(directory.join("version-1")));
+    let text = std::fs::read_to_string(directory.join("version-1.jsonl")).unwrap();
+    let pictures: Vec<Picture> =
+        text.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert_eq!(read_all_pictures(&ArchiveReader::open(golden.clone()).unwrap()), pictures);
+    for (path, bytes) in write_golden_archive(&pictures) {
+        assert_eq!(golden.read_file(&path).unwrap(), bytes, "{path}");
+    }
+}
