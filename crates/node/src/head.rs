@@ -7,7 +7,9 @@ use std::{collections::BTreeMap, mem, time::Duration};
 use rustc_hash::FxHashSet;
 use trackmesh_fusion::Combiner;
 use trackmesh_mesh::Destination;
-use trackmesh_types::{ClusterReport, Cycle, FixedPoint, Instant, TrackId};
+use trackmesh_types::{
+    ClusterReport, Cycle, FixedPoint, Instant, ReportedTrack, TrackId, TrackKey,
+};
 use trackmesh_wire::{RadarMessage, encode_cluster_report};
 
 use crate::{
@@ -22,8 +24,12 @@ use crate::{
 /// The first report leaves when this share of the last cycle's load has arrived. Later tracks add
 /// little accuracy, and follow in supplements only if the first report lacks their targets.
 const FIRST_REPORT_SHARE: f64 = 0.88;
-/// Assumed for the arrival of that share until it has been measured.
-const INITIAL_ARRIVAL_TIME: Duration = Duration::from_millis(60);
+/// With more unlabelled tracks than this share, the head waits until reports stop arriving.
+/// Association on a part of the radars makes doubles that take the root many cycles to remove.
+const MAX_UNLABELLED_SHARE: f64 = 0.25;
+/// Reports count as having stopped after a retransmission and the airtime of `QUIET_BITS`.
+const RETRANSMISSION_TIME: Duration = Duration::from_millis(25);
+const QUIET_BITS: f64 = 150e3;
 const MAX_FIRST_REPORT_TIME: Duration = Duration::from_millis(700);
 /// Tracks that arrive within this time share a supplement.
 const SUPPLEMENT_DELAY: Duration = Duration::from_millis(2);
@@ -33,6 +39,7 @@ struct CycleState {
     /// The node was a head when the first report of the cycle arrived.
     is_head: bool,
     load: u32,
+    unlabelled_count: u32,
     flush_deadline: Instant,
     has_flushed: bool,
     next_sequence: u32,
@@ -41,7 +48,34 @@ struct CycleState {
     origin: FixedPoint,
 }
 
+impl CycleState {
+    /// Returns when to flush unless another report arrives first.
+    ///
+    /// `expectation` is the last cycle's load, and the usual time until `FIRST_REPORT_SHARE` of it.
+    fn compute_flush_deadline(
+        &self,
+        now: Instant,
+        cycle_start: Instant,
+        expectation: Option<(u32, Duration)>,
+        quiet_time: Duration,
+    ) -> Instant {
+        if self.has_flushed || !self.is_head {
+            return self.flush_deadline.min(now + SUPPLEMENT_DELAY);
+        }
+        let is_labelled =
+            f64::from(self.unlabelled_count) <= MAX_UNLABELLED_SHARE * f64::from(self.load);
+        let deadline = match expectation.filter(|_| is_labelled) {
+            Some((load, _)) if f64::from(self.load) >= FIRST_REPORT_SHARE * f64::from(load) => now,
+            Some((_, typical_time)) => cycle_start + typical_time.mul_f64(1.3) + quiet_time / 4,
+            None if is_labelled => now + quiet_time / 2,
+            None => now + quiet_time,
+        };
+        deadline.min(cycle_start + MAX_FIRST_REPORT_TIME)
+    }
+}
+
 pub struct Head {
+    quiet_time: Duration,
     combiner: Combiner,
     cycles: BTreeMap<Cycle, CycleState>,
     arrival_times: ArrivalTimes,
@@ -51,8 +85,10 @@ pub struct Head {
 }
 
 impl Head {
-    pub fn new() -> Self {
+    pub fn new(radio_rate_bit_s: f64) -> Self {
         Self {
+            quiet_time: RETRANSMISSION_TIME
+                + Duration::from_secs_f64(QUIET_BITS / radio_rate_bit_s),
             combiner: Combiner::new(),
             cycles: BTreeMap::new(),
             arrival_times: ArrivalTimes::new(FIRST_REPORT_SHARE),
@@ -84,29 +120,24 @@ impl Head {
         let (now, cycle_start) = (context.now.monotonic, context.get_cycle_start(cycle));
         let previous_load =
             self.cycles.get(&(cycle - 1)).filter(|state| state.is_head).map(|state| state.load);
-        let typical_time =
-            self.arrival_times.get_typical_time().filter(|_| previous_load.is_some());
-        let max_wait =
-            typical_time.unwrap_or(INITIAL_ARRIVAL_TIME).mul_f64(1.25) + Duration::from_millis(8);
+        let expectation = previous_load.zip(self.arrival_times.get_typical_time());
         let state = self.cycles.entry(cycle).or_insert_with(|| CycleState {
             is_head: clustering.is_head(cycle),
             load: 0,
-            flush_deadline: cycle_start + max_wait.min(MAX_FIRST_REPORT_TIME),
+            unlabelled_count: 0,
+            flush_deadline: Instant::NEVER,
             has_flushed: false,
             next_sequence: 0,
             sent_labels: FxHashSet::default(),
             ended_labels: Vec::new(),
             origin: report.origin,
         });
+        let is_unlabelled = |track: &&ReportedTrack| matches!(track.key, TrackKey::Unlabelled(_));
         state.load += report.tracks.len() as u32;
+        state.unlabelled_count += report.tracks.iter().filter(is_unlabelled).count() as u32;
         state.ended_labels.extend(ended_labels);
-        if state.has_flushed || !state.is_head {
-            state.flush_deadline = state.flush_deadline.min(now + SUPPLEMENT_DELAY);
-        } else if previous_load.is_some_and(|load| {
-            load > 0 && f64::from(state.load) >= FIRST_REPORT_SHARE * f64::from(load)
-        }) {
-            state.flush_deadline = now;
-        }
+        state.flush_deadline =
+            state.compute_flush_deadline(now, cycle_start, expectation, self.quiet_time);
         if state.is_head {
             self.arrival_times.record_arrival(cycle, now - cycle_start, report.tracks.len());
             let velocities: Vec<_> = report

@@ -73,7 +73,7 @@ impl Node {
         let roles = Roles {
             radar: (!is_replica).then(|| Radar::new(boot)),
             clustering: Clustering::new(id, clustering, clustering_seed, is_replica),
-            head: Head::new(),
+            head: Head::new(radio.rate_bit_s),
             sink: Sink::new(replica, stale_limit),
             pictures: Pictures::new(radio.rate_bit_s),
             idle_phase_deadline: Instant::NEVER,
