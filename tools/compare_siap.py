@@ -30,8 +30,8 @@ from stonesoup.types.track import Track
 
 # A velocity difference of 1 m/s counts as much as this position difference, in metres.
 VELOCITY_WEIGHT_S = 10.0
-# The checker's gate for the default radar at full range: 6 sigma of 42 m.
-ASSOCIATION_THRESHOLD_M = 250.0
+# About the gate of the checker: 6 sigma of 50 m.
+ASSOCIATION_THRESHOLD_M = 300.0
 # Stone Soup cannot represent an association that lasts one instant, so each state appears twice.
 STATE_OFFSETS_S = (0.0, 0.5)
 STONE_SOUP_TITLES = {
