@@ -27,6 +27,8 @@ import { type Point, projectToWorld, View } from "./view";
 /** Pixels for each radian of longitude: from a hemisphere down to under a metre a pixel. */
 const SCALE_EXTENT: [number, number] = [600, 2e7];
 const PICK_PIXELS = 14;
+/** The width that an open panel covers. */
+const PANEL_PIXELS = 260;
 /** Tracks stop when pictures do, so that a frozen feed does not look alive. */
 const MAX_ADVANCE_S = 1.8;
 /** The chart is redrawn when a track of this speed has moved `MIN_STEP_PIXELS`. */
@@ -104,7 +106,8 @@ export class Chart {
       [left, right] = [Math.min(left, x - radius), Math.max(right, x + radius)];
       [top, bottom] = [Math.min(top, y - radius), Math.max(bottom, y + radius)];
     }
-    const { width, height } = this.getView();
+    const panelWidth = state.showsNetwork.value ? PANEL_PIXELS : 0;
+    const [width, height] = [this.element.clientWidth - panelWidth, this.element.clientHeight];
     const scale = Math.max(
       SCALE_EXTENT[0],
       Math.min(width / (right - left), height / (bottom - top)),
@@ -161,7 +164,7 @@ export class Chart {
     const elapsedS = isMoving ? Math.min(shown.ageS, MAX_ADVANCE_S) + advanceS : 0;
     const stepM = Math.abs(elapsedS - this.drawnElapsedS) * FAST_TRACK_MPS;
     if (this.sprites?.frame !== frame || this.sprites.filter !== state.filter.value) {
-      this.sprites = new Sprites(frame, state.filter.value, this.originLon);
+      this.sprites = new Sprites(frame, state.filter.value, this.originLon, this.sprites);
     }
     if (this.isDirty.background) this.drawBackground(view, frame);
     if (this.isDirty.tracks || stepM * view.getPixelsPerMetre() >= MIN_STEP_PIXELS) {
@@ -175,6 +178,7 @@ export class Chart {
 
   private drawBackground(view: View, { radars }: Frame) {
     const [context, coastline] = [resetCanvas(this.backgroundCanvas, view), state.coastline.value];
+    this.element.classList.toggle("shows-network", showsLiveNetwork());
     drawCoverage(context, view, radars);
     if (coastline) drawLand(context, view, (this.land ??= projectLand(coastline, view.originLon)));
     drawGraticule(context, view);

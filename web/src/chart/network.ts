@@ -2,6 +2,7 @@
 
 import type { HeadStatus, Radar } from "../api";
 import { computeMeanLoad, findProblem, MAX_LOAD_RATIO } from "../diagnosis";
+import { isHeard } from "../feed/frame";
 import * as state from "../state";
 import {
   addCircle,
@@ -34,13 +35,13 @@ export function drawRegionsAndLinks(context: Context, view: View, radars: Radar[
       const [right, bottom] = view.project({ lat: box.south_deg, lon: box.east_deg });
       context.rect(left, top, right - left, bottom - top);
     }
-    context.fillStyle = getHeadColor(head, head.id === state.selectedRadarId.value ? 0.4 : 0.13);
+    context.fillStyle = getHeadColor(head, head.id === state.selectedRadarId.value ? 0.35 : 0.1);
     context.fill();
   }
   const points = new Map(radars.map((radar) => [radar.id, view.project(radar)]));
-  const silentIds = new Set(radars.filter((radar) => findProblem(radar)).map((radar) => radar.id));
+  const silentIds = new Set(radars.filter((radar) => !isHeard(radar)).map((radar) => radar.id));
   for (const { id, point } of listReplicas(view)) points.set(id, point);
-  strokeShape(context, { color: `${COLOR.network}70` }, (path) => {
+  strokeShape(context, { color: `${COLOR.network}a0`, width: 1.2 }, (path) => {
     for (const { id, health } of status.radars) {
       const [from, to] = [points.get(id), points.get(health.next_hop ?? -1)];
       if (from && to && !silentIds.has(id)) addLine(path, [from, to]);

@@ -9,6 +9,9 @@ import { type Point, projectToWorld, type View } from "./view";
 const VECTOR_CHOICES_S = [1, 2, 5, 10, 15, 30, 60, 120, 180, 360, 720];
 const TYPICAL_SPEED_MPS = { air: 150, surface: 10 };
 const MARGIN_PIXELS = 60;
+const DENSITY_CELL_PIXELS = 100;
+/** The natural logarithm of a ratio of track counts. */
+const MAX_COUNT_CHANGE = 0.3;
 
 /** The tracks of one symbol. */
 export class SpriteBatch {
@@ -77,13 +80,18 @@ export class Sprites {
   /** Symbols and vectors shrink as the view gets crowded. */
   sizePixels = 0;
   vectorS = { air: 0, surface: 0 };
-  private scale = 0;
+  private sizedFor = { scale: 0, visibleCount: 0 };
 
   constructor(
     readonly frame: Frame,
     readonly filter: typeof ALL_TRACKS,
     originLon: number,
+    previous?: Sprites,
   ) {
+    if (previous) {
+ const { sizePixels, vectorS, sizedFor } = previous;
+ Object.assign(this, { sizePixels, vectorS, sizedFor });
+}
     const members = SYMBOLS.map((): number[] => []);
     for (let index = 0, row = 0; index < frame.trackCount; index++, row += ROW_LENGTH) {
       const isAir = frame.rows[row + COLUMN.isAir] > 0;
@@ -111,11 +119,14 @@ export class Sprites {
       });
     };
     updateBatches();
-    if (this.scale === view.transform.k) return;
-    this.scale = view.transform.k;
-    const spacingPixels = Math.sqrt((view.width * view.height) / (this.visibleCount + 1));
-    this.sizePixels = Math.max(4, Math.min(22, 2.5 + 0.45 * spacingPixels));
-    const maxLengthM = (2.2 * this.sizePixels) / view.getPixelsPerMetre();
+    const { scale, visibleCount } = this.sizedFor;
+    // Symbols keep their size while the view changes little, so that they do not flicker.
+    const countChange = Math.abs(Math.log((this.visibleCount + 1) / (visibleCount + 1)));
+    if (scale === view.transform.k && countChange < MAX_COUNT_CHANGE) return;
+    this.sizedFor = { scale: view.transform.k, visibleCount: this.visibleCount };
+    const spacingPixels = this.measureSpacing();
+    this.sizePixels = Math.max(4, Math.min(22, 2.5 + 0.42 * spacingPixels));
+    const maxLengthM = (1.7 * this.sizePixels) / view.getPixelsPerMetre();
     const chooseTime = (speedMps: number) =>
       VECTOR_CHOICES_S.findLast((seconds) => seconds * speedMps <= maxLengthM) ?? 1;
     this.vectorS = {
@@ -123,6 +134,18 @@ export class Sprites {
       surface: chooseTime(TYPICAL_SPEED_MPS.surface),
     };
     updateBatches();
+  }
+
+  /** Returns the mean distance between tracks, within the part of the view that has any. */
+  private measureSpacing(): number {
+    const cells = new Set<number>();
+    for (const { length, positions } of this.batches) {
+      for (let index = 0; index < length; index++) {
+        const column = Math.floor(positions[2 * index] / DENSITY_CELL_PIXELS);
+        cells.add(1000 * column + Math.floor(positions[2 * index + 1] / DENSITY_CELL_PIXELS));
+      }
+    }
+    return DENSITY_CELL_PIXELS * Math.sqrt((cells.size + 1) / (this.visibleCount + 1));
   }
 
   /** Returns the index in the frame of the nearest track within `maxPixels` of the point. */
