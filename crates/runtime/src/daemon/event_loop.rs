@@ -1,0 +1,240 @@
+//! Sleeps until there is input or a deadline, and passes it to the node.
+
+use std::{sync::atomic::Ordering, time::Duration};
+
+use anyhow::Context;
+use nix::{
+    errno::Errno,
+    poll::{PollFd, PollFlags, ppoll},
+};
+use trackmesh_api::NodeRequest;
+use trackmesh_node::{Input, Node, Output};
+use trackmesh_types::{Instant, Now, UnixTime};
+
+use super::{Platform, Services};
+use crate::{
+    clock, feed::Feed, keys, link::ReceivedFrame, request::Request, status_log::StatusLog,
+};
+
+/// A signal that another thread handles does not end the sleep, so this bounds its latency.
+const MAX_SLEEP: Duration = Duration::from_secs(1);
+const MAX_DEFERRED_BEACON_COUNT: usize = 256;
+
+pub(super) struct EventLoop<P> {
+    node: Node,
+    platform: P,
+    feed: Option<Box<dyn Feed>>,
+    services: Services,
+    /// The newest time that the node has seen. A deferred beacon must not turn it back.
+    node_time: Instant,
+    node_deadline: Instant,
+    feed_deadline: Instant,
+    status_log: StatusLog,
+    wake_count: u64,
+    timeout_count: u64,
+}
+
+#[derive(Default)]
+struct Readiness {
+    has_requests: bool,
+    has_feed_input: bool,
+}
+
+impl<P: Platform> EventLoop<P> {
+    pub fn new(
+        node: Node,
+        platform: P,
+        feed: Option<Box<dyn Feed>>,
+        services: Services,
+        now: Instant,
+    ) -> Self {
+        Self {
+            node,
+            platform,
+            feed,
+            services,
+            node_time: now,
+            node_deadline: now,
+            feed_deadline: now,
+            status_log: StatusLog::default(),
+            wake_count: 0,
+            timeout_count: 0,
+        }
+    }
+
+    pub fn run(mut self) -> anyhow::Result<()> {
+        let mut frames = Vec::new();
+        self.drain_node();
+        while !self.services.is_stop_requested.load(Ordering::Relaxed) {
+            let readiness = self.wait_for_input()?;
+            self.wake_count += 1;
+            let wake_time = clock::read_monotonic_clock();
+            self.platform.receive(wake_time, &mut frames);
+            let is_feed_due = readiness.has_feed_input || self.feed_deadline <= wake_time;
+            // A deadline that expires after `wake_time` waits for the next iteration, which first
+            // reads the frames that arrived meanwhile. One of them may cancel the timeout.
+            let has_work = is_feed_due
+                || readiness.has_requests
+                || self.node_deadline <= wake_time
+                || frames.iter().any(|frame| frame.arrival.is_none())
+                || frames.len() > MAX_DEFERRED_BEACON_COUNT;
+            // A wake-up that concerns only the link leaves the node's code and data out of the
+            // caches, whose misses are most of its cost.
+            if has_work {
+                self.handle_frames(&mut frames);
+                if is_feed_due {
+                    self.poll_feed();
+                }
+                if self.node_deadline <= wake_time {
+                    self.timeout_count += 1;
+                    self.handle_input(Input::Timeout);
+                }
+                if readiness.has_requests {
+                    let requests = self.services.requests.take_requests();
+                    requests.into_iter().for_each(|request| self.handle_request(request));
+                }
+                if self.services.is_reload_requested.swap(false, Ordering::Relaxed) {
+                    self.reload_keys();
+                }
+            }
+            let now = self.platform.read_clocks();
+            self.status_log.log_stall(now, now.monotonic - wake_time);
+            self.status_log.log_changes(now, &self.node);
+            self.platform.inspect_node(now, &self.node)?;
+        }
+        tracing::info!("stopped by a signal");
+        Ok(())
+    }
+
+    /// Sleeps in `ppoll`, which unlike `epoll_wait` takes a timeout below one millisecond.
+    fn wait_for_input(&self) -> anyhow::Result<Readiness> {
+        let now = clock::read_monotonic_clock();
+        let deadline = (self.node_deadline.min(self.feed_deadline))
+            .min(self.platform.next_deadline())
+            .min(now + MAX_SLEEP);
+        let mut descriptors = vec![self.services.requests.get_descriptor()];
+        if let Some(feed) = &self.feed {
+            feed.list_descriptors(&mut descriptors);
+        }
+        let feed_indices = 1..descriptors.len();
+        self.platform.list_descriptors(deadline, &mut descriptors);
+        let to_entry = |descriptor| PollFd::new(descriptor, PollFlags::POLLIN);
+        let mut entries: Vec<_> = descriptors.into_iter().map(to_entry).collect();
+        match ppoll(&mut entries, Some((deadline - now).into()), None) {
+            Err(Errno::EINTR) => return Ok(Readiness::default()),
+            result => result.context("cannot wait for input")?,
+        };
+        let is_ready = |entry: &PollFd<'_>| entry.any().unwrap_or(true);
+        Ok(Readiness {
+            has_requests: is_ready(&entries[0]),
+            has_feed_input: entries[feed_indices].iter().any(is_ready),
+        })
+    }
+
+    fn read_clocks(&mut self) -> Now {
+        let now = self.platform.read_clocks();
+        self.node_time = now.monotonic;
+        now
+    }
+
+    fn poll_feed(&mut self) {
+        let Some(feed) = &mut self.feed else { return };
+        let list = feed.poll_list(self.platform.read_clocks());
+        self.feed_deadline = feed.next_deadline();
+        if let Some(list) = list {
+            self.handle_input(Input::TrackList(list));
+        }
+    }
+
+    /// Drains the node once, so that one acknowledgement can cover several frames.
+    fn handle_frames(&mut self, frames: &mut Vec<ReceivedFrame>) {
+        if !frames.is_empty() {
+            frames.drain(..).for_each(|frame| self.handle_frame(frame));
+            self.drain_node();
+        }
+    }
+
+    fn handle_frame(&mut self, frame: ReceivedFrame) {
+        let now = self.platform.read_clocks();
+        self.node_time = frame.arrival.unwrap_or(now.monotonic).max(self.node_time);
+        let deferral_us = (now.monotonic - self.node_time).as_micros() as i64;
+        let now = Now { monotonic: self.node_time, wall: UnixTime(now.wall.0 - deferral_us) };
+        let ReceivedFrame { interface, bytes, .. } = frame;
+        self.node.handle_input(now, Input::Frame { interface, bytes: &bytes });
+    }
+
+    fn handle_input(&mut self, input: Input<'_>) {
+        let now = self.read_clocks();
+        self.node.handle_input(now, input);
+        self.drain_node();
+    }
+
+    /// Frames leave before `poll_output` syncs the archive, so the sync overlaps their travel.
+    fn drain_node(&mut self) {
+        self.send_frames();
+        loop {
+            while let Some(output) = self.node.poll_output() {
+                self.handle_output(output);
+            }
+            if self.send_frames() == 0 {
+                break;
+            }
+        }
+        self.node_deadline = self.node.next_deadline();
+    }
+
+    fn handle_output(&mut self, output: Output) {
+        match output {
+            Output::Picture { picture, area } => self.services.api.publish_picture(picture, area),
+            Output::ReadReady { request_id } => self.services.api.confirm_read(request_id),
+            Output::Event(event) => self.platform.record_event(event),
+        }
+    }
+
+    /// Returns the number of frames.
+    fn send_frames(&mut self) -> usize {
+        let mut frame_count = 0;
+        loop {
+            let now = self.read_clocks();
+            let queue_depth = self.platform.get_radio_queue_depth(now.monotonic);
+            let Some(frame) = self.node.poll_transmit(now, queue_depth) else { return frame_count };
+            self.platform.send(clock::read_monotonic_clock(), frame);
+            frame_count += 1;
+        }
+    }
+
+    fn handle_request(&mut self, request: Request) {
+        let now = self.read_clocks();
+        match request {
+            Request::Api(NodeRequest::Subscribe { area }) => {
+                self.handle_input(Input::Subscribe { area });
+            }
+            Request::Api(NodeRequest::Read { request_id, area }) => {
+                self.handle_input(Input::Read { request_id, area });
+            }
+            Request::Api(NodeRequest::Status(reply)) => {
+                let mut status = self.node.get_status(now);
+                status.counters.insert("wake_ups".into(), self.wake_count);
+                status.counters.insert("timeouts".into(), self.timeout_count);
+                reply.send_status(status);
+            }
+            Request::Admin(request, reply) => {
+                if let Some(replica) = self.node.replica_mut() {
+                    // The operator may have disconnected.
+                    let _ = reply.send(replica.handle_admin(now.monotonic, request));
+                }
+                self.handle_input(Input::Timeout);
+            }
+        }
+    }
+
+    fn reload_keys(&mut self) {
+        match keys::read_key_file(&self.services.key_file) {
+            Ok(keys) => {
+                tracing::info!(has_secondary_key = keys.secondary.is_some(), "reloaded the keys");
+                self.handle_input(Input::SetKeys(keys));
+            }
+            Err(error) => tracing::error!("keeping the previous keys: {error:#}"),
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Opens the services of one [`Node`], and drives it on one thread.
+
+mod event_loop;
+
+use std::{
+    path::PathBuf,
+    sync::{Arc, atomic::AtomicBool},
+};
+
+use anyhow::Context;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use trackmesh_api::{ApiConfig, ApiServer, History};
+use trackmesh_archive::Archive;
+use trackmesh_node::{Event, Node, NodeConfig};
+use trackmesh_replication::{Replica, ReplicaConfig};
+use trackmesh_types::{NodeId, Now};
+
+use self::event_loop::EventLoop;
+use crate::{
+    admin::AdminServer,
+    clock,
+    feed::Feed,
+    link::Link,
+    request::{Request, RequestQueue},
+};
+
+/// The surroundings of a node. A test bed overrides these methods to skew and to observe it.
+pub trait Platform: Link {
+    fn read_clocks(&mut self) -> Now {
+        clock::read_clocks()
+    }
+
+    fn record_event(&mut self, _event: Event) {}
+
+    /// Called before each sleep. An error stops the daemon.
+    fn inspect_node(&mut self, _now: Now, _node: &Node) -> anyhow::Result<()> {
+        Ok(())
+    }
+}
+
+pub enum RoleSetup {
+    Radar { feed: Box<dyn Feed> },
+    Root { archive: Box<Archive>, replicas: Vec<NodeId>, data_directory: PathBuf },
+}
+
+pub struct DaemonSetup {
+    pub node: NodeConfig,
+    pub role: RoleSetup,
+    pub api: ApiConfig,
+    /// Read again on SIGHUP.
+    pub key_file: PathBuf,
+}
+
+/// A node whose sockets are open, but which has not started.
+pub struct Daemon {
+    node: NodeConfig,
+    role: RoleSetup,
+    services: Services,
+}
+
+/// Everything that asks the node for something, other than frames and tracks.
+struct Services {
+    api: ApiServer,
+    _admin: Option<AdminServer>,
+    requests: RequestQueue,
+    key_file: PathBuf,
+    is_stop_requested: Arc<AtomicBool>,
+    is_reload_requested: Arc<AtomicBool>,
+}
+
+impl Daemon {
+    pub fn open(setup: DaemonSetup) -> anyhow::Result<Self> {
+        let DaemonSetup { node, role, api, key_file } = setup;
+        let [is_stop_requested, is_reload_requested] = [(); 2].map(|()| Arc::default());
+        signal_hook::flag::register(SIGINT, Arc::clone(&is_stop_requested))?;
+        signal_hook::flag::register(SIGTERM, Arc::clone(&is_stop_requested))?;
+        signal_hook::flag::register(SIGHUP, Arc::clone(&is_reload_requested))?;
+        let requests = RequestQueue::new()?;
+        let (history, _admin) = match &role {
+            RoleSetup::Radar { .. } => (None, None),
+            RoleSetup::Root { archive, data_directory, .. } => {
+                raise_file_limit();
+                let admin = AdminServer::start(data_directory, requests.create_sender());
+                let admin = admin.inspect_err(|error| tracing::warn!("{error:#}")).ok();
+                (Some(Arc::new(archive.reader()) as Arc<dyn History>), admin)
+            }
+        };
+        let sender = requests.create_sender();
+        let api = ApiServer::start(api, history, move |request| {
+            sender.send_request(Request::Api(request));
+        })
+        .context("cannot start the client API")?;
+        let services =
+            Services { api, _admin, requests, key_file, is_stop_requested, is_reload_requested };
+        Ok(Self { node, role, services })
+    }
+
+    pub fn get_api_url(&self) -> &str {
+        self.services.api.get_base_url()
+    }
+
+    /// Starts the node, and runs it until SIGINT or SIGTERM.
+    pub fn run(self, mut platform: impl Platform) -> anyhow::Result<()> {
+        let Self { node: config, role, services } = self;
+        let now = platform.read_clocks();
+        let (node, feed) = match role {
+            RoleSetup::Radar { feed } => (Node::new_radar(config, now), Some(feed)),
+            RoleSetup::Root { archive, replicas, .. } => {
+                let replica_config = ReplicaConfig {
+                    id: config.id,
+                    members: replicas,
+                    seed: getrandom::u64()?,
+                    link_rate_bit_s: config.backbone.unwrap_or(config.radio).rate_bit_s,
+                };
+                let replica = Replica::new(replica_config, archive, now.monotonic);
+                (Node::new_root(config, replica, now), None)
+            }
+        };
+        EventLoop::new(node, platform, feed, services, now.monotonic).run()
+    }
+}
+
+/// Raises the limit on open files to its hard limit, because each client needs a socket.
+pub fn raise_file_limit() {
+    use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
+    let raise = |(_, hard_limit)| setrlimit(RLIMIT_NOFILE, hard_limit, hard_limit);
+    if let Err(error) = getrlimit(RLIMIT_NOFILE).and_then(raise) {
+        tracing::warn!(%error, "cannot raise RLIMIT_NOFILE");
+    }
+}
