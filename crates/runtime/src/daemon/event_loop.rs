@@ -51,11 +51,11 @@ impl<P: Platform> EventLoop<P> {
         Self {
             node,
             platform,
+            feed_deadline: feed.as_ref().map_or(Instant::NEVER, |feed| feed.next_deadline()),
             feed,
             services,
             node_time: now,
             node_deadline: now,
-            feed_deadline: now,
             status_log: StatusLog::default(),
             wake_count: 0,
             timeout_count: 0,
