@@ -49,6 +49,7 @@ impl TrackHistory {
             cycle,
             scope: Scope::Global,
             previous_cycle: None,
+            ending: Vec::new(),
             next_track_id: TrackId(tracks.last().map_or(1, |track| track.id.0 + 1)),
             tracks,
             ended,

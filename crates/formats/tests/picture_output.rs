@@ -32,6 +32,7 @@ fn build_picture() -> Picture {
             age_cycles: 0,
             feed_ok: true,
         }],
+        ending: Vec::new(),
         next_track_id: TrackId(48_212),
     }
 }

@@ -1,5 +1,7 @@
 //! A radar's copy of the IDs of its local tracks.
 
+use std::collections::VecDeque;
+
 use rustc_hash::FxHashMap;
 use trackmesh_types::{Boot, Cycle, Scope, TrackId, TrackKey, TrackNumber};
 
@@ -9,6 +11,8 @@ use crate::sync::{
 
 /// Older ends are dropped. The digest then reveals their bindings, and they are reported again.
 const MAX_END_COUNT: usize = 16_384;
+/// A root merge may start from a saved picture that is this much older than the last global reply.
+const SAVED_PICTURE_LAG_CYCLES: u64 = 10;
 
 #[derive(Debug)]
 struct Entry {
@@ -33,6 +37,8 @@ struct End {
 pub struct LabelTable {
     entries: FxHashMap<TrackNumber, Entry>,
     ends: Vec<End>,
+    /// Confirmed ends that the root merge of another scope may lack. Each upload repeats them.
+    past_ends: VecDeque<(TrackNumber, Cycle)>,
     list_cycle: Cycle,
     scope: Option<Scope>,
     cursor: Option<LabelCursor>,
@@ -81,11 +87,14 @@ impl LabelTable {
         sink_scope: Scope,
     ) -> SyncRequest {
         self.ends.drain(..self.ends.len().saturating_sub(MAX_END_COUNT));
-        let to_ended_source = |end: &End| EndedSource {
-            number: end.number,
-            cycles_ago: cycle.cycles_since(end.cycle) as u32,
+        self.past_ends.drain(..self.past_ends.len().saturating_sub(MAX_END_COUNT));
+        let to_ended_source = |(number, end_cycle)| EndedSource {
+            number,
+            cycles_ago: cycle.cycles_since(end_cycle) as u32,
         };
         let needs_upload = self.has_mismatch || self.scope != Some(sink_scope);
+        let past_ends = self.past_ends.iter().copied().filter(|_| needs_upload);
+        let ends = past_ends.chain(self.ends.iter().map(|end| (end.number, end.cycle)));
         self.next_sequence += 1;
         SyncRequest {
             sequence: self.next_sequence - 1,
@@ -94,7 +103,7 @@ impl LabelTable {
             sensor,
             scope: self.scope,
             cursor: self.cursor,
-            ended: self.ends.iter().map(to_ended_source).collect(),
+            ended: ends.map(to_ended_source).collect(),
             upload: needs_upload.then(|| self.iterate_labels().collect()),
         }
     }
@@ -130,10 +139,14 @@ impl LabelTable {
     }
 
     fn confirm_ends(&mut self, update: &LabelUpdate) {
-        self.ends.retain_mut(|end| {
+        let saved_ends = self.ends.extract_if(.., |end| {
             let is_confirmed = end.first_sequence <= update.sequence;
-            !is_confirmed || update.version <= *end.confirmed.get_or_insert(update.version)
+            is_confirmed && update.version > *end.confirmed.get_or_insert(update.version)
         });
+        self.past_ends.extend(saved_ends.map(|end| (end.number, end.cycle)));
+        if update.scope == Scope::Global {
+            self.past_ends.retain(|&(_, cycle)| cycle + SAVED_PICTURE_LAG_CYCLES > update.version);
+        }
     }
 
     fn set_label(&mut self, number: TrackNumber, label: Option<TrackId>) {

@@ -117,6 +117,7 @@ mod tests {
             tracks: Vec::new(),
             ended: vec![EndedTrack { id: TrackId(cycle), reason: EndReason::Lost }],
             radars: Vec::new(),
+            ending: Vec::new(),
             next_track_id: TrackId(10_000),
         }
     }

@@ -122,6 +122,10 @@ pub struct Picture {
     pub tracks: Vec<Track>,
     /// The tracks of the previous picture of this scope that this one lacks, sorted by ID.
     pub ended: Vec<EndedTrack>,
+    /// The tracks whose sources have all ended, sorted by ID, each with the cycle of the last end.
+    /// A new root merge needs them to end those tracks on time.
+    #[serde(default)]
+    pub ending: Vec<(TrackId, Cycle)>,
     /// Sorted by ID.
     pub radars: Vec<RadarCoverage>,
     /// The smallest ID that this scope has not issued.
@@ -137,7 +141,13 @@ impl Picture {
     /// Returns a copy with only the tracks that satisfy `predicate`. All ends and radars remain.
     pub fn filter_tracks(&self, predicate: impl Fn(&Track) -> bool) -> Self {
         let tracks = self.tracks.iter().filter(|track| predicate(track)).cloned().collect();
-        Self { tracks, ended: self.ended.clone(), radars: self.radars.clone(), ..*self }
+        Self {
+            tracks,
+            ended: self.ended.clone(),
+            ending: self.ending.clone(),
+            radars: self.radars.clone(),
+            ..*self
+        }
     }
 
     /// Returns a copy with only the tracks inside `area`.

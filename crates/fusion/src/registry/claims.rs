@@ -124,18 +124,20 @@ impl Registry {
             return;
         }
         let widen = |data: TrackData| TrackData {
-            cycle: data.cycle.min(claim.cycle),
+            cycle: claim.cycle,
             estimate: Estimate {
                 position_covariance: data
                     .estimate
                     .position_covariance
                     .scale(SINGLE_SOURCE_VARIANCE_RATIO),
                 velocity_variance: data.estimate.velocity_variance * SINGLE_SOURCE_VARIANCE_RATIO,
-                ..data.predict_to(data.cycle.min(claim.cycle))
+                ..data.predict_to(claim.cycle)
             },
             is_borrowed: true,
         };
-        let data = self.resolve_label(claim.to).and_then(|id| self.tracks[&id].data).map(widen);
+        let data = self.resolve_label(claim.to).and_then(|id| self.tracks[&id].data);
+        // Older data may be from before the source existed.
+        let data = data.filter(|data| data.cycle >= claim.cycle).map(widen);
         let id = self.create_track(claim.cycle, None);
         self.tracks.entry(id).and_modify(|track| track.data = data);
         self.bind_sources(id, &[(claim.source, claim.cycle)]);

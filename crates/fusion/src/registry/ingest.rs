@@ -12,6 +12,9 @@ use super::{
 };
 use crate::PlaneTransform;
 
+/// A partition needs longer than this to bind a new source and to tell its radar.
+const MIN_GAP_CYCLES: u64 = 2;
+
 /// A claim, resolved to its source.
 #[derive(Clone, Copy)]
 struct Member {
@@ -76,6 +79,9 @@ impl Registry {
     }
 
     fn add_labelled_track(&mut self, label: TrackId, data: TrackData, members: &[Member]) {
+        if members.is_empty() && self.defer_data(label, data.cycle) {
+            return;
+        }
         let id = self.refresh_track(label, data).unwrap_or_else(|id| {
             // A labelled part does not name its sources. If no head refers the wrong ones, the
             // radars send them all without the label, and the claims then name them.
@@ -87,6 +93,23 @@ impl Registry {
             id
         });
         self.queue_claims(id, data, members);
+    }
+
+    /// Returns whether to leave out the first data of a track after a gap. A partition may have given
+    /// the label to other sources, which the picture cannot list until their radars have synced.
+    fn defer_data(&mut self, label: TrackId, cycle: Cycle) -> bool {
+        let Some(track) = self.tracks.get_mut(&label) else { return false };
+        let Some(data) = track.data.filter(|data| data.cycle + MIN_GAP_CYCLES < cycle) else {
+            return false;
+        };
+        let has_synced = |source: &Source| {
+            self.radars.get(&source.radar).is_some_and(|radar| radar.sync_cycle + 1 >= cycle)
+        };
+        if track.live_sources().iter().any(has_synced) {
+            return false;
+        }
+        track.deferred_cycle.take_if(|deferred| *deferred <= data.cycle);
+        *track.deferred_cycle.get_or_insert(cycle) >= cycle
     }
 
     fn add_unlabelled_track(&mut self, data: TrackData, members: &[Member]) {

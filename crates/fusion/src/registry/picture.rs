@@ -32,12 +32,13 @@ impl Registry {
         self.merge_new_tracks(cycle);
         self.end_tracks(cycle);
         let mut tracks = Vec::with_capacity(self.tracks.len());
+        let mut ending = Vec::new();
         if let Some(plane) = &self.plane {
-            tracks.extend(
-                self.tracks
-                    .iter_mut()
-                    .filter_map(|(&id, track)| publish_track(plane, id, track, cycle)),
-            );
+            tracks.extend(self.tracks.iter_mut().filter_map(|(&id, track)| {
+                let published = publish_track(plane, id, track, cycle)?;
+                ending.extend(track.sources_ended.map(|end_cycle| (id, end_cycle)));
+                Some(published)
+            }));
         }
         let expected_count = tracks.iter().filter(|track| !track.is_stale()).count();
         self.progress = Progress { expected_count, missing_count: expected_count, new_count: 0 };
@@ -49,6 +50,7 @@ impl Registry {
             scope: self.scope,
             tracks,
             ended: self.take_ended_tracks(),
+            ending,
             radars: self.list_coverage(cycle),
             next_track_id: self.next_track_id,
         }
@@ -97,7 +99,7 @@ impl Registry {
         // Fresh tracks go first: a stale one may list an ended source, or one of an earlier boot.
         let mut tracks: Vec<&Track> = picture.tracks.iter().collect();
         tracks.sort_by_key(|track| track.age_cycles);
-        tracks.into_iter().for_each(|track| self.restore_track(track, picture.cycle));
+        tracks.into_iter().for_each(|track| self.restore_track(track, picture));
         for ended in &picture.ended {
             if let EndReason::Merged { into } = ended.reason {
                 self.aliases.insert(ended.id, Alias { target: Some(into), created: picture.cycle });
@@ -107,17 +109,20 @@ impl Registry {
         self.progress = Progress { expected_count, missing_count: expected_count, new_count: 0 };
     }
 
-    fn restore_track(&mut self, track: &Track, cycle: Cycle) {
+    fn restore_track(&mut self, track: &Track, picture: &Picture) {
+        let cycle = picture.cycle;
+        let ending_index = picture.ending.binary_search_by_key(&track.id, |&(id, _)| id).ok();
         let plane = self.get_or_create_plane(track.position.into());
         let data = restore_data(&plane, track, cycle);
         let mut state = TrackState {
             data: Some(data),
             sources: track.sources.clone(),
+            sources_ended: ending_index.map(|index| picture.ending[index].1),
             is_published: true,
             is_awaited: !track.is_stale(),
             ..TrackState::new(Cycle(0), None)
         };
-        for &source in track.sources.iter() {
+        for &source in track.sources.iter().filter(|_| ending_index.is_none()) {
             let radar = self
                 .radars
                 .entry(source.radar)

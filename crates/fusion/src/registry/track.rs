@@ -64,6 +64,8 @@ pub struct TrackState {
     pub sources: Arc<[Source]>,
     /// Set if `sources` holds only the last source, which ended in this cycle.
     pub sources_ended: Option<Cycle>,
+    /// The cycle whose data was left out, because the sources might have been out of date.
+    pub deferred_cycle: Option<Cycle>,
     pub created: Cycle,
     pub origin: Option<TrackOrigin>,
     pub is_published: bool,
@@ -82,6 +84,7 @@ impl TrackState {
             geodetic: None,
             sources: Arc::default(),
             sources_ended: None,
+            deferred_cycle: None,
             created,
             origin,
             is_published: false,

@@ -127,7 +127,16 @@ impl Registry {
         let cycle = to_cycle(world.step() as usize);
         let previous_cycle = self.previous_cycle.replace(cycle);
         let (scope, next_track_id) = (self.scope, self.next_track_id);
-        Picture { cycle, previous_cycle, scope, tracks, ended, radars: Vec::new(), next_track_id }
+        Picture {
+            cycle,
+            previous_cycle,
+            scope,
+            tracks,
+            ended,
+            ending: Vec::new(),
+            radars: Vec::new(),
+            next_track_id,
+        }
     }
 }
 

@@ -108,6 +108,29 @@ impl Outline {
     }
 }
 
+pub fn write_ending(writer: &mut BitWriter, picture: &Picture) {
+    writer.write_exp_golomb(picture.ending.len() as u64);
+    let mut previous_id = 0;
+    for &(id, end_cycle) in &picture.ending {
+        writer.write_exp_golomb(id.0.wrapping_sub(previous_id));
+        writer.write_exp_golomb(picture.cycle.0.wrapping_sub(end_cycle.0));
+        previous_id = id.0;
+    }
+}
+
+pub fn read_ending(
+    reader: &mut BitReader,
+    cycle: Cycle,
+) -> Result<Vec<(TrackId, Cycle)>, DecodeError> {
+    let mut ending = Vec::new();
+    let mut id = 0u64;
+    for _ in 0..read_list_length(reader)? {
+        id = id.wrapping_add(reader.read_exp_golomb()?);
+        ending.push((TrackId(id), Cycle(cycle.0.wrapping_sub(reader.read_exp_golomb()?))));
+    }
+    Ok(ending)
+}
+
 fn write_earlier_cycle(writer: &mut BitWriter, cycle: Cycle, earlier: Option<Cycle>) {
     writer.write_bool(earlier.is_some());
     if let Some(earlier) = earlier {

@@ -1,7 +1,7 @@
 //! The lossless picture encoding of the log, the client stream and radio transfers.
 //!
-//! A version byte precedes length-prefixed sections: the outline, the radars, and one section for
-//! each block of tracks. `docs/archive-format.md` specifies them.
+//! A version byte precedes length-prefixed sections: the outline, the radars, one section for each
+//! block of tracks, and the ending tracks if there are any. `docs/archive-format.md` specifies them.
 
 mod alignment;
 mod block;
@@ -58,6 +58,9 @@ pub fn encode_picture(picture: &Picture, base: Option<&Picture>) -> Vec<u8> {
         }
         append_section(&mut bytes, |writer| block.flush(writer));
     }
+    if !picture.ending.is_empty() {
+        append_section(&mut bytes, |writer| header::write_ending(writer, picture));
+    }
     bytes
 }
 
@@ -94,11 +97,15 @@ pub fn decode_picture(bytes: &[u8], base: Option<&Picture>) -> Result<Picture, D
         };
         tracks.push(block.pop_track(base_track, elapsed_cycles)?);
     }
+    let ending = match sections.0 {
+        [] => Vec::new(),
+        _ => header::read_ending(&mut BitReader::new(sections.take_section()?), header.cycle)?,
+    };
     if !sections.0.is_empty() {
         return Err(DecodeError::InvalidField("section count"));
     }
     let PictureHeader { cycle, scope, .. } = header;
-    Ok(Picture { cycle, previous_cycle, scope, tracks, ended, radars, next_track_id })
+    Ok(Picture { cycle, previous_cycle, scope, tracks, ended, ending, radars, next_track_id })
 }
 
 pub fn read_picture_header(bytes: &[u8]) -> Result<PictureHeader, DecodeError> {

@@ -52,7 +52,16 @@ pub fn generate_sample_picture(
     let radar_count = (track_count / 30).min(RADAR_COUNT.into()) as u16;
     let radars = (0..=radar_count).map(create_radar).collect();
     let previous_cycle = previous.map(|previous| previous.cycle);
-    Picture { cycle, previous_cycle, scope: Scope::Global, tracks, ended, radars, next_track_id }
+    Picture {
+        cycle,
+        previous_cycle,
+        scope: Scope::Global,
+        tracks,
+        ended,
+        ending: Vec::new(),
+        radars,
+        next_track_id,
+    }
 }
 
 fn draw_source(rng: &mut Pcg64Mcg) -> Source {

@@ -66,6 +66,7 @@ prop_compose! {
             Just(EndReason::Expired),
             any_id().prop_map(|into| EndReason::Merged { into }),
         ]), 0..4),
+        ending in vec((any_id(), any::<u64>().prop_map(Cycle)), 0..3),
         radars in vec(any_radar(), 0..5),
         next_track_id in any_id(),
     ) -> Picture {
@@ -77,6 +78,7 @@ prop_compose! {
             }),
             tracks,
             ended: ended.into_iter().map(|(id, reason)| EndedTrack { id, reason }).collect(),
+            ending,
             radars,
             next_track_id,
         }
