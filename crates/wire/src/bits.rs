@@ -104,6 +104,36 @@ impl BitWriter {
         self.write_bits(value, parameter);
     }
 
+    /// Equals `write_rice` on each of `values`, with one store and no branch for a short code.
+    pub fn write_rice_values(&mut self, values: &[u64], parameter: u32) {
+        const BATCH_LENGTH: usize = 32;
+        const MAX_BATCH_PARAMETER: u32 = 32 - RICE_ESCAPE_QUOTIENT;
+        let mut remaining = values;
+        while !remaining.is_empty() {
+            let mut buffer = [0; 4 * BATCH_LENGTH + 16];
+            let (mut pending, mut width, mut length) = (self.pending, self.pending_width, 0);
+            let is_short = |&&value: &&u64| {
+                value >> parameter < RICE_ESCAPE_QUOTIENT.into() && parameter <= MAX_BATCH_PARAMETER
+            };
+            let mut count = 0;
+            for &value in remaining.iter().take(BATCH_LENGTH).take_while(is_short) {
+                let quotient = (value >> parameter) as u32;
+                pending |= (mask_low_bits(value, parameter) << 1 | 1) << (width + quotient);
+                width += quotient + 1 + parameter;
+                buffer[length..length + 8].copy_from_slice(&pending.to_le_bytes());
+                (length, pending) = (length + width as usize / 8, pending >> (width & !7));
+                (width, count) = (width % 8, count + 1);
+            }
+            self.bytes.extend_from_slice(&buffer[..length]);
+            (self.pending, self.pending_width) = (pending, width);
+            if count < BATCH_LENGTH.min(remaining.len()) {
+                self.write_rice(remaining[count], parameter);
+                count += 1;
+            }
+            remaining = &remaining[count..];
+        }
+    }
+
     /// Pads the last byte with zeros.
     pub fn finish(mut self) -> Vec<u8> {
         let byte_count = self.pending_width.div_ceil(8) as usize;
@@ -209,6 +239,33 @@ impl<'a> BitReader<'a> {
         };
         Ok(quotient << parameter | self.read_bits(parameter)?)
     }
+
+    /// Equals `read_rice` for each of `values`, and takes several short codes from one load.
+    pub fn read_rice_values(
+        &mut self,
+        values: &mut [u64],
+        parameter: u32,
+    ) -> Result<(), DecodeError> {
+        let batch_length = (56 / (RICE_ESCAPE_QUOTIENT + parameter)).max(1) as usize;
+        for batch in values.chunks_mut(batch_length) {
+            let (mut word, mut width, mut count) = (self.peek_word(), 0, 0);
+            while count < batch.len() {
+                let quotient = word.trailing_zeros();
+                if quotient >= RICE_ESCAPE_QUOTIENT || RICE_ESCAPE_QUOTIENT + parameter > 56 {
+                    break;
+                }
+                let low_bits = mask_low_bits(word >> (quotient + 1), parameter);
+                batch[count] = u64::from(quotient) << parameter | low_bits;
+                word >>= quotient + 1 + parameter;
+                (width, count) = (width + quotient + 1 + parameter, count + 1);
+            }
+            self.skip_bits(width)?;
+            for value in &mut batch[count..] {
+                *value = self.read_rice(parameter)?;
+            }
+        }
+        Ok(())
+    }
 }
 
 #[cfg(test)]
@@ -239,6 +296,28 @@ mod tests {
                 prop_assert_eq!(reader.read_signed(), Ok(bits as i64 >> shift));
             }
             prop_assert!(reader.count_remaining_bits() < 8);
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn batches_of_rice_codes_equal_single_ones(
+            fields in prop::collection::vec((any::<u64>(), 0..7u32), 0..100),
+            parameter in 0..58u32,
+            prefix_width in 0..64u32,
+        ) {
+            let values: Vec<u64> =
+                fields.iter().map(|&(bits, extra)| mask_low_bits(bits, parameter + extra / 2 + extra / 6)).collect();
+            let [mut single, mut batch] = [(); 2].map(|()| BitWriter::default());
+            [&mut single, &mut batch].into_iter().for_each(|writer| writer.write_bits(!0, prefix_width));
+            values.iter().for_each(|&value| single.write_rice(value, parameter));
+            batch.write_rice_values(&values, parameter);
+            let bytes = batch.finish();
+            prop_assert_eq!(&bytes, &single.finish());
+            let (mut reader, mut decoded) = (BitReader::new(&bytes), vec![0; values.len()]);
+            reader.read_bits(prefix_width)?;
+            reader.read_rice_values(&mut decoded, parameter)?;
+            prop_assert_eq!(decoded, values);
         }
     }
 

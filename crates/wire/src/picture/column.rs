@@ -28,7 +28,7 @@ pub fn write_column(writer: &mut BitWriter, values: &[u64]) {
     if nonzero_count * 5 > values.len() * 2 {
         writer.write_exp_golomb(DENSE_MODE);
         let parameter = write_rice_parameter(writer, values.iter().copied(), values.len());
-        values.iter().for_each(|&value| writer.write_rice(value, parameter));
+        writer.write_rice_values(values, parameter);
         return;
     }
     writer.write_exp_golomb(nonzero_count as u64 + 1);
@@ -63,10 +63,7 @@ pub fn read_column(
     }
     let parameter = reader.read_bits(RICE_PARAMETER_WIDTH)? as u32;
     if mode as u64 == DENSE_MODE {
-        for value in values {
-            *value = reader.read_rice(parameter)?;
-        }
-        return Ok(());
+        return reader.read_rice_values(values, parameter);
     }
     let gap_parameter = compute_gap_parameter(length, mode - 1);
     let mut next_index = 0usize;

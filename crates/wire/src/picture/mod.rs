@@ -14,7 +14,9 @@ mod sample;
 #[cfg(test)]
 mod tests;
 
-use trackmesh_types::{Picture, TrackId};
+use std::{hint::black_box, sync::Arc};
+
+use trackmesh_types::{Picture, Track, TrackId};
 
 #[cfg(any(test, feature = "samples"))]
 pub use self::sample::generate_sample_picture;
@@ -84,12 +86,19 @@ pub fn decode_picture(bytes: &[u8], base: Option<&Picture>) -> Result<Picture, D
     let mut tracks = Vec::with_capacity(track_count);
     let mut blank_track = create_blank_track(TrackId(0));
     let mut block = Block::default();
+    let mut prefetched_count = 0;
     for (index, provenance) in track_edit.trace_items().enumerate() {
         if index % TRACKS_PER_BLOCK == 0 {
             block.parse(sections.take_section()?, (track_count - index).min(TRACKS_PER_BLOCK))?;
         }
         let base_track = match provenance {
-            Provenance::Kept(base_index) => &base_tracks[base_index],
+            Provenance::Kept(base_index) => {
+                if base_index >= prefetched_count {
+                    prefetched_count = (base_index + TRACKS_PER_BLOCK).min(base_tracks.len());
+                    prefetch_sources(&base_tracks[base_index..prefetched_count]);
+                }
+                &base_tracks[base_index]
+            }
             Provenance::Inserted(inserted_index) => {
                 blank_track.id = TrackId(track_edit.inserted_ids[inserted_index]);
                 &blank_track
@@ -110,6 +119,12 @@ pub fn decode_picture(bytes: &[u8], base: Option<&Picture>) -> Result<Picture, D
 
 pub fn read_picture_header(bytes: &[u8]) -> Result<PictureHeader, DecodeError> {
     PictureHeader::read(&mut BitReader::new(Sections::new(bytes)?.take_section()?))
+}
+
+/// Loads the reference counts of the source lists into the cache. Plain loads overlap their cache
+/// misses, whereas the atomic increments of `Arc::clone` would wait for one at a time.
+fn prefetch_sources(tracks: &[Track]) {
+    black_box(tracks.iter().fold(0, |bits, track| bits | Arc::strong_count(&track.sources)));
 }
 
 fn append_section(bytes: &mut Vec<u8>, write_contents: impl FnOnce(&mut BitWriter)) {
