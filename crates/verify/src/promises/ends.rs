@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use rustc_hash::FxHashMap;
-use trackmesh_types::{Cycle, EndReason, Picture, Track, TrackId};
+use trackmesh_types::{Cycle, EndReason, Picture, Scope, Track, TrackId};
 
 use super::{Case, Example, Tally, ViolationKind, ambiguity, example::format_source};
 use crate::{
@@ -23,6 +23,16 @@ pub fn collect_ends(matched: &MatchedPicture) -> BTreeMap<TrackId, EndReason> {
     let unseen = matched.deliveries.iter().filter(|_| !is_successor(matched));
     let ended = unseen.flat_map(|pair| &pair.current.ended).chain(&matched.picture.ended);
     ended.map(|ended| (ended.id, ended.reason)).collect()
+}
+
+/// Returns whether saved pictures that no client received may hold ends that no client was told,
+/// because every client came to this picture from another scope.
+pub fn has_unobserved_ends(matched: &MatchedPicture) -> bool {
+    let is_in_scope =
+        |pair: &DeliveryPair| pair.previous.is_some_and(|p| p.scope == pair.current.scope);
+    matched.picture.scope == Scope::Global
+        && !is_successor(matched)
+        && !matched.deliveries.iter().any(is_in_scope)
 }
 
 fn is_successor(matched: &MatchedPicture) -> bool {
@@ -81,8 +91,10 @@ impl EndChecker {
             departure_count += 1;
             let first_cycle = self.first_cycles.remove(&track.id).unwrap_or(previous.cycle);
             let Some(&reason) = ends.get(&track.id) else {
-                let problem = "left the picture without an entry in `ended`".into();
-                report(ViolationKind::IdLeftWithoutEnd, track.id, problem);
+                if !has_unobserved_ends(matched) {
+                    let problem = "left the picture without an entry in `ended`".into();
+                    report(ViolationKind::IdLeftWithoutEnd, track.id, problem);
+                }
                 continue;
             };
             self.departures.push_back(Departure {

@@ -142,7 +142,7 @@ impl FreshnessChecker {
     }
 }
 
-/// Returns how far the new noise of the listed sources moves their best linear fusion, and
+/// Returns how far the new noise of the connected sources moves their best linear fusion, and
 /// `Sample::coupling`.
 fn fuse_innovations(matched: &MatchedPicture, track_index: usize) -> Option<([f64; 2], f64)> {
     let scene = matched.scene;
@@ -152,6 +152,9 @@ fn fuse_innovations(matched: &MatchedPicture, track_index: usize) -> Option<([f6
     for (source, record) in track.sources.iter().zip(&matched.matching.tracks[track_index].sources)
     {
         let Some(record) = record.filter(|record| record.last_step == scene.step) else { continue };
+        if !scene.connectivity.is_connected(scene.vantage, source.radar, scene.step) {
+            continue;
+        }
         let observation = scene.truth.get_observation(source.radar, record.observation_index);
         let covariance = observation.covariance;
         let determinant = covariance.xx * covariance.yy - covariance.xy * covariance.xy;

@@ -28,7 +28,8 @@ struct Identity {
 #[derive(Default)]
 pub struct StableIdChecker {
     identities: FxHashMap<TargetId, Identity>,
-    ends: FxHashMap<TrackId, EndReason>,
+    /// The reason is `None` if the end was in a saved picture that no client saw.
+    ends: FxHashMap<TrackId, Option<EndReason>>,
 }
 
 impl StableIdChecker {
@@ -88,7 +89,16 @@ impl StableIdChecker {
         if matched.previous.is_none() {
             self.ends.clear();
         }
-        self.ends.extend(ends::collect_ends(matched));
+        if let Some(previous) =
+            matched.previous.as_ref().filter(|_| ends::has_unobserved_ends(matched))
+        {
+            let ids = previous.tracks.iter().map(|track| track.id);
+            self.ends.extend(
+                ids.filter(|&id| matched.picture.find_track(id).is_none()).map(|id| (id, None)),
+            );
+        }
+        self.ends
+            .extend(ends::collect_ends(matched).into_iter().map(|(id, reason)| (id, Some(reason))));
         let scene = matched.scene;
         let mut last_id = None;
         for track in &matched.picture.tracks {
@@ -99,9 +109,7 @@ impl StableIdChecker {
                     Case::new(ViolationKind::IdReused, scene.step, track.id.0),
                     |case| {
                         let message = match reason {
-                            Some(reason) => {
-                                format!("ID {} is in use after its end as {reason:?}", track.id)
-                            }
+                            Some(_) => format!("ID {} is in use after its end", track.id),
                             None => format!("ID {} is repeated or out of order", track.id),
                         };
                         Example::in_scene(scene, case, message).with_track(matched, track)
@@ -115,11 +123,12 @@ impl StableIdChecker {
         let mut id = old.id;
         while id != new_id {
             match self.ends.get(&id) {
-                Some(&EndReason::Merged { into }) if into < id => id = into,
-                Some(EndReason::Expired) => return true,
+                Some(&Some(EndReason::Merged { into })) if into < id => id = into,
+                Some(None) => return new_id < id || old.was_out_of_view,
+                Some(Some(EndReason::Expired)) => return true,
                 // The rule against ghosts forces this end while only cut-off radars hold the
                 // target, and an ended ID cannot return. See journal/checker-definitions.md.
-                Some(EndReason::Lost) => return old.was_out_of_view,
+                Some(Some(EndReason::Lost)) => return old.was_out_of_view,
                 _ => return false,
             }
         }
@@ -138,10 +147,11 @@ impl StableIdChecker {
         let other = ambiguity::list_confusable(scene, target, old.update_step).next();
         let case = Case::new(ViolationKind::IdChanged, scene.step, target);
         tally.add_case(Case { ambiguous: other.is_some(), ..case }, |case| {
-            let fate = self
-                .ends
-                .get(&old.id)
-                .map_or("has not ended".into(), |r| format!("ended as {r:?}"));
+            let fate = match self.ends.get(&old.id) {
+                None => "has not ended".into(),
+                Some(None) => "ended in a picture that no client got".into(),
+                Some(Some(reason)) => format!("ended as {reason:?}"),
+            };
             let message = format!(
                 "target {target} has ID {new_id}, but had {} when due in step {}; that ID {fate}",
                 old.id, old.due_step

@@ -1,6 +1,8 @@
 //! Partitions, and the loss of the root majority.
 
-use trackmesh_types::{NodeId, TrackId};
+use std::sync::Arc;
+
+use trackmesh_types::{NodeId, Scope, TrackId};
 use trackmesh_verify::{ViolationKind::*, recording::Entry};
 
 use crate::{defects::add_double, ideal::*};
@@ -52,6 +54,21 @@ fn a_global_track_cannot_be_fresh_from_a_radar_that_is_cut_off() {
     run.pictures[30].tracks.push(track);
     let kinds = run.verify().promises.no_silent_drop.kinds;
     assert_eq!(kinds[&WrongAge].by_step, [(30, 1)].into());
+}
+
+#[test]
+fn ends_in_a_saved_picture_that_no_client_got_are_not_demanded() {
+    let run = Run::new(BUSY_SECTOR);
+    let end_step = (20..).find(|&step| !run.pictures[step].ended.is_empty()).unwrap();
+    let mut recording = run.deliver();
+    for client in 0..2 {
+        let receipt = recording.find_receipt(client, end_step);
+        let scope = Scope::Partial { root: ROOTS[0], since: to_cycle(end_step) };
+        Arc::make_mut(&mut receipt.picture).scope = scope;
+        receipt.changes.reset = true;
+        recording.find_receipt(client, end_step + 1).changes.reset = client == 0;
+    }
+    assert_violations(&recording.verify(), &[("no_silent_drop", MissingReset)]);
 }
 
 #[test]
