@@ -5,6 +5,7 @@ use std::{path::Path, time::Duration};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_pcg::Pcg64Mcg;
 use trackmesh_scenario::{ActionKind, Area, DiskState, FaultConfig, Scenario, Selector};
+use trackmesh_types::ClusteringPolicy;
 
 use crate::{Options, Stress};
 
@@ -39,7 +40,7 @@ pub fn generate_case(seed: u64) -> (Scenario, Options) {
         has_torn_writes: true,
         probes_reads: true,
     };
-    (scenario, Options { stress, ..Options::default() })
+    (scenario, Options { stress, clustering: ClusteringPolicy::Balanced })
 }
 
 struct Generator {
