@@ -2,7 +2,15 @@
 
 mod generate;
 
-use std::{fs, ops::Range, path::Path, sync::Mutex, sync::mpsc, thread};
+use std::{
+    fs,
+    ops::Range,
+    panic::{AssertUnwindSafe, catch_unwind},
+    path::Path,
+    sync::Mutex,
+    sync::mpsc,
+    thread,
+};
 
 pub use generate::generate_case;
 use trackmesh_verify::{Report, VerifyOptions, verify_run};
@@ -42,7 +50,10 @@ pub fn search_seeds(
         let run_directory = output_directory.join(format!("seed-{seed}"));
         // A small network gains nothing from a second thread.
         let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
-        let failures = pool.install(|| run_seed(seed, &run_directory))?;
+        let run = AssertUnwindSafe(|| pool.install(|| run_seed(seed, &run_directory)));
+        let failures = catch_unwind(run).unwrap_or_else(|_| {
+            Ok(vec![Failure { kind: "panic".to_owned(), detail: "see standard error".to_owned() }])
+        })?;
         if failures.is_empty() {
             fs::remove_dir_all(run_directory)?;
         }
