@@ -106,20 +106,26 @@ impl Archive {
         bytes
     }
 
-    /// Starts a new log segment at `checkpoint`, and moves the old one into the history.
+    /// Starts a new log segment at a later `checkpoint`, and moves the old one into the history.
     fn rotate_log(&mut self, checkpoint: &Checkpoint, entries: Vec<Entry>) -> io::Result<()> {
+        if checkpoint.position.index <= self.log.span.first_index {
+            return Err(io::Error::other("the checkpoint is not after the start of the log"));
+        }
         self.append_durably(&self.encode_commit_mark())?;
         let mut bytes = encode_segment_start(checkpoint);
         Record::Term(self.term).append_to(&mut bytes);
         append_entry_records(&mut bytes, &entries);
         let (path, length) = (format_log_path(checkpoint.position.index), bytes.len() as u64);
-        self.store.file_system.write_file_atomically(&path, &bytes)?;
+        let file_system = &self.store.file_system;
+        if let Err(error) = file_system.write_file_atomically(&path, &bytes) {
+            // If only the sync of the rename failed, a restart would take the new file for the log.
+            let _ = file_system.remove_file(&path);
+            return Err(error);
+        }
         let log = SegmentFile { path, span: Span::from_checkpoint(checkpoint), length };
         let previous = std::mem::replace(&mut self.log, log);
         self.uncommitted = entries;
-        if previous.path != self.log.path {
-            self.history.seal_segment(previous);
-        }
+        self.history.seal_segment(previous);
         self.store.lock_catalog().insert_segment(self.log.clone());
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! Fills the gaps in a replica's history from the other replicas, one chunk at a time.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use trackmesh_types::{Cycle, Instant, NodeId};
 
@@ -16,10 +16,15 @@ const PAUSE_FACTOR: f64 = 3.0;
 const TIMEOUT_BYTES: usize = 4 << 20;
 const BUSY_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
+/// The time after one saved picture in which the next is expected.
+const NEXT_PICTURE_WINDOW: Range<Duration> =
+    Duration::from_millis(600)..Duration::from_millis(1300);
 
 pub struct Refill {
     link_rate_bit_s: f64,
-    pub due_at: Instant,
+    due_at: Instant,
+    /// While the next picture is being built and saved, the disk and the link are left to it.
+    reserved: Range<Instant>,
     pub progress: HistoryProgress,
     /// Selects the peer and the gap. Each request that brings nothing moves to the next pair.
     attempt: usize,
@@ -29,7 +34,25 @@ pub struct Refill {
 impl Refill {
     pub fn new(now: Instant, link_rate_bit_s: f64) -> Self {
         let progress = HistoryProgress { is_checking: true, gaps: Vec::new() };
-        Self { link_rate_bit_s, due_at: now, progress, attempt: 0, is_waiting: false }
+        Self {
+            link_rate_bit_s,
+            due_at: now,
+            reserved: now..now,
+            progress,
+            attempt: 0,
+            is_waiting: false,
+        }
+    }
+
+    pub fn get_deadline(&self) -> Instant {
+        if self.reserved.contains(&self.due_at) { self.reserved.end } else { self.due_at }
+    }
+
+    pub fn record_saved_picture(&mut self, now: Instant) {
+        if self.reserved.contains(&self.due_at) {
+            self.due_at = now + BUSY_INTERVAL;
+        }
+        self.reserved = now + NEXT_PICTURE_WINDOW.start..now + NEXT_PICTURE_WINDOW.end;
     }
 
     pub fn is_complete(&self) -> bool {

@@ -223,7 +223,8 @@ impl Replica {
             self.consensus.step_down();
             self.deadlines.write_retry = now + self.peers.tick * RETRY_TICKS;
         } else if !self.is_leader() {
-            self.deadlines.decode = now;
+            // Not `now`, so that the driver sends the acknowledgement first.
+            self.deadlines.decode = now + Duration::from_micros(1);
         }
     }
 
@@ -241,7 +242,7 @@ impl Replica {
         let output = std::mem::take(&mut self.consensus.output);
         output.messages.iter().for_each(|message| self.send_raft_message(now, message));
         if self.consensus.is_voter() {
-            self.announce_pictures(output.pictures);
+            self.announce_pictures(now, output.pictures);
         }
         let entry_count = self.consensus.applied.position.index - self.consensus.checkpoint_index;
         if entry_count >= CHECKPOINT_INTERVAL {
@@ -254,10 +255,11 @@ impl Replica {
         }
     }
 
-    fn announce_pictures(&mut self, pictures: Vec<Arc<Picture>>) {
+    fn announce_pictures(&mut self, now: Instant, pictures: Vec<Arc<Picture>>) {
         for picture in pictures.into_iter().chain(self.newest_saved()) {
             if Some(picture.cycle) > self.announced_cycle {
                 self.announced_cycle = Some(picture.cycle);
+                self.refill.record_saved_picture(now);
                 self.events.push_back(ReplicaEvent::Saved(picture));
             }
         }

@@ -30,7 +30,11 @@ fn take_deadline(deadline: &mut Instant, now: Instant) -> bool {
 impl Replica {
     pub fn next_deadline(&self) -> Instant {
         let super::Deadlines { tick, status, decode, checkpoint, write_retry } = self.deadlines;
-        tick.min(status).min(decode).min(checkpoint).min(write_retry).min(self.refill.due_at)
+        tick.min(status)
+            .min(decode)
+            .min(checkpoint)
+            .min(write_retry)
+            .min(self.refill.get_deadline())
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
@@ -53,7 +57,7 @@ impl Replica {
         if take_deadline(&mut self.deadlines.checkpoint, now) {
             self.save_checkpoint();
         }
-        if self.refill.due_at <= now {
+        if self.refill.get_deadline() <= now {
             self.refill_history(now);
         }
     }
