@@ -12,6 +12,8 @@ use crate::{
 /// The share of the reach beyond which the loss rises.
 const RELIABLE_REACH_SHARE: f64 = 0.8;
 const MAX_USABLE_LOSS: f64 = 0.3;
+const FOCUS_MARGIN_M: f64 = 10_000.0;
+const OUT_OF_REACH: Ecef = Ecef([1e12; 3]);
 const STEP_US: u64 = 1_000_000;
 
 /// The links during one step. Nodes move linearly within a step.
@@ -27,6 +29,8 @@ pub struct Network {
     initial_paths: Vec<UnitPath>,
     paths: Vec<UnitPath>,
     step: u32,
+    /// If set, only the links of this node are right.
+    focus: Option<NodeId>,
     /// By node index, at the start and at the end of the step.
     sector_positions_m: [Vec<[f64; 2]>; 2],
     positions: [Vec<Ecef>; 2],
@@ -35,6 +39,12 @@ pub struct Network {
 impl Network {
     /// Returns the network at step 0.
     pub fn new(scenario: &Scenario) -> Self {
+        Self::with_focus(scenario, None)
+    }
+
+    /// Like [`Self::new`], but with a `focus` it skips the geodesy of radars far from that node,
+    /// which is most of the cost of a step. Only the links from `focus` may then be queried.
+    pub fn with_focus(scenario: &Scenario, focus: Option<NodeId>) -> Self {
         let nodes = scenario.list_nodes();
         let paths: Vec<_> = nodes.iter().map(|node| UnitPath::new(scenario, node)).collect();
         let mut network = Self {
@@ -42,10 +52,11 @@ impl Network {
             radio: scenario.radio,
             backbone: scenario.backbone,
             projection: Projection::new(scenario.get_origin()),
+            step: 0,
+            focus: focus.filter(|&id| to_index(id) < paths.len()),
             nodes,
             initial_paths: paths.clone(),
             paths,
-            step: 0,
             sector_positions_m: Default::default(),
             positions: Default::default(),
         };
@@ -73,7 +84,19 @@ impl Network {
         self.sector_positions_m.swap(0, 1);
         self.positions.swap(0, 1);
         self.sector_positions_m[1] = self.paths.iter_mut().map(|p| p.advance_to(time_s)).collect();
-        let to_ecef = |&position_m: &[f64; 2]| self.projection.unproject(position_m).to_ecef();
+        let focus = self.focus.map(to_index).map(|index| {
+            // The margin covers the distortion of the projection, and the movement in one step.
+            let radius_m = 2.0 * self.nodes[index].radio_range_m + FOCUS_MARGIN_M;
+            (self.sector_positions_m[1][index], radius_m)
+        });
+        let to_ecef = |&[x, y]: &[f64; 2]| match focus {
+            Some(([focus_x, focus_y], radius_m))
+                if (x - focus_x).abs().max((y - focus_y).abs()) > radius_m =>
+            {
+                OUT_OF_REACH
+            }
+            _ => self.projection.unproject([x, y]).to_ecef(),
+        };
         self.positions[1] = self.sector_positions_m[1].iter().map(to_ecef).collect();
     }
 

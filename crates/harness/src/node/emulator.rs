@@ -85,7 +85,7 @@ impl Emulator {
         ];
         let has_backbone = backbone.enabled && usize::from(id.0) <= scenario.roots.len();
         let delays = channels.iter().map(|channel| channel.transceiver.get_min_delay());
-        let mut network = Network::new(scenario);
+        let mut network = Network::with_focus(scenario, Some(id));
         network.advance_to((start_time.0 / 1_000_000) as u32);
         let seed = generate_random_bytes()?[..16].try_into()?;
         Ok(Self {

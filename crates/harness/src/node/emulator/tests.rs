@@ -89,6 +89,26 @@ fn beacons_cause_no_wake_up_but_use_airtime() {
 }
 
 #[test]
+fn a_focused_network_has_the_links_of_the_whole_one() {
+    let scenario = Scenario::load("reference").unwrap();
+    let faults = LinkFaults::default();
+    for id in [1, 100, 500].map(NodeId) {
+        let mut networks = [None, Some(id)].map(|focus| Network::with_focus(&scenario, focus));
+        for step in [0, 1, 2, 90] {
+            let [expected, actual] = networks.each_mut().map(|network| {
+                network.advance_to(step);
+                let time = Instant(u64::from(step) * 1_000_000 + 300_000);
+                let compute_loss =
+                    |to| network.compute_loss(Interface::Radio, id, to, time, &faults);
+                let losses: Vec<_> = (1..=605).map(NodeId).map(compute_loss).collect();
+                (network.list_in_reach(id), losses)
+            });
+            assert_eq!(actual, expected);
+        }
+    }
+}
+
+#[test]
 fn loss_and_partitions_apply() {
     let ([mut root, mut sender, mut cut_sender, _], _reservation) = bind_emulators(0.5);
     send_frames(&mut sender, 0, Some(1), 100);
