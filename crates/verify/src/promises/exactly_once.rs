@@ -7,7 +7,7 @@ use trackmesh_types::{Source, Track};
 use super::{Case, Example, Tally, ViolationKind, ambiguity};
 use crate::{
     history::Step,
-    truth::GRACE_CYCLES,
+    truth::{GRACE_CYCLES, Vantage},
     view::{MatchedPicture, Scene},
 };
 
@@ -89,9 +89,13 @@ fn is_ghost(scene: &Scene, track: &Track) -> bool {
     let Some(deadline_step) = scene.step.checked_sub(GHOST_CYCLES) else { return false };
     // The radar must stay established for the 3 cycles in which it reports the end.
     let could_report_end = |radar, step| {
-        [step, step + GRACE_CYCLES]
-            .iter()
-            .all(|&step| scene.connectivity.is_established(scene.vantage, radar, step))
+        let is_established = |step| scene.connectivity.is_established(scene.vantage, radar, step);
+        // A partition answers only for the ends that it could learn of as a partition.
+        let is_in_scope = match scene.vantage {
+            Vantage::Global => true,
+            Vantage::Partition(server) => scene.connectivity.is_cut_off(server, step),
+        };
+        is_in_scope && is_established(step) && is_established(step + GRACE_CYCLES)
     };
     let is_ended = |&source: &Source| {
         scene.truth.sources.find_end_step(source).is_some_and(|end_step| {

@@ -88,10 +88,11 @@ fn find_age_objection(
         return Some("that is before the run began");
     };
     let delivery_step = (matched.deliveries[0].current.time_s as Step).max(scene.step);
+    // A cut just after a boundary counts for that whole cycle, yet its first frames get through.
     let could_supply = |source: &Source, record: Option<SourceRecord>| {
         record.is_some_and(|record| (record.first_step..=record.last_step).contains(&data_step))
             && (scene.vantage != Vantage::Global
-                || (data_step..=delivery_step)
+                || (data_step.saturating_sub(1)..=delivery_step)
                     .any(|step| scene.connectivity.can_reach_root(source.radar, step)))
     };
     // A source that supplied the data may have ended since, and then need not be listed.

@@ -100,11 +100,12 @@ impl Connectivity {
         self.get_links(node, step).is_none_or(|links| links.can_reach_root)
     }
 
-    /// Returns whether `node` is cut off in `step` and the step before, with the same other nodes.
+    /// Returns whether `node` is cut off in `step` and the step before, with the same nodes running.
     pub fn is_partition_unchanged(&self, node: NodeId, step: Step) -> bool {
         let list_members = |step: Step| {
             let nodes = &self.steps[step as usize].nodes;
-            nodes.iter().map(move |links| links.reachable == nodes[to_index(node)].reachable)
+            let component = nodes[to_index(node)].reachable;
+            nodes.iter().map(move |links| links.usable.is_some() && links.reachable == component)
         };
         step > 0
             && self.is_cut_off(node, step - 1)
