@@ -19,6 +19,8 @@ pub(crate) struct Beacon {
     pub head_load: Option<u32>,
     pub speed_mps: u8,
     pub sink_hop_count: u8,
+    /// The radar has run for long enough to have heard of every head around it.
+    pub is_established: bool,
 }
 
 impl Beacon {

@@ -15,12 +15,18 @@ use crate::{
     balanced::BalancedPolicy,
     beacon::{Beacon, compute_score, read_peers},
     codec::Payload,
-    policy::{Arrival, LocalState, Policy},
+    policy::{Arrival, LocalState, Policy, find_nearest_head},
+    region::LoadTarget,
     whole_radar::WholeRadarPolicy,
 };
 
 /// How long a head that failed to take a report is avoided: the rest of this cycle and the next.
 const SUSPICION_DURATION: Duration = Duration::from_millis(1500);
+/// A radar hears of every head around it within this time of its start.
+const LISTENING_DURATION: Duration = Duration::from_millis(1300);
+/// Under congestion a report that seems undeliverable has often arrived, and more copies only add
+/// to the congestion. So a node redirects no more than this many in one cycle.
+const MAX_REDIRECT_COUNT: u32 = 2;
 /// Arrivals beyond this count in one cycle are left out of the load samples.
 const MAX_ARRIVAL_COUNT: usize = 1 << 20;
 /// The number of past cycles for which `is_head` has an answer.
@@ -30,7 +36,7 @@ const HISTORY_CYCLES: u64 = 4;
 ///
 /// Each cycle, call [`assign_heads`](Self::assign_heads) at its start, even without tracks,
 /// [`record_load`](Self::record_load) for each report that arrives, and
-/// [`handle_cycle`](Self::handle_cycle) about 600 ms after its start.
+/// [`handle_cycle`](Self::handle_cycle) about 500 ms after its start.
 pub struct Clusterer {
     local: LocalState,
     policy: Box<dyn Policy>,
@@ -39,6 +45,8 @@ pub struct Clusterer {
     position_cycle: Cycle,
     /// The cycle of the last `handle_cycle`.
     reported_cycle: Cycle,
+    /// The reports that this node has redirected in this cycle.
+    redirect_count: u32,
     /// The cycles in which this node was a head.
     head_cycles: Vec<Cycle>,
     /// The local tracks that arrived since the last `handle_cycle`.
@@ -53,11 +61,13 @@ impl Clusterer {
                 id,
                 now: Instant::default(),
                 cycle: Cycle::default(),
+                start_time: None,
                 position: None,
                 sensor_range_m: 0.0,
                 beacon: Beacon::default(),
                 peers: Vec::new(),
-                totals: None,
+                target: LoadTarget::default(),
+                has_surged: false,
                 suspects: BTreeMap::new(),
                 rng: Pcg64Mcg::seed_from_u64(seed),
             },
@@ -68,6 +78,7 @@ impl Clusterer {
             is_replica,
             position_cycle: Cycle::default(),
             reported_cycle: Cycle::default(),
+            redirect_count: 0,
             head_cycles: Vec::new(),
             arrivals: Vec::new(),
         }
@@ -106,16 +117,16 @@ impl Clusterer {
         );
     }
 
-    pub fn handle_cycle(
-        &mut self,
-        now: Instant,
-        network: &mut dyn Network,
-        cycle: Cycle,
-        totals: Option<NetworkTotals>,
-    ) {
+    /// Takes the totals that the root passes down once a cycle.
+    pub fn set_totals(&mut self, totals: NetworkTotals) {
+        if totals.radar_count > 0 {
+            self.local.target.update(self.local.cycle, totals);
+        }
+    }
+
+    pub fn handle_cycle(&mut self, now: Instant, network: &mut dyn Network, cycle: Cycle) {
         self.advance(now, cycle);
         self.reported_cycle = cycle;
-        self.local.totals = totals.filter(|totals| totals.radar_count > 0);
         self.local.suspects.retain(|_, until| now < *until);
         // A radar whose feed is silent has no `assign_heads` call, and remains a head.
         self.record_role();
@@ -146,9 +157,25 @@ impl Clusterer {
 
     /// Avoids `head` for the next cycle, because a report did not reach it.
     pub fn mark_unreachable(&mut self, now: Instant, head: NodeId) {
+        self.local.now = now;
         if head != self.local.id {
             self.local.suspects.insert(head, now + SUSPICION_DURATION);
         }
+    }
+
+    /// Returns the nearest head that can take a report of `cycle` which is stuck at this node, or
+    /// `None` if this node should combine the report itself.
+    pub fn find_substitute(&mut self, network: &dyn Network, cycle: Cycle) -> Option<NodeId> {
+        self.redirect_count += 1;
+        if cycle < self.local.cycle
+            || self.is_head(cycle)
+            || self.redirect_count > MAX_REDIRECT_COUNT
+            || self.local.has_surged
+            || self.policy.is_congested(&self.local)
+        {
+            return None;
+        }
+        find_nearest_head(&self.local, network, &self.policy.list_heads(&self.local, network))
     }
 
     pub fn is_head(&self, cycle: Cycle) -> bool {
@@ -172,6 +199,7 @@ impl Clusterer {
         self.local.now = now;
         if cycle != self.local.cycle {
             self.local.cycle = cycle;
+            self.redirect_count = 0;
             self.head_cycles.retain(|&past| past <= cycle && past + HISTORY_CYCLES >= cycle);
         }
     }
@@ -191,8 +219,10 @@ impl Clusterer {
             local.beacon.speed_mps =
                 (previous.to_ecef().distance_m(origin) / elapsed_s as f64) as u8;
         }
+        local.start_time.get_or_insert(local.now);
         local.position = Some(radar);
         self.position_cycle = local.cycle;
+        local.has_surged = positions.len() as f64 > 1.5 * f64::from(local.beacon.track_count);
         local.beacon.track_count = positions.len() as u32;
         let distances = positions.iter().map(|position| position.distance_m(origin));
         local.sensor_range_m = distances.fold(local.sensor_range_m * 0.99, f64::max);
@@ -202,7 +232,12 @@ impl Clusterer {
         let local = &mut self.local;
         local.peers = read_peers(network);
         if local.position.is_some() {
-            local.beacon.score = compute_score(local.beacon.track_count, &local.peers);
+            // While links are first measured the score never falls. Otherwise two radars could each
+            // see a higher, older score of the other, and neither would stand as the top scorer.
+            let min_score = if local.beacon.is_established { 0 } else { local.beacon.score };
+            local.beacon.score =
+                compute_score(local.beacon.track_count, &local.peers).max(min_score);
+            local.beacon.is_established = local.get_uptime() >= LISTENING_DURATION;
             local.beacon.sink_hop_count = network.get_sink_hop_count().unwrap_or(0);
             network.set_beacon_payload(local.beacon.encode());
         }

@@ -1,15 +1,14 @@
 //! The interface between the state that all policies share and one policy.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use rand_pcg::Pcg64Mcg;
-use trackmesh_types::{
-    BoundingBox, Cycle, Ecef, GeoPoint, HeadStatus, Instant, NetworkTotals, NodeId,
-};
+use trackmesh_types::{BoundingBox, Cycle, Ecef, GeoPoint, HeadStatus, Instant, NodeId};
 
 use crate::{
     Network,
     beacon::{Beacon, Peer},
+    region::LoadTarget,
 };
 
 /// What a node knows under every policy.
@@ -17,19 +16,27 @@ pub(crate) struct LocalState {
     pub id: NodeId,
     pub now: Instant,
     pub cycle: Cycle,
+    /// When the first track list arrived.
+    pub start_time: Option<Instant>,
     /// `None` on a root replica, and on a radar before its first track list.
     pub position: Option<GeoPoint>,
     /// The distance to the farthest track that this radar has held.
     pub sensor_range_m: f64,
     pub beacon: Beacon,
     pub peers: Vec<Peer>,
-    pub totals: Option<NetworkTotals>,
+    pub target: LoadTarget,
+    /// The track count of this radar has risen by half within one cycle.
+    pub has_surged: bool,
     /// Heads that failed to take a report, with the time until which they are avoided.
     pub suspects: BTreeMap<NodeId, Instant>,
     pub rng: Pcg64Mcg,
 }
 
 impl LocalState {
+    pub fn get_uptime(&self) -> Duration {
+        self.now - self.start_time.unwrap_or(self.now)
+    }
+
     pub fn is_suspect(&self, head: NodeId) -> bool {
         self.suspects.get(&head).is_some_and(|&until| self.now < until)
     }
@@ -81,7 +88,29 @@ pub(crate) trait Policy: Send {
 
     fn is_head(&self, local: &LocalState) -> bool;
 
+    /// Returns the heads of this cycle that this node knows.
+    fn list_heads(&self, local: &LocalState, network: &dyn Network) -> Vec<NodeId>;
+
+    /// Returns whether the heads are so overloaded that reports may have been delayed, not lost.
+    fn is_congested(&self, _: &LocalState) -> bool {
+        false
+    }
+
     fn get_head_statuses(&self, local: &LocalState) -> Vec<HeadStatus>;
 
     fn get_own_region(&self) -> Vec<BoundingBox>;
+}
+
+/// Returns the usable one of `heads` with the fewest hops. Ties differ from node to node.
+pub(crate) fn find_nearest_head(
+    local: &LocalState,
+    network: &dyn Network,
+    heads: &[NodeId],
+) -> Option<NodeId> {
+    let advertisements = network.get_advertisements().into_iter();
+    advertisements
+        .filter(|known| known.is_reachable && !local.is_suspect(known.origin))
+        .filter(|known| heads.contains(&known.origin))
+        .min_by_key(|known| (known.hop_count, known.origin.0 ^ local.id.0))
+        .map(|known| known.origin)
 }

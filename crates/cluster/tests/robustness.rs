@@ -101,9 +101,11 @@ fn run_cycle(clusterers: &mut [Clusterer], channel: &mut SharedChannel, cycle_in
                     }
                 }
             } else if time_ms == 600 {
-                clusterers[index].handle_cycle(now, channel, cycle, Some(totals));
+                clusterers[index].handle_cycle(now, channel, cycle);
+                clusterers[index].set_totals(totals);
             }
             clusterers[index].handle_timeout(now, channel);
+            assert!(clusterers[index].next_deadline() > now);
             clusterers[index].get_head_statuses();
         }
         for (origin, destination, payload) in std::mem::take(&mut channel.messages) {
@@ -137,7 +139,7 @@ proptest! {
         arbitrary in prop::collection::vec(any::<u8>(), 0..80),
     ) {
         let ids = (0..PEER_COUNT).map(NodeId);
-        let mut clusterers: Vec<_> = ids.map(|id| Clusterer::new(id, policy, id.0.into(), false)).collect();
+        let mut clusterers: Vec<_> = ids.map(|id| Clusterer::new(id, policy, id.0.into(), id.0 == 0)).collect();
         let mut channel = SharedChannel::default();
         for cycle_index in 0..18 {
             if cycle_index == 7 {

@@ -22,14 +22,12 @@ impl Clustering {
         Self { clusterer: Clusterer::new(id, policy, seed, is_replica) }
     }
 
-    pub fn handle_cycle(
-        &mut self,
-        now: Now,
-        mesh: &mut Mesh,
-        cycle: Cycle,
-        totals: Option<NetworkTotals>,
-    ) {
-        self.clusterer.handle_cycle(now.monotonic, &mut MeshNetwork { now, mesh }, cycle, totals);
+    pub fn handle_cycle(&mut self, now: Now, mesh: &mut Mesh, cycle: Cycle) {
+        self.clusterer.handle_cycle(now.monotonic, &mut MeshNetwork { now, mesh }, cycle);
+    }
+
+    pub fn set_totals(&mut self, totals: NetworkTotals) {
+        self.clusterer.set_totals(totals);
     }
 
     pub fn handle_timeout(&mut self, now: Now, mesh: &mut Mesh) {
@@ -62,6 +60,10 @@ impl Clustering {
 
     pub fn mark_unreachable(&mut self, now: Now, head: NodeId) {
         self.clusterer.mark_unreachable(now.monotonic, head);
+    }
+
+    pub fn find_substitute(&mut self, now: Now, mesh: &mut Mesh, cycle: Cycle) -> Option<NodeId> {
+        self.clusterer.find_substitute(&MeshNetwork { now, mesh }, cycle)
     }
 
     pub fn is_head(&self, cycle: Cycle) -> bool {

@@ -249,8 +249,7 @@ impl Roles {
     fn run_idle_phase(&mut self, context: &mut Context) {
         let cycle = context.get_cycle();
         self.head.handle_cycle(context, &self.clustering, cycle);
-        let totals = self.radar.as_mut().and_then(Radar::take_totals);
-        self.clustering.handle_cycle(context.now, context.mesh, cycle, totals);
+        self.clustering.handle_cycle(context.now, context.mesh, cycle);
         if let Some(radar) = &mut self.radar {
             radar.send_sync_request(context);
         }
@@ -265,14 +264,21 @@ impl Roles {
             MeshEvent::Delivered { origin, payload } => {
                 self.handle_payload(context, origin, payload)
             }
-            // The node that is left with a radar's report combines it, so a dead head costs no cycle.
             MeshEvent::Undeliverable { destination: Destination::Node(head), payload } => {
-                if let Ok(message) = decode_radar_message(&payload) {
-                    self.clustering.mark_unreachable(context.now, head);
-                    self.head.handle_report(context, &mut self.clustering, message);
-                }
+                self.redirect_report(context, head, payload);
             }
             MeshEvent::Undeliverable { destination: Destination::Sink, .. } => {}
+        }
+    }
+
+    /// Passes a radar's report that did not reach `head` to the nearest other head, or combines it
+    /// here. Either way a dead head costs no cycle.
+    fn redirect_report(&mut self, context: &mut Context, head: NodeId, bytes: Vec<u8>) {
+        let Ok(message) = decode_radar_message(&bytes) else { return };
+        self.clustering.mark_unreachable(context.now, head);
+        match self.clustering.find_substitute(context.now, context.mesh, message.report.cycle) {
+            Some(substitute) => context.send_report(Destination::Node(substitute), bytes),
+            None => self.head.handle_report(context, &mut self.clustering, message),
         }
     }
 
@@ -310,7 +316,7 @@ impl Roles {
             }
             Payload::Message(Message::SyncReply(reply)) => {
                 if let Some(radar) = &mut self.radar {
-                    radar.handle_sync_reply(context, reply);
+                    radar.handle_sync_reply(context, &mut self.clustering, reply);
                 }
             }
             Payload::Message(Message::PictureRequest(request)) => {

@@ -6,8 +6,8 @@ use rustc_hash::FxHashMap;
 use trackmesh_fusion::{LabelTable, SensorState, get_bias_prior, prepare_report};
 use trackmesh_mesh::Destination;
 use trackmesh_types::{
-    BiasEstimate, Boot, Cycle, Ecef, GeoPoint, Instant, LocalPlane, NetworkTotals, NodeId,
-    RadarHealth, RadarReport, ReportedTrack, Reporter, TrackId, TrackList,
+    BiasEstimate, Boot, Cycle, Ecef, GeoPoint, Instant, LocalPlane, NodeId, RadarHealth,
+    RadarReport, ReportedTrack, Reporter, TrackId, TrackList,
 };
 use trackmesh_wire::encode_radar_report;
 
@@ -36,7 +36,6 @@ pub struct Radar {
     boot: Boot,
     labels: LabelTable,
     bias: BiasEstimate,
-    totals: Option<NetworkTotals>,
     list_count: u64,
     last_list: Option<(Cycle, TrackList)>,
     /// When the last untrusted list arrived, and the age of its time stamp in seconds.
@@ -49,7 +48,6 @@ impl Radar {
             boot,
             labels: LabelTable::default(),
             bias: get_bias_prior(),
-            totals: None,
             list_count: 0,
             last_list: None,
             last_untrusted_list: None,
@@ -62,11 +60,6 @@ impl Radar {
 
     pub fn count_tracks(&self) -> u32 {
         self.last_list.as_ref().map_or(0, |(_, list)| list.tracks.len() as u32)
-    }
-
-    /// Returns the totals of the last reply, once.
-    pub fn take_totals(&mut self) -> Option<NetworkTotals> {
-        self.totals.take()
     }
 
     pub fn handle_list(
@@ -155,9 +148,16 @@ impl Radar {
         context.send_in_background(Destination::Sink, &Message::SyncRequest(request));
     }
 
-    pub fn handle_sync_reply(&mut self, context: &mut Context, reply: SyncReply) {
+    pub fn handle_sync_reply(
+        &mut self,
+        context: &mut Context,
+        clustering: &mut Clustering,
+        reply: SyncReply,
+    ) {
         self.bias = reply.bias.unwrap_or(self.bias);
-        self.totals = reply.totals;
+        if let Some(totals) = reply.totals {
+            clustering.set_totals(totals);
+        }
         if self.labels.apply_update(&reply.labels) {
             self.send_sync_request(context);
         }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trackmesh_types::NodeId;
+use trackmesh_types::{Cycle, NodeId};
 
 use super::{
     LEAD_CYCLES, MAX_SEARCH_HOPS, SETTLING_CYCLES,
@@ -16,8 +16,6 @@ use crate::{
     region::{Candidate, LoadProfile, LoadReport, RangeTable, compute_distance, select_heads},
 };
 
-/// An end takes one cycle more than a cut. In it, the neighbouring zones cut for the added load.
-const END_LEAD_CYCLES: u64 = LEAD_CYCLES + 1;
 /// A head whose report is missing in this many successive cycles is replaced.
 const DEAD_CYCLES: u32 = 3;
 /// The ranges are cut anew when one exceeds both of these multiples: of the zone's mean head load,
@@ -28,13 +26,13 @@ const NETWORK_TOLERANCE: f64 = 1.18;
 const LOAD_UPDATE_RATIO: f64 = 1.3;
 /// A zone with fewer nominal loads than this ends, if a heavier zone can take its area. A whole
 /// number of heads cannot carry so little at an even load.
-const SETTLING_MIN_LOAD: f64 = 2.4;
-const SETTLED_MIN_LOAD: f64 = 1.6;
+const SETTLING_MIN_LOAD: f64 = 2.0;
+const SETTLED_MIN_LOAD: f64 = 1.5;
 /// A zone that can fill one head does not end in favour of a zone farther away than this.
 const MAX_HEIR_HOPS: u8 = 8;
 /// A settled zone ends only after it has been too light for this many cycles.
 const LIGHT_CYCLES: u32 = 3;
-const MAX_REPORT_COUNT: usize = 512;
+const MAX_REPORT_COUNT: usize = 2048;
 /// How many hops nearer to a range another radar must be to replace a working head.
 const SETTLING_INCUMBENCY: f64 = 0.4;
 const SETTLED_INCUMBENCY: f64 = 2.5;
@@ -59,6 +57,7 @@ pub(super) struct Coordinator {
     missed_cycles: BTreeMap<NodeId, u32>,
     /// The table under which the reports of the last cycle were made.
     reported_table: Option<RangeTable>,
+    resigned: BTreeSet<NodeId>,
     sizing: Sizing,
     light_cycles: u32,
     coverage: Coverage,
@@ -71,6 +70,7 @@ impl Coordinator {
             reports: BTreeMap::new(),
             missed_cycles: predecessor.map(|id| (id, DEAD_CYCLES)).into_iter().collect(),
             reported_table: None,
+            resigned: BTreeSet::new(),
             sizing: Sizing::default(),
             light_cycles: 0,
             coverage: Coverage::new(record.hop_limit),
@@ -82,7 +82,10 @@ impl Coordinator {
             MessageBody::Load(report) if self.reports.len() < MAX_REPORT_COUNT => {
                 self.reports.insert(origin, report);
             }
-            MessageBody::Load(_) => {}
+            MessageBody::Resignation if self.resigned.len() < MAX_REPORT_COUNT => {
+                self.resigned.insert(origin);
+            }
+            MessageBody::Load(_) | MessageBody::Resignation => {}
             MessageBody::Coverage { hop_limit, sensor_range_km } => {
                 self.coverage.add_request(hop_limit, sensor_range_km);
             }
@@ -93,23 +96,26 @@ impl Coordinator {
     pub fn revise_record(&mut self, context: &Context) -> ZoneRecord {
         let mut record = context.zone.record.clone();
         let cycle = context.local.cycle;
-        let is_unmeasured = record.phase == Phase::Founded && cycle <= record.effective_cycle;
-        if record.is_ending() || is_unmeasured {
+        if record.is_ending() || cycle + 1 < record.start_cycle {
             return record;
         }
         self.coverage.revise_record(context, &mut record);
-        let owners = context.view.get_owning_zones(cycle, context.nominal_load);
+        let owners = context.view.get_owning_zones(context.local, cycle + LEAD_CYCLES);
         if owners.iter().all(|zone| zone.record.site != record.site) {
-            record.end(cycle + END_LEAD_CYCLES);
+            end_zone(&mut record, cycle);
         } else if self.review_reports(context) {
             self.revise_table(context, &mut record);
         }
+        self.resigned.clear();
         record
     }
 
     /// Counts missing reports and drops old ones. Returns whether the rest describe the zone.
     fn review_reports(&mut self, context: &Context) -> bool {
         let cycle = context.local.cycle;
+        if context.zone.record.is_surveyed_in(cycle) {
+            return !self.reports.is_empty();
+        }
         let table = context.zone.get_table(cycle);
         // The last report of a head stands in for a missing one, unless the ranges have changed much.
         let is_settled = cycle >= context.zone.record.settled_cycle + LEAD_CYCLES;
@@ -140,18 +146,17 @@ impl Coordinator {
         let mean_load = context.mean_load;
         let cycle = context.local.cycle;
         let reports: Vec<_> = self.reports.values().collect();
+        let is_first = record.phase == Phase::Founded || record.is_surveyed_in(cycle);
         let kept_grid = (record.phase != Phase::Founded).then_some(record.table.grid);
         let profile = LoadProfile::new(&reports, kept_grid);
         let load = profile.get_load();
-        if record.phase == Phase::Founded
-            || context.nominal_load.is_none()
-            || is_upset(load / mean_load, record.table.get_head_count())
-        {
+        let is_urgent = is_first || is_upset(load / mean_load, record.table.get_head_count());
+        if is_urgent || context.nominal_load.is_none() {
             record.settled_cycle = cycle + SETTLING_CYCLES;
         }
         let is_settling = cycle < record.settled_cycle;
         if self.should_end(context, load, is_settling) {
-            record.end(cycle + END_LEAD_CYCLES);
+            end_zone(record, cycle);
             return;
         }
         let head_count = if is_settling {
@@ -175,7 +180,10 @@ impl Coordinator {
             || BTreeSet::from_iter(heads.iter().copied()) != record.table.get_heads().collect();
         if is_recut {
             record.table = RangeTable::new(profile.get_grid(), &heads, &boundaries);
-            record.effective_cycle = cycle + LEAD_CYCLES;
+            // Radars that lack a route to a new head spread its range, which already relieves the old.
+            record.effective_cycle = cycle + if is_urgent { 1 } else { LEAD_CYCLES };
+        }
+        if cycle >= record.start_cycle {
             record.coordinator = choose_coordinator(context, &record.table, &candidates);
         }
         let load_ratio = (load + 1.0) / (f64::from(record.load) + 1.0);
@@ -194,7 +202,7 @@ impl Coordinator {
         self.light_cycles = if is_light { self.light_cycles.saturating_add(1) } else { 0 };
         // Both sides compare advertised loads, so two zones never end in favour of each other.
         let record = &context.zone.record;
-        let rank = (record.load.max(load as u32), record.site);
+        let rank = (record.load, record.site);
         let mut others = context.view.get_other_zones(record.site);
         self.light_cycles >= if is_settling { 1 } else { LIGHT_CYCLES }
             && others.any(|other| {
@@ -202,7 +210,7 @@ impl Coordinator {
             })
     }
 
-    /// Returns the nominated radars that no other zone has a better claim to, each with a cost.
+    /// Returns the nominated radars that are free to be heads here, each with a cost.
     fn list_candidates(&self, context: &Context, is_settling: bool) -> Vec<(Candidate, f64)> {
         let Context { zone, view, .. } = context;
         let others = view.get_other_zones(zone.record.site);
@@ -210,21 +218,20 @@ impl Coordinator {
         let get_cost = |candidate: &Candidate| {
             let id = candidate.id;
             let is_incumbent = zone.record.table.has_head(id);
-            let is_taken = others.clone().any(|other| {
-                let has_priority = other.record.coordinator == id
-                    || (other.record.site > zone.record.site && zone.record.coordinator != id);
-                other.record.table.has_head(id) && (has_priority || !is_incumbent)
-            });
+            let has_id = |other: &Zone| other.get_tables().any(|table| table.has_head(id));
+            let is_released = has_id(zone)
+                || view.get_zones().any(|other| other.record.is_ending() && has_id(other));
+            let is_taken = others.clone().any(|other| other.record.table.has_head(id))
+                || (candidate.beacon.head_load.is_some() && !is_released);
             let position = zone.plane.unproject(candidate.get_position());
             let get_distance = |zone: &Zone| zone.site_ecef.distance_m(position);
             let is_foreign = others.clone().any(|other| get_distance(other) < get_distance(zone));
-            match (is_taken || self.is_dead(id), is_incumbent) {
-                (true, _) => None,
-                (false, true) => Some(-incumbency),
-                (false, false) if is_foreign => Some(FOREIGN_COST),
-                // A head of a zone that is ending.
-                (false, false) if candidate.beacon.head_load.is_some() => Some(-incumbency / 2.0),
-                (false, false) => Some(0.0),
+            match (is_incumbent, is_foreign) {
+                _ if self.is_dead(id) || self.resigned.contains(&id) => None,
+                (true, _) => Some(-incumbency),
+                _ if is_taken => None,
+                (false, true) => Some(FOREIGN_COST),
+                (false, false) => Some(if is_released { -incumbency / 2.0 } else { 0.0 }),
             }
         };
         let nominated = self.reports.values().flat_map(|report| &report.candidates);
@@ -232,6 +239,12 @@ impl Coordinator {
             nominated.map(|candidate| (candidate.id, *candidate)).collect();
         unique.into_values().filter_map(|c| Some((c, get_cost(&c)?))).collect()
     }
+}
+
+/// Ends a zone so that its neighbours can still cut for the added load.
+fn end_zone(record: &mut ZoneRecord, cycle: Cycle) {
+    let is_first_round = record.phase == Phase::Founded && record.is_surveyed_in(cycle);
+    record.end(if is_first_round { record.start_cycle } else { cycle + LEAD_CYCLES + 1 });
 }
 
 /// Keeps this node as long as it is a head, and otherwise names the most central head.

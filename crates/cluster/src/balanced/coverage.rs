@@ -76,7 +76,5 @@ fn compute_neighbour_need(context: &Context) -> u8 {
 fn is_heir(context: &Context, ending: &Zone) -> bool {
     let get_distance = |zone: &Zone| zone.site_ecef.distance_m(ending.site_ecef);
     let mut rivals = context.view.get_other_zones(context.zone.record.site);
-    ending.record.phase != Phase::Founded
-        && rivals
-            .all(|rival| HEIR_DISTANCE_RATIO * get_distance(rival) >= get_distance(context.zone))
+    rivals.all(|rival| HEIR_DISTANCE_RATIO * get_distance(rival) >= get_distance(context.zone))
 }

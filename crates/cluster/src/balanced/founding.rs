@@ -5,7 +5,7 @@ use std::{cmp::Reverse, time::Duration};
 use trackmesh_types::Instant;
 
 use super::{
-    BASE_HOP_LIMIT,
+    BASE_HOP_LIMIT, LEAD_CYCLES,
     messages::{Phase, ZoneRecord},
     view::{View, Zone},
 };
@@ -16,25 +16,47 @@ use crate::{
 
 /// The least distance between two sites, in hop lengths. A founder advertises it as the half width
 /// of its first grid.
-const SITE_SPACING: f64 = 3.0;
+const SITE_SPACING: f64 = 2.7;
 /// A radar that is not the top scorer of its neighbourhood waits at least this long, which is
 /// enough to hear of a zone `SITE_SPACING` away.
 const RUNNER_UP_DELAY: Duration = Duration::from_millis(220);
 const RANK_DELAY: Duration = Duration::from_millis(30);
+/// When all radars start at once, their scores have been exchanged after this time.
+pub(super) const COLD_START_DELAY: Duration = Duration::from_millis(500);
 /// How long a zone is silent before its first head takes over. Later heads wait longer.
 const TAKEOVER_DELAY: Duration = Duration::from_millis(500);
 const TAKEOVER_RANK_DELAY: Duration = Duration::from_millis(150);
 const MAX_RANK: usize = 6;
 
-/// Returns whether this radar has tracks and no zone for them.
+/// Returns whether this radar has listened for long enough to know that no zone is near.
+pub(super) fn has_listened(local: &LocalState) -> bool {
+    let is_cold_start =
+        !local.peers.is_empty() && local.peers.iter().all(|peer| !peer.beacon.is_established);
+    local.beacon.is_established || (is_cold_start && local.get_uptime() >= COLD_START_DELAY)
+}
+
+/// Returns whether this radar has tracks, and either no zone or the right to one of its own.
 pub(super) fn needs_zone(local: &LocalState, view: &View) -> bool {
-    let mut zones = view.get_zones().filter(|zone| !zone.record.is_ending());
     let position = local.position.unwrap_or_default().to_ecef();
-    let is_far = |zone: &Zone| {
-        zone.site_ecef.distance_m(position) > fit_first_grid(local).get_half_width_m()
+    let leaves_room = |zone: &Zone| {
+        let is_far =
+            || zone.site_ecef.distance_m(position) > fit_first_grid(local).get_half_width_m();
+        let is_beaten = || {
+            zone.record.start_cycle == local.cycle + LEAD_CYCLES
+                && zone.record.load < local.beacon.score
+        };
+        zone.record.phase == Phase::Founded
+            && count_higher_scorers(local) == 0
+            && (is_far() || is_beaten())
     };
     local.beacon.track_count > 0
-        && zones.all(|zone| zone.record.phase == Phase::Founded && is_far(zone))
+        && view.get_zones().filter(|zone| !zone.record.is_ending()).all(leaves_room)
+}
+
+fn count_higher_scorers(local: &LocalState) -> usize {
+    let own = (local.beacon.get_spare_score(), local.id);
+    let peers = local.peers.iter().filter(|peer| peer.beacon.track_count > 0);
+    peers.filter(|peer| (peer.beacon.get_spare_score(), peer.id) > own).count()
 }
 
 fn fit_first_grid(local: &LocalState) -> Grid {
@@ -44,9 +66,7 @@ fn fit_first_grid(local: &LocalState) -> Grid {
 
 /// Returns how long this radar leaves the founding to neighbours with higher scores.
 pub(super) fn compute_founding_delay(local: &LocalState) -> Duration {
-    let own = (local.beacon.get_spare_score(), local.id);
-    let peers = local.peers.iter().filter(|peer| peer.beacon.track_count > 0);
-    match peers.filter(|peer| (peer.beacon.get_spare_score(), peer.id) > own).count() {
+    match count_higher_scorers(local) {
         0 => Duration::ZERO,
         rank => RUNNER_UP_DELAY + RANK_DELAY * rank.min(4 * MAX_RANK) as u32,
     }
@@ -59,7 +79,8 @@ pub(super) fn found_zone(local: &LocalState) -> Option<ZoneRecord> {
         coordinator: local.id,
         phase: Phase::Founded,
         load: local.beacon.score,
-        effective_cycle: local.cycle,
+        start_cycle: local.cycle + LEAD_CYCLES,
+        effective_cycle: local.cycle + LEAD_CYCLES,
         settled_cycle: local.cycle,
         hop_limit: BASE_HOP_LIMIT,
         sensor_range_km: (local.sensor_range_m / 1000.0 * 1.2).ceil() as u16,
@@ -75,7 +96,9 @@ pub(super) fn is_outranked(record: &ZoneRecord, view: &View) -> bool {
         return false;
     }
     let mut zones: Vec<_> = view.get_zones().filter(|zone| zone.is_live()).collect();
-    zones.sort_by_key(|Zone { record, .. }| Reverse((record.phase, record.load, record.site)));
+    zones.sort_by_key(|Zone { record, .. }| {
+        (Reverse(record.phase), record.start_cycle, Reverse(record.load), record.site)
+    });
     let mut survivors: Vec<&Zone> = Vec::new();
     for zone in zones {
         let spacing_m = zone.record.table.grid.get_half_width_m();

@@ -26,6 +26,8 @@ pub(super) struct ZoneRecord {
     pub coordinator: NodeId,
     pub phase: Phase,
     pub load: u32,
+    /// The zone owns no position before this cycle. In the cycle before, radars survey its load.
+    pub start_cycle: Cycle,
     /// `table` applies from this cycle on. An empty table ends the zone.
     pub effective_cycle: Cycle,
     /// Before this cycle, heads are exchanged freely for better placed ones.
@@ -41,6 +43,10 @@ impl ZoneRecord {
     pub fn end(&mut self, cycle: Cycle) {
         self.table = RangeTable::new(self.table.grid, &[], &[]);
         self.effective_cycle = cycle;
+    }
+
+    pub fn is_surveyed_in(&self, cycle: Cycle) -> bool {
+        cycle + 1 == self.start_cycle
     }
 
     pub fn is_ending(&self) -> bool {
@@ -69,12 +75,12 @@ pub(super) struct ZoneMessage {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum MessageBody {
+    /// From a head, or from any radar during the survey.
     Load(LoadReport),
+    /// Another zone has recruited the sender as well, and keeps it.
+    Resignation,
     /// A radar with tracks in the zone needs at least these values in the record.
-    Coverage {
-        hop_limit: u8,
-        sensor_range_km: u16,
-    },
+    Coverage { hop_limit: u8, sensor_range_km: u16 },
 }
 
 impl Payload for ZoneMessage {
@@ -83,7 +89,7 @@ impl Payload for ZoneMessage {
     fn is_valid(&self) -> bool {
         match &self.body {
             MessageBody::Load(report) => report.is_valid(),
-            MessageBody::Coverage { .. } => true,
+            MessageBody::Resignation | MessageBody::Coverage { .. } => true,
         }
     }
 }

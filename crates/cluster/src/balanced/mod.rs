@@ -8,9 +8,10 @@
 
 mod coordinator;
 mod coverage;
+mod extent;
 mod founding;
-mod head;
 mod messages;
+mod reporting;
 mod routing;
 mod sizing;
 mod view;
@@ -21,14 +22,14 @@ use trackmesh_types::{BoundingBox, Ecef, HeadStatus, Instant, NodeId};
 
 use self::{
     coordinator::{Context, Coordinator},
-    messages::{HeadAdvertisement, MessageBody, Phase, ZoneMessage, ZoneRecord},
+    messages::{HeadAdvertisement, Phase, ZoneMessage, ZoneRecord},
     view::{View, Zone},
 };
 use crate::{
     Advertisement, Disc, Network,
     codec::Payload,
     policy::{Arrival, LocalState, Policy},
-    region::{LoadTarget, RangeTable, Site, estimate_mean_load},
+    region::{RangeTable, Site, estimate_mean_load},
 };
 
 /// A table applies this many cycles after the measurement, when it and the routes have spread.
@@ -39,40 +40,39 @@ const SETTLING_CYCLES: u64 = 4;
 const BASE_HOP_LIMIT: u8 = 6;
 /// No zone gives way to one that is farther away, whose tables would not arrive in time.
 const MAX_SEARCH_HOPS: u8 = 12;
-/// A radar with tracks in a zone keeps this many hops inside its hop limit.
-const HOP_MARGIN: u8 = 2;
 /// The hop limit of a head's route, besides the disc around its range.
 const HEAD_HOP_LIMIT: u8 = 2;
 /// How long a coordinator waits for the reports of a cycle.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(220);
 /// Each report is sent again after this delay, because a zone is cut only on complete reports.
 const REPEAT_DELAY: Duration = Duration::from_millis(90);
-/// How long a radar listens after its start before it may found a zone.
-const LISTENING_DURATION: Duration = Duration::from_millis(1400);
+/// A new radar computes its score this long after its start, in time for its next beacon.
+const FIRST_SCORE_DELAY: Duration = Duration::from_millis(230);
+/// How long after its own load report a radar looks for the first table of a new zone.
+const FIRST_TABLE_DELAY: Duration = Duration::from_millis(340);
 /// How long after founding a zone the founder checks for a rival.
 const RIVAL_CHECK_DELAY: Duration = Duration::from_millis(170);
-
-/// A destination and an encoded message.
-type Outgoing = (NodeId, Vec<u8>);
 
 #[derive(Default)]
 pub(crate) struct BalancedPolicy {
     view: View,
-    target: LoadTarget,
     /// The record that this node advertises, as coordinator or until its successor does.
     published: Option<ZoneRecord>,
     coordinator: Option<Coordinator>,
     disc: Option<Disc>,
     region: Vec<BoundingBox>,
+    /// The positions of this radar's tracks.
+    tracks: Vec<Ecef>,
     /// The sites of the zones that this radar's tracks lie in.
     track_sites: BTreeSet<Site>,
-    start_time: Option<Instant>,
+    /// When to read beacons and advertisements between the two regular times of a cycle.
+    poll_time: Option<Instant>,
     founding_time: Option<Instant>,
     /// When to look for a rival founder, or to take a zone over.
     review_time: Option<Instant>,
     revision_time: Option<Instant>,
-    /// Messages to send again, with their time.
-    repeats: Option<(Instant, Vec<Outgoing>)>,
+    repeat_time: Option<Instant>,
+    repeated_messages: Vec<(NodeId, Vec<u8>)>,
 }
 
 impl BalancedPolicy {
@@ -83,6 +83,11 @@ impl BalancedPolicy {
             return;
         }
         let previous = self.published.clone();
+        let mut startup_polls = [FIRST_SCORE_DELAY, founding::COLD_START_DELAY].into_iter();
+        self.poll_time = match startup_polls.find(|&delay| local.get_uptime() < delay) {
+            Some(delay) => local.start_time.map(|start_time| start_time + delay),
+            None => self.poll_time.filter(|&time| local.now < time),
+        };
         self.review_time = self.review_time.filter(|&time| local.now < time);
         self.review_published(local);
         if self.coordinator.is_none() {
@@ -113,8 +118,7 @@ impl BalancedPolicy {
 
     /// Becomes the coordinator of a zone that names this node, has fallen silent, or is missing.
     fn assume_coordination(&mut self, local: &LocalState) {
-        let listening_end = *self.start_time.get_or_insert(local.now) + LISTENING_DURATION;
-        let needs_zone = local.now >= listening_end && founding::needs_zone(local, &self.view);
+        let needs_zone = founding::has_listened(local) && founding::needs_zone(local, &self.view);
         self.founding_time = needs_zone.then(|| {
             self.founding_time
                 .unwrap_or_else(|| local.now + founding::compute_founding_delay(local))
@@ -144,7 +148,7 @@ impl BalancedPolicy {
     }
 
     fn advertise(&mut self, local: &LocalState, network: &mut dyn Network) {
-        self.disc = head::compute_disc(local, &self.view, self.disc);
+        self.disc = extent::compute_disc(local, &self.view, self.disc);
         let advertises = self.disc.is_some() || self.published.is_some();
         network.set_advertisement(advertises.then(|| Advertisement {
             payload: HeadAdvertisement(self.published.clone()).encode(),
@@ -160,65 +164,33 @@ impl BalancedPolicy {
             local,
             view: &self.view,
             zone,
-            nominal_load: self.target.get_nominal_load(),
-            mean_load: self.target.get_mean_load().unwrap_or_else(|| estimate_mean_load(local)),
+            nominal_load: local.target.get_nominal_load(),
+            mean_load: local.target.get_mean_load().unwrap_or_else(|| estimate_mean_load(local)),
             max_head_count: RangeTable::compute_capacity(network.get_max_advertisement_bytes()),
         }));
         self.synchronize(local, network);
     }
 
-    /// Returns a request for each zone whose record or routes barely reach this radar.
-    fn build_coverage_requests(&self, local: &LocalState) -> Vec<(NodeId, ZoneMessage)> {
-        let sensor_range_km = (local.sensor_range_m / 1000.0) as u16;
-        let is_turn = (local.cycle.0 + u64::from(local.id.0))
-            .is_multiple_of(coverage::REQUEST_INTERVAL_CYCLES);
-        let build_request = |zone: &Zone| {
-            let record = &zone.record;
-            let hop_limit = zone.hop_count.saturating_add(HOP_MARGIN);
-            let is_member =
-                self.track_sites.contains(&record.site) || record.table.has_head(local.id);
-            let kept_hop_limit = if is_turn { BASE_HOP_LIMIT } else { record.hop_limit };
-            let is_short = hop_limit > kept_hop_limit || sensor_range_km > record.sensor_range_km;
-            let sensor_range_km = sensor_range_km.saturating_add(sensor_range_km / 8 + 1);
-            let body = MessageBody::Coverage { hop_limit, sensor_range_km };
-            (zone.is_live() && is_member && is_short)
-                .then_some((record.coordinator, ZoneMessage { site: record.site, body }))
-        };
-        self.view.get_zones().filter_map(build_request).collect()
-    }
-
-    fn build_load_reports(
+    /// Sends each message now, and if `repeats` is set once more after `REPEAT_DELAY`.
+    fn send_messages(
         &mut self,
         local: &LocalState,
-        arrivals: &[Arrival],
-    ) -> Vec<(NodeId, ZoneMessage)> {
-        self.region.clear();
-        if self.disc.is_none() {
-            return Vec::new();
+        network: &mut dyn Network,
+        messages: Vec<(NodeId, ZoneMessage)>,
+        repeats: bool,
+    ) {
+        for (destination, message) in messages {
+            if destination == local.id {
+                self.deliver(local.id, message);
+                continue;
+            }
+            let bytes = message.encode_message();
+            if repeats {
+                self.repeat_time = Some(local.now + REPEAT_DELAY);
+                self.repeated_messages.push((destination, bytes.clone()));
+            }
+            network.send(destination, bytes);
         }
-        let target_load = self.target.get_nominal_load();
-        let zones = self.view.get_owning_zones(local.cycle + LEAD_CYCLES, target_load);
-        let target_load = target_load.unwrap_or_else(|| estimate_mean_load(local));
-        // After a handover, late tracks of the old range would be counted by two heads.
-        let owners = self.get_owning_zones(local);
-        let is_owned = |position| {
-            routing::find_owner(&owners, local.cycle, position)
-                .is_some_and(|owner| owner.head == local.id)
-        };
-        let arrivals: Vec<_> = arrivals
-            .iter()
-            .copied()
-            .filter(|arrival| !arrival.is_late || is_owned(arrival.position))
-            .collect();
-        let (reports, region) = head::build_reports(local, &zones, &arrivals, target_load);
-        self.region = region;
-        let reports = reports.into_iter().filter(|(zone, _)| zone.silent_since.is_none());
-        reports
-            .map(|(zone, report)| {
-                let body = MessageBody::Load(report);
-                (zone.record.coordinator, ZoneMessage { site: zone.record.site, body })
-            })
-            .collect()
     }
 
     fn deliver(&mut self, origin: NodeId, message: ZoneMessage) {
@@ -229,8 +201,16 @@ impl BalancedPolicy {
     }
 
     fn get_owning_zones(&self, local: &LocalState) -> Vec<&Zone> {
-        self.view.get_owning_zones(local.cycle, self.target.get_nominal_load())
+        self.view.get_owning_zones(local, local.cycle)
     }
+}
+
+/// Addresses each message to the coordinator of its zone, unless the zone is silent.
+fn address_messages(messages: Vec<reporting::Outgoing>) -> Vec<(NodeId, ZoneMessage)> {
+    let messages = messages.into_iter().filter(|(zone, _)| zone.silent_since.is_none());
+    messages
+        .map(|(zone, body)| (zone.record.coordinator, ZoneMessage { site: zone.record.site, body }))
+        .collect()
 }
 
 impl Policy for BalancedPolicy {
@@ -240,32 +220,26 @@ impl Policy for BalancedPolicy {
         network: &mut dyn Network,
         arrivals: &[Arrival],
     ) {
-        if let Some(totals) = local.totals {
-            self.target.update(totals);
-        }
         self.synchronize(local, network);
-        let mut messages = self.build_load_reports(local, arrivals);
-        messages.extend(self.build_coverage_requests(local));
-        let mut repeats = Vec::new();
-        for (destination, message) in messages {
-            if destination == local.id {
-                self.deliver(local.id, message);
-            } else {
-                let bytes = message.encode_message();
-                network.send(destination, bytes.clone());
-                if matches!(message.body, MessageBody::Load(_)) {
-                    repeats.push((destination, bytes));
-                }
-            }
+        let mut messages = reporting::build_surveys(local, &self.view, &self.tracks);
+        messages.extend(reporting::build_coverage_requests(local, &self.view, &self.track_sites));
+        self.send_messages(local, network, address_messages(messages), false);
+        if self.disc.is_some() {
+            let (mut messages, region) = reporting::build_load_reports(local, &self.view, arrivals);
+            messages.extend(reporting::build_resignations(local, &self.view));
+            self.region = region;
+            self.send_messages(local, network, address_messages(messages), true);
         }
-        self.repeats = (!repeats.is_empty()).then(|| (local.now + REPEAT_DELAY, repeats));
+        if local.position.is_some() && self.view.has_survey(local.cycle) {
+            self.poll_time.get_or_insert(local.now + FIRST_TABLE_DELAY);
+        }
         self.revision_time = self.coordinator.is_some().then(|| local.now + REPORT_TIMEOUT);
     }
 
     fn handle_timeout(&mut self, local: &mut LocalState, network: &mut dyn Network) {
         self.synchronize(local, network);
-        if let Some((_, repeats)) = self.repeats.take_if(|(time, _)| local.now >= *time) {
-            for (destination, bytes) in repeats {
+        if self.repeat_time.take_if(|time| local.now >= *time).is_some() {
+            for (destination, bytes) in self.repeated_messages.drain(..) {
                 network.send(destination, bytes);
             }
         }
@@ -281,8 +255,13 @@ impl Policy for BalancedPolicy {
     }
 
     fn get_deadline(&self) -> Instant {
-        let repeat_time = self.repeats.as_ref().map(|(time, _)| *time);
-        let times = [repeat_time, self.founding_time, self.review_time, self.revision_time];
+        let times = [
+            self.repeat_time,
+            self.poll_time,
+            self.founding_time,
+            self.review_time,
+            self.revision_time,
+        ];
         times.into_iter().flatten().min().unwrap_or(Instant::NEVER)
     }
 
@@ -296,12 +275,32 @@ impl Policy for BalancedPolicy {
         let zones = self.get_owning_zones(local);
         let (heads, sites) = routing::route_tracks(local, &self.view, &zones, positions);
         self.track_sites = sites;
+        positions.clone_into(&mut self.tracks);
+        // A survey has two rounds. After the first, zones that turn out too light withdraw.
+        let surveys = reporting::build_surveys(local, &self.view, positions);
+        self.track_sites.extend(surveys.iter().map(|(zone, _)| zone.record.site));
+        self.send_messages(local, network, address_messages(surveys), false);
+        if self.published.as_ref().is_some_and(|record| record.is_surveyed_in(local.cycle)) {
+            self.revision_time = Some(local.now + REPORT_TIMEOUT);
+        }
         heads
     }
 
     fn is_head(&self, local: &LocalState) -> bool {
         let zones = self.get_owning_zones(local);
         zones.iter().any(|zone| zone.get_table(local.cycle).has_head(local.id))
+    }
+
+    fn list_heads(&self, local: &LocalState, _: &dyn Network) -> Vec<NodeId> {
+        let zones = self.get_owning_zones(local).into_iter();
+        zones.flat_map(|zone| zone.get_table(local.cycle).get_heads()).collect()
+    }
+
+    fn is_congested(&self, local: &LocalState) -> bool {
+        let zones =
+            self.view.get_zones().filter(|zone| self.track_sites.contains(&zone.record.site));
+        let mut records = zones.map(|zone| &zone.record);
+        records.any(|record| local.cycle < record.settled_cycle)
     }
 
     fn get_head_statuses(&self, local: &LocalState) -> Vec<HeadStatus> {
@@ -321,6 +320,6 @@ impl Policy for BalancedPolicy {
     }
 
     fn get_own_region(&self) -> Vec<BoundingBox> {
-        self.region.clone()
+        if self.disc.is_some() { self.region.clone() } else { Vec::new() }
     }
 }

@@ -147,13 +147,19 @@ impl View {
     }
 
     /// Returns the zones that divide the plane among them in `cycle`.
-    pub fn get_owning_zones(&self, cycle: Cycle, target_load: Option<f64>) -> Vec<&Zone> {
-        let min_load = NEGLIGIBLE_LOAD_SHARE * target_load.unwrap_or(0.0);
-        let zones = self.get_zones().filter(|zone| zone.get_table(cycle).get_head_count() > 0);
+    pub fn get_owning_zones(&self, local: &LocalState, cycle: Cycle) -> Vec<&Zone> {
+        let min_load = NEGLIGIBLE_LOAD_SHARE * local.target.get_nominal_load().unwrap_or(0.0);
+        let zones = self.get_zones().filter(|zone| {
+            zone.record.start_cycle <= cycle && zone.get_table(cycle).get_head_count() > 0
+        });
         let is_significant = |zone: &&Zone| f64::from(zone.record.load) >= min_load;
         let has_significant =
             zones.clone().filter(is_significant).any(|zone| zone.hop_count <= MAX_SEARCH_HOPS);
         zones.filter(|zone| !has_significant || is_significant(zone)).collect()
+    }
+
+    pub fn has_survey(&self, cycle: Cycle) -> bool {
+        self.get_zones().any(|zone| zone.record.is_surveyed_in(cycle))
     }
 
     pub fn is_reachable(&self, head: NodeId) -> bool {

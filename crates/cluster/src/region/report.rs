@@ -36,7 +36,7 @@ impl Candidate {
     }
 }
 
-/// Returns this node and its neighbours with the highest scores, positioned in `plane`.
+/// Returns this node, then its neighbours with the highest scores, positioned in `plane`.
 pub(crate) fn list_candidates(local: &LocalState, plane: &LocalPlane) -> Vec<Candidate> {
     let mut peers: Vec<_> = local.peers.iter().filter(|p| p.age <= MAX_CANDIDATE_AGE).collect();
     peers.sort_by_key(|peer| (std::cmp::Reverse(peer.beacon.score), peer.id));
@@ -53,12 +53,12 @@ pub(crate) fn list_candidates(local: &LocalState, plane: &LocalPlane) -> Vec<Can
 }
 
 /// Returns where `arrivals` will be after `lead_cycles`. `plane` is any plane near them.
-pub(crate) fn predict_positions(
-    arrivals: &[Arrival],
+pub(crate) fn predict_positions<'a>(
+    arrivals: impl Iterator<Item = &'a Arrival>,
     plane: &LocalPlane,
     lead_cycles: u64,
 ) -> impl Iterator<Item = Ecef> {
-    arrivals.iter().map(move |arrival| {
+    arrivals.map(move |arrival| {
         let position = plane.project(arrival.position);
         let get_offset = |axis: usize| f64::from(arrival.velocity_mps[axis]) * lead_cycles as f64;
         plane.unproject([0, 1].map(|axis| position[axis] + get_offset(axis)))

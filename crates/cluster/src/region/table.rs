@@ -10,7 +10,7 @@ use super::{Grid, bound_positions, compute_distance};
 /// The most bytes that one range adds to the encoding of a table.
 const MAX_RANGE_BYTES: usize = 7;
 /// The most bytes of an advertisement that are not ranges.
-const MAX_HEADER_BYTES: usize = 56;
+const MAX_HEADER_BYTES: usize = 64;
 /// The number of cells from which the extent of a range is estimated.
 const OUTLINE_POINT_COUNT: u64 = 32;
 

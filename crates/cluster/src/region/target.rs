@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use trackmesh_types::NetworkTotals;
+use trackmesh_types::{Cycle, NetworkTotals};
 
 use crate::policy::LocalState;
 
@@ -22,20 +22,24 @@ const STABLE_RATIO: f64 = 1.15;
 
 pub(crate) struct LoadTarget {
     history: VecDeque<NetworkTotals>,
+    /// The cycle of the newest totals.
+    cycle: Cycle,
     /// The mean head load over the nominal load, when the totals were last stable.
     scale: f64,
 }
 
 impl Default for LoadTarget {
     fn default() -> Self {
-        Self { history: VecDeque::new(), scale: 1.0 }
+        Self { history: VecDeque::new(), cycle: Cycle::default(), scale: 1.0 }
     }
 }
 
 impl LoadTarget {
-    /// Takes the totals of one cycle.
-    pub fn update(&mut self, totals: NetworkTotals) {
-        if self.history.len() == HISTORY_LENGTH {
+    /// Takes the totals of `cycle`, which replace any earlier ones of that cycle.
+    pub fn update(&mut self, cycle: Cycle, totals: NetworkTotals) {
+        if std::mem::replace(&mut self.cycle, cycle) == cycle {
+            self.history.pop_back();
+        } else if self.history.len() == HISTORY_LENGTH {
             self.history.pop_front();
         }
         self.history.push_back(totals);

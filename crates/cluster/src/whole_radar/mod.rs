@@ -17,7 +17,7 @@ use self::{
 use crate::{
     Advertisement, Network,
     codec::Payload,
-    policy::{Arrival, LocalState, Policy},
+    policy::{Arrival, LocalState, Policy, find_nearest_head},
     region::{RangeTable, bound_points},
 };
 
@@ -185,16 +185,6 @@ fn read_advertisements(network: &dyn Network) -> Vec<(NodeId, HeadAdvertisement)
         .collect()
 }
 
-/// Returns the head with the fewest hops, for a radar that has no head among its neighbours.
-fn find_nearest_head(local: &LocalState, network: &dyn Network) -> Option<NodeId> {
-    let advertisements = network.get_advertisements().into_iter();
-    advertisements
-        .filter(|known| known.is_reachable && !local.is_suspect(known.origin))
-        .filter(|known| HeadAdvertisement::decode(known.payload).is_some_and(|head| head.is_head))
-        .min_by_key(|known| (known.hop_count, known.origin))
-        .map(|known| known.origin)
-}
-
 impl Policy for WholeRadarPolicy {
     fn handle_cycle(
         &mut self,
@@ -272,7 +262,9 @@ impl Policy for WholeRadarPolicy {
         positions: &[Ecef],
     ) -> Vec<Option<NodeId>> {
         self.head = if self.is_head { Some(local.id) } else { self.choose_head(local, network) };
-        let head = self.head.or_else(|| find_nearest_head(local, network));
+        let head = self
+            .head
+            .or_else(|| find_nearest_head(local, network, &self.list_heads(local, network)));
         if self.policy != ClusteringPolicy::NuFtgSplit {
             return vec![head; positions.len()];
         }
@@ -295,6 +287,11 @@ impl Policy for WholeRadarPolicy {
 
     fn is_head(&self, _: &LocalState) -> bool {
         self.is_serving()
+    }
+
+    fn list_heads(&self, _: &LocalState, network: &dyn Network) -> Vec<NodeId> {
+        let advertisements = read_advertisements(network).into_iter();
+        advertisements.filter(|(_, head)| head.is_head).map(|(id, _)| id).collect()
     }
 
     fn get_head_statuses(&self, local: &LocalState) -> Vec<HeadStatus> {

@@ -13,8 +13,8 @@ use crate::{
     codec::Payload,
     policy::{Arrival, LocalState},
     region::{
-        Grid, LoadProfile, LoadReport, LoadTarget, RangeTable, Site, list_candidates,
-        predict_positions, select_heads,
+        Grid, LoadProfile, LoadReport, RangeTable, Site, list_candidates, predict_positions,
+        select_heads,
     },
 };
 
@@ -57,7 +57,6 @@ pub(super) struct Splitter {
     /// The elected head that this node helps.
     pub helped: Option<(NodeId, Split)>,
     pub revision_time: Option<Instant>,
-    target: LoadTarget,
     reports: BTreeMap<NodeId, LoadReport>,
     incomplete_cycles: u32,
 }
@@ -70,16 +69,13 @@ impl Splitter {
         is_elected: bool,
         arrivals: &[Arrival],
     ) {
-        if let Some(totals) = local.totals {
-            self.target.update(totals);
-        }
         self.split = self.split.take().filter(|_| is_elected);
-        let (Some(position), Some(load)) = (local.position, self.target.get_nominal_load()) else {
+        let (Some(position), Some(load)) = (local.position, local.target.get_nominal_load()) else {
             return;
         };
         let build_report = |split: &Split| {
             let plane = split.site.to_plane();
-            let predicted = predict_positions(arrivals, &plane, 1);
+            let predicted = predict_positions(arrivals.iter(), &plane, 1);
             let mut positions: Vec<_> = predicted.map(|position| plane.project(position)).collect();
             let candidates = list_candidates(local, &plane);
             LoadReport::new(local.cycle, &mut positions, split.table.grid, load, candidates)
@@ -106,7 +102,7 @@ impl Splitter {
 
     pub fn revise_split(&mut self, local: &LocalState, max_head_count: usize) {
         let reports = std::mem::take(&mut self.reports);
-        let (Some(split), Some(load)) = (&mut self.split, self.target.get_nominal_load()) else {
+        let (Some(split), Some(load)) = (&mut self.split, local.target.get_nominal_load()) else {
             return;
         };
         let is_complete = split.table.get_heads().all(|head| reports.contains_key(&head));

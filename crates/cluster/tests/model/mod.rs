@@ -18,8 +18,6 @@ const SENSOR_RANGE_M: f64 = 12_000.0;
 const MESSAGE_LOSS: f64 = 0.03;
 const TICK_MS: u64 = 20;
 const FIRST_CYCLE: Cycle = Cycle(1_800_000_000);
-/// The totals of a cycle reach the radars this many cycles later.
-const TOTALS_DELAY_CYCLES: usize = 2;
 
 /// `[x_min, y_min, x_max, y_max]` in km.
 pub type Area = [f64; 4];
@@ -124,14 +122,17 @@ impl Model {
             for (index, radar) in self.radars.iter_mut().enumerate().filter(|(_, r)| r.is_running) {
                 let (stations, messages) = (&mut self.stations[..], &mut self.messages);
                 let network = &mut StationNetwork { index, now, stations, messages };
-                if time_ms == 600 {
-                    let is_due = radar.totals.len() > TOTALS_DELAY_CYCLES;
-                    let totals = if is_due { radar.totals.pop_front() } else { None };
-                    radar.clusterer.handle_cycle(now, network, cycle, totals);
+                if time_ms == 520 {
+                    radar.clusterer.handle_cycle(now, network, cycle);
+                } else if time_ms == 640 {
+                    // The root passes down what it learned in the cycle before.
+                    radar.clusterer.set_totals(radar.totals[0]);
+                    radar.totals.drain(..radar.totals.len() - 1);
                 }
                 radar.clusterer.handle_timeout(now, network);
                 assert!(radar.clusterer.next_deadline() >= now);
-                if (time_ms + index as u64 * TICK_MS).is_multiple_of(500) {
+                let is_starting = self.cycle_index == 0 && time_ms < 200;
+                if is_starting || time_ms % 500 == 260 + index as u64 % 8 * TICK_MS {
                     self.stations[index].beacon = self.stations[index].pending_beacon.clone();
                 }
             }

@@ -1,0 +1,140 @@
+//! The messages that radars and heads send to coordinators.
+
+use std::collections::BTreeSet;
+
+use trackmesh_types::{BoundingBox, Ecef, LocalPlane};
+
+use super::{
+    BASE_HOP_LIMIT, LEAD_CYCLES,
+    coverage::REQUEST_INTERVAL_CYCLES,
+    extent::bound_chunks,
+    messages::MessageBody,
+    routing::find_owner,
+    view::{View, Zone, find_nearest_zone},
+};
+use crate::{
+    policy::{Arrival, LocalState},
+    region::{LoadReport, Site, estimate_mean_load, list_candidates, predict_positions},
+};
+
+/// Less than this share of the target load is not reported to a neighbouring zone.
+const MIN_FOREIGN_SHARE: f64 = 0.03;
+/// With this share of the target load, the report to a neighbouring zone also nominates heads.
+const NOMINATING_SHARE: f64 = 0.2;
+/// A radar with tracks in a zone keeps this many hops inside its hop limit.
+const HOP_MARGIN: u8 = 2;
+
+/// A message for the coordinator of a zone.
+pub(super) type Outgoing<'a> = (&'a Zone, MessageBody);
+
+/// Divides `positions` among the zones that will own them, each in the plane of its zone.
+fn group_by_zone<'a>(
+    local: &LocalState,
+    view: &'a View,
+    positions: impl Iterator<Item = Ecef>,
+) -> impl Iterator<Item = (&'a Zone, Vec<[f64; 2]>)> {
+    let zones = view.get_owning_zones(local, local.cycle + LEAD_CYCLES);
+    let mut groups = vec![Vec::new(); zones.len()];
+    for position in positions {
+        if let Some(index) = find_nearest_zone(&zones, position) {
+            groups[index].push(zones[index].plane.project(position));
+        }
+    }
+    zones.into_iter().zip(groups)
+}
+
+fn get_target_load(local: &LocalState) -> f64 {
+    local.target.get_nominal_load().unwrap_or_else(|| estimate_mean_load(local))
+}
+
+/// Returns samples of this radar's own `tracks` for each zone that starts in the next cycle.
+///
+/// So the first table of a zone already fits its load, and no head is ever sent a whole zone.
+pub(super) fn build_surveys<'a>(
+    local: &LocalState,
+    view: &'a View,
+    tracks: &[Ecef],
+) -> Vec<Outgoing<'a>> {
+    if !view.has_survey(local.cycle) {
+        return Vec::new();
+    }
+    group_by_zone(local, view, tracks.iter().copied())
+        .filter(|(zone, positions)| {
+            zone.record.is_surveyed_in(local.cycle) && !positions.is_empty()
+        })
+        .map(|(zone, mut positions)| {
+            let mut candidates = list_candidates(local, &zone.plane);
+            candidates.truncate(1);
+            let (grid, load) = (zone.record.table.grid, get_target_load(local));
+            let report = LoadReport::new(local.cycle, &mut positions, grid, load, candidates);
+            (zone, MessageBody::Load(report))
+        })
+        .collect()
+}
+
+/// Returns a report for each zone in which the `arrivals` of this head will lie when the next
+/// table applies, and boxes around them.
+pub(super) fn build_load_reports<'a>(
+    local: &LocalState,
+    view: &'a View,
+    arrivals: &[Arrival],
+) -> (Vec<Outgoing<'a>>, Vec<BoundingBox>) {
+    // After a handover, late tracks of the old range would be counted by two heads.
+    let owners = view.get_owning_zones(local, local.cycle);
+    let is_counted = |arrival: &&Arrival| {
+        let find_head = || Some(find_owner(&owners, local.cycle, arrival.position)?.head);
+        !arrival.is_late || find_head() == Some(local.id)
+    };
+    let plane = LocalPlane::new(local.position.unwrap_or_default());
+    let predicted = predict_positions(arrivals.iter().filter(is_counted), &plane, LEAD_CYCLES);
+    let target_load = get_target_load(local);
+    let (mut messages, mut region) = (Vec::new(), Vec::new());
+    for (zone, mut positions) in group_by_zone(local, view, predicted) {
+        let is_own = zone.get_tables().any(|table| table.has_head(local.id));
+        let share = positions.len() as f64 / target_load;
+        if local.cycle < zone.record.start_cycle || (!is_own && share < MIN_FOREIGN_SHARE) {
+            continue;
+        }
+        let nominates = is_own || share >= NOMINATING_SHARE;
+        let candidates = if nominates { list_candidates(local, &zone.plane) } else { Vec::new() };
+        let grid = zone.record.table.grid;
+        let report = LoadReport::new(local.cycle, &mut positions, grid, target_load, candidates);
+        messages.push((zone, MessageBody::Load(report)));
+        if nominates {
+            region.extend(bound_chunks(&positions, &zone.plane));
+        }
+    }
+    (messages, region)
+}
+
+/// Resigns from all but one of the zones that have recruited this node.
+pub(super) fn build_resignations<'a>(local: &LocalState, view: &'a View) -> Vec<Outgoing<'a>> {
+    let mut zones: Vec<_> = view
+        .get_zones()
+        .filter(|zone| zone.is_live() && zone.record.table.has_head(local.id))
+        .collect();
+    zones.sort_by_key(|zone| (zone.record.coordinator == local.id, zone.record.load));
+    zones.pop();
+    zones.into_iter().map(|zone| (zone, MessageBody::Resignation)).collect()
+}
+
+/// Returns a request for each zone whose record or routes barely reach this radar.
+pub(super) fn build_coverage_requests<'a>(
+    local: &LocalState,
+    view: &'a View,
+    track_sites: &BTreeSet<Site>,
+) -> Vec<Outgoing<'a>> {
+    let sensor_range_km = (local.sensor_range_m / 1000.0) as u16;
+    let is_turn = (local.cycle.0 + u64::from(local.id.0)).is_multiple_of(REQUEST_INTERVAL_CYCLES);
+    let build_request = |zone: &'a Zone| {
+        let record = &zone.record;
+        let hop_limit = zone.hop_count.saturating_add(HOP_MARGIN);
+        let is_member = track_sites.contains(&record.site) || record.table.has_head(local.id);
+        let kept_hop_limit = if is_turn { BASE_HOP_LIMIT } else { record.hop_limit };
+        let is_short = hop_limit > kept_hop_limit || sensor_range_km > record.sensor_range_km;
+        let sensor_range_km = sensor_range_km.saturating_add(sensor_range_km / 8 + 1);
+        let body = MessageBody::Coverage { hop_limit, sensor_range_km };
+        (zone.is_live() && is_member && is_short).then_some((zone, body))
+    };
+    view.get_zones().filter_map(build_request).collect()
+}
