@@ -32,9 +32,27 @@ cycles passed in which no connected radar held the target. `no_silent_drop` sepa
 | A restarted replica counts "3 cycles after it is joined" | Three successive cycles. | It cannot catch up while it is cut off again. |
 | An event at a cycle boundary | Within 10 ms counts as at the boundary. | Stricter: a resume 0.1 ms late would otherwise excuse one more cycle than in simulation. |
 
+## False alarms that real runs showed
+
+Each was a departure of the checker from the definitions, found on 70 fault-search seeds.
+
+| alarm | seeds | cause | correction |
+|---|---|---|---|
+| `wrong_age` | 24 in all, some of them true | It demanded a *listed* source with data of the claimed cycle. A new source may feed a track for 3 cycles before it must be listed. | Any radar that holds the target will do. The freshness test then uses those radars, so the claim is still tested. |
+| `wrong_age` | 1 | A cut 10 ms after a boundary counted for the whole cycle, but the first frames had arrived. | The cycle before the cut counts as well. |
+| `ghost` in a partition | 5 | It counted from an end before the partition existed. | It counts from the start of the partition. |
+| `track_too_old` in a partition | 1 | A pause of under a second did not count as a change of the partition. | It does. |
+| `id_left_without_end` | 14 of 150 | The ends were in a saved picture that no client got, and the clients came back with a reset. | Not judged in exactly that case. |
+
 ## Evidence that it can fail
 
 The tests build a recording from an ideal system that reads the ground truth, and put in one defect
 each. They assert the exact set of violation kinds, on both sides of most limits. The first ideal
 system was itself wrong: it kept a track whose source had ended just before its radar was cut off,
 and the checker reported the ghost.
+
+Stone Soup agrees to five decimals on a sparse scenario (completeness 1.00000, ambiguity 1.16963,
+spuriousness 0.05956). The first attempt used `small`, and failed: completeness 0.9939 against
+0.9992, ambiguity 1.0094 against 1.0040. Stone Soup's associator is nearest neighbour and not one to
+one, so in the dense lane it gives two tracks to one target. It also took 4 minutes for 5 cycles,
+because each of its association sets is built in quadratic time.

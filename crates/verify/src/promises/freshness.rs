@@ -10,7 +10,8 @@ use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
-use trackmesh_scenario::TargetId;
+use smallvec::SmallVec;
+use trackmesh_scenario::{Observation, TargetId};
 use trackmesh_types::{GeoPoint, LocalPlane, Track, TrackId};
 
 use super::{Case, Example, Tally, ViolationKind};
@@ -142,20 +143,39 @@ impl FreshnessChecker {
     }
 }
 
+/// Returns the local tracks of connected radars that the track lists. If there are none, a fresh
+/// track can only follow those that it does not list yet, so these are returned.
+fn list_contributions<'a>(
+    matched: &'a MatchedPicture,
+    track_index: usize,
+) -> SmallVec<[&'a Observation; 16]> {
+    let (scene, truth) = (matched.scene, matched.scene.truth);
+    let find_observation = |radar, observation_index| {
+        let is_connected = scene.connectivity.is_connected(scene.vantage, radar, scene.step);
+        is_connected.then(|| truth.get_observation(radar, observation_index))
+    };
+    let sources = matched.picture.tracks[track_index].sources.iter();
+    let listed: SmallVec<_> = (sources.zip(&matched.matching.tracks[track_index].sources))
+        .filter_map(|(source, record)| {
+            let record = record.filter(|record| record.last_step == scene.step)?;
+            find_observation(source.radar, record.observation_index)
+        })
+        .collect();
+    match matched.matching.pairs.target_of_track[track_index] {
+        Some(target_index) if listed.is_empty() => (truth.get_holdings(target_index).iter())
+            .filter_map(|holding| find_observation(holding.radar, holding.observation_index))
+            .collect(),
+        _ => listed,
+    }
+}
+
 /// Returns how far the new noise of the connected sources moves their best linear fusion, and
 /// `Sample::coupling`.
 fn fuse_innovations(matched: &MatchedPicture, track_index: usize) -> Option<([f64; 2], f64)> {
-    let scene = matched.scene;
     let track = &matched.picture.tracks[track_index];
     let mut worst_variance_m2: f64 = 0.0;
     let ([mut xx, mut xy, mut yy], mut weighted) = ([0.0; 3], [0.0; 2]);
-    for (source, record) in track.sources.iter().zip(&matched.matching.tracks[track_index].sources)
-    {
-        let Some(record) = record.filter(|record| record.last_step == scene.step) else { continue };
-        if !scene.connectivity.is_connected(scene.vantage, source.radar, scene.step) {
-            continue;
-        }
-        let observation = scene.truth.get_observation(source.radar, record.observation_index);
+    for observation in list_contributions(matched, track_index) {
         let covariance = observation.covariance;
         let determinant = covariance.xx * covariance.yy - covariance.xy * covariance.xy;
         let inverse = [covariance.yy, -covariance.xy, covariance.xx].map(|v| v / determinant);

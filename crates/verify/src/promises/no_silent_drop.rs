@@ -1,11 +1,13 @@
 //! Every local track is listed once, and every age is true. See also `ends` and `freshness`.
 
 use rayon::prelude::*;
+use trackmesh_scenario::TargetId;
 use trackmesh_types::{Source, Track};
 
 use super::{Case, Example, Tally, ViolationKind, example::format_source};
 use crate::{
     history::{Step, to_index},
+    matching::ResolvedTrack,
     truth::{GRACE_CYCLES, SourceRecord, Vantage},
     view::MatchedPicture,
 };
@@ -52,7 +54,7 @@ pub fn check_ages(matched: &MatchedPicture, tally: &mut Tally) {
     let tracks = matched.picture.tracks.par_iter().zip(&matched.matching.tracks).with_min_len(1024);
     let objections: Vec<_> = tracks
         .filter_map(|(track, resolved)| {
-            Some((track, find_age_objection(matched, track, &resolved.sources)?))
+            Some((track, find_age_objection(matched, track, resolved)?))
         })
         .collect();
     tally.checked += matched.picture.tracks.len() as u64;
@@ -69,7 +71,7 @@ pub fn check_ages(matched: &MatchedPicture, tally: &mut Tally) {
 fn find_age_objection(
     matched: &MatchedPicture,
     track: &Track,
-    records: &[Option<SourceRecord>],
+    resolved: &ResolvedTrack,
 ) -> Option<&'static str> {
     let scene = matched.scene;
     let previous = matched.previous.as_ref().and_then(|picture| {
@@ -87,19 +89,46 @@ fn find_age_objection(
     let Some(data_step) = scene.step.checked_sub(track.age_cycles) else {
         return Some("that is before the run began");
     };
-    let delivery_step = (matched.deliveries[0].current.time_s as Step).max(scene.step);
+    (!could_have_data(matched, track, resolved, data_step))
+        .then_some("no radar could deliver data of that cycle for it")
+}
+
+fn could_have_data(
+    matched: &MatchedPicture,
+    track: &Track,
+    resolved: &ResolvedTrack,
+    data_step: Step,
+) -> bool {
+    let (scene, truth) = (matched.scene, matched.scene.truth);
     // A cut just after a boundary counts for that whole cycle, yet its first frames get through.
+    let delivery_step = (matched.deliveries[0].current.time_s as Step).max(scene.step);
+    let could_deliver = |radar| {
+        let mut steps = data_step.saturating_sub(1)..=delivery_step;
+        scene.vantage != Vantage::Global
+            || steps.any(|step| scene.connectivity.can_reach_root(radar, step))
+    };
     let could_supply = |source: &Source, record: Option<SourceRecord>| {
         record.is_some_and(|record| (record.first_step..=record.last_step).contains(&data_step))
-            && (scene.vantage != Vantage::Global
-                || (data_step.saturating_sub(1)..=delivery_step)
-                    .any(|step| scene.connectivity.can_reach_root(source.radar, step)))
+            && could_deliver(source.radar)
     };
     // A source that supplied the data may have ended since, and then need not be listed.
-    let mut earlier_sources = previous.iter().flat_map(|(track, _)| track.sources.iter());
-    let is_supported =
-        track.sources.iter().zip(records).any(|(s, record)| could_supply(s, *record))
-            || earlier_sources
-                .any(|source| could_supply(source, scene.truth.sources.find(*source)));
-    (!is_supported).then_some("none of its sources could deliver data of that cycle")
+    let previous_track = || matched.previous.as_ref()?.find_track(track.id);
+    // A new source may supply data for 3 cycles before it has to be listed.
+    let is_target_held = |&target: &TargetId| {
+        if track.is_stale() {
+            let frame = truth.list_frames_since(data_step).find(|frame| frame.step == data_step);
+            return frame.and_then(|frame| frame.find(target)).is_some_and(|target| target.is_held);
+        }
+        let holdings = truth.frame().find_index(target).map(|index| truth.get_holdings(index));
+        holdings.unwrap_or_default().iter().any(|holding| could_deliver(holding.radar))
+    };
+    track
+        .sources
+        .iter()
+        .zip(&resolved.sources)
+        .any(|(source, record)| could_supply(source, *record))
+        || previous_track().is_some_and(|track| {
+            track.sources.iter().any(|source| could_supply(source, truth.sources.find(*source)))
+        })
+        || resolved.targets.iter().any(is_target_held)
 }

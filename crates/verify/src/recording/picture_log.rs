@@ -131,10 +131,15 @@ impl PictureStore {
             let base = picture.as_deref().filter(|_| location.base_digest.is_some());
             picture = Some(Arc::new(decode_picture(bytes, base).map_err(make_invalid_data_error)?));
         }
-        let picture =
-            picture.filter(|picture| PictureDigest::compute(picture) == digest).ok_or_else(
-                || make_invalid_data_error(format!("the recording lacks picture {digest:x?}")),
-            )?;
+        let picture = picture.ok_or_else(|| {
+            make_invalid_data_error(format!("the recording lacks picture {:016x}", digest.0))
+        })?;
+        if PictureDigest::compute(&picture) != digest {
+            return Err(make_invalid_data_error(format!(
+                "the picture of cycle {} differs from its digest; did another version record it?",
+                picture.cycle
+            )));
+        }
         self.cache.retain(|_, (_, cached)| cached.cycle + BASE_LIFETIME_CYCLES > picture.cycle);
         self.cache.insert(picture.scope, (digest, picture.clone()));
         Ok(picture)

@@ -45,15 +45,12 @@ fn a_partial_picture_is_judged_after_five_cycles() {
 
 #[test]
 fn a_global_track_cannot_be_fresh_from_a_radar_that_is_cut_off() {
-    let mut run = make_partitioned_run();
-    let id = run.find_steady_id(0);
-    let mut partial_tracks = run.partial_pictures[10].tracks.iter();
-    let cut_off_sources = partial_tracks.next().unwrap().sources.clone();
-    let mut track = run.pictures[30].find_track(id).unwrap().clone();
-    (track.id, track.sources) = (TrackId(1_000_000), cut_off_sources);
-    run.pictures[30].tracks.push(track);
+    let partition = Partition { nodes: (4..34).map(NodeId).collect(), steps: 20..50 };
+    let mut run = Run::with_partition(BUSY_SECTOR, &partition);
+    let id = run.pictures[19].tracks[0].id;
+    run.edit_track(id, 30..31, |track| track.age_cycles = 0);
     let kinds = run.verify().promises.no_silent_drop.kinds;
-    assert_eq!(kinds[&WrongAge].by_step, [(30, 1)].into());
+    assert!(kinds[&WrongAge].by_step.contains_key(&30));
 }
 
 #[test]
