@@ -32,6 +32,9 @@ pub struct Sink {
     replica: Option<Replica>,
     stale_limit: Duration,
     merge: Option<Merge>,
+    /// The merge of a partition that this node has stopped serving. An election can return to the
+    /// same scope, which must then continue its pictures and must not issue its IDs again.
+    suspended_merge: Option<Merge>,
     /// The leader and its term, as last acted on.
     leadership: Option<(NodeId, u64)>,
     retained: VecDeque<Retained>,
@@ -45,6 +48,7 @@ impl Sink {
             replica,
             stale_limit,
             merge: None,
+            suspended_merge: None,
             leadership: None,
             retained: VecDeque::new(),
             members_cycle: Cycle(0),
@@ -208,11 +212,15 @@ impl Sink {
         let is_obsolete = |merge: &mut Merge| {
             Some(merge.scope()) != scope || (has_new_leader && scope == Some(Scope::Global))
         };
-        self.merge.take_if(is_obsolete);
+        if let Some(merge) = self.merge.take_if(is_obsolete) {
+            self.suspended_merge = Some(merge).filter(|merge| merge.scope() != Scope::Global);
+        }
         let now = context.now.monotonic;
         if let Some(scope) = scope.filter(|_| self.merge.is_none()) {
             let saved = self.replica.as_ref().and_then(Replica::newest_saved);
-            self.merge = Some(Merge::new(context, scope, saved.as_deref(), self.stale_limit));
+            let resumed = self.suspended_merge.take().filter(|merge| merge.scope() == scope);
+            let create_merge = || Merge::new(context, scope, saved.as_deref(), self.stale_limit);
+            self.merge = Some(resumed.unwrap_or_else(create_merge));
             for retained in
                 std::mem::take(&mut self.retained).iter().filter(|retained| retained.expiry > now)
             {

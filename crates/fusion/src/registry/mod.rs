@@ -162,6 +162,10 @@ impl Registry {
     }
 
     fn create_track(&mut self, cycle: Cycle, origin: Option<TrackOrigin>) -> TrackId {
+        // A partition root that restarts within a cycle can adopt IDs of its own range.
+        while self.resolve_label(self.next_track_id).is_some() {
+            self.next_track_id.0 += 1;
+        }
         let id = self.next_track_id;
         self.next_track_id = TrackId(id.0 + 1);
         self.tracks.insert(id, TrackState::new(cycle, origin));
