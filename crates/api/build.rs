@@ -37,7 +37,10 @@ fn build_console(web_directory: &Path) -> io::Result<()> {
     let installed_at = fs::metadata(web_directory.join("node_modules/.package-lock.json"))
         .and_then(|metadata| metadata.modified());
     if installed_at.ok() < Some(lock_file.metadata()?.modified()?) {
-        let arguments = ["ci", "--omit=dev", "--ignore-scripts", "--no-audit", "--no-fund"];
+        // The linters and the test tools are installed again only for a developer who has them.
+        let has_tools = web_directory.join("node_modules/typescript").exists();
+        let selection = if has_tools { "--include=dev" } else { "--omit=dev" };
+        let arguments = ["ci", selection, "--ignore-scripts", "--no-audit", "--no-fund"];
         run_program("npm", &arguments, web_directory)?;
     }
     let output_directory = env::var("OUT_DIR").map_err(io::Error::other)?;

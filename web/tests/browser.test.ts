@@ -86,13 +86,17 @@ async function readCycle(page: Page): Promise<number> {
 /** Counts the pixels of a screenshot of the chart that have the colour of a surface track. */
 async function countTrackPixels(page: Page): Promise<number> {
   const screenshot = await page.locator(".chart").screenshot();
-  return page.evaluate(async (bytes) => {
-    const image = await createImageBitmap(new Blob([new Uint8Array(bytes)]));
-    const context = new OffscreenCanvas(image.width, image.height).getContext("2d");
-    context?.drawImage(image, 0, 0);
-    const pixels = context?.getImageData(0, 0, image.width, image.height).data.buffer;
-    return new Uint32Array(pixels ?? new ArrayBuffer(0)).filter((pixel) => pixel === 0xffadd93f).length;
-  }, [...screenshot]);
+  return page.evaluate(
+    async (bytes) => {
+      const image = await createImageBitmap(new Blob([new Uint8Array(bytes)]));
+      const context = new OffscreenCanvas(image.width, image.height).getContext("2d");
+      context?.drawImage(image, 0, 0);
+      const pixels = context?.getImageData(0, 0, image.width, image.height).data.buffer;
+      return new Uint32Array(pixels ?? new ArrayBuffer(0)).filter((pixel) => pixel === 0xffadd93f)
+        .length;
+    },
+    [...screenshot],
+  );
 }
 
 let rootUrls: string[];
@@ -100,17 +104,17 @@ let leaderUrl: string;
 let page: Page;
 
 before(async () => {
-rootUrls = await waitUntil(() => {
-  const text = readFileSync(join(runDirectory, "run/nodes.json"), "utf8");
-  const { nodes } = JSON.parse(text) as { nodes: { role: string; api: string }[] };
-  return nodes.filter((node) => node.role === "root").map((node) => node.api);
-});
-leaderUrl = await waitUntil(async () => {
-  const fetchStatus = (url: string) => fetchJson<NodeStatus>([url], "/v1/status", "", TIMEOUT_MS);
-  const statuses = await Promise.all(rootUrls.map(fetchStatus));
-  return rootUrls.find((_, index) => statuses[index].replica?.state === "leader");
-});
-page = await openPage(leaderUrl);
+  rootUrls = await waitUntil(() => {
+    const text = readFileSync(join(runDirectory, "run/nodes.json"), "utf8");
+    const { nodes } = JSON.parse(text) as { nodes: { role: string; api: string }[] };
+    return nodes.filter((node) => node.role === "root").map((node) => node.api);
+  });
+  leaderUrl = await waitUntil(async () => {
+    const fetchStatus = (url: string) => fetchJson<NodeStatus>([url], "/v1/status", "", TIMEOUT_MS);
+    const statuses = await Promise.all(rootUrls.map(fetchStatus));
+    return rootUrls.find((_, index) => statuses[index].replica?.state === "leader");
+  });
+  page = await openPage(leaderUrl);
 });
 
 void test("the page fails over when the leader that serves it dies", async () => {
@@ -129,7 +133,11 @@ void test("a partition shows as PARTIAL on one side and as silent radars on the 
   await waitForHeadline(pinnedPage, "PARTIAL");
   await waitUntil(async () => (await readFigure(page, "radars")) === "8 / 12");
   await waitForHeadline(page, "GLOBAL");
-  await page.getByRole("region", { name: "Network" }).getByText(/^R\d+silent/).first().waitFor();
+  await page
+    .getByRole("region", { name: "Network" })
+    .getByText(/^R\d+silent/)
+    .first()
+    .waitFor();
   assert.ok(Number(await readFigure(page, "stale")) >= 10);
   await waitForHeadline(pinnedPage, "GLOBAL");
   await waitUntil(async () => (await readFigure(page, "radars")) === "12 / 12");

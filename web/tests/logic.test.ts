@@ -16,28 +16,46 @@ function buildFrame(tracks: Track[], ended: TrackEnd[] = []) {
 }
 
 void test("a frame returns its tracks unchanged", () => {
-  const tracks = [buildTrack("7", [[1, 1, 5], [2, 4_000_000_000, 6]]), buildTrack("p65535-70368744177663", [])];
+  const tracks = [
+    buildTrack("7", [
+      [1, 1, 5],
+      [2, 4_000_000_000, 6],
+    ]),
+    buildTrack("p65535-70368744177663", []),
+  ];
   for (const track of tracks) assert.deepEqual(findTrack(buildFrame(tracks), track.id), track);
   assert.equal(findTrack(buildFrame(tracks), "70368744177663"), undefined);
 });
 
 void test("a selection follows merges, replacements and sources, but not an end", () => {
   const [selected, survivor] = [buildTrack("9", [[1, 1, 5]]), buildTrack("3", [[2, 1, 8]])];
-  const merges: TrackEnd[] = [{ id: "5", reason: "merged", into: "3" }, { id: "9", reason: "merged", into: "5" }];
+  const merges: TrackEnd[] = [
+    { id: "5", reason: "merged", into: "3" },
+    { id: "9", reason: "merged", into: "5" },
+  ];
   assert.equal(findSuccessor(buildFrame([survivor], merges), selected)?.id, "3");
   const replacing = buildFrame([{ ...survivor, replaces: "p4-1" }]);
   assert.equal(findSuccessor(replacing, { ...selected, id: "p4-1" })?.id, "3");
-  const sharing = [survivor, buildTrack("4", [[2, 1, 5], [1, 1, 5]])];
+  const sharing = [
+    survivor,
+    buildTrack("4", [
+      [2, 1, 5],
+      [1, 1, 5],
+    ]),
+  ];
   assert.equal(findSuccessor(buildFrame(sharing), selected)?.id, "4");
-  assert.equal(findSuccessor(buildFrame(sharing, [{ id: "9", reason: "lost" }]), selected), undefined);
+  assert.equal(
+    findSuccessor(buildFrame(sharing, [{ id: "9", reason: "lost" }]), selected),
+    undefined,
+  );
 });
 
 void test("range and bearing agree with GeographicLib", () => {
   const cases = [
-[63, 4, 63.01, 4.02, 1506.36, 42.265],
-[63, 4, 65, 10, 368403.66, 50.116],
-[-40, 179.5, -41, -178, 239236.32, 118.462],
-[1, 0, 0, -1, 156899.57, 225.197],
+    [63, 4, 63.01, 4.02, 1506.36, 42.265],
+    [63, 4, 65, 10, 368403.66, 50.116],
+    [-40, 179.5, -41, -178, 239236.32, 118.462],
+    [1, 0, 0, -1, 156899.57, 225.197],
   ];
   for (const [lat1, lon1, lat2, lon2, expectedRangeM, expectedBearingDeg] of cases) {
     const { rangeM, bearingDeg } = measureLine({ lat: lat1, lon: lon1 }, { lat: lat2, lon: lon2 });

@@ -89,9 +89,9 @@ export class Sprites {
     previous?: Sprites,
   ) {
     if (previous) {
- const { sizePixels, vectorS, sizedFor } = previous;
- Object.assign(this, { sizePixels, vectorS, sizedFor });
-}
+      const { sizePixels, vectorS, sizedFor } = previous;
+      Object.assign(this, { sizePixels, vectorS, sizedFor });
+    }
     const members = SYMBOLS.map((): number[] => []);
     for (let index = 0, row = 0; index < frame.trackCount; index++, row += ROW_LENGTH) {
       const isAir = frame.rows[row + COLUMN.isAir] > 0;

@@ -1,0 +1,304 @@
+openapi: 3.1.0
+info:
+  title: Trackmesh client API
+  version: "1"
+  description: Every node serves this API. api.md explains the guarantees and the binary format.
+servers:
+  - url: http://127.0.0.1:7480
+security: [{}, { token: [] }]
+
+paths:
+  /v1/picture:
+    get:
+      operationId: getPicture
+      summary: The newest picture
+      description: >-
+        With `after`, waits up to 30 s for a newer picture. Without it, a global answer is never
+        older than one that any client already had.
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/bbox"
+        - $ref: "#/components/parameters/scope"
+        - $ref: "#/components/parameters/format"
+      responses:
+        "200": { $ref: "#/components/responses/Picture" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/stream:
+    get:
+      operationId: streamPictures
+      summary: Every picture as it comes. A slow client skips cycles
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/bbox"
+        - $ref: "#/components/parameters/scope"
+        - name: format
+          in: query
+          schema: { type: string, enum: [binary, json, geojson], default: binary }
+        - name: base
+          in: query
+          description: Equals `after`. The client holds that global picture, so a delta may follow.
+          schema: { $ref: "#/components/schemas/Cycle" }
+      responses:
+        "200":
+          description: Binary frames, or one picture on each line with blank lines as heartbeats
+          content: { application/octet-stream: {}, application/x-ndjson: {} }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/heartbeats:
+    get:
+      operationId: streamHeartbeats
+      summary: A binary heartbeat frame for each new picture, and at least every 600 ms
+      responses:
+        "200": { description: Binary frames, content: { application/octet-stream: {} } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/pictures:
+    get:
+      operationId: getSavedRange
+      summary: The oldest and the newest saved cycle. Roots only
+      responses:
+        "200":
+          description: Both are null before the first cycle is saved
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [first, last]
+                properties:
+                  first: { type: [integer, "null"] }
+                  last: { type: [integer, "null"] }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/pictures/{cycle}:
+    get:
+      operationId: getSavedPicture
+      summary: One saved cycle. Roots only
+      parameters:
+        - { name: cycle, in: path, required: true, schema: { $ref: "#/components/schemas/Cycle" } }
+        - $ref: "#/components/parameters/bbox"
+        - $ref: "#/components/parameters/format"
+      responses:
+        "200": { $ref: "#/components/responses/Picture" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/tracks/{id}:
+    get:
+      operationId: getTrackHistory
+      summary: The history of one track, followed through merges. Roots only
+      parameters:
+        - { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/TrackId" } }
+        - name: from
+          in: query
+          description: By default one hour before `to`. At most 86,400 saved cycles before it.
+          schema: { $ref: "#/components/schemas/Cycle" }
+        - name: to
+          in: query
+          description: By default the newest saved cycle.
+          schema: { $ref: "#/components/schemas/Cycle" }
+        - $ref: "#/components/parameters/format"
+      responses:
+        "200":
+          description: Empty if the track did not exist in the range
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/TrackHistory" } }
+            application/geo+json: {}
+            application/octet-stream: {}
+        default: { $ref: "#/components/responses/Error" }
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: The role, neighbours, heads and loads, as this node knows them
+      responses:
+        "200":
+          description: The status
+          content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/console:
+    get:
+      operationId: getConsoleSettings
+      summary: The replicas to fail over to, and the narration of an exercise
+      responses:
+        "200":
+          description: The settings
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [replica_urls, narration, has_coastline]
+                properties:
+                  replica_urls: { type: array, items: { type: string } }
+                  narration: { type: [string, "null"] }
+                  has_coastline: { type: boolean }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/coastline:
+    get:
+      operationId: getCoastline
+      summary: The configured coastline file
+      responses:
+        "200": { description: GeoJSON, content: { application/geo+json: {} } }
+        default: { $ref: "#/components/responses/Error" }
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Prometheus metrics
+      responses:
+        "200": { description: OpenMetrics text, content: { application/openmetrics-text: {} } }
+        default: { $ref: "#/components/responses/Error" }
+
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer }
+  parameters:
+    after:
+      name: after
+      in: query
+      description: The last cycle that the client has.
+      schema: { $ref: "#/components/schemas/Cycle" }
+    bbox:
+      name: bbox
+      in: query
+      description: West, south, east and north in degrees. West > east crosses the antimeridian.
+      explode: false
+      schema: { type: array, items: { type: number }, minItems: 4, maxItems: 4 }
+    scope:
+      name: scope
+      in: query
+      description: With `global`, partial pictures are left out and `after` names a global one.
+      schema: { type: string, enum: [any, global], default: any }
+    format:
+      name: format
+      in: query
+      schema: { type: string, enum: [json, geojson, binary], default: json }
+  responses:
+    Picture:
+      description: A picture
+      content:
+        application/json: { schema: { $ref: "#/components/schemas/Picture" } }
+        application/geo+json: {}
+        application/octet-stream: {}
+    Error:
+      description: 400 bad parameter, 401 token, 403 origin, 404 absent, 503 try again or elsewhere
+      content:
+        application/json:
+          schema: { type: object, required: [error], properties: { error: { type: string } } }
+  schemas:
+    Cycle: { type: integer, minimum: 0, description: Cycle N begins at Unix second N. }
+    TrackId:
+      type: string
+      pattern: "^(p[0-9]+-)?[0-9]+$"
+      description: A number, or p<node>-<sequence> if a partition issued it.
+    Picture:
+      type: object
+      required: [cycle, scope, reset, tracks, ended, radars]
+      properties:
+        cycle: { $ref: "#/components/schemas/Cycle" }
+        scope: { type: string, enum: [global, partial] }
+        partition: { $ref: "#/components/schemas/Partition" }
+        reset: { type: boolean, description: This picture replaces what the client had. }
+        tracks: { type: array, items: { $ref: "#/components/schemas/Track" } }
+        ended: { type: array, items: { $ref: "#/components/schemas/TrackEnd" } }
+        radars: { type: array, items: { $ref: "#/components/schemas/Radar" } }
+    Partition:
+      type: object
+      description: The node that merges a partial picture, and the cycle in which it began.
+      required: [root, since]
+      properties:
+        root: { type: integer }
+        since: { $ref: "#/components/schemas/Cycle" }
+    Track:
+      type: object
+      required:
+        [id, domain, lat, lon, alt_m, speed_mps, course_deg, accuracy_m, stale, age_cycles, sources]
+      properties:
+        id: { $ref: "#/components/schemas/TrackId" }
+        domain: { type: string, enum: [surface, air] }
+        lat: { type: number }
+        lon: { type: number }
+        alt_m: { type: [integer, "null"] }
+        speed_mps: { type: number }
+        course_deg: { type: number, minimum: 0, exclusiveMaximum: 360 }
+        accuracy_m: { type: integer, description: The expected RMS position error. }
+        stale: { type: boolean }
+        age_cycles: { type: integer, description: Cycles since the newest radar data. }
+        sources:
+          type: array
+          items:
+            type: array
+            description: Radar, boot and track number.
+            items: { type: integer }
+            minItems: 3
+            maxItems: 3
+        split_from: { $ref: "#/components/schemas/TrackId" }
+        replaces: { $ref: "#/components/schemas/TrackId" }
+    TrackEnd:
+      type: object
+      required: [id, reason]
+      properties:
+        id: { $ref: "#/components/schemas/TrackId" }
+        reason: { type: string, enum: [merged, lost, expired] }
+        into: { $ref: "#/components/schemas/TrackId" }
+    Radar:
+      type: object
+      required: [id, lat, lon, range_km, age_cycles, feed_ok]
+      properties:
+        id: { type: integer }
+        lat: { type: number }
+        lon: { type: number }
+        range_km: { type: number }
+        age_cycles: { type: integer, description: Cycles since the radar was last heard. }
+        feed_ok: { type: boolean }
+    WithCycle:
+      type: object
+      required: [cycle]
+      properties:
+        cycle: { $ref: "#/components/schemas/Cycle" }
+    TrackHistory:
+      type: object
+      required: [id, points, ended]
+      properties:
+        id: { $ref: "#/components/schemas/TrackId" }
+        points:
+          type: array
+          items:
+            allOf:
+              - $ref: "#/components/schemas/WithCycle"
+              - $ref: "#/components/schemas/Track"
+        ended:
+          type: array
+          items:
+            allOf:
+              - $ref: "#/components/schemas/WithCycle"
+              - $ref: "#/components/schemas/TrackEnd"
+    Status:
+      type: object
+      required: [id, role, version, cycle, scope, neighbours, heads, radars, replica, counters]
+      properties:
+        id: { type: integer }
+        role: { type: string, enum: [radar, root] }
+        version: { type: string }
+        cycle: { $ref: "#/components/schemas/Cycle" }
+        position: { type: [object, "null"], required: [lat_deg, lon_deg] }
+        scope:
+          oneOf:
+            - enum: [global, null]
+            - type: object
+              required: [partial]
+              properties:
+                partial: { $ref: "#/components/schemas/Partition" }
+        clock_offset_ms: { type: number, description: The wall clock minus network time. }
+        local_track_count: { type: integer }
+        head_load: { type: [integer, "null"] }
+        neighbours: { type: array, items: { type: object, required: [id, quality] } }
+        heads:
+          type: array
+          description: Every head on the node that runs the root merge; elsewhere those nearby.
+          items: { type: object, required: [id, load, region] }
+        radars:
+          type: array
+          description: Every radar on the node that runs the root merge; elsewhere empty.
+          items:
+            type: object
+            required:
+              [id, position, age_cycles, track_count, health, bias, residual_m, unconfirmed_share, duplicate_id]
+        replica:
+          type: [object, "null"]
+          required: [state, leader, members, newest_saved_cycle, history_complete, waiting_for]
+          properties:
+            state: { type: string, enum: [recovering, follower, candidate, leader] }
+        counters: { type: object, additionalProperties: { type: integer } }
