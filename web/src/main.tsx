@@ -46,9 +46,9 @@ render(
     <main>
       <div class="chart" />
       <Panels />
-      <Narration />
       <TokenForm />
     </main>
+    <Narration />
     <Timeline />
     <StatusLine />
   </>,

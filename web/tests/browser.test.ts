@@ -114,7 +114,7 @@ before(async () => {
     const statuses = await Promise.all(rootUrls.map(fetchStatus));
     return rootUrls.find((_, index) => statuses[index].replica?.state === "leader");
   });
-  page = await openPage(leaderUrl);
+  page = await openPage(`${leaderUrl}/?webgl`);
 });
 
 void test("the page fails over when the leader that serves it dies", async () => {
@@ -142,7 +142,9 @@ void test("a partition shows as PARTIAL on one side and as silent radars on the 
   await waitForHeadline(pinnedPage, "GLOBAL");
   await waitUntil(async () => (await readFigure(page, "radars")) === "12 / 12");
   assert.equal(await pinnedPage.locator("[data-renderer]").getAttribute("data-renderer"), "canvas");
-  assert.ok((await countTrackPixels(pinnedPage)) > 500);
+  // The narration switched on the network layer, which dims the tracks.
+  await pinnedPage.keyboard.press("n");
+  await waitUntil(async () => (await countTrackPixels(pinnedPage)) > 500);
   await pinnedPage.close();
 });
 

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import type { Source, Track, TrackEnd } from "../src/api";
+import { traceOutline } from "../src/chart/outline";
 import { View } from "../src/chart/view";
 import { findSuccessor, findTrack, packFrame } from "../src/feed/frame";
 import { formatAngle, formatBearing, measureLine } from "../src/units";
@@ -70,6 +71,21 @@ void test("the projection is continuous across the antimeridian", () => {
   assert.ok(Math.abs(east[0] - west[0] - 34.9) < 0.1);
   const { lat, lon } = view.unproject(east);
   assert.ok(Math.hypot(lat + 40, lon + 179.9) < 1e-9);
+});
+
+void test("the outline of adjacent rectangles omits their shared edge", () => {
+  const segments = traceOutline([
+    [
+      [0, 0],
+      [10, 10],
+    ],
+    [
+      [10, 0],
+      [20, 4],
+    ],
+  ]);
+  const length = segments.reduce((sum, [a, b]) => sum + Math.hypot(a[0] - b[0], a[1] - b[1]), 0);
+  assert.equal(length, 60);
 });
 
 void test("rounding carries into degrees", () => {

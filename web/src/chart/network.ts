@@ -13,35 +13,44 @@ import {
   type LabelSpace,
   strokeShape,
 } from "./paint";
+import { type Rectangle, traceOutline } from "./outline";
 import type { Point, View } from "./view";
 
 const LOAD_BAR_PIXELS = 36;
 /** The load ratio at the end of a bar. */
 export const FULL_LOAD_RATIO = 2;
 const MAX_NAMED_RADARS = 80;
+const MAX_DESCRIBED_PROBLEMS = 8;
 
-/** The golden angle gives distant hues to nearby IDs. */
+/** The golden ratio gives distant hues to nearby IDs. Red and amber are left to problems. */
 export function getHeadColor(head: HeadStatus, opacity = 1): string {
-  return `oklch(0.75 0.13 ${(head.id * 137.5) % 360} / ${opacity})`;
+  return `oklch(0.75 0.13 ${120 + 230 * ((head.id * 0.618) % 1)} / ${opacity})`;
 }
 
 export function drawRegionsAndLinks(context: Context, view: View, radars: Radar[]) {
   const status = state.network.value;
   if (!status) return;
   for (const head of status.heads) {
-    context.beginPath();
-    for (const box of head.region) {
-      const [left, top] = view.project({ lat: box.north_deg, lon: box.west_deg });
-      const [right, bottom] = view.project({ lat: box.south_deg, lon: box.east_deg });
-      context.rect(left, top, right - left, bottom - top);
+    const rectangles = head.region.map((box): Rectangle => {
+      const northWest = view.project({ lat: box.north_deg, lon: box.west_deg });
+      const southEast = view.project({ lat: box.south_deg, lon: box.east_deg });
+      return [northWest.map(Math.round), southEast.map(Math.round)];
+    });
+    // A tint would make watched sea look unwatched, so only the selected region gets one.
+    if (head.id === state.selectedRadarId.value) {
+      context.beginPath();
+      for (const [[x, y], [right, bottom]] of rectangles) context.rect(x, y, right - x, bottom - y);
+      context.fillStyle = getHeadColor(head, 0.25);
+      context.fill();
     }
-    context.fillStyle = getHeadColor(head, head.id === state.selectedRadarId.value ? 0.35 : 0.1);
-    context.fill();
+    strokeShape(context, { color: getHeadColor(head, 0.8), width: 2 }, (path) => {
+      for (const segment of traceOutline(rectangles)) addLine(path, segment);
+    });
   }
   const points = new Map(radars.map((radar) => [radar.id, view.project(radar)]));
   const silentIds = new Set(radars.filter((radar) => !isHeard(radar)).map((radar) => radar.id));
   for (const { id, point } of listReplicas(view)) points.set(id, point);
-  strokeShape(context, { color: `${COLOR.network}a0`, width: 1.2 }, (path) => {
+  strokeShape(context, { color: `${COLOR.network}80` }, (path) => {
     for (const { id, health } of status.radars) {
       const [from, to] = [points.get(id), points.get(health.next_hop ?? -1)];
       if (from && to && !silentIds.has(id)) addLine(path, [from, to]);
@@ -56,6 +65,7 @@ export function drawNodes(context: Context, view: View, radars: Radar[], space: 
   const meanLoad = computeMeanLoad([...heads.values()]);
   const labels: { text: string; point: Point; color: string; rank: number }[] = [];
   const visible = radars.filter((radar) => view.contains(view.project(radar), 20));
+  const problemCount = visible.filter((radar) => findProblem(radar, statuses.get(radar.id))).length;
   const isSparse = visible.length <= MAX_NAMED_RADARS;
   for (const radar of visible) {
     const [point, head] = [view.project(radar), heads.get(radar.id)];
@@ -64,7 +74,8 @@ export function drawNodes(context: Context, view: View, radars: Radar[], space: 
     const color = problemColor ?? (head ? getHeadColor(head) : COLOR.network);
     drawRadar(context, point, color, head ? 8 : isSparse || problem ? 4.5 : 3, Boolean(head));
     if (head) drawLoadBar(context, point, head.load / meanLoad, color);
-    const text = `R${radar.id}${problem ? ` ${problem.text}` : head ? " head" : ""}`;
+    const detail = problem ? problemCount <= MAX_DESCRIBED_PROBLEMS && problem.text : "head";
+    const text = `R${radar.id} ${detail || ""}`.trim();
     if (problem || (head && isSparse)) labels.push({ text, point, color, rank: problem ? 1 : 2 });
   }
   for (const { id, point, label, isWell } of listReplicas(view)) {

@@ -6,9 +6,9 @@ export type Context = CanvasRenderingContext2D;
 
 /** style.css repeats those that the panels use. */
 export const COLOR = {
-  watchedSea: "#06131f",
-  unwatchedSea: "#20252c",
-  hatch: "#303740",
+  watchedSea: "#04162a",
+  unwatchedSea: "#25282d",
+  hatch: "#3d424a",
   land: "#33332a",
   coast: "#75735a",
   graticule: "#9fb8d022",
@@ -21,6 +21,12 @@ export const COLOR = {
   network: "#c9a2ff",
   ruler: "#fff27a",
 };
+
+/** Returns the bytes of a colour such as #3fd9ad. */
+export function parseColor(color: string, opacity = 1): [number, number, number, number] {
+  const rgb = parseInt(color.slice(1), 16);
+  return [rgb >> 16, (rgb >> 8) & 255, rgb & 255, Math.round(255 * opacity)];
+}
 
 /** Resizes the canvas to `view`, clears it, and sets one unit to one CSS pixel. */
 export function resetCanvas(canvas: HTMLCanvasElement, view: View): Context {

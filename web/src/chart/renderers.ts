@@ -1,15 +1,13 @@
-/** Draws the tracks: with deck.gl, or on a plain canvas if the browser has no WebGL 2. */
+/** Draws the tracks: with deck.gl, or on a plain canvas if the browser has no GPU. */
 
 import { Deck, OrthographicView } from "@deck.gl/core";
 import { IconLayer, LineLayer } from "@deck.gl/layers";
 
-import { RADIANS_PER_DEGREE } from "../units";
-import { addLine, resetCanvas, strokeShape } from "./paint";
+import { createCanvasRenderer } from "./canvas-renderer";
+import { parseColor } from "./paint";
 import type { SpriteBatch, Sprites } from "./sprites";
-import { CELL_PIXELS, drawAtlas, SYMBOLS } from "./symbols";
+import { CELL_PIXELS, drawAtlas, SYMBOLS, VECTOR_OPACITY } from "./symbols";
 import type { View } from "./view";
-
-const VECTOR_OPACITY = 0.5;
 
 export type TrackRenderer = (view: View, sprites: Sprites, showsVectors: boolean) => void;
 
@@ -25,11 +23,21 @@ export function createTrackRenderer(container: HTMLElement, onChange: () => void
     render = createCanvasRenderer(createCanvas("canvas"));
     onChange();
   };
-  const hasWebGl = document.createElement("canvas").getContext("webgl2") !== null;
+  // Without a GPU, WebGL is many times slower than the plain canvas (journal/console.md).
+  // `?webgl` uses it all the same, so that a test can reach that code on any machine.
+  const hasWebGl = new URLSearchParams(location.search).has("webgl") || detectGpu();
   let render = hasWebGl
     ? createDeckRenderer(createCanvas("webgl"), fallBack)
     : createCanvasRenderer(createCanvas("canvas"));
   return (...parameters) => render(...parameters);
+}
+
+function detectGpu(): boolean {
+  const options: WebGLContextAttributes = { failIfMajorPerformanceCaveat: true };
+  const context = document.createElement("canvas").getContext("webgl2", options);
+  const extension = context?.getExtension("WEBGL_debug_renderer_info");
+  const name: unknown = extension && context?.getParameter(extension.UNMASKED_RENDERER_WEBGL);
+  return context !== null && !/swiftshader|llvmpipe|software/i.test(String(name));
 }
 
 function createDeckRenderer(canvas: HTMLCanvasElement, onFailure: () => void): TrackRenderer {
@@ -56,11 +64,10 @@ function createDeckRenderer(canvas: HTMLCanvasElement, onFailure: () => void): T
   const buildVectors = (batch: SpriteBatch, index: number) => {
     const getSourcePosition = slice(batch.positions, batch, 2);
     const getTargetPosition = slice(batch.vectorEnds, batch, 2);
-    const rgb = parseInt(SYMBOLS[index].color.slice(1), 16);
     return new LineLayer({
       id: `vectors-${index}`,
       data: { length: batch.length, attributes: { getSourcePosition, getTargetPosition } },
-      getColor: [rgb >> 16, (rgb >> 8) & 255, rgb & 255, 255 * VECTOR_OPACITY],
+      getColor: parseColor(SYMBOLS[index].color, VECTOR_OPACITY),
     });
   };
   const buildIcons = (batch: SpriteBatch, index: number, sizeScale: number) => {
@@ -85,58 +92,6 @@ function createDeckRenderer(canvas: HTMLCanvasElement, onFailure: () => void): T
         showsVectors && batches.map(buildVectors),
         batches.map((batch, index) => buildIcons(batch, index, sizePixels)),
       ],
-    });
-  };
-}
-
-function createCanvasRenderer(canvas: HTMLCanvasElement): TrackRenderer {
-  /** Below this size a shape is unreadable, and a square is many times faster. */
-  const MIN_SHAPE_PIXELS = 7;
-  const atlas = drawAtlas();
-  return (view, { batches, sizePixels: size }, showsVectors) => {
-    const context = resetCanvas(canvas, view);
-    batches.forEach((batch, symbolIndex) => {
-      const { color } = SYMBOLS[symbolIndex];
-      context.setTransform(devicePixelRatio, 0, 0, devicePixelRatio, 0, 0);
-      context.fillStyle = color;
-      if (size < MIN_SHAPE_PIXELS) {
-        for (let index = 0; index < batch.length; index++) {
-          context.fillRect(
-            batch.positions[2 * index] - 1,
-            batch.positions[2 * index + 1] - 1,
-            2,
-            2,
-          );
-        }
-        return;
-      }
-      context.globalAlpha = VECTOR_OPACITY;
-      strokeShape(context, { color }, (path) => {
-        for (let index = 0; showsVectors && index < batch.length; index++) {
-          const [x, y] = batch.vectorEnds.subarray(2 * index);
-          addLine(path, [batch.getPosition(index), [x, y]]);
-        }
-      });
-      context.globalAlpha = 1;
-      for (let index = 0; index < batch.length; index++) {
-        const [x, y] = batch.getPosition(index).map((value) => value * devicePixelRatio);
-        const angle = -batch.anglesDeg[index] * RADIANS_PER_DEGREE;
-        const [cos, sin] = [Math.cos(angle), Math.sin(angle)].map(
-          (v) => v * size * devicePixelRatio,
-        );
-        context.setTransform(cos, sin, -sin, cos, x, y);
-        context.drawImage(
-          atlas,
-          symbolIndex * CELL_PIXELS,
-          0,
-          CELL_PIXELS,
-          CELL_PIXELS,
-          -0.5,
-          -0.5,
-          1,
-          1,
-        );
-      }
     });
   };
 }

@@ -125,8 +125,8 @@ export class Sprites {
     if (scale === view.transform.k && countChange < MAX_COUNT_CHANGE) return;
     this.sizedFor = { scale: view.transform.k, visibleCount: this.visibleCount };
     const spacingPixels = this.measureSpacing();
-    this.sizePixels = Math.max(4, Math.min(22, 2.5 + 0.42 * spacingPixels));
-    const maxLengthM = (1.7 * this.sizePixels) / view.getPixelsPerMetre();
+    this.sizePixels = Math.max(3, Math.min(24, 0.62 * spacingPixels));
+    const maxLengthM = (1.5 * this.sizePixels) / view.getPixelsPerMetre();
     const chooseTime = (speedMps: number) =>
       VECTOR_CHOICES_S.findLast((seconds) => seconds * speedMps <= maxLengthM) ?? 1;
     this.vectorS = {

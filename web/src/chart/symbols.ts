@@ -9,6 +9,7 @@ export const SHAPES = {
 };
 export const STALE_BAR = "M-13 1 H13";
 export const CELL_PIXELS = 64;
+export const VECTOR_OPACITY = 0.5;
 
 export interface TrackSymbol {
   domain: keyof typeof SHAPES;
@@ -39,6 +40,9 @@ export function drawAtlas(): HTMLCanvasElement {
   SYMBOLS.forEach(({ domain, isSingle, isStale, color }, index) => {
     const [scale, path] = [CELL_PIXELS / 32, new Path2D(SHAPES[domain])];
     context.setTransform(scale, 0, 0, scale, (index + 0.5) * CELL_PIXELS, CELL_PIXELS / 2);
+    // A dark edge keeps overlapping symbols apart.
+    Object.assign(context, { strokeStyle: COLOR.watchedSea, lineWidth: 6 });
+    context.stroke(path);
     context.fillStyle = isSingle ? COLOR.watchedSea : color;
     context.strokeStyle = color;
     context.lineWidth = 2.4;

@@ -141,7 +141,13 @@ function NetworkPanel({ radars }: { radars: Radar[] }) {
           const { label, isWell } = describeReplica(report);
           return (
             <li key={report.url} class={isWell ? "" : "is-alarm"}>
-              <span>Root {report.status?.id ?? new URL(report.url).host}</span>
+              <a
+                href={`${report.url}/?pinned`}
+                target="_blank"
+                title="Open the picture of this replica"
+              >
+                Root {report.status?.id ?? report.url}
+              </a>
               {label}
             </li>
           );
