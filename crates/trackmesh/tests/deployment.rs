@@ -1,0 +1,115 @@
+//! Nodes that run from configuration files on real UDP, without a scenario or an emulator.
+
+mod common;
+
+use std::{fs, net::UdpSocket, path::Path, time::Duration};
+
+use common::{Program, wait_until};
+use nix::sys::signal::Signal;
+use trackmesh_client::{Client, ClientConfig, NodeClient};
+use trackmesh_formats::native_feed::encode_track_list;
+use trackmesh_runtime::clock;
+use trackmesh_types::{Covariance, Domain, GeoPoint, LocalTrack, Scope, TrackList};
+
+const ROOT_ID: u16 = 1;
+const RADAR_IDS: [u16; 2] = [2, 3];
+const TARGET: GeoPoint = GeoPoint { lat_deg: 63.05, lon_deg: 4.1 };
+
+/// The process ID keeps these loopback addresses apart from those of other test runs.
+fn get_address(host_number: u16) -> String {
+    let [_, _, high, low] = std::process::id().to_be_bytes();
+    format!("127.{high}.{low}.{host_number}")
+}
+
+fn write_config(directory: &Path, id: u16) {
+    let (address, subnet) = (get_address(id), get_address(0));
+    let role = match id {
+        ROOT_ID => "replicas = [1]\nposition = [63, 4]".to_owned(),
+        _ => format!("feed = {{ format = 'native', listen = '{address}:7410' }}"),
+    };
+    let group = get_address(1).replacen("127", "239", 1);
+    let text = format!(
+        "id = {id}\nkey_file = 'network.key'\ndata_directory = 'data-{id}'\n{role}\n\
+         radio = {{ subnet = '{subnet}/24', multicast_group = '{group}', rate_mbit_s = 10 }}\n\
+         api = {{ listen = '{address}:7480' }}"
+    );
+    fs::write(directory.join(format!("{id}.toml")), text).unwrap();
+}
+
+fn send_track_lists() {
+    let time = clock::read_wall_clock();
+    for id in RADAR_IDS {
+        let track = LocalTrack {
+            number: 100 * id,
+            time,
+            domain: Domain::Surface,
+            position: TARGET,
+            velocity_mps: [0.0; 2],
+            altitude_m: None,
+            position_covariance: Covariance { xx: 400.0, xy: 0.0, yy: 400.0 },
+            velocity_sigma_mps: 1.0,
+            altitude_sigma_m: 0.0,
+        };
+        let sensor_position = GeoPoint { lat_deg: 63.0 + 0.01 * f64::from(id), lon_deg: 4.0 };
+        let list = TrackList { time, sensor_position, sensor_range_m: 12e3, tracks: vec![track] };
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        socket.send_to(&encode_track_list(&list, 1400)[0], (get_address(id), 7410)).unwrap();
+    }
+}
+
+/// Feeds both radars until the root has saved a new picture in which their tracks are one.
+fn wait_for_fused_track(client: &Client) {
+    let start_cycle = clock::read_wall_clock().to_cycle();
+    let position = wait_until("one fresh track has both sources", || {
+        clock::sleep_until((clock::read_wall_clock().to_cycle() + 1).start_time());
+        send_track_lists();
+        let updates = std::iter::from_fn(|| client.receive_update(Duration::ZERO));
+        let picture = updates.last()?.picture;
+        let [track] = &picture.tracks[..] else { return None };
+        let is_new = picture.scope == Scope::Global && picture.cycle > start_cycle;
+        (is_new && !track.is_stale() && track.sources.len() == 2).then_some(track.position)
+    });
+    assert!(GeoPoint::from(position).to_ecef().distance_m(TARGET.to_ecef()) < 20.0);
+}
+
+#[test]
+fn two_radars_give_one_track_through_a_change_of_key() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let run_command = |arguments| Program::start(path, arguments).wait_for_exit_code();
+    [1, 2, 3].into_iter().for_each(|id| write_config(path, id));
+    assert_eq!(run_command("validate 1.toml"), Some(2), "the key file is missing");
+    for arguments in [
+        "keygen network.key",
+        "keygen new.key",
+        "validate 1.toml 2.toml 3.toml",
+        "root init --config 1.toml",
+    ] {
+        assert_eq!(run_command(arguments), Some(0), "{arguments}");
+    }
+    let nodes = ["root --config 1.toml", "radar --config 2.toml", "radar --config 3.toml"]
+        .map(|arguments| Program::start(path, arguments));
+    let base_urls = vec![format!("http://{}:7480", get_address(ROOT_ID))];
+    let config = ClientConfig { base_urls, ..ClientConfig::default() };
+    let mut root = NodeClient::new(&config, Duration::from_secs(60)).unwrap();
+    let client = Client::connect(config).unwrap();
+    wait_for_fused_track(&client);
+
+    let mut list_key_ids = || -> Vec<u32> {
+        root.fetch_status().unwrap().radars.iter().map(|radar| radar.health.key_id).collect()
+    };
+    let old_key_id = wait_until("a radar reports its key", || list_key_ids().pop());
+    let [old, new] = ["network.key", "new.key"].map(|n| fs::read_to_string(path.join(n)).unwrap());
+    for text in ["not a key".into(), format!("{old}{new}"), format!("{new}{old}"), new] {
+        fs::write(path.join("network.key"), text).unwrap();
+        nodes.iter().for_each(|node| node.send_signal(Signal::SIGHUP));
+        wait_for_fused_track(&client);
+    }
+    wait_until("both radars report the new key", || {
+        matches!(list_key_ids()[..], [a, b] if a == b && a != old_key_id).then_some(())
+    });
+    for node in nodes {
+        node.send_signal(Signal::SIGTERM);
+        assert_eq!(node.wait_for_exit_code(), Some(0));
+    }
+}
