@@ -5,6 +5,10 @@ use trackmesh_types::{AxisMap, Covariance, Estimate, LocalPlane};
 /// Two estimates of one target exceed this chi-square with a probability of about 10⁻⁸. A narrower
 /// gate makes doubles, and within the gate the assignment decides.
 pub(crate) const ASSOCIATION_GATE: f64 = 45.0;
+/// The gate where a target's other tracks may be missing, and another target is near. It is exceeded
+/// with a probability of 3 × 10⁻³. Two parts of one target are easy to merge later, but a wrong source
+/// displaces the right one, and a whole row of targets can end up shifted.
+pub(crate) const CROWD_GATE: f64 = 16.0;
 /// Two estimates beyond this chi-square are of two targets. The margin over `ASSOCIATION_GATE`
 /// keeps a source that has left a track from joining it again.
 pub(crate) const SEPARATION_GATE: f64 = 60.0;

@@ -7,12 +7,15 @@ use super::{
     information::compute_dilution,
 };
 use crate::{
-    Candidate, CovarianceExt, Grid, compute_distance_squared, estimate::ASSOCIATION_GATE,
+    Candidate, CovarianceExt, Grid, compute_distance_squared,
+    estimate::{ASSOCIATION_GATE, CROWD_GATE},
     solve_assignment,
 };
 
 /// The most groups that one track competes for. It bounds the time of an assignment.
 const MAX_CANDIDATE_COUNT: usize = 12;
+/// The dilution between two equally precise tracks.
+const TYPICAL_DILUTION: f64 = 3.0;
 /// How many pairs of a track and a nearby group are collected before they are gated.
 const GATING_BATCH_SIZE: usize = 256;
 /// The search radius allows for groups with up to this multiple of the variance of the track.
@@ -37,12 +40,10 @@ pub fn assign_free_tracks(batch: &mut Batch) {
             if nearby.len() < GATING_BATCH_SIZE && row + 1 < free_tracks.len() as u32 {
                 continue;
             }
-            let first_candidate = candidates.len();
-            candidates.extend(nearby.drain(..).filter_map(|(row, column)| {
-                let gain = compute_gain(get_estimate(row), radar as u16, &groups[column as usize])?;
-                Some(Candidate { row, column, gain })
-            }));
-            keep_best_candidates(&mut candidates, first_candidate);
+            for pairs in nearby.chunk_by(|a, b| a.0 == b.0) {
+                gate_groups(get_estimate(pairs[0].0), radar as u16, groups, pairs, &mut candidates);
+            }
+            nearby.clear();
         }
         let columns = solve_assignment(free_tracks.len(), groups.len(), &candidates);
         groups.reserve(columns.iter().filter(|column| column.is_none()).count());
@@ -57,24 +58,36 @@ pub fn assign_free_tracks(batch: &mut Batch) {
     }
 }
 
-/// Returns the gain of adding a track of `radar` to `group`, or `None` if that is not allowed.
+/// Adds the candidates of one `track` of `radar`, from `pairs` of its row and a nearby group.
 #[inline]
-fn compute_gain(track: &Estimate, radar: u16, group: &Group) -> Option<f64> {
-    let distance = compute_distance_squared(track, &group.estimate);
-    (distance < ASSOCIATION_GATE && !group.members.is_empty() && group.find_member(radar).is_none())
-        .then(|| {
-            (ASSOCIATION_GATE + 4.0 - distance - compute_dilution(track, &group.estimate)).max(0.01)
-        })
-}
-
-/// Limits each row from `first_candidate` on to its `MAX_CANDIDATE_COUNT` best candidates.
-fn keep_best_candidates(candidates: &mut Vec<Candidate>, first_candidate: usize) {
-    let is_too_long = |window: &[Candidate]| window[0].row == window[MAX_CANDIDATE_COUNT].row;
-    if candidates[first_candidate..].windows(MAX_CANDIDATE_COUNT + 1).any(is_too_long) {
-        for row in candidates.split_off(first_candidate).chunk_by_mut(|a, b| a.row == b.row) {
-            row.sort_by(|a, b| b.gain.total_cmp(&a.gain));
-            candidates.extend(row.iter().take(MAX_CANDIDATE_COUNT));
+fn gate_groups(
+    track: &Estimate,
+    radar: u16,
+    groups: &[Group],
+    pairs: &[(u32, u32)],
+    candidates: &mut Vec<Candidate>,
+) {
+    let (first_candidate, mut gated_count) = (candidates.len(), 0);
+    for &(row, column) in pairs {
+        let group = &groups[column as usize];
+        let distance = compute_distance_squared(track, &group.estimate);
+        if distance < ASSOCIATION_GATE && !group.members.is_empty() {
+            gated_count += 1;
+            if group.find_member(radar).is_none() {
+                let cost = distance + compute_dilution(track, &group.estimate) - TYPICAL_DILUTION;
+                candidates.push(Candidate {
+                    row,
+                    column,
+                    gain: (ASSOCIATION_GATE - cost).max(0.01),
+                });
+            }
         }
+    }
+    if gated_count > 1 {
+        let own_candidates = &mut candidates[first_candidate..];
+        own_candidates.iter_mut().for_each(|pair| pair.gain -= ASSOCIATION_GATE - CROWD_GATE);
+        own_candidates.sort_by(|a, b| b.gain.total_cmp(&a.gain));
+        candidates.truncate(first_candidate + MAX_CANDIDATE_COUNT);
     }
 }
 

@@ -1,6 +1,6 @@
 //! The local tracks that one head has received for one cycle, and their groups.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::{SmallVec, smallvec};
 use trackmesh_types::{
     BiasEstimate, Claim, Estimate, FixedPoint, LocalPlane, NodeId, RadarReport, Reporter, TrackId,
@@ -26,7 +26,7 @@ pub struct Member {
 }
 
 /// The indexes of a member in `Batch::radars` and in `Radar::members`.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct MemberIndex {
     pub radar: u16,
     pub track: u16,
@@ -118,6 +118,8 @@ pub struct Batch {
     pub groups: Vec<Group>,
     /// The labelled members that fit no group, and go to the root alone.
     pub outliers: Vec<MemberIndex>,
+    /// The members that fit a neighbour without their radar better, but not enough to move there.
+    pub misfits: FxHashSet<MemberIndex>,
     /// The pairs of neighbouring groups, nearest first, among the first `searched_group_count`.
     pub neighbours: Vec<[u32; 2]>,
     pub searched_group_count: usize,
@@ -135,6 +137,7 @@ impl Batch {
             radars: Vec::new(),
             groups: Vec::new(),
             outliers: Vec::new(),
+            misfits: FxHashSet::default(),
             neighbours: Vec::new(),
             searched_group_count: 0,
             has_unsent_tracks: false,

@@ -6,7 +6,10 @@ use rustc_hash::FxHashMap;
 use trackmesh_types::{Claim, ClusterReport, ClusterTrack, Cycle, NodeId, TrackId, TrackKey};
 
 use super::batch::{Batch, Group, MemberIndex, MemberList};
-use crate::{compute_distance_squared, estimate::compute_residual};
+use crate::{
+    compute_distance_squared,
+    estimate::{CROWD_GATE, compute_residual},
+};
 
 /// In a crowd, a member that fits its group worse than this chi-square is referred, and so is one
 /// that fits a dominant neighbour better. The right group exceeds it with a probability of 10⁻³.
@@ -90,10 +93,14 @@ impl ReportWriter<'_> {
             let neighbour = &self.batch.groups[neighbour as usize].estimate;
             !is_own || compute_distance_squared(estimate, neighbour) < REFERRAL_GATE
         };
-        group.dominant_neighbour.is_some_and(fits_neighbour)
-            || (group.is_contested
-                && group.members.len() >= 2
-                && compute_residual(estimate, &group.estimate) > REFERRAL_GATE)
+        if group.dominant_neighbour.is_some_and(fits_neighbour) {
+            return true;
+        }
+        let gate = if is_own || group.label.is_none() { REFERRAL_GATE } else { CROWD_GATE };
+        (group.is_contested || !is_own)
+            && group.members.len() >= 2
+            && (compute_residual(estimate, &group.estimate) > gate
+                || self.batch.misfits.contains(&index))
     }
 
     fn refer_member(&mut self, index: MemberIndex) {

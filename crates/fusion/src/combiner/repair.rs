@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     compute_distance_squared,
-    estimate::{ASSOCIATION_GATE, SEPARATION_GATE, compute_residual},
+    estimate::{ASSOCIATION_GATE, CROWD_GATE, SEPARATION_GATE, compute_residual},
     neighbours::{find_neighbours, to_member_scale},
 };
 
@@ -21,6 +21,8 @@ const NEIGHBOUR_GATE: f64 = 30.0;
 /// much with a probability under 10⁻⁵, at the worst separation of the two targets.
 const FIRST_EXCHANGE_PENALTY: f64 = 18.0;
 const FURTHER_EXCHANGE_PENALTY: f64 = 3.0;
+/// A member that gains this much by a move is referred. The root knows whether the vacancy is real.
+const MIN_REFERRAL_GAIN: f64 = 2.0;
 /// What one more cycle adds to the evidence, given errors that are correlated over about 5 s:
 /// (1 − ρ) / (1 + ρ) with ρ = exp(−1/5).
 const EVIDENCE_WEIGHT: f64 = 0.1;
@@ -97,6 +99,13 @@ pub fn repair_neighbours(batch: &mut Batch, evidence: &mut Evidence, cycle: Cycl
         for slot in &slots[..exchange_count] {
             exchange_members(batch, pair, slot.members);
         }
+        let vacancy_slots =
+            slots[exchange_count..].iter().filter(|slot| slot.gain > MIN_REFERRAL_GAIN);
+        for slot in vacancy_slots {
+            if let [Some(index), None] | [None, Some(index)] = slot.members {
+                batch.misfits.insert(index);
+            }
+        }
         if exchange_count > 0 {
             pair.into_iter().for_each(|index| batch.update_estimate(index));
         }
@@ -137,7 +146,11 @@ fn merge_unlabelled_group(batch: &mut Batch, [from, into]: [usize; 2]) {
     let is_unlabelled =
         |&index: &MemberIndex| matches!(batch.get_member(index).key, TrackKey::Unlabelled(_));
     let group = &batch.groups[from];
-    if group.label.is_none() && group.sent_count == 0 && group.members.iter().all(is_unlabelled) {
+    if compute_distance_squared(&group.estimate, &batch.groups[into].estimate) < CROWD_GATE
+        && group.label.is_none()
+        && group.sent_count == 0
+        && group.members.iter().all(is_unlabelled)
+    {
         let members = std::mem::take(&mut batch.groups[from].members);
         batch.groups[into].members.extend(members);
         batch.update_estimate(into);

@@ -3,6 +3,8 @@
 //! They keep one invariant: a source is a live source of a track exactly if its radar holds a
 //! binding to that track, and no track has two live sources of one radar.
 
+use std::{cmp::Reverse, collections::BTreeMap};
+
 use trackmesh_types::{Cycle, EndReason, Source, TrackId, TrackOrigin};
 
 use super::{Registry, claims::PendingClaim};
@@ -22,6 +24,12 @@ impl Binding {
     pub fn get_label(&self) -> Option<TrackId> {
         (!self.is_withheld).then_some(self.id)
     }
+}
+
+/// Of equally frequent IDs, returns the oldest.
+pub fn find_most_frequent(ids: &[TrackId]) -> Option<TrackId> {
+    let count_votes = |id: TrackId| ids.iter().filter(|&&other| other == id).count();
+    ids.iter().copied().min_by_key(|&id| (Reverse(count_votes(id)), id))
 }
 
 impl Registry {
@@ -63,6 +71,7 @@ impl Registry {
     /// Unbinds a source that the list of `cycle` lacked. A track keeps listing its last source.
     pub(super) fn end_source(&mut self, source: Source, cycle: Cycle) {
         let Some(binding) = self.unbind_source(source) else { return };
+        self.breaks.insert((binding.id, source.radar), cycle);
         if let Some(track) =
             self.tracks.get_mut(&binding.id).filter(|track| track.sources.is_empty())
         {
@@ -71,10 +80,18 @@ impl Registry {
         }
     }
 
+    /// Returns whether the track `id` lacks the radar of `source` only because that radar lost the
+    /// target a moment ago. If `source` is older than that, it is another target.
+    pub(super) fn is_awaiting_restart(&self, id: TrackId, source: Source) -> bool {
+        self.breaks.get(&(id, source.radar)).is_some_and(|&end_cycle| {
+            self.find_binding(source).is_some_and(|binding| binding.first_cycle < end_cycle)
+        })
+    }
+
     /// Moves each source to its track at once, so that sources can swap tracks.
     ///
     /// No target may be left with two sources of one radar. A track that loses all its sources
-    /// merges with the track that took one of them.
+    /// merges with the track that took the most of them.
     pub(super) fn move_sources(&mut self, claims: &[PendingClaim]) {
         let mut moves: Vec<_> = (claims.iter())
             .map(|claim| {
@@ -87,12 +104,14 @@ impl Registry {
             let sources: Vec<_> = moves.iter().map(|&(_, source)| source).collect();
             self.bind_sources(moves[0].0, &sources);
         }
+        let mut takers = BTreeMap::<TrackId, Vec<TrackId>>::new();
         for claim in claims {
-            let is_empty =
-                |id: &TrackId| self.tracks.get(id).is_some_and(|track| track.sources.is_empty());
-            if let Some(emptied) = claim.from.filter(is_empty)
-                && let Some(id) = self.resolve_label(claim.to)
-            {
+            if let Some(emptied) = claim.from.filter(|id| self.tracks[id].sources.is_empty()) {
+                takers.entry(emptied).or_default().push(claim.to);
+            }
+        }
+        for (emptied, ids) in takers {
+            if let Some(id) = find_most_frequent(&ids).and_then(|id| self.resolve_label(id)) {
                 self.merge_tracks(emptied, id);
             }
         }

@@ -3,7 +3,7 @@
 //! A radar holds each target once. So two tracks of a common radar are two targets, and two nearby
 //! tracks of disjoint radars are most likely one.
 
-use trackmesh_types::{Cycle, Estimate, Source, TrackId};
+use trackmesh_types::{Cycle, Domain, Estimate, Source, TrackId};
 
 use super::{
     Registry,
@@ -17,8 +17,11 @@ use crate::{
     neighbours::{find_neighbours, to_member_scale},
 };
 
-/// The gate for a coasting track, whose covariance already allows for a manoeuvre.
-const REACQUISITION_GATE: f64 = 30.0;
+/// The gate for a coasting track, whose covariance already allows for a manoeuvre, and for one that
+/// may be clutter. One target exceeds it with a probability of 10⁻⁵, and rarely for long.
+const NARROW_GATE: f64 = 29.0;
+/// A surface track of one radar may be clutter until it has lasted this long.
+const MAX_CLUTTER_CYCLES: u64 = 10;
 /// A track counts as new for this many cycles.
 const NEW_TRACK_CYCLES: u64 = 4;
 /// The most new tracks that are compared with the coasting ones again between two pictures.
@@ -35,6 +38,12 @@ struct Probe<'a> {
 }
 
 impl<'a> Probe<'a> {
+    fn may_be_clutter(&self, cycle: Cycle) -> bool {
+        self.estimate.domain == Domain::Surface
+            && self.track.sources.len() == 1
+            && cycle.cycles_since(self.track.created) <= MAX_CLUTTER_CYCLES
+    }
+
     /// Returns `None` for a track that cannot merge.
     fn new(id: TrackId, track: &'a TrackState, cycle: Cycle) -> Option<Self> {
         let data = track.data.as_ref().filter(|_| !track.sources.is_empty())?;
@@ -110,10 +119,20 @@ impl Registry {
             if let [Some(first), Some(second)] = pair.ids.map(|id| self.resolve_label(id))
                 && first != second
                 && can_be_one_target(&self.tracks[&first], &self.tracks[&second])
+                && !self.is_parted_by_break(first, second)
+                && !self.is_parted_by_break(second, first)
             {
                 self.merge_tracks(first, second);
             }
         }
+    }
+
+    /// Returns whether a radar of the track `id` held the track `other` too until a moment ago.
+    fn is_parted_by_break(&self, id: TrackId, other: TrackId) -> bool {
+        self.tracks[&id]
+            .live_sources()
+            .iter()
+            .any(|&source| self.is_awaiting_restart(other, source))
     }
 }
 
@@ -150,7 +169,8 @@ fn gate_pair(first: &Probe, second: &Probe, cycle: Cycle) -> Option<Pair> {
         chi_square += compute_speed_chi_square(&older.estimate, &newer.estimate);
     }
     let is_recent = older.age_cycles <= MAX_RECENT_AGE_CYCLES;
-    let gate = if is_recent { ASSOCIATION_GATE } else { REACQUISITION_GATE };
+    let is_trusted = is_recent && !first.may_be_clutter(cycle) && !second.may_be_clutter(cycle);
+    let gate = if is_trusted { ASSOCIATION_GATE } else { NARROW_GATE };
     if chi_square > gate || !can_be_one_target(first.track, second.track) {
         return None;
     }

@@ -1,11 +1,10 @@
 //! Takes in cluster reports: refreshes known tracks at once, and queues everything else.
 
-use std::cmp::Reverse;
-
 use trackmesh_types::{Claim, ClusterReport, Cycle, LocalPlane, Source, TrackId, TrackKey};
 
 use super::{
     Registry,
+    bindings::find_most_frequent,
     claims::{PendingClaim, PendingTrack},
     referrals::Referral,
     track::{GeodeticState, TrackData},
@@ -114,9 +113,8 @@ impl Registry {
 
     fn add_unlabelled_track(&mut self, data: TrackData, members: &[Member]) {
         // A source whose label has not reached its radar yet still identifies its track.
-        let known_ids = || members.iter().filter_map(|member| member.bound_id);
-        let count_votes = |id: TrackId| known_ids().filter(|&other| other == id).count();
-        let Some(id) = known_ids().min_by_key(|&id| (Reverse(count_votes(id)), id)) else {
+        let known_ids: Vec<TrackId> = members.iter().filter_map(|member| member.bound_id).collect();
+        let Some(id) = find_most_frequent(&known_ids) else {
             if !members.is_empty() {
                 let sources = members.iter().map(|member| member.source).collect();
                 self.pending_tracks.push(PendingTrack { data, sources });
@@ -140,15 +138,19 @@ impl Registry {
         let Some(track) = self.tracks.get_mut(&id) else { return };
         let own_members = members.iter().filter(|member| member.bound_id == Some(id));
         let referral = Referral { id, data, sources: own_members.map(|m| m.source).collect() };
-        track.referred_count += referral.sources.len().max(1);
-        if data.cycle >= self.open_cycle && 2 * track.referred_count > track.sources.len() {
-            track.stop_waiting(&mut self.progress);
+        if data.cycle >= self.open_cycle {
+            track.add_referred_sources(referral.sources.len().max(1), &mut self.progress);
         }
         self.referrals.push(referral);
     }
 
     fn queue_claims(&mut self, id: TrackId, data: TrackData, members: &[Member]) {
         for member in members {
+            let other_id =
+                member.bound_id.filter(|&other| other != id && data.cycle >= self.open_cycle);
+            if let Some(track) = other_id.and_then(|other| self.tracks.get_mut(&other)) {
+                track.add_referred_sources(1, &mut self.progress);
+            }
             match member.bound_id {
                 Some(bound_id) if !member.may_move => {
                     if bound_id != id && self.tracks[&bound_id].is_consistent_with(&data) {

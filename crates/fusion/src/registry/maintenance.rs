@@ -4,6 +4,8 @@ use std::mem;
 
 use super::{Registry, doubles::Pair, surplus::SurplusSearch};
 
+/// A radar restarts a broken track within this time, and the root has bound it.
+const RESTART_CYCLES: u64 = 4;
 const PAIRS_PER_STEP: usize = 2000;
 
 /// The next step.
@@ -46,6 +48,7 @@ impl Registry {
             }
             Maintenance::RemoveObsoleteState => {
                 self.remove_silent_radars();
+                self.breaks.retain(|_, end_cycle| *end_cycle + RESTART_CYCLES >= self.open_cycle);
                 let oldest_cycle = self.open_cycle - self.stale_limit_cycles;
                 self.aliases.retain(|_, alias| alias.created >= oldest_cycle);
                 Maintenance::UpdateIndex

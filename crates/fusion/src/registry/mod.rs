@@ -15,7 +15,7 @@ mod referrals;
 mod surplus;
 mod track;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use rustc_hash::FxHashMap;
 use trackmesh_types::{
@@ -62,8 +62,8 @@ pub struct Registry {
     tracks: BTreeMap<TrackId, TrackState>,
     radars: BTreeMap<NodeId, RadarState>,
     aliases: FxHashMap<TrackId, Alias>,
-    /// Published tracks that have ended since the last picture.
-    ended: Vec<EndedTrack>,
+    /// Published tracks that have ended since the last picture, with their sources in it.
+    ended: Vec<(EndedTrack, Arc<[Source]>)>,
     pending_claims: Vec<PendingClaim>,
     pending_tracks: Vec<PendingTrack>,
     /// The unbound sources in `pending_claims` and `pending_tracks`.
@@ -71,6 +71,8 @@ pub struct Registry {
     referrals: Vec<Referral>,
     /// The cycle in which each source was last moved on its own estimate.
     protected_sources: FxHashMap<Source, Cycle>,
+    /// When each track last lost a source of each radar, while that radar may still restart it.
+    breaks: FxHashMap<(TrackId, NodeId), Cycle>,
     /// The tracks that have not been searched for a double yet.
     new_ids: Vec<TrackId>,
     index: TrackIndex,
@@ -102,6 +104,7 @@ impl Registry {
             pending_source_count: 0,
             referrals: Vec::new(),
             protected_sources: FxHashMap::default(),
+            breaks: FxHashMap::default(),
             new_ids: Vec::new(),
             index: TrackIndex::default(),
             maintenance: Maintenance::Done,
@@ -182,7 +185,8 @@ impl Registry {
             EndReason::Lost | EndReason::Expired => None,
         };
         if track.is_published {
-            self.ended.push(EndedTrack { id, reason });
+            let sources = track.published_sources.take().unwrap_or_else(|| track.sources.clone());
+            self.ended.push((EndedTrack { id, reason }, sources));
         }
         if track.is_published || target.is_some() {
             self.aliases.insert(id, Alias { target, created: self.open_cycle });

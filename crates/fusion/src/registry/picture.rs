@@ -4,13 +4,13 @@ use std::mem;
 
 use rustc_hash::FxHashSet;
 use trackmesh_types::{
-    Covariance, Cycle, EndReason, EndedTrack, Estimate, GeoPoint, LocalPlane, Picture, Track,
-    TrackId,
+    Covariance, Cycle, EndReason, EndedTrack, Estimate, GeoPoint, LocalPlane, Picture, Source,
+    Track, TrackId,
 };
 
 use super::{
     Alias, Progress, Registry,
-    bindings::Binding,
+    bindings::{Binding, find_most_frequent},
     maintenance::Maintenance,
     radars::RadarState,
     track::{GeodeticState, TrackData, TrackState},
@@ -59,7 +59,7 @@ impl Registry {
     fn end_tracks(&mut self, cycle: Cycle) {
         // The target of a merge stays for one picture, so that clients can follow the merge.
         let merge_targets: FxHashSet<TrackId> = (self.ended.iter())
-            .filter_map(|ended| match ended.reason {
+            .filter_map(|(ended, _)| match ended.reason {
                 EndReason::Merged { into } => self.resolve_label(into),
                 EndReason::Lost | EndReason::Expired => None,
             })
@@ -79,14 +79,25 @@ impl Registry {
     }
 
     fn take_ended_tracks(&mut self) -> Vec<EndedTrack> {
-        let mut ended = mem::take(&mut self.ended);
-        for track in &mut ended {
+        let mut ended = Vec::new();
+        for (mut track, sources) in mem::take(&mut self.ended) {
             if let EndReason::Merged { into } = &mut track.reason {
-                *into = self.resolve_label(*into).unwrap_or(*into);
+                *into = self.find_successor(self.resolve_label(*into).unwrap_or(*into), &sources);
             }
+            ended.push(track);
         }
         ended.sort_unstable_by_key(|track| track.id);
         ended
+    }
+
+    /// Returns `survivor`, unless other moves have left it none of the `sources` of a merged track.
+    /// Then the successor is the track that has the most of them.
+    fn find_successor(&self, survivor: TrackId, sources: &[Source]) -> TrackId {
+        let holders: Vec<TrackId> = (sources.iter())
+            .filter_map(|&source| Some(self.find_binding(source)?.id))
+            .filter(|id| self.tracks[id].is_published)
+            .collect();
+        find_most_frequent(&holders).filter(|_| !holders.contains(&survivor)).unwrap_or(survivor)
     }
 
     pub(super) fn restore_picture(&mut self, picture: &Picture) {
@@ -169,7 +180,7 @@ fn publish_track(
     track: &mut TrackState,
     cycle: Cycle,
 ) -> Option<Track> {
-    track.referred_count = 0;
+    (track.referred_count, track.published_sources) = (0, None);
     let data = track.data.as_ref().filter(|_| !track.sources.is_empty())?;
     let estimate = data.predict_to(cycle);
     let converted = track.geodetic.filter(|_| data.cycle == cycle);

@@ -1,25 +1,32 @@
 //! Decides on the labelled sources that heads have passed up alone, because they fit poorly.
 //!
 //! At the edge of its region a head sees only a part of each track, so it cannot tell a wrong
-//! source from a right one whose partners are at another head. The root has all parts.
+//! source from a right one whose partners are at another head. The root has all parts. Costs and
+//! penalties are in units of chi-square.
 
 use std::mem;
 
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use trackmesh_types::{Cycle, Source, TrackId, TrackOrigin};
 
 use super::{Registry, claims::PendingClaim, track::TrackData};
 use crate::{CovarianceExt, compute_distance_squared, estimate::ASSOCIATION_GATE};
 
-/// What a move must gain in chi-square. Noise gains this much with a probability under 10⁻⁴.
-const MIN_MOVE_GAIN: f64 = 14.0;
+/// The cost of moving to a track in the radar's range that lacks it. Such a vacancy is itself a
+/// sign of a wrong association.
+const VACANCY_PENALTY: f64 = 3.0;
+/// The cost of any other move. Noise gains this much with a probability of 2 × 10⁻⁵.
+const MOVE_PENALTY: f64 = 17.0;
+/// The mean misfit of a right source. A source that fits worse is that much cheaper to displace.
+const EXPECTED_MISFIT: f64 = 5.0;
 /// A source displaces the one that its radar has in another track only if it fits this well.
 const DISPLACEMENT_GATE: f64 = 24.0;
-/// What a swap must gain beyond a move to a track that lacks the radar.
-const DISPLACEMENT_PENALTY: f64 = 3.0;
-/// A source that was moved on its own estimate cannot be displaced for this long. Otherwise two
-/// targets of one radar could take turns in one track, and neither would split off.
+/// A source that was moved on its own estimate is not displaced for this long, unless it fits
+/// poorly. Otherwise two targets of one radar could take turns in one track, and never split.
 const PROTECTION_CYCLES: u64 = 4;
+/// A track with more than this multiple of the variance of a source would fit any source.
+const MAX_VARIANCE_RATIO: f64 = 8.0;
 
 /// The estimate of some sources of one track.
 #[derive(Debug)]
@@ -30,6 +37,9 @@ pub struct Referral {
     pub sources: SmallVec<[Source; 1]>,
 }
 
+/// The misfit of each referred source in its present track.
+type Misfits = FxHashMap<Source, f64>;
+
 impl Registry {
     /// Fuses, moves or splits off each referral. Those that fit their track best go first.
     pub(super) fn resolve_referrals(&mut self, cycle: Cycle) {
@@ -38,9 +48,15 @@ impl Registry {
             .map(|referral| (self.compute_misfit(referral.id, &referral.data), referral))
             .collect();
         referrals.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let mut misfits: Misfits = (referrals.iter())
+            .flat_map(|(misfit, referral)| referral.sources.iter().map(|&source| (source, *misfit)))
+            .collect();
         for (_, referral) in referrals {
-            if let Some(id) = self.resolve_label(referral.id) {
-                self.resolve_referral(Referral { id, ..referral }, cycle);
+            // An earlier referral may have displaced the sources.
+            let binding = referral.sources.first().and_then(|&source| self.find_binding(source));
+            if let Some(id) = binding.map(|binding| binding.id).or(self.resolve_label(referral.id))
+            {
+                self.resolve_referral(&Referral { id, ..referral }, &mut misfits, cycle);
             }
         }
     }
@@ -53,58 +69,87 @@ impl Registry {
         })
     }
 
-    fn resolve_referral(&mut self, referral: Referral, cycle: Cycle) {
-        let Referral { id, data, sources } = &referral;
+    fn resolve_referral(&mut self, referral: &Referral, misfits: &mut Misfits, cycle: Cycle) {
+        let Referral { id, data, sources } = referral;
         let track = &self.tracks[id];
-        let misfit = self.compute_misfit(*id, data);
+        let is_movable = !sources.is_empty()
+            && sources.iter().all(|source| track.live_sources().contains(source));
+        let is_whole = sources.len() == track.live_sources().len();
         let unobserved_cycles = track.data.map_or(0, |known| data.cycle.cycles_since(known.cycle));
         // Only other sources can show that a source is wrong. A prediction cannot.
-        let is_sole_data = unobserved_cycles > 0
-            && (track.referred_count >= track.live_sources().len() || unobserved_cycles > 1);
-        let is_movable = !is_sole_data
-            && !sources.is_empty()
-            && sources.len() < track.live_sources().len()
-            && sources.iter().all(|source| track.live_sources().contains(source));
-        if is_movable && misfit > MIN_MOVE_GAIN {
-            if let Some(to) = self.find_better_track(&referral, misfit) {
-                return self.move_referral(&referral, to, cycle);
+        let is_sole_data = unobserved_cycles > 1
+            || (unobserved_cycles == 1 && track.referred_count >= track.live_sources().len());
+        let misfit = self.compute_misfit(*id, data);
+        if is_movable && (is_whole || !is_sole_data) {
+            // A track of referred sources alone may be surplus, because a wrong source took their place.
+            let staying_cost = if is_whole { MOVE_PENALTY } else { misfit };
+            let mut target = self.find_better_track(referral, misfits, staying_cost, is_whole);
+            if !is_whole && unobserved_cycles == 0 && !track.is_consistent_with(data) {
+                let origin = Some(TrackOrigin::SplitFrom(*id));
+                target = target.or_else(|| Some(self.create_track(data.cycle, origin)));
             }
-            if unobserved_cycles == 0 && !track.is_consistent_with(data) {
-                let to = self.create_track(data.cycle, Some(TrackOrigin::SplitFrom(*id)));
-                return self.move_referral(&referral, to, cycle);
+            if let Some(to) = target {
+                sources.iter().for_each(|source| _ = misfits.remove(source));
+                return self.move_referral(referral, to, cycle);
             }
         }
-        if let Some(track) = self.tracks.get_mut(id) {
-            if is_sole_data || misfit < ASSOCIATION_GATE {
-                track.add_data(*data);
-            }
-            sources.iter().for_each(|&source| self.release_label(source));
+        if is_sole_data || misfit < ASSOCIATION_GATE {
+            self.tracks.entry(*id).and_modify(|track| _ = track.add_data(*data));
         }
+        sources.iter().for_each(|&source| self.release_label(source));
     }
 
-    fn find_better_track(&self, referral: &Referral, misfit: f64) -> Option<TrackId> {
-        let variance = referral.data.estimate.position_covariance.trace();
+    /// Returns the track to which a move costs the least, if that is less than `staying_cost`.
+    fn find_better_track(
+        &self,
+        referral: &Referral,
+        misfits: &Misfits,
+        staying_cost: f64,
+        needs_occupant: bool,
+    ) -> Option<TrackId> {
+        if staying_cost <= VACANCY_PENALTY {
+            return None;
+        }
+        let max_variance = MAX_VARIANCE_RATIO * referral.data.estimate.position_covariance.trace();
         let compute_cost = |id: TrackId| {
             let track = self.tracks.get(&id).filter(|_| id != referral.id)?;
-            // A vague track would fit any source.
-            track.data.filter(|data| data.estimate.position_covariance.trace() < 8.0 * variance)?;
+            let estimate = track.data?.estimate;
             let occupants: SmallVec<[Source; 1]> =
                 referral.sources.iter().filter_map(|s| track.find_live_source(s.radar)).collect();
-            if occupants.len() == track.live_sources().len()
-                || occupants.iter().any(|source| self.protected_sources.contains_key(source))
+            if estimate.position_covariance.trace() > max_variance
+                || occupants.len() == track.live_sources().len()
+                || (needs_occupant && occupants.is_empty())
             {
                 return None;
             }
             let distance = self.compute_misfit(id, &referral.data);
-            let (gate, penalty) = match occupants.len() {
-                0 => (ASSOCIATION_GATE, 0.0),
-                _ => (DISPLACEMENT_GATE, DISPLACEMENT_PENALTY),
+            let is_vacant = |&source: &Source| {
+                self.is_in_range(source.radar, estimate.position_m)
+                    && !self.is_awaiting_restart(id, source)
             };
-            (distance < gate).then_some((distance + penalty, id))
+            if occupants.is_empty() && referral.sources.iter().all(is_vacant) {
+                return (distance < ASSOCIATION_GATE).then_some((distance + VACANCY_PENALTY, id));
+            }
+            let penalty = self.compute_displacement_penalty(&occupants, misfits)?;
+            (distance < DISPLACEMENT_GATE).then_some((distance + penalty, id))
         };
         let ids = self.index.recent.find_nearby(&referral.data.predict_to(self.open_cycle));
         let (cost, id) = ids.filter_map(compute_cost).min_by(|a, b| a.0.total_cmp(&b.0))?;
-        (misfit - cost > MIN_MOVE_GAIN).then_some(id)
+        (cost < staying_cost).then_some(id)
+    }
+
+    /// Returns `None` if an occupant is protected.
+    fn compute_displacement_penalty(&self, occupants: &[Source], misfits: &Misfits) -> Option<f64> {
+        let mut penalty = if occupants.is_empty() { MOVE_PENALTY } else { 0.0 };
+        for source in occupants {
+            let misfit =
+                misfits.get(source).map_or(0.0, |misfit| misfit - EXPECTED_MISFIT).max(0.0);
+            if misfit < MOVE_PENALTY && self.protected_sources.contains_key(source) {
+                return None;
+            }
+            penalty = f64::max(penalty, MOVE_PENALTY - misfit);
+        }
+        Some(penalty)
     }
 
     /// Moves the sources to the track `to`, whose sources of the same radars take their places.

@@ -8,7 +8,7 @@
 use std::cmp::Reverse;
 
 use smallvec::{SmallVec, smallvec};
-use trackmesh_types::{Cycle, NodeId, Source, TrackId};
+use trackmesh_types::{Cycle, Source, TrackId};
 
 use super::{Registry, claims::PendingClaim, track::TrackState};
 use crate::neighbours::NeighbourPair;
@@ -55,8 +55,7 @@ impl SurplusSearch {
         for &NeighbourPair { indexes: [first, second], distance } in pairs {
             for (node, other) in [(first, second), (second, first)] {
                 nodes[node].edges.push((other as u32, distance as f32));
-                is_suspect[node] =
-                    is_suspect[node] || has_other_radar(sources[other], sources[node]);
+                is_suspect[node] = is_suspect[node] || is_incomplete(sources[node], sources[other]);
             }
         }
         let mut suspects: Vec<usize> = (0..nodes.len()).filter(|&node| is_suspect[node]).collect();
@@ -98,7 +97,7 @@ impl Registry {
         track.data.filter(|data| data.cycle >= cycle)?;
         let mut claims = Vec::new();
         for source in track.live_sources() {
-            let chain = self.find_chain(nodes, node, source.radar)?;
+            let chain = self.find_chain(nodes, node, *source)?;
             for link in chain.windows(2) {
                 let source = self.tracks[&link[0]].find_live_source(source.radar)?;
                 claims.push(PendingClaim { source, from: Some(link[0]), to: link[1], cycle });
@@ -108,7 +107,8 @@ impl Registry {
     }
 
     /// Returns the cheapest chain from `start` to a track in the range of `radar` that lacks it.
-    fn find_chain(&self, nodes: &[Node], start: usize, radar: NodeId) -> Option<Vec<TrackId>> {
+    fn find_chain(&self, nodes: &[Node], start: usize, source: Source) -> Option<Vec<TrackId>> {
+        let radar = source.radar;
         let mut steps: SmallVec<[Step; MAX_VISIT_COUNT]> =
             smallvec![Step { node: start, cost: 0.0, previous: 0, is_expanded: false }];
         loop {
@@ -121,7 +121,8 @@ impl Registry {
                 continue;
             };
             if track.find_live_source(radar).is_none() {
-                if !self.is_in_range(radar, nodes[step.node].position_m) {
+                let Node { id, position_m, .. } = nodes[step.node];
+                if !self.is_in_range(radar, position_m) || self.is_awaiting_restart(id, source) {
                     continue;
                 }
                 let get_previous = |&index: &usize| (index > 0).then(|| steps[index].previous);
@@ -145,8 +146,10 @@ impl Registry {
     }
 }
 
-/// Returns whether `sources` has a radar that `known` lacks. Both are sorted.
-fn has_other_radar(sources: &[Source], known: &[Source]) -> bool {
-    let mut known = known.iter();
-    !sources.iter().all(|source| known.any(|other| other.radar == source.radar))
+/// Returns whether the radars of `neighbour` that `own` lacks are at least half as many as those
+/// of `own`. Both are sorted.
+fn is_incomplete(own: &[Source], neighbour: &[Source]) -> bool {
+    let is_missing =
+        |source: &&Source| own.binary_search_by_key(&source.radar, |s| s.radar).is_err();
+    2 * neighbour.iter().filter(is_missing).count() >= own.len()
 }

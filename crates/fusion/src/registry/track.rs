@@ -66,12 +66,14 @@ pub struct TrackState {
     pub sources_ended: Option<Cycle>,
     /// The cycle whose data was left out, because the sources might have been out of date.
     pub deferred_cycle: Option<Cycle>,
+    /// The sources in the last picture, if they have changed since.
+    pub published_sources: Option<Arc<[Source]>>,
     pub created: Cycle,
     pub origin: Option<TrackOrigin>,
     pub is_published: bool,
     /// The track had data in the last cycle and counts as missing in `Progress`.
     pub is_awaited: bool,
-    /// How many sources heads have referred to the root since the last picture.
+    /// How many sources have arrived apart from the label since the last picture.
     pub referred_count: usize,
     /// The last cycle in which two parts of the track disagreed.
     pub conflict_cycle: Option<Cycle>,
@@ -85,6 +87,7 @@ impl TrackState {
             sources: Arc::default(),
             sources_ended: None,
             deferred_cycle: None,
+            published_sources: None,
             created,
             origin,
             is_published: false,
@@ -114,14 +117,19 @@ impl TrackState {
         let mut sources: SmallVec<[Source; 32]> =
             self.live_sources().iter().copied().chain(sources).collect();
         sources.sort_unstable();
-        self.sources = sources[..].into();
+        self.replace_sources(&sources);
         self.sources_ended = None;
     }
 
     pub fn remove_source(&mut self, source: Source) {
         let sources: SmallVec<[Source; 32]> =
             self.sources.iter().copied().filter(|&other| other != source).collect();
-        self.sources = sources[..].into();
+        self.replace_sources(&sources);
+    }
+
+    fn replace_sources(&mut self, sources: &[Source]) {
+        let previous = std::mem::replace(&mut self.sources, sources.into());
+        self.published_sources.get_or_insert(previous);
     }
 
     /// Keeps the newer data, and fuses data of one cycle. If the two conflict, it keeps the more
@@ -162,6 +170,14 @@ impl TrackState {
         if !std::mem::replace(&mut self.is_awaited, true) {
             progress.expected_count += 1;
             progress.missing_count += 1;
+        }
+    }
+
+    /// Notes that the data of `count` sources has arrived apart from the track's label.
+    pub fn add_referred_sources(&mut self, count: usize, progress: &mut Progress) {
+        self.referred_count += count;
+        if 2 * self.referred_count > self.sources.len() {
+            self.stop_waiting(progress);
         }
     }
 
