@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use rustc_hash::FxHashMap;
 use trackmesh_types::{Ecef, GeoPoint, NodeId};
 
 use crate::{
@@ -68,12 +69,12 @@ pub struct Advertisements {
     /// When this node last asked a neighbour for the advertisement of each origin.
     request_times: BTreeMap<NodeId, Micros>,
     /// Includes the advertisement of this node.
-    stored: BTreeMap<NodeId, StoredAdvertisement>,
+    stored: FxHashMap<NodeId, StoredAdvertisement>,
 }
 
 impl Advertisements {
     pub fn new(own_id: NodeId, first_version: u16) -> Self {
-        Self { own_id, first_version, request_times: BTreeMap::new(), stored: BTreeMap::new() }
+        Self { own_id, first_version, request_times: BTreeMap::new(), stored: FxHashMap::default() }
     }
 
     pub fn get(&self, origin: NodeId) -> Option<&StoredAdvertisement> {

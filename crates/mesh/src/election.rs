@@ -120,20 +120,24 @@ impl Election {
     }
 
     /// Records that the maker of `claim` was joined to this node at `confirmed_at`.
+    /// Returns whether that is news.
     pub fn confirm(
         &mut self,
         now: Micros,
         claim: Claim,
         confirmed_at: Micros,
         is_established: bool,
-    ) {
+    ) -> bool {
         let is_own = matches!(claim, Claim::Partial { root, .. } if root == self.own_id);
         if is_own && self.own_claim != Some(claim) {
-            return;
+            return false;
         }
         match self.claims.binary_search_by(|known| claim.cmp(&known.claim)) {
             Ok(index) => {
                 let known = &mut self.claims[index];
+                if confirmed_at <= known.confirmed_at && (known.is_established || !is_established) {
+                    return false;
+                }
                 known.confirmed_at = known.confirmed_at.max(confirmed_at);
                 known.is_established |= is_established;
             }
@@ -143,6 +147,7 @@ impl Election {
             }
         }
         self.remove_beaten_claims(now);
+        true
     }
 
     /// Makes or renews the claim of this node, if it is the best candidate that it knows of.

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use smallvec::SmallVec;
 
 use crate::{
-    medium::Medium,
-    packet::{Class, PacketId},
+    medium::{Medium, QueueProfile},
+    packet::{Class, Heading, PacketId},
     records::{Ack, Cost},
     time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND},
 };
@@ -31,8 +31,10 @@ pub struct PacketCopy {
 /// Orders a queue: by class, then oldest packet first, then by the index of the copy.
 pub type QueueKey = (Class, PacketId, u8);
 
+#[derive(Clone, Copy)]
 pub struct QueueEntry {
-    pub attempt: u16,
+    pub copy: PacketCopy,
+    pub heading: Heading,
     pub airtime: Micros,
 }
 
@@ -62,12 +64,11 @@ pub struct Link {
     lost_flights: VecDeque<Flight>,
     /// When the newest acknowledged frame left.
     acked_departure: Micros,
-    /// By how much round trips have lately exceeded the idle timeout. Halves in a few seconds.
+    /// By how much round trips have lately exceeded the idle timeout. Halves each second.
     excess_delay: Micros,
-    /// The same, of the newest round trip, and when that ended.
+    /// By how much the newest round trip exceeded a typical one, and when it ended.
     last_excess: (Micros, Micros),
-    /// The queueing delay that the peer advertises.
-    pub peer_queue_delay: Micros,
+    pub peer_queue: QueueProfile,
     /// Rounds of timeouts since the last sign that frames arrive.
     failure_count: u8,
     lost_frame_count: u8,
@@ -91,7 +92,7 @@ impl Default for Link {
             acked_departure: LONG_AGO,
             excess_delay: 0,
             last_excess: (0, LONG_AGO),
-            peer_queue_delay: 0,
+            peer_queue: QueueProfile::default(),
             failure_count: 0,
             lost_frame_count: 0,
             failed_at: LONG_AGO,
@@ -113,7 +114,7 @@ impl Link {
     }
 
     pub fn get_first_entry(&self) -> Option<(QueueKey, PacketCopy)> {
-        self.get_entries().next()
+        self.get_entries().next().map(|(key, entry)| (key, entry.copy))
     }
 
     pub fn retain_entries(&mut self, is_kept: impl Fn(PacketId) -> bool) {
@@ -121,10 +122,8 @@ impl Link {
         self.queued_airtime = self.queue.values().map(|entry| entry.airtime).sum();
     }
 
-    pub fn get_entries(&self) -> impl Iterator<Item = (QueueKey, PacketCopy)> {
-        self.queue
-            .iter()
-            .map(|(&key, entry)| (key, PacketCopy { packet: key.1, attempt: entry.attempt }))
+    pub fn get_entries(&self) -> impl Iterator<Item = (QueueKey, QueueEntry)> {
+        self.queue.iter().map(|(&key, entry)| (key, *entry))
     }
 
     pub fn remove_entry(&mut self, key: QueueKey) {
@@ -144,14 +143,22 @@ impl Link {
         self.queue.is_empty() && self.flights.is_empty() && self.ack_due_at == NEVER
     }
 
+    /// Returns how long a frame that is sent at `time` is expected to queue for the peer's radio.
+    /// It queues twice: once itself, and once as its acknowledgement.
+    pub fn estimate_queue_delay(&self, time: Micros, medium: &Medium) -> Micros {
+        let (excess, measured_at) = self.last_excess;
+        let measured_delay = (excess - (time - measured_at).max(0) / 2).max(0) * 3 / 4;
+        measured_delay.max(medium.get_queue_delay(&self.peer_queue, time))
+    }
+
     /// The window covers an idle round trip, and shrinks while the peer's radio has a long queue.
     pub fn has_window_room(&self, now: Micros, medium: &Medium, class: Class) -> bool {
         let (full_airtime, idle_timeout) = (medium.get_full_airtime(), medium.get_idle_timeout());
         let window = idle_timeout + full_airtime;
-        let (excess, measured_at) = self.last_excess;
-        let excess =
-            if now - measured_at < 200 * MILLISECOND { excess } else { self.peer_queue_delay };
-        let window = window * window / (window + (excess - idle_timeout).max(0));
+        let queue_delay = self.estimate_queue_delay(now, medium);
+        let window = window * window / (window + (queue_delay * 6 - idle_timeout).max(0));
+        // Frames that seem lost may only be queued, and late acknowledgements then cancel the rest.
+        let window = if self.lost_frame_count >= 2 { 0 } else { window };
         let share = if class >= Class::Background { 2 } else { 1 };
         self.flight_airtime < (window / share).max(full_airtime * 3 / 2)
     }
@@ -184,12 +191,14 @@ impl Link {
         let mut flights = SmallVec::<[Flight; 2]>::new();
         flights.extend(self.remove_flight(last_stamp));
         let has_sample = !flights.is_empty();
-        if let Some(Flight { departed_at, airtime, .. }) = flights.first() {
+        if let Some(Flight { stamp, departed_at, airtime, .. }) = flights.first() {
             let round_trip = now - departed_at - airtime - Micros::from(ack.hold_us);
-            medium.record_round_trip(round_trip);
+            // `departed_at` is too late if the link is faster than configured, so the estimate ignores it.
+            medium.record_round_trip(round_trip + departed_at - stamp);
             let excess = (round_trip - medium.get_idle_timeout()).clamp(0, MAX_TIMEOUT);
-            self.excess_delay = self.excess_delay.max(excess);
-            self.last_excess = (excess, now);
+            self.excess_delay = excess.max(self.excess_delay - self.excess_delay / 8);
+            self.last_excess =
+                ((round_trip - medium.get_round_trip() * 5 / 4).clamp(0, MAX_TIMEOUT), now);
         }
         for &difference in &ack.differences {
             flights.extend(self.remove_flight(last_stamp - Micros::from(difference)));
@@ -214,12 +223,15 @@ impl Link {
     pub fn get_loss_time(&self, medium: &Medium) -> Micros {
         let Some(flight) = self.flights.front() else { return NEVER };
         let idle_timeout = medium.get_idle_timeout();
-        let idle_deadline = flight.departed_at + flight.airtime + idle_timeout;
+        // The acknowledgement can find the peer's radio in the middle of a frame.
+        let idle_deadline =
+            flight.departed_at + flight.airtime + idle_timeout + medium.get_full_airtime();
         // A frame that left later by more than the jitter has arrived, so no queue holds this one.
         if self.acked_departure > flight.departed_at + idle_timeout / 4 {
             return idle_deadline;
         }
-        let queue_delay = self.excess_delay.max(self.peer_queue_delay * 3 / 2);
+        let queue_delay =
+            self.excess_delay.max(self.estimate_queue_delay(flight.departed_at, medium) * 3);
         let backoff = idle_timeout * ((1 << self.failure_count.saturating_sub(2).min(4)) - 1);
         let deadline = idle_deadline + (queue_delay + backoff).min(MAX_TIMEOUT);
         // The acknowledgement may be waiting in the queue of this node's own radio.
@@ -264,16 +276,24 @@ impl Link {
 
     /// Returns the frames that were lost in a row, up to the number that proves an outage.
     pub fn count_lost_frames(&self) -> Cost {
-        self.lost_frame_count.min(6).into()
+        // One round of timeouts is as often a queue as an outage, and must not start detours.
+        self.lost_frame_count.min(if self.failure_count < 2 { 1 } else { 6 }).into()
     }
 
-    pub fn is_down(&self, now: Micros) -> bool {
-        self.failure_count >= 4 && now - self.failed_at < DOWN_TIME
+    /// Returns whether the frames that were lost in a row are too many for a link of `quality`
+    /// to have lost by chance.
+    pub fn is_in_outage(&self, quality: f32) -> bool {
+        let loss = 1.0 - quality.clamp(0.3, 0.8);
+        self.failure_count >= 2 && libm::powf(loss, self.lost_frame_count.into()) < 0.004
+    }
+
+    pub fn is_down(&self, now: Micros, quality: f32) -> bool {
+        self.failure_count >= 4 && now - self.failed_at < DOWN_TIME && self.is_in_outage(quality)
     }
 
     /// Call this once a beacon interval.
     pub fn decay(&mut self, now: Micros) {
-        self.excess_delay -= self.excess_delay / 4;
+        self.excess_delay -= self.excess_delay / 3;
         self.lost_flights.retain(|flight| now - flight.stamp < LATE_ACK_TIME);
     }
 }
@@ -299,7 +319,7 @@ impl Link {
             self.received_frames.iter().filter(|frame| frame.report_count == 0).count();
         let ack_delay = if unreported_count >= MAX_ACK_STAMPS / 3 { 0 } else { ack_delay };
         self.ack_due_at = self.ack_due_at.min(now + ack_delay);
-        self.needs_second_ack |= is_urgent;
+        self.needs_second_ack = is_urgent;
     }
 
     /// Returns an acknowledgement with at most `max_count` stamps, if any stamp is to be reported.

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use smallvec::SmallVec;
 use trackmesh_types::LinkConfig;
 
 use crate::{
@@ -15,6 +16,27 @@ const LINK_OVERHEAD_BYTES: usize = 40;
 /// Packets wait in the mesh, where priorities apply, once this much airtime is queued below it.
 const MAX_QUEUED_AIRTIME: Micros = 3 * MILLISECOND;
 const MAX_TRACKED_FRAMES: usize = 1024;
+
+const PROFILE_SLOT_COUNT: usize = 16;
+
+/// How long frames queue for a radio in each slot at the start of a cycle. Traffic repeats from
+/// cycle to cycle, so a sender can tell from it a frame that is lost from one that is waiting.
+#[derive(Clone, Copy, Default)]
+pub struct QueueProfile {
+    /// In units of [`Medium::get_profile_unit`].
+    delays: [u8; PROFILE_SLOT_COUNT],
+}
+
+impl QueueProfile {
+    pub fn encode(&self) -> SmallVec<[u8; PROFILE_SLOT_COUNT]> {
+        let length = self.delays.iter().rposition(|&delay| delay > 0).map_or(0, |index| index + 1);
+        self.delays[..length].into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Self {
+        Self { delays: std::array::from_fn(|index| bytes.get(index).copied().unwrap_or(0)) }
+    }
+}
 
 /// A frame that the driver may still hold.
 pub struct QueuedFrame {
@@ -31,25 +53,39 @@ pub struct Medium {
     queued_frames: VecDeque<QueuedFrame>,
     /// The lower quartile of the round-trip time without airtime, over all links.
     round_trip: Option<Micros>,
-    /// The longest wait of a frame in the driver's queue since `update_queue_delay`.
-    peak_wait: Micros,
-    /// The usual `peak_wait` of a cycle.
-    pub queue_delay: Micros,
+    /// The longest wait in the driver's queue, by the slot in which it began, in this cycle.
+    peak_waits: [Micros; PROFILE_SLOT_COUNT],
+    smoothed_waits: [Micros; PROFILE_SLOT_COUNT],
+    pub queue_profile: QueueProfile,
+    /// The network time minus the local time, which gives the phase of the cycle.
+    pub clock_offset: Micros,
+    full_airtime: Micros,
+    /// The airtime of the tracks that this radio has sent and received in this cycle.
+    track_airtime: Micros,
+    /// The usual `track_airtime` of a cycle.
+    pub load: Micros,
     /// The wait of the frame that left last, and when it left.
     last_departure: (Micros, Micros),
 }
 
 impl Medium {
     pub fn new(config: LinkConfig) -> Self {
-        Self {
+        let mut medium = Self {
             config,
             paced_until: 0,
             queued_frames: VecDeque::new(),
             round_trip: None,
-            peak_wait: 0,
-            queue_delay: 0,
+            peak_waits: [0; PROFILE_SLOT_COUNT],
+            smoothed_waits: [0; PROFILE_SLOT_COUNT],
+            queue_profile: QueueProfile::default(),
+            clock_offset: 0,
+            full_airtime: 0,
+            track_airtime: 0,
+            load: 0,
             last_departure: (0, 0),
-        }
+        };
+        medium.full_airtime = medium.get_airtime(medium.get_body_capacity());
+        medium
     }
 
     pub fn get_body_capacity(&self) -> usize {
@@ -62,7 +98,7 @@ impl Medium {
     }
 
     pub fn get_full_airtime(&self) -> Micros {
-        self.get_airtime(self.get_body_capacity())
+        self.full_airtime
     }
 
     pub fn get_round_trip(&self) -> Micros {
@@ -71,7 +107,7 @@ impl Medium {
 
     /// Returns a time within which an idle neighbour's acknowledgement arrives, airtime apart.
     pub fn get_idle_timeout(&self) -> Micros {
-        self.get_round_trip() * 3 / 2 + MILLISECOND
+        self.get_round_trip() * 3 / 2 + MILLISECOND / 2
     }
 
     pub fn record_round_trip(&mut self, sample: Micros) {
@@ -110,7 +146,10 @@ impl Medium {
         self.queued_frames.drain(..departed_count);
         if let Some(oldest) = self.queued_frames.front() {
             let wait = (now - oldest.stamp).max(0);
-            self.peak_wait = self.peak_wait.max(wait);
+            let slot = self.find_slot(oldest.stamp);
+            if let Some(peak) = self.peak_waits.get_mut(slot) {
+                *peak = wait.max(*peak);
+            }
             self.last_departure = (wait, now);
         }
     }
@@ -124,11 +163,48 @@ impl Medium {
         self.last_departure
     }
 
-    /// Call this once a cycle.
-    pub fn update_queue_delay(&mut self) {
-        let peak_wait = std::mem::take(&mut self.peak_wait);
-        self.queue_delay +=
-            (peak_wait - self.queue_delay) / if peak_wait > self.queue_delay { 2 } else { 4 };
+    pub fn record_track_airtime(&mut self, airtime: Micros) {
+        self.track_airtime += airtime;
+    }
+
+    /// Updates the load and the queue profile. Call this once a cycle.
+    pub fn finish_cycle(&mut self) {
+        // The gain is low, because the senders that avoid a loaded radio react seconds later.
+        self.load += (std::mem::take(&mut self.track_airtime) - self.load) / 8;
+        let unit = self.get_profile_unit();
+        let peak_waits = std::mem::take(&mut self.peak_waits);
+        for ((smoothed, peak), delay) in
+            self.smoothed_waits.iter_mut().zip(peak_waits).zip(&mut self.queue_profile.delays)
+        {
+            // The end of an overload must not leave long timeouts behind.
+            let has_ended = *smoothed > peak * 4 + 10 * self.full_airtime;
+            *smoothed += (peak - *smoothed)
+                * if has_ended {
+                    9
+                } else if peak > *smoothed {
+                    4
+                } else {
+                    3
+                }
+                / 12;
+            *delay = (*smoothed / unit).min(u8::MAX.into()) as u8;
+        }
+    }
+
+    /// Returns how long a frame that is sent at `time` is expected to queue for a radio.
+    pub fn get_queue_delay(&self, profile: &QueueProfile, time: Micros) -> Micros {
+        let slot = self.find_slot(time + self.get_round_trip() / 2);
+        profile.delays.get(slot).map_or(0, |&delay| Micros::from(delay) * self.get_profile_unit())
+    }
+
+    fn get_profile_unit(&self) -> Micros {
+        (self.full_airtime / 3).max(MILLISECOND)
+    }
+
+    fn find_slot(&self, time: Micros) -> usize {
+        let slot_length =
+            (self.full_airtime * 12).clamp(12 * MILLISECOND, SECOND / PROFILE_SLOT_COUNT as Micros);
+        (time.saturating_add(self.clock_offset).rem_euclid(SECOND) / slot_length) as usize
     }
 
     /// Returns the earliest time at which a frame with packets may be handed to the driver.

@@ -32,7 +32,7 @@ use crate::{
     packet::{Packet, PacketId, SeenPackets},
     peer::PeerKey,
     records::{MAX_PACKET_OVERHEAD_BYTES, PayloadKind},
-    routes::{Peers, ReversePaths, RouteTable},
+    routes::{Peers, ReversePaths, RouteKind, RouteTable},
     seal::{Sealer, SessionId},
     time::{LocalClock, MILLISECOND, Micros, NEVER, SECOND, to_duration},
     transfer::{MAX_TRANSFER_LIFETIME, OutgoingTransfers, Reassembler},
@@ -70,9 +70,7 @@ pub struct Mesh {
     peers: Peers,
     /// The other replicas, on a replica.
     replicas: BTreeMap<NodeId, ReplicaContact>,
-    /// Routes to the replicas and to the partition root, which reach the whole network.
-    anchor_routes: RouteTable,
-    advertiser_routes: RouteTable,
+    routes: RouteTable,
     reverse_paths: ReversePaths,
     advertisements: Advertisements,
     election: Election,
@@ -120,8 +118,7 @@ impl Mesh {
             schedule: HelloSchedule::new(time, &mut rng),
             peers: Peers::default(),
             replicas: BTreeMap::new(),
-            anchor_routes: RouteTable::default(),
-            advertiser_routes: RouteTable::default(),
+            routes: RouteTable::default(),
             reverse_paths: ReversePaths::default(),
             advertisements: Advertisements::new(id, rng.random()),
             election: Election::new(time, id, is_replica, claim_delay),
@@ -273,9 +270,9 @@ impl Mesh {
 
     /// Returns the advertisements of other nodes, ascending by origin.
     pub fn advertisements(&self) -> impl Iterator<Item = KnownAdvertisement<'_>> {
-        self.advertiser_routes.iter().filter_map(|(origin, route)| {
+        self.routes.iter(RouteKind::Advertiser).filter_map(|(origin, route)| {
             let content = self.advertisements.get(origin)?.content.as_ref()?;
-            let path = route.best_path.filter(|_| route.is_offered(self.now))?;
+            let path = route.get_path(self.now)?;
             Some(KnownAdvertisement {
                 origin,
                 payload: &content.payload,
@@ -338,6 +335,7 @@ impl Mesh {
             self.election.postpone_claim(time + 300 * MILLISECOND);
         }
         self.now = self.now.max(time);
+        self.radio.clock_offset = self.clock.offset;
     }
 
     fn get_cycle(&self) -> i64 {

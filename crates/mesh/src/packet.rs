@@ -42,6 +42,14 @@ impl Class {
     }
 }
 
+/// The parts of a packet's header that depend on its next hop.
+#[derive(Clone, Copy)]
+pub struct Heading {
+    pub target: Target,
+    /// The next hop is no nearer to the target than this node.
+    pub is_detour: bool,
+}
+
 /// A packet stays here until some next hop acknowledges it.
 pub struct Packet {
     pub header: PacketHeader,

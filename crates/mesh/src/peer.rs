@@ -6,6 +6,7 @@ use trackmesh_types::{GeoPoint, Interface, NodeId};
 use crate::{
     link::Link,
     records::{Claim, Cost, Echo, LinkReport},
+    routes::Offers,
     seal::{Header, SessionId},
     session::Session,
     time::{LONG_AGO, MILLISECOND, Micros, SECOND},
@@ -20,6 +21,8 @@ const LINK_TIMEOUT: Micros = 3 * SECOND;
 const MAX_COUNTED_LOSS_RUN: u8 = 3;
 /// The reception estimate forgets with this time constant, in beacons.
 const RECEPTION_MEMORY: f32 = 40.0;
+/// Better links all cost the same. Their estimates differ by noise, which would lengthen routes.
+const GOOD_QUALITY: f32 = 0.72;
 const MAX_RETIRED_SESSIONS: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -58,6 +61,8 @@ impl ReceptionEstimate {
     fn record_broadcast(&mut self, sequence: u8) {
         let gap = self.last_sequence.map_or(1, |last| sequence.wrapping_sub(last));
         if gap == 0 || gap > u8::MAX - 4 {
+            // The broadcast was overtaken, and has been counted as lost.
+            self.received_weight = (self.received_weight + 1.0).min(self.sent_weight);
             return;
         }
         self.last_sequence = Some(sequence);
@@ -87,8 +92,7 @@ pub struct Peer {
     pub heard_at: Micros,
     /// The send time of the newest frame that the peer is known to have received.
     pub reached_at: Micros,
-    /// The send time of the newest hello from the peer.
-    pub hello_at: Micros,
+
     /// When this node last sent the peer a unicast hello.
     pub greeted_at: Micros,
     inbound: ReceptionEstimate,
@@ -102,6 +106,7 @@ pub struct Peer {
     pub served_claim: Option<Claim>,
     /// The nodes that the peer hears well.
     pub neighbour_ids: Vec<NodeId>,
+    pub offers: Offers,
     pub link: Link,
 }
 
@@ -115,7 +120,7 @@ impl Default for Peer {
             needs_echo: false,
             heard_at: LONG_AGO,
             reached_at: LONG_AGO,
-            hello_at: LONG_AGO,
+
             greeted_at: LONG_AGO,
             inbound: ReceptionEstimate::default(),
             outbound_share: 0.5,
@@ -125,6 +130,7 @@ impl Default for Peer {
             is_time_confirmed: false,
             served_claim: None,
             neighbour_ids: Vec::new(),
+            offers: Offers::default(),
             link: Link::default(),
         }
     }
@@ -215,7 +221,7 @@ impl Peer {
 
     /// Returns the expected delay of the link. A retransmission takes about as long as two hops.
     pub fn get_cost(&self) -> Cost {
-        let retransmission_count = 1.0 / self.get_quality().max(0.05) - 1.0;
+        let retransmission_count = 1.0 / self.get_quality().clamp(0.05, GOOD_QUALITY) - 1.0;
         (f32::from(HOP_COST) * (1.0 + 2.0 * retransmission_count)) as Cost
     }
 

@@ -119,8 +119,8 @@ pub struct NodeState<'a> {
     pub time_offset: Micros,
     pub is_time_confirmed: bool,
     pub position: Option<FixedPoint>,
-    /// How long frames have lately queued for the sender's radio.
-    pub queue_delay_ms: u16,
+    /// How long frames usually queue for the sender's radio, in each slot of the cycle.
+    pub queue_profile: SmallVec<[u8; 16]>,
     pub is_sink: bool,
     pub claims: SmallVec<[ClaimRecord; 2]>,
     pub payload: &'a [u8],

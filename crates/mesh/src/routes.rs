@@ -1,6 +1,6 @@
 //! Distance vectors to a set of origins, with every neighbour's offer kept as a possible next hop.
 
-use std::collections::BTreeMap;
+use std::mem::discriminant;
 
 use rustc_hash::FxHashMap;
 use trackmesh_types::NodeId;
@@ -17,24 +17,69 @@ pub const MAX_HOP_COUNT: u8 = 120;
 /// An origin is unreachable when no newer sign of it has arrived for this long.
 const STALL_TIMEOUT: Micros = 1700 * MILLISECOND;
 /// Replaces `STALL_TIMEOUT` where so few neighbours offer the route that loss alone can stall it.
-const SPARSE_STALL_TIMEOUT: Micros = 3700 * MILLISECOND;
-const SPARSE_OFFER_COUNT: usize = 3;
+const SPARSE_STALL_TIMEOUT: Micros = 2700 * MILLISECOND;
+const SPARSE_OFFER_COUNT: u8 = 3;
 /// A stalled route is still offered for this long, because it may still work.
 const OFFER_TIMEOUT: Micros = 5 * SECOND;
 /// A stalled route is remembered for this long, so that a neighbour's old offer cannot revive it.
 const REMOVAL_TIMEOUT: Micros = 15 * SECOND;
 /// Smaller advances of a confirmation time are the same sign over a faster path.
 const MIN_ADVANCE: Micros = 100 * MILLISECOND;
-/// An offer lapses when its neighbour sends hellos without it for this long.
-const OMISSION_TIMEOUT: Micros = 700 * MILLISECOND;
 const MAX_ROUTES: usize = 1024;
 
+/// The two route tables.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RouteKind {
+    /// To a replica or a partition root. Known in the whole network.
+    Anchor,
+    Advertiser,
+}
+
+pub type RouteKey = (RouteKind, NodeId);
+
+impl RouteRecord {
+    pub fn get_key(&self) -> RouteKey {
+        let is_advertiser = matches!(self.role, RouteRole::Advertiser { .. });
+        (if is_advertiser { RouteKind::Advertiser } else { RouteKind::Anchor }, self.origin)
+    }
+
+    pub fn is_valid(&self) -> bool {
+        self.hop_count < MAX_HOP_COUNT && self.age_ms < u16::MAX
+    }
+}
+
 #[derive(Clone, Copy)]
-pub struct Offer {
-    pub neighbour: NodeId,
-    pub cost: Cost,
-    pub hop_count: u8,
-    pub sent_at: Micros,
+struct Offer {
+    key: RouteKey,
+    cost: Cost,
+    hop_count: u8,
+}
+
+/// The routes in the last hello of one neighbour.
+#[derive(Default)]
+pub struct Offers {
+    /// Ascending by key.
+    offers: Vec<Offer>,
+}
+
+impl Offers {
+    pub fn clear(&mut self) {
+        self.offers.clear();
+    }
+
+    pub fn insert(&mut self, record: &RouteRecord) {
+        let offer = Offer { key: record.get_key(), cost: record.cost, hop_count: record.hop_count };
+        match self.offers.binary_search_by_key(&offer.key, |offer| offer.key) {
+            Ok(index) => self.offers[index] = offer,
+            Err(index) if self.offers.len() < MAX_ROUTES => self.offers.insert(index, offer),
+            Err(_) => {}
+        }
+    }
+
+    pub fn get_cost(&self, key: RouteKey) -> Option<Cost> {
+        let index = self.offers.binary_search_by_key(&key, |offer| offer.key).ok()?;
+        Some(self.offers[index].cost)
+    }
 }
 
 /// A route through one neighbour.
@@ -43,6 +88,19 @@ pub struct Path {
     pub next_hop: NodeId,
     pub cost: Cost,
     pub hop_count: u8,
+}
+
+impl Path {
+    /// Returns the path that ends at the neighbour.
+    pub fn to_neighbour(now: Micros, next_hop: NodeId, peer: &Peer) -> Self {
+        // One lost beacon is usually chance, and should not move the routes of other nodes.
+        let outage_cost = peer.count_missed_beacons(now).saturating_sub(1) * 2 * HOP_COST;
+        Self { next_hop, cost: peer.get_cost() + outage_cost, hop_count: 1 }
+    }
+
+    fn extend(self, cost: Cost, hop_count: u8) -> Self {
+        Self { cost: self.cost.saturating_add(cost), hop_count: self.hop_count + hop_count, ..self }
+    }
 }
 
 pub struct Route {
@@ -56,104 +114,81 @@ pub struct Route {
     pub role: RouteRole,
     /// The best path as of the last hello that this node sent, or any better one since.
     pub best_path: Option<Path>,
-    /// Ascending by neighbour.
-    offers: Vec<Offer>,
+    offer_count: u8,
 }
 
 impl Route {
     pub fn is_reachable(&self, now: Micros) -> bool {
-        let is_sparse = self.offers.len() < SPARSE_OFFER_COUNT;
+        let is_sparse = self.offer_count < SPARSE_OFFER_COUNT;
         let timeout = if is_sparse { SPARSE_STALL_TIMEOUT } else { STALL_TIMEOUT };
         now - self.advanced_at < timeout
     }
 
-    pub fn is_offered(&self, now: Micros) -> bool {
-        now - self.advanced_at < OFFER_TIMEOUT
-    }
-
-    /// Returns the offers that stand, each with its neighbour.
-    pub fn get_offers<'a>(
-        &'a self,
-        now: Micros,
-        peers: &'a Peers,
-    ) -> impl Iterator<Item = (&'a Offer, &'a Peer)> {
-        self.offers.iter().filter_map(move |offer| {
-            let peer = peers.get(&PeerKey::on_radio(offer.neighbour))?;
-            let stands = peer.is_usable(now) && peer.hello_at - offer.sent_at < OMISSION_TIMEOUT;
-            stands.then_some((offer, peer))
-        })
-    }
-
-    /// Returns whether `neighbour` is no nearer to the origin than this node.
-    pub fn is_detour(&self, neighbour: NodeId) -> bool {
-        let offer = self.offers.iter().find(|offer| offer.neighbour == neighbour);
-        offer
-            .zip(self.best_path)
-            .is_none_or(|(offer, path)| offer.cost.saturating_add(HOP_COST / 2) > path.cost)
+    /// Returns the best path, unless the route has stalled for too long to be used.
+    pub fn get_path(&self, now: Micros) -> Option<Path> {
+        self.best_path.filter(|_| now - self.advanced_at < OFFER_TIMEOUT)
     }
 
     pub fn make_record(&self, now: Micros, origin: NodeId) -> Option<RouteRecord> {
-        let Path { cost, hop_count, .. } = self.best_path.filter(|_| self.is_offered(now))?;
+        let Path { cost, hop_count, .. } = self.get_path(now)?;
         let age_ms = encode_age(now - self.confirmed_at);
         Some(RouteRecord { origin, age_ms, cost, hop_count, role: self.role })
     }
-}
 
-fn make_path(now: Micros, offer: &Offer, peer: &Peer) -> Path {
-    // One lost beacon is usually chance, and should not move the routes of other nodes.
-    let outage_cost = peer.count_missed_beacons(now).saturating_sub(1) * 2 * HOP_COST;
-    Path {
-        next_hop: offer.neighbour,
-        cost: offer.cost.saturating_add(peer.get_cost() + outage_cost),
-        hop_count: offer.hop_count + 1,
+    fn consider_path(&mut self, path: Path) {
+        if self.best_path.is_none_or(|best| path.cost < best.cost) {
+            self.best_path = Some(path);
+        }
     }
 }
 
 #[derive(Default)]
 pub struct RouteTable {
-    routes: BTreeMap<NodeId, Route>,
+    /// Ascending.
+    keys: Vec<RouteKey>,
+    /// In the order of `keys`.
+    routes: Vec<Route>,
 }
 
 impl RouteTable {
-    pub fn get(&self, origin: NodeId) -> Option<&Route> {
-        self.routes.get(&origin)
+    pub fn get(&self, key: RouteKey) -> Option<&Route> {
+        Some(&self.routes[self.keys.binary_search(&key).ok()?])
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (NodeId, &Route)> {
-        self.routes.iter().map(|(&origin, route)| (origin, route))
+    pub fn iter(&self, kind: RouteKind) -> impl Iterator<Item = (NodeId, &Route)> {
+        let start = self.keys.partition_point(|key| key.0 < kind);
+        let entries = self.keys[start..].iter().zip(&self.routes[start..]);
+        entries.map_while(move |(key, route)| (key.0 == kind).then_some((key.1, route)))
     }
 
-    /// Stores the offer of a neighbour. Returns whether it makes the origin reachable, or changes
-    /// the kind of its role.
-    pub fn add_offer(
+    /// Takes in a record that came over `link`. Returns whether it makes the origin reachable, or
+    /// changes the kind of its role.
+    pub fn add_record(
         &mut self,
         now: Micros,
-        (neighbour, peer): (NodeId, &Peer),
+        link: Path,
         record: &RouteRecord,
         confirmed_at: Micros,
     ) -> bool {
-        let is_full = self.routes.len() >= MAX_ROUTES && !self.routes.contains_key(&record.origin);
-        if is_full || record.hop_count >= MAX_HOP_COUNT || record.age_ms == u16::MAX {
-            return false;
-        }
-        let route = self.routes.entry(record.origin).or_insert(Route {
-            confirmed_at: LONG_AGO,
-            advanced_at: LONG_AGO,
-            advanced_to: LONG_AGO,
-            role: record.role,
-            best_path: None,
-            offers: Vec::new(),
-        });
-        let RouteRecord { cost, hop_count, .. } = *record;
-        let offer = Offer { neighbour, cost, hop_count, sent_at: peer.heard_at };
-        match route.offers.binary_search_by_key(&neighbour, |offer| offer.neighbour) {
-            Ok(index) => route.offers[index] = offer,
-            Err(index) => route.offers.insert(index, offer),
-        }
-        let path = make_path(now, &offer, peer);
-        if route.best_path.is_none_or(|best| path.cost < best.cost) {
-            route.best_path = Some(path);
-        }
+        let index = match self.keys.binary_search(&record.get_key()) {
+            Ok(index) => index,
+            Err(_) if self.keys.len() >= MAX_ROUTES => return false,
+            Err(index) => {
+                let route = Route {
+                    confirmed_at: LONG_AGO,
+                    advanced_at: LONG_AGO,
+                    advanced_to: LONG_AGO,
+                    role: record.role,
+                    best_path: None,
+                    offer_count: 0,
+                };
+                self.keys.insert(index, record.get_key());
+                self.routes.insert(index, route);
+                index
+            }
+        };
+        let route = &mut self.routes[index];
+        route.consider_path(link.extend(record.cost, record.hop_count));
         if confirmed_at <= route.confirmed_at {
             return false;
         }
@@ -161,22 +196,34 @@ impl RouteTable {
         if confirmed_at > route.advanced_to + MIN_ADVANCE {
             (route.advanced_at, route.advanced_to) = (now, confirmed_at);
         }
-        let has_new_role =
-            std::mem::discriminant(&record.role) != std::mem::discriminant(&route.role);
+        let has_new_role = discriminant(&record.role) != discriminant(&route.role);
         route.confirmed_at = confirmed_at;
         route.role = record.role;
         has_new_role || (!was_reachable && route.is_reachable(now))
     }
 
-    /// Drops what has expired, and finds the best path of each route.
+    /// Finds the best path of each route, and drops what has expired.
     pub fn refresh(&mut self, now: Micros, peers: &Peers) {
-        self.routes.retain(|_, route| {
-            route.offers.retain(|offer| now - offer.sent_at < OFFER_TIMEOUT);
-            let paths =
-                route.get_offers(now, peers).map(|(offer, peer)| make_path(now, offer, peer));
-            route.best_path = paths.min_by_key(|path| path.cost);
-            now - route.advanced_at < REMOVAL_TIMEOUT || !route.offers.is_empty()
-        });
+        let mut offer_counts = vec![0u8; self.routes.len()];
+        self.routes.iter_mut().for_each(|route| route.best_path = None);
+        for (key, peer) in peers.iter().filter(|(_, peer)| peer.is_usable(now)) {
+            let link = Path::to_neighbour(now, key.id, peer);
+            for offer in &peer.offers.offers {
+                let Ok(index) = self.keys.binary_search(&offer.key) else { continue };
+                self.routes[index].consider_path(link.extend(offer.cost, offer.hop_count));
+                offer_counts[index] =
+                    offer_counts[index].saturating_add((link.cost < 3 * HOP_COST).into());
+            }
+        }
+        for (index, offer_count) in offer_counts.into_iter().enumerate().rev() {
+            let route = &mut self.routes[index];
+            if route.is_reachable(now) {
+                route.offer_count = offer_count;
+            } else if now - route.advanced_at > REMOVAL_TIMEOUT && route.best_path.is_none() {
+                self.keys.remove(index);
+                self.routes.remove(index);
+            }
+        }
     }
 }
 

@@ -3,29 +3,27 @@
 use rand::Rng;
 use trackmesh_types::{FrameKind, GeoPoint, Interface, NodeId};
 
-use super::{Mesh, receive::Arrival};
+use super::{Mesh, hello::Witness, receive::Arrival};
 use crate::{
     MAX_SCOPE_DISCS,
     peer::PeerKey,
     records::{AdvertisementRecord, Record, RouteRecord, RouteRole, encode_into, get_encoded_size},
+    routes::RouteKind,
     time::MILLISECOND,
 };
 
-/// With at most this many neighbours few others repeat a broadcast, so this node does.
-const SPARSE_NEIGHBOUR_COUNT: usize = 6;
-
 impl Mesh {
     pub(super) fn refresh_advertisements(&mut self) {
-        self.advertiser_routes.refresh(self.now, &self.peers);
         self.advertisements.refresh(self.position.map(GeoPoint::to_ecef), |origin| {
-            let route = self.advertiser_routes.get(origin)?;
+            let route = self.routes.get((RouteKind::Advertiser, origin))?;
             Some(route.best_path.map_or(u8::MAX, |path| path.hop_count))
         });
     }
 
     /// Returns the routes that this node offers to itself and to other advertisers.
     pub(super) fn make_advertiser_records(&self) -> impl Iterator<Item = RouteRecord> {
-        let origins = self.advertiser_routes.iter().map(|(origin, _)| origin).chain([self.id]);
+        let origins =
+            self.routes.iter(RouteKind::Advertiser).map(|(origin, _)| origin).chain([self.id]);
         origins
             .filter(|&origin| {
                 self.advertisements.get(origin).is_some_and(|stored| stored.content.is_some())
@@ -41,7 +39,7 @@ impl Mesh {
         }
         Some(RouteRecord {
             role,
-            ..self.advertiser_routes.get(origin)?.make_record(self.now, origin)?
+            ..self.routes.get((RouteKind::Advertiser, origin))?.make_record(self.now, origin)?
         })
     }
 
@@ -63,7 +61,7 @@ impl Mesh {
             }
             encode_into(bodies.last_mut().expect("a body was just added"), &record);
         }
-        let copy_count = if self.peers.len() <= SPARSE_NEIGHBOUR_COUNT { 2 } else { 1 };
+        let copy_count = self.count_broadcast_copies();
         for body in bodies.iter().cycle().take(bodies.len() * copy_count) {
             self.queue_control_frame(Interface::Radio, None, FrameKind::Control, body);
         }
@@ -81,28 +79,19 @@ impl Mesh {
         self.queue_control_frame(receiver.interface, Some(receiver.id), FrameKind::Control, &body);
     }
 
-    pub(super) fn handle_advertiser_route(&mut self, arrival: Arrival, record: &RouteRecord) {
-        if self.add_advertiser_offer(arrival, record)
-            && self.advertisements.start_request(self.now, record.origin)
-        {
-            self.send_record(arrival.peer, &Record::AdvertisementRequest(record.origin));
+    pub(super) fn request_advertisement(&mut self, receiver: PeerKey, origin: NodeId) {
+        if self.advertisements.start_request(self.now, origin) {
+            self.send_record(receiver, &Record::AdvertisementRequest(origin));
         }
     }
 
     /// Returns whether the record names a version that this node lacks.
-    fn add_advertiser_offer(&mut self, arrival: Arrival, record: &RouteRecord) -> bool {
+    pub(super) fn add_advertiser_record(&mut self, witness: Witness, record: &RouteRecord) -> bool {
         let RouteRole::Advertiser { version } = record.role else { return false };
-        let Some(peer) = self.peers.get(&arrival.peer).filter(|peer| peer.is_usable(self.now))
-        else {
-            return false;
-        };
-        if record.origin == self.id || arrival.peer.interface != Interface::Radio {
-            return false;
-        }
-        let confirmed_at = self.get_confirmation_time(arrival, record.age_ms);
-        self.advertiser_routes.add_offer(self.now, (arrival.peer.id, peer), record, confirmed_at);
-        self.advertiser_routes.get(record.origin).is_some()
-            && self.advertisements.check_version(record.origin, version, confirmed_at)
+        let confirmed_at = witness.get_confirmation_time(record.age_ms);
+        self.routes.add_record(self.now, witness.link, record, confirmed_at);
+        self.advertisements.check_version(record.origin, version, confirmed_at)
+            && self.routes.get(record.get_key()).is_some()
     }
 
     pub(super) fn handle_advertisement(&mut self, arrival: Arrival, record: AdvertisementRecord) {
@@ -112,9 +101,13 @@ impl Mesh {
             content.discs.len() <= MAX_SCOPE_DISCS
                 && content.payload.len() <= self.max_advertisement_bytes()
         });
-        if is_within_limits && self.add_advertiser_offer(arrival, &route) {
-            let confirmed_at = self.get_confirmation_time(arrival, route.age_ms);
-            let path = self.advertiser_routes.get(route.origin).and_then(|route| route.best_path);
+        if !is_within_limits || !route.is_valid() || route.origin == self.id {
+            return;
+        }
+        let Some(witness) = self.add_offers(arrival, &[route]) else { return };
+        if self.add_advertiser_record(witness, &route) {
+            let confirmed_at = witness.get_confirmation_time(route.age_ms);
+            let path = self.routes.get(route.get_key()).and_then(|route| route.best_path);
             let stored = self.advertisements.store(route.origin, version, content, confirmed_at);
             stored.update_scope(
                 path.map_or(u8::MAX, |path| path.hop_count),

@@ -283,7 +283,8 @@ impl Mesh {
         }
         for index in 0..transmission.copy_count {
             let is_spare = index > 0 && transmission.has_spare_copies;
-            let entry = QueueEntry { attempt: packet.attempt, airtime };
+            let copy = PacketCopy { packet: id, attempt: packet.attempt };
+            let entry = QueueEntry { copy, heading: transmission.heading, airtime };
             peer.link.enqueue((packet.get_class(is_spare), id, index), entry);
             packet.pending_count += u8::from(!is_spare);
         }

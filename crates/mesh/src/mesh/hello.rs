@@ -10,11 +10,14 @@ use super::{
 };
 use crate::{
     MAX_BEACON_PAYLOAD_BYTES,
-    peer::{BEACON_INTERVAL, PeerKey},
+    medium::QueueProfile,
+    peer::{BEACON_INTERVAL, HOP_COST, Peer, PeerKey},
     records::{
-        Hello, HelloKind, NodeState, Record, RouteRecord, RouteRole, encode_into, get_encoded_size,
+        Cost, Hello, HelloKind, NodeState, Record, RouteRecord, RouteRole, encode_into,
+        get_encoded_size,
     },
-    time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND, decode_age, encode_age},
+    routes::{Path, RouteKind},
+    time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND, decode_age},
 };
 
 /// Beacons start this long after the start of the cycle, when the tracks have passed.
@@ -28,6 +31,7 @@ const STARTUP_INTERVAL: Micros = 50 * MILLISECOND;
 const MIN_BROADCAST_INTERVAL: Micros = 30 * MILLISECOND;
 /// The least time between two unicast hellos that no verified request has asked for.
 const MIN_GREETING_INTERVAL: Micros = 40 * MILLISECOND;
+const SPARSE_NEIGHBOUR_COUNT: usize = 4;
 const PEER_LIFETIME: Micros = 60 * SECOND;
 const MAX_NEIGHBOUR_IDS: usize = 256;
 /// The record tag, the kind and the lengths of the three lists.
@@ -62,6 +66,26 @@ impl HelloSchedule {
 
     pub fn get_next_deadline(&self) -> Micros {
         self.beacon_at.min(self.triggered_at).min(self.advertise_at)
+    }
+}
+
+/// The neighbour that vouches for a claim or a route.
+#[derive(Clone, Copy)]
+pub struct Witness {
+    pub link: Path,
+    sent_at: Micros,
+    two_way_time: Micros,
+}
+
+impl Witness {
+    fn new(now: Micros, arrival: Arrival, peer: &Peer) -> Self {
+        let link = Path::to_neighbour(now, arrival.peer.id, peer);
+        Self { link, sent_at: arrival.sent_at, two_way_time: peer.get_two_way_time() }
+    }
+
+    /// Returns when a node that the neighbour confirmed `age_ms` ago was last joined to this one.
+    pub fn get_confirmation_time(self, age_ms: u16) -> Micros {
+        (self.sent_at - decode_age(age_ms)).min(self.two_way_time)
     }
 }
 
@@ -123,8 +147,7 @@ impl Mesh {
         self.update_clock();
         let cycle = self.get_cycle();
         if std::mem::replace(&mut self.schedule.last_beacon_cycle, cycle) != cycle {
-            self.radio.update_queue_delay();
-            self.sink.update_load();
+            self.radio.finish_cycle();
         }
         let last_echoed = self.schedule.last_echoed.0;
         let neighbours = self.peers.iter_mut().filter(|(_, peer)| now - peer.heard_at < SECOND);
@@ -137,19 +160,36 @@ impl Mesh {
     }
 
     fn broadcast_hello(&mut self) {
-        self.anchor_routes.refresh(self.now, &self.peers);
+        self.routes.refresh(self.now, &self.peers);
         self.refresh_advertisements();
         self.update_sink();
         let is_urgent = self.schedule.triggered_at < self.now + STARTUP_INTERVAL;
         let schedule = &mut self.schedule;
-        schedule.sequence = schedule.sequence.wrapping_add(1);
         schedule.startup_count = schedule.startup_count.saturating_sub(1);
         schedule.last_broadcast_at = self.now;
         schedule.triggered_at =
             if schedule.startup_count > 0 { self.now + STARTUP_INTERVAL } else { NEVER };
-        let kind = HelloKind::Broadcast { sequence: schedule.sequence };
-        self.send_hello(None, kind, if is_urgent { FrameKind::Control } else { FrameKind::Beacon });
+        for _ in 0..self.count_broadcast_copies() {
+            self.schedule.sequence = self.schedule.sequence.wrapping_add(1);
+            let kind = HelloKind::Broadcast { sequence: self.schedule.sequence };
+            self.send_hello(
+                None,
+                kind,
+                if is_urgent { FrameKind::Control } else { FrameKind::Beacon },
+            );
+        }
         self.update_sink();
+    }
+
+    /// With few good neighbours, nobody else makes up for a lost broadcast.
+    pub(super) fn count_broadcast_copies(&self) -> usize {
+        let good_peers =
+            self.peers.values().filter(|peer| peer.is_usable(self.now) && peer.get_quality() > 0.3);
+        if self.schedule.startup_count == 0 && good_peers.count() <= SPARSE_NEIGHBOUR_COUNT {
+            2
+        } else {
+            1
+        }
     }
 
     /// Sends a unicast hello, which echoes the peer's last frame.
@@ -205,7 +245,7 @@ impl Mesh {
             time_offset: self.clock.offset,
             is_time_confirmed: self.clock.is_confirmed,
             position: self.position.map(Into::into),
-            queue_delay_ms: encode_age(self.radio.queue_delay - MILLISECOND / 2),
+            queue_profile: self.radio.queue_profile.encode(),
             is_sink: self.is_sink(),
             claims: self.election.make_records(self.now),
             payload: &self.beacon_payload,
@@ -214,10 +254,19 @@ impl Mesh {
 
     fn make_route_records(&self) -> Vec<RouteRecord> {
         let own_record = self.sink.role.map(|role| self.make_own_route_record(role));
-        let anchors =
-            self.anchor_routes.iter().filter(|(_, route)| self.is_anchor_role(route.role));
+        let anchors = self
+            .routes
+            .iter(RouteKind::Anchor)
+            .filter(|(_, route)| self.is_anchor_role(route.role));
         let anchors = anchors.filter_map(|(origin, route)| route.make_record(self.now, origin));
-        own_record.into_iter().chain(anchors).chain(self.make_advertiser_records()).collect()
+        let mut records: Vec<_> =
+            own_record.into_iter().chain(anchors).chain(self.make_advertiser_records()).collect();
+        // A packet that a busy node relays waits for about a quarter of that node's load.
+        let load_cost = self.to_cost(self.radio.load / 4).min((4 * HOP_COST).into()) as Cost;
+        for record in records.iter_mut().filter(|record| record.origin != self.id) {
+            record.cost = record.cost.saturating_add(load_cost);
+        }
+        records
     }
 
     pub(super) fn make_own_route_record(&self, role: RouteRole) -> RouteRecord {
@@ -264,7 +313,7 @@ impl Mesh {
         let is_newest =
             peer.last_receipt.is_some_and(|last| last.stamp - arrival.stamp < BEACON_INTERVAL / 2);
         if let Some(state) = hello.state.as_ref().filter(|_| is_newest) {
-            peer.hello_at = peer.hello_at.max(arrival.sent_at);
+            peer.offers.clear();
             peer.position = state.position.map(GeoPoint::from);
             peer.payload.clear();
             peer.payload.extend(state.payload.iter().take(MAX_BEACON_PAYLOAD_BYTES));
@@ -273,7 +322,7 @@ impl Mesh {
             peer.served_claim =
                 state.claims.first().filter(|_| state.is_sink).map(|record| record.claim);
             if arrival.peer.interface == Interface::Radio {
-                peer.link.peer_queue_delay = decode_age(state.queue_delay_ms);
+                peer.link.peer_queue = QueueProfile::decode(&state.queue_profile);
             }
         }
         let needs_echo = peer.needs_echo;
@@ -292,38 +341,64 @@ impl Mesh {
     }
 
     fn learn_from_hello(&mut self, arrival: Arrival, hello: &Hello) {
+        let mut has_news = arrival.peer.interface == Interface::Backbone;
         if let Some(state) = &hello.state {
+            let witness = Witness::new(self.now, arrival, &self.peers[&arrival.peer]);
             for record in &state.claims {
-                let confirmed_at = self.get_confirmation_time(arrival, record.age_ms);
-                self.election.confirm(self.now, record.claim, confirmed_at, record.is_established);
+                let confirmed_at = witness.get_confirmation_time(record.age_ms);
+                has_news |= self.election.confirm(
+                    self.now,
+                    record.claim,
+                    confirmed_at,
+                    record.is_established,
+                );
             }
             if state.is_time_confirmed && !self.clock.is_confirmed {
                 self.update_clock();
             }
         }
-        let is_radio = arrival.peer.interface == Interface::Radio;
-        for record in hello.routes.iter().filter(|_| is_radio) {
-            if record.origin == self.id {
-                continue;
-            }
-            if matches!(record.role, RouteRole::Advertiser { .. }) {
-                self.handle_advertiser_route(arrival, record);
-            } else if self.is_anchor_role(record.role) {
-                let confirmed_at = self.get_confirmation_time(arrival, record.age_ms);
-                let neighbour = (arrival.peer.id, &self.peers[&arrival.peer]);
-                if self.anchor_routes.add_offer(self.now, neighbour, record, confirmed_at) {
-                    self.trigger_hello();
-                }
-            }
+        if self.learn_routes(arrival, &hello.routes) {
+            self.trigger_hello();
+            has_news = true;
         }
-        self.update_sink();
+        if has_news {
+            self.update_sink();
+        }
     }
 
-    /// Returns when a node that the peer confirmed `age_ms` ago was last joined to this one.
-    pub(super) fn get_confirmation_time(&self, arrival: Arrival, age_ms: u16) -> Micros {
-        let two_way_time =
-            self.peers.get(&arrival.peer).map_or(LONG_AGO, |peer| peer.get_two_way_time());
-        (arrival.sent_at - decode_age(age_ms)).min(two_way_time)
+    /// Returns whether an anchor has appeared or has changed its role.
+    fn learn_routes(&mut self, arrival: Arrival, records: &[RouteRecord]) -> bool {
+        let Some(witness) = self.add_offers(arrival, records) else { return false };
+        let mut has_news = false;
+        let own_id = self.id;
+        for record in records.iter().filter(|record| record.origin != own_id && record.is_valid()) {
+            let confirmed_at = witness.get_confirmation_time(record.age_ms);
+            if matches!(record.role, RouteRole::Advertiser { .. }) {
+                if self.add_advertiser_record(witness, record) {
+                    self.request_advertisement(arrival.peer, record.origin);
+                }
+            } else if self.is_anchor_role(record.role) {
+                has_news |= self.routes.add_record(self.now, witness.link, record, confirmed_at);
+            }
+        }
+        has_news
+    }
+
+    /// Notes that the sender offers these routes. Returns `None` if its link cannot be used.
+    pub(super) fn add_offers(
+        &mut self,
+        arrival: Arrival,
+        records: &[RouteRecord],
+    ) -> Option<Witness> {
+        let peer = self.peers.get_mut(&arrival.peer)?;
+        if arrival.peer.interface != Interface::Radio || !peer.is_usable(self.now) {
+            return None;
+        }
+        records
+            .iter()
+            .filter(|record| record.is_valid())
+            .for_each(|record| peer.offers.insert(record));
+        Some(Witness::new(self.now, arrival, peer))
     }
 
     /// Starts the handshake at once if it is urgent. Otherwise the next beacon starts it.

@@ -20,6 +20,9 @@ pub const MAX_LATENESS: Micros = 2 * SECOND;
 /// The backbone delivers a hundred frames in this time, which share a few acknowledgements.
 const BACKBONE_ACK_DELAY: Micros = MILLISECOND / 2;
 
+/// Sending a shorter frame again costs less than acknowledging every such frame twice.
+const MIN_BYTES_FOR_SECOND_ACK: usize = 300;
+
 type Records<'a> = SmallVec<[Record<'a>; 2]>;
 
 /// A frame from a verified session.
@@ -138,6 +141,7 @@ impl Mesh {
 
     fn handle_records(&mut self, arrival: Arrival, records: Records, body_bytes: usize) {
         let mut priority = None;
+        let duplicate_count = self.counters.messages_duplicated;
         for record in records {
             match record {
                 Record::Packet(..) if arrival.is_broadcast || arrival.lateness > MAX_LATENESS => {}
@@ -159,10 +163,13 @@ impl Mesh {
             let is_radio = arrival.peer.interface == Interface::Radio;
             let is_urgent = is_radio && priority == Priority::Tracks;
             let ack_delay = if is_radio { 0 } else { BACKBONE_ACK_DELAY };
-            peer.link.record_received_frame(self.now, arrival.stamp, ack_delay, is_urgent);
+            // The acknowledgement of a second copy already repeats that of the first.
+            let is_copy = self.counters.messages_duplicated > duplicate_count;
+            let is_repeated = is_urgent && body_bytes > MIN_BYTES_FOR_SECOND_ACK && !is_copy;
+            peer.link.record_received_frame(self.now, arrival.stamp, ack_delay, is_repeated);
             self.active_links.insert(arrival.peer);
             if is_urgent {
-                self.sink.record_airtime(self.radio.get_airtime(body_bytes));
+                self.radio.record_track_airtime(self.radio.get_airtime(body_bytes));
             }
         }
     }

@@ -7,7 +7,7 @@ use crate::{
     Destination, Sink, SinkOffer,
     peer::PeerKey,
     records::{Claim, RouteRole},
-    routes::{Path, Route},
+    routes::{Path, Route, RouteKind},
     time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND},
 };
 
@@ -25,11 +25,7 @@ pub struct SinkState {
     /// The fresh claim as of the last update.
     fresh_claim: Option<Claim>,
     pub update_at: Micros,
-    /// The airtime of the tracks that arrived in this cycle, and its smoothed value.
-    airtime: Micros,
-    load: Micros,
 }
-
 impl SinkState {
     pub fn new(now: Micros) -> Self {
         Self {
@@ -39,18 +35,7 @@ impl SinkState {
             hop_count: None,
             fresh_claim: None,
             update_at: now,
-            airtime: 0,
-            load: 0,
         }
-    }
-
-    pub fn record_airtime(&mut self, airtime: Micros) {
-        self.airtime += airtime;
-    }
-
-    /// Call this once a cycle. The gain is low because senders react seconds later.
-    pub fn update_load(&mut self) {
-        self.load += (std::mem::take(&mut self.airtime) - self.load) / 8;
     }
 }
 
@@ -112,7 +97,7 @@ impl Mesh {
 
     pub(super) fn get_gateways(&self) -> impl Iterator<Item = Gateway<'_>> {
         let scope = self.get_active_claim().map(Claim::to_scope);
-        self.anchor_routes.iter().filter_map(move |(id, route)| {
+        self.routes.iter(RouteKind::Anchor).filter_map(move |(id, route)| {
             let load_ms = match (route.role, scope?) {
                 (RouteRole::GlobalGateway { load_ms }, Scope::Global) => load_ms,
                 (
@@ -121,7 +106,7 @@ impl Mesh {
                 ) if root == active_root => load_ms,
                 _ => return None,
             };
-            let path = route.best_path.filter(|_| route.is_offered(self.now))?;
+            let path = route.get_path(self.now)?;
             Some(Gateway { id, route, path, load: Micros::from(load_ms) * MILLISECOND })
         })
     }
@@ -198,7 +183,7 @@ impl Mesh {
     }
 
     fn choose_role(&self) -> Option<RouteRole> {
-        let load_ms = (self.sink.load / MILLISECOND).min(u16::MAX.into()) as u16;
+        let load_ms = (self.radio.load / MILLISECOND).min(u16::MAX.into()) as u16;
         let own_claim = self.election.get_own_claim().filter(|_| !self.offers_global());
         match own_claim.or_else(|| self.get_uplink().and(self.get_active_claim())) {
             Some(Claim::Global) => Some(RouteRole::GlobalGateway { load_ms }),

@@ -5,8 +5,9 @@ use trackmesh_types::{Frame, FrameKind, Interface, NodeId};
 
 use super::{Mesh, select_medium};
 use crate::{
-    link::{Flight, Link, PacketCopy, QueueKey},
-    packet::Class,
+    Priority,
+    link::{Flight, Link, PacketCopy, QueueEntry, QueueKey},
+    packet::{Class, Heading, Packet},
     peer::PeerKey,
     records::{PacketHeader, Record, encode_into},
     seal::Header,
@@ -22,7 +23,7 @@ const MAX_OUTBOX_FRAMES: usize = 256;
 /// Control frames are dropped rather than queued behind this many frames in the radio.
 const MAX_RADIO_QUEUE_DEPTH: usize = 192;
 const MIN_ACK_BYTES: usize = 11;
-const ACK_REPEAT_DELAY: Micros = 2 * MILLISECOND;
+const ACK_REPEAT_DELAY: Micros = 3 * MILLISECOND;
 
 impl Mesh {
     pub(super) fn queue_control_frame(
@@ -201,6 +202,10 @@ impl Mesh {
         let acknowledging_peer = (!copies.is_empty()).then_some(key);
         if !copies.is_empty() {
             let airtime = self.get_medium(key.interface).get_airtime(body.len());
+            let priority = self.packets.get(&copies[0].packet).map(|packet| packet.header.priority);
+            if key.interface == Interface::Radio && priority == Some(Priority::Tracks) {
+                self.radio.record_track_airtime(airtime);
+            }
             let departed_at = self.get_medium(key.interface).get_departure_time(self.now);
             let flight = Flight { stamp: self.last_stamp, departed_at, airtime, copies };
             self.peers.get_mut(&key)?.link.add_flight(flight);
@@ -226,10 +231,9 @@ impl Mesh {
         let mut spare_ids = SmallVec::<[_; 2]>::new();
         let mut skipped_count = 0;
         let Some(peer) = self.peers.get(&key) else { return copies };
-        for (entry_key, copy) in peer.link.get_entries() {
-            let is_current = |packet: &&crate::packet::Packet| {
-                packet.attempt == copy.attempt && self.now < packet.expires_at
-            };
+        for (entry_key, QueueEntry { copy, heading, .. }) in peer.link.get_entries() {
+            let is_current =
+                |packet: &&Packet| packet.attempt == copy.attempt && self.now < packet.expires_at;
             let Some(packet) = self.packets.get(&copy.packet).filter(is_current) else {
                 taken_entries.push(entry_key);
                 continue;
@@ -237,7 +241,7 @@ impl Mesh {
             let length = body.len();
             // Two copies in one frame would be lost together.
             if length + packet.payload.len() < capacity && !copies.contains(&copy) {
-                let (target, is_detour) = self.get_forwarded_target(packet.header.target, key);
+                let Heading { target, is_detour } = heading;
                 let header = PacketHeader {
                     target,
                     lifetime_ms: ((packet.expires_at - self.now) / MILLISECOND) as u16,

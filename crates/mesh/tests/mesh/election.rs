@@ -1,0 +1,167 @@
+//! Which sink the nodes choose, and how soon.
+
+use std::collections::BTreeSet;
+
+use trackmesh_mesh::{Destination, Priority, SinkOffer};
+use trackmesh_types::{NodeId, Scope};
+
+use crate::network::{Conditions, MILLISECOND, Network, SECOND};
+
+fn are_global(network: &Network, mut indices: impl Iterator<Item = usize>) -> bool {
+    indices.all(|index| network.get_scope(index) == Some(Scope::Global))
+}
+
+/// Returns the partition root if all of `indices` name the same one.
+fn find_common_root(network: &Network, indices: &[usize]) -> Option<NodeId> {
+    let scopes: BTreeSet<_> = indices.iter().map(|&index| network.get_scope(index)).collect();
+    match scopes.first() {
+        Some(&Some(Scope::Partial { root, .. })) if scopes.len() == 1 => Some(root),
+        _ => None,
+    }
+}
+
+/// Cuts off the stations east of `min_x_km` and north of `min_y_km`, and returns their indices.
+fn cut_corner(network: &mut Network, min_x_km: f64, min_y_km: f64) -> Vec<usize> {
+    for station in &mut network.stations {
+        station.group =
+            u8::from(station.position_km[0] > min_x_km && station.position_km[1] > min_y_km);
+    }
+    (0..network.stations.len()).filter(|&index| network.stations[index].group == 1).collect()
+}
+
+#[test]
+fn every_node_has_a_route_to_the_sink_within_a_second_of_a_cold_start() {
+    for seed in 0..5 {
+        let mut network = Network::new_grid(Conditions { seed, ..Conditions::default() });
+        network.run_until(SECOND, |network| {
+            (3..63).all(|index| {
+                network.get_mesh(index).get_sink().is_some_and(|sink| sink.next_hop.is_some())
+            })
+        });
+    }
+}
+
+#[test]
+fn a_cut_off_side_elects_its_top_rank_and_returns_on_healing() {
+    for seed in 0..12 {
+        let mut network = Network::new_grid(Conditions { seed, ..Conditions::default() });
+        network.is_cut_one_way = seed % 2 == 1;
+        network.run_for(3 * SECOND + seed * 83 * MILLISECOND);
+        let side = cut_corner(&mut network, 50.0, 25.0);
+        let timeout = if network.is_cut_one_way { 2500 } else { 2200 } * MILLISECOND;
+        network.run_until(timeout, |network| find_common_root(network, &side) == Some(NodeId(62)));
+        let scope = network.get_scope(62);
+        network.run_for(3 * SECOND);
+        assert!(side.iter().all(|&index| network.get_scope(index) == scope));
+        assert!(are_global(&network, (0..63).filter(|index| !side.contains(index))));
+
+        network.send(side[0], Destination::Sink, Priority::Tracks, vec![7]);
+        network.run_for(200 * MILLISECOND);
+        assert_eq!(network.take_deliveries(62).len(), 1);
+
+        cut_corner(&mut network, f64::MAX, 0.0);
+        network.run_until(SECOND, |network| are_global(network, 0..63));
+    }
+}
+
+#[test]
+fn a_cut_off_replica_outranks_radars_although_its_offer_lapses_late() {
+    for (seed, backbone_loss, timeout_ms) in
+        [(0, Some(0.0), 2200), (1, Some(0.0), 2200), (2, None, 2800)]
+    {
+        let mut network =
+            Network::new_grid(Conditions { seed, backbone_loss, ..Conditions::default() });
+        network.run_for(3 * SECOND);
+        let side = cut_corner(&mut network, 70.0, -1.0);
+        network.run_for(SECOND);
+        network.call(2, |mesh, _| mesh.set_sink_offer(SinkOffer::Candidate { rank: 0 }));
+        let timeout = timeout_ms * MILLISECOND - SECOND;
+        network.run_until(timeout, |network| find_common_root(network, &side) == Some(NodeId(2)));
+    }
+}
+
+#[test]
+fn a_partition_replaces_a_dead_root_and_keeps_the_successor() {
+    let mut network = Network::new_grid(Conditions::default());
+    (0..3).for_each(|index| network.kill(index));
+    let radars: Vec<_> = (3..63).collect();
+    network.run_until(3 * SECOND, |network| find_common_root(network, &radars) == Some(NodeId(62)));
+    network.run_for(2 * SECOND);
+    network.kill(62);
+    network.run_until(2500 * MILLISECOND, |network| {
+        find_common_root(network, &radars[..59]) == Some(NodeId(61))
+    });
+    network.run_for(2 * SECOND);
+    network.start(62);
+    network.run_for(4 * SECOND);
+    assert_eq!(find_common_root(&network, &radars), Some(NodeId(61)));
+}
+
+#[test]
+fn a_lone_node_is_its_own_sink() {
+    let mut network = Network::new_chain(Conditions::default(), 0, 1);
+    network.run_until(2 * SECOND, |network| {
+        network.get_mesh(0).get_sink().is_some_and(|sink| sink.is_local)
+    });
+    network.send(0, Destination::Sink, Priority::Tracks, vec![7]);
+    assert_eq!(network.take_deliveries(0), [(network.time, vec![7])]);
+}
+
+fn assert_global_throughout(network: &mut Network, duration: u64) {
+    for _ in 0..duration / (50 * MILLISECOND) {
+        network.run_for(50 * MILLISECOND);
+        assert!(
+            are_global(network, 0..network.stations.len()),
+            "a node left at {} µs",
+            network.time
+        );
+    }
+}
+
+#[test]
+fn flapping_links_do_not_make_a_node_leave_the_global_sink() {
+    let storm = Conditions {
+        loss: 0.15,
+        outage_share: 0.1,
+        outage_duration: 3 * SECOND,
+        ..Conditions::default()
+    };
+    let mut network = Network::new_grid(storm);
+    network.run_for(2 * SECOND);
+    assert_global_throughout(&mut network, 60 * SECOND);
+}
+
+#[test]
+fn a_long_lossy_chain_stays_with_the_global_sink() {
+    let conditions = Conditions { loss: 0.25, outage_share: 0.0, ..Conditions::default() };
+    let mut network = Network::new_chain(conditions, 1, 20);
+    network.run_for(5 * SECOND);
+    assert_global_throughout(&mut network, 120 * SECOND);
+}
+
+#[test]
+fn a_short_lapse_of_all_offers_changes_no_scope_and_loses_no_message() {
+    let mut network = Network::new_grid(Conditions::default());
+    network.run_for(3 * SECOND);
+    (0..3).for_each(|index| {
+        network.call(index, |mesh, _| mesh.set_sink_offer(SinkOffer::Candidate { rank: 0 }))
+    });
+    network.send(60, Destination::Sink, Priority::Tracks, vec![7]);
+    assert_global_throughout(&mut network, 700 * MILLISECOND);
+    (0..3).for_each(|index| network.call(index, |mesh, _| mesh.set_sink_offer(SinkOffer::Global)));
+    assert_global_throughout(&mut network, 3 * SECOND);
+    assert!((0..3).any(|index| !network.take_deliveries(index).is_empty()));
+}
+
+#[test]
+fn a_paused_node_resumes_without_becoming_a_partition_root() {
+    let mut network = Network::new_grid(Conditions::default());
+    network.run_for(3 * SECOND);
+    network.pause(40);
+    network.run_for(6 * SECOND);
+    network.resume(40);
+    network.run_until(200 * MILLISECOND, |network| {
+        assert!(!matches!(network.get_scope(40), Some(Scope::Partial { .. })));
+        are_global(network, 0..63)
+    });
+}

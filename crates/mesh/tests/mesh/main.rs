@@ -1,0 +1,8 @@
+//! Tests of whole meshes on a virtual radio.
+
+mod advertisements;
+mod delivery;
+mod election;
+mod network;
+mod sealing;
+mod time;
