@@ -34,7 +34,7 @@ cycles passed in which no connected radar held the target. `no_silent_drop` sepa
 
 ## False alarms that real runs showed
 
-Each was a departure of the checker from the definitions, found on 70 fault-search seeds.
+Each was a departure of the checker from the definitions, found on fault-search seeds (70 unless stated).
 
 | alarm | seeds | cause | correction |
 |---|---|---|---|
@@ -42,6 +42,7 @@ Each was a departure of the checker from the definitions, found on 70 fault-sear
 | `wrong_age` | 1 | A cut 10 ms after a boundary counted for the whole cycle, but the first frames had arrived. | The cycle before the cut counts as well. |
 | `ghost` in a partition | 5 | It counted from an end before the partition existed. | It counts from the start of the partition. |
 | `track_too_old` in a partition | 1 | A pause of under a second did not count as a change of the partition. | It does. |
+| `loads_unaccounted` | 16 of 120, a few of them true | It applied the limit of 1.1 to cycles in which a head was paused. Its tracks are then rerouted, and it takes them in again when it resumes. | The limit applies to the cycles in which `balance` does. |
 | `id_left_without_end` | 14 of 150 | The ends were in a saved picture that no client got, and the clients came back with a reset. | Not judged in exactly that case. |
 
 ## Evidence that it can fail

@@ -68,7 +68,6 @@ impl BalanceChecker {
         let (history, step) = (scene.history, scene.step);
         let no_loads = LoadRecord::default();
         let loads = history.loads.get(&history.to_cycle(step)).unwrap_or(&no_loads);
-        check_total_load(scene, loads, tally);
         let partitions = self.update_partitions(scene);
         let recent_steps = step.saturating_sub(SETTLING_CYCLES - 1)..=step;
         if self.change_steps.range(recent_steps).next().is_some()
@@ -76,6 +75,7 @@ impl BalanceChecker {
         {
             return false;
         }
+        check_total_load(scene, loads, tally);
         for members in partitions {
             let name = format!("the partition of {} nodes with node {}", members.len(), members[0]);
             check_part(scene, loads, &name, &members, tally);
