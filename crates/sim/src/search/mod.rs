@@ -4,7 +4,6 @@ mod generate;
 
 use std::{
     fs,
-    ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
     path::Path,
     sync::Mutex,
@@ -39,7 +38,7 @@ pub fn run_seed(seed: u64, run_directory: &Path) -> anyhow::Result<Vec<Failure>>
 ///
 /// The recording of a seed that fails stays in `output_directory/seed-N`.
 pub fn search_seeds(
-    seeds: Range<u64>,
+    seeds: impl Iterator<Item = u64> + Send,
     thread_count: usize,
     output_directory: &Path,
     mut report_result: impl FnMut(u64, Vec<Failure>),

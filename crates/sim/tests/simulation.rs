@@ -1,0 +1,96 @@
+//! Runs whole networks on virtual time.
+
+use std::path::Path;
+
+use trackmesh_scenario::Scenario;
+use trackmesh_sim::{
+    Options,
+    search::{generate_case, list_broken_promises, search_seeds},
+    simulate,
+};
+use trackmesh_verify::{Report, VerifyOptions, recording::REPORT_FILE, verify_run};
+
+/// Seeds of the fault search, each with the kind of failure that it once showed.
+const REGRESSION_SEEDS: &[(u64, &str)] = &[
+    // A new leader did not know that the sources of a track had ended.
+    (4, "exactly_once/ghost"),
+    (21, "exactly_once/ghost"),
+    // An end that a partition root had confirmed never reached the global root.
+    (10, "stable_ids/id_changed"),
+    // A new track copied the age of the stale track that refused its source.
+    (17, "no_silent_drop/wrong_age"),
+    // A second registry of one partial scope issued an ID twice.
+    (199, "panic"),
+];
+
+fn run_scenario(scenario: &Scenario, options: Options, run_directory: &Path) -> Report {
+    let outcome = simulate(scenario, options, run_directory, |_| {}).unwrap();
+    assert_eq!(outcome.problems, [""; 0]);
+    verify_run(&[run_directory], &VerifyOptions::default()).unwrap()
+}
+
+/// Returns each seed that fails, with the kind of the failure.
+fn search_failures(seeds: impl Iterator<Item = u64> + Send) -> Vec<(u64, String)> {
+    let directory = tempfile::tempdir().unwrap();
+    let mut failed = Vec::new();
+    search_seeds(seeds, 2, directory.path(), |seed, failures| {
+        failed.extend(failures.into_iter().map(|failure| (seed, failure.kind)));
+    })
+    .unwrap();
+    failed
+}
+
+#[test]
+fn a_seed_gives_the_same_report_on_any_number_of_threads() {
+    let (scenario, options) = generate_case(3);
+    let runs = [(scenario.seed, 1), (scenario.seed, 3), (scenario.seed + 1, 1)];
+    let [serial, parallel, other_seed] = runs.map(|(seed, thread_count)| {
+        let directory = tempfile::tempdir().unwrap();
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
+        let scenario = Scenario { seed, ..scenario.clone() };
+        pool.install(|| run_scenario(&scenario, options, directory.path()));
+        std::fs::read_to_string(directory.path().join(REPORT_FILE)).unwrap()
+    });
+    assert!(serial == parallel && serial != other_seed);
+}
+
+#[test]
+fn faults_beyond_the_budget_are_reported() {
+    let text = "duration_s = 30\n[[roots]]\nposition_km = [0, 0]\n\
+        [[radars]]\nkind = 'boat'\ncount = 3\narea_km = [0, 0, 9, 9]\nspeed_mps = [5, 5]\n\
+        [[targets]]\ndomain = 'air'\ncount = 20\narea_km = [0, 0, 9, 9]\nspeed_mps = [9, 9]\n\
+        [[faults]]\nat_s = 15\naction = 'kill'\nselect = 'root'\nduration_s = 2\ndisk = 'empty'";
+    let scenario = Scenario::parse(text, Path::new("lost-disk.toml")).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    simulate(&scenario, Options::default(), directory.path(), |_| {}).unwrap();
+    let report = verify_run(&[directory.path()], &VerifyOptions::default()).unwrap();
+    let failures = list_broken_promises(&report);
+    assert!(failures.iter().any(|f| f.kind == "saved_cycles/not_read_back"), "{failures:?}");
+}
+
+#[test]
+fn generated_faults_stay_within_the_budget() {
+    use trackmesh_scenario::{ActionKind, DiskState, FaultConfig, Selector::*};
+    for seed in 0..500 {
+        let (scenario, _) = generate_case(seed);
+        let count_roots = |is_counted: fn(&FaultConfig) -> bool| -> u32 {
+            let faults = scenario.faults.iter().filter(|fault| is_counted(fault));
+            let counts = faults.map(|fault| match fault.select {
+                None => scenario.roots.len() as u32,
+                Some(RootLeader | RootFollower | Root) => fault.count.unwrap(),
+                Some(_) => 0,
+            });
+            counts.sum()
+        };
+        let minority = scenario.roots.len() as u32 / 2;
+        assert!(count_roots(|f| f.disk.is_some_and(|disk| disk != DiskState::Kept)) <= minority);
+        assert!(count_roots(|f| f.action == ActionKind::ClockSkew) <= minority);
+    }
+}
+
+#[test]
+fn failures_that_the_search_found_do_not_return() {
+    for (seed, kind) in search_failures(REGRESSION_SEEDS.iter().map(|&(seed, _)| seed)) {
+        assert!(!REGRESSION_SEEDS.contains(&(seed, &kind)), "seed {seed} shows {kind} again");
+    }
+}
