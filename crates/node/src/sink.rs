@@ -18,8 +18,6 @@ use crate::{
 
 /// Bounds the reports that a replica keeps for the next leader.
 const MAX_RETAINED_COUNT: usize = 16_384;
-const REPLICATION_LIFETIME: Duration = Duration::from_secs(3);
-const HISTORY_LIFETIME: Duration = Duration::from_secs(10);
 
 /// A payload for the root merge, kept in case the leader fails before it has saved its effect.
 struct Retained {
@@ -168,12 +166,8 @@ impl Sink {
         }
         while let Some(event) = replica.poll_event() {
             match event {
-                ReplicaEvent::Send { to, bytes, is_bulk } => {
-                    let (priority, lifetime) = if is_bulk {
-                        (Priority::Background, HISTORY_LIFETIME)
-                    } else {
-                        (Priority::Control, REPLICATION_LIFETIME)
-                    };
+                ReplicaEvent::Send { to, bytes, is_bulk, lifetime } => {
+                    let priority = if is_bulk { Priority::Background } else { Priority::Control };
                     context.mesh.send(
                         context.now,
                         Destination::Node(to),

@@ -20,6 +20,7 @@ const HEARTBEAT_TICKS: usize = 2;
 /// A follower that has heard its leader within this time refuses to vote, and a leader that has
 /// not heard a majority steps down.
 const LEASE_TICKS: usize = 10;
+const MAX_STAGGER_TICKS: usize = 3;
 const MAX_APPEND_BYTES: u64 = 256 << 10;
 const MAX_APPENDS_IN_FLIGHT: usize = 8;
 const MAX_PICTURES_IN_FLIGHT: usize = 4;
@@ -98,6 +99,8 @@ pub struct Consensus {
     /// The term that is on the disk or in `writes`.
     written_term: u64,
     ready_number: u64,
+    /// The newest commit that a leader has announced.
+    known_commit: LogPosition,
     /// A recovery that this incarnation led supersedes the memberships before this index.
     founding_index: u64,
 }
@@ -132,6 +135,7 @@ impl Consensus {
             held_messages: Vec::new(),
             written_term: term,
             ready_number: 0,
+            known_commit: LogPosition::default(),
             founding_index: 0,
         }
     }
@@ -195,14 +199,16 @@ impl Consensus {
         !self.writes.is_empty()
     }
 
-    /// Advances Raft's timers. Each member has its own election timeout, in place of the library's
-    /// unseeded random one, so that runs repeat and votes rarely split.
-    pub fn tick_timers(&mut self) {
-        let own = self.get_incarnation();
-        let rank = get_membership(&self.node.raft).voters.iter().filter(|&&id| id < own).count();
-        self.node
-            .raft
-            .set_randomized_election_timeout(LEASE_TICKS + 1 + rank.min(MAX_MEMBER_COUNT));
+    /// Advances Raft's timers. The election timeouts of the followers differ by `round_trip_ticks`,
+    /// in place of the library's unseeded random ones, so that runs repeat and votes rarely split.
+    pub fn tick_timers(&mut self, round_trip_ticks: usize) {
+        let raft = &mut self.node.raft;
+        let voters = get_membership(raft).voters;
+        let rank =
+            voters.iter().filter(|voter| voter.0 < raft.id && voter.0 != raft.leader_id).count();
+        let stagger_ticks =
+            rank.min(MAX_MEMBER_COUNT) * round_trip_ticks.clamp(1, MAX_STAGGER_TICKS);
+        raft.set_randomized_election_timeout(LEASE_TICKS + 1 + stagger_ticks);
         self.node.tick();
     }
 
@@ -253,20 +259,22 @@ impl Consensus {
             let own = self.get_incarnation();
             metadata.set_conf_state(create_conf_state(&checkpoint.group.membership, own));
         }
-        let (sender, committed) = (message.from, self.node.raft.raft_log.committed);
-        let lacks_commit = message.msg_type == MessageType::MsgAppendResponse
-            && !message.reject
-            && message.commit < message.index.min(committed);
         // An error means that the sender is not a member, and the message is dropped.
-        let is_accepted = self.node.step(message).is_ok();
-        let raft = &mut self.node.raft;
-        // The library would leave a follower outside the majority waiting for the next heartbeat.
-        if is_accepted && lacks_commit && raft.state == StateRole::Leader {
-            raft.send_append(sender);
-        }
+        let _ = self.node.step(message);
+        self.learn_commit(self.known_commit);
         if let Some(installation) = installation.filter(|_| self.node.snap().is_some()) {
             self.node.mut_store().reset_to(installation.checkpoint.position);
             self.writes.push_back(Write::Install(Box::new(installation)));
+        }
+    }
+
+    /// Commits up to `position`, now or when that entry arrives. A term and an index name one
+    /// entry and its predecessors on every replica, so the sender does not matter.
+    pub fn learn_commit(&mut self, position: LogPosition) {
+        self.known_commit = self.known_commit.max(position);
+        let raft = &mut self.node.raft;
+        if raft.state == StateRole::Follower && position.term > 0 {
+            raft.raft_log.maybe_commit(position.index, position.term);
         }
     }
 
@@ -394,12 +402,14 @@ fn create_node(
         heartbeat_tick: HEARTBEAT_TICKS,
         election_tick: LEASE_TICKS,
         min_election_tick: LEASE_TICKS + 1,
-        max_election_tick: LEASE_TICKS + 2 + MAX_MEMBER_COUNT,
+        max_election_tick: LEASE_TICKS + 2 + MAX_MEMBER_COUNT * MAX_STAGGER_TICKS,
         applied: window.get_applied_index(),
         max_size_per_msg: MAX_APPEND_BYTES,
         max_inflight_msgs: MAX_APPENDS_IN_FLIGHT,
         check_quorum: true,
         pre_vote: true,
+        // `Body::Commit` announces commits.
+        skip_bcast_commit: true,
         ..Default::default()
     };
     window.initial_state.hard_state = HardState { term, commit, ..Default::default() };

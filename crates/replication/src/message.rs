@@ -43,10 +43,18 @@ pub struct Envelope {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Body {
     Raft(Box<RaftMessage>),
+    /// The entry at this position is committed.
+    Commit(LogPosition),
     Status(Status),
     Proposal(Proposal),
-    HistoryRequest { gap: HistoryGap, max_bytes: u32 },
-    HistoryResponse { term: u64, chunk: Option<Box<HistoryChunk>> },
+    HistoryRequest {
+        gap: HistoryGap,
+        max_bytes: u32,
+    },
+    HistoryResponse {
+        term: u64,
+        chunk: Option<Box<HistoryChunk>>,
+    },
     Command(Command),
 }
 

@@ -28,8 +28,8 @@ pub struct Status {
     pub sent_at: Instant,
     pub echo: Option<Echo>,
     pub standing: Standing,
-    /// The tick that the sender's own round trips call for.
-    pub measured_tick: Duration,
+    /// That of the sender's slowest reachable peer.
+    pub measured_round_trip: Duration,
     /// From a leader: the time since a majority was last known to hear it.
     pub majority_age: Option<Duration>,
     /// The recovery round for which the sender became this incarnation.
@@ -70,14 +70,21 @@ impl Peer {
 
 pub struct Peers {
     peers: BTreeMap<NodeId, Peer>,
-    pub measured_tick: Duration,
-    /// The largest tick that any reachable replica has measured, so that all use the same one.
+    /// That of the slowest reachable peer.
+    pub measured_round_trip: Duration,
+    /// The largest that any reachable replica has measured, so that all use the same timers.
+    pub round_trip: Duration,
     pub tick: Duration,
 }
 
 impl Peers {
     pub fn new() -> Self {
-        Self { peers: BTreeMap::new(), measured_tick: MIN_TICK, tick: MIN_TICK }
+        Self {
+            peers: BTreeMap::new(),
+            measured_round_trip: Duration::ZERO,
+            round_trip: Duration::ZERO,
+            tick: MIN_TICK,
+        }
     }
 
     /// Returns whether `status` comes from an incarnation that was not the known one.
@@ -116,9 +123,10 @@ impl Peers {
     pub fn refresh(&mut self, now: Instant) {
         self.peers.retain(|_, peer| now - peer.received_at < PEER_EXPIRY);
         let round_trip = self.iterate_reachable(now).map(|peer| peer.round_trip).max();
-        self.measured_tick = (round_trip.unwrap_or_default() * 2 / 5).clamp(MIN_TICK, MAX_TICK);
-        let ticks = self.iterate_reachable(now).map(|peer| peer.status.measured_tick);
-        self.tick = ticks.fold(self.measured_tick, Duration::max).min(MAX_TICK);
+        self.measured_round_trip = round_trip.unwrap_or_default();
+        let reported = self.iterate_reachable(now).map(|peer| peer.status.measured_round_trip);
+        self.round_trip = reported.fold(self.measured_round_trip, Duration::max);
+        self.tick = (self.round_trip / 5 * 2).clamp(MIN_TICK, MAX_TICK);
     }
 
     pub fn get_peer(&self, node: NodeId) -> Option<&Peer> {

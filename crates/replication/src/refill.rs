@@ -13,7 +13,7 @@ const CHUNK_AIRTIME_S: f64 = 0.05;
 /// The pause after a chunk, in multiples of its airtime.
 const PAUSE_FACTOR: f64 = 3.0;
 /// The timeout of a request allows for this many bytes, because a checkpoint is never split.
-const TIMEOUT_BYTES: usize = 4 << 20;
+const TIMEOUT_BYTES: usize = 12 << 20;
 const BUSY_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// The time after one saved picture in which the next is expected.
@@ -55,6 +55,10 @@ impl Refill {
         self.reserved = now + NEXT_PICTURE_WINDOW.start..now + NEXT_PICTURE_WINDOW.end;
     }
 
+    pub fn get_request_timeout(&self) -> Duration {
+        IDLE_INTERVAL + self.compute_airtime(TIMEOUT_BYTES)
+    }
+
     pub fn is_complete(&self) -> bool {
         !self.progress.is_checking && self.progress.gaps.is_empty()
     }
@@ -80,7 +84,7 @@ impl Refill {
         let max_bytes = (self.link_rate_bit_s / 8.0 * CHUNK_AIRTIME_S) as u32;
         let max_bytes = max_bytes.clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
         self.is_waiting = true;
-        self.due_at = now + IDLE_INTERVAL + self.compute_airtime(TIMEOUT_BYTES);
+        self.due_at = now + self.get_request_timeout();
         Some((peers[self.attempt % peers.len()], Body::HistoryRequest { gap, max_bytes }))
     }
 

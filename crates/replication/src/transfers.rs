@@ -1,7 +1,8 @@
 //! Limits how often a leader sends the same entries or a checkpoint.
 //!
-//! The Raft library repeats unacknowledged entries after each heartbeat. On a radio an entry takes
-//! longer than a heartbeat interval to arrive, so the copies would congest the link.
+//! After each heartbeat the Raft library probes a follower that has not acknowledged everything, and
+//! then repeats the entries. On a radio an entry takes longer than a heartbeat interval to arrive, so
+//! the copies would congest the link.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -14,7 +15,7 @@ use trackmesh_types::Instant;
 use crate::window::LogWindow;
 
 /// Four followers share the link of the leader, and relays are half duplex.
-const LINK_SHARING_FACTOR: f64 = 8.0;
+const LINK_SHARING_FACTOR: u32 = 8;
 const MAX_BACKOFF_FACTOR: u32 = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,6 +27,7 @@ enum Content {
 struct Transfer {
     retry_at: Instant,
     backoff_factor: u32,
+    byte_count: usize,
 }
 
 pub struct Transfers {
@@ -39,36 +41,58 @@ impl Transfers {
         Self { link_rate_bit_s, in_flight: BTreeMap::new() }
     }
 
-    pub fn is_duplicate(&self, now: Instant, message: &Message) -> bool {
-        let key = (message.to, Content::EntriesAfter(message.index));
-        has_entries(message) && self.in_flight.get(&key).is_some_and(|sent| now < sent.retry_at)
+    pub fn compute_airtime(&self, byte_count: usize) -> Duration {
+        Duration::from_secs_f64(byte_count as f64 * 8.0 / self.link_rate_bit_s)
     }
 
+    /// Returns the time that `byte_count` bytes may take from one replica to the next.
+    pub fn compute_timeout(&self, byte_count: usize, latency_allowance: Duration) -> Duration {
+        latency_allowance + self.compute_airtime(byte_count) * LINK_SHARING_FACTOR
+    }
+
+    /// Returns whether `message` repeats entries that are on their way, or probes for them.
+    pub fn is_redundant(&self, now: Instant, message: &Message) -> bool {
+        let first_index = if message.entries.is_empty() { 0 } else { message.index };
+        let [first, last] =
+            [first_index, message.index].map(|index| (message.to, Content::EntriesAfter(index)));
+        message.msg_type == MessageType::MsgAppend
+            && self.in_flight.range(first..=last).any(|(_, transfer)| now < transfer.retry_at)
+    }
+
+    /// Starts the timer of a message with entries or a checkpoint. Returns `timeout` with backoff.
     pub fn record_sent(
         &mut self,
         now: Instant,
         message: &Message,
         byte_count: usize,
-        latency_allowance: Duration,
-    ) {
+        timeout: Duration,
+    ) -> Duration {
         let content = match message.msg_type {
             MessageType::MsgSnapshot => Content::Checkpoint,
             _ if has_entries(message) => Content::EntriesAfter(message.index),
-            _ => return,
+            _ => return timeout,
         };
         let previous = self.in_flight.get(&(message.to, content));
         let backoff_factor =
             previous.map_or(1, |previous| (previous.backoff_factor * 2).min(MAX_BACKOFF_FACTOR));
-        let airtime_s = byte_count as f64 * 8.0 * LINK_SHARING_FACTOR / self.link_rate_bit_s;
-        let timeout = latency_allowance + Duration::from_secs_f64(airtime_s);
         let retry_at = now + timeout * backoff_factor;
-        self.in_flight.insert((message.to, content), Transfer { retry_at, backoff_factor });
+        self.in_flight
+            .insert((message.to, content), Transfer { retry_at, backoff_factor, byte_count });
+        timeout * backoff_factor
     }
 
-    /// A rejection shows that the entries arrived and were dropped, so they may be sent again.
-    pub fn record_received(&mut self, message: &Message) {
-        if message.msg_type == MessageType::MsgAppendResponse && message.reject {
-            self.in_flight.remove(&(message.from, Content::EntriesAfter(message.index)));
+    pub fn record_received(&mut self, now: Instant, message: &Message) {
+        if message.msg_type != MessageType::MsgAppendResponse {
+            return;
+        }
+        let [first, last] = [0, message.index].map(|i| (message.from, Content::EntriesAfter(i)));
+        if !message.reject {
+            self.in_flight.retain(|key, _| !(first..last).contains(key));
+        } else if let Some(rejected) = self.in_flight.remove(&last) {
+            // Those entries arrived first, so earlier ones are lost unless they are much larger.
+            let earlier = self.in_flight.range_mut(first..last).map(|(_, transfer)| transfer);
+            let lost = earlier.filter(|transfer| transfer.byte_count <= 2 * rejected.byte_count);
+            lost.for_each(|transfer| transfer.retry_at = now);
         }
     }
 

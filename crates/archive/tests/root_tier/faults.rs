@@ -53,7 +53,7 @@ fn failover_on_a_backbone_takes_about_300_ms() {
 #[test]
 fn a_slow_radio_keeps_its_leader_and_sends_each_entry_about_once() {
     let mut cluster = Cluster::new_stopped(5, RADIO, 1);
-    cluster.track_count = 2000;
+    cluster.track_count = 10_000;
     ALL.into_iter().for_each(|index| cluster.create_station(index));
     cluster.run_for(seconds(20));
     let leader = cluster.find_leader().unwrap();
@@ -65,7 +65,9 @@ fn a_slow_radio_keeps_its_leader_and_sends_each_entry_about_once() {
     assert_eq!(cluster.get_replica(leader).term(), term);
     assert!(cluster.saved.len() >= saved_count + 28);
     let entry_bytes = (cluster.stations[leader].disk.count_bytes() - stored_bytes) as usize;
-    assert!(cluster.stations[leader].sent_bytes - sent_bytes < entry_bytes * 4 * 3 / 2);
+    let copy_count = (cluster.stations[leader].sent_bytes - sent_bytes) as f64 / entry_bytes as f64;
+    assert!(copy_count < 4.0 * 1.3, "{copy_count} copies for 4 followers");
+
     cluster.kill_station(leader);
     cluster.run_for(millis(200));
     cluster.expect_progress(seconds(4));
@@ -127,6 +129,24 @@ fn a_replica_with_any_disk_votes_within_200_ms_and_refills_its_history() {
         assert!(cluster.run_until(millis(200), |cluster| is_voter(cluster, index)).is_some());
         cluster.expect_convergence(&ALL[..3], seconds(3));
     }
+}
+
+/// The follower may be one of the majority that holds the entry, so it must not drop it.
+#[test]
+fn a_checkpoint_keeps_an_entry_whose_commit_the_follower_missed() {
+    let mut cluster = Cluster::new(3, BACKBONE, 1);
+    let follower = cluster.list_followers()[0];
+    cluster.run_for(millis(500));
+    cluster.expect_progress(seconds(1));
+    cluster.kill_station(follower);
+    let cycle = *cluster.saved.keys().next_back().unwrap();
+    cluster.run_for(seconds(30));
+    cluster.restart_station(follower);
+    assert!(cluster.get_status(follower).newest_saved_cycle < Some(cycle));
+    cluster.run_until(seconds(1), |c| c.get_status(follower).newest_saved_cycle > Some(cycle));
+    let reader = cluster.stations[follower].reader.as_ref().unwrap();
+    assert!(reader.read_picture(cycle).unwrap().is_some());
+    assert!(reader.read_picture(cycle + 1).unwrap().is_none());
 }
 
 /// Plain Raft loses a saved cycle here: the wiped replica and the stale one form a majority.

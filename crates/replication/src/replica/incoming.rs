@@ -20,7 +20,8 @@ impl Replica {
             return;
         }
         match body {
-            Body::Raft(message) => self.handle_raft_message(sender, *message),
+            Body::Raft(message) => self.handle_raft_message(now, sender, *message),
+            Body::Commit(position) => self.consensus.learn_commit(position),
             Body::Status(status) => self.handle_status(now, sender, status),
             Body::Proposal(proposal) => self.handle_proposal(now, from, &proposal),
             Body::HistoryRequest { gap, max_bytes } => {
@@ -38,7 +39,7 @@ impl Replica {
         self.process_output(now);
     }
 
-    fn handle_raft_message(&mut self, sender: Incarnation, message: RaftMessage) {
+    fn handle_raft_message(&mut self, now: Instant, sender: Incarnation, message: RaftMessage) {
         let standing = self.get_standing();
         if message.receiver != standing.incarnation
             || !standing.can_write
@@ -60,7 +61,7 @@ impl Replica {
             }
             self.last_read_contexts.insert(sender.get_node(), context.clone());
         }
-        self.transfers.record_received(&converted);
+        self.transfers.record_received(now, &converted);
         self.consensus.step_message(converted, message.checkpoint);
     }
 

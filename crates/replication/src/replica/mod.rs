@@ -2,6 +2,7 @@
 
 mod incoming;
 mod operation;
+mod outgoing;
 mod timers;
 
 use std::{
@@ -11,13 +12,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use raft::eraftpb::{self, MessageType};
 use trackmesh_types::{Cycle, Instant, NodeId, Picture};
 
 use crate::{
     Incarnation, NotReady, Storage, StorageOrigin,
     consensus::Consensus,
-    message::{Body, Envelope, RaftMessage},
     peers::{MIN_TICK, Peers},
     reads::Reads,
     recovery::{Obstacle, Round, RoundId, Standing},
@@ -47,8 +46,9 @@ pub struct ReplicaConfig {
 
 #[derive(Debug)]
 pub enum ReplicaEvent {
-    /// The network may lose, delay and reorder the message. A bulk one should yield to all others.
-    Send { to: NodeId, bytes: Vec<u8>, is_bulk: bool },
+    /// The network may lose, delay and reorder the message, and should give up after `lifetime`.
+    /// A bulk message should yield to all others.
+    Send { to: NodeId, bytes: Vec<u8>, is_bulk: bool, lifetime: Duration },
     /// A majority has synced this picture. Cycles increase; a replica that catches up skips some.
     Saved(Arc<Picture>),
     /// The last `Saved` is no older than any picture that was saved when the read was requested.
@@ -77,6 +77,8 @@ pub struct Replica {
     /// The last time at which this replica was joined to a leader that a majority heard.
     majority_at: Option<Instant>,
     announced_cycle: Option<Cycle>,
+    /// The commit index that this replica last announced as a leader.
+    announced_commit: u64,
     was_ready_leader: bool,
     deadlines: Deadlines,
     events: VecDeque<ReplicaEvent>,
@@ -126,6 +128,7 @@ impl Replica {
             requested_members: None,
             majority_at: None,
             announced_cycle: None,
+            announced_commit: 0,
             was_ready_leader: false,
             deadlines: Deadlines {
                 tick: now,
@@ -240,7 +243,8 @@ impl Replica {
             self.storage.mark_committed(self.consensus.applied.position.index);
         }
         let output = std::mem::take(&mut self.consensus.output);
-        output.messages.iter().for_each(|message| self.send_raft_message(now, message));
+        self.send_raft_messages(now, output.messages);
+        self.announce_commit();
         if self.consensus.is_voter() {
             self.announce_pictures(now, output.pictures);
         }
@@ -284,28 +288,6 @@ impl Replica {
             self.consensus.node.read_index([prefix, round.to_be_bytes()].concat());
             self.consensus.process_ready();
         }
-    }
-
-    fn send_raft_message(&mut self, now: Instant, message: &eraftpb::Message) {
-        if self.transfers.is_duplicate(now, message) {
-            return;
-        }
-        let is_snapshot = message.msg_type == MessageType::MsgSnapshot;
-        let checkpoint = is_snapshot.then(|| self.consensus.applied.create_checkpoint());
-        if let Some(converted) = RaftMessage::from_raft(message, checkpoint) {
-            let byte_count =
-                self.send_body(converted.receiver.get_node(), Body::Raft(converted.into()));
-            self.transfers.record_sent(now, message, byte_count, self.peers.tick * RETRY_TICKS);
-        }
-    }
-
-    /// Returns the length of the message.
-    fn send_body(&mut self, to: NodeId, body: Body) -> usize {
-        let is_bulk = matches!(body, Body::HistoryResponse { chunk: Some(_), .. });
-        let bytes = Envelope { sender: self.consensus.get_incarnation(), body }.encode();
-        let byte_count = bytes.len();
-        self.events.push_back(ReplicaEvent::Send { to, bytes, is_bulk });
-        byte_count
     }
 }
 

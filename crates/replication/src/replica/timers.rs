@@ -65,7 +65,8 @@ impl Replica {
     fn run_tick(&mut self, now: Instant) {
         self.peers.refresh(now);
         if self.is_running() && !self.consensus.has_writes() {
-            self.consensus.tick_timers();
+            let round_trip_ticks = self.peers.round_trip.div_duration_f32(self.peers.tick).ceil();
+            self.consensus.tick_timers(round_trip_ticks as usize);
             self.transfers.expire_transfers(now, &mut self.consensus.node);
             self.process_output(now);
         }
@@ -155,7 +156,7 @@ impl Replica {
             sent_at: now,
             echo: self.peers.create_echo(now, to),
             standing: self.get_standing(),
-            measured_tick: self.peers.measured_tick,
+            measured_round_trip: self.peers.measured_round_trip,
             majority_age: self.majority_at.filter(|_| self.is_leader()).map(|at| now - at),
             promise: self.recovery.promise,
         };
