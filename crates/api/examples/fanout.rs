@@ -39,11 +39,13 @@ fn main() -> Result<(), Box<dyn Error>> {
         if index == 1 {
             print_encoding_times(&picture, previous.as_deref())?;
         }
+        // On a replica, the log has already encoded the picture.
+        let encoding = encode_picture(&picture, previous.as_deref()).into();
         thread::sleep(
             Duration::from_secs(cycle.0).saturating_sub(SystemTime::UNIX_EPOCH.elapsed()?),
         );
         let published_at = Instant::now();
-        server.publish_picture(picture.clone(), None);
+        server.publish_encoded_picture(picture.clone(), None, Some(encoding));
         for client in &clients {
             let update = client.receive_update(Duration::from_secs(10)).ok_or("no picture came")?;
             assert_eq!(update.picture.tracks.last(), picture.tracks.last());

@@ -95,20 +95,21 @@ impl Hub {
         }
     }
 
-    pub fn publish_picture(&self, picture: Arc<Picture>, area: Area) {
+    pub fn publish_snapshot(&self, snapshot: Snapshot) {
+        let Snapshot { picture, area, .. } = &snapshot;
         let previous = self.get_newest();
         let mut past = lock_mutex(&self.past);
         if let Some(previous) = previous.filter(|old| old.picture.scope != picture.scope) {
             past.last_cycle_of_old_scope = Some(previous.picture.cycle);
         }
-        past.change_log.record_picture(&picture);
+        past.change_log.record_picture(picture);
         if picture.scope == Scope::Global && area.is_none() && self.history.is_some() {
             past.recent_pictures.push_front(picture.clone());
         }
         let is_full = past.recent_pictures.len() > RECENT_PICTURE_COUNT;
         let evicted = is_full.then(|| past.recent_pictures.pop_back());
         drop(past);
-        self.newest.send_replace(Some(Arc::new(Snapshot::new(picture, area))));
+        self.newest.send_replace(Some(Arc::new(snapshot)));
         // Freeing a large picture takes a millisecond, so the clients are woken first.
         drop(evicted);
     }
@@ -209,6 +210,9 @@ impl Hub {
         let cell = snapshot.find_cache_cell(&view);
         let picture = snapshot.picture.clone();
         let encode = || async {
+            if let Some(body) = snapshot.find_encoding(&view) {
+                return Ok(view.build_frame(body).into());
+            }
             match view.format {
                 Format::Binary => run_job(move || view.encode(&picture)).await.map(Bytes::from),
                 _ => self.build_text_body(move || view.encode(&picture)).await,

@@ -2,11 +2,12 @@
 
 use std::{net::TcpListener, sync::Arc, thread};
 
+use bytes::Bytes;
 use socket2::{Domain, Socket, Type};
 use tokio::{runtime, sync::oneshot};
 use trackmesh_types::{BoundingBox, NodeStatus, Picture};
 
-use crate::{ApiConfig, History, StartError, connection, hub::Hub, routes};
+use crate::{ApiConfig, History, StartError, connection, hub::Hub, routes, snapshot::Snapshot};
 
 const LISTEN_BACKLOG: i32 = 1024;
 const MAX_BLOCKING_THREADS: usize = 16;
@@ -99,7 +100,18 @@ impl ApiServer {
 
     /// Offers `picture` to clients; `area` is set if it holds only that area. Encodes nothing.
     pub fn publish_picture(&self, picture: Arc<Picture>, area: Option<BoundingBox>) {
-        self.hub.publish_picture(picture, area);
+        self.publish_encoded_picture(picture, area, None);
+    }
+
+    /// Like [`Self::publish_picture`], with an output of `encode_picture` that streams can reuse.
+    /// It is ignored unless it has the cycle and the scope of `picture`.
+    pub fn publish_encoded_picture(
+        &self,
+        picture: Arc<Picture>,
+        area: Option<BoundingBox>,
+        encoding: Option<Bytes>,
+    ) {
+        self.hub.publish_snapshot(Snapshot::new(picture, area, encoding));
     }
 
     /// Answers [`NodeRequest::Read`] with the last published picture.

@@ -11,7 +11,7 @@ use tokio::{sync::OnceCell, time::Instant};
 use trackmesh_formats::{geojson, json};
 use trackmesh_types::{Changes, Cycle, Picture};
 use trackmesh_wire::{
-    encode_picture,
+    encode_picture, read_picture_header,
     stream::{Announcement, StreamFrame, StreamHeader},
 };
 
@@ -56,9 +56,12 @@ impl View {
         let base = self.base.as_deref();
         let cropped_base = base.zip(self.area).map(|(base, area)| base.crop_to(&area));
         let body = encode_picture(picture, cropped_base.as_ref().or(base));
-        let base = base.map(|base| base.cycle);
-        StreamFrame { header: StreamHeader::Picture { base, changes: self.changes }, body: &body }
-            .encode()
+        self.build_frame(&body)
+    }
+
+    pub fn build_frame(self, body: &[u8]) -> Vec<u8> {
+        let base = self.base.map(|base| base.cycle);
+        StreamFrame { header: StreamHeader::Picture { base, changes: self.changes }, body }.encode()
     }
 }
 
@@ -75,13 +78,14 @@ pub struct Snapshot {
     pub picture: Arc<Picture>,
     /// Set if the picture holds only the tracks of this area.
     pub area: Area,
+    encoding: Option<Bytes>,
     published_at: Instant,
     cache: Mutex<Vec<CacheEntry>>,
 }
 
 impl Snapshot {
-    pub fn new(picture: Arc<Picture>, area: Area) -> Self {
-        Self { picture, area, published_at: Instant::now(), cache: Mutex::default() }
+    pub fn new(picture: Arc<Picture>, area: Area, encoding: Option<Bytes>) -> Self {
+        Self { picture, area, encoding, published_at: Instant::now(), cache: Mutex::default() }
     }
 
     pub fn get_age(&self) -> Duration {
@@ -91,6 +95,17 @@ impl Snapshot {
     pub fn to_announcement(&self) -> Announcement {
         let age_ms = self.get_age().as_millis().try_into().unwrap_or(u32::MAX);
         Announcement { cycle: self.picture.cycle, scope: self.picture.scope, age_ms }
+    }
+
+    /// Returns the encoding that came with the picture, if it is the one that `view` needs.
+    pub fn find_encoding(&self, view: &View) -> Option<&[u8]> {
+        let encoding = self.encoding.as_deref()?;
+        let header = read_picture_header(encoding).ok()?;
+        let is_match = view.format == Format::Binary
+            && view.area.is_none()
+            && (header.cycle, header.scope) == (self.picture.cycle, self.picture.scope)
+            && header.base_cycle == view.base.as_ref().map(|base| base.cycle);
+        is_match.then_some(encoding)
     }
 
     /// Returns the cell that holds the encoding of `view`. It is shared unless the cache is full.

@@ -39,6 +39,8 @@ pub struct AppliedState {
     pub position: LogPosition,
     pub group: GroupState,
     pub picture: Option<Arc<Picture>>,
+    /// `picture` as its log entry holds it.
+    pub encoding: Option<EncodedPicture>,
 }
 
 impl AppliedState {
@@ -46,7 +48,7 @@ impl AppliedState {
         let keyframe = checkpoint.picture.as_ref();
         let picture = keyframe.map(|keyframe| decode_picture(&keyframe.bytes, None)).transpose()?;
         let (position, group) = (checkpoint.position, checkpoint.group.clone());
-        Ok(Self { position, group, picture: picture.map(Arc::new) })
+        Ok(Self { position, group, picture: picture.map(Arc::new), encoding: None })
     }
 
     pub fn create_checkpoint(&self) -> Checkpoint {
@@ -116,7 +118,8 @@ impl Consensus {
         let (position, group) = (log.checkpoint.position, log.checkpoint.group.clone());
         let restored = AppliedState::restore(&log.checkpoint);
         let decode_error = restored.as_ref().err().cloned();
-        let applied = restored.unwrap_or(AppliedState { position, group, picture: None });
+        let applied =
+            restored.unwrap_or(AppliedState { position, group, picture: None, encoding: None });
         let stored_position = log.entries.last().map_or(position, |entry| entry.position);
         let mut window = LogWindow::default();
         window.reset_to(position);
@@ -330,6 +333,7 @@ impl Consensus {
                 self.output.pictures.push(Arc::clone(&picture));
             }
             self.applied.picture = Some(picture);
+            self.applied.encoding = Some(encoded.clone());
         }
         let index = entry.position.index;
         self.decoded.retain(|(position, _)| position.index > index);

@@ -2,6 +2,7 @@ use std::{sync::Arc, time::Duration};
 
 use trackmesh_client::{Client, ClientConfig, NodeClient, Update};
 use trackmesh_types::{Cycle, Picture, Scope, TrackId};
+use trackmesh_wire::encode_picture;
 
 use crate::support::*;
 
@@ -82,6 +83,21 @@ fn deltas_of_an_area_decode_to_the_cropped_pictures() {
     for _ in 0..5 {
         let picture = publish_until_update(&client, &[&node], &mut remaining).picture;
         assert_eq!(*picture, pictures[(picture.cycle.0 - FIRST_CYCLE) as usize].crop_to(&area));
+    }
+}
+
+#[test]
+fn the_encoding_of_the_log_is_used_only_where_it_fits() {
+    let pictures = generate_pictures(30, 50);
+    let node = TestNode::start_root(&[]);
+    let client = Client::connect(build_config(&[&node])).unwrap();
+    for (index, picture) in pictures.iter().enumerate().skip(2) {
+        // A fitting delta, a delta against another base, and one of another cycle.
+        let (encoded_lag, base_lag) = [(0, 1), (0, 2), (1, 2)][index % 3];
+        let encoding =
+            encode_picture(&pictures[index - encoded_lag], Some(&pictures[index - base_lag]));
+        node.server.publish_encoded_picture(picture.clone(), None, Some(encoding.into()));
+        assert_eq!(&client.receive_update(TIMEOUT).unwrap().picture, picture);
     }
 }
 

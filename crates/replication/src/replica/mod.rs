@@ -196,6 +196,11 @@ impl Replica {
         self.consensus.applied.picture.clone()
     }
 
+    /// Returns the newest saved picture as the log holds it, which spares encoding it for clients.
+    pub fn get_newest_encoding(&self) -> Option<Bytes> {
+        self.consensus.applied.encoding.as_ref().map(|encoding| encoding.bytes.clone())
+    }
+
     fn is_running(&self) -> bool {
         self.write_error.is_none() && self.consensus.decode_error.is_none()
     }

@@ -185,7 +185,10 @@ impl<P: Platform> EventLoop<P> {
 
     fn handle_output(&mut self, output: Output) {
         match output {
-            Output::Picture { picture, area } => self.services.api.publish_picture(picture, area),
+            Output::Picture { picture, area } => {
+                let encoding = self.node.replica_mut().and_then(|r| r.get_newest_encoding());
+                self.services.api.publish_encoded_picture(picture, area, encoding);
+            }
             Output::ReadReady { request_id } => self.services.api.confirm_read(request_id),
             Output::Event(event) => self.platform.record_event(event),
         }

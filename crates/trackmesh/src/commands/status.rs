@@ -203,3 +203,36 @@ fn write_fleet(table: &mut impl Write, status: &NodeStatus) -> io::Result<()> {
         status.id
     )
 }
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_types::{NodeId, RadarHealth};
+
+    use super::*;
+
+    #[test]
+    fn each_fault_of_a_radar_raises_an_alarm_that_names_it() {
+        let mut radars = [1, 2, 3, 4, 5].map(|id| RadarStatus {
+            id: NodeId(id),
+            position: Default::default(),
+            age_cycles: 2,
+            track_count: 0,
+            health: RadarHealth { feed_ok: true, clock_offset_ms: 900, ..Default::default() },
+            bias: Default::default(),
+            residual_m: 0.0,
+            unconfirmed_share: 0.0,
+            duplicate_id: false,
+        });
+        radars[0].duplicate_id = true;
+        radars[1].age_cycles = 3;
+        radars[2].health.feed_ok = false;
+        radars[3].health.clock_offset_ms = i32::MIN;
+        let expected = [
+            "duplicate ID, used by two running nodes: 1",
+            "silent radar: 2",
+            "failed track feed: 3",
+            "wrong clock: 4",
+        ];
+        assert_eq!(list_fleet_alarms(&radars), expected);
+    }
+}

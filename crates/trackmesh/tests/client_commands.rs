@@ -1,0 +1,61 @@
+//! `watch`, `status` and `export` against a running `up`.
+
+mod common;
+
+use std::{fs, path::Path, process::Command};
+
+use common::{Program, wait_until};
+use nix::sys::signal::Signal;
+use serde_json::Value;
+
+const SCENARIO: &str = r#"
+roots = [{ position_km = [0, 0] }, { position_km = [5, 0] }, { position_km = [10, 0] }]
+radars = [{ kind = "boat", count = 4, area_km = [0, 2, 10, 10], speed_mps = [5, 10] }]
+targets = [{ domain = "surface", count = 30, area_km = [0, 0, 10, 10], speed_mps = [1, 10] }]
+"#;
+
+/// Returns the standard output, or on a failure the exit code and the standard error.
+fn run_command(directory: &Path, arguments: &str) -> Result<String, (Option<i32>, String)> {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_trackmesh"));
+    let output = command.current_dir(directory).args(arguments.split(' ')).output().unwrap();
+    match output.status.code() {
+        Some(0) => Ok(String::from_utf8(output.stdout).unwrap()),
+        code => Err((code, String::from_utf8(output.stderr).unwrap())),
+    }
+}
+
+#[test]
+fn watch_status_and_export_agree_about_a_running_network() {
+    let directory = tempfile::tempdir().unwrap();
+    let run = |arguments: &str| run_command(directory.path(), arguments);
+    fs::write(directory.path().join("tiny.toml"), SCENARIO).unwrap();
+    let launcher = Program::start(directory.path(), "up tiny.toml --forever --out run");
+    let picture: Value = wait_until("watch prints a global picture with tracks", || {
+        let line = run("watch run --count 1 --format json --timeout-s 5").ok()?;
+        let picture: Value = serde_json::from_str(&line).unwrap();
+        (picture["scope"] == "global" && picture["tracks"][0].is_object()).then_some(picture)
+    });
+    wait_until("status lists the fleet without an alarm", || {
+        run("status run").ok().filter(|report| report.contains("4 radars and"))
+    });
+
+    let (cycle, tracks) = (&picture["cycle"], picture["tracks"].as_array().unwrap());
+    let export = |options: &str| {
+        let arguments = format!("export run --from {cycle} --to {cycle} {options}");
+        wait_until("export finds the cycle", || run(arguments.trim()).ok())
+    };
+    assert_eq!(export("").lines().count(), 1 + tracks.len());
+    assert_eq!(export("--bbox -10,-10,-9,-9").lines().count(), 1);
+    export(&format!("--id {} --out track.geojson", tracks[0]["id"].as_str().unwrap()));
+    let text = fs::read(directory.path().join("track.geojson")).unwrap();
+    let features = &serde_json::from_slice::<Value>(&text).unwrap()["features"];
+    assert_eq!(features.as_array().unwrap().len(), 1);
+    assert_eq!(features[0]["geometry"]["coordinates"][1], tracks[0]["lat"]);
+    let (code, message) = run("export run --to 2001-01-01").unwrap_err();
+    assert!(code == Some(2) && message.contains("the saved cycles are"), "{message}");
+
+    launcher.send_signal(Signal::SIGINT);
+    launcher.wait_for_exit_code();
+    let (code, message) = run("status nowhere").unwrap_err();
+    assert!(code == Some(2) && message.contains("is not a URL"), "{message}");
+}
