@@ -64,7 +64,7 @@ pub struct Link {
     lost_flights: VecDeque<Flight>,
     /// When the newest acknowledged frame left.
     acked_departure: Micros,
-    /// By how much round trips have lately exceeded the idle timeout. Halves each second.
+    /// By how much round trips have lately exceeded the idle timeout.
     excess_delay: Micros,
     /// By how much the newest round trip exceeded a typical one, and when it ended.
     last_excess: (Micros, Micros),
@@ -293,7 +293,9 @@ impl Link {
 
     /// Call this once a beacon interval.
     pub fn decay(&mut self, now: Micros) {
-        self.excess_delay -= self.excess_delay / 3;
+        // A long delay halves each time, so that timeouts are short again soon after an overload.
+        self.excess_delay -=
+            self.excess_delay / if self.excess_delay > 30 * MILLISECOND { 2 } else { 4 };
         self.lost_flights.retain(|flight| now - flight.stamp < LATE_ACK_TIME);
     }
 }

@@ -177,7 +177,7 @@ impl Medium {
             self.smoothed_waits.iter_mut().zip(peak_waits).zip(&mut self.queue_profile.delays)
         {
             // The end of an overload must not leave long timeouts behind.
-            let has_ended = *smoothed > peak * 4 + 10 * self.full_airtime;
+            let has_ended = *smoothed > peak * 4 + 4 * self.full_airtime;
             *smoothed += (peak - *smoothed)
                 * if has_ended {
                     9
