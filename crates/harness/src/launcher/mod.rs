@@ -3,6 +3,7 @@
 mod clients;
 mod disks;
 mod faults;
+mod interrupt;
 mod peers;
 mod processes;
 mod progress;
@@ -11,24 +12,16 @@ mod settle;
 mod setup;
 mod tour;
 
-use std::{
-    net::SocketAddrV4,
-    path::PathBuf,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-};
+use std::{net::SocketAddrV4, path::PathBuf};
 
-use signal_hook::consts::{SIGINT, SIGTERM};
 use trackmesh_runtime::clock;
 use trackmesh_scenario::Scenario;
 use trackmesh_types::{ClusteringPolicy, Cycle};
 use trackmesh_verify::recording::Entry;
 
 use self::{
-    clients::Clients, faults::FaultDriver, peers::PeerExchange, processes::Supervisor,
-    progress::Progress, reports::ReportBoard,
+    clients::Clients, faults::FaultDriver, interrupt::Interrupt, peers::PeerExchange,
+    processes::Supervisor, progress::Progress, reports::ReportBoard,
 };
 pub use self::{setup::parse_host, tour::build_tour};
 use crate::{event_sink::EventSink, plan::Plan, schedule::Schedule};
@@ -82,7 +75,7 @@ struct Launcher {
     end_s: f64,
     /// The step whose planning phase is next.
     planning_step: u32,
-    is_interrupted: Arc<AtomicBool>,
+    interrupt: Interrupt,
 }
 
 /// Runs the scenario, heals it, reads the archives back, and stops every process.
@@ -90,12 +83,7 @@ struct Launcher {
 /// Call this on the main thread: the children die with the thread that started them. The first
 /// SIGINT or SIGTERM ends the scenario early, and the second exits at once.
 pub fn run_scenario(options: RunOptions) -> anyhow::Result<RunOutcome> {
-    let is_interrupted = Arc::new(AtomicBool::new(false));
-    for signal in [SIGINT, SIGTERM] {
-        signal_hook::flag::register_conditional_shutdown(signal, 2, Arc::clone(&is_interrupted))?;
-        signal_hook::flag::register(signal, Arc::clone(&is_interrupted))?;
-    }
-    let (mut launcher, _locks) = setup::start_run(options, is_interrupted)?;
+    let (mut launcher, _locks) = setup::start_run(options, Interrupt::register()?)?;
     launcher.run_until(|launcher, time_s| time_s >= launcher.end_s || launcher.is_interrupted())?;
     if launcher.plan.is_recorded {
         launcher.finish_recording()?;
@@ -106,11 +94,12 @@ pub fn run_scenario(options: RunOptions) -> anyhow::Result<RunOutcome> {
 
 impl Launcher {
     fn is_interrupted(&self) -> bool {
-        self.is_interrupted.load(Ordering::Relaxed)
+        self.interrupt.is_requested()
     }
 
     fn run_until(&mut self, mut is_done: impl FnMut(&Self, f64) -> bool) -> anyhow::Result<()> {
         loop {
+            self.interrupt.acknowledge_signal();
             let time_s = self.schedule.read_time_s();
             self.supervisor.apply_schedule(&self.schedule, time_s)?;
             for fault in self.faults.log_changes(&self.schedule, time_s, &self.events) {

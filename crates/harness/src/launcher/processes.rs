@@ -5,7 +5,6 @@ use std::{
     io::{self, PipeWriter},
     os::unix::process::CommandExt,
     process::{Child, Command, Stdio},
-    sync::atomic::{AtomicBool, Ordering},
     thread,
     time::{Duration, Instant},
 };
@@ -19,7 +18,7 @@ use trackmesh_scenario::{FaultAction, NodeSpec};
 use trackmesh_types::NodeId;
 use trackmesh_verify::recording::{Entry, NodeList, NodeListEntry};
 
-use super::{disks, reports::ReportBoard};
+use super::{disks, interrupt::Interrupt, reports::ReportBoard};
 use crate::{
     child::{CHILD_SUBCOMMAND, ChildSpec, Task},
     event_sink::EventSink,
@@ -107,7 +106,7 @@ impl Supervisor {
         schedule: &Schedule,
         time_s: f64,
         reports: &ReportBoard,
-        is_interrupted: &AtomicBool,
+        interrupt: &Interrupt,
     ) -> anyhow::Result<()> {
         let (gate_reader, start_gate) = io::pipe()?;
         self.start_gate = Some(start_gate);
@@ -124,7 +123,7 @@ impl Supervisor {
         }
         let start_time = Instant::now();
         while reports.get_ready_count() <= self.nodes.len() {
-            ensure!(!is_interrupted.load(Ordering::Relaxed), "interrupted before the first cycle");
+            ensure!(!interrupt.is_requested(), "interrupted before the first cycle");
             ensure!(start_time.elapsed() < START_TIMEOUT, "no start within {START_TIMEOUT:?}");
             if let Some(message) = self.reap_crashed_nodes()?.pop() {
                 bail!(message);

@@ -44,6 +44,9 @@ impl Progress {
 
     pub fn announce_start(&self, schedule: &Schedule) {
         self.print_line(&format!("Console: {}/", self.replica_urls[0]));
+        for (index, url) in self.replica_urls.iter().enumerate().skip(1) {
+            self.print_line(&format!("         {url}/ on replica {}", index + 1));
+        }
         if let Some(requirement) = trackmesh_api::get_console_requirement() {
             self.print_line(requirement);
         }

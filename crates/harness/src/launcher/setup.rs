@@ -5,7 +5,6 @@ use std::{
     fs::{self, File},
     net::{SocketAddr, SocketAddrV4, ToSocketAddrs, UdpSocket},
     path::{self, Path},
-    sync::{Arc, atomic::AtomicBool},
 };
 
 use anyhow::{Context, ensure};
@@ -16,8 +15,8 @@ use trackmesh_types::{NetworkKey, UnixTime};
 use trackmesh_verify::recording::{self, Entry, Manifest, Mode};
 
 use super::{
-    Launcher, RunOptions, clients::Clients, disks, faults::FaultDriver, peers::PeerExchange,
-    processes::Supervisor, progress::Progress,
+    Launcher, RunOptions, clients::Clients, disks, faults::FaultDriver, interrupt::Interrupt,
+    peers::PeerExchange, processes::Supervisor, progress::Progress,
 };
 use crate::{
     event_sink::EventSink,
@@ -46,7 +45,7 @@ pub fn parse_host(text: &str) -> anyhow::Result<SocketAddrV4> {
 /// Returns the launcher, and the locks that keep other runs out of its directories.
 pub fn start_run(
     mut options: RunOptions,
-    is_interrupted: Arc<AtomicBool>,
+    interrupt: Interrupt,
 ) -> anyhow::Result<(Launcher, [File; 2])> {
     raise_file_limit();
     if options.is_endless {
@@ -91,7 +90,7 @@ pub fn start_run(
     let mut faults = FaultDriver::new(&options.scenario, &schedule, start_s);
     faults.choose_nodes(&mut schedule, start_s as u32, end_s, &[]);
     let (mut supervisor, reports) = Supervisor::new(&plan, events.clone())?;
-    supervisor.start_processes(&schedule, start_s, &reports, &is_interrupted)?;
+    supervisor.start_processes(&schedule, start_s, &reports, &interrupt)?;
     if first_cycle.is_none() {
         schedule.first_cycle = clock::read_wall_clock().add_seconds(START_MARGIN_S).to_cycle() + 1;
     }
@@ -113,7 +112,7 @@ pub fn start_run(
         faults,
         progress,
         end_s,
-        is_interrupted,
+        interrupt,
     };
     Ok((launcher, locks))
 }
