@@ -6,6 +6,8 @@ mod hello;
 mod next_hop;
 mod receive;
 mod sink;
+#[cfg(test)]
+mod tests;
 mod time_sync;
 mod transfers;
 mod transmit;
