@@ -1,8 +1,8 @@
 //! Walks through a run cycle by cycle, and feeds the checks and the figures.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, io};
 
-use trackmesh_types::{Cycle, NodeId, Picture, Scope};
+use trackmesh_types::{Cycle, NodeId, Scope};
 
 use crate::{
     VerifyOptions,
@@ -14,7 +14,7 @@ use crate::{
     recording::PictureStore,
     report::{CrashReport, CycleReport, Report},
     truth::{Connectivity, Truth, Vantage},
-    view::{DeliveryPair, Matcher, Scene},
+    view::{DeliveredPicture, DeliveryPair, Matcher, Scene},
 };
 
 /// The deliveries of each cycle, sorted by time. The key is `None` for global pictures, and else
@@ -46,7 +46,7 @@ pub fn load_picture<'a>(
     deliveries: &'a DeliveryIndex<'a>,
     server: Option<NodeId>,
     cycle: Cycle,
-) -> io::Result<Option<(Arc<Picture>, &'a [DeliveryPair<'a>])>> {
+) -> io::Result<Option<DeliveredPicture<'a>>> {
     let Some(pairs) = deliveries.get(&server).and_then(|cycles| cycles.get(&cycle)) else {
         return Ok(None);
     };
@@ -81,10 +81,11 @@ pub fn check_run(
     let max_step_count = history.step_count.saturating_add(TrackAgeMeter::TRAILING_CYCLES);
     let mut truth = Truth::new(history);
     for step in 0..received_step_count.clamp(history.step_count, max_step_count) {
-        if step > 0 {
-            truth.advance(history);
-        }
-        checker.check_global_step(&truth)?;
+        let (picture, ()) = rayon::join(
+            || load_picture(&mut checker.store, &deliveries, None, history.to_cycle(step)),
+            || truth.advance_to(history, step),
+        );
+        checker.check_global_step(&truth, picture?);
         checker.check_partitions(&truth)?;
     }
     Ok(checker.build_report(&truth, options))
@@ -107,11 +108,10 @@ struct Checker<'a> {
 }
 
 impl Checker<'_> {
-    fn check_global_step(&mut self, truth: &Truth) -> io::Result<()> {
+    fn check_global_step(&mut self, truth: &Truth, picture: Option<DeliveredPicture>) {
         let history = self.history;
         let scene = Scene::new(history, self.connectivity, truth, Vantage::Global);
-        let cycle = history.to_cycle(scene.step);
-        let matched = load_picture(&mut self.store, self.deliveries, None, cycle)?
+        let matched = picture
             .map(|(picture, deliveries)| self.matcher.match_picture(&scene, picture, deliveries));
         let is_in_run = scene.step < history.step_count;
         if is_in_run && !scene.is_warmup() {
@@ -122,18 +122,20 @@ impl Checker<'_> {
             self.saved_track_count += matched.picture.tracks.len() as u64;
         }
         if !is_in_run {
-            return Ok(());
+            return;
         }
 
         let (checkers, promises) = (&mut self.track_checkers, &mut self.promises);
         checkers.stable_ids.observe_scene(&scene);
         if let Some(matched) = &matched {
-            checkers.exactly_once.check_picture(matched, &mut promises.exactly_once);
-            let changed = checkers.stable_ids.check_picture(matched, &mut promises.stable_ids);
-            let quality = &mut self.quality;
             rayon::join(
-                || checkers.check_no_silent_drop(matched, &mut promises.no_silent_drop),
-                || quality.add_picture(matched, &changed),
+                || checkers.no_silent_drop.check_picture(matched, &mut promises.no_silent_drop),
+                || {
+                    checkers.exactly_once.check_picture(matched, &mut promises.exactly_once);
+                    let changed =
+                        checkers.stable_ids.check_picture(matched, &mut promises.stable_ids);
+                    self.quality.add_picture(matched, &changed);
+                },
             );
         }
         let tracks = matched.iter().flat_map(|matched| &matched.picture.tracks);
@@ -142,7 +144,6 @@ impl Checker<'_> {
             self.balance.check_step(&scene, fresh_count, &mut promises.balance);
         self.cycles
             .push(CycleReport { is_balance_checked, ..describe_cycle(&scene, matched.as_ref()) });
-        Ok(())
     }
 
     fn check_partitions(&mut self, truth: &Truth) -> io::Result<()> {
@@ -194,7 +195,7 @@ impl Checker<'_> {
             picture_delay_ms: collect_picture_delays(history).compute_percentiles(),
             accuracy_ratio: self.quality.compute_accuracy_ratio(),
             accuracy_honesty: self.quality.compute_accuracy_honesty(),
-            freshness: self.track_checkers.freshness.get_mean_cosine(),
+            freshness: self.track_checkers.no_silent_drop.freshness.get_mean_cosine(),
             heading_bias_rms_error_deg: compute_heading_error_deg(history, truth),
             head_count: figures::compute_ratio(head_sum, measured().count() as u64),
             head_change_share: figures::compute_ratio(head_change_sum, head_sum),

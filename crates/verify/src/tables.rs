@@ -73,9 +73,7 @@ fn visit_truth(
 ) -> io::Result<()> {
     let mut truth = Truth::new(history);
     for step in steps {
-        while truth.frame().step < step {
-            truth.advance(history);
-        }
+        truth.advance_to(history, step);
         visit(history.to_cycle(step), &truth)?;
     }
     Ok(())

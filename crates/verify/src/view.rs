@@ -97,6 +97,9 @@ pub struct DeliveryPair<'a> {
     pub current: &'a Delivery,
 }
 
+/// A picture with its receipts, sorted by time.
+pub type DeliveredPicture<'a> = (Arc<Picture>, &'a [DeliveryPair<'a>]);
+
 /// A picture with its matching, which is what the checks of one cycle read.
 pub struct MatchedPicture<'a> {
     pub scene: &'a Scene<'a>,

@@ -48,7 +48,11 @@ impl ExactlyOnceChecker {
             }
             tally.checked += u64::from(!scene.is_warmup());
         }
-        for track in matched.picture.tracks.iter().filter(|track| is_ghost(scene, track)) {
+        let tracks = matched.picture.tracks.iter().zip(&matched.matching.tracks);
+        let unheld = tracks.filter(|(_, resolved)| {
+            resolved.sources.iter().flatten().all(|record| record.last_step < scene.step)
+        });
+        for (track, _) in unheld.filter(|(track, _)| is_ghost(scene, track)) {
             tally.add_case(Case::new(ViolationKind::Ghost, scene.step, track.id.0), |case| {
                 let message = format!(
                     "track {} stands {GHOST_CYCLES} cycles after all its sources ended",

@@ -18,8 +18,6 @@ pub use partition::PartitionChecker;
 use serde::Serialize;
 pub use tally::{Case, KindTally, Tally, ViolationKind};
 
-use crate::view::MatchedPicture;
-
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Promises {
     pub saved_cycles: Tally,
@@ -61,15 +59,5 @@ impl Promises {
 pub struct TrackCheckers {
     pub exactly_once: exactly_once::ExactlyOnceChecker,
     pub stable_ids: stable_ids::StableIdChecker,
-    ends: ends::EndChecker,
-    pub freshness: freshness::FreshnessChecker,
-}
-
-impl TrackCheckers {
-    pub fn check_no_silent_drop(&mut self, matched: &MatchedPicture, tally: &mut Tally) {
-        no_silent_drop::check_sources(matched, tally);
-        no_silent_drop::check_ages(matched, tally);
-        self.ends.check_picture(matched, tally);
-        self.freshness.check_picture(matched, tally);
-    }
+    pub no_silent_drop: no_silent_drop::NoSilentDropChecker,
 }

@@ -4,7 +4,10 @@ use rayon::prelude::*;
 use trackmesh_scenario::TargetId;
 use trackmesh_types::{Source, Track};
 
-use super::{Case, Example, Tally, ViolationKind, example::format_source};
+use super::{
+    Case, Example, Tally, ViolationKind, ends::EndChecker, example::format_source,
+    freshness::FreshnessChecker,
+};
 use crate::{
     history::{Step, to_index},
     matching::ResolvedTrack,
@@ -12,8 +15,23 @@ use crate::{
     view::MatchedPicture,
 };
 
+#[derive(Default)]
+pub struct NoSilentDropChecker {
+    ends: EndChecker,
+    pub freshness: FreshnessChecker,
+}
+
+impl NoSilentDropChecker {
+    pub fn check_picture(&mut self, matched: &MatchedPicture, tally: &mut Tally) {
+        check_sources(matched, tally);
+        check_ages(matched, tally);
+        self.ends.check_picture(matched, tally);
+        self.freshness.check_picture(matched, tally);
+    }
+}
+
 /// Checks that each local track of the last 4 cycles is a source of exactly one track.
-pub fn check_sources(matched: &MatchedPicture, tally: &mut Tally) {
+fn check_sources(matched: &MatchedPicture, tally: &mut Tally) {
     let scene = matched.scene;
     let truth = scene.truth;
     let mut listing_counts: Vec<Vec<u8>> = (scene.history.list_nodes())
@@ -49,7 +67,7 @@ pub fn check_sources(matched: &MatchedPicture, tally: &mut Tally) {
     }
 }
 
-pub fn check_ages(matched: &MatchedPicture, tally: &mut Tally) {
+fn check_ages(matched: &MatchedPicture, tally: &mut Tally) {
     let scene = matched.scene;
     let tracks = matched.picture.tracks.par_iter().zip(&matched.matching.tracks).with_min_len(1024);
     let objections: Vec<_> = tracks

@@ -1,14 +1,12 @@
 //! Holds the partial pictures of one node to the promises about tracks.
 
-use std::sync::Arc;
-
-use trackmesh_types::{NodeId, Picture};
+use trackmesh_types::NodeId;
 
 use super::{Tally, TrackCheckers};
 use crate::{
     history::Step,
     truth::Connectivity,
-    view::{DeliveryPair, Matcher, Scene},
+    view::{DeliveredPicture, Matcher, Scene},
 };
 
 /// A partition is judged after it has been unchanged for this many cycles.
@@ -31,7 +29,7 @@ impl PartitionChecker {
     pub fn check_step(
         &mut self,
         scene: &Scene,
-        picture: Option<(Arc<Picture>, &[DeliveryPair])>,
+        picture: Option<DeliveredPicture>,
         tally: Option<&mut Tally>,
     ) {
         self.checkers.stable_ids.observe_scene(scene);
@@ -41,6 +39,6 @@ impl PartitionChecker {
         let tally = tally.unwrap_or(&mut discarded);
         self.checkers.exactly_once.check_picture(&matched, tally);
         self.checkers.stable_ids.check_picture(&matched, tally);
-        self.checkers.check_no_silent_drop(&matched, tally);
+        self.checkers.no_silent_drop.check_picture(&matched, tally);
     }
 }

@@ -2,8 +2,9 @@
 
 use std::sync::OnceLock;
 
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
-use trackmesh_scenario::{TargetId, TargetState, World};
+use trackmesh_scenario::{Observation, Sensor, TargetId, TargetState, World};
 use trackmesh_types::NodeId;
 
 use super::SourceTable;
@@ -28,12 +29,15 @@ pub struct Holdings {
 }
 
 impl Holdings {
-    fn from_pairs(target_count: usize, pairs: Vec<(usize, Holding)>) -> Self {
+    fn from_pairs(
+        target_count: usize,
+        pairs: impl DoubleEndedIterator<Item = (usize, Holding)> + Clone,
+    ) -> Self {
         let mut offsets = vec![0; target_count + 1];
-        pairs.iter().for_each(|&(target_index, _)| offsets[target_index] += 1);
+        pairs.clone().for_each(|(target_index, _)| offsets[target_index] += 1);
         (1..=target_count).for_each(|index| offsets[index] += offsets[index - 1]);
-        let mut entries = vec![Holding::default(); pairs.len()];
-        for (target_index, holding) in pairs.into_iter().rev() {
+        let mut entries = vec![Holding::default(); offsets[target_count] as usize];
+        for (target_index, holding) in pairs.rev() {
             offsets[target_index] -= 1;
             entries[offsets[target_index] as usize] = holding;
         }
@@ -55,6 +59,33 @@ pub struct SensorLimits {
     pub max_scan_lag_s: f32,
     /// The age of the newest observation. This is the best value, not the worst.
     pub min_scan_lag_s: f32,
+}
+
+impl SensorLimits {
+    fn new(sensor: &Sensor, observation: &Observation, step: Step) -> Self {
+        let config = sensor.config();
+        Self {
+            position_sigma_m: observation.sigma_m as f32,
+            velocity_sigma_mps: config.velocity_sigma_mps as f32,
+            altitude_sigma_m: config.altitude_sigma_m as f32,
+            max_scan_lag_s: if config.scan_period_s > 1.0 {
+                config.scan_period_s as f32
+            } else {
+                0.0
+            },
+            min_scan_lag_s: (f64::from(step) - observation.time_s) as f32,
+        }
+    }
+
+    fn combine(self, other: Self) -> Self {
+        Self {
+            position_sigma_m: self.position_sigma_m.max(other.position_sigma_m),
+            velocity_sigma_mps: self.velocity_sigma_mps.max(other.velocity_sigma_mps),
+            altitude_sigma_m: self.altitude_sigma_m.max(other.altitude_sigma_m),
+            max_scan_lag_s: self.max_scan_lag_s.max(other.max_scan_lag_s),
+            min_scan_lag_s: self.min_scan_lag_s.min(other.min_scan_lag_s),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -103,37 +134,33 @@ impl Frame {
     ) -> (Self, Holdings) {
         let mut frame = Self::collect_targets(world);
         let step = frame.step;
-        let mut pairs = Vec::new();
+        let list_holdings = |sensor: &Sensor| -> Vec<_> {
+            let radar = sensor.id();
+            let list = sensor.observations().iter().zip(sources.get_first_steps(radar)).zip(0..);
+            list.filter_map(|((observation, &first_step), observation_index)| {
+                let holding = Holding { radar, observation_index, first_step };
+                Some((
+                    frame.find_index(observation.target)?,
+                    holding,
+                    SensorLimits::new(sensor, observation, step),
+                ))
+            })
+            .collect()
+        };
+        let lists: Vec<_> = (world.sensors().par_iter())
+            .filter(|sensor| history.get_timeline(sensor.id()).is_ever_running(step))
+            .map(list_holdings)
+            .collect();
         let mut limits: Vec<Option<SensorLimits>> = vec![None; frame.targets.len()];
-        for sensor in world.sensors() {
-            let (radar, config) = (sensor.id(), sensor.config());
-            if !history.get_timeline(radar).is_ever_running(step) {
-                continue;
-            }
-            let max_lag_s = if config.scan_period_s > 1.0 { config.scan_period_s } else { 0.0 };
-            let list = sensor.observations().iter().zip(sources.get_first_steps(radar));
-            for ((observation, &first_step), observation_index) in list.zip(0..) {
-                let Some(index) = frame.find_index(observation.target) else { continue };
-                pairs.push((index, Holding { radar, observation_index, first_step }));
-                let lag_s = (f64::from(step) - observation.time_s) as f32;
-                let old = limits[index]
-                    .unwrap_or(SensorLimits { min_scan_lag_s: lag_s, ..SensorLimits::default() });
-                limits[index] = Some(SensorLimits {
-                    position_sigma_m: old.position_sigma_m.max(observation.sigma_m as f32),
-                    velocity_sigma_mps: old
-                        .velocity_sigma_mps
-                        .max(config.velocity_sigma_mps as f32),
-                    altitude_sigma_m: old.altitude_sigma_m.max(config.altitude_sigma_m as f32),
-                    max_scan_lag_s: old.max_scan_lag_s.max(max_lag_s as f32),
-                    min_scan_lag_s: old.min_scan_lag_s.min(lag_s),
-                });
-            }
+        for &(index, _, new) in lists.iter().flatten() {
+            limits[index] = Some(limits[index].map_or(new, |old| old.combine(new)));
         }
         for (target, limits) in frame.targets.iter_mut().zip(limits) {
             let find_previous = || Some(previous?.find(target.state.id)?.limits);
             target.is_held = limits.is_some();
             target.limits = limits.or_else(find_previous).unwrap_or_default();
         }
+        let pairs = lists.iter().flatten().map(|&(index, holding, _)| (index, holding));
         let holdings = Holdings::from_pairs(frame.targets.len(), pairs);
         (frame, holdings)
     }

@@ -38,7 +38,13 @@ impl Truth {
         truth
     }
 
-    pub fn advance(&mut self, history: &History) {
+    pub fn advance_to(&mut self, history: &History, step: Step) {
+        while self.frame().step < step {
+            self.advance(history);
+        }
+    }
+
+    fn advance(&mut self, history: &History) {
         self.world.advance();
         self.sources.update(&self.world, history);
         let (frame, holdings) =
