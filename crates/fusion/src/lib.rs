@@ -7,6 +7,7 @@ mod estimate;
 mod grid;
 mod labels;
 mod neighbours;
+mod own_picture;
 mod prepare;
 mod registry;
 mod sync;
@@ -20,6 +21,7 @@ pub use estimate::{
 };
 pub use grid::Grid;
 pub use labels::LabelTable;
+pub use own_picture::build_own_picture;
 pub use prepare::prepare_report;
 pub use registry::{Progress, Registry};
 pub use sync::{LabelUpdate, SensorState, SyncRequest};

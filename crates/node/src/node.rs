@@ -252,6 +252,11 @@ impl Roles {
         self.clustering.handle_cycle(context.now, context.mesh, cycle);
         if let Some(radar) = &mut self.radar {
             radar.send_sync_request(context);
+            if self.pictures.is_starved(context)
+                && let Some(picture) = radar.build_own_picture(context)
+            {
+                self.pictures.publish_own_picture(context, picture);
+            }
         }
         let hop_count =
             context.mesh.get_sink().map_or(0, |sink| sink.hop_count.min(MAX_LEAD_HOP_COUNT));

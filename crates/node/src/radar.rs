@@ -3,11 +3,13 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rustc_hash::FxHashMap;
-use trackmesh_fusion::{LabelTable, SensorState, get_bias_prior, prepare_report};
+use trackmesh_fusion::{
+    LabelTable, SensorState, build_own_picture, get_bias_prior, prepare_report,
+};
 use trackmesh_mesh::Destination;
 use trackmesh_types::{
-    BiasEstimate, Boot, Cycle, Ecef, GeoPoint, Instant, LocalPlane, NodeId, RadarHealth,
-    RadarReport, ReportedTrack, Reporter, TrackId, TrackList,
+    BiasEstimate, Boot, Cycle, Ecef, GeoPoint, Instant, LocalPlane, NodeId, Picture, RadarHealth,
+    RadarReport, ReportedTrack, Reporter, TrackId, TrackKey, TrackList, TrackNumber, UnixTime,
 };
 use trackmesh_wire::encode_radar_report;
 
@@ -38,6 +40,8 @@ pub struct Radar {
     bias: BiasEstimate,
     list_count: u64,
     last_list: Option<(Cycle, TrackList)>,
+    /// The start of the cycle of `last_list`, on the clock of the sensor.
+    cycle_start: UnixTime,
     /// When the last untrusted list arrived, and the age of its time stamp in seconds.
     last_untrusted_list: Option<(Instant, f64)>,
 }
@@ -50,6 +54,7 @@ impl Radar {
             bias: get_bias_prior(),
             list_count: 0,
             last_list: None,
+            cycle_start: UnixTime(0),
             last_untrusted_list: None,
         }
     }
@@ -79,18 +84,35 @@ impl Radar {
         }
         context.mesh.set_position(list.sensor_position);
         let ended_tracks = self.update_labels(cycle, &list);
-        let reporter =
-            Reporter { radar: context.id, boot: self.boot, label_version: self.labels.version() };
-        let cycle_start = list.time.add_seconds(cycle.start_time().seconds_since(list_time));
-        let report = prepare_report(&list, cycle_start, cycle, reporter, &self.bias, |number| {
-            self.labels.get_key(number)
-        });
+        self.cycle_start = list.time.add_seconds(cycle.start_time().seconds_since(list_time));
+        let report =
+            self.create_report(context, cycle, &list, |number| self.labels.get_key(number));
         self.list_count += 1;
         // A radar without a head passes its tracks to the sink through its own combiner.
         let fallback_head = (self.list_count > ELECTION_LIST_COUNT).then_some(context.id);
         send_report(context, clustering, report, &ended_tracks, fallback_head);
         context.emit_stage(cycle, Stage::RadarReported);
         self.last_list = Some((cycle, list));
+    }
+
+    /// Returns the picture of this radar alone, if it has a list of the current cycle.
+    pub fn build_own_picture(&self, context: &Context) -> Option<Picture> {
+        let (cycle, list) = self.last_list.as_ref().filter(|last| last.0 == context.get_cycle())?;
+        let report = self.create_report(context, *cycle, list, TrackKey::Unlabelled);
+        let range_m = list.sensor_range_m as u32;
+        Some(build_own_picture(&report, range_m, |number| self.labels.get_key(number)))
+    }
+
+    fn create_report(
+        &self,
+        context: &Context,
+        cycle: Cycle,
+        list: &TrackList,
+        get_key: impl Fn(TrackNumber) -> TrackKey,
+    ) -> RadarReport {
+        let reporter =
+            Reporter { radar: context.id, boot: self.boot, label_version: self.labels.version() };
+        prepare_report(list, self.cycle_start, cycle, reporter, &self.bias, get_key)
     }
 
     /// Returns how long ago the sensor took `list`, or `None` if it may be old.

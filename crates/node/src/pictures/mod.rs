@@ -16,6 +16,11 @@ use crate::{
 
 /// An older picture is history, such as an entry that commits after an outage, and is not served.
 const MAX_PICTURE_DELAY: Duration = Duration::from_millis(2800);
+/// Clients whose newest picture is older than this get one of this radar alone.
+const MAX_PICTURE_AGE_CYCLES: u64 = 3;
+/// How long new clients wait for a first picture of a partition, and for a first global one.
+const PARTIAL_TIMEOUT: Duration = Duration::from_secs(1);
+const GLOBAL_TIMEOUT: Duration = Duration::from_secs(3);
 const READ_LIFETIME: Duration = Duration::from_secs(10);
 const CONFIRMATION_RETRY_PERIOD: Duration = Duration::from_millis(250);
 
@@ -91,6 +96,25 @@ impl Pictures {
         if !self.is_behind {
             self.server.add_picture(picture);
         }
+    }
+
+    /// Returns whether clients wait in vain, as during an election or a long first transfer.
+    pub fn is_starved(&self, context: &Context) -> bool {
+        let is_global = context.mesh.get_sink().is_some_and(|sink| sink.scope == Scope::Global);
+        let timeout = if is_global { GLOBAL_TIMEOUT } else { PARTIAL_TIMEOUT };
+        let age_cycles =
+            self.published.map(|(_, cycle, _)| context.get_cycle().cycles_since(cycle));
+        self.subscriber.get_subscription_age(context.now.monotonic) >= Some(timeout)
+            && age_cycles.is_none_or(|age_cycles| age_cycles > MAX_PICTURE_AGE_CYCLES)
+    }
+
+    /// Cycles only increase, so such a picture hides any picture that is under way. It is
+    /// therefore published only once in four cycles.
+    pub fn publish_own_picture(&mut self, context: &mut Context, picture: Picture) {
+        self.publish(context, Arc::new(picture), None);
+        let answers =
+            self.reads.drain(..).map(|read| Output::ReadReady { request_id: read.request_id });
+        context.outputs.extend(answers);
     }
 
     /// Returns a token if the replica should confirm its newest picture with the leader.

@@ -27,6 +27,7 @@ pub struct Subscriber {
     whole_picture_until: Instant,
     area: Option<BoundingBox>,
     area_until: Instant,
+    subscribed_at: Instant,
     /// The last picture, with the area that it covers.
     base: Option<(Arc<Picture>, Option<BoundingBox>)>,
     pending: Option<PendingRequest>,
@@ -37,8 +38,16 @@ impl Subscriber {
         self.pending.as_ref().map_or(Instant::NEVER, |pending| pending.retry_time)
     }
 
+    /// Returns for how long clients have asked for pictures without a break.
+    pub fn get_subscription_age(&self, now: Instant) -> Option<Duration> {
+        (now < self.whole_picture_until.max(self.area_until)).then(|| now - self.subscribed_at)
+    }
+
     /// One area is pulled at a time. Clients with different areas get the whole picture.
     pub fn subscribe(&mut self, now: Instant, area: Option<BoundingBox>) {
+        if self.get_subscription_age(now).is_none() {
+            self.subscribed_at = now;
+        }
         if area.is_some() && (area == self.area || now >= self.area_until) {
             (self.area, self.area_until) = (area, now + SUBSCRIPTION_LIFETIME);
         } else {
@@ -54,8 +63,7 @@ impl Subscriber {
         unconfirmed_token: Option<u64>,
     ) {
         let now = context.now.monotonic;
-        let is_subscribed =
-            now < self.whole_picture_until.max(self.area_until) || unconfirmed_token.is_some();
+        let is_subscribed = self.get_subscription_age(now).is_some() || unconfirmed_token.is_some();
         let Some(scope) = scope.filter(|_| is_subscribed) else {
             (self.pending, self.base) = (None, None);
             return;

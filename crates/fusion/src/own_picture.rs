@@ -1,0 +1,55 @@
+//! The picture of a radar that gets none from a root merge.
+
+use trackmesh_types::{
+    LocalPlane, Picture, RadarCoverage, RadarReport, Reporter, Scope, Source, Track, TrackId,
+    TrackKey, TrackNumber,
+};
+
+/// Converts a report with unlabelled keys to a partial picture of this radar alone.
+///
+/// Each such picture has a scope of its own, so it replaces the previous one and owes no ends.
+pub fn build_own_picture(
+    report: &RadarReport,
+    range_m: u32,
+    get_key: impl Fn(TrackNumber) -> TrackKey,
+) -> Picture {
+    let (Reporter { radar, boot, .. }, cycle) = (report.reporter, report.cycle);
+    // The upper end of the IDs that the cycle reserves, in case this node also serves a partition.
+    let next_track_id = TrackId::first_partial(radar, cycle + 1);
+    let plane = LocalPlane::new(report.origin.into());
+    let tracks = report.tracks.iter().filter_map(|track| {
+        let TrackKey::Unlabelled(number) = track.key else { return None };
+        let point = plane.unproject(track.position_m);
+        let velocity_mps = plane.map_axes_at(point).invert().apply(track.velocity_mps);
+        Some(Track {
+            id: match get_key(number) {
+                TrackKey::Labelled(label) => label,
+                TrackKey::Unlabelled(_) => TrackId(next_track_id.0 - 1 - u64::from(number)),
+            },
+            domain: track.domain,
+            position: point.to_geo_point().into(),
+            velocity_dm_s: velocity_mps.map(|component| (component * 10.0).round() as i16),
+            altitude_m: track.altitude_m.map(|altitude_m| altitude_m.round() as i32),
+            accuracy_m: libm::hypot(track.range_sigma_m, track.cross_range_sigma_m).ceil() as u32,
+            age_cycles: 0,
+            sources: [Source { radar, boot, number }].into(),
+            origin: None,
+        })
+    });
+    let mut tracks: Vec<Track> = tracks.collect();
+    tracks.sort_by_key(|track| track.id);
+    // While a swap of labels is under way, two local tracks can have one label.
+    tracks.dedup_by_key(|track| track.id);
+    let coverage =
+        RadarCoverage { id: radar, position: report.origin, range_m, age_cycles: 0, feed_ok: true };
+    Picture {
+        cycle,
+        previous_cycle: None,
+        scope: Scope::Partial { root: radar, since: cycle },
+        tracks,
+        ended: Vec::new(),
+        ending: Vec::new(),
+        radars: vec![coverage],
+        next_track_id,
+    }
+}
