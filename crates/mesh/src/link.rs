@@ -196,6 +196,8 @@ impl Link {
             // `departed_at` is too late if the link is faster than configured, so the estimate ignores it.
             medium.record_round_trip(round_trip + departed_at - stamp);
             let excess = (round_trip - medium.get_idle_timeout()).clamp(0, MAX_TIMEOUT);
+            let queue_delay = medium.get_queue_delay(&self.peer_queue, *departed_at);
+            medium.record_stall((excess - 3 * queue_delay).clamp(0, MAX_TIMEOUT));
             self.excess_delay = excess.max(self.excess_delay - self.excess_delay / 8);
             self.last_excess =
                 ((round_trip - medium.get_round_trip() * 5 / 4).clamp(0, MAX_TIMEOUT), now);
@@ -230,8 +232,10 @@ impl Link {
         if self.acked_departure > flight.departed_at + idle_timeout / 4 {
             return idle_deadline;
         }
-        let queue_delay =
-            self.excess_delay.max(self.estimate_queue_delay(flight.departed_at, medium) * 3);
+        let queue_delay = self
+            .excess_delay
+            .max(self.estimate_queue_delay(flight.departed_at, medium) * 3)
+            .max(medium.get_usual_stall());
         let backoff = idle_timeout * ((1 << self.failure_count.saturating_sub(2).min(4)) - 1);
         let deadline = idle_deadline + (queue_delay + backoff).min(MAX_TIMEOUT);
         // The acknowledgement may be waiting in the queue of this node's own radio.

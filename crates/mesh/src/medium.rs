@@ -15,6 +15,7 @@ use crate::{
 const LINK_OVERHEAD_BYTES: usize = 40;
 /// Packets wait in the mesh, where priorities apply, once this much airtime is queued below it.
 const MAX_QUEUED_AIRTIME: Micros = 3 * MILLISECOND;
+const MAX_STALL: Micros = 400 * MILLISECOND;
 const MAX_TRACKED_FRAMES: usize = 1024;
 
 const PROFILE_SLOT_COUNT: usize = 16;
@@ -53,6 +54,10 @@ pub struct Medium {
     queued_frames: VecDeque<QueuedFrame>,
     /// The lower quartile of the round-trip time without airtime, over all links.
     round_trip: Option<Micros>,
+    /// The mean and the decaying peak of the delays of acknowledgements that no queue explains,
+    /// over all links. They come from peers whose processors are overloaded.
+    mean_stall: Micros,
+    peak_stall: Micros,
     /// The longest wait in the driver's queue, by the slot in which it began, in this cycle.
     peak_waits: [Micros; PROFILE_SLOT_COUNT],
     smoothed_waits: [Micros; PROFILE_SLOT_COUNT],
@@ -75,6 +80,8 @@ impl Medium {
             paced_until: 0,
             queued_frames: VecDeque::new(),
             round_trip: None,
+            mean_stall: 0,
+            peak_stall: 0,
             peak_waits: [0; PROFILE_SLOT_COUNT],
             smoothed_waits: [0; PROFILE_SLOT_COUNT],
             queue_profile: QueueProfile::default(),
@@ -119,6 +126,21 @@ impl Medium {
         } else {
             *estimate += *estimate / if sample < *estimate * 2 { 64 } else { 512 } + 1;
         }
+    }
+
+    pub fn record_stall(&mut self, stall: Micros) {
+        self.mean_stall += (stall - self.mean_stall) / 16;
+        self.peak_stall = self.peak_stall.max(stall);
+    }
+
+    /// Returns by how much a live peer's acknowledgement is often late.
+    pub fn get_usual_stall(&self) -> Micros {
+        self.mean_stall * 2
+    }
+
+    /// Returns by how much a live peer's acknowledgement can be late.
+    pub fn get_longest_stall(&self) -> Micros {
+        (self.peak_stall * 3).min(MAX_STALL)
     }
 
     pub fn record_transmission(
@@ -171,6 +193,7 @@ impl Medium {
     pub fn finish_cycle(&mut self) {
         // The gain is low, because the senders that avoid a loaded radio react seconds later.
         self.load += (std::mem::take(&mut self.track_airtime) - self.load) / 8;
+        self.peak_stall -= self.peak_stall / 4;
         let unit = self.get_profile_unit();
         let peak_waits = std::mem::take(&mut self.peak_waits);
         for ((smoothed, peak), delay) in

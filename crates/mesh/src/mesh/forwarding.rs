@@ -144,6 +144,7 @@ impl Mesh {
     }
 
     pub(super) fn report_undeliverable(&mut self, destination: Destination, payload: Vec<u8>) {
+        tracing::debug!(?destination, byte_count = payload.len(), "a message is undeliverable");
         self.counters.messages_undeliverable += 1;
         self.events.push_back(MeshEvent::Undeliverable { destination, payload });
     }
@@ -238,24 +239,30 @@ impl Mesh {
         if self.is_local(destination) {
             return self.deliver_packet(header, &packet.payload);
         }
-        // The node can send tracks elsewhere, but nothing can take the place of the sink.
-        let may_wait = match destination {
-            Destination::Sink => {
-                self.get_gateways().next().is_some() || packet.park_count < MAX_PARK_COUNT
-            }
-            Destination::Node(_) => {
-                header.priority != Priority::Tracks && packet.park_count < MAX_PARK_COUNT
-            }
-        };
-        if may_wait {
-            let park_time =
-                PARK_TIME * Micros::from(packet.park_count.saturating_sub(2).clamp(1, 5));
+        if let Some(park_time) = self.choose_park_time(destination, &packet) {
             packet.park_count = packet.park_count.saturating_add(1);
             packet.tried_hops.clear();
             self.parked_packets.insert((self.now + park_time, id));
             self.packets.insert(id, packet);
         } else if header.kind == PayloadKind::Message {
             self.report_undeliverable(destination, packet.payload.into());
+        }
+    }
+
+    /// Returns `None` if the packet is to be given up.
+    fn choose_park_time(&self, destination: Destination, packet: &Packet) -> Option<Micros> {
+        let park_time = PARK_TIME * Micros::from(packet.park_count.saturating_sub(2).clamp(1, 5));
+        let has_parks_left = packet.park_count < MAX_PARK_COUNT;
+        match destination {
+            Destination::Sink => {
+                (has_parks_left || self.get_gateways().next().is_some()).then_some(park_time)
+            }
+            // The node can send tracks elsewhere, so they wait only if the receiver may be stalled.
+            Destination::Node(_) if packet.header.priority == Priority::Tracks => {
+                Some(self.radio.get_longest_stall())
+                    .filter(|&stall| stall > PARK_TIME && packet.park_count == 0)
+            }
+            Destination::Node(_) => has_parks_left.then_some(park_time),
         }
     }
 

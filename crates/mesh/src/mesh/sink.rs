@@ -22,8 +22,9 @@ pub struct SinkState {
     pub role: Option<RouteRole>,
     /// The hops to the nearest gateway, when there last was one.
     pub hop_count: Option<u8>,
-    /// The fresh claim as of the last update.
+    /// The fresh claim and the active one, as of the last update.
     fresh_claim: Option<Claim>,
+    active_claim: Option<Claim>,
     pub update_at: Micros,
 }
 impl SinkState {
@@ -34,6 +35,7 @@ impl SinkState {
             role: None,
             hop_count: None,
             fresh_claim: None,
+            active_claim: None,
             update_at: now,
         }
     }
@@ -170,7 +172,12 @@ impl Mesh {
         {
             self.trigger_hello();
         }
-        (self.sink.fresh_claim, self.sink.role) = (fresh_claim, role);
+        let active_claim = self.get_active_claim();
+        if (fresh_claim, active_claim) != (self.sink.fresh_claim, self.sink.active_claim) {
+            tracing::debug!(?fresh_claim, ?active_claim, "the claims to be the sink changed");
+        }
+        (self.sink.fresh_claim, self.sink.active_claim, self.sink.role) =
+            (fresh_claim, active_claim, role);
         self.sink.update_at = self.election.get_next_deadline(now).unwrap_or(NEVER);
         if self.election.is_unsettled(now) {
             let question_at = self.get_next_question_time();
