@@ -4,6 +4,7 @@
 //! and the simulator are two such drivers.
 
 mod arrivals;
+mod backlog;
 mod clustering;
 mod context;
 mod head;

@@ -52,6 +52,11 @@ impl<'a> Payload<'a> {
     }
 }
 
+/// Returns whether `payload` is cheap to handle and must not wait behind reports.
+pub fn is_urgent(payload: &[u8]) -> bool {
+    matches!(payload.first(), Some(&(REPLICATION_TAG | CLUSTER_MESSAGE_TAG | RETURNED_TAG)))
+}
+
 /// The bytes that `wrap_forwarded` adds. Reports leave room for them, so that they stay one frame.
 pub const FORWARDING_OVERHEAD_BYTES: usize = 3;
 

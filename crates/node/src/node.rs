@@ -11,10 +11,11 @@ use trackmesh_wire::decode_radar_message;
 
 use crate::{
     Input, NodeConfig, Output,
+    backlog::Backlog,
     clustering::Clustering,
     context::{BACKGROUND_LIFETIME, Context},
     head::Head,
-    message::{Message, Payload},
+    message::{Message, Payload, is_urgent},
     pictures::Pictures,
     radar::Radar,
     sink::Sink,
@@ -47,6 +48,7 @@ struct Roles {
     head: Head,
     sink: Sink,
     pictures: Pictures,
+    backlog: Backlog,
     idle_phase_deadline: Instant,
     scope: Option<Scope>,
 }
@@ -76,6 +78,7 @@ impl Node {
             head: Head::new(radio.rate_bit_s),
             sink: Sink::new(replica, stale_limit),
             pictures: Pictures::new(radio.rate_bit_s),
+            backlog: Backlog::default(),
             idle_phase_deadline: Instant::NEVER,
             scope: None,
         };
@@ -105,7 +108,11 @@ impl Node {
                         .set_sink_offer(SinkOffer::Candidate { rank: radar.count_tracks() });
                 }
             }
-            Input::Timeout => {}
+            Input::Timeout => {
+                if let Some((origin, payload)) = roles.backlog.pop_message(now.monotonic) {
+                    roles.handle_payload(&mut context, origin, payload);
+                }
+            }
             Input::Subscribe { area } => roles.pictures.subscribe(now.monotonic, area),
             Input::Read { request_id, area } => {
                 roles.pictures.begin_read(now.monotonic, request_id, area)
@@ -180,7 +187,12 @@ impl Node {
                 .map_or_else(|| clustering.get_head_statuses(), |merge| merge.list_heads()),
             radars,
             replica: sink.replica().map(Replica::get_status),
-            counters: self.mesh.counters().map(|(name, count)| (name.to_owned(), count)).collect(),
+            counters: self
+                .mesh
+                .counters()
+                .chain([("messages_shed", self.roles.backlog.get_dropped_count())])
+                .map(|(name, count)| (name.to_owned(), count))
+                .collect(),
         }
     }
 
@@ -220,6 +232,7 @@ impl Roles {
             self.head.next_deadline(),
             self.sink.next_deadline(context),
             self.pictures.next_deadline(),
+            self.backlog.next_deadline(),
         ];
         deadlines.into_iter().fold(self.idle_phase_deadline, Instant::min)
     }
@@ -266,8 +279,11 @@ impl Roles {
 
     fn handle_mesh_event(&mut self, context: &mut Context, event: MeshEvent) {
         match event {
-            MeshEvent::Delivered { origin, payload } => {
+            MeshEvent::Delivered { origin, payload } if is_urgent(&payload) => {
                 self.handle_payload(context, origin, payload)
+            }
+            MeshEvent::Delivered { origin, payload } => {
+                self.backlog.push_message(context.now.monotonic, origin, payload)
             }
             MeshEvent::Undeliverable { destination: Destination::Node(head), payload } => {
                 self.redirect_report(context, head, payload);

@@ -18,6 +18,7 @@ use crate::{
 
 /// A signal that another thread handles does not end the sleep, so this bounds its latency.
 const MAX_SLEEP: Duration = Duration::from_secs(1);
+const TIMEOUT_SLICE: Duration = Duration::from_micros(500);
 const MAX_DEFERRED_BEACON_COUNT: usize = 256;
 
 pub(super) struct EventLoop<P> {
@@ -71,8 +72,6 @@ impl<P: Platform> EventLoop<P> {
             let wake_time = clock::read_monotonic_clock();
             self.platform.receive(wake_time, &mut frames);
             let is_feed_due = readiness.has_feed_input || self.feed_deadline <= wake_time;
-            // A deadline that expires after `wake_time` waits for the next iteration, which first
-            // reads the frames that arrived meanwhile. One of them may cancel the timeout.
             let has_work = is_feed_due
                 || readiness.has_requests
                 || self.node_deadline <= wake_time
@@ -85,10 +84,7 @@ impl<P: Platform> EventLoop<P> {
                 if is_feed_due {
                     self.poll_feed();
                 }
-                if self.node_deadline <= wake_time {
-                    self.timeout_count += 1;
-                    self.handle_input(Input::Timeout);
-                }
+                self.handle_timeouts(wake_time);
                 if readiness.has_requests {
                     let requests = self.services.requests.take_requests();
                     requests.into_iter().for_each(|request| self.handle_request(request));
@@ -135,6 +131,22 @@ impl<P: Platform> EventLoop<P> {
         let now = self.platform.read_clocks();
         self.node_time = now.monotonic;
         now
+    }
+
+    /// Handles the expired deadlines. After `TIMEOUT_SLICE` it returns to reading frames, because
+    /// one that has arrived meanwhile may cancel a timeout or need an acknowledgement.
+    fn handle_timeouts(&mut self, wake_time: Instant) {
+        let mut now = wake_time;
+        loop {
+            if self.node_deadline <= now {
+                self.timeout_count += 1;
+                self.handle_input(Input::Timeout);
+            }
+            now = clock::read_monotonic_clock();
+            if self.node_deadline > now || now > wake_time + TIMEOUT_SLICE {
+                return;
+            }
+        }
     }
 
     fn poll_feed(&mut self) {
