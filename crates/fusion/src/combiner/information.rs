@@ -40,13 +40,18 @@ impl Information {
     /// constant for each member. The constants cancel when members move between groups.
     #[inline]
     pub fn compute_score(&self) -> f64 {
-        let has_altitude = self.altitude_weight > 1e-11;
         let determinant =
             self.position_weight.determinant() * self.velocity_weight * self.velocity_weight;
+        self.compute_fit() - approximate_ln(determinant)
+    }
+
+    /// Returns the negated chi-square of the members about their mean, up to the same constants.
+    #[inline]
+    pub fn compute_fit(&self) -> f64 {
+        let has_altitude = self.altitude_weight > 1e-11;
         self.position_weight.compute_chi_square(self.position)
             + dot(self.velocity, self.velocity) / self.velocity_weight
             + if has_altitude { self.altitude * self.altitude / self.altitude_weight } else { 0.0 }
-            - approximate_ln(determinant)
     }
 
     #[inline]

@@ -20,9 +20,13 @@ const NEIGHBOUR_GATE: f64 = 30.0;
 /// What the first exchange of labelled members between two groups must gain. Noise gains this
 /// much with a probability under 10⁻⁵, at the worst separation of the two targets.
 const FIRST_EXCHANGE_PENALTY: f64 = 18.0;
-const FURTHER_EXCHANGE_PENALTY: f64 = 3.0;
+const FURTHER_EXCHANGE_PENALTY: f64 = 5.0;
+/// Labelled members are exchanged only between groups that end up this far apart, measured with
+/// the errors of single members. Between closer targets, such as moored boats, exchanges follow the
+/// noise, gain no accuracy, and let the IDs drift from one target to the other.
+const MIN_SEPARATION: f64 = 16.0;
 /// A member that gains this much by a move is referred. The root knows whether the vacancy is real.
-const MIN_REFERRAL_GAIN: f64 = 2.0;
+const MIN_REFERRAL_GAIN: f64 = 1.0;
 /// What one more cycle adds to the evidence, given errors that are correlated over about 5 s:
 /// (1 − ρ) / (1 + ρ) with ρ = exp(−1/5).
 const EVIDENCE_WEIGHT: f64 = 0.1;
@@ -99,19 +103,27 @@ pub fn repair_neighbours(batch: &mut Batch, evidence: &mut Evidence, cycle: Cycl
         for slot in &slots[..exchange_count] {
             exchange_members(batch, pair, slot.members);
         }
-        let vacancy_slots =
-            slots[exchange_count..].iter().filter(|slot| slot.gain > MIN_REFERRAL_GAIN);
-        for slot in vacancy_slots {
-            if let [Some(index), None] | [None, Some(index)] = slot.members {
-                batch.misfits.insert(index);
-            }
-        }
         if exchange_count > 0 {
             pair.into_iter().for_each(|index| batch.update_estimate(index));
         }
         if let Some(side) = is_minor.iter().position(|&is_minor| is_minor) {
             batch.groups[pair[side]].dominant_neighbour.get_or_insert(pair[1 - side] as u32);
         }
+        mark_misfits(batch, &slots[exchange_count..], is_minor);
+    }
+}
+
+/// Marks the members of unexchanged `slots` that the root may want to move: those that fit a
+/// vacancy, and those whose place a member of a minor group contests.
+fn mark_misfits(batch: &mut Batch, slots: &[Slot], is_minor: [bool; 2]) {
+    for slot in slots.iter().filter(|slot| slot.gain > MIN_REFERRAL_GAIN) {
+        let index = match (slot.members, is_minor) {
+            ([Some(index), None] | [None, Some(index)], _)
+            | ([Some(_), Some(index)], [true, _])
+            | ([Some(index), Some(_)], [_, true]) => index,
+            _ => continue,
+        };
+        batch.misfits.insert(index);
     }
 }
 
@@ -249,6 +261,15 @@ impl<'a> PairSearch<'a> {
         }
     }
 
+    /// Returns the chi-square distance between the two groups, with the errors of single members.
+    fn compute_separation(&self) -> f64 {
+        let [first, second] = self.sums;
+        let fused_distance =
+            first.compute_fit() + second.compute_fit() - (first + second).compute_fit();
+        let [n, m] = self.member_counts.map(|count| count as f64);
+        fused_distance * (n + m) / (n * m)
+    }
+
     fn weigh_evidence(&mut self, batch: &Batch, evidence: &mut Evidence, cycle: Cycle) {
         let [Some(first), Some(second)] = self.labels else { return };
         for slot in self.slots.iter_mut().filter(|slot| slot.is_bound) {
@@ -284,7 +305,9 @@ impl<'a> PairSearch<'a> {
             }
             self.slots.swap(count, index);
             self.update_gains(count + 1);
-            if total_gain > best_gain {
+            if total_gain > best_gain
+                && (bound_count == 0 || self.compute_separation() > MIN_SEPARATION)
+            {
                 (best_count, best_gain) = (count + 1, total_gain);
             }
         }

@@ -81,16 +81,14 @@ impl Registry {
         if members.is_empty() && self.defer_data(label, data.cycle) {
             return;
         }
-        let id = self.refresh_track(label, data).unwrap_or_else(|id| {
+        if let Some(track) = self.tracks.get_mut(&label)
+            && track.record_dispute(&data)
+        {
             // A labelled part does not name its sources. If no head refers the wrong ones, the
             // radars send them all without the label, and the claims then name them.
-            let previous =
-                self.tracks.get_mut(&id).and_then(|t| t.conflict_cycle.replace(data.cycle));
-            if previous.is_some_and(|cycle| (1..=2).contains(&data.cycle.cycles_since(cycle))) {
-                self.withhold_label(id);
-            }
-            id
-        });
+            self.withhold_label(label);
+        }
+        let id = self.refresh_track(label, data);
         self.queue_claims(id, data, members);
     }
 
@@ -122,10 +120,9 @@ impl Registry {
             }
             return;
         };
-        let is_consistent = self.tracks[&id].is_consistent_with(&data);
-        if is_consistent {
-            // It cannot conflict.
-            let _ = self.refresh_track(id, data);
+        let is_withheld_source = matches!(members, [member] if member.may_move);
+        if !is_withheld_source && self.tracks[&id].is_consistent_with(&data) {
+            self.refresh_track(id, data);
             self.queue_claims(id, data, members);
         } else {
             self.queue_referral(id, data, members);
@@ -154,9 +151,7 @@ impl Registry {
             match member.bound_id {
                 Some(bound_id) if !member.may_move => {
                     if bound_id != id && self.tracks[&bound_id].is_consistent_with(&data) {
-                        // Borrowed data never conflicts.
-                        let _ =
-                            self.refresh_track(bound_id, TrackData { is_borrowed: true, ..data });
+                        self.refresh_track(bound_id, TrackData { is_borrowed: true, ..data });
                     }
                 }
                 from => self.pending_claims.push(PendingClaim {
@@ -169,15 +164,13 @@ impl Registry {
         }
     }
 
-    /// Adds `data` to the track of `label`. Returns its ID, as an error if the data conflicts.
-    fn refresh_track(&mut self, label: TrackId, data: TrackData) -> Result<TrackId, TrackId> {
+    /// Adds `data` to the track of `label`. Returns its ID.
+    fn refresh_track(&mut self, label: TrackId, data: TrackData) -> TrackId {
         let Some(track) = self.tracks.get_mut(&label) else {
             let id = self.adopt_label(label, data.cycle);
             return self.refresh_track(id, data);
         };
-        if !track.add_data(data) {
-            return Err(label);
-        }
+        track.add_data(data);
         if data.cycle >= self.open_cycle {
             track.stop_waiting(&mut self.progress);
             let inputs = self.plane.as_ref().zip(track.data.as_ref());
@@ -187,6 +180,6 @@ impl Registry {
             // Otherwise a track that missed one picture would never be waited for again.
             track.start_waiting(&mut self.progress);
         }
-        Ok(label)
+        label
     }
 }

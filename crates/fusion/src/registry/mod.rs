@@ -69,10 +69,10 @@ pub struct Registry {
     /// The unbound sources in `pending_claims` and `pending_tracks`.
     pending_source_count: usize,
     referrals: Vec<Referral>,
-    /// The cycle in which each source was last moved on its own estimate.
-    protected_sources: FxHashMap<Source, Cycle>,
+    /// For each source that was displaced lately: by which source, and when.
+    displacements: FxHashMap<Source, (Source, Cycle)>,
     /// When each track last lost a source of each radar, while that radar may still restart it.
-    breaks: FxHashMap<(TrackId, NodeId), Cycle>,
+    breaks: BTreeMap<(TrackId, NodeId), Cycle>,
     /// The tracks that have not been searched for a double yet.
     new_ids: Vec<TrackId>,
     index: TrackIndex,
@@ -103,8 +103,8 @@ impl Registry {
             pending_tracks: Vec::new(),
             pending_source_count: 0,
             referrals: Vec::new(),
-            protected_sources: FxHashMap::default(),
-            breaks: FxHashMap::default(),
+            displacements: FxHashMap::default(),
+            breaks: BTreeMap::new(),
             new_ids: Vec::new(),
             index: TrackIndex::default(),
             maintenance: Maintenance::Done,

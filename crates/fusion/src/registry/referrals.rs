@@ -22,8 +22,8 @@ const MOVE_PENALTY: f64 = 17.0;
 const EXPECTED_MISFIT: f64 = 5.0;
 /// A source displaces the one that its radar has in another track only if it fits this well.
 const DISPLACEMENT_GATE: f64 = 24.0;
-/// A source that was moved on its own estimate is not displaced for this long, unless it fits
-/// poorly. Otherwise two targets of one radar could take turns in one track, and never split.
+/// For this long a displaced source does not take its place back, unless its successor fits poorly.
+/// Otherwise two targets of one radar could take turns in one track, and never split.
 const PROTECTION_CYCLES: u64 = 4;
 /// A track with more than this multiple of the variance of a source would fit any source.
 const MAX_VARIANCE_RATIO: f64 = 8.0;
@@ -43,7 +43,7 @@ type Misfits = FxHashMap<Source, f64>;
 impl Registry {
     /// Fuses, moves or splits off each referral. Those that fit their track best go first.
     pub(super) fn resolve_referrals(&mut self, cycle: Cycle) {
-        self.protected_sources.retain(|_, moved| cycle.cycles_since(*moved) <= PROTECTION_CYCLES);
+        self.displacements.retain(|_, (_, moved)| cycle.cycles_since(*moved) <= PROTECTION_CYCLES);
         let mut referrals: Vec<_> = (mem::take(&mut self.referrals).into_iter())
             .map(|referral| (self.compute_misfit(referral.id, &referral.data), referral))
             .collect();
@@ -74,17 +74,18 @@ impl Registry {
         let track = &self.tracks[id];
         let is_movable = !sources.is_empty()
             && sources.iter().all(|source| track.live_sources().contains(source));
-        let is_whole = sources.len() == track.live_sources().len();
         let unobserved_cycles = track.data.map_or(0, |known| data.cycle.cycles_since(known.cycle));
         // Only other sources can show that a source is wrong. A prediction cannot.
         let is_sole_data = unobserved_cycles > 1
             || (unobserved_cycles == 1 && track.referred_count >= track.live_sources().len());
         let misfit = self.compute_misfit(*id, data);
-        if is_movable && (is_whole || !is_sole_data) {
-            // A track of referred sources alone may be surplus, because a wrong source took their place.
-            let staying_cost = if is_whole { MOVE_PENALTY } else { misfit };
-            let mut target = self.find_better_track(referral, misfits, staying_cost, is_whole);
-            if !is_whole && unobserved_cycles == 0 && !track.is_consistent_with(data) {
+        if is_movable {
+            let known_misfit = if is_sole_data { 0.0 } else { misfit };
+            let mut target = self.find_better_track(referral, misfits, known_misfit);
+            if sources.len() < track.live_sources().len()
+                && unobserved_cycles == 0
+                && !track.is_consistent_with(data)
+            {
                 let origin = Some(TrackOrigin::SplitFrom(*id));
                 target = target.or_else(|| Some(self.create_track(data.cycle, origin)));
             }
@@ -94,22 +95,19 @@ impl Registry {
             }
         }
         if is_sole_data || misfit < ASSOCIATION_GATE {
-            self.tracks.entry(*id).and_modify(|track| _ = track.add_data(*data));
+            self.tracks.entry(*id).and_modify(|track| track.add_data(*data));
         }
         sources.iter().for_each(|&source| self.release_label(source));
     }
 
-    /// Returns the track to which a move costs the least, if that is less than `staying_cost`.
+    /// Returns the track to which a move costs the least, if that is less than the present `misfit`.
     fn find_better_track(
         &self,
         referral: &Referral,
         misfits: &Misfits,
-        staying_cost: f64,
-        needs_occupant: bool,
+        misfit: f64,
     ) -> Option<TrackId> {
-        if staying_cost <= VACANCY_PENALTY {
-            return None;
-        }
+        let own_count = self.tracks[&referral.id].live_sources().len();
         let max_variance = MAX_VARIANCE_RATIO * referral.data.estimate.position_covariance.trace();
         let compute_cost = |id: TrackId| {
             let track = self.tracks.get(&id).filter(|_| id != referral.id)?;
@@ -118,33 +116,42 @@ impl Registry {
                 referral.sources.iter().filter_map(|s| track.find_live_source(s.radar)).collect();
             if estimate.position_covariance.trace() > max_variance
                 || occupants.len() == track.live_sources().len()
-                || (needs_occupant && occupants.is_empty())
             {
                 return None;
             }
             let distance = self.compute_misfit(id, &referral.data);
+            // A track with far fewer sources than a neighbour is probably surplus.
+            let is_minor = 2 * own_count <= track.live_sources().len();
+            let cost = if is_minor { distance - MOVE_PENALTY } else { distance };
             let is_vacant = |&source: &Source| {
                 self.is_in_range(source.radar, estimate.position_m)
                     && !self.is_awaiting_restart(id, source)
             };
             if occupants.is_empty() && referral.sources.iter().all(is_vacant) {
-                return (distance < ASSOCIATION_GATE).then_some((distance + VACANCY_PENALTY, id));
+                return (distance < ASSOCIATION_GATE).then_some((cost + VACANCY_PENALTY, id));
             }
-            let penalty = self.compute_displacement_penalty(&occupants, misfits)?;
-            (distance < DISPLACEMENT_GATE).then_some((distance + penalty, id))
+            let penalty = self.compute_displacement_penalty(referral, &occupants, misfits)?;
+            (distance < DISPLACEMENT_GATE).then_some((cost + penalty, id))
         };
         let ids = self.index.recent.find_nearby(&referral.data.predict_to(self.open_cycle));
         let (cost, id) = ids.filter_map(compute_cost).min_by(|a, b| a.0.total_cmp(&b.0))?;
-        (cost < staying_cost).then_some(id)
+        (cost < misfit).then_some(id)
     }
 
     /// Returns `None` if an occupant is protected.
-    fn compute_displacement_penalty(&self, occupants: &[Source], misfits: &Misfits) -> Option<f64> {
+    fn compute_displacement_penalty(
+        &self,
+        referral: &Referral,
+        occupants: &[Source],
+        misfits: &Misfits,
+    ) -> Option<f64> {
         let mut penalty = if occupants.is_empty() { MOVE_PENALTY } else { 0.0 };
         for source in occupants {
             let misfit =
                 misfits.get(source).map_or(0.0, |misfit| misfit - EXPECTED_MISFIT).max(0.0);
-            if misfit < MOVE_PENALTY && self.protected_sources.contains_key(source) {
+            let was_displaced =
+                |own| self.displacements.get(own).is_some_and(|(by, _)| by == source);
+            if misfit < MOVE_PENALTY && referral.sources.iter().any(was_displaced) {
                 return None;
             }
             penalty = f64::max(penalty, MOVE_PENALTY - misfit);
@@ -156,13 +163,18 @@ impl Registry {
     fn move_referral(&mut self, referral: &Referral, to: TrackId, cycle: Cycle) {
         let mut claims = Vec::new();
         for &source in &referral.sources {
-            self.protected_sources.insert(source, cycle);
             claims.push(PendingClaim { source, from: Some(referral.id), to, cycle });
-            if let Some(source) = self.tracks[&to].find_live_source(source.radar) {
-                claims.push(PendingClaim { source, from: Some(to), to: referral.id, cycle });
+            if let Some(occupant) = self.tracks[&to].find_live_source(source.radar) {
+                self.displacements.insert(occupant, (source, cycle));
+                claims.push(PendingClaim {
+                    source: occupant,
+                    from: Some(to),
+                    to: referral.id,
+                    cycle,
+                });
             }
         }
-        self.tracks.entry(to).and_modify(|track| _ = track.add_data(referral.data));
+        self.tracks.entry(to).and_modify(|track| track.add_data(referral.data));
         self.move_sources(&claims);
     }
 }

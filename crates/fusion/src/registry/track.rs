@@ -14,6 +14,9 @@ use crate::{
 /// A track that is stale for longer than this is coasting.
 pub const MAX_RECENT_AGE_CYCLES: u64 = 2;
 
+/// Two parts of one track exceed this chi-square with a probability of about 10⁻⁵.
+const DISPUTE_GATE: f64 = 30.0;
+
 /// The newest radar data of a track.
 #[derive(Clone, Copy, Debug)]
 pub struct TrackData {
@@ -26,6 +29,11 @@ pub struct TrackData {
 impl TrackData {
     pub fn new(cycle: Cycle, estimate: Estimate) -> Self {
         Self { cycle, estimate, is_borrowed: false }
+    }
+
+    /// Returns the determinant of the covariance of position and velocity.
+    fn compute_volume(&self) -> f64 {
+        self.estimate.position_covariance.determinant() * self.estimate.velocity_variance.powi(2)
     }
 
     pub fn predict_to(&self, cycle: Cycle) -> Estimate {
@@ -133,29 +141,35 @@ impl TrackState {
     }
 
     /// Keeps the newer data, and fuses data of one cycle. If the two conflict, it keeps the more
-    /// precise one, which has more sources, and returns false.
-    pub fn add_data(&mut self, mut data: TrackData) -> bool {
-        let mut is_consistent = true;
+    /// precise one, which has more sources.
+    pub fn add_data(&mut self, mut data: TrackData) {
         if let Some(current) = &self.data {
             if data.cycle < current.cycle || (data.cycle == current.cycle && data.is_borrowed) {
-                return true;
+                return;
             }
             if data.cycle == current.cycle && !current.is_borrowed {
-                let get_volume = |data: &TrackData| {
-                    data.estimate.position_covariance.determinant()
-                        * data.estimate.velocity_variance.powi(2)
-                };
-                is_consistent = self.is_consistent_with(&data);
-                if is_consistent {
+                if self.is_consistent_with(&data) {
                     data.estimate = fuse_estimates(&current.estimate, &data.estimate);
-                } else if get_volume(current) <= get_volume(&data) {
-                    return false;
+                } else if current.compute_volume() <= data.compute_volume() {
+                    return;
                 }
             }
         }
         self.data = Some(data);
         self.geodetic = None;
-        is_consistent
+    }
+
+    /// Notes whether `data` disagrees with another part of its cycle. Returns true if parts have
+    /// also disagreed in one of the two cycles before.
+    pub fn record_dispute(&mut self, data: &TrackData) -> bool {
+        let other_part =
+            self.data.as_ref().filter(|part| part.cycle == data.cycle && !part.is_borrowed);
+        let is_disputed = other_part.is_some_and(|part| {
+            compute_distance_squared(&part.estimate, &data.estimate) > DISPUTE_GATE
+        });
+        is_disputed
+            && (self.conflict_cycle.replace(data.cycle))
+                .is_some_and(|previous| (1..=2).contains(&data.cycle.cycles_since(previous)))
     }
 
     /// Returns whether `data` could be of the target that this track has followed.
