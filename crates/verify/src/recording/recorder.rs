@@ -3,7 +3,7 @@
 use std::{
     io,
     path::Path,
-    sync::{Arc, mpsc},
+    sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -15,6 +15,11 @@ use super::{ClientId, Entry, EventLog, PictureDigest, picture_log::PictureLog};
 /// How long `BackgroundRecorder` leaves the processors to the other clients of the same picture.
 const RECORDING_DELAY: Duration = Duration::from_millis(300);
 const QUEUE_CAPACITY: usize = 1024;
+/// Comparing and freeing a picture of 100,000 tracks takes 3 ms, so 200 clients would keep a single
+/// thread busy for most of each cycle.
+const WORKER_COUNT: usize = 4;
+
+type DigestedPicture = (Arc<Picture>, PictureDigest);
 
 /// One picture that one client has fully decoded.
 #[derive(Clone)]
@@ -32,7 +37,7 @@ pub struct Receipt {
 pub struct PictureRecorder {
     events: EventLog,
     pictures: PictureLog,
-    last_picture: Option<(Arc<Picture>, PictureDigest)>,
+    last_picture: Option<DigestedPicture>,
 }
 
 impl PictureRecorder {
@@ -45,40 +50,53 @@ impl PictureRecorder {
     }
 
     pub fn record(&mut self, receipt: Receipt) -> io::Result<()> {
-        let Receipt { client, time, server, picture, changes: Changes { reset, ended, .. } } =
-            receipt;
-        let digest = match &self.last_picture {
-            Some((last, digest)) if *last == picture => *digest,
-            _ => PictureDigest::compute(&picture),
-        };
-        self.pictures.store(&picture, digest)?;
+        let digest = find_digest(&receipt.picture, self.last_picture.as_ref());
+        self.write_receipt(&receipt, digest)
+    }
+
+    fn write_receipt(&mut self, receipt: &Receipt, digest: PictureDigest) -> io::Result<()> {
+        let Receipt { client, time, server, ref picture, ref changes } = *receipt;
+        self.pictures.store(picture, digest)?;
+        if self.last_picture.as_ref().is_none_or(|(_, last_digest)| *last_digest != digest) {
+            self.last_picture = Some((picture.clone(), digest));
+        }
         let (cycle, scope) = (picture.cycle, picture.scope);
+        let (reset, ended) = (changes.reset, changes.ended.clone());
         let entry = Entry::Received { client, server, cycle, scope, digest, reset, ended };
         self.events.append(time, entry)?;
-        self.last_picture = Some((picture, digest));
         self.events.flush()
     }
 }
 
-/// Runs a `PictureRecorder` on its own thread, after the burst in which the clients decode.
+/// Most pictures equal the last one, and a comparison is cheaper than a digest.
+fn find_digest(picture: &Arc<Picture>, last_picture: Option<&DigestedPicture>) -> PictureDigest {
+    match last_picture {
+        Some((last, digest)) if last == picture => *digest,
+        _ => PictureDigest::compute(picture),
+    }
+}
+
+/// Runs a `PictureRecorder` on its own threads, after the burst in which the clients decode.
 ///
 /// Share it between clients with an `Arc`.
 pub struct BackgroundRecorder {
     sender: mpsc::SyncSender<(Instant, Receipt)>,
-    worker: thread::JoinHandle<io::Result<()>>,
+    workers: Vec<thread::JoinHandle<io::Result<()>>>,
 }
 
 impl BackgroundRecorder {
     pub fn spawn(run_directory: &Path) -> io::Result<Self> {
-        let mut recorder = PictureRecorder::create(run_directory)?;
-        let (sender, receiver) = mpsc::sync_channel::<(Instant, Receipt)>(QUEUE_CAPACITY);
-        let worker = thread::Builder::new().name("recorder".into()).spawn(move || {
-            receiver.into_iter().try_for_each(|(deadline, receipt)| {
-                thread::sleep(deadline.saturating_duration_since(Instant::now()));
-                recorder.record(receipt)
-            })
-        })?;
-        Ok(Self { sender, worker })
+        let (sender, receiver) = mpsc::sync_channel(QUEUE_CAPACITY);
+        let recorder = PictureRecorder::create(run_directory)?;
+        let shared = Arc::new((Mutex::new(receiver), Mutex::new(recorder)));
+        let spawn_worker = |_| {
+            let shared = Arc::clone(&shared);
+            thread::Builder::new()
+                .name("recorder".into())
+                .spawn(move || run_worker(&shared.0, &shared.1))
+        };
+        let workers = (0..WORKER_COUNT).map(spawn_worker).collect::<io::Result<_>>()?;
+        Ok(Self { sender, workers })
     }
 
     /// Blocks only while `QUEUE_CAPACITY` receipts are waiting. `finish` reports any error.
@@ -89,6 +107,26 @@ impl BackgroundRecorder {
     /// Writes the waiting receipts, and returns the first error of the recorder.
     pub fn finish(self) -> io::Result<()> {
         drop(self.sender);
-        self.worker.join().map_err(|_| io::Error::other("the recorder thread panicked"))?
+        self.workers.into_iter().try_for_each(|worker| {
+            worker.join().map_err(|_| io::Error::other("a recorder thread panicked"))?
+        })
+    }
+}
+
+/// `finish` reports the panic that poisoned `mutex`.
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn run_worker(
+    receiver: &Mutex<mpsc::Receiver<(Instant, Receipt)>>,
+    recorder: &Mutex<PictureRecorder>,
+) -> io::Result<()> {
+    loop {
+        let Ok((deadline, receipt)) = lock_mutex(receiver).recv() else { return Ok(()) };
+        thread::sleep(deadline.saturating_duration_since(Instant::now()));
+        let last_picture = lock_mutex(recorder).last_picture.clone();
+        let digest = find_digest(&receipt.picture, last_picture.as_ref());
+        lock_mutex(recorder).write_receipt(&receipt, digest)?;
     }
 }

@@ -5,7 +5,10 @@ use std::{fs, path::Path};
 use proptest::{prelude::*, sample::Index, test_runner::RngSeed};
 use trackmesh_types::Cycle;
 use trackmesh_verify::{
-    Table, VerifyError, VerifyOptions, ViolationKind::*, recording::Entry, verify_run, write_table,
+    Table, VerifyError, VerifyOptions,
+    ViolationKind::*,
+    recording::{BackgroundRecorder, Entry},
+    verify_run, write_table,
 };
 
 use crate::ideal::*;
@@ -46,6 +49,18 @@ fn two_hosts_give_the_report_of_one() {
     let report = verify_hosts(split_hosts(make_small_run().deliver())).unwrap();
     assert_eq!(report, make_small_run().verify());
     assert_violations(&report, &[]);
+}
+
+#[test]
+fn the_background_recorder_gives_the_report_of_the_direct_one() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut recording = make_small_run().deliver();
+    let recorder = BackgroundRecorder::spawn(directory.path()).unwrap();
+    recording.receipts.drain(..).for_each(|receipt| recorder.record(receipt));
+    recorder.finish().unwrap();
+    recording.write(directory.path());
+    let report = verify_run(&[directory.path()], &VerifyOptions::default()).unwrap();
+    assert_eq!(report, make_small_run().verify());
 }
 
 #[test]
