@@ -15,6 +15,7 @@ use crate::{
 const LINK_OVERHEAD_BYTES: usize = 40;
 /// Packets wait in the mesh, where priorities apply, once this much airtime is queued below it.
 const MAX_QUEUED_AIRTIME: Micros = 3 * MILLISECOND;
+const MAX_USUAL_STALL: Micros = 50 * MILLISECOND;
 const MAX_STALL: Micros = 400 * MILLISECOND;
 const MAX_TRACKED_FRAMES: usize = 1024;
 
@@ -135,7 +136,7 @@ impl Medium {
 
     /// Returns by how much a live peer's acknowledgement is often late.
     pub fn get_usual_stall(&self) -> Micros {
-        self.mean_stall * 2
+        (self.mean_stall * 2).min(MAX_USUAL_STALL)
     }
 
     /// Returns by how much a live peer's acknowledgement can be late.
@@ -194,6 +195,7 @@ impl Medium {
         // The gain is low, because the senders that avoid a loaded radio react seconds later.
         self.load += (std::mem::take(&mut self.track_airtime) - self.load) / 8;
         self.peak_stall -= self.peak_stall / 4;
+        self.mean_stall -= self.mean_stall / 4;
         let unit = self.get_profile_unit();
         let peak_waits = std::mem::take(&mut self.peak_waits);
         for ((smoothed, peak), delay) in
