@@ -123,6 +123,7 @@ impl Merge {
             return None;
         }
         let labels = self.registry.handle_sync(radar, request, self.released_cycle)?;
+        tracing::debug!(%radar, upload = ?request.upload.as_ref().map(Vec::len), end_count = request.ended.len(), change_count = labels.changes.len(), "sync");
         Some(SyncReply { labels, bias: self.solver.get_estimate(radar), totals: self.totals })
     }
 
@@ -156,6 +157,7 @@ impl Merge {
         tracing::debug!(%cycle, progress = ?self.registry.progress(), "closing");
         context.emit_stage(cycle, Stage::RootClosed);
         let picture = self.registry.build_picture(cycle);
+        tracing::debug!(%cycle, scope = ?picture.scope, track_count = picture.tracks.len(), "built a picture");
         (self.next_cycle, self.is_blocked) = (cycle + 1, true);
         self.maintenance_deadline = context.now.monotonic + MAINTENANCE_DELAY;
         Some(Arc::new(picture))

@@ -144,6 +144,7 @@ impl Pictures {
     pub fn handle_reply(&mut self, context: &mut Context, reply: &PictureReply) {
         let Some((pictures, confirmed_token)) = self.subscriber.handle_reply(reply) else { return };
         for picture in pictures {
+            tracing::debug!(cycle = %picture.cycle, "received a picture");
             self.is_behind = !self.publish(context, picture, reply.request.area);
         }
         self.confirm_reads(confirmed_token);

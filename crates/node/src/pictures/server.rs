@@ -32,7 +32,7 @@ struct Request {
 
 pub struct Server {
     radio_rate_bit_s: f64,
-    /// Consecutive pictures of one scope.
+    /// Pictures of an earlier scope stay as bases, since a keyframe is ten times a delta.
     recent: VecDeque<Arc<Picture>>,
     requests: BTreeMap<NodeId, Request>,
 }
@@ -43,11 +43,6 @@ impl Server {
     }
 
     pub fn add_picture(&mut self, picture: Arc<Picture>) {
-        if self.recent.back().is_some_and(|last| {
-            last.scope != picture.scope || Some(last.cycle) != picture.previous_cycle
-        }) {
-            self.recent.clear();
-        }
         if self.recent.len() == RECENT_PICTURE_COUNT {
             self.recent.pop_front();
         }
@@ -97,6 +92,7 @@ impl Server {
             let reply =
                 Message::PictureReply(PictureReply { request: state.request.clone(), pictures })
                     .encode();
+            tracing::debug!(%origin, byte_count = reply.len(), cycle = %newest.cycle, "sending pictures");
             let airtime_s = reply.len() as f64 * 8.0 / self.radio_rate_bit_s;
             let lifetime = Duration::from_secs_f64(0.7 + TRANSFER_TIME_FACTOR * airtime_s);
             (state.is_answered, state.expiry) = (true, context.now.monotonic + lifetime);
@@ -111,12 +107,16 @@ impl Server {
     }
 }
 
-/// Encodes every picture after the base of `request`, or only the newest if the base is unknown.
+/// Encodes every picture of the current scope after the base of `request`, or only the newest if
+/// the base is unknown.
 fn encode_pictures(recent: &VecDeque<Arc<Picture>>, request: &PictureRequest) -> Vec<Vec<u8>> {
     let base_index =
         recent.iter().position(|picture| Some((picture.scope, picture.cycle)) == request.base);
+    let newest_scope = recent.back().map(|picture| picture.scope);
     let pictures: Vec<Cow<Picture>> = (recent.range(base_index.unwrap_or(recent.len() - 1)..))
-        .map(|picture| {
+        .enumerate()
+        .filter(|&(index, picture)| index == 0 || Some(picture.scope) == newest_scope)
+        .map(|(_, picture)| {
             request
                 .area
                 .map_or(Cow::Borrowed(&**picture), |area| Cow::Owned(picture.crop_to(&area)))

@@ -64,19 +64,27 @@ impl Subscriber {
     ) {
         let now = context.now.monotonic;
         let is_subscribed = self.get_subscription_age(now).is_some() || unconfirmed_token.is_some();
-        let Some(scope) = scope.filter(|_| is_subscribed) else {
+        if !is_subscribed {
             (self.pending, self.base) = (None, None);
+            return;
+        }
+        // A request outlasts an election. A new one would start a second transfer beside the first.
+        let Some(scope) = scope else {
+            if let Some(pending) = self.pending.as_mut().filter(|p| context.is_due(p.retry_time)) {
+                pending.retry_time = now + REQUEST_RETRY_PERIOD;
+            }
             return;
         };
         let area = self.area.filter(|_| {
             now >= self.whole_picture_until && self.area_until > self.whole_picture_until
         });
-        self.base.take_if(|(picture, base_area)| picture.scope != scope || *base_area != area);
+        self.base.take_if(|(_, base_area)| *base_area != area);
         // A read does not interrupt a transfer, nor the confirmation of an earlier read.
         self.pending.take_if(|pending| {
             let can_confirm =
                 unconfirmed_token.is_some() && pending.token == 0 && pending.request.base.is_some();
-            pending.scope != scope || pending.request.area != area || can_confirm
+            let is_for_other_sink = pending.scope != scope && pending.token != 0;
+            is_for_other_sink || pending.request.area != area || can_confirm
         });
         let pending = self.pending.get_or_insert_with(|| PendingRequest {
             request: PictureRequest {
@@ -90,7 +98,9 @@ impl Subscriber {
             token: unconfirmed_token.unwrap_or(0),
             retry_time: now,
         });
-        if context.is_due(pending.retry_time) {
+        if std::mem::replace(&mut pending.scope, scope) != scope
+            || context.is_due(pending.retry_time)
+        {
             pending.retry_time = now + REQUEST_RETRY_PERIOD;
             context.send_in_background(
                 Destination::Sink,
