@@ -26,11 +26,36 @@ const SUSPICION_DURATION: Duration = Duration::from_millis(1500);
 const LISTENING_DURATION: Duration = Duration::from_millis(1300);
 /// Under congestion a report that seems undeliverable has often arrived, and more copies only add
 /// to the congestion. So a node redirects no more than this many in one cycle.
-const MAX_REDIRECT_COUNT: u32 = 2;
+const MAX_REDIRECT_COUNT: u32 = 10;
+/// A report with more than this share of a head's load would unbalance a substitute. It takes the
+/// slower way to its own head, through the root tier.
+const MAX_SUBSTITUTED_SHARE: f64 = 0.1;
+/// A smaller rise of the track count congests no radio.
+const MIN_SURGE_TRACK_COUNT: f64 = 300.0;
 /// Arrivals beyond this count in one cycle are left out of the load samples.
 const MAX_ARRIVAL_COUNT: usize = 1 << 20;
 /// The number of past cycles for which `is_head` has an answer.
 const HISTORY_CYCLES: u64 = 4;
+
+/// A radar's report that has failed to reach its head.
+#[derive(Clone, Copy, Debug)]
+pub struct StuckReport {
+    pub cycle: Cycle,
+    pub track_count: usize,
+    /// There is time and a route to send it through the root tier.
+    pub can_detour: bool,
+}
+
+/// Where a [`StuckReport`] goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Redirect {
+    /// To the nearest other head.
+    Head(NodeId),
+    /// To the root tier, which may reach a head that this node does not.
+    Root,
+    /// This node combines it.
+    Local,
+}
 
 /// Elects heads and assigns local tracks to them.
 ///
@@ -163,19 +188,22 @@ impl Clusterer {
         }
     }
 
-    /// Returns the nearest head that can take a report of `cycle` which is stuck at this node, or
-    /// `None` if this node should combine the report itself.
-    pub fn find_substitute(&mut self, network: &dyn Network, cycle: Cycle) -> Option<NodeId> {
+    /// Decides what becomes of a report that is stuck at this node.
+    pub fn redirect_report(&mut self, network: &dyn Network, report: StuckReport) -> Redirect {
+        let StuckReport { cycle, track_count, can_detour } = report;
         self.redirect_count += 1;
-        if cycle < self.local.cycle
-            || self.is_head(cycle)
-            || self.redirect_count > MAX_REDIRECT_COUNT
-            || self.local.has_surged
-            || self.policy.is_congested(&self.local)
-        {
-            return None;
+        let is_congested = self.redirect_count > MAX_REDIRECT_COUNT || self.local.has_surged;
+        if cycle < self.local.cycle || self.is_head(cycle) || is_congested {
+            return Redirect::Local;
         }
-        find_nearest_head(&self.local, network, &self.policy.list_heads(&self.local, network))
+        let heads = self.policy.list_heads(&self.local, network);
+        let nominal_load = self.local.target.get_nominal_load().unwrap_or(f64::INFINITY);
+        let is_heavy = track_count as f64 > MAX_SUBSTITUTED_SHARE * nominal_load;
+        match find_nearest_head(&self.local, network, &heads) {
+            Some(head) if !(is_heavy && can_detour) => Redirect::Head(head),
+            _ if can_detour => Redirect::Root,
+            _ => Redirect::Local,
+        }
     }
 
     pub fn is_head(&self, cycle: Cycle) -> bool {
@@ -222,7 +250,8 @@ impl Clusterer {
         local.start_time.get_or_insert(local.now);
         local.position = Some(radar);
         self.position_cycle = local.cycle;
-        local.has_surged = positions.len() as f64 > 1.5 * f64::from(local.beacon.track_count);
+        local.has_surged = positions.len() as f64
+            > 1.5 * f64::from(local.beacon.track_count) + MIN_SURGE_TRACK_COUNT;
         local.beacon.track_count = positions.len() as u32;
         let distances = positions.iter().map(|position| position.distance_m(origin));
         local.sensor_range_m = distances.fold(local.sensor_range_m * 0.99, f64::max);

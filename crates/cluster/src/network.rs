@@ -49,5 +49,7 @@ pub struct KnownAdvertisement<'a> {
     pub origin: NodeId,
     pub payload: &'a [u8],
     pub hop_count: u8,
+    /// The expected delay of the route, in hops without loss.
+    pub cost: f32,
     pub is_reachable: bool,
 }

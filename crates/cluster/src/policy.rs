@@ -91,11 +91,6 @@ pub(crate) trait Policy: Send {
     /// Returns the heads of this cycle that this node knows.
     fn list_heads(&self, local: &LocalState, network: &dyn Network) -> Vec<NodeId>;
 
-    /// Returns whether the heads are so overloaded that reports may have been delayed, not lost.
-    fn is_congested(&self, _: &LocalState) -> bool {
-        false
-    }
-
     fn get_head_statuses(&self, local: &LocalState) -> Vec<HeadStatus>;
 
     fn get_own_region(&self) -> Vec<BoundingBox>;

@@ -54,6 +54,7 @@ impl Network for SharedChannel {
             origin,
             payload: &self.advertisements[index],
             hop_count: 1,
+            cost: 1.0,
             is_reachable: true,
         };
         self.get_peers().map(to_known).collect()

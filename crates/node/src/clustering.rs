@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trackmesh_cluster::{self as cluster, Clusterer, Network};
+use trackmesh_cluster::{self as cluster, Clusterer, Network, Redirect, StuckReport};
 use trackmesh_mesh::{Advertisement, AdvertisementScope, Destination, Disc, Mesh, Priority};
 use trackmesh_types::{
     BoundingBox, ClusteringPolicy, Cycle, Ecef, GeoPoint, HeadStatus, Instant, NetworkTotals,
@@ -62,8 +62,8 @@ impl Clustering {
         self.clusterer.mark_unreachable(now.monotonic, head);
     }
 
-    pub fn find_substitute(&mut self, now: Now, mesh: &mut Mesh, cycle: Cycle) -> Option<NodeId> {
-        self.clusterer.find_substitute(&MeshNetwork { now, mesh }, cycle)
+    pub fn redirect_report(&mut self, now: Now, mesh: &mut Mesh, report: StuckReport) -> Redirect {
+        self.clusterer.redirect_report(&MeshNetwork { now, mesh }, report)
     }
 
     pub fn is_head(&self, cycle: Cycle) -> bool {
@@ -105,6 +105,7 @@ impl Network for MeshNetwork<'_> {
                 origin: known.origin,
                 payload: known.payload,
                 hop_count: known.hop_count,
+                cost: known.cost,
                 is_reachable: known.is_reachable,
             })
             .collect()

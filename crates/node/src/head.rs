@@ -8,7 +8,7 @@ use rustc_hash::FxHashSet;
 use trackmesh_fusion::Combiner;
 use trackmesh_mesh::Destination;
 use trackmesh_types::{
-    ClusterReport, Cycle, FixedPoint, Instant, ReportedTrack, TrackId, TrackKey,
+    ClusterReport, Cycle, FixedPoint, Instant, NodeId, ReportedTrack, TrackId, TrackKey,
 };
 use trackmesh_wire::{RadarMessage, encode_cluster_report};
 
@@ -43,6 +43,8 @@ struct CycleState {
     flush_deadline: Instant,
     has_flushed: bool,
     next_sequence: u32,
+    /// The radar and the first track of each message. A redirected message can arrive twice.
+    seen_messages: FxHashSet<(NodeId, TrackKey)>,
     sent_labels: FxHashSet<TrackId>,
     ended_labels: Vec<TrackId>,
     origin: FixedPoint,
@@ -128,10 +130,15 @@ impl Head {
             flush_deadline: Instant::NEVER,
             has_flushed: false,
             next_sequence: 0,
+            seen_messages: FxHashSet::default(),
             sent_labels: FxHashSet::default(),
             ended_labels: Vec::new(),
             origin: report.origin,
         });
+        let name = report.tracks.first().map(|track| (report.reporter.radar, track.key));
+        if name.is_some_and(|name| !state.seen_messages.insert(name)) {
+            return;
+        }
         let is_unlabelled = |track: &&ReportedTrack| matches!(track.key, TrackKey::Unlabelled(_));
         state.load += report.tracks.len() as u32;
         state.unlabelled_count += report.tracks.iter().filter(is_unlabelled).count() as u32;

@@ -9,6 +9,7 @@ const MESSAGE_TAG: u8 = 0xD0;
 const REPLICATION_TAG: u8 = 0xE0;
 const FORWARDED_TAG: u8 = 0xF0;
 const RETURNED_TAG: u8 = 0xF1;
+const DETOURED_TAG: u8 = 0xF2;
 
 /// A payload, classified by its first byte.
 pub enum Payload<'a> {
@@ -24,6 +25,11 @@ pub enum Payload<'a> {
     /// From the leader to the replica that has the reverse path to `destination`.
     Returned {
         destination: NodeId,
+        payload: &'a [u8],
+    },
+    /// To the sink: a radar's report that found no route to `head`.
+    Detoured {
+        head: NodeId,
         payload: &'a [u8],
     },
     Message(Message),
@@ -46,6 +52,7 @@ impl<'a> Payload<'a> {
             RETURNED_TAG => {
                 split_node().map(|(destination, payload)| Self::Returned { destination, payload })
             }
+            DETOURED_TAG => split_node().map(|(head, payload)| Self::Detoured { head, payload }),
             MESSAGE_TAG => postcard::from_bytes(body).ok().map(Self::Message),
             _ => None,
         }
@@ -57,8 +64,13 @@ pub fn is_urgent(payload: &[u8]) -> bool {
     matches!(payload.first(), Some(&(REPLICATION_TAG | CLUSTER_MESSAGE_TAG | RETURNED_TAG)))
 }
 
-/// The bytes that `wrap_forwarded` adds. Reports leave room for them, so that they stay one frame.
+/// The bytes that each wrapping adds. Reports leave room for them, so that they stay one frame.
 pub const FORWARDING_OVERHEAD_BYTES: usize = 3;
+
+/// Returns whether `payload` holds tracks, and so is on the critical path.
+pub fn is_report(payload: &[u8]) -> bool {
+    matches!(payload.first(), Some(&(RADAR_REPORT_TAG | CLUSTER_REPORT_TAG | DETOURED_TAG)))
+}
 
 pub fn wrap_replication(bytes: &[u8]) -> Vec<u8> {
     [&[REPLICATION_TAG], bytes].concat()
@@ -70,6 +82,10 @@ pub fn wrap_forwarded(origin: NodeId, payload: &[u8]) -> Vec<u8> {
 
 pub fn wrap_returned(destination: NodeId, payload: &[u8]) -> Vec<u8> {
     [&[RETURNED_TAG], &destination.0.to_le_bytes()[..], payload].concat()
+}
+
+pub fn wrap_detoured(head: NodeId, payload: &[u8]) -> Vec<u8> {
+    [&[DETOURED_TAG], &head.0.to_le_bytes()[..], payload].concat()
 }
 
 /// The messages that are off the critical path.

@@ -2,6 +2,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use trackmesh_cluster::{Redirect, StuckReport};
 use trackmesh_mesh::{Destination, Mesh, MeshConfig, MeshEvent, Priority, SinkOffer};
 use trackmesh_replication::Replica;
 use trackmesh_types::{
@@ -15,7 +16,7 @@ use crate::{
     clustering::Clustering,
     context::{BACKGROUND_LIFETIME, Context},
     head::Head,
-    message::{Message, Payload, is_urgent},
+    message::{Message, Payload, is_report, is_urgent, wrap_detoured},
     pictures::Pictures,
     radar::Radar,
     sink::Sink,
@@ -26,6 +27,8 @@ const IDLE_PHASE_START: Duration = Duration::from_millis(520);
 /// Each further hop starts this much earlier, so that relays can pass on many requests at once.
 const IDLE_PHASE_HOP_LEAD: Duration = Duration::from_millis(10);
 const MAX_LEAD_HOP_COUNT: u8 = 12;
+/// Later in its cycle, a report that is stuck takes no detour through the root.
+const DETOUR_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// One radar or root replica.
 ///
@@ -292,14 +295,21 @@ impl Roles {
         }
     }
 
-    /// Passes a radar's report that did not reach `head` to the nearest other head, or combines it
-    /// here. Either way a dead head costs no cycle.
+    /// Passes a radar's report that did not reach `head` to another head, or combines it here.
+    /// Either way a dead head costs no cycle.
     fn redirect_report(&mut self, context: &mut Context, head: NodeId, bytes: Vec<u8>) {
         let Ok(message) = decode_radar_message(&bytes) else { return };
         self.clustering.mark_unreachable(context.now, head);
-        match self.clustering.find_substitute(context.now, context.mesh, message.report.cycle) {
-            Some(substitute) => context.send_report(Destination::Node(substitute), bytes),
-            None => self.head.handle_report(context, &mut self.clustering, message),
+        let cycle = message.report.cycle;
+        let is_early = context.now.monotonic < context.get_cycle_start(cycle) + DETOUR_TIMEOUT;
+        let can_detour = is_early && context.mesh.get_sink().is_some_and(|sink| !sink.is_local);
+        let report = StuckReport { cycle, track_count: message.report.tracks.len(), can_detour };
+        match self.clustering.redirect_report(context.now, context.mesh, report) {
+            Redirect::Head(substitute) => context.send_report(Destination::Node(substitute), bytes),
+            Redirect::Root => {
+                context.send_report(Destination::Sink, wrap_detoured(head, &bytes));
+            }
+            Redirect::Local => self.head.handle_report(context, &mut self.clustering, message),
         }
     }
 
@@ -313,11 +323,15 @@ impl Roles {
                 }
             }
             Payload::ClusterReport
+            | Payload::Detoured { .. }
             | Payload::Message(Message::SyncRequest(_) | Message::HeadSummary(_)) => {
                 self.sink.handle_payload(context, origin, bytes);
             }
             Payload::Forwarded { origin: source, payload } => {
                 self.sink.merge_payload(context, origin, source, payload)
+            }
+            Payload::Returned { destination, payload } if is_report(payload) => {
+                context.send_report(Destination::Node(destination), payload.to_vec());
             }
             Payload::Returned { destination, payload } => {
                 let destination = Destination::Node(destination);

@@ -17,7 +17,7 @@ use crate::{
     Stage,
     clustering::Clustering,
     context::Context,
-    message::{Message, SyncReply},
+    message::{FORWARDING_OVERHEAD_BYTES, Message, SyncReply, wrap_detoured},
 };
 
 /// A list whose time stamp has an age in this range is trusted, in seconds.
@@ -88,7 +88,7 @@ impl Radar {
         let report =
             self.create_report(context, cycle, &list, |number| self.labels.get_key(number));
         self.list_count += 1;
-        // A radar without a head passes its tracks to the sink through its own combiner.
+        // A radar without a head names itself, and the sink finds a head or combines the tracks.
         let fallback_head = (self.list_count > ELECTION_LIST_COUNT).then_some(context.id);
         send_report(context, clustering, report, &ended_tracks, fallback_head);
         context.emit_stage(cycle, Stage::RadarReported);
@@ -216,7 +216,7 @@ fn send_report(
     for (&(label, _), head) in ended_tracks.iter().zip(heads) {
         shares.entry(head).or_default().ended_labels.push(label);
     }
-    let max_bytes = context.mesh.max_payload_bytes();
+    let max_bytes = context.mesh.max_payload_bytes() - 2 * FORWARDING_OVERHEAD_BYTES;
     let mut messages = Vec::new();
     for (head, Share { tracks, ended_labels }) in shares {
         let Some(head) = head else { continue };
@@ -226,7 +226,11 @@ fn send_report(
     }
     rotate_for_cycle(&mut messages, report.cycle);
     for (head, bytes) in messages {
-        context.send_report(Destination::Node(head), bytes);
+        if head == context.id && !clustering.is_head(report.cycle) {
+            context.send_report(Destination::Sink, wrap_detoured(head, &bytes));
+        } else {
+            context.send_report(Destination::Node(head), bytes);
+        }
     }
 }
 

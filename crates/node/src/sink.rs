@@ -12,7 +12,7 @@ use crate::{
     Stage,
     context::{BACKGROUND_LIFETIME, Context, REPORT_LIFETIME},
     merge::Merge,
-    message::{Message, Payload, wrap_forwarded, wrap_replication, wrap_returned},
+    message::{Message, Payload, is_report, wrap_forwarded, wrap_replication, wrap_returned},
     pictures::Pictures,
 };
 
@@ -109,7 +109,14 @@ impl Sink {
                 }
             }
             Some(Payload::Message(Message::HeadSummary(summary))) => {
+                merge.detours.record_head(origin, context.get_cycle(), entry);
                 merge.handle_summary(context, origin, summary)
+            }
+            Some(Payload::Detoured { head, payload }) => {
+                let own_route = (context.id, context.id);
+                let (head, entry) =
+                    merge.detours.find_route(context.get_cycle(), head).unwrap_or(own_route);
+                context.send_report(Destination::Node(entry), wrap_returned(head, payload));
             }
             Some(Payload::Message(Message::SyncRequest(request))) => {
                 let Some(reply) = merge.handle_sync_request(context, origin, &request) else {
@@ -234,8 +241,7 @@ fn forward_payload(context: &mut Context, leader: NodeId, origin: NodeId, payloa
     if leader == context.id {
         return;
     }
-    let is_report = payload.first() == Some(&trackmesh_wire::CLUSTER_REPORT_TAG);
-    let priority = if is_report { Priority::Tracks } else { Priority::Background };
+    let priority = if is_report(payload) { Priority::Tracks } else { Priority::Background };
     context.mesh.send(
         context.now,
         Destination::Node(leader),

@@ -96,6 +96,12 @@ impl Coordinator {
     pub fn revise_record(&mut self, context: &Context) -> ZoneRecord {
         let mut record = context.zone.record.clone();
         let cycle = context.local.cycle;
+        let has_heir = context.view.get_other_zones(record.site).next().is_some();
+        if record.is_ending() && cycle + 1 < record.effective_cycle && !has_heir {
+            // The heir has failed, or has ended too on a stale view of this zone.
+            record.table = context.zone.get_table(cycle).clone();
+            record.effective_cycle = cycle + 1;
+        }
         if record.is_ending() || cycle + 1 < record.start_cycle {
             return record;
         }
@@ -206,7 +212,9 @@ impl Coordinator {
         let mut others = context.view.get_other_zones(record.site);
         self.light_cycles >= if is_settling { 1 } else { LIGHT_CYCLES }
             && others.any(|other| {
-                other.hop_count <= max_hop_count && (other.record.load, other.record.site) > rank
+                other.hop_count <= max_hop_count
+                    && !other.is_route_weak
+                    && (other.record.load, other.record.site) > rank
             })
     }
 

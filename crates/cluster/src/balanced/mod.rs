@@ -224,7 +224,7 @@ impl Policy for BalancedPolicy {
         let mut messages = reporting::build_surveys(local, &self.view, &self.tracks);
         messages.extend(reporting::build_coverage_requests(local, &self.view, &self.track_sites));
         self.send_messages(local, network, address_messages(messages), false);
-        if self.disc.is_some() {
+        if self.disc.is_some() || self.coordinator.is_some() {
             let (mut messages, region) = reporting::build_load_reports(local, &self.view, arrivals);
             messages.extend(reporting::build_resignations(local, &self.view));
             self.region = region;
@@ -294,13 +294,6 @@ impl Policy for BalancedPolicy {
     fn list_heads(&self, local: &LocalState, _: &dyn Network) -> Vec<NodeId> {
         let zones = self.get_owning_zones(local).into_iter();
         zones.flat_map(|zone| zone.get_table(local.cycle).get_heads()).collect()
-    }
-
-    fn is_congested(&self, local: &LocalState) -> bool {
-        let zones =
-            self.view.get_zones().filter(|zone| self.track_sites.contains(&zone.record.site));
-        let mut records = zones.map(|zone| &zone.record);
-        records.any(|record| local.cycle < record.settled_cycle)
     }
 
     fn get_head_statuses(&self, local: &LocalState) -> Vec<HeadStatus> {

@@ -90,7 +90,8 @@ pub(super) fn build_load_reports<'a>(
     let target_load = get_target_load(local);
     let (mut messages, mut region) = (Vec::new(), Vec::new());
     for (zone, mut positions) in group_by_zone(local, view, predicted) {
-        let is_own = zone.get_tables().any(|table| table.has_head(local.id));
+        let is_own = zone.record.coordinator == local.id
+            || zone.get_tables().any(|table| table.has_head(local.id));
         let share = positions.len() as f64 / target_load;
         if local.cycle < zone.record.start_cycle || (!is_own && share < MIN_FOREIGN_SHARE) {
             continue;

@@ -12,17 +12,20 @@ use super::{
     messages::{HeadAdvertisement, ZoneRecord},
 };
 use crate::{
-    Network,
+    KnownAdvertisement, Network,
     codec::Payload,
     policy::LocalState,
     region::{RangeTable, Site},
 };
 
 /// A zone that nobody advertises for this long is forgotten. A takeover is faster.
-const ZONE_TIMEOUT: Duration = Duration::from_millis(2300);
+const ZONE_TIMEOUT: Duration = Duration::from_millis(1900);
 /// A zone with less than this share of the target load owns nothing while a heavier zone is
 /// known. So a radar that founded a zone in isolation takes no load from others on its return.
 const NEGLIGIBLE_LOAD_SHARE: f64 = 0.4;
+/// The cost of a hop that loses a fifth of its frames, and the excess that marks a weak link.
+const HOP_COST: f32 = 2.1;
+const WEAK_LINK_COST: f32 = 1.0;
 const MAX_SCHEDULE_LENGTH: usize = 5;
 
 pub(super) struct Zone {
@@ -31,6 +34,8 @@ pub(super) struct Zone {
     pub plane: LocalPlane,
     pub site_ecef: Ecef,
     pub hop_count: u8,
+    /// The route to the coordinator has a link that loses most frames.
+    pub is_route_weak: bool,
     /// Since when no running node has advertised the zone.
     pub silent_since: Option<Instant>,
     /// Tables by effective cycle, ascending. Never empty.
@@ -54,7 +59,9 @@ impl Zone {
         self.silent_since.is_none() && !self.record.is_ending()
     }
 
-    fn adopt(&mut self, record: ZoneRecord, hop_count: u8, cycle: Cycle) {
+    fn adopt(&mut self, claim: Claim, cycle: Cycle) {
+        let Claim { record, hop_count, cost, .. } = claim;
+        self.is_route_weak = cost > HOP_COST * f32::from(hop_count) + WEAK_LINK_COST;
         self.schedule.retain(|(effective, _)| *effective < record.effective_cycle);
         self.schedule.push((record.effective_cycle, record.table.clone()));
         while self.schedule.len() > MAX_SCHEDULE_LENGTH
@@ -70,6 +77,7 @@ impl Zone {
 struct Claim {
     origin: NodeId,
     hop_count: u8,
+    cost: f32,
     record: ZoneRecord,
 }
 
@@ -90,16 +98,21 @@ impl View {
         network: &dyn Network,
         published: Option<&ZoneRecord>,
     ) {
-        let own = published.cloned().map(|record| Claim { origin: local.id, hop_count: 0, record });
+        let own = published.cloned().map(|record| Claim {
+            origin: local.id,
+            hop_count: 0,
+            cost: 0.0,
+            record,
+        });
         let mut claims: Vec<_> = own.into_iter().collect();
         self.reachable.clear();
         for known in network.get_advertisements().into_iter().filter(|known| known.is_reachable) {
             let Some(HeadAdvertisement(record)) = HeadAdvertisement::decode(known.payload) else {
                 continue;
             };
-            let (origin, hop_count) = (known.origin, known.hop_count);
+            let KnownAdvertisement { origin, hop_count, cost, .. } = known;
             self.reachable.insert(origin);
-            claims.extend(record.map(|record| Claim { origin, hop_count, record }));
+            claims.extend(record.map(|record| Claim { origin, hop_count, cost, record }));
         }
         self.advertisers = claims.iter().map(|claim| (claim.origin, claim.record.site)).collect();
         for zone in self.zones.values_mut() {
@@ -112,10 +125,11 @@ impl View {
                 plane: site.to_plane(),
                 site_ecef: site.to_geo_point().to_ecef(),
                 hop_count: 0,
+                is_route_weak: false,
                 silent_since: None,
                 schedule: Vec::new(),
             });
-            zone.adopt(claim.record, claim.hop_count, local.cycle);
+            zone.adopt(claim, local.cycle);
         }
         let is_expired = |since| local.now - since >= ZONE_TIMEOUT;
         self.zones.retain(|_, zone| !zone.silent_since.is_some_and(is_expired));

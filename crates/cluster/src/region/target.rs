@@ -11,6 +11,9 @@ const RADARS_PER_HEAD: f64 = 12.0;
 /// `MIN_USEFUL_LOAD`. With the tolerances of a zone, this stays within one head for 25 radars.
 const MAX_RADARS_PER_HEAD: f64 = 17.0;
 const MIN_USEFUL_LOAD: f64 = 600.0;
+/// A network has two heads if each then carries this many tracks, so that its radars can turn to
+/// the second at once when the first fails.
+const MIN_DIVISIBLE_LOAD: f64 = 20.0;
 /// The target follows the measured mean head load between these multiples of the nominal load.
 const MIN_SCALE: f64 = 0.65;
 const MAX_SCALE: f64 = 1.15;
@@ -95,5 +98,7 @@ fn compute_nominal_load(totals: NetworkTotals) -> f64 {
     let radar_load = track_count / f64::from(totals.radar_count.max(1));
     let load =
         MIN_USEFUL_LOAD.clamp(radar_load * RADARS_PER_HEAD, radar_load * MAX_RADARS_PER_HEAD);
-    load.min(track_count).max(1.0)
+    let min_head_count =
+        if totals.radar_count >= 3 && track_count >= 2.0 * MIN_DIVISIBLE_LOAD { 2.0 } else { 1.0 };
+    load.min(track_count / min_head_count).max(1.0)
 }

@@ -54,6 +54,7 @@ impl StationNetwork<'_> {
             origin: NodeId(origin as u16),
             payload: &advertisement.payload,
             hop_count,
+            cost: f32::from(hop_count),
             is_reachable: self.now - heard_time < DETECTION_DELAY,
         })
     }

@@ -1,6 +1,7 @@
 //! The root merge as a role: the pipeline that the root leader and a partition root share.
 
 mod closing;
+mod detours;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -47,6 +48,7 @@ pub struct Merge {
     seen_reports: BTreeSet<(Cycle, NodeId, u32)>,
     maintenance_deadline: Instant,
     heads: BTreeMap<NodeId, (Cycle, HeadStatus)>,
+    pub detours: detours::Detours,
     totals: Option<NetworkTotals>,
 }
 
@@ -70,6 +72,7 @@ impl Merge {
             seen_reports: BTreeSet::new(),
             maintenance_deadline: Instant::NEVER,
             heads: BTreeMap::new(),
+            detours: detours::Detours::default(),
             totals: None,
         }
     }
