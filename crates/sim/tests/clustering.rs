@@ -1,0 +1,60 @@
+//! The `balance` promise of the balanced policy, on the real mesh and in several geographies.
+
+use std::path::Path;
+
+use trackmesh_scenario::Scenario;
+use trackmesh_sim::{Options, simulate};
+use trackmesh_types::ClusteringPolicy;
+use trackmesh_verify::{Report, VerifyOptions, verify_run};
+
+/// Runs the first `duration_s` cycles of a shipped scenario.
+fn run_scenario(name: &str, duration_s: u32, clustering: ClusteringPolicy) -> Report {
+    let scenario = Scenario { duration_s, ..Scenario::load(Path::new(name)).unwrap() };
+    let directory = tempfile::tempdir().unwrap();
+    let options = Options { clustering, ..Options::default() };
+    simulate(&scenario, options, directory.path(), |_| {}).unwrap();
+    verify_run(&[directory.path()], &VerifyOptions::default()).unwrap()
+}
+
+#[track_caller]
+fn assert_balanced(name: &str, duration_s: u32) -> Report {
+    let report = run_scenario(name, duration_s, ClusteringPolicy::Balanced);
+    let balance = &report.promises.balance;
+    assert!(balance.checked >= 10, "{name}: {balance:#?}");
+    assert_eq!(balance.violations, 0, "{name}: {balance:#?}");
+    assert!(report.root_input_per_target.unwrap() <= 1.15, "{name}");
+    report
+}
+
+#[test]
+fn three_radars_with_ten_targets_are_balanced() {
+    assert_balanced("tiny", 40);
+}
+
+#[test]
+fn clumps_across_the_antimeridian_are_balanced() {
+    assert_balanced("clumped", 20);
+}
+
+#[test]
+fn a_thin_coast_is_balanced() {
+    assert_balanced("thin", 20);
+}
+
+#[test]
+fn a_fleet_without_a_root_is_balanced_by_itself() {
+    // Both fleets are checked in each cycle after the first ten.
+    assert_eq!(assert_balanced("split", 20).promises.balance.checked, 20);
+}
+
+#[test]
+fn one_way_links_change_no_head() {
+    assert_eq!(assert_balanced("one-way", 25).head_change_share, Some(0.0));
+}
+
+#[test]
+fn regions_cure_the_hotspot_that_whole_radars_leave() {
+    let get_ratio = |report: Report| report.promises.balance.worst_ratio.unwrap();
+    assert!(get_ratio(assert_balanced("small", 20)) <= 1.35);
+    assert!(get_ratio(run_scenario("small", 15, ClusteringPolicy::NuFtg)) > 2.0);
+}
