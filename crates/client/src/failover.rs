@@ -184,6 +184,7 @@ impl Failover {
     fn has_failed(&self, now: Instant, route: Route) -> bool {
         let active_at = self.progress_at.max(route.opened_at);
         let is_stalled = (self.find_awaited_picture(now, route.endpoint_index))
+            .filter(|picture| picture.scope == Scope::Global || route.accepts_partial)
             .is_some_and(|picture| now - picture.time.max(active_at) >= STALL_TIMEOUT);
         // A large picture on a slow link may take longer than any timeout.
         let is_receiving = now - self.progress_at < POLL_INTERVAL;

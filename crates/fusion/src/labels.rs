@@ -14,11 +14,13 @@ const MAX_END_COUNT: usize = 16_384;
 /// A root merge may start from a saved picture that is this much older than the last global reply.
 const SAVED_PICTURE_LAG_CYCLES: u64 = 10;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Entry {
     label: Option<TrackId>,
     /// The last cycle whose list held the track.
     listed: Cycle,
+    /// A partition has set the label since the last update from the global scope.
+    is_from_partition: bool,
 }
 
 #[derive(Debug)]
@@ -42,6 +44,8 @@ pub struct LabelTable {
     list_cycle: Cycle,
     scope: Option<Scope>,
     cursor: Option<LabelCursor>,
+    /// The cursor after the last update from the global scope.
+    global_cursor: Option<LabelCursor>,
     version: Cycle,
     next_sequence: u32,
     /// Replies to earlier requests are obsolete, because those requests carried an older cursor.
@@ -58,8 +62,7 @@ impl LabelTable {
     ) -> Vec<(TrackNumber, TrackId)> {
         self.list_cycle = cycle;
         for number in numbers {
-            self.entries.entry(number).or_insert(Entry { label: None, listed: cycle }).listed =
-                cycle;
+            self.entries.entry(number).or_default().listed = cycle;
         }
         let ended: Vec<_> = self.entries.extract_if(|_, entry| entry.listed != cycle).collect();
         for (number, entry) in &ended {
@@ -95,6 +98,15 @@ impl LabelTable {
         let needs_upload = self.has_mismatch || self.scope != Some(sink_scope);
         let past_ends = self.past_ends.iter().copied().filter(|_| needs_upload);
         let ends = past_ends.chain(self.ends.iter().map(|end| (end.number, end.cycle)));
+        // Most root merges start from a saved picture, and all labels of a sector are a megabyte.
+        let cursor = if needs_upload {
+            self.global_cursor.filter(|_| !self.has_mismatch)
+        } else {
+            self.cursor
+        };
+        let uploaded = (self.entries.iter())
+            .filter(|(_, entry)| cursor.is_none() || entry.is_from_partition)
+            .filter_map(|(&number, entry)| Some((number, entry.label?)));
         self.next_sequence += 1;
         SyncRequest {
             sequence: self.next_sequence - 1,
@@ -102,9 +114,9 @@ impl LabelTable {
             boot,
             sensor,
             scope: self.scope,
-            cursor: self.cursor,
+            cursor,
             ended: ends.map(to_ended_source).collect(),
-            upload: needs_upload.then(|| self.iterate_labels().collect()),
+            upload: needs_upload.then(|| uploaded.collect()),
         }
     }
 
@@ -114,13 +126,20 @@ impl LabelTable {
             return false;
         }
         self.min_sequence = self.next_sequence;
+        if update.needs_all_labels {
+            return !std::mem::replace(&mut self.has_mismatch, true);
+        }
         self.confirm_ends(update);
         for &(number, label) in &update.changes {
-            self.set_label(number, label);
+            self.set_label(number, label, update.scope);
         }
         self.scope = Some(update.scope);
         self.cursor = update.continuation.or(Some(LabelCursor::after_cycle(update.version)));
         self.version = update.continuation.map_or(update.version, |cursor| cursor.changed - 1);
+        if update.scope == Scope::Global {
+            self.global_cursor = self.cursor;
+            self.entries.values_mut().for_each(|entry| entry.is_from_partition = false);
+        }
         let unconfirmed_ends = self.ends.iter().filter(|end| end.confirmed.is_none());
         let ended_labels = unconfirmed_ends.filter_map(|end| Some((end.number, end.label?)));
         let digest = compute_label_digest(self.iterate_labels().chain(ended_labels));
@@ -149,13 +168,13 @@ impl LabelTable {
         }
     }
 
-    fn set_label(&mut self, number: TrackNumber, label: Option<TrackId>) {
+    fn set_label(&mut self, number: TrackNumber, label: Option<TrackId>, scope: Scope) {
         // If the root does not know of an end yet, the label belongs to the ended track.
         let mut ends = self.ends.iter_mut().rev().take_while(|end| end.confirmed.is_none());
         if let Some(end) = ends.find(|end| end.number == number) {
             end.label = label;
         } else if let Some(entry) = self.entries.get_mut(&number) {
-            entry.label = label;
+            (entry.label, entry.is_from_partition) = (label, scope != Scope::Global);
         } else {
             self.add_end(number, label);
         }

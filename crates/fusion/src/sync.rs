@@ -48,7 +48,8 @@ pub struct SyncRequest {
     pub scope: Option<Scope>,
     pub cursor: Option<LabelCursor>,
     pub ended: Vec<EndedSource>,
-    /// Every label of the radar, after a change of scope or a digest mismatch.
+    /// Without a `cursor`, every label of the radar. With one, which is then that of the global
+    /// scope, only the labels that partitions have changed.
     pub upload: Option<Vec<(TrackNumber, TrackId)>>,
 }
 
@@ -65,6 +66,8 @@ pub struct LabelUpdate {
     pub continuation: Option<LabelCursor>,
     /// The digest of all labels after `changes`, unless a later change is pending.
     pub digest: Option<u32>,
+    /// The root merge does not know the labels that the upload left out.
+    pub needs_all_labels: bool,
 }
 
 /// Returns a digest that does not depend on the order of `labels`.

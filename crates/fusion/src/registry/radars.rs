@@ -30,6 +30,8 @@ pub struct RadarState {
     /// The cycle of the newest request. Every end up to it is known.
     pub sync_cycle: Cycle,
     sync_sequence: u32,
+    /// The bindings started from a saved picture or from an upload of all labels.
+    has_all_labels: bool,
     sensor: Option<SensorState>,
     /// The cycle of each end in the newest request, which voids claims that arrive late.
     recent_ends: FxHashMap<TrackNumber, Cycle>,
@@ -44,6 +46,7 @@ impl RadarState {
             heard_cycle,
             sync_cycle: Cycle(0),
             sync_sequence: 0,
+            has_all_labels: false,
             sensor: None,
             recent_ends: FxHashMap::default(),
             duplicate_alarm_until: Cycle(0),
@@ -59,7 +62,7 @@ impl RadarState {
             health,
         };
         let sync_cycle = cycle - (u64::from(coverage.age_cycles) + 1);
-        Self { sync_cycle, sensor: Some(sensor), ..Self::new(0, sync_cycle) }
+        Self { sync_cycle, sensor: Some(sensor), has_all_labels: true, ..Self::new(0, sync_cycle) }
     }
 
     pub fn has_ended_since(&self, number: TrackNumber, cycle: Cycle) -> bool {
@@ -78,17 +81,22 @@ impl RadarState {
         cycle.cycles_since(self.sync_cycle + 1) as u32
     }
 
-    /// Returns the changes after `cursor` that the picture of `version` shows, oldest first.
+    /// Returns the bindings that the picture of `version` shows and the radar lacks, oldest first.
     fn list_changes(
         &self,
-        cursor: Option<LabelCursor>,
+        request: &SyncRequest,
         version: Cycle,
     ) -> Vec<(LabelCursor, Option<TrackId>)> {
+        let uploaded: FxHashMap<_, _> = request.upload.iter().flatten().copied().collect();
+        let is_missing = |position: LabelCursor, label| match uploaded.get(&position.number) {
+            Some(&uploaded_label) => Some(uploaded_label) != label,
+            None => Some(position) > request.cursor,
+        };
         let mut changes: Vec<_> = (self.bindings.iter())
             .map(|(&number, binding)| {
                 (LabelCursor { changed: binding.changed, number }, binding.get_label())
             })
-            .filter(|&(position, _)| Some(position) > cursor && position.changed <= version)
+            .filter(|&(position, label)| position.changed <= version && is_missing(position, label))
             .collect();
         changes.sort_unstable();
         changes
@@ -111,13 +119,9 @@ impl Registry {
         if let Some(labels) = &request.upload {
             self.adopt_upload(radar, request, labels, is_foreign);
         }
-        let state = &self.radars[&radar];
-        let mut changes =
-            state.list_changes(request.cursor.filter(|_| request.upload.is_none()), version);
-        if let Some(labels) = &request.upload {
-            let uploaded: FxHashMap<_, _> = labels.iter().copied().collect();
-            changes.retain(|(position, label)| uploaded.get(&position.number) != label.as_ref());
-        }
+        let state = self.radars.get_mut(&radar)?;
+        state.has_all_labels |= request.upload.is_some() && request.cursor.is_none();
+        let mut changes = state.list_changes(request, version);
         let is_truncated = changes.len() > MAX_CHANGES_PER_UPDATE;
         changes.truncate(MAX_CHANGES_PER_UPDATE);
         let is_complete =
@@ -135,6 +139,7 @@ impl Registry {
                 .into_iter()
                 .map(|(position, label)| (position.number, label))
                 .collect(),
+            needs_all_labels: !state.has_all_labels,
             digest: is_complete.then(|| compute_label_digest(labels)),
         })
     }
