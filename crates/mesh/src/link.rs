@@ -236,7 +236,7 @@ impl Link {
             .excess_delay
             .max(self.estimate_queue_delay(flight.departed_at, medium) * 3)
             .max(medium.get_usual_stall());
-        let backoff = idle_timeout * ((1 << self.failure_count.saturating_sub(2).min(4)) - 1);
+        let backoff = idle_timeout * ((1 << self.failure_count.saturating_sub(2).min(2)) - 1);
         let deadline = idle_deadline + (queue_delay + backoff).min(MAX_TIMEOUT);
         // The acknowledgement may be waiting in the queue of this node's own radio.
         let (backlog, measured_at) = medium.get_backlog();
@@ -287,7 +287,7 @@ impl Link {
     /// Returns whether the frames that were lost in a row are too many for a link of `quality`
     /// to have lost by chance.
     pub fn is_in_outage(&self, quality: f32) -> bool {
-        let loss = 1.0 - quality.clamp(0.3, 0.8);
+        let loss = 1.0 - quality.clamp(0.5, 0.8);
         self.failure_count >= 2 && libm::powf(loss, self.lost_frame_count.into()) < 0.004
     }
 

@@ -18,6 +18,11 @@ use crate::{
 pub const MAX_PACKET_LIFETIME: Micros = 5 * SECOND;
 const MAX_SEEN_NAMES: usize = 200_000;
 
+/// A packet may take this many hops that do not lower its cost, to get round failed links.
+const DETOURS_PER_ROUND: u8 = 2;
+/// Each round of detours starts at a multiple of this `detour_count`.
+const ROUND_STRIDE: u8 = DETOURS_PER_ROUND + 1;
+
 /// Counts up in the order in which this node accepts packets.
 pub type PacketId = u64;
 
@@ -87,6 +92,19 @@ impl Packet {
             (Priority::Tracks, _) => Class::Tracks { cycle: Reverse(self.cycle), is_spare },
             (Priority::Background, false) => Class::Background,
             (Priority::Background, true) => Class::BackgroundFragment,
+        }
+    }
+
+    pub fn has_detours_left(&self) -> bool {
+        self.header.detour_count % ROUND_STRIDE < DETOURS_PER_ROUND
+    }
+
+    /// Lets a packet that is stuck go back the way it came, unless it has had `max_round_count` rounds.
+    pub fn start_detour_round(&mut self, max_round_count: u8) {
+        let round_index = self.header.detour_count / ROUND_STRIDE + 1;
+        if round_index < max_round_count {
+            self.header.detour_count = round_index * ROUND_STRIDE;
+            self.header.path.clear();
         }
     }
 

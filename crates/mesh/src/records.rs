@@ -9,7 +9,7 @@ use crate::{Priority, seal::SessionId, time::Micros};
 /// The most relays that a packet remembers.
 pub const MAX_PATH_LENGTH: usize = 5;
 /// The longest encoding of a [`Record::Packet`] with an empty payload.
-pub const MAX_PACKET_OVERHEAD_BYTES: usize = 44;
+pub const MAX_PACKET_OVERHEAD_BYTES: usize = 46;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Record<'a> {
@@ -51,6 +51,8 @@ pub enum Target {
     Sink {
         gateway: NodeId,
         retarget_count: u8,
+        /// The previous gateway, which may look good to relays that do not know it has failed.
+        abandoned: Option<NodeId>,
     },
 }
 
@@ -281,7 +283,7 @@ mod tests {
         let node = NodeId(u16::MAX);
         let header = PacketHeader {
             name: PacketName { origin: node, sequence: u32::MAX },
-            target: Target::NodeVia { node, waypoint: node },
+            target: Target::Sink { gateway: node, retarget_count: u8::MAX, abandoned: Some(node) },
             priority: Priority::Background,
             kind: PayloadKind::TimeProbe,
             cycle: u8::MAX,

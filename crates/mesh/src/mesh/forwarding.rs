@@ -4,7 +4,12 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use trackmesh_types::NodeId;
 
-use super::{Mesh, next_hop::Transmission, receive::Arrival, sink::Uplink};
+use super::{
+    Mesh,
+    next_hop::{MAX_RETARGET_COUNT, Transmission},
+    receive::Arrival,
+    sink::Uplink,
+};
 use crate::{
     Destination, MeshEvent, Priority,
     link::{PacketCopy, QueueEntry},
@@ -17,7 +22,7 @@ use crate::{
 /// The most packets that a radar holds. A replica holds more, for its transfers on the backbone.
 const MAX_PACKETS: usize = 2048;
 const MAX_REPLICA_PACKETS: usize = 32_768;
-const MAX_RETARGET_COUNT: u8 = 3;
+
 /// Attempts at one node, after which the packet is treated as if it had no next hop.
 const MAX_TRIED_HOPS: usize = 12;
 const PARK_TIME: Micros = 20 * MILLISECOND;
@@ -43,8 +48,9 @@ impl Mesh {
             Destination::Node(node) => Target::Node(node),
             // A gateway that names itself is replaced at the first attempt, if there is another.
             Destination::Sink => Target::Sink {
-                gateway: self.choose_gateway(priority, None).unwrap_or(self.id),
+                gateway: self.choose_gateway(priority, &[]).unwrap_or(self.id),
                 retarget_count: 0,
+                abandoned: None,
             },
         };
         let cycle = self.get_cycle();
@@ -214,15 +220,20 @@ impl Mesh {
     /// Points a packet for the sink at another gateway. Returns whether there is one.
     fn retarget_packet(&mut self, packet: &mut Packet) -> bool {
         let header = &mut packet.header;
-        let Target::Sink { gateway, retarget_count: retarget_count @ ..MAX_RETARGET_COUNT } =
-            header.target
+        let Target::Sink {
+            gateway: current,
+            retarget_count: count @ ..MAX_RETARGET_COUNT,
+            abandoned,
+        } = header.target
         else {
             return false;
         };
-        let Some(gateway) = self.choose_gateway(header.priority, Some(gateway)) else {
+        let excluded = [Some(current), abandoned.filter(|_| packet.park_count == 0)];
+        let Some(gateway) = self.choose_gateway(header.priority, &excluded) else {
             return false;
         };
-        header.target = Target::Sink { gateway, retarget_count: retarget_count + 1 };
+        header.target =
+            Target::Sink { gateway, retarget_count: count + 1, abandoned: Some(current) };
         header.detour_count = 0;
         header.path.clear();
         packet.tried_hops.clear();
@@ -240,6 +251,13 @@ impl Mesh {
             return self.deliver_packet(header, &packet.payload);
         }
         if let Some(park_time) = self.choose_park_time(destination, &packet) {
+            if !packet.tried_hops.is_empty() || packet.header.detour_count > 0 {
+                packet.start_detour_round(match (destination, packet.header.priority) {
+                    (Destination::Sink, _) => 8,
+                    (_, Priority::Tracks) => 1,
+                    _ => 2,
+                });
+            }
             packet.park_count = packet.park_count.saturating_add(1);
             packet.tried_hops.clear();
             self.parked_packets.insert((self.now + park_time, id));

@@ -14,8 +14,7 @@ use crate::{
     time::{MILLISECOND, Micros},
 };
 
-/// A packet may take this many hops that do not lower its cost, to get round failed links.
-const MAX_DETOUR_COUNT: u8 = 2;
+pub const MAX_RETARGET_COUNT: u8 = 3;
 /// The assumed cost from a common neighbour to the node that this one cannot reach directly.
 const COMMON_NEIGHBOUR_COST: Cost = HOP_COST * 2;
 
@@ -102,11 +101,11 @@ impl Mesh {
     pub(super) fn choose_gateway(
         &mut self,
         priority: Priority,
-        excluded: Option<NodeId>,
+        excluded: &[Option<NodeId>],
     ) -> Option<NodeId> {
         let mut random_bits: u64 = self.rng.random();
         let newest_time = self.get_gateways().map(|gateway| gateway.route.advanced_at).max()?;
-        let gateways = self.get_gateways().filter(|gateway| Some(gateway.id) != excluded);
+        let gateways = self.get_gateways().filter(|gateway| !excluded.contains(&Some(gateway.id)));
         let best = gateways.min_by_key(|gateway| {
             random_bits = random_bits.rotate_right(8);
             let load_weight =
@@ -185,7 +184,7 @@ impl Mesh {
             .map(|&(_, peer, cost)| cost.saturating_add(peer.get_cost()))
             .min()
             .unwrap_or(0);
-        let has_detours_left = header.detour_count < MAX_DETOUR_COUNT;
+        let has_detours_left = packet.has_detours_left();
         // After its last detour, the packet has failed at other nodes before this one.
         let max_try_count = if has_detours_left { 4 } else { 2 };
         let make_candidate = |(key, peer, remaining_cost): (PeerKey, &Peer, Cost)| {
@@ -215,12 +214,18 @@ impl Mesh {
         hops.into_iter().filter_map(make_candidate).collect()
     }
 
-    /// Plans the next attempt. The plan is empty if no next hop is left.
+    /// Plans the next attempt. The plan is empty if no next hop is left, or if the packet
+    /// should turn to another gateway.
     pub(super) fn plan_attempt(&self, packet: &Packet) -> SmallVec<[Transmission; 2]> {
         let candidates = self.list_candidates(packet);
         let get_rank = |candidate: &&Candidate| (candidate.score, candidate.peer);
         let Some(best) = candidates.iter().min_by_key(get_rank) else { return SmallVec::new() };
         let is_retry = !packet.tried_hops.is_empty();
+        if (is_retry || packet.header.detour_count > 0)
+            && self.has_better_gateway(&packet.header, best.score)
+        {
+            return SmallVec::new();
+        }
         let is_urgent = match best.peer.interface {
             Interface::Radio => {
                 packet.header.priority == Priority::Tracks
@@ -249,6 +254,23 @@ impl Mesh {
             }));
         }
         plan
+    }
+
+    fn has_better_gateway(&self, header: &PacketHeader, score: i64) -> bool {
+        let Target::Sink { gateway: id, retarget_count: ..MAX_RETARGET_COUNT, abandoned } =
+            header.target
+        else {
+            return false;
+        };
+        let margin = i64::from(HOP_COST);
+        self.get_uplink().is_none()
+            && self.get_gateways().any(|gateway| {
+                gateway.id != id
+                    && Some(gateway.id) != abandoned
+                    && gateway.route.is_reachable(self.now)
+                    && i64::from(gateway.path.cost) + margin + self.to_cost(gateway.load / 2)
+                        < score
+            })
     }
 
     /// A second copy saves a timeout in about one case in ten, and always costs its airtime.

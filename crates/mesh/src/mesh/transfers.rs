@@ -26,7 +26,7 @@ impl Mesh {
             (Destination::Node(id), _) | (Destination::Sink, Some(Uplink::Backbone(id))) => {
                 Some(id).filter(|&id| self.has_route(id))
             }
-            (Destination::Sink, _) => self.choose_gateway(priority, None),
+            (Destination::Sink, _) => self.choose_gateway(priority, &[]),
         };
         let fragment_bytes = self.max_payload_bytes().saturating_sub(FragmentHeader::MAX_BYTES + 1);
         let is_possible = fragment_bytes > 0
