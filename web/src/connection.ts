@@ -141,7 +141,8 @@ async function pollNetwork() {
     return;
   }
   const pollReplica = async (url: string): Promise<state.ReplicaReport> => {
-    const status = await fetchFrom<NodeStatus>([url], "/v1/status").catch(() => undefined);
+    // Two attempts, because one can time out while this page is busy.
+    const status = await fetchFrom<NodeStatus>([url, url], "/v1/status").catch(() => undefined);
     const old = state.replicas.value.find((report) => report.url === url);
     return { url, isReachable: status !== undefined, status: status ?? old?.status };
   };

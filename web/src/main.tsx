@@ -9,7 +9,7 @@ import * as state from "./state";
 import { Banner, HEADLINES } from "./ui/banner";
 import { StatusLine, Timeline } from "./ui/footer";
 import { Panels } from "./ui/panels";
-import { handleKey, Toolbar } from "./ui/toolbar";
+import { handleKey, Toolbar, ZoomButtons } from "./ui/toolbar";
 
 function Narration() {
   const text = state.settings.value?.narration;
@@ -45,6 +45,7 @@ render(
     <Toolbar />
     <main>
       <div class="chart" />
+      <ZoomButtons />
       <Panels />
       <TokenForm />
     </main>

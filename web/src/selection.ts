@@ -33,7 +33,7 @@ export function selectRadar(id: number) {
 /** Selects the track with the ID `query`, or a radar such as R17. Returns whether it exists. */
 export function selectById(query: string): boolean {
   const frame = state.picture.value?.frame;
-  const id = query.trim().toLowerCase();
+  const id = query.trim().toLowerCase().replace(/^#/, "");
   const radarId = Number(/^r\w*?\s*(\d+)$/.exec(id)?.[1]);
   if (frame?.radars.some((radar) => radar.id === radarId)) {
     selectRadar(radarId);

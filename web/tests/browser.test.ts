@@ -189,6 +189,10 @@ void test("the slider replays saved cycles, and Live returns", async () => {
   const replayCycle = await readCycle(page);
   await page.getByRole("button", { name: "1×" }).click();
   await waitUntil(async () => (await readCycle(page)) > replayCycle);
+  const time = new Date((liveCycle - 3) * 1000).toISOString().slice(0, 19).replace("T", " ");
+  await page.getByLabel("Time in UTC").fill(time);
+  await page.keyboard.press("Enter");
+  await page.getByText(new RegExp(`Cycle ${liveCycle - 3}|none was saved`)).waitFor();
   await page.getByRole("button", { name: "Live" }).click();
   await waitForHeadline(page, "GLOBAL");
   assert.ok((await readCycle(page)) >= liveCycle);

@@ -115,7 +115,7 @@ export function drawMargins(context: Context, view: View) {
   const { meridians, parallels } = listGraticule(view);
   for (const { pixel, text } of meridians) drawLabel(context, text, [pixel + 4, 10], COLOR.muted);
   for (const { pixel, text } of parallels) {
-    if (pixel > 32 && pixel < view.height - 40)
+    if (pixel > 32 && pixel < view.height - 75)
       drawLabel(context, text, [6, pixel - 8], COLOR.muted);
   }
   const pixelsPerMile = view.getPixelsPerMetre() * METRES_PER_NM;

@@ -50,7 +50,7 @@ export function drawRegionsAndLinks(context: Context, view: View, radars: Radar[
   const points = new Map(radars.map((radar) => [radar.id, view.project(radar)]));
   const silentIds = new Set(radars.filter((radar) => !isHeard(radar)).map((radar) => radar.id));
   for (const { id, point } of listReplicas(view)) points.set(id, point);
-  strokeShape(context, { color: `${COLOR.network}80` }, (path) => {
+  strokeShape(context, { color: `${COLOR.network}b0` }, (path) => {
     for (const { id, health } of status.radars) {
       const [from, to] = [points.get(id), points.get(health.next_hop ?? -1)];
       if (from && to && !silentIds.has(id)) addLine(path, [from, to]);

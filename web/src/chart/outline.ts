@@ -2,6 +2,9 @@
 
 import type { Point } from "./view";
 
+/** Rectangles that are closer than this count as joined. */
+const MAX_GAP_PIXELS = 8;
+
 /** The smallest and the largest corner, in whole pixels. */
 export type Rectangle = [min: number[], max: number[]];
 
@@ -11,9 +14,9 @@ export function traceOutline(rectangles: Rectangle[]): Point[][] {
     [0, 1].flatMap((axis) => {
       const along = 1 - axis;
       const traceSide = (edge: number, outward: number) => {
-        const outside = edge + outward / 2;
+        const [nearest, farthest] = [edge, edge + outward * MAX_GAP_PIXELS].sort((a, b) => a - b);
         const covers = rectangles
-          .filter(([low, high]) => low[axis] < outside && outside < high[axis])
+          .filter(([low, high]) => low[axis] < farthest && nearest < high[axis])
           .map(([low, high]) => [low[along], high[along]]);
         const toPoint = (value: number): Point =>
           axis === 0 ? [edge - outward, value] : [value, edge - outward];

@@ -73,7 +73,7 @@ export function drawSelection(context: Context, view: View, frame: Frame, elapse
   const trailPoints = [...trail.map((point) => view.project(point)), center];
   strokeShape(context, { color: COLOR.watchedSea, width: 4 }, (path) => addLine(path, trailPoints));
   strokeShape(context, { color: COLOR.text, width: 1.5 }, (path) => addLine(path, trailPoints));
-  if (absence) return drawBrackets(context, center, `${track.id} last position`, COLOR.alarm);
+  if (absence) return drawBrackets(context, center, `#${track.id} last position`, COLOR.alarm);
   const sources = frame.radars.filter(({ id }) => track.sources.some(([source]) => source === id));
   strokeShape(context, { color: `${COLOR.text}70`, dash: [2, 4] }, (path) => {
     for (const source of sources) addLine(path, [center, view.project(source)]);
@@ -111,7 +111,7 @@ export function drawRuler(context: Context, view: View, elapsedS: number) {
 }
 
 function describeTrack(track: Track): string {
-  const parts = [track.id, formatBearing(track.course_deg), formatSpeed(track.speed_mps)];
+  const parts = [`#${track.id}`, formatBearing(track.course_deg), formatSpeed(track.speed_mps)];
   if (track.alt_m !== null) parts.push(formatAltitude(track.alt_m));
   if (track.age_cycles > 0) parts.push(`stale ${formatDuration(track.age_cycles)}`);
   return parts.join("  ");

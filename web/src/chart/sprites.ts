@@ -126,7 +126,7 @@ export class Sprites {
     this.sizedFor = { scale: view.transform.k, visibleCount: this.visibleCount };
     const spacingPixels = this.measureSpacing();
     this.sizePixels = Math.max(3, Math.min(24, 0.62 * spacingPixels));
-    const maxLengthM = (1.5 * this.sizePixels) / view.getPixelsPerMetre();
+    const maxLengthM = (this.sizePixels + this.sizePixels ** 2 / 14) / view.getPixelsPerMetre();
     const chooseTime = (speedMps: number) =>
       VECTOR_CHOICES_S.findLast((seconds) => seconds * speedMps <= maxLengthM) ?? 1;
     this.vectorS = {

@@ -1,12 +1,15 @@
 /** The replay controls, the key of the chart, and the source of the picture. */
 
+import { useSignal } from "@preact/signals";
+
 import * as state from "../state";
-import { formatDuration, formatPosition, formatTime } from "../units";
+import { formatDate, formatDuration, formatPosition, formatTime } from "../units";
 
 const REPLAY_SPEEDS = [1, 5, 20];
 const STEP_BACK_CYCLES = 30;
 
 export function Timeline() {
+  const draft = useSignal<string>();
   const [range, replay] = [state.savedRange.value, state.replay.value];
   const { first = 0, last = 0 } = range ?? {};
   const cycle = replay?.cycle ?? last;
@@ -14,7 +17,13 @@ export function Timeline() {
     state.replay.value = { cycle: Math.max(first, Math.min(last, target)), speed };
   };
   const seekToTime = ({ currentTarget }: { currentTarget: HTMLInputElement }) => {
-    if (currentTarget.value) seek(currentTarget.valueAsNumber / 1000, 0);
+    const match = /^(\d{4}-\d\d-\d\d)[ T]+(\d\d:\d\d(?::\d\d)?)Z?$/i.exec(
+      currentTarget.value.trim(),
+    );
+    const time = match ? Date.parse(`${match[1]}T${match[2]}Z`) : NaN;
+    if (Number.isNaN(time))
+      currentTarget.setCustomValidity("Type a time such as 2027-01-15 08:00:00");
+    if (currentTarget.reportValidity()) seek(time / 1000, 0);
   };
   return (
     <fieldset class="timeline" disabled={!range} aria-label="Replay">
@@ -43,15 +52,21 @@ export function Timeline() {
         value={cycle - first}
         onInput={({ currentTarget }) => seek(first + currentTarget.valueAsNumber)}
       />
-      {replay?.speed === 0 && (
+      <label>
         <input
-          type="datetime-local"
-          step={1}
+          class="time"
           aria-label="Time in UTC"
-          value={new Date(cycle * 1000).toISOString().slice(0, 19)}
+          value={draft.value ?? (range && `${formatDate(cycle)} ${formatTime(cycle).slice(0, -1)}`)}
+          onFocus={() => seek(cycle, 0)}
           onChange={seekToTime}
+          onInput={({ currentTarget }) => {
+            currentTarget.setCustomValidity("");
+            draft.value = currentTarget.value;
+          }}
+          onBlur={() => (draft.value = undefined)}
         />
-      )}
+        UTC
+      </label>
       <button
         class="live"
         title="Key: L"

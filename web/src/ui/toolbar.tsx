@@ -73,12 +73,17 @@ export function Toolbar() {
           Measure
         </KeyButton>
       </div>
-      <div class="group">
-        <KeyButton shortcut="-">−</KeyButton>
-        <KeyButton shortcut="f">Fit</KeyButton>
-        <KeyButton shortcut="+">+</KeyButton>
-      </div>
     </nav>
+  );
+}
+
+export function ZoomButtons() {
+  return (
+    <div class="group zoom">
+      <KeyButton shortcut="-">−</KeyButton>
+      <KeyButton shortcut="f">Fit</KeyButton>
+      <KeyButton shortcut="+">+</KeyButton>
+    </div>
   );
 }
 

@@ -74,14 +74,19 @@ fn list_alarms(answers: &[Answer]) -> Vec<String> {
     let mut alarms = Vec::new();
     for (url, status) in answers {
         match status {
-            Ok(status) => {
-                alarms.extend(list_node_alarms(status));
-                alarms.extend(list_fleet_alarms(&status.radars));
-            }
+            Ok(status) => alarms.extend(list_node_alarms(status)),
             Err(error) => alarms.push(format!("{url}: {error}")),
         }
     }
+    alarms.extend(find_fleet_view(answers).into_iter().flat_map(|s| list_fleet_alarms(&s.radars)));
     alarms
+}
+
+/// Returns the status of the leader, or else of a partition root.
+fn find_fleet_view(answers: &[Answer]) -> Option<&NodeStatus> {
+    (answers.iter().filter_map(|(_, status)| status.as_ref().ok()))
+        .filter(|status| !status.radars.is_empty())
+        .max_by_key(|status| (status.scope == Some(Scope::Global), status.radars.len()))
 }
 
 fn list_node_alarms(status: &NodeStatus) -> Vec<String> {
@@ -131,7 +136,7 @@ fn write_json(mut output: impl Write, answers: &[Answer]) -> io::Result<()> {
 fn write_report(output: impl Write, answers: &[Answer], alarms: &[String]) -> io::Result<()> {
     let mut table = TabWriter::new(output);
     let statuses = || answers.iter().filter_map(|(url, status)| Some((url, status.as_ref().ok()?)));
-    for (_, status) in statuses().filter(|(_, status)| !status.radars.is_empty()) {
+    if let Some(status) = find_fleet_view(answers) {
         write_fleet(&mut table, status)?;
     }
     writeln!(table, "NODE\tROLE\tVERSION\tSCOPE\tCLOCK MS\tNEIGHBOURS\tHOLDS\tURL")?;
