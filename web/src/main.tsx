@@ -33,7 +33,14 @@ function TokenForm() {
       <h2>
         {state.token.value ? "The node has not accepted the token" : "This node needs a token"}
       </h2>
-      <input type="password" aria-label="API token" pattern="\s*[!-~]+\s*" required autoFocus />
+      <input
+        type="password"
+        autocomplete="current-password"
+        aria-label="API token"
+        pattern="\s*[!-~]+\s*"
+        required
+        autoFocus
+      />
       <button>Connect</button>
     </form>
   );

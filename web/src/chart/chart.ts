@@ -27,6 +27,7 @@ import { type Point, projectToWorld, View } from "./view";
 /** Pixels for each radian of longitude: from a hemisphere down to under a metre a pixel. */
 const SCALE_EXTENT: [number, number] = [600, 2e7];
 const PICK_PIXELS = 14;
+const REFIT_GROWTH = 1.2;
 /** The width that an open panel covers. */
 const PANEL_PIXELS = 260;
 /** Tracks stop when pictures do, so that a frozen feed does not look alive. */
@@ -46,6 +47,8 @@ export class Chart {
   private pointerAt?: Point;
   private isDirty = { background: true, tracks: true, overlay: true };
   private drawnElapsedS = 0;
+  /** Infinite once the officer has moved the chart, which then never moves by itself. */
+  private fittedRadarCount = 0;
 
   constructor(private readonly element: HTMLElement) {
     // Started before the loop of deck.gl, so that both draw the same state in each frame.
@@ -53,7 +56,10 @@ export class Chart {
     const trackContainer = document.createElement("div");
     element.append(this.backgroundCanvas, trackContainer, this.overlayCanvas);
     this.renderTracks = createTrackRenderer(trackContainer, () => this.invalidateAll());
-    this.zoomBehaviour.clickDistance(4).on("zoom", () => this.invalidateAll());
+    this.zoomBehaviour.clickDistance(4).on("zoom", () => {
+      this.fittedRadarCount = Infinity;
+      this.invalidateAll();
+    });
     select(element)
       .call(this.zoomBehaviour)
       .on("click", (event) => this.handleClick(pointer(event)))
@@ -117,6 +123,7 @@ export class Chart {
       .scale(scale)
       .translate(-(left + right) / 2, -(top + bottom) / 2);
     this.zoomBehaviour.transform(select(this.element), transform);
+    this.fittedRadarCount = radars.length;
   }
 
   private findTrackAt(point: Point) {
@@ -155,7 +162,9 @@ export class Chart {
 
   private drawFrame() {
     const shown = state.picture.value;
-    if (shown && this.originLon === undefined) this.fitFrame(shown.frame);
+    // A network that is still forming outgrows its first picture.
+    const hasGrown = (shown?.frame.radars.length ?? 0) > REFIT_GROWTH * this.fittedRadarCount;
+    if (shown && (this.originLon === undefined || hasGrown)) this.fitFrame(shown.frame);
     if (!shown || this.originLon === undefined) return;
     const { frame } = shown;
     const view = this.getView();
