@@ -30,13 +30,13 @@ pub type PacketId = u64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
     Control,
+    /// Before the tracks, which are of no use while the replicas cannot save a picture.
+    ControlFragment,
     /// Newer cycles first. A spare copy uses only airtime that no first copy of its cycle needs.
     Tracks {
         cycle: Reverse<i64>,
         is_spare: bool,
     },
-    /// After the tracks, so that a replica that catches up over the radio does not starve them.
-    ControlFragment,
     Background,
     BackgroundFragment,
 }

@@ -206,8 +206,8 @@ impl Sink {
             context.mesh.get_sink().filter(|sink| sink.is_local).map(|sink| sink.scope);
         let is_leader = self.replica.as_ref().is_some_and(Replica::is_leader);
         let scope = local_scope.filter(|&scope| scope != Scope::Global || is_leader);
-        let leadership =
-            self.replica.as_ref().and_then(|replica| Some((replica.leader()?, replica.term())));
+        let replica = self.replica.as_ref().filter(|replica| !replica.is_leader_backlogged());
+        let leadership = replica.and_then(|replica| Some((replica.leader()?, replica.term())));
         let leadership = leadership.filter(|&(leader, _)| leader != context.id || is_leader);
         let has_new_leader = std::mem::replace(&mut self.leadership, leadership) != leadership;
         let is_obsolete = |merge: &mut Merge| {

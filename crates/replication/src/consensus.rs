@@ -20,7 +20,7 @@ const HEARTBEAT_TICKS: usize = 2;
 /// A follower that has heard its leader within this time refuses to vote, and a leader that has
 /// not heard a majority steps down.
 const LEASE_TICKS: usize = 10;
-const MAX_STAGGER_TICKS: usize = 3;
+pub const MAX_ROUND_TRIP_TICKS: usize = 3;
 const MAX_APPEND_BYTES: u64 = 256 << 10;
 const MAX_APPENDS_IN_FLIGHT: usize = 8;
 const MAX_PICTURES_IN_FLIGHT: usize = 4;
@@ -209,8 +209,7 @@ impl Consensus {
         let voters = get_membership(raft).voters;
         let rank =
             voters.iter().filter(|voter| voter.0 < raft.id && voter.0 != raft.leader_id).count();
-        let stagger_ticks =
-            rank.min(MAX_MEMBER_COUNT) * round_trip_ticks.clamp(1, MAX_STAGGER_TICKS);
+        let stagger_ticks = rank.min(MAX_MEMBER_COUNT) * round_trip_ticks;
         raft.set_randomized_election_timeout(LEASE_TICKS + 1 + stagger_ticks);
         self.node.tick();
     }
@@ -369,6 +368,7 @@ impl Consensus {
                 Write::Append { term, entries } => {
                     storage.append_entries(*term, entries)?;
                     let last_position = entries.last().map(|entry| entry.position);
+                    tracing::debug!(term, ?last_position, "synced the log");
                     self.stored_position = last_position.unwrap_or(self.stored_position);
                 }
                 Write::Install(installation) => {
@@ -406,7 +406,7 @@ fn create_node(
         heartbeat_tick: HEARTBEAT_TICKS,
         election_tick: LEASE_TICKS,
         min_election_tick: LEASE_TICKS + 1,
-        max_election_tick: LEASE_TICKS + 2 + MAX_MEMBER_COUNT * MAX_STAGGER_TICKS,
+        max_election_tick: LEASE_TICKS + 2 + MAX_MEMBER_COUNT * MAX_ROUND_TRIP_TICKS,
         applied: window.get_applied_index(),
         max_size_per_msg: MAX_APPEND_BYTES,
         max_inflight_msgs: MAX_APPENDS_IN_FLIGHT,

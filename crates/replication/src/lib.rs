@@ -19,6 +19,7 @@ mod recovery;
 mod refill;
 mod replica;
 mod storage;
+mod topology;
 mod transfers;
 mod window;
 

@@ -11,6 +11,7 @@ use crate::{
     Checkpoint, Command, Entry, HistoryChunk, HistoryGap, Incarnation, LogPosition, Payload,
     peers::Status,
     recovery::Proposal,
+    topology::Hop,
     window::{convert_from_raft_entry, convert_to_raft_entry},
 };
 
@@ -20,7 +21,7 @@ const MESSAGE_FORMAT_VERSION: u8 = 1;
 pub const MAX_COUNTER: u64 = 1 << 62;
 
 /// The Raft messages that cross the network. `RaftMessage::kind` indexes this list.
-const RAFT_KINDS: [MessageType; 11] = [
+const RAFT_KINDS: [MessageType; 12] = [
     MessageType::MsgAppend,
     MessageType::MsgAppendResponse,
     MessageType::MsgHeartbeat,
@@ -32,6 +33,7 @@ const RAFT_KINDS: [MessageType; 11] = [
     MessageType::MsgSnapshot,
     MessageType::MsgReadIndex,
     MessageType::MsgReadIndexResp,
+    MessageType::MsgTimeoutNow,
 ];
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -43,6 +45,12 @@ pub struct Envelope {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Body {
     Raft(Box<RaftMessage>),
+    /// An append from `leader` for the receivers of `hops`, each of which passes it to its children.
+    Relayed {
+        leader: Incarnation,
+        hops: Vec<Hop>,
+        message: Box<RaftMessage>,
+    },
     /// The entry at this position is committed.
     Commit(LogPosition),
     Status(Status),
@@ -71,7 +79,7 @@ impl Envelope {
 }
 
 /// The fields of `eraftpb::Message` that this crate uses.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RaftMessage {
     pub receiver: Incarnation,
     pub term: u64,
@@ -80,8 +88,8 @@ pub struct RaftMessage {
     position: LogPosition,
     commit: LogPosition,
     reject_hint: Option<u64>,
-    /// Identifies a round of ReadIndex.
-    read_context: Bytes,
+    /// Identifies a round of ReadIndex, or marks the election of a handover.
+    context: Bytes,
     entries: Vec<Entry>,
     pub checkpoint: Option<Checkpoint>,
 }
@@ -89,7 +97,7 @@ pub struct RaftMessage {
 impl RaftMessage {
     pub fn from_raft(message: &eraftpb::Message, checkpoint: Option<Checkpoint>) -> Option<Self> {
         let kind = RAFT_KINDS.iter().position(|&kind| kind == message.msg_type)? as u8;
-        let (read_context, entries) = if is_read(message.msg_type) {
+        let (context, entries) = if is_read(message.msg_type) {
             (message.entries.first()?.data.clone(), Vec::new())
         } else {
             (message.context.clone(), message.entries.iter().map(convert_from_raft_entry).collect())
@@ -101,7 +109,7 @@ impl RaftMessage {
             position: LogPosition { term: message.log_term, index: message.index },
             commit: LogPosition { term: message.commit_term, index: message.commit },
             reject_hint: message.reject.then_some(message.reject_hint),
-            read_context,
+            context,
             entries,
             checkpoint,
         })
@@ -127,10 +135,10 @@ impl RaftMessage {
             ..Default::default()
         };
         if is_read(msg_type) {
-            let entry = eraftpb::Entry { data: self.read_context.clone(), ..Default::default() };
+            let entry = eraftpb::Entry { data: self.context.clone(), ..Default::default() };
             message.entries.push(entry);
         } else {
-            message.context = self.read_context.clone();
+            message.context = self.context.clone();
             message.entries = self.entries.iter().map(convert_to_raft_entry).collect();
         }
         Some(message)

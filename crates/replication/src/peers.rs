@@ -11,6 +11,7 @@ use trackmesh_types::{Instant, NodeId};
 use crate::{
     Incarnation,
     recovery::{RoundId, Standing},
+    topology::{Distances, Topology},
 };
 
 /// Raft's timeouts are multiples of a tick, which follows the round-trip time within these bounds.
@@ -19,6 +20,7 @@ const MAX_TICK: Duration = Duration::from_millis(120);
 
 const MAX_PEER_COUNT: usize = 16;
 const PEER_EXPIRY: Duration = Duration::from_secs(10);
+const DISTANCE_RISE_PER_SAMPLE: Duration = Duration::from_micros(25);
 const ROUND_TRIP_SAMPLE_COUNT: usize = 32;
 /// A pause of either side causes up to two long samples, which must not slow the next failover.
 const IGNORED_OUTLIER_COUNT: usize = 2;
@@ -30,8 +32,11 @@ pub struct Status {
     pub standing: Standing,
     /// That of the sender's slowest reachable peer.
     pub measured_round_trip: Duration,
+    pub distances: Distances,
     /// From a leader: the time since a majority was last known to hear it.
     pub majority_age: Option<Duration>,
+    /// From a leader: see `Replica::is_leader_backlogged`.
+    pub is_backlogged: bool,
     /// The recovery round for which the sender became this incarnation.
     pub promise: Option<RoundId>,
 }
@@ -52,6 +57,8 @@ pub struct Peer {
     round_trips: VecDeque<Duration>,
     /// A high quantile of `round_trips`.
     pub round_trip: Duration,
+    /// The round trip without queues: the minimum, which rises slowly in case the path has grown.
+    distance: Duration,
 }
 
 impl Peer {
@@ -61,7 +68,9 @@ impl Peer {
         }
         self.confirmed_at = Some(echo.sent_at);
         self.round_trips.truncate(ROUND_TRIP_SAMPLE_COUNT - 1);
-        self.round_trips.push_front((now - echo.sent_at).saturating_sub(echo.held_for));
+        let sample = (now - echo.sent_at).saturating_sub(echo.held_for);
+        self.round_trips.push_front(sample);
+        self.distance = sample.min(self.distance.saturating_add(DISTANCE_RISE_PER_SAMPLE));
         let mut sorted = Vec::from(self.round_trips.clone());
         sorted.sort_unstable();
         self.round_trip = sorted[sorted.len().saturating_sub(1 + IGNORED_OUTLIER_COUNT)];
@@ -103,6 +112,7 @@ impl Peers {
             confirmed_at: None,
             round_trips: VecDeque::new(),
             round_trip: Duration::ZERO,
+            distance: Duration::MAX,
         });
         if let Some(echo) = status.echo.filter(|echo| echo.incarnation == own) {
             peer.record_echo(now, echo);
@@ -148,6 +158,19 @@ impl Peers {
 
     pub fn list_standings(&self, now: Instant) -> Vec<Standing> {
         self.iterate_reachable(now).map(|peer| peer.status.standing).collect()
+    }
+
+    pub fn list_distances(&self, now: Instant) -> Distances {
+        let get_distance = |peer: &Peer| {
+            Some((peer.status.standing.get_node(), u16::try_from(peer.distance.as_millis()).ok()?))
+        };
+        Distances(self.iterate_reachable(now).filter_map(get_distance).collect())
+    }
+
+    pub fn create_topology(&self, now: Instant, own: NodeId) -> Topology {
+        let statuses = self.iterate_reachable(now).map(|peer| &peer.status);
+        let others = statuses.map(|status| (status.standing.get_node(), status.distances.clone()));
+        Topology([(own, self.list_distances(now))].into_iter().chain(others).collect())
     }
 
     /// Returns the last time at which a majority of `voters`, `own` included, heard this replica.

@@ -12,13 +12,14 @@ use raft::{
 };
 use trackmesh_types::Instant;
 
-use crate::window::LogWindow;
+use crate::{Incarnation, window::LogWindow};
 
-/// Four followers share the link of the leader, and relays are half duplex.
-const LINK_SHARING_FACTOR: u32 = 8;
+/// Followers and reports share the link of the leader, and relays are half duplex. The factor is
+/// generous, because the mesh repairs long messages and a timeout discards all that has arrived.
+const LINK_SHARING_FACTOR: u32 = 16;
 const MAX_BACKOFF_FACTOR: u32 = 8;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Content {
     EntriesAfter(u64),
     Checkpoint,
@@ -50,6 +51,12 @@ impl Transfers {
         latency_allowance + self.compute_airtime(byte_count) * LINK_SHARING_FACTOR
     }
 
+    pub fn count_bytes_in_flight(&self, now: Instant, receiver: u64) -> usize {
+        let keys = (receiver, Content::EntriesAfter(0))..(receiver, Content::Checkpoint);
+        let transfers = self.in_flight.range(keys).map(|(_, transfer)| transfer);
+        transfers.filter(|sent| now < sent.retry_at).map(|sent| sent.byte_count).sum()
+    }
+
     /// Returns whether `message` repeats entries that are on their way, or probes for them.
     pub fn is_redundant(&self, now: Instant, message: &Message) -> bool {
         let first_index = if message.entries.is_empty() { 0 } else { message.index };
@@ -57,6 +64,12 @@ impl Transfers {
             [first_index, message.index].map(|index| (message.to, Content::EntriesAfter(index)));
         message.msg_type == MessageType::MsgAppend
             && self.in_flight.range(first..=last).any(|(_, transfer)| now < transfer.retry_at)
+    }
+
+    /// Returns whether `message` has entries that were not sent to its receiver before.
+    pub fn is_first_attempt(&self, message: &Message) -> bool {
+        has_entries(message)
+            && !self.in_flight.contains_key(&(message.to, Content::EntriesAfter(message.index)))
     }
 
     /// Starts the timer of a message with entries or a checkpoint. Returns `timeout` with backoff.
@@ -76,6 +89,8 @@ impl Transfers {
         let backoff_factor =
             previous.map_or(1, |previous| (previous.backoff_factor * 2).min(MAX_BACKOFF_FACTOR));
         let retry_at = now + timeout * backoff_factor;
+        let to = Incarnation(message.to).get_node().0;
+        tracing::debug!(to, ?content, byte_count, backoff_factor, ?timeout, "sent to a follower");
         self.in_flight
             .insert((message.to, content), Transfer { retry_at, backoff_factor, byte_count });
         timeout * backoff_factor

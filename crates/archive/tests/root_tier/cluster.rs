@@ -14,6 +14,8 @@ use trackmesh_types::{Cycle, Instant, NodeId, Picture, ReplicaState, ReplicaStat
 use trackmesh_wire::generate_sample_picture;
 
 const FIRST_CYCLE: u64 = 1_800_000_000;
+/// As in the mesh, longer messages queue behind each other at the sender, and are repaired.
+const MTU_BYTES: usize = 1200;
 
 pub fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -62,6 +64,7 @@ pub struct Station {
     pub reader: Option<ArchiveReader>,
     pub is_paused: bool,
     pub sent_bytes: usize,
+    busy_until: Instant,
     announced_cycle: Option<Cycle>,
     proposed_cycle: Option<Cycle>,
 }
@@ -360,7 +363,15 @@ impl Cluster {
     fn send_message(&mut self, from: usize, to: usize, mut bytes: Vec<u8>) {
         self.stations[from].sent_bytes += bytes.len();
         let (network, rng) = (self.network, &mut self.rng);
-        if self.cuts.contains(&(from, to)) || rng.random_bool(network.loss) {
+        let is_fragmented = bytes.len() > MTU_BYTES;
+        let airtime = Duration::from_secs_f64(bytes.len() as f64 * 8.0 / network.rate_bit_s);
+        let mut sent_at = self.now + airtime;
+        if is_fragmented {
+            sent_at = self.stations[from].busy_until.max(self.now) + airtime;
+            self.stations[from].busy_until = sent_at;
+        }
+        let loss = if is_fragmented { network.loss * network.loss } else { network.loss };
+        if self.cuts.contains(&(from, to)) || rng.random_bool(loss) {
             return;
         }
         if rng.random_bool(network.mutation_share) {
@@ -368,12 +379,11 @@ impl Cluster {
             bytes[index] = if rng.random() { rng.random() } else { rng.random_range(0..12) };
         }
         for _ in 0..1 + usize::from(rng.random_bool(network.duplication)) {
-            let airtime = Duration::from_secs_f64(bytes.len() as f64 * 8.0 / network.rate_bit_s);
             let is_straggler = rng.random_bool(network.straggler_share);
             let jitter =
                 if is_straggler { seconds(6) } else { network.jitter }.mul_f64(rng.random());
             self.sequence += 1;
-            let arrival = (self.now + network.delay + airtime + jitter, self.sequence);
+            let arrival = (sent_at + network.delay + jitter, self.sequence);
             self.in_flight.insert(arrival, (from, to, bytes.clone()));
         }
     }

@@ -31,7 +31,9 @@ impl FaultInjector {
         };
         let mut cluster = Cluster::new_stopped(station_count, network, seed);
         cluster.cycle_length = millis(*[20, 100, 1000].choose(&mut rng).unwrap());
-        (cluster.track_count, cluster.checks_promises) = (3, mutation_share == 0.0);
+        cluster.checks_promises = mutation_share == 0.0;
+        // With 500 tracks, entries on the radio are long enough to be relayed.
+        cluster.track_count = if cluster.cycle_length == seconds(1) { 500 } else { 3 };
         (0..station_count).for_each(|index| cluster.create_station(index));
         Self { cluster, rng, old_disks: vec![Vec::new(); station_count], damaged: BTreeSet::new() }
     }

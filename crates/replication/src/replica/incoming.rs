@@ -5,11 +5,12 @@ use trackmesh_types::{Instant, NodeId};
 
 use super::{Replica, advance_nonce};
 use crate::{
-    Incarnation,
+    Incarnation, MAX_MEMBER_COUNT,
     message::{Body, Envelope, MAX_COUNTER, RaftMessage},
     peers::Status,
     recovery::{Proposal, get_epoch},
     refill::MAX_CHUNK_BYTES,
+    topology::Hop,
 };
 
 impl Replica {
@@ -21,6 +22,9 @@ impl Replica {
         }
         match body {
             Body::Raft(message) => self.handle_raft_message(now, sender, *message),
+            Body::Relayed { leader, hops, message } => {
+                self.handle_relayed(now, leader, hops, message)
+            }
             Body::Commit(position) => self.consensus.learn_commit(position),
             Body::Status(status) => self.handle_status(now, sender, status),
             Body::Proposal(proposal) => self.handle_proposal(now, from, &proposal),
@@ -39,6 +43,26 @@ impl Replica {
         self.process_output(now);
     }
 
+    fn handle_relayed(
+        &mut self,
+        now: Instant,
+        leader: Incarnation,
+        mut hops: Vec<Hop>,
+        mut message: Box<RaftMessage>,
+    ) {
+        let own = self.consensus.get_incarnation().get_node();
+        // Each relay removes its hop, so the message cannot circle.
+        let Some(index) = hops.iter().position(|hop| hop.receiver.get_node() == own) else {
+            return;
+        };
+        if hops.len() > 2 * MAX_MEMBER_COUNT || leader.0 == 0 || leader.get_node() == own {
+            return;
+        }
+        message.receiver = hops.remove(index).receiver;
+        self.relay_message(leader, &hops, &message);
+        self.handle_raft_message(now, leader, *message);
+    }
+
     fn handle_raft_message(&mut self, now: Instant, sender: Incarnation, message: RaftMessage) {
         let standing = self.get_standing();
         if message.receiver != standing.incarnation
@@ -49,6 +73,10 @@ impl Replica {
         }
         let raft = &self.consensus.node.raft;
         let Some(converted) = message.to_raft(sender, raft.raft_log.last_index()) else { return };
+        // Like a tick, this starts an election, which needs the log on the disk.
+        if converted.msg_type == MessageType::MsgTimeoutNow && self.consensus.has_writes() {
+            return;
+        }
         if converted.msg_type == MessageType::MsgReadIndex {
             // A duplicate would let old acknowledgements confirm the reads that are queued before it.
             let context = &converted.entries[0].data;

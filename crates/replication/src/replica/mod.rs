@@ -30,6 +30,7 @@ const CHECKPOINT_INTERVAL: u64 = 60;
 const CHECKPOINT_DELAY: Duration = Duration::from_millis(300);
 /// The time that an answer may take before its request is repeated.
 const RETRY_TICKS: u32 = 5;
+const BACKLOG_THRESHOLD: Duration = Duration::from_millis(700);
 const MIN_MAJORITY_GRACE: Duration = Duration::from_millis(1000);
 const MAX_MAJORITY_GRACE: Duration = Duration::from_millis(1600);
 
@@ -70,6 +71,8 @@ pub struct Replica {
     reads: Reads,
     /// The context of the last read request from each follower, to drop duplicates.
     last_read_contexts: BTreeMap<NodeId, Bytes>,
+    /// The requests of the present election.
+    vote_requests: Vec<raft::eraftpb::Message>,
     refill: Refill,
     recovery: RecoveryState,
     /// On a leader: the members that an operator has asked for, and when that request expires.
@@ -77,9 +80,13 @@ pub struct Replica {
     /// The last time at which this replica was joined to a leader that a majority heard.
     majority_at: Option<Instant>,
     announced_cycle: Option<Cycle>,
+    last_saved_at: Option<Instant>,
+    /// On a leader: the time of the first proposal since a picture was last saved.
+    waiting_since: Instant,
     /// The commit index that this replica last announced as a leader.
     announced_commit: u64,
     was_ready_leader: bool,
+    next_handover_at: Instant,
     deadlines: Deadlines,
     events: VecDeque<ReplicaEvent>,
 }
@@ -123,13 +130,17 @@ impl Replica {
             transfers: Transfers::new(link_rate_bit_s),
             reads: Reads::default(),
             last_read_contexts: BTreeMap::new(),
+            vote_requests: Vec::new(),
             refill: Refill::new(now, link_rate_bit_s),
             recovery: RecoveryState::default(),
             requested_members: None,
             majority_at: None,
             announced_cycle: None,
+            last_saved_at: None,
+            waiting_since: never,
             announced_commit: 0,
             was_ready_leader: false,
+            next_handover_at: now,
             deadlines: Deadlines {
                 tick: now,
                 status: now,
@@ -147,6 +158,7 @@ impl Replica {
     /// failure, except that `is_leader` turns false.
     pub fn propose(&mut self, now: Instant, picture: Arc<Picture>) -> Result<(), NotReady> {
         self.consensus.propose_picture(picture)?;
+        self.waiting_since = self.waiting_since.min(now);
         self.process_output(now);
         Ok(())
     }
@@ -187,6 +199,14 @@ impl Replica {
             && self.majority_at.is_some_and(|at| now - at < grace.min(MAX_MAJORITY_GRACE))
     }
 
+    /// Returns whether another replica leads, and has been waiting long for a picture to be saved.
+    ///
+    /// It has no use for new reports then, and on a radio they would take the airtime of the entry.
+    pub fn is_leader_backlogged(&self) -> bool {
+        let leader = self.leader().and_then(|leader| self.peers.get_peer(leader));
+        leader.is_some_and(|leader| leader.status.is_backlogged)
+    }
+
     pub fn term(&self) -> u64 {
         self.consensus.node.raft.term
     }
@@ -203,6 +223,17 @@ impl Replica {
 
     fn is_running(&self) -> bool {
         self.write_error.is_none() && self.consensus.decode_error.is_none()
+    }
+
+    fn is_backlogged(&self, now: Instant) -> bool {
+        now - self.waiting_since > BACKLOG_THRESHOLD
+    }
+
+    fn end_backlog(&mut self, now: Instant) {
+        if self.is_backlogged(now) {
+            self.deadlines.status = now;
+        }
+        self.waiting_since = Instant::NEVER;
     }
 
     fn get_standing(&self) -> Standing {
@@ -259,6 +290,7 @@ impl Replica {
         }
         if self.was_ready_leader != self.is_leader() {
             self.was_ready_leader = self.is_leader();
+            self.end_backlog(now);
             self.update_majority(now);
             self.deadlines.status = now;
         }
@@ -267,8 +299,9 @@ impl Replica {
     fn announce_pictures(&mut self, now: Instant, pictures: Vec<Arc<Picture>>) {
         for picture in pictures.into_iter().chain(self.newest_saved()) {
             if Some(picture.cycle) > self.announced_cycle {
-                self.announced_cycle = Some(picture.cycle);
+                (self.announced_cycle, self.last_saved_at) = (Some(picture.cycle), Some(now));
                 self.refill.record_saved_picture(now);
+                self.end_backlog(now);
                 self.events.push_back(ReplicaEvent::Saved(picture));
             }
         }

@@ -1,9 +1,9 @@
 //! The sending of messages to other replicas.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use raft::{
-    StateRole,
+    Progress, StateRole,
     eraftpb::{Message, MessageType},
 };
 use trackmesh_types::{Instant, NodeId};
@@ -12,15 +12,69 @@ use super::{RETRY_TICKS, Replica, ReplicaEvent};
 use crate::{
     Incarnation, LogPosition,
     message::{Body, Envelope, RaftMessage},
+    topology::Hop,
 };
 
 const MIN_LIFETIME: Duration = Duration::from_secs(1);
+/// A message that occupies the link for less than this is neither relayed nor sent as bulk.
+const LONG_AIRTIME: Duration = Duration::from_millis(10);
+/// While pictures are saved at least this often, no commit waits for a follower that lags.
+const HEALTHY_SAVE_INTERVAL: Duration = Duration::from_secs(2);
+/// A follower that lacks more committed entries than this is catching up.
+const MAX_LIVE_LAG: u64 = 2;
+/// A bulk message gets only the airtime that all others leave.
+const BULK_SLOWDOWN: usize = 2;
+
+fn count_entry_bytes(message: &Message) -> usize {
+    message.entries.iter().map(|entry| entry.data.len()).sum()
+}
 
 impl Replica {
     pub(super) fn send_raft_messages(&mut self, now: Instant, messages: Vec<Message>) {
+        let mut relayable: BTreeMap<(u64, usize), Vec<&Message>> = BTreeMap::new();
         for message in &messages {
-            if !self.transfers.is_redundant(now, message) {
+            let airtime = self.transfers.compute_airtime(count_entry_bytes(message));
+            if matches!(
+                message.msg_type,
+                MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
+            ) {
+                let get_round = |request: &Message| (request.msg_type, request.term);
+                self.vote_requests.retain(|request| {
+                    get_round(request) == get_round(message) && request.to != message.to
+                });
+                self.vote_requests.push(message.clone());
+            }
+            if self.transfers.is_redundant(now, message) {
+                continue;
+            }
+            // A repetition goes directly, because a relay may be the cause.
+            if airtime > LONG_AIRTIME
+                && self.transfers.is_first_attempt(message)
+                && !self.is_background_catch_up(now, message)
+            {
+                relayable.entry((message.index, message.entries.len())).or_default().push(message);
+            } else {
                 self.send_raft_message(now, message);
+            }
+        }
+        for copies in relayable.into_values() {
+            match copies[..] {
+                [message] => self.send_raft_message(now, message),
+                _ => self.send_along_tree(now, &copies),
+            }
+        }
+    }
+
+    /// The Raft library would wait for a whole election timeout after one lost request or vote.
+    pub(super) fn repeat_vote_requests(&mut self, now: Instant, round_trip_ticks: usize) {
+        let raft = &self.consensus.node.raft;
+        if !matches!(raft.state, StateRole::PreCandidate | StateRole::Candidate) {
+            self.vote_requests.clear();
+        } else if raft.election_elapsed > 0
+            && raft.election_elapsed.is_multiple_of(round_trip_ticks + 1)
+        {
+            for request in self.vote_requests.clone() {
+                self.send_raft_message(now, &request);
             }
         }
     }
@@ -31,9 +85,53 @@ impl Replica {
         let Some(converted) = RaftMessage::from_raft(message, checkpoint) else { return };
         let to = converted.receiver.get_node();
         let bytes = self.encode_body(Body::Raft(converted.into()));
-        let timeout = self.compute_timeout(bytes.len());
+        let is_long = self.transfers.compute_airtime(bytes.len()) > LONG_AIRTIME;
+        let is_bulk = is_long && self.is_background_catch_up(now, message);
+        let queued_bytes = bytes.len() + self.transfers.count_bytes_in_flight(now, message.to);
+        let timeout = self.compute_timeout(queued_bytes * if is_bulk { BULK_SLOWDOWN } else { 1 });
         let lifetime = self.transfers.record_sent(now, message, bytes.len(), timeout);
-        self.send_bytes(to, bytes, lifetime);
+        self.send_bytes(to, bytes, is_bulk, lifetime);
+    }
+
+    /// Returns whether `message` carries data to a follower that lags, and that no commit needs.
+    fn is_background_catch_up(&self, now: Instant, message: &Message) -> bool {
+        let raft = &self.consensus.node.raft;
+        let lags = |progress: &Progress| progress.matched + MAX_LIVE_LAG < raft.raft_log.committed;
+        (message.msg_type == MessageType::MsgSnapshot || message.msg_type == MessageType::MsgAppend)
+            && raft.prs().get(message.to).is_some_and(lags)
+            && self.last_saved_at.is_some_and(|saved_at| now - saved_at < HEALTHY_SAVE_INTERVAL)
+    }
+
+    /// `copies` are appends of the same entries.
+    fn send_along_tree(&mut self, now: Instant, copies: &[&Message]) {
+        let Some(converted) = RaftMessage::from_raft(copies[0], None) else { return };
+        let own = self.consensus.get_incarnation();
+        let receivers: Vec<_> = copies.iter().map(|message| Incarnation(message.to)).collect();
+        let hops =
+            self.peers.create_topology(now, own.get_node()).plan_tree(own.get_node(), &receivers);
+        for message in copies {
+            let depth =
+                hops.iter().find(|hop| hop.receiver.0 == message.to).map_or(1, |hop| hop.depth);
+            let byte_count = count_entry_bytes(message);
+            let timeout = self.compute_timeout(byte_count * usize::from(depth));
+            self.transfers.record_sent(now, message, byte_count, timeout);
+        }
+        self.relay_message(own, &hops, &converted);
+    }
+
+    /// Sends `message` to the children of this replica in `hops`.
+    pub(super) fn relay_message(
+        &mut self,
+        leader: Incarnation,
+        hops: &[Hop],
+        message: &RaftMessage,
+    ) {
+        let own = self.consensus.get_incarnation().get_node();
+        for hop in hops.iter().filter(|hop| hop.parent == own) {
+            let body =
+                Body::Relayed { leader, hops: hops.to_vec(), message: message.clone().into() };
+            self.send_body(hop.receiver.get_node(), body);
+        }
     }
 
     /// Tells all followers of a commit at once, also those whose copy is still on its way.
@@ -56,18 +154,17 @@ impl Replica {
     pub(super) fn send_body(&mut self, to: NodeId, body: Body) {
         let is_bulk = matches!(body, Body::HistoryResponse { chunk: Some(_), .. });
         let bytes = self.encode_body(body);
-        if is_bulk {
-            let lifetime = self.refill.get_request_timeout();
-            self.events.push_back(ReplicaEvent::Send { to, bytes, is_bulk, lifetime });
+        let lifetime = if is_bulk {
+            self.refill.get_request_timeout()
         } else {
-            let lifetime = self.compute_timeout(bytes.len());
-            self.send_bytes(to, bytes, lifetime);
-        }
+            self.compute_timeout(bytes.len())
+        };
+        self.send_bytes(to, bytes, is_bulk, lifetime);
     }
 
-    fn send_bytes(&mut self, to: NodeId, bytes: Vec<u8>, lifetime: Duration) {
+    fn send_bytes(&mut self, to: NodeId, bytes: Vec<u8>, is_bulk: bool, lifetime: Duration) {
         let lifetime = lifetime.max(MIN_LIFETIME);
-        self.events.push_back(ReplicaEvent::Send { to, bytes, is_bulk: false, lifetime });
+        self.events.push_back(ReplicaEvent::Send { to, bytes, is_bulk, lifetime });
     }
 
     fn encode_body(&self, body: Body) -> Vec<u8> {

@@ -7,6 +7,7 @@ use trackmesh_types::{Instant, NodeId};
 use super::{CHECKPOINT_INTERVAL, RETRY_TICKS, Replica};
 use crate::{
     Payload,
+    consensus::MAX_ROUND_TRIP_TICKS,
     membership::{get_membership, plan_membership},
     message::Body,
     peers::{MIN_TICK, Peer, Status},
@@ -17,6 +18,7 @@ const MAX_STATUS_INTERVAL: Duration = Duration::from_millis(250);
 /// While a majority believe that they vote, elections get this long before a recovery starts.
 const ELECTION_PRIORITY_TICKS: u32 = 50;
 const ROUND_TIMEOUT_TICKS: u32 = 25;
+const HANDOVER_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Returns whether `deadline` has come, and if so clears it.
 fn take_deadline(deadline: &mut Instant, now: Instant) -> bool {
@@ -66,13 +68,16 @@ impl Replica {
         self.peers.refresh(now);
         if self.is_running() && !self.consensus.has_writes() {
             let round_trip_ticks = self.peers.round_trip.div_duration_f32(self.peers.tick).ceil();
-            self.consensus.tick_timers(round_trip_ticks as usize);
+            let round_trip_ticks = (round_trip_ticks as usize).clamp(1, MAX_ROUND_TRIP_TICKS);
+            self.consensus.tick_timers(round_trip_ticks);
+            self.repeat_vote_requests(now, round_trip_ticks);
             self.transfers.expire_transfers(now, &mut self.consensus.node);
             self.process_output(now);
         }
         self.update_majority(now);
         self.update_membership(now);
         self.update_recovery(now);
+        self.hand_over_leadership(now);
         self.process_output(now);
     }
 
@@ -97,6 +102,25 @@ impl Replica {
         if let Some(membership) = plan_membership(&mut self.consensus.node.raft, members, &running)
         {
             self.consensus.propose_payload(Payload::Membership(membership));
+        }
+    }
+
+    /// A central leader halves the paths of reports and entries on a radio.
+    fn hand_over_leadership(&mut self, now: Instant) {
+        if !self.is_leader() || now < self.next_handover_at {
+            return;
+        }
+        let own = self.consensus.get_incarnation().get_node();
+        let raft = &mut self.consensus.node.raft;
+        let voters = get_membership(raft).voters;
+        let Some(successor) = self.peers.create_topology(now, own).find_better_leader(own, &voters)
+        else {
+            return;
+        };
+        let last_index = raft.raft_log.last_index();
+        if raft.prs().get(successor.0).is_some_and(|progress| progress.matched == last_index) {
+            raft.send_timeout_now(successor.0);
+            self.next_handover_at = now + HANDOVER_INTERVAL;
         }
     }
 
@@ -157,7 +181,9 @@ impl Replica {
             echo: self.peers.create_echo(now, to),
             standing: self.get_standing(),
             measured_round_trip: self.peers.measured_round_trip,
+            distances: self.peers.list_distances(now),
             majority_age: self.majority_at.filter(|_| self.is_leader()).map(|at| now - at),
+            is_backlogged: self.is_backlogged(now),
             promise: self.recovery.promise,
         };
         self.send_body(to, Body::Status(status));
