@@ -1,28 +1,28 @@
 //! One incarnation's Raft node, the writes that it waits for, and the state that it has applied.
 
+mod applied;
+mod election;
+
 use std::{collections::VecDeque, io, sync::Arc};
 
 use raft::{
     RawNode, ReadState, StateRole,
-    eraftpb::{self, EntryType, HardState, MessageType},
+    eraftpb::{self, EntryType, MessageType},
 };
 use trackmesh_types::{NodeId, Picture};
-use trackmesh_wire::{DecodeError, decode_picture, encode_picture};
+use trackmesh_wire::{DecodeError, decode_picture};
 
+pub use self::election::MAX_ROUND_TRIP_TICKS;
+use self::{
+    applied::{AppliedState, encode_with_cycle},
+    election::create_node,
+};
 use crate::{
-    Checkpoint, EncodedPicture, Entry, GroupState, Incarnation, LogPosition, MAX_MEMBER_COUNT,
-    Membership, Payload, Storage, StoredLog,
-    membership::{create_conf_state, get_membership, set_membership},
+    Checkpoint, Entry, Incarnation, LogPosition, Membership, Payload, Storage, StoredLog,
+    membership::{create_conf_state, set_membership},
     window::{LogWindow, convert_from_raft_entry, convert_to_raft_entry},
 };
 
-const HEARTBEAT_TICKS: usize = 2;
-/// A follower that has heard its leader within this time refuses to vote, and a leader that has
-/// not heard a majority steps down.
-const LEASE_TICKS: usize = 10;
-pub const MAX_ROUND_TRIP_TICKS: usize = 3;
-const MAX_APPEND_BYTES: u64 = 256 << 10;
-const MAX_APPENDS_IN_FLIGHT: usize = 8;
 const MAX_PICTURES_IN_FLIGHT: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -33,32 +33,6 @@ pub enum NotReady {
     CycleNotNewer,
     #[error("too many proposed pictures are not saved yet")]
     Backlog,
-}
-
-pub struct AppliedState {
-    pub position: LogPosition,
-    pub group: GroupState,
-    pub picture: Option<Arc<Picture>>,
-    /// `picture` as its log entry holds it.
-    pub encoding: Option<EncodedPicture>,
-}
-
-impl AppliedState {
-    fn restore(checkpoint: &Checkpoint) -> Result<Self, DecodeError> {
-        let keyframe = checkpoint.picture.as_ref();
-        let picture = keyframe.map(|keyframe| decode_picture(&keyframe.bytes, None)).transpose()?;
-        let (position, group) = (checkpoint.position, checkpoint.group.clone());
-        Ok(Self { position, group, picture: picture.map(Arc::new), encoding: None })
-    }
-
-    pub fn create_checkpoint(&self) -> Checkpoint {
-        let picture = self.picture.as_ref().map(|picture| encode_with_cycle(picture, None));
-        Checkpoint { position: self.position, group: self.group.clone(), picture }
-    }
-}
-
-fn encode_with_cycle(picture: &Picture, base: Option<&Picture>) -> EncodedPicture {
-    EncodedPicture { cycle: picture.cycle, bytes: encode_picture(picture, base).into() }
 }
 
 /// A checkpoint from the leader.
@@ -101,6 +75,8 @@ pub struct Consensus {
     /// The term that is on the disk or in `writes`.
     written_term: u64,
     ready_number: u64,
+    /// The term whose election this replica last left to another.
+    yielded_term: u64,
     /// The newest commit that a leader has announced.
     known_commit: LogPosition,
     /// A recovery that this incarnation led supersedes the memberships before this index.
@@ -138,6 +114,7 @@ impl Consensus {
             held_messages: Vec::new(),
             written_term: term,
             ready_number: 0,
+            yielded_term: 0,
             known_commit: LogPosition::default(),
             founding_index: 0,
         }
@@ -181,13 +158,6 @@ impl Consensus {
             && self.applied.position.term == self.node.raft.term
     }
 
-    /// Returns the leader, if its lease has not expired.
-    pub fn get_leader(&self) -> Option<Incarnation> {
-        let raft = &self.node.raft;
-        let is_known = raft.leader_id != raft::INVALID_ID && raft.election_elapsed < LEASE_TICKS;
-        is_known.then_some(Incarnation(raft.leader_id))
-    }
-
     /// Returns the members by the newest membership in the log, whether committed or not.
     pub fn list_members(&self) -> Vec<NodeId> {
         let mut unapplied = self.node.store().iterate_unapplied();
@@ -200,23 +170,6 @@ impl Consensus {
 
     pub fn has_writes(&self) -> bool {
         !self.writes.is_empty()
-    }
-
-    /// Advances Raft's timers. The election timeouts of the followers differ by `round_trip_ticks`,
-    /// in place of the library's unseeded random ones, so that runs repeat and votes rarely split.
-    pub fn tick_timers(&mut self, round_trip_ticks: usize) {
-        let raft = &mut self.node.raft;
-        let voters = get_membership(raft).voters;
-        let rank =
-            voters.iter().filter(|voter| voter.0 < raft.id && voter.0 != raft.leader_id).count();
-        let stagger_ticks = rank.min(MAX_MEMBER_COUNT) * round_trip_ticks;
-        raft.set_randomized_election_timeout(LEASE_TICKS + 1 + stagger_ticks);
-        self.node.tick();
-    }
-
-    pub fn step_down(&mut self) {
-        let raft = &mut self.node.raft;
-        raft.become_follower(raft.term, raft::INVALID_ID);
     }
 
     pub fn propose_picture(&mut self, picture: Arc<Picture>) -> Result<(), NotReady> {
@@ -264,6 +217,7 @@ impl Consensus {
         // An error means that the sender is not a member, and the message is dropped.
         let _ = self.node.step(message);
         self.learn_commit(self.known_commit);
+        self.yield_to_pre_candidate();
         if let Some(installation) = installation.filter(|_| self.node.snap().is_some()) {
             self.node.mut_store().reset_to(installation.checkpoint.position);
             self.writes.push_back(Write::Install(Box::new(installation)));
@@ -392,32 +346,4 @@ impl Consensus {
         self.node.advance_apply_to(self.applied.position.index);
         self.output.messages.append(&mut self.held_messages);
     }
-}
-
-fn create_node(
-    incarnation: Incarnation,
-    mut window: LogWindow,
-    membership: &Membership,
-    term: u64,
-    commit: u64,
-) -> RawNode<LogWindow> {
-    let config = raft::Config {
-        id: incarnation.0,
-        heartbeat_tick: HEARTBEAT_TICKS,
-        election_tick: LEASE_TICKS,
-        min_election_tick: LEASE_TICKS + 1,
-        max_election_tick: LEASE_TICKS + 2 + MAX_MEMBER_COUNT * MAX_ROUND_TRIP_TICKS,
-        applied: window.get_applied_index(),
-        max_size_per_msg: MAX_APPEND_BYTES,
-        max_inflight_msgs: MAX_APPENDS_IN_FLIGHT,
-        check_quorum: true,
-        pre_vote: true,
-        // `Body::Commit` announces commits.
-        skip_bcast_commit: true,
-        ..Default::default()
-    };
-    window.initial_state.hard_state = HardState { term, commit, ..Default::default() };
-    window.initial_state.conf_state = create_conf_state(membership, incarnation);
-    RawNode::new(&config, window, &slog::Logger::root(slog::Discard, slog::o!()))
-        .expect("the configuration is constant, and the membership has a voter")
 }

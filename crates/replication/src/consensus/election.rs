@@ -1,0 +1,90 @@
+//! The settings of the Raft node, and the timing of its elections.
+
+use raft::{
+    RawNode, StateRole,
+    eraftpb::{HardState, MessageType},
+};
+
+use super::Consensus;
+use crate::{
+    Incarnation, MAX_MEMBER_COUNT, Membership,
+    membership::{create_conf_state, get_membership},
+    window::LogWindow,
+};
+
+const HEARTBEAT_TICKS: usize = 2;
+/// A follower that has heard its leader within this time refuses to vote, and a leader that has
+/// not heard a majority steps down.
+const LEASE_TICKS: usize = 10;
+pub const MAX_ROUND_TRIP_TICKS: usize = 3;
+const MAX_APPEND_BYTES: u64 = 256 << 10;
+const MAX_APPENDS_IN_FLIGHT: usize = 8;
+
+impl Consensus {
+    /// Returns the leader, if its lease has not expired.
+    pub fn get_leader(&self) -> Option<Incarnation> {
+        let raft = &self.node.raft;
+        let is_known = raft.leader_id != raft::INVALID_ID && raft.election_elapsed < LEASE_TICKS;
+        is_known.then_some(Incarnation(raft.leader_id))
+    }
+
+    /// Advances Raft's timers. The election timeouts of the followers differ by `round_trip_ticks`,
+    /// in place of the library's unseeded random ones, so that runs repeat and votes rarely split.
+    pub fn tick_timers(&mut self, round_trip_ticks: usize) {
+        let raft = &mut self.node.raft;
+        let voters = get_membership(raft).voters;
+        let rank =
+            voters.iter().filter(|voter| voter.0 < raft.id && voter.0 != raft.leader_id).count();
+        let stagger_ticks = rank.min(MAX_MEMBER_COUNT) * round_trip_ticks;
+        raft.set_randomized_election_timeout(LEASE_TICKS + 1 + stagger_ticks);
+        self.node.tick();
+    }
+
+    pub fn step_down(&mut self) {
+        let raft = &mut self.node.raft;
+        raft.become_follower(raft.term, raft::INVALID_ID);
+    }
+
+    /// Restarts the election timer after a granted pre-vote, so that two candidates do not split
+    /// the votes. Only once a term, because a replica that hears nobody would ask forever.
+    pub(super) fn yield_to_pre_candidate(&mut self) {
+        let raft = &self.node.raft;
+        let Some(response) = raft.msgs.last() else { return };
+        let is_grant =
+            response.msg_type == MessageType::MsgRequestPreVoteResponse && !response.reject;
+        let has_lower_claim = raft.state == StateRole::Follower
+            || (raft.state == StateRole::PreCandidate && response.to < raft.id);
+        if is_grant && has_lower_claim && self.yielded_term <= raft.term {
+            self.yielded_term = raft.term + 1;
+            self.step_down();
+        }
+    }
+}
+
+pub fn create_node(
+    incarnation: Incarnation,
+    mut window: LogWindow,
+    membership: &Membership,
+    term: u64,
+    commit: u64,
+) -> RawNode<LogWindow> {
+    let config = raft::Config {
+        id: incarnation.0,
+        heartbeat_tick: HEARTBEAT_TICKS,
+        election_tick: LEASE_TICKS,
+        min_election_tick: LEASE_TICKS + 1,
+        max_election_tick: LEASE_TICKS + 2 + MAX_MEMBER_COUNT * MAX_ROUND_TRIP_TICKS,
+        applied: window.get_applied_index(),
+        max_size_per_msg: MAX_APPEND_BYTES,
+        max_inflight_msgs: MAX_APPENDS_IN_FLIGHT,
+        check_quorum: true,
+        pre_vote: true,
+        // `Body::Commit` announces commits.
+        skip_bcast_commit: true,
+        ..Default::default()
+    };
+    window.initial_state.hard_state = HardState { term, commit, ..Default::default() };
+    window.initial_state.conf_state = create_conf_state(membership, incarnation);
+    RawNode::new(&config, window, &slog::Logger::root(slog::Discard, slog::o!()))
+        .expect("the configuration is constant, and the membership has a voter")
+}
