@@ -99,6 +99,6 @@ pub fn compute_dilution(track: &Estimate, group: &Estimate) -> f64 {
 /// Returns the natural logarithm within 0.06, from the bits of the exponent and the mantissa.
 #[inline]
 fn approximate_ln(value: f64) -> f64 {
-    (value.to_bits() as i64 - 1f64.to_bits() as i64) as f64
+    (value.abs().to_bits() as i64 - 1f64.to_bits() as i64) as f64
         * (std::f64::consts::LN_2 / (1u64 << 52) as f64)
 }

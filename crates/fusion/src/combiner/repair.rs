@@ -198,6 +198,8 @@ struct PairSearch<'a> {
     labels: [Option<TrackId>; 2],
     sums: [Information; 2],
     member_counts: [usize; 2],
+    /// Every member of the two groups is in a slot.
+    has_all_members: bool,
 }
 
 impl<'a> PairSearch<'a> {
@@ -235,7 +237,9 @@ impl<'a> PairSearch<'a> {
             });
             Slot { members: indexes, change: joining - leaving, is_bound, gain: 0.0, evidence: 0.0 }
         }));
+        let slot_member_count = slots.iter().flat_map(|slot| slot.members).flatten().count();
         let mut search = Self {
+            has_all_members: slot_member_count == first.members.len() + second.members.len(),
             slots,
             labels: groups.map(|group| group.label),
             sums: groups.map(|group| Information::new(&group.estimate)),
@@ -281,11 +285,10 @@ impl<'a> PairSearch<'a> {
 
     /// Moves the exchanges to make to the front of the slots, and returns their count.
     fn order_exchanges(&mut self) -> usize {
-        // Exchanging the majority would only exchange the two IDs.
-        let max_bound_count = (self.slots.iter().filter(|slot| slot.is_bound).count() / 2).max(1);
         let (mut bound_count, mut total_gain) = (0, 0.0);
         let (mut best_count, mut best_gain) = (0, 0.0);
-        for count in 0..self.slots.len() {
+        let mut count = 0;
+        while count < self.slots.len() {
             let penalty =
                 if bound_count == 0 { FIRST_EXCHANGE_PENALTY } else { FURTHER_EXCHANGE_PENALTY };
             let get_net_gain = |slot: &Slot| {
@@ -293,7 +296,6 @@ impl<'a> PairSearch<'a> {
             };
             let best_slot = (self.slots.iter().enumerate().skip(count))
                 .filter(|(_, slot)| slot.gain > 0.0)
-                .filter(|(_, slot)| !slot.is_bound || bound_count < max_bound_count)
                 .max_by(|a, b| get_net_gain(a.1).total_cmp(&get_net_gain(b.1)));
             let Some((index, slot)) = best_slot else { break };
             total_gain += get_net_gain(slot);
@@ -304,11 +306,30 @@ impl<'a> PairSearch<'a> {
                 self.member_counts[side] -= usize::from(slot.members[side].is_some());
             }
             self.slots.swap(count, index);
-            self.update_gains(count + 1);
+            count += 1;
+            self.update_gains(count);
             if total_gain > best_gain
                 && (bound_count == 0 || self.compute_separation() > MIN_SEPARATION)
             {
-                (best_count, best_gain) = (count + 1, total_gain);
+                (best_count, best_gain) = (count, total_gain);
+            }
+        }
+        // Exchanging all other slots instead gives the same two groups, with the IDs swapped. Each
+        // ID stays with the target that most of its members belong to.
+        let count_bound = |slots: &[Slot]| slots.iter().filter(|slot| slot.is_bound).count();
+        let (exchanged, kept) = self.slots.split_at(count);
+        if count_bound(&self.slots[..best_count]) > 0 && count_bound(exchanged) > count_bound(kept)
+        {
+            if self.has_all_members && count < self.slots.len() {
+                self.slots.rotate_left(count);
+                return self.slots.len() - count;
+            }
+            // Members outside the slots keep their IDs, so they must be the majority.
+            let member_count: usize = self.member_counts.iter().sum();
+            let moved_count =
+                self.slots[..best_count].iter().flat_map(|slot| slot.members).flatten().count();
+            if 2 * moved_count > member_count {
+                return 0;
             }
         }
         best_count

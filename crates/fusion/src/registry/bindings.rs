@@ -5,7 +5,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use trackmesh_types::{Cycle, EndReason, NodeId, Source, TrackId, TrackOrigin};
+use trackmesh_types::{Cycle, EndReason, Source, TrackId, TrackOrigin};
 
 use super::{Registry, claims::PendingClaim};
 
@@ -84,17 +84,8 @@ impl Registry {
     /// target a moment ago. If `source` is older than that, it is another target.
     pub(super) fn is_awaiting_restart(&self, id: TrackId, source: Source) -> bool {
         self.breaks.get(&(id, source.radar)).is_some_and(|&end_cycle| {
-            self.find_binding(source).is_some_and(|binding| {
-                binding.first_cycle < end_cycle && !self.has_lost_majority(binding.id)
-            })
+            self.find_binding(source).is_some_and(|binding| binding.first_cycle < end_cycle)
         })
-    }
-
-    /// Returns whether most sources of the track `id` have just ended. Its target has then gone,
-    /// and the remaining sources are probably those of a neighbour.
-    fn has_lost_majority(&self, id: TrackId) -> bool {
-        let ended_count = self.breaks.range((id, NodeId(0))..=(id, NodeId(u16::MAX))).count();
-        ended_count >= self.tracks[&id].live_sources().len()
     }
 
     /// Moves each source to its track at once, so that sources can swap tracks.

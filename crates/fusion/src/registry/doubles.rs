@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     CovarianceExt, compute_distance_squared,
-    estimate::ASSOCIATION_GATE,
+    estimate::{ASSOCIATION_GATE, CROWD_GATE},
     neighbours::{find_neighbours, to_member_scale},
 };
 
@@ -120,19 +120,19 @@ impl Registry {
                 && first != second
                 && can_be_one_target(&self.tracks[&first], &self.tracks[&second])
                 && !self.is_parted_by_break(first, second)
-                && !self.is_parted_by_break(second, first)
             {
                 self.merge_tracks(first, second);
             }
         }
     }
 
-    /// Returns whether a radar of the track `id` held the track `other` too until a moment ago.
-    fn is_parted_by_break(&self, id: TrackId, other: TrackId) -> bool {
-        self.tracks[&id]
-            .live_sources()
-            .iter()
-            .any(|&source| self.is_awaiting_restart(other, source))
+    /// Returns whether a radar of one track held the other too until a moment ago. That proves
+    /// nothing if one has far more radars: they would see both, so the ended source was a wrong one.
+    fn is_parted_by_break(&self, first: TrackId, second: TrackId) -> bool {
+        let [own, other] = [first, second].map(|id| self.tracks[&id].live_sources());
+        own.len().max(other.len()) <= 2 * own.len().min(other.len())
+            && (own.iter().any(|&source| self.is_awaiting_restart(second, source))
+                || other.iter().any(|&source| self.is_awaiting_restart(first, source)))
     }
 }
 
@@ -168,9 +168,7 @@ fn gate_pair(first: &Probe, second: &Probe, cycle: Cycle) -> Option<Pair> {
     if is_coasting {
         chi_square += compute_speed_chi_square(&older.estimate, &newer.estimate);
     }
-    let is_recent = older.age_cycles <= MAX_RECENT_AGE_CYCLES;
-    let is_trusted = is_recent && !first.may_be_clutter(cycle) && !second.may_be_clutter(cycle);
-    let gate = if is_trusted { ASSOCIATION_GATE } else { NARROW_GATE };
+    let gate = select_gate(older, newer, cycle);
     if chi_square > gate || !can_be_one_target(first.track, second.track) {
         return None;
     }
@@ -180,6 +178,22 @@ fn gate_pair(first: &Probe, second: &Probe, cycle: Cycle) -> Option<Pair> {
     let velocity_variance = first.estimate.velocity_variance + second.estimate.velocity_variance;
     let cost = chi_square + libm::log(position_volume * velocity_variance * velocity_variance);
     Some(Pair { ids: [first.id, second.id], cost })
+}
+
+/// Returns the widest gate that is unlikely to hide a target. `older` may be coasting.
+fn select_gate(older: &Probe, newer: &Probe, cycle: Cycle) -> f64 {
+    let is_settled = |probe: &Probe| !is_new(probe.track, cycle) && probe.track.sources.len() == 1;
+    if is_settled(older) && is_settled(newer) {
+        // They have failed the test for several cycles, and noise would let them pass in the end.
+        CROWD_GATE
+    } else if older.age_cycles > MAX_RECENT_AGE_CYCLES
+        || older.may_be_clutter(cycle)
+        || newer.may_be_clutter(cycle)
+    {
+        NARROW_GATE
+    } else {
+        ASSOCIATION_GATE
+    }
 }
 
 /// A turn makes the course of a coasting track uncertain, but changes its speed little.

@@ -72,7 +72,7 @@ pub struct Registry {
     /// For each source that was displaced lately: by which source, and when.
     displacements: FxHashMap<Source, (Source, Cycle)>,
     /// When each track last lost a source of each radar, while that radar may still restart it.
-    breaks: BTreeMap<(TrackId, NodeId), Cycle>,
+    breaks: FxHashMap<(TrackId, NodeId), Cycle>,
     /// The tracks that have not been searched for a double yet.
     new_ids: Vec<TrackId>,
     index: TrackIndex,
@@ -104,7 +104,7 @@ impl Registry {
             pending_source_count: 0,
             referrals: Vec::new(),
             displacements: FxHashMap::default(),
-            breaks: BTreeMap::new(),
+            breaks: FxHashMap::default(),
             new_ids: Vec::new(),
             index: TrackIndex::default(),
             maintenance: Maintenance::Done,

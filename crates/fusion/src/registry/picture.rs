@@ -180,7 +180,7 @@ fn publish_track(
     track: &mut TrackState,
     cycle: Cycle,
 ) -> Option<Track> {
-    (track.referred_count, track.published_sources) = (0, None);
+    (track.referred_count, track.published_sources, track.is_awaited) = (0, None, false);
     let data = track.data.as_ref().filter(|_| !track.sources.is_empty())?;
     let estimate = data.predict_to(cycle);
     let converted = track.geodetic.filter(|_| data.cycle == cycle);

@@ -1,0 +1,245 @@
+//! A small sector without a radio: noisy radars, two heads that meet at x = 0, and the root merge.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::{Rng, SeedableRng};
+use rand_distr::StandardNormal;
+use rand_pcg::Pcg64;
+use trackmesh_fusion::*;
+use trackmesh_types::*;
+
+const FIRST_CYCLE: Cycle = Cycle(1_800_000_000);
+const RANGE_SIGMA_M: f64 = 15.0;
+const AZIMUTH_SIGMA_DEG: f64 = 0.2;
+/// The correlation of errors that are 1 s apart.
+const CORRELATION: f64 = 0.82;
+
+#[derive(Clone, Copy)]
+pub struct Target {
+    pub position_m: [f64; 2],
+    pub velocity_mps: [f64; 2],
+    pub altitude_m: Option<f64>,
+}
+
+impl Target {
+    pub fn new(position_m: [f64; 2], velocity_mps: [f64; 2]) -> Self {
+        Self { position_m, velocity_mps, altitude_m: None }
+    }
+
+    fn predict_position(&self, seconds: f64) -> [f64; 2] {
+        [0, 1].map(|axis| self.position_m[axis] + seconds * self.velocity_mps[axis])
+    }
+}
+
+pub struct Radar {
+    position_m: [f64; 2],
+    pub true_bias: Bias,
+    pub bias: BiasEstimate,
+    /// The time from each observation to the start of its cycle.
+    pub lag_s: f64,
+    /// The targets that the radar does not see. Each restarts under a new number.
+    pub hidden_targets: BTreeSet<usize>,
+    boot: Boot,
+    labels: LabelTable,
+    next_number: TrackNumber,
+    /// The number and the unit errors of the track of each target.
+    tracks: BTreeMap<usize, (TrackNumber, [f64; 5])>,
+}
+
+impl Radar {
+    /// Starts a new boot, which gives the old track numbers to other targets.
+    pub fn reboot(&mut self) {
+        (self.boot, self.next_number) = (self.boot + 1, 1);
+        (self.labels, self.bias) = (LabelTable::default(), get_bias_prior());
+        self.tracks.clear();
+    }
+
+    fn scan(
+        &mut self,
+        sector: &LocalPlane,
+        targets: &[Target],
+        cycle: Cycle,
+        rng: &mut Pcg64,
+    ) -> TrackList {
+        self.tracks.retain(|index, _| !self.hidden_targets.contains(index));
+        let mut tracks = Vec::new();
+        for (index, target) in targets.iter().enumerate() {
+            if self.hidden_targets.contains(&index) {
+                continue;
+            }
+            let mut draw_errors = || [(); 5].map(|()| rng.sample::<f64, _>(StandardNormal));
+            let (number, errors) = self.tracks.entry(index).or_insert_with(|| {
+                self.next_number += 1;
+                (self.next_number - 1, draw_errors())
+            });
+            for (error, noise) in errors.iter_mut().zip(draw_errors()) {
+                *error = CORRELATION * *error + (1.0 - CORRELATION * CORRELATION).sqrt() * noise;
+            }
+            let (number, errors) = (*number, *errors);
+            tracks.push(self.observe_target(sector, target, number, errors, cycle));
+        }
+        let sensor_position = self.apply_bias(sector, [0.0; 2]);
+        TrackList { time: cycle.start_time(), sensor_position, sensor_range_m: 50e3, tracks }
+    }
+
+    fn rotate_by_bias(&self, [x, y]: [f64; 2]) -> [f64; 2] {
+        let (sin, cos) = f64::from(self.true_bias.heading_deg).to_radians().sin_cos();
+        [x * cos + y * sin, y * cos - x * sin]
+    }
+
+    fn apply_bias(&self, sector: &LocalPlane, offset_m: [f64; 2]) -> GeoPoint {
+        let rotated_m = self.rotate_by_bias(offset_m);
+        let position_m = [0, 1].map(|axis| {
+            self.position_m[axis] + rotated_m[axis] + f64::from(self.true_bias.position_m[axis])
+        });
+        sector.unproject(position_m).to_geo_point()
+    }
+
+    fn observe_target(
+        &self,
+        sector: &LocalPlane,
+        target: &Target,
+        number: TrackNumber,
+        errors: [f64; 5],
+        cycle: Cycle,
+    ) -> LocalTrack {
+        let position_m = target.predict_position(-self.lag_s);
+        let [x, y] = [0, 1].map(|axis| position_m[axis] - self.position_m[axis]);
+        let range_m = x.hypot(y);
+        let [east, north] = [x / range_m, y / range_m];
+        let cross_sigma_m = (range_m * AZIMUTH_SIGMA_DEG.to_radians()).max(10.0);
+        let (along_m, across_m) = (errors[0] * RANGE_SIGMA_M, errors[1] * cross_sigma_m);
+        let offset_m =
+            [x + along_m * east - across_m * north, y + along_m * north + across_m * east];
+        LocalTrack {
+            number,
+            time: cycle.start_time().add_seconds(f64::from(self.true_bias.clock_s) - self.lag_s),
+            domain: if target.altitude_m.is_some() { Domain::Air } else { Domain::Surface },
+            position: self.apply_bias(sector, offset_m),
+            velocity_mps: self
+                .rotate_by_bias([0, 1].map(|axis| target.velocity_mps[axis] + errors[2 + axis])),
+            altitude_m: target.altitude_m.map(|altitude_m| altitude_m + 60.0 * errors[4]),
+            position_covariance: Covariance::from_axes(
+                [east, north],
+                RANGE_SIGMA_M.powi(2),
+                cross_sigma_m.powi(2),
+            ),
+            velocity_sigma_mps: 1.0,
+            altitude_sigma_m: 60.0,
+        }
+    }
+}
+
+pub struct Sector {
+    pub targets: Vec<Target>,
+    pub radars: Vec<Radar>,
+    pub solver: BiasSolver,
+    heads: [Combiner; 2],
+    registry: Registry,
+    plane: LocalPlane,
+    cycle: Cycle,
+    rng: Pcg64,
+    target_by_source: BTreeMap<Source, usize>,
+}
+
+impl Sector {
+    /// Places the radars on a circle of 6 km around the origin.
+    pub fn new(seed: u64, radar_count: usize, targets: Vec<Target>) -> Self {
+        let create_radar = |index: usize| {
+            let (sin, cos) = (std::f64::consts::TAU * index as f64 / radar_count as f64).sin_cos();
+            Radar {
+                position_m: [6000.0 * sin, 6000.0 * cos],
+                true_bias: Bias::default(),
+                bias: get_bias_prior(),
+                lag_s: 0.0,
+                hidden_targets: BTreeSet::new(),
+                boot: 1,
+                labels: LabelTable::default(),
+                next_number: 0,
+                tracks: BTreeMap::new(),
+            }
+        };
+        Self {
+            targets,
+            radars: (0..radar_count).map(create_radar).collect(),
+            solver: BiasSolver::new(),
+            heads: Default::default(),
+            registry: Registry::new(Scope::Global, None, 600),
+            // On the equator the axes of the plane point east and north everywhere nearby.
+            plane: LocalPlane::new(GeoPoint::default()),
+            cycle: FIRST_CYCLE,
+            rng: Pcg64::seed_from_u64(seed),
+            target_by_source: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the last picture.
+    pub fn run_cycles(&mut self, cycle_count: usize) -> Picture {
+        (0..cycle_count).map(|_| self.run_cycle()).reduce(|_, picture| picture).unwrap()
+    }
+
+    pub fn run_cycle(&mut self) -> Picture {
+        self.cycle = self.cycle + 1;
+        let cycle = self.cycle;
+        for target in &mut self.targets {
+            target.position_m = target.predict_position(1.0);
+        }
+        (0..self.radars.len()).for_each(|index| self.send_reports(index));
+        self.registry.begin_cycle(cycle);
+        for head in &mut self.heads {
+            head.flush(cycle).iter().for_each(|report| self.registry.add_report(report));
+            self.solver.add_statistics(&head.take_bias_statistics(cycle));
+        }
+        let picture = self.registry.build_picture(cycle);
+        while self.registry.prepare_next_cycle() {}
+        self.solver.solve(cycle);
+        for (index, radar) in self.radars.iter_mut().enumerate() {
+            let id = NodeId(index as u16);
+            let request = radar.labels.create_request(cycle, radar.boot, None, Scope::Global);
+            radar.labels.apply_update(&self.registry.handle_sync(id, &request, cycle).unwrap());
+            radar.bias = self.solver.get_estimate(id).unwrap_or(radar.bias);
+        }
+        picture
+    }
+
+    fn send_reports(&mut self, index: usize) {
+        let (radar, cycle) = (&mut self.radars[index], self.cycle);
+        let list = radar.scan(&self.plane, &self.targets, cycle, &mut self.rng);
+        radar.labels.update_numbers(cycle, list.tracks.iter().map(|track| track.number));
+        let (id, boot) = (NodeId(index as u16), radar.boot);
+        for (&target, &(number, _)) in &radar.tracks {
+            self.target_by_source.insert(Source { radar: id, boot, number }, target);
+        }
+        let reporter = Reporter { radar: id, boot, label_version: radar.labels.version() };
+        let get_key = |number| radar.labels.get_key(number);
+        let report = prepare_report(&list, list.time, cycle, reporter, &radar.bias, get_key);
+        let (west, east) = (report.tracks.iter())
+            .partition(|track| track.position_m[0] + radar.position_m[0] < 0.0);
+        for (head, tracks) in self.heads.iter_mut().zip([west, east]) {
+            head.add_report(RadarReport { tracks, ..report.clone() });
+        }
+    }
+
+    /// Returns the ID of each target, after asserting that its only track lists no other target.
+    #[track_caller]
+    pub fn get_pure_ids(&self, picture: &Picture) -> Vec<TrackId> {
+        let mut ids = BTreeMap::new();
+        for track in &picture.tracks {
+            let targets: Vec<_> = track.sources.iter().map(|s| self.target_by_source[s]).collect();
+            assert!(
+                targets.iter().all(|&t| t == targets[0]),
+                "track {} mixes {targets:?}",
+                track.id
+            );
+            assert_eq!(ids.insert(targets[0], track.id), None, "target {} is doubled", targets[0]);
+        }
+        assert_eq!(ids.len(), self.targets.len(), "a target is missing");
+        ids.into_values().collect()
+    }
+
+    /// Returns the distance from `track` to the target of its first source.
+    pub fn compute_error_m(&self, track: &Track) -> f64 {
+        let target = self.targets[self.target_by_source[&track.sources[0]]];
+        GeoPoint::from(track.position).to_ecef().distance_m(self.plane.unproject(target.position_m))
+    }
+}
