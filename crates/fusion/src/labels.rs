@@ -66,7 +66,8 @@ impl LabelTable {
         }
         let ended: Vec<_> = self.entries.extract_if(|_, entry| entry.listed != cycle).collect();
         for (number, entry) in &ended {
-            self.add_end(*number, entry.label);
+            // After a pause, the track may have ended long before this list.
+            self.add_end(*number, entry.label, entry.listed + 1);
         }
         ended.into_iter().filter_map(|(number, entry)| Some((number, entry.label?))).collect()
     }
@@ -152,8 +153,8 @@ impl LabelTable {
         self.entries.iter().filter_map(|(&number, entry)| Some((number, entry.label?)))
     }
 
-    fn add_end(&mut self, number: TrackNumber, label: Option<TrackId>) {
-        let (cycle, first_sequence) = (self.list_cycle, self.next_sequence);
+    fn add_end(&mut self, number: TrackNumber, label: Option<TrackId>, cycle: Cycle) {
+        let first_sequence = self.next_sequence;
         self.ends.push(End { number, label, cycle, first_sequence, confirmed: None });
     }
 
@@ -176,7 +177,7 @@ impl LabelTable {
         } else if let Some(entry) = self.entries.get_mut(&number) {
             (entry.label, entry.is_from_partition) = (label, scope != Scope::Global);
         } else {
-            self.add_end(number, label);
+            self.add_end(number, label, self.list_cycle);
         }
     }
 }

@@ -12,9 +12,12 @@ use std::{
 };
 
 pub use generate::generate_case;
+use trackmesh_scenario::Scenario;
 use trackmesh_verify::{Report, VerifyOptions, verify_run};
 
-use crate::simulate;
+use crate::{Options, simulate};
+
+const EXTENDED_DURATION_S: u32 = 300;
 
 /// One kind of failure in one run.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,8 +29,22 @@ pub struct Failure {
 
 /// Simulates and checks the case of `seed` in `run_directory`. An empty result is a pass.
 pub fn run_seed(seed: u64, run_directory: &Path) -> anyhow::Result<Vec<Failure>> {
-    let (scenario, options) = generate_case(seed);
-    let outcome = simulate(&scenario, options, run_directory, |_| {})?;
+    let (mut scenario, options) = generate_case(seed);
+    let mut failures = run_case(&scenario, options, run_directory)?;
+    // `balance` applies only after ten stable cycles, which a thin network can take long to reach.
+    if matches!(&failures[..], [failure] if failure.kind == "balance/unchecked") {
+        scenario.duration_s = EXTENDED_DURATION_S;
+        failures = run_case(&scenario, options, run_directory)?;
+    }
+    Ok(failures)
+}
+
+fn run_case(
+    scenario: &Scenario,
+    options: Options,
+    run_directory: &Path,
+) -> anyhow::Result<Vec<Failure>> {
+    let outcome = simulate(scenario, options, run_directory, |_| {})?;
     let report = verify_run(&[run_directory], &VerifyOptions::default())?;
     let problems = outcome.problems.into_iter().take(1);
     let failures = problems.map(|detail| Failure { kind: "simulator".to_owned(), detail });
