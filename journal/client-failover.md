@@ -1,0 +1,43 @@
+# Client failover
+
+## The problem
+
+A killed replica closes its connections, but a paused or cut-off one leaves them open and silent.
+Pictures come once a second, so a client that hears only its own replica cannot tell silence from a
+late cycle for several hundred milliseconds. Every such delay lands in the tail of track age.
+
+## Options
+
+| option | cost of a silent replica | cost in steady state | |
+|---|---|---|---|
+| a read timeout on the stream | the timeout: at least the 1 s period plus the worst normal lateness | none | calculated |
+| heartbeats on the stream | a few heartbeat periods. Misses a replica that answers but is cut off from the majority | wake-ups at the heartbeat rate for each client | calculated |
+| a second full stream | nothing | twice the bytes and decoding: 327 kB and 20 ms more for each client and cycle at 100,000 tracks | calculated |
+| **announcements from all replicas, pictures from one** | 50 to 53 ms | one frame of about 15 bytes from each replica, twice a second | built |
+
+The last option also answers "has any reachable replica had a global picture in the last 2 s?", which
+the rule for partial pictures needs. The new replica sends a delta against the client's last picture
+(`base=N`), because global pictures are identical everywhere and each replica keeps its last three.
+
+Measured with `trackmesh watch` on `small` with real processes, pausing a follower four times, on a
+shared host. The age of the picture in the cycle of the pause, in ms:
+
+| client of the paused follower | client of the other follower |
+|---|---|
+| 226 | 176 |
+| 261 | 211 |
+| 310 | 259 |
+| 281 | 229 |
+
+No cycle was skipped. Followers normally announce 2 to 3 ms after the leader, so the tolerance of 50 ms
+caused no needless change of node in those 150 pictures. Since a busy host will cause some, and each
+moves a client towards the leader, a client returns to its preferred replica after 5 punctual cycles.
+
+## What went wrong
+
+- The count of punctual cycles survived a pause, so a client returned to a replica on its first
+  picture after it. A gap in the announced cycles now resets the count.
+- Cycles must increase, so one partial picture from a clock an hour ahead would block global pictures
+  for an hour. The client refuses a partial picture that is too far ahead of the last global one plus
+  the elapsed time. The first limit, 2 cycles, would have refused every partial picture after a global
+  one that came 2.5 s late. It is now 4.

@@ -1,0 +1,39 @@
+# The console
+
+## Getting pictures into the browser
+
+The binary stream would need its codec a second time, in TypeScript. The console reads the public JSON
+stream instead, parses it in a worker, and hands typed arrays to the page. At 100,000 tracks that is
+26 MB a second and about 0.5 s of age, which suits a LAN; at 20,000 it adds under 0.1 s.
+
+## Drawing
+
+The page moves the tracks and culls them itself, in screen pixels, and redraws only when a fast track
+has moved 0.2 pixels. deck.gl then needs no projection or custom shader, and a second renderer can take
+the same arrays. I expected that second renderer to be a slow last resort. Measured in headless
+Chromium at 1600 × 900 without a GPU, on a shared host, with all tracks in view, against the `fanout`
+example with 0 clients:
+
+| renderer | 20,000 tracks | 100,000 tracks |
+|---|---|---|
+| deck.gl on software WebGL | 1.2 frames a second | 0.2 frames a second |
+| canvas, one 2-pixel `fillRect` for each track | 8 ms a redraw | 149 ms a redraw |
+| **canvas, prerasterized symbols and vectors copied into one image** | 18 ms a redraw | 60 ms a redraw |
+
+The last is slower than squares at 20,000, but keeps shapes, headings and vectors. Zoomed in, it runs at
+58 to 60 frames a second with either count. So the page uses deck.gl only if the browser has a real GPU,
+which virtual desktops often lack. No machine with a GPU was at hand: deck.gl's frame rate there is
+unmeasured, and the browser test covers only that it draws.
+
+## What the screenshots showed
+
+- Tinting the heads' regions turned watched sea grey, like unwatched sea. Regions are now outlines.
+- In a partition, hundreds of age and "silent" labels hid the tracks. Crowds now get a sample of labels.
+- The narration covered tracks, and has moved beneath the chart.
+- A time field appeared when a replay began, which resized the slider under the pointer. It also showed
+  `01/07/2027 05:05 AM`. It is now always there, in ISO form and UTC.
+
+## The build
+
+`npm ci` takes 10 s and 250 MB, so the build script installs into `web/node_modules`, shared by all
+profiles, and only when the lock file is newer. Its first version then removed a developer's linters.
