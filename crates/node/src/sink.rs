@@ -222,10 +222,11 @@ impl Sink {
             let resumed = self.suspended_merge.take().filter(|merge| merge.scope() == scope);
             let create_merge = || Merge::new(context, scope, saved.as_deref(), self.stale_limit);
             self.merge = Some(resumed.unwrap_or_else(create_merge));
-            for retained in
-                std::mem::take(&mut self.retained).iter().filter(|retained| retained.expiry > now)
-            {
-                self.merge_payload(context, context.id, retained.origin, &retained.payload);
+            // These pass through the node's backlog, because merging them at once would stall a
+            // new leader past its first heartbeats.
+            for retained in self.retained.drain(..).filter(|retained| retained.expiry > now) {
+                let payload = wrap_forwarded(retained.origin, &retained.payload);
+                context.send_report(Destination::Node(context.id), payload);
             }
         } else if let Some((leader, _)) =
             leadership.filter(|_| has_new_leader && self.merge.is_none())

@@ -68,7 +68,13 @@ fn read_replica(
     let bytes = disks::count_bytes(&plan.get_archive_directory(node))?;
     events.append_entry(Entry::ArchiveSize { node, bytes });
     for cycle in (cycles.start().0..=cycles.end().0).map(Cycle) {
-        let picture = client.fetch_picture(cycle).with_context(|| format!("cycle {cycle}"))?;
+        // A busy replica may refuse. Only its answer is judged, so asking again excuses nothing.
+        let mut picture = client.fetch_picture(cycle);
+        while picture.is_err() && Instant::now() < deadline {
+            thread::sleep(STATUS_INTERVAL);
+            picture = client.fetch_picture(cycle);
+        }
+        let picture = picture.with_context(|| format!("cycle {cycle}"))?;
         let digest = picture.map(|picture| PictureDigest::compute(&picture));
         events.append_entry(Entry::ReadBack { node, cycle, digest });
     }
