@@ -23,16 +23,15 @@ impl Detours {
         self.entries.retain(|_, (last_cycle, _)| *last_cycle + 2 >= cycle);
     }
 
-    /// Returns a head and the replica with a route to it: `intended` if that head was heard as
-    /// recently as any, and otherwise each of the others in turn.
+    /// Returns a head and the replica with a route to it: `intended` if that head was heard in
+    /// the last cycle, and otherwise each of the others in turn.
     pub fn find_route(&mut self, cycle: Cycle, intended: NodeId) -> Option<(NodeId, NodeId)> {
         self.count = (cycle, if self.count.0 == cycle { self.count.1 + 1 } else { 0 });
-        let newest_cycle = self.entries.values().map(|&(last_cycle, _)| last_cycle).max()?;
         let routes: Vec<_> = (self.entries.iter())
-            .filter(|(_, (last_cycle, _))| *last_cycle >= newest_cycle.min(cycle - 1))
+            .filter(|(_, (last_cycle, _))| *last_cycle >= cycle - 1)
             .map(|(&head, &(_, entry))| (head, entry))
             .collect();
-        let next_in_turn = routes[self.count.1 % routes.len()];
+        let next_in_turn = routes[self.count.1.checked_rem(routes.len())?];
         let route = routes.into_iter().find(|&(head, _)| head == intended).unwrap_or(next_in_turn);
         (self.count.1 < MAX_DETOUR_COUNT).then_some(route)
     }
