@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use trackmesh_archive::{Archive, DiskFileSystem};
+use trackmesh_archive::{Archive, ArchiveError, DiskFileSystem, FileSystem};
 use trackmesh_replication::{
     Checkpoint, EncodedPicture, Entry, LogPosition, Payload, Replica, ReplicaConfig, Storage,
 };
@@ -18,6 +18,7 @@ use trackmesh_wire::{decode_picture, encode_picture, generate_sample_picture};
 const TRACK_COUNT: usize = 20_000;
 const FIRST_CYCLE: Cycle = Cycle(1_800_000_000);
 const SEGMENT_LENGTH: u64 = 60;
+const SEGMENTS_PER_MONTH: u64 = 30 * 86_400 / SEGMENT_LENGTH;
 /// The log segment is then as long as it gets, which is the worst case for a restart.
 const CYCLE_COUNT: u64 = 3600 + SEGMENT_LENGTH - 1;
 
@@ -62,6 +63,12 @@ fn write_pictures(
     Ok(())
 }
 
+fn start_replica(disk: &Arc<DiskFileSystem>) -> Result<Replica, ArchiveError> {
+    let config =
+        ReplicaConfig { id: NodeId(1), members: vec![NodeId(1)], seed: 1, link_rate_bit_s: 1e9 };
+    Ok(Replica::new(config, Box::new(Archive::open(disk.clone())?), Default::default()))
+}
+
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let directory = tempfile::tempdir()?;
     let disk = Arc::new(DiskFileSystem::new(directory.path()));
@@ -78,16 +85,15 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             reader.read_track_history(TrackId(1), FIRST_CYCLE + 1, FIRST_CYCLE + 3600)
         })?;
         assert_eq!(history.points.len(), 3600);
-        let config = ReplicaConfig {
-            id: NodeId(1),
-            members: vec![NodeId(1)],
-            seed: 1,
-            link_rate_bit_s: 1e9,
-        };
-        timings.measure("restart, worst case", || {
-            Archive::open(disk.clone())
-                .map(|archive| Replica::new(config, Box::new(archive), Default::default()))
-        })?;
+        timings.measure("restart with one hour", || start_replica(&disk))?;
+    }
+    // A restart sees only the names of sealed segments, so empty files stand in for them.
+    for first_index in (1..=SEGMENTS_PER_MONTH).map(|count| CYCLE_COUNT + count * SEGMENT_LENGTH) {
+        let name = format!("{first_index:012}-{:012}-1-1.seg", first_index + SEGMENT_LENGTH);
+        disk.write_tail(&format!("history/{:08}/{name}", first_index >> 16), 0, &[])?;
+    }
+    for _ in 0..10 {
+        timings.measure("restart with 30 days", || start_replica(&disk))?;
     }
     for (name, mut durations) in timings.0 {
         durations.sort_unstable();

@@ -123,8 +123,6 @@ pub struct Round {
     members: Vec<NodeId>,
     /// The standings of the other participants after their promises.
     promises: Vec<Standing>,
-    /// Enough participants believe that they vote, so an ordinary election may still succeed.
-    pub has_voting_majority: bool,
 }
 
 impl Round {
@@ -136,9 +134,6 @@ impl Round {
         others: &[Standing],
     ) -> Result<Self, Obstacle> {
         let participants = select_participants(mode, members, own, others)?;
-        let count =
-            |predicate: fn(&&Standing) -> bool| participants.iter().filter(predicate).count();
-        let is_majority = |count: usize| count > members.len() / 2;
         let rank = |standing: &&Standing| {
             (standing.position, standing.can_write, std::cmp::Reverse(standing.get_node()))
         };
@@ -146,12 +141,13 @@ impl Round {
         if best.incarnation != own.incarnation {
             return Err(Obstacle::BetterLog(best.get_node()));
         }
-        let members = if is_majority(participants.len()) {
+        let members = if participants.len() > members.len() / 2 {
             members.to_vec()
         } else {
             list_nodes(&participants, |_| true)
         };
-        if !own.can_write || count(|standing| standing.can_write) <= members.len() / 2 {
+        let writable_count = participants.iter().filter(|standing| standing.can_write).count();
+        if !own.can_write || writable_count <= members.len() / 2 {
             return Err(Obstacle::DiskFull(list_nodes(&participants, |other| !other.can_write)));
         }
         let last_term = participants.iter().map(|standing| standing.term).fold(0, u64::max);
@@ -164,8 +160,7 @@ impl Round {
             position: own.position,
             participants: participants.iter().map(|standing| standing.incarnation).collect(),
         };
-        let has_voting_majority = is_majority(count(|other| other.is_voter && other.can_write));
-        Ok(Self { proposal, members, promises: Vec::new(), has_voting_majority })
+        Ok(Self { proposal, members, promises: Vec::new() })
     }
 
     /// Records the standing of a participant that has promised for this round.
@@ -199,6 +194,17 @@ impl Round {
         };
         Membership { voters: self.members.iter().map(find_voter).collect(), ..Default::default() }
     }
+}
+
+/// Returns whether the replicas with `standings` can elect a leader under `membership`.
+pub fn can_elect_leader(membership: &Membership, standings: &[Standing]) -> bool {
+    let has_majority = |voters: &[Incarnation]| {
+        let can_vote = |standing: &&Standing| {
+            standing.is_voter && standing.can_write && voters.contains(&standing.incarnation)
+        };
+        voters.is_empty() || standings.iter().filter(can_vote).count() > voters.len() / 2
+    };
+    has_majority(&membership.voters) && has_majority(&membership.outgoing_voters)
 }
 
 fn list_nodes(standings: &[Standing], predicate: impl Fn(&Standing) -> bool) -> Vec<NodeId> {

@@ -9,6 +9,8 @@ use trackmesh_archive::MemoryFileSystem;
 use crate::cluster::{BACKBONE, Cluster, Network, RADIO, millis, seconds};
 
 const FAULT_COUNT: usize = 120;
+/// Each left enough voters for a majority, but not for both halves of a joint membership.
+const REGRESSION_SEEDS: [u64; 3] = [2992, 3708, 5739];
 
 struct FaultInjector {
     cluster: Cluster,
@@ -109,19 +111,23 @@ impl FaultInjector {
 }
 
 /// `TRACKMESH_SEEDS=A..B` runs other seeds than `default`.
-fn run_seeds(default: std::ops::Range<u64>, run_seed: impl Fn(u64) + std::panic::RefUnwindSafe) {
+fn run_seeds(
+    default: impl Iterator<Item = u64>,
+    run_seed: impl Fn(u64) + std::panic::RefUnwindSafe,
+) {
     let parse_range = |text: String| {
         let (start, end) = text.split_once("..")?;
         Some(start.parse().ok()?..end.parse().ok()?)
     };
-    let seeds = std::env::var("TRACKMESH_SEEDS").ok().and_then(parse_range).unwrap_or(default);
+    let range = std::env::var("TRACKMESH_SEEDS").ok().and_then(parse_range);
+    let seeds: Vec<u64> = range.map_or_else(|| default.collect(), Iterator::collect);
     let fails = |&seed: &u64| std::panic::catch_unwind(|| run_seed(seed)).is_err();
-    assert_eq!(seeds.filter(fails).collect::<Vec<u64>>(), [0u64; 0], "failing seeds");
+    assert_eq!(seeds.into_iter().filter(fails).collect::<Vec<u64>>(), [0u64; 0], "failing seeds");
 }
 
 #[test]
 fn no_saved_cycle_is_lost_under_random_faults() {
-    run_seeds(0..150, |seed| {
+    run_seeds((0..150).chain(REGRESSION_SEEDS), |seed| {
         let mut injector = FaultInjector::new(seed, 0.0);
         injector.inject_faults();
         injector.heal_faults();

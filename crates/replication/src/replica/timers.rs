@@ -11,11 +11,11 @@ use crate::{
     membership::{get_membership, plan_membership},
     message::Body,
     peers::{MIN_TICK, Peer, Status},
-    recovery::{RecoveryMode, Round},
+    recovery::{Obstacle, RecoveryMode, Round, can_elect_leader},
 };
 
 const MAX_STATUS_INTERVAL: Duration = Duration::from_millis(250);
-/// While a majority believe that they vote, elections get this long before a recovery starts.
+/// While a majority of the voters are left, elections get this long before a recovery starts.
 const ELECTION_PRIORITY_TICKS: u32 = 50;
 const ROUND_TIMEOUT_TICKS: u32 = 25;
 const HANDOVER_INTERVAL: Duration = Duration::from_secs(30);
@@ -124,11 +124,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn plan_round(
-        &self,
-        now: Instant,
-        mode: RecoveryMode,
-    ) -> Result<Round, crate::recovery::Obstacle> {
+    pub(super) fn plan_round(&self, now: Instant, mode: RecoveryMode) -> Result<Round, Obstacle> {
         let others = self.peers.list_standings(now);
         Round::plan(mode, &self.consensus.list_members(), &self.get_standing(), &others)
     }
@@ -145,7 +141,10 @@ impl Replica {
             Ok(round) => {
                 self.recovery.obstacle = None;
                 let elapsed = now - *self.recovery.possible_since.get_or_insert(now);
-                if !round.has_voting_majority || elapsed > self.peers.tick * ELECTION_PRIORITY_TICKS
+                let mut standings = self.peers.list_standings(now);
+                standings.push(self.get_standing());
+                if !can_elect_leader(&self.consensus.applied.group.membership, &standings)
+                    || elapsed > self.peers.tick * ELECTION_PRIORITY_TICKS
                 {
                     self.start_round(now, round);
                 }
