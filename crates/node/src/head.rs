@@ -10,14 +10,16 @@ use trackmesh_mesh::Destination;
 use trackmesh_types::{
     ClusterReport, Cycle, FixedPoint, Instant, NodeId, ReportedTrack, TrackId, TrackKey,
 };
-use trackmesh_wire::{RadarMessage, encode_cluster_report};
+use trackmesh_wire::{
+    ClusterMessage, DecodeError, RadarMessage, ReportDecoder, ReportEncoder, read_message_id,
+};
 
 use crate::{
     Event, Stage,
     arrivals::ArrivalTimes,
     clustering::Clustering,
     context::Context,
-    message::{FORWARDING_OVERHEAD_BYTES, HeadSummary, Message},
+    message::{FORWARDING_OVERHEAD_BYTES, HeadSummary, Message, ResendRequest},
     radar::{compute_positions, rotate_for_cycle},
 };
 
@@ -42,7 +44,6 @@ struct CycleState {
     unlabelled_count: u32,
     flush_deadline: Instant,
     has_flushed: bool,
-    next_sequence: u32,
     /// The radar and the first track of each message. A redirected message can arrive twice.
     seen_messages: FxHashSet<(NodeId, TrackKey)>,
     sent_labels: FxHashSet<TrackId>,
@@ -78,7 +79,9 @@ impl CycleState {
 
 pub struct Head {
     quiet_time: Duration,
+    decoder: ReportDecoder<RadarMessage>,
     combiner: Combiner,
+    encoder: ReportEncoder<ClusterMessage>,
     cycles: BTreeMap<Cycle, CycleState>,
     arrival_times: ArrivalTimes,
     /// Reports of earlier cycles are dropped, since the combiner has released their state.
@@ -87,11 +90,13 @@ pub struct Head {
 }
 
 impl Head {
-    pub fn new(radio_rate_bit_s: f64) -> Self {
+    pub fn new(id: NodeId, radio_rate_bit_s: f64) -> Self {
         Self {
             quiet_time: RETRANSMISSION_TIME
                 + Duration::from_secs_f64(QUIET_BITS / radio_rate_bit_s),
+            decoder: ReportDecoder::default(),
             combiner: Combiner::new(),
+            encoder: ReportEncoder::new(id),
             cycles: BTreeMap::new(),
             arrival_times: ArrivalTimes::new(FIRST_REPORT_SHARE),
             first_open_cycle: Cycle(0),
@@ -106,6 +111,30 @@ impl Head {
 
     pub fn next_deadline(&self) -> Instant {
         self.cycles.values().map(|state| state.flush_deadline).min().unwrap_or(Instant::NEVER)
+    }
+
+    /// Decodes a radar's message, or asks the radar for its tracks in full.
+    pub fn decode_report(&mut self, context: &mut Context, bytes: &[u8]) -> Option<RadarMessage> {
+        let result = self.decoder.decode(bytes);
+        if let (Err(DecodeError::MissingBase), Ok(id)) = (&result, read_message_id(bytes))
+            && id.cycle >= context.get_cycle()
+        {
+            let request = Message::ResendRadarReport(id.into());
+            context.send_report(Destination::Node(id.sender), request.encode());
+        }
+        result.ok()
+    }
+
+    /// Sends the sink the full tracks of a message that it could not decode.
+    pub fn resend_report(&mut self, context: &mut Context, request: ResendRequest) {
+        if let Some((_, message)) = self.encoder.take_for_resend(request.cycle, request.sequence) {
+            send_message(context, &mut self.encoder, &message);
+        }
+    }
+
+    /// Makes the next report independent of those that another root merge has received.
+    pub fn reset_sink(&mut self, cycle: Cycle) {
+        self.encoder.suspend_bases(None, cycle + 1);
     }
 
     pub fn handle_report(
@@ -129,7 +158,6 @@ impl Head {
             unlabelled_count: 0,
             flush_deadline: Instant::NEVER,
             has_flushed: false,
-            next_sequence: 0,
             seen_messages: FxHashSet::default(),
             sent_labels: FxHashSet::default(),
             ended_labels: Vec::new(),
@@ -163,7 +191,7 @@ impl Head {
                 let empty_report =
                     || ClusterReport { cycle, origin: state.origin, tracks: Vec::new() };
                 let report = self.combiner.flush(cycle).unwrap_or_else(empty_report);
-                send_report(context, state, report);
+                send_report(context, &mut self.encoder, state, report);
             }
         }
     }
@@ -173,6 +201,8 @@ impl Head {
         let previous_cycle = cycle - 1;
         self.arrival_times.finish_cycles_before(cycle);
         self.first_open_cycle = cycle;
+        self.decoder.remove_old_messages(cycle);
+        self.encoder.prepare_bases();
         self.last_load = clustering.is_head(previous_cycle).then_some(0);
         for (finished_cycle, state) in self.cycles.extract_if(..cycle, |_, _| true) {
             // This releases the combiner's state of that cycle.
@@ -216,22 +246,34 @@ impl Head {
     }
 }
 
-fn send_report(context: &mut Context, state: &mut CycleState, report: ClusterReport) {
+fn send_report(
+    context: &mut Context,
+    encoder: &mut ReportEncoder<ClusterMessage>,
+    state: &mut CycleState,
+    report: ClusterReport,
+) {
     let cycle = report.cycle;
     state.sent_labels.extend(report.tracks.iter().filter_map(|track| track.label));
     let mut ended_labels = mem::take(&mut state.ended_labels);
     ended_labels.retain(|&label| !state.sent_labels.contains(&label));
     ended_labels.sort_unstable();
     ended_labels.dedup();
-    let max_bytes = context.mesh.max_payload_bytes() - FORWARDING_OVERHEAD_BYTES;
-    let mut messages = encode_cluster_report(report, &ended_labels, state.next_sequence, max_bytes);
-    state.next_sequence += messages.len() as u32;
     state.flush_deadline = Instant::NEVER;
-    rotate_for_cycle(&mut messages, cycle);
-    for bytes in messages {
-        context.send_report(Destination::Sink, bytes);
-    }
+    send_message(context, encoder, &ClusterMessage { report, ended_labels });
     if !mem::replace(&mut state.has_flushed, true) && state.is_head {
         context.emit_stage(cycle, Stage::HeadReported);
+    }
+}
+
+fn send_message(
+    context: &mut Context,
+    encoder: &mut ReportEncoder<ClusterMessage>,
+    message: &ClusterMessage,
+) {
+    let max_bytes = context.mesh.max_payload_bytes() - FORWARDING_OVERHEAD_BYTES;
+    let mut parts = encoder.encode(None, message, max_bytes);
+    rotate_for_cycle(&mut parts, message.report.cycle);
+    for bytes in parts {
+        context.send_report(Destination::Sink, bytes);
     }
 }

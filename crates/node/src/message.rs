@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use trackmesh_fusion::{BiasStatistics, LabelUpdate, SyncRequest};
 use trackmesh_types::{BiasEstimate, BoundingBox, Cycle, NetworkTotals, NodeId, Scope};
-use trackmesh_wire::{CLUSTER_MESSAGE_TAG, CLUSTER_REPORT_TAG, RADAR_REPORT_TAG};
+use trackmesh_wire::{CLUSTER_MESSAGE_TAG, CLUSTER_REPORT_TAG, MessageId, RADAR_REPORT_TAG};
 
 const MESSAGE_TAG: u8 = 0xD0;
 const REPLICATION_TAG: u8 = 0xE0;
@@ -88,7 +88,7 @@ pub fn wrap_detoured(head: NodeId, payload: &[u8]) -> Vec<u8> {
     [&[DETOURED_TAG], &head.0.to_le_bytes()[..], payload].concat()
 }
 
-/// The messages that are off the critical path.
+/// The messages other than reports and replication.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
     SyncRequest(SyncRequest),
@@ -96,11 +96,27 @@ pub enum Message {
     HeadSummary(HeadSummary),
     PictureRequest(PictureRequest),
     PictureReply(PictureReply),
+    /// Asks a radar for the full tracks of a message whose base the receiver lacks.
+    ResendRadarReport(ResendRequest),
+    /// Asks the same of a head.
+    ResendClusterReport(ResendRequest),
 }
 
 impl Message {
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_extend(self, vec![MESSAGE_TAG]).expect("every field has a known length")
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ResendRequest {
+    pub cycle: Cycle,
+    pub sequence: u32,
+}
+
+impl From<MessageId> for ResendRequest {
+    fn from(id: MessageId) -> Self {
+        Self { cycle: id.cycle, sequence: id.sequence }
     }
 }
 

@@ -3,23 +3,22 @@
 use std::{collections::VecDeque, time::Duration};
 
 use trackmesh_cluster::{Redirect, StuckReport};
-use trackmesh_mesh::{Destination, Mesh, MeshConfig, MeshEvent, Priority, SinkOffer};
+use trackmesh_mesh::{Destination, Mesh, MeshConfig, MeshEvent, SinkOffer};
 use trackmesh_replication::Replica;
 use trackmesh_types::{
     Frame, GeoPoint, Instant, NeighbourStatus, NodeId, NodeStatus, Now, Role, Scope,
 };
-use trackmesh_wire::decode_radar_message;
 
 use crate::{
     Input, NodeConfig, Output,
     backlog::Backlog,
     clustering::Clustering,
-    context::{BACKGROUND_LIFETIME, Context},
+    context::Context,
     head::Head,
-    message::{Message, Payload, is_report, is_urgent, wrap_detoured},
+    message::{Message, Payload, ResendRequest, is_urgent, wrap_detoured},
     pictures::Pictures,
     radar::Radar,
-    sink::Sink,
+    sink::{Sink, return_payload},
 };
 
 /// When, after the start of a cycle, a node next to the sink starts its background work.
@@ -76,9 +75,9 @@ impl Node {
         let clustering_seed =
             seed.iter().fold(0, |hash: u64, &byte| hash.wrapping_mul(257) ^ u64::from(byte));
         let roles = Roles {
-            radar: (!is_replica).then(|| Radar::new(boot)),
+            radar: (!is_replica).then(|| Radar::new(id, boot)),
             clustering: Clustering::new(id, clustering, clustering_seed, is_replica),
-            head: Head::new(radio.rate_bit_s),
+            head: Head::new(id, radio.rate_bit_s),
             sink: Sink::new(replica, stale_limit),
             pictures: Pictures::new(radio.rate_bit_s),
             backlog: Backlog::default(),
@@ -249,6 +248,7 @@ impl Roles {
         self.pictures.advance(context);
         let scope = context.mesh.get_sink().map(|sink| sink.scope);
         if scope.is_some() && std::mem::replace(&mut self.scope, scope) != scope {
+            self.head.reset_sink(context.get_cycle());
             // The new root merge needs this radar's sources before its next picture.
             self.radar.iter_mut().for_each(|radar| radar.send_sync_request(context));
         }
@@ -267,7 +267,7 @@ impl Roles {
         self.head.handle_cycle(context, &self.clustering, cycle);
         self.clustering.handle_cycle(context.now, context.mesh, cycle);
         if let Some(radar) = &mut self.radar {
-            radar.send_sync_request(context);
+            radar.handle_cycle(context);
             if self.pictures.is_starved(context)
                 && let Some(picture) = radar.build_own_picture(context)
             {
@@ -298,7 +298,7 @@ impl Roles {
     /// Passes a radar's report that did not reach `head` to another head, or combines it here.
     /// Either way a dead head costs no cycle.
     fn redirect_report(&mut self, context: &mut Context, head: NodeId, bytes: Vec<u8>) {
-        let Ok(message) = decode_radar_message(&bytes) else { return };
+        let Some(message) = self.head.decode_report(context, &bytes) else { return };
         self.clustering.mark_unreachable(context.now, head);
         let cycle = message.report.cycle;
         let is_early = context.now.monotonic < context.get_cycle_start(cycle) + DETOUR_TIMEOUT;
@@ -317,14 +317,36 @@ impl Roles {
         }
     }
 
+    /// Answers a head that lacks the base of a report, or a node that is left with the report.
+    fn resend_report(&mut self, context: &mut Context, requester: NodeId, request: ResendRequest) {
+        let radar = self.radar.as_mut();
+        let Some((head, messages)) = radar.and_then(|radar| radar.encode_in_full(context, request))
+        else {
+            return;
+        };
+        for bytes in messages {
+            if head == requester {
+                context.send_report(Destination::Node(head), bytes);
+            } else {
+                self.redirect_report(context, head, bytes);
+            }
+        }
+    }
+
     fn handle_payload(&mut self, context: &mut Context, origin: NodeId, bytes: Vec<u8>) {
         let now = context.now;
         let Some(payload) = Payload::parse(&bytes) else { return };
         match payload {
             Payload::RadarReport => {
-                if let Ok(message) = decode_radar_message(&bytes) {
+                if let Some(message) = self.head.decode_report(context, &bytes) {
                     self.head.handle_report(context, &mut self.clustering, message);
                 }
+            }
+            Payload::Message(Message::ResendClusterReport(request)) => {
+                self.head.resend_report(context, request)
+            }
+            Payload::Message(Message::ResendRadarReport(request)) => {
+                self.resend_report(context, origin, request)
             }
             Payload::ClusterReport
             | Payload::Detoured { .. }
@@ -334,18 +356,8 @@ impl Roles {
             Payload::Forwarded { origin: source, payload } => {
                 self.sink.merge_payload(context, origin, source, payload)
             }
-            Payload::Returned { destination, payload } if is_report(payload) => {
-                context.send_report(Destination::Node(destination), payload.to_vec());
-            }
             Payload::Returned { destination, payload } => {
-                let destination = Destination::Node(destination);
-                context.mesh.send(
-                    now,
-                    destination,
-                    Priority::Background,
-                    BACKGROUND_LIFETIME,
-                    payload.to_vec(),
-                );
+                return_payload(context, destination, payload.to_vec())
             }
             Payload::Clustering => self.clustering.handle_message(now, origin, &bytes),
             Payload::Replication(message) => {

@@ -11,13 +11,13 @@ use trackmesh_types::{
     BiasEstimate, Boot, Cycle, Ecef, GeoPoint, Instant, LocalPlane, NodeId, Picture, RadarHealth,
     RadarReport, ReportedTrack, Reporter, TrackId, TrackKey, TrackList, TrackNumber, UnixTime,
 };
-use trackmesh_wire::encode_radar_report;
+use trackmesh_wire::{RadarMessage, ReportEncoder};
 
 use crate::{
     Stage,
     clustering::Clustering,
     context::Context,
-    message::{FORWARDING_OVERHEAD_BYTES, Message, SyncReply, wrap_detoured},
+    message::{FORWARDING_OVERHEAD_BYTES, Message, ResendRequest, SyncReply, wrap_detoured},
 };
 
 /// A list whose time stamp has an age in this range is trusted, in seconds.
@@ -36,6 +36,7 @@ struct Share {
 
 pub struct Radar {
     boot: Boot,
+    encoder: ReportEncoder<RadarMessage>,
     labels: LabelTable,
     bias: BiasEstimate,
     list_count: u64,
@@ -47,9 +48,10 @@ pub struct Radar {
 }
 
 impl Radar {
-    pub fn new(boot: Boot) -> Self {
+    pub fn new(id: NodeId, boot: Boot) -> Self {
         Self {
             boot,
+            encoder: ReportEncoder::new(id),
             labels: LabelTable::default(),
             bias: get_bias_prior(),
             list_count: 0,
@@ -90,7 +92,7 @@ impl Radar {
         self.list_count += 1;
         // A radar without a head names itself, and the sink finds a head or combines the tracks.
         let fallback_head = (self.list_count > ELECTION_LIST_COUNT).then_some(context.id);
-        send_report(context, clustering, report, &ended_tracks, fallback_head);
+        send_report(context, clustering, &mut self.encoder, report, &ended_tracks, fallback_head);
         context.emit_stage(cycle, Stage::RadarReported);
         self.last_list = Some((cycle, list));
     }
@@ -145,6 +147,22 @@ impl Radar {
             .collect()
     }
 
+    /// Returns the head of a message that could not be decoded, and its tracks without a base.
+    pub fn encode_in_full(
+        &mut self,
+        context: &Context,
+        request: ResendRequest,
+    ) -> Option<(NodeId, Vec<Vec<u8>>)> {
+        let (head, message) = self.encoder.take_for_resend(request.cycle, request.sequence)?;
+        Some((head?, self.encoder.encode(head, &message, get_max_report_bytes(context))))
+    }
+
+    /// Call it in the idle half of each cycle.
+    pub fn handle_cycle(&mut self, context: &mut Context) {
+        self.send_sync_request(context);
+        self.encoder.prepare_bases();
+    }
+
     pub fn send_sync_request(&mut self, context: &mut Context) {
         let Some(sink) = context.mesh.get_sink() else { return };
         let network_time = context.mesh.network_time(context.now);
@@ -195,6 +213,7 @@ pub fn compute_positions(report: &RadarReport) -> Vec<Ecef> {
 fn send_report(
     context: &mut Context,
     clustering: &mut Clustering,
+    encoder: &mut ReportEncoder<RadarMessage>,
     mut report: RadarReport,
     ended_tracks: &[(TrackId, Ecef)],
     fallback_head: Option<NodeId>,
@@ -216,12 +235,17 @@ fn send_report(
     for (&(label, _), head) in ended_tracks.iter().zip(heads) {
         shares.entry(head).or_default().ended_labels.push(label);
     }
-    let max_bytes = context.mesh.max_payload_bytes() - 2 * FORWARDING_OVERHEAD_BYTES;
+    if !clustering.is_head(report.cycle) {
+        // These tracks detour to a head that the root chooses.
+        encoder.suspend_bases(Some(context.id), report.cycle + 1);
+    }
+    let max_bytes = get_max_report_bytes(context);
     let mut messages = Vec::new();
     for (head, Share { tracks, ended_labels }) in shares {
         let Some(head) = head else { continue };
-        let parts =
-            encode_radar_report(RadarReport { tracks, ..report.clone() }, &ended_labels, max_bytes);
+        let message =
+            RadarMessage { report: RadarReport { tracks, ..report.clone() }, ended_labels };
+        let parts = encoder.encode(Some(head), &message, max_bytes);
         messages.extend(parts.into_iter().map(|bytes| (head, bytes)));
     }
     rotate_for_cycle(&mut messages, report.cycle);
@@ -232,6 +256,10 @@ fn send_report(
             context.send_report(Destination::Node(head), bytes);
         }
     }
+}
+
+fn get_max_report_bytes(context: &Context) -> usize {
+    context.mesh.max_payload_bytes() - 2 * FORWARDING_OVERHEAD_BYTES
 }
 
 /// Starts each cycle with another message, so that tracks take turns if the last ones expire.

@@ -6,7 +6,6 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use trackmesh_mesh::{Destination, Priority, SinkOffer};
 use trackmesh_replication::{Replica, ReplicaEvent};
 use trackmesh_types::{Cycle, Instant, NodeId, Picture, Scope};
-use trackmesh_wire::decode_cluster_message;
 
 use crate::{
     Stage,
@@ -102,41 +101,40 @@ impl Sink {
         payload: &[u8],
     ) {
         let Some(merge) = &mut self.merge else { return };
-        match Payload::parse(payload) {
+        let reply = match Payload::parse(payload) {
             Some(Payload::ClusterReport) => {
-                if let Ok(message) = decode_cluster_message(payload) {
-                    merge.handle_report(context, origin, &message);
-                }
-            }
-            Some(Payload::Message(Message::HeadSummary(summary))) => {
-                merge.detours.record_head(origin, context.get_cycle(), entry);
-                merge.handle_summary(context, origin, summary)
+                merge.handle_report(context, payload).map(Message::ResendClusterReport)
             }
             Some(Payload::Detoured { head, payload }) => {
                 let own_route = (context.id, context.id);
                 let (head, entry) =
                     merge.detours.find_route(context.get_cycle(), head).unwrap_or(own_route);
                 context.send_report(Destination::Node(entry), wrap_returned(head, payload));
+                None
             }
             Some(Payload::Message(Message::SyncRequest(request))) => {
-                let Some(reply) = merge.handle_sync_request(context, origin, &request) else {
-                    return;
-                };
-                let reply = Message::SyncReply(reply);
-                if entry == context.id {
-                    context.send_in_background(Destination::Node(origin), &reply);
-                } else {
-                    let payload = wrap_returned(origin, &reply.encode());
-                    context.mesh.send(
-                        context.now,
-                        Destination::Node(entry),
-                        Priority::Background,
-                        BACKGROUND_LIFETIME,
-                        payload,
-                    );
-                }
+                merge.handle_sync_request(context, origin, &request).map(Message::SyncReply)
             }
-            _ => {}
+            Some(Payload::Message(Message::HeadSummary(summary))) => {
+                merge.detours.record_head(origin, context.get_cycle(), entry);
+                merge.handle_summary(context, origin, summary);
+                None
+            }
+            _ => None,
+        };
+        let Some(reply) = reply else { return };
+        if entry == context.id {
+            return_payload(context, origin, reply.encode());
+        } else {
+            let (destination, payload) =
+                (Destination::Node(entry), wrap_returned(origin, &reply.encode()));
+            context.mesh.send(
+                context.now,
+                destination,
+                get_priority(&reply),
+                BACKGROUND_LIFETIME,
+                payload,
+            );
         }
     }
 
@@ -235,6 +233,29 @@ impl Sink {
                 forward_payload(context, leader, retained.origin, &retained.payload);
             }
         }
+    }
+}
+
+fn get_priority(reply: &Message) -> Priority {
+    if matches!(reply, Message::ResendClusterReport(_)) {
+        Priority::Tracks
+    } else {
+        Priority::Background
+    }
+}
+
+/// Sends a reply of the root merge along the reverse path of the message that it answers.
+pub fn return_payload(context: &mut Context, destination: NodeId, payload: Vec<u8>) {
+    if is_report(&payload) {
+        context.send_report(Destination::Node(destination), payload);
+    } else if let Some(Payload::Message(reply)) = Payload::parse(&payload) {
+        context.mesh.send(
+            context.now,
+            Destination::Node(destination),
+            get_priority(&reply),
+            BACKGROUND_LIFETIME,
+            payload,
+        );
     }
 }
 

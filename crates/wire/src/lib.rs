@@ -19,4 +19,6 @@ pub enum DecodeError {
     UnsupportedVersion(u8),
     #[error("the field {0} has an invalid value")]
     InvalidField(&'static str),
+    #[error("the message refers to an earlier one that has not arrived")]
+    MissingBase,
 }

@@ -5,11 +5,12 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
 use trackmesh_types::*;
 use trackmesh_wire::{
-    decode_cluster_message, decode_radar_message, encode_cluster_report, encode_radar_report,
+    ClusterMessage, DecodeError, RadarMessage, Report, ReportDecoder, ReportEncoder,
 };
 
 const CYCLE: Cycle = Cycle(1_800_000_000);
 const ORIGIN: FixedPoint = FixedPoint { lat_e5: -6_300_000, lon_e5: 17_999_999 };
+const SENDER: NodeId = NodeId(599);
 const MAX_BYTES: usize = 1150;
 
 /// Returns a report of the default sensor model, with a quarter of air tracks and 1% new tracks.
@@ -35,7 +36,7 @@ fn generate_radar_report(track_count: u16) -> RadarReport {
             altitude_sigma_m: 60.0,
         }
     });
-    let reporter = Reporter { radar: NodeId(599), boot: 3, label_version: CYCLE - 1 };
+    let reporter = Reporter { radar: SENDER, boot: 3, label_version: CYCLE - 1 };
     RadarReport {
         cycle: CYCLE,
         reporter,
@@ -73,25 +74,35 @@ fn generate_cluster_report(track_count: u16) -> ClusterReport {
     ClusterReport { cycle: CYCLE, origin: ORIGIN, tracks: tracks.collect() }
 }
 
-#[test]
-fn radar_report_round_trips_within_a_quarter_sigma_in_under_7_bytes_per_track() {
-    let mut expected = generate_radar_report(3000);
-    let ended_labels = [TrackId(7), TrackId::first_partial(NodeId(3), CYCLE)];
-    let messages = encode_radar_report(expected.clone(), &ended_labels, MAX_BYTES);
+/// Moves the radar and its tracks on by one cycle, with the noise of the default sensor model.
+fn advance_report(report: &mut RadarReport, rng: &mut Pcg64) {
+    report.cycle = report.cycle + 1;
+    report.origin.lat_e5 += 10;
+    for track in &mut report.tracks {
+        track.position_m[1] -= 11.1;
+        for axis in 0..2 {
+            track.position_m[axis] += track.velocity_mps[axis] + rng.random_range(-22.0..22.0);
+            track.velocity_mps[axis] += rng.random_range(-1.0..1.0);
+        }
+    }
+}
+
+fn to_message(report: &RadarReport) -> RadarMessage {
+    RadarMessage { report: report.clone(), ended_labels: Vec::new() }
+}
+
+fn decode_all<M: Report>(decoder: &mut ReportDecoder<M>, messages: &[Vec<u8>]) -> Vec<M> {
     assert!(messages.iter().all(|message| message.len() <= MAX_BYTES));
-    assert!(messages.iter().map(Vec::len).sum::<usize>() < 7 * 3000);
-    let decoded: Vec<_> =
-        messages.iter().map(|message| decode_radar_message(message).unwrap()).collect();
-    assert!(
-        decoded
-            .iter()
-            .all(|part| (part.report.reporter, part.report.origin) == (expected.reporter, ORIGIN))
-    );
-    assert!(decoded.iter().flat_map(|part| &part.ended_labels).eq(&ended_labels));
-    let tracks: Vec<_> = decoded.iter().flat_map(|part| &part.report.tracks).collect();
-    expected.tracks.sort_by_key(|track| track.key);
-    assert_eq!(tracks.len(), expected.tracks.len());
-    for (actual, expected) in tracks.into_iter().zip(&expected.tracks) {
+    messages.iter().map(|message| decoder.decode(message).unwrap()).collect()
+}
+
+fn assert_within_quarter_sigma(decoded: &[RadarMessage], expected: &RadarReport) {
+    let mut tracks: Vec<_> = decoded.iter().flat_map(|part| &part.report.tracks).collect();
+    let mut expected_tracks: Vec<_> = expected.tracks.iter().collect();
+    tracks.sort_by_key(|track| track.key);
+    expected_tracks.sort_by_key(|track| track.key);
+    assert_eq!(tracks.len(), expected_tracks.len());
+    for (actual, expected) in tracks.into_iter().zip(expected_tracks) {
         assert_eq!((actual.key, actual.domain), (expected.key, expected.domain));
         assert!((actual.position_m[1] - expected.position_m[1]).abs() <= 10.0 / 4.0);
         assert!((actual.velocity_mps[0] - expected.velocity_mps[0]).abs() <= 1.0 / 4.0);
@@ -104,37 +115,92 @@ fn radar_report_round_trips_within_a_quarter_sigma_in_under_7_bytes_per_track() 
 }
 
 #[test]
-fn cluster_report_keeps_labels_and_claims() {
-    let mut expected = generate_cluster_report(1000);
-    let messages = encode_cluster_report(expected.clone(), &[], 4, MAX_BYTES);
-    let decoded: Vec<_> =
-        messages.iter().map(|message| decode_cluster_message(message).unwrap()).collect();
-    assert!(decoded.iter().map(|part| part.sequence).eq(4..4 + messages.len() as u32));
-    let tracks: Vec<_> = decoded.iter().flat_map(|part| &part.report.tracks).collect();
-    expected.tracks.sort_by_key(|track| track.label);
-    assert_eq!(tracks.len(), expected.tracks.len());
-    for (actual, expected) in tracks.into_iter().zip(&expected.tracks) {
-        assert_eq!((actual.label, &actual.claims), (expected.label, &expected.claims));
-        assert!((actual.estimate.position_m[0] - expected.estimate.position_m[0]).abs() <= 2.5);
-        let [actual, expected] = [actual, expected].map(|track| track.estimate.position_covariance);
-        assert!(((actual.xx + actual.yy) / (expected.xx + expected.yy) - 1.0).abs() < 0.13);
+fn a_radar_track_takes_under_7_bytes_at_first_and_under_2_5_later() {
+    let mut report = generate_radar_report(3000);
+    let (mut encoder, mut decoder) = (ReportEncoder::new(SENDER), ReportDecoder::default());
+    let mut rng = Pcg64::seed_from_u64(2);
+    for max_bytes_per_track in [7.0, 2.5, 2.5, 2.5, 2.5, 2.5] {
+        let ended_labels = vec![TrackId(7), TrackId::first_partial(NodeId(3), CYCLE)];
+        let message = RadarMessage { report: report.clone(), ended_labels };
+        let messages = encoder.encode(None, &message, MAX_BYTES);
+        let bytes_per_track = messages.iter().map(Vec::len).sum::<usize>() as f64 / 3000.0;
+        assert!(bytes_per_track < max_bytes_per_track, "{bytes_per_track} bytes");
+        let decoded: Vec<RadarMessage> = decode_all(&mut decoder, &messages);
+        assert!(
+            decoded.iter().all(|part| (part.report.reporter, part.report.origin)
+                == (report.reporter, report.origin))
+        );
+        assert!(decoded.iter().flat_map(|part| &part.ended_labels).eq(&message.ended_labels));
+        assert_within_quarter_sigma(&decoded, &report);
+        advance_report(&mut report, &mut rng);
     }
+}
+
+#[test]
+fn a_message_whose_base_was_lost_is_resent_in_full_once() {
+    let mut report = generate_radar_report(100);
+    let (mut encoder, mut decoder) =
+        (ReportEncoder::new(SENDER), ReportDecoder::<RadarMessage>::default());
+    encoder.encode(None, &to_message(&report), MAX_BYTES);
+    advance_report(&mut report, &mut Pcg64::seed_from_u64(2));
+    let messages = encoder.encode(None, &to_message(&report), MAX_BYTES);
+    assert_eq!(decoder.decode(&messages[0]), Err(DecodeError::MissingBase));
+
+    let (receiver, message) = encoder.take_for_resend(report.cycle, 0).unwrap();
+    let decoded = decode_all(&mut decoder, &encoder.encode(receiver, &message, MAX_BYTES));
+    assert_within_quarter_sigma(&decoded, &message.report);
+    assert!(encoder.take_for_resend(report.cycle, 0).is_none());
+}
+
+#[test]
+fn cluster_reports_keep_labels_and_claims_with_and_without_a_base() {
+    let mut expected = generate_cluster_report(1000);
+    expected.tracks.sort_by_key(|track| (track.label, track.claims.clone()));
+    expected.tracks.dedup_by_key(|track| (track.label, track.claims.clone()));
+    let (mut encoder, mut decoder) = (ReportEncoder::new(SENDER), ReportDecoder::default());
+    for _ in 0..3 {
+        let message = ClusterMessage { report: expected.clone(), ended_labels: Vec::new() };
+        let decoded: Vec<ClusterMessage> =
+            decode_all(&mut decoder, &encoder.encode(None, &message, MAX_BYTES));
+        let mut tracks: Vec<_> = decoded.iter().flat_map(|part| &part.report.tracks).collect();
+        tracks.sort_by_key(|track| (track.label, track.claims.clone()));
+        assert_eq!(tracks.len(), expected.tracks.len());
+        for (actual, expected) in tracks.into_iter().zip(&expected.tracks) {
+            assert_eq!((actual.label, &actual.claims), (expected.label, &expected.claims));
+            assert!((actual.estimate.position_m[0] - expected.estimate.position_m[0]).abs() <= 2.5);
+            let [actual, expected] =
+                [actual, expected].map(|track| track.estimate.position_covariance);
+            assert!(((actual.xx + actual.yy) / (expected.xx + expected.yy) - 1.0).abs() < 0.13);
+        }
+        expected.cycle = expected.cycle + 1;
+    }
+}
+
+/// Decodes `first`, and then `second` with `mutations` applied to its encoding.
+fn decode_mutated<M: Report>(first: &M, second: &M, mutations: &[(usize, u8)]) -> Option<M> {
+    let (mut encoder, mut decoder) = (ReportEncoder::new(SENDER), ReportDecoder::default());
+    decode_all(&mut decoder, &encoder.encode(None, first, MAX_BYTES));
+    let mut bytes = encoder.encode(None, second, MAX_BYTES).remove(0);
+    let length = bytes.len();
+    mutations.iter().for_each(|&(index, byte)| bytes[index % length] = byte);
+    decoder.decode(&bytes).ok()
 }
 
 proptest! {
     #[test]
     fn mutated_messages_decode_to_finite_values_or_fail(
-        mutations in prop::collection::vec((1..400usize, any::<u8>()), 1..30),
+        mutations in prop::collection::vec((1..1200usize, any::<u8>()), 1..12),
     ) {
-        let mut radar = encode_radar_report(generate_radar_report(80), &[], MAX_BYTES).remove(0);
-        let mut cluster = encode_cluster_report(generate_cluster_report(80), &[], 0, MAX_BYTES).remove(0);
-        for (index, byte) in mutations {
-            (radar[index], cluster[index]) = (byte, byte);
-        }
-        for track in decode_radar_message(&radar).iter().flat_map(|message| &message.report.tracks) {
+        let [first, second] = [(60, CYCLE), (90, CYCLE + 1)]
+            .map(|(track_count, cycle)| to_message(&RadarReport { cycle, ..generate_radar_report(track_count) }));
+        for track in decode_mutated(&first, &second, &mutations).iter().flat_map(|message| &message.report.tracks) {
             prop_assert!(track.position_m[0].is_finite() && track.cross_range_sigma_m > 0.0);
         }
-        for track in decode_cluster_message(&cluster).iter().flat_map(|message| &message.report.tracks) {
+        let [first, second] = [(60, CYCLE), (90, CYCLE + 1)].map(|(track_count, cycle)| ClusterMessage {
+            report: ClusterReport { cycle, ..generate_cluster_report(track_count) },
+            ended_labels: Vec::new(),
+        });
+        for track in decode_mutated(&first, &second, &mutations).iter().flat_map(|message| &message.report.tracks) {
             let Covariance { xx, xy, yy } = track.estimate.position_covariance;
             prop_assert!(xx > 0.0 && xx * yy > xy * xy);
         }

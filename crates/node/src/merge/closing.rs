@@ -28,7 +28,7 @@ pub fn compute_closing_time(
     let is_predictable =
         progress.expected_count > 0 && progress.new_count as f64 <= MAX_NEW_SHARE * expected_count;
     if is_predictable && progress.missing_count == 0 {
-        return last_arrival;
+        return Duration::ZERO;
     }
     let deadline = typical_time.mul_f64(1.4) + Duration::from_millis(30);
     if is_predictable && progress.missing_count as f64 <= TOLERATED_MISSING_SHARE * expected_count {
@@ -49,7 +49,7 @@ mod tests {
 
     #[test]
     fn a_complete_cycle_closes_at_once() {
-        assert_eq!(compute_closing_ms(0, 20, 90), 90);
+        assert_eq!(compute_closing_ms(0, 20, 90), 0);
     }
 
     #[test]

@@ -13,13 +13,13 @@ use trackmesh_fusion::{BiasSolver, Registry, SyncRequest};
 use trackmesh_types::{
     Cycle, HeadStatus, Instant, NetworkTotals, NodeId, Picture, RadarStatus, Scope,
 };
-use trackmesh_wire::ClusterMessage;
+use trackmesh_wire::{ClusterMessage, DecodeError, MessageId, ReportDecoder, read_message_id};
 
 use crate::{
     Event, Stage,
     arrivals::ArrivalTimes,
     context::Context,
-    message::{HeadSummary, SyncReply},
+    message::{HeadSummary, ResendRequest, SyncReply},
 };
 
 /// The share of a cycle's tracks whose arrival time the deadlines follow.
@@ -30,6 +30,7 @@ const START_DELAY: Duration = Duration::from_millis(30);
 const MAINTENANCE_DELAY: Duration = Duration::from_millis(40);
 /// Lets the node serve its other roles between two steps of that work.
 const MAINTENANCE_PAUSE: Duration = Duration::from_millis(1);
+const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(120);
 const HEAD_TIMEOUT_CYCLES: u64 = 2;
 
 pub struct Merge {
@@ -44,8 +45,9 @@ pub struct Merge {
     is_blocked: bool,
     arrival_times: ArrivalTimes,
     last_arrival: Instant,
-    /// The cycle, head and sequence number of each report that was taken in.
-    seen_reports: BTreeSet<(Cycle, NodeId, u32)>,
+    decoder: ReportDecoder<ClusterMessage>,
+    /// A report can reach the root tier through two replicas.
+    seen_reports: BTreeSet<MessageId>,
     maintenance_deadline: Instant,
     heads: BTreeMap<NodeId, (Cycle, HeadStatus)>,
     pub detours: detours::Detours,
@@ -69,6 +71,7 @@ impl Merge {
             is_blocked: false,
             arrival_times: ArrivalTimes::new(ARRIVAL_SHARE),
             last_arrival: context.now.monotonic,
+            decoder: ReportDecoder::default(),
             seen_reports: BTreeSet::new(),
             maintenance_deadline: Instant::NEVER,
             heads: BTreeMap::new(),
@@ -95,13 +98,32 @@ impl Merge {
         radars
     }
 
-    pub fn handle_report(&mut self, context: &Context, head: NodeId, message: &ClusterMessage) {
-        let (cycle, current_cycle) = (message.report.cycle, context.get_cycle());
-        let is_valid = context.get_valid_cycles().contains(&cycle)
-            && cycle <= current_cycle.max(self.next_cycle);
-        if !is_valid || !self.seen_reports.insert((cycle, head, message.sequence)) {
-            return;
+    /// Takes a head's message. Returns a request if the head must send it again in full.
+    pub fn handle_report(&mut self, context: &Context, bytes: &[u8]) -> Option<ResendRequest> {
+        let id = read_message_id(bytes).ok()?;
+        let current_cycle = context.get_cycle();
+        let is_valid = context.get_valid_cycles().contains(&id.cycle)
+            && id.cycle <= current_cycle.max(self.next_cycle);
+        if !is_valid || !self.seen_reports.insert(id) {
+            return None;
         }
+        match self.decoder.decode(bytes) {
+            Ok(message) => self.add_message(context, id.sender, &message),
+            Err(DecodeError::MissingBase) if id.cycle >= current_cycle => {
+                // The tracks count as arriving once the request and the reply can have travelled.
+                let round_trip =
+                    self.arrival_times.get_typical_time().unwrap_or(INITIAL_ROUND_TRIP) / 2;
+                self.last_arrival = self.last_arrival.max(context.now.monotonic + round_trip);
+                tracing::debug!(?id, "missing base");
+                return Some(id.into());
+            }
+            Err(_) => {}
+        }
+        None
+    }
+
+    fn add_message(&mut self, context: &Context, head: NodeId, message: &ClusterMessage) {
+        let (cycle, current_cycle) = (message.report.cycle, context.get_cycle());
         self.registry.begin_cycle(current_cycle);
         self.registry.add_report(&message.report);
         for &label in &message.ended_labels {
@@ -112,7 +134,7 @@ impl Merge {
         let (track_count, progress) = (message.report.tracks.len(), self.registry.progress());
         tracing::trace!(%cycle, %head, track_count, progress.missing_count, ?elapsed, "report");
         if cycle >= current_cycle {
-            self.last_arrival = context.now.monotonic;
+            self.last_arrival = self.last_arrival.max(context.now.monotonic);
         }
     }
 
@@ -202,7 +224,8 @@ impl Merge {
             });
         }
         self.arrival_times.finish_cycles_before(cycle);
-        self.seen_reports.retain(|&(report_cycle, ..)| report_cycle + 2 >= cycle);
+        self.seen_reports.retain(|id| id.cycle + 2 >= cycle);
+        self.decoder.remove_old_messages(cycle);
         self.heads.retain(|_, (head_cycle, _)| *head_cycle + HEAD_TIMEOUT_CYCLES >= cycle);
         // Totals from before every radar could have been heard would make heads retire.
         let is_complete = context.now.monotonic - self.started >= Duration::from_millis(700);

@@ -1,19 +1,18 @@
 //! The message from a head to the root merge.
 
 use trackmesh_types::{
-    Claim, ClusterReport, ClusterTrack, Covariance, Cycle, Estimate, NodeId, Reporter, TrackId,
-    TrackKey,
+    Claim, ClusterReport, ClusterTrack, Covariance, Cycle, Estimate, FixedPoint, NodeId, Reporter,
+    TrackId, TrackKey,
 };
 
 use super::{
     MAX_ROW_COUNT,
+    base::{BaseRow, VarianceCodes},
+    codec::{Codec, Preamble},
     column::{Distribution, Scale, read_column, read_sorted, write_column, write_sorted},
     get_key_value,
-    kinematics::{
-        Kinematics, MinSigmas, find_min, read_altitude_scales, read_kinematics, write_kinematics,
-    },
-    read_header, read_labels, read_row_count, sort_labels, split_into_messages, write_header,
-    write_labels,
+    kinematics::{Kinematics, MinSigmas, find_min, read_kinematics, write_kinematics},
+    read_labels, read_row_count, write_labels,
 };
 use crate::{
     DecodeError,
@@ -24,127 +23,173 @@ pub const CLUSTER_REPORT_TAG: u8 = 0xB0;
 
 /// The two shape terms of a covariance lie in the unit disc, and have this many steps per unit.
 const SHAPE_STEP_COUNT: f64 = 5.0;
-const MAX_ECCENTRICITY: f64 = 0.95;
+const MAX_ECCENTRICITY: f64 = 0.9;
+
+const ALTITUDE_CODE_INDEX: usize = 4;
 
 type Variance = Scale<2>;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct ClusterMessage {
-    /// Counts the messages of one head and cycle, so that the root can drop a duplicate.
-    pub sequence: u32,
     pub report: ClusterReport,
     /// Labels of which the head has seen an end and no track, so the root need not wait for them.
     pub ended_labels: Vec<TrackId>,
 }
 
-/// Returns messages of at most `max_bytes`, numbered from `first_sequence`.
-pub fn encode_cluster_report(
-    mut report: ClusterReport,
-    ended_labels: &[TrackId],
-    first_sequence: u32,
-    max_bytes: usize,
-) -> Vec<Vec<u8>> {
-    report.tracks.sort_by_key(|track| track.label);
-    split_into_messages(
-        &report.tracks,
-        &sort_labels(ended_labels),
-        max_bytes,
-        |index, tracks, ended_labels| {
-            let mut writer = write_header(CLUSTER_REPORT_TAG, report.cycle, report.origin);
-            writer.write_exp_golomb(u64::from(first_sequence) + index as u64);
-            write_labels(&mut writer, ended_labels.iter().copied());
-            writer.write_exp_golomb(tracks.partition_point(|track| track.label.is_none()) as u64);
-            write_labels(&mut writer, tracks.iter().filter_map(|track| track.label));
-            write_estimates(&mut writer, tracks);
-            write_claims(&mut writer, report.cycle, tracks);
-            writer.finish()
-        },
-    )
-}
+impl Codec for ClusterMessage {
+    type Track = ClusterTrack;
+    const TAG: u8 = CLUSTER_REPORT_TAG;
 
-pub fn decode_cluster_message(bytes: &[u8]) -> Result<ClusterMessage, DecodeError> {
-    let reader = &mut BitReader::new(bytes);
-    let (cycle, origin) = read_header(CLUSTER_REPORT_TAG, reader)?;
-    let sequence = reader.read_integer("sequence")?;
-    let ended_labels = read_labels(reader)?;
-    let mut labels = vec![None; read_row_count(reader)?];
-    labels.extend(read_labels(reader)?.into_iter().map(Some));
-    let estimates = read_estimates(reader, labels.len())?;
-    let claim_lists = read_claims(reader, cycle, labels.len())?;
-    let tracks = (labels.into_iter().zip(estimates).zip(claim_lists))
-        .map(|((label, estimate), claims)| ClusterTrack { label, estimate, claims })
-        .collect();
-    Ok(ClusterMessage { sequence, report: ClusterReport { cycle, origin, tracks }, ended_labels })
+    fn get_cycle(&self) -> Cycle {
+        self.report.cycle
+    }
+
+    fn get_origin(&self) -> FixedPoint {
+        self.report.origin
+    }
+
+    fn get_tracks(&self) -> &[ClusterTrack] {
+        &self.report.tracks
+    }
+
+    fn get_ended_labels(&self) -> &[TrackId] {
+        &self.ended_labels
+    }
+
+    fn get_key(track: &ClusterTrack) -> TrackKey {
+        track.label.map_or(TrackKey::Unlabelled(0), TrackKey::Labelled)
+    }
+
+    fn get_kinematics(track: &ClusterTrack) -> Kinematics {
+        let Estimate { domain, position_m, velocity_mps, altitude_m, .. } = track.estimate;
+        Kinematics { domain, position_m, velocity_mps, altitude_m }
+    }
+
+    fn get_variance_codes(track: &ClusterTrack) -> VarianceCodes {
+        let Estimate { position_covariance: covariance, altitude_m, .. } = track.estimate;
+        let mean = compute_mean_variance(covariance);
+        // The offset rounds toward a circle, which keeps the minor axis from vanishing.
+        let quantize_shape =
+            |term: f64| (term / mean * SHAPE_STEP_COUNT + 0.25f64.copysign(term)) as i16;
+        [
+            Variance::encode(mean) as i16,
+            quantize_shape((covariance.xx - covariance.yy) / 2.0),
+            quantize_shape(covariance.xy),
+            Variance::encode(track.estimate.velocity_variance) as i16,
+            altitude_m.map_or(0, |_| Variance::encode(track.estimate.altitude_variance) as i16),
+        ]
+    }
+
+    fn write_body(
+        &self,
+        writer: &mut BitWriter,
+        tracks: &[&ClusterTrack],
+        predictions: &[BaseRow],
+    ) {
+        write_labels(writer, tracks[predictions.len()..].iter().filter_map(|track| track.label));
+        writer.write_exp_golomb(tracks.iter().filter(|track| track.label.is_none()).count() as u64);
+        write_estimates(writer, tracks, predictions);
+        write_claims(writer, self.report.cycle, tracks);
+    }
+
+    fn read_body(reader: &mut BitReader, preamble: Preamble) -> Result<Self, DecodeError> {
+        let Preamble { id, origin, ended_labels, predictions } = preamble;
+        let labels = predictions.iter().map(|row| row.label).chain(read_labels(reader)?);
+        let labels: Vec<_> = labels.map(Some).chain(vec![None; read_row_count(reader)?]).collect();
+        let estimates = read_estimates(reader, &predictions, labels.len())?;
+        let claim_lists = read_claims(reader, id.cycle, labels.len())?;
+        let tracks = (labels.into_iter().zip(estimates).zip(claim_lists))
+            .map(|((label, estimate), claims)| ClusterTrack { label, estimate, claims })
+            .collect();
+        Ok(Self { report: ClusterReport { cycle: id.cycle, origin, tracks }, ended_labels })
+    }
 }
 
 fn compute_mean_variance(covariance: Covariance) -> f64 {
     (covariance.xx + covariance.yy) / 2.0
 }
 
-fn write_estimates(writer: &mut BitWriter, tracks: &[ClusterTrack]) {
-    let estimates = || tracks.iter().map(|track| &track.estimate);
-    let covariances = || estimates().map(|estimate| estimate.position_covariance);
-    let velocity_variances = || estimates().map(|estimate| estimate.velocity_variance);
-    let altitude_variances = || {
-        estimates().filter_map(|estimate| estimate.altitude_m.map(|_| estimate.altitude_variance))
-    };
-    let sigmas = MinSigmas {
-        position_m: find_min(covariances().map(compute_mean_variance)).sqrt(),
-        velocity_mps: find_min(velocity_variances()).sqrt(),
-        altitude_m: find_min(altitude_variances()).sqrt(),
-    };
-    let to_row = |&Estimate { domain, position_m, velocity_mps, altitude_m, .. }| Kinematics {
-        domain,
-        position_m,
-        velocity_mps,
-        altitude_m,
-    };
-    write_kinematics(writer, &estimates().map(to_row).collect::<Vec<_>>(), &sigmas);
-    Variance::write_column(writer, covariances().map(compute_mean_variance));
-    let shape_terms: [fn(Covariance) -> f64; 2] = [|c| (c.xx - c.yy) / 2.0, |c| c.xy];
-    for get_term in shape_terms {
-        // Truncation makes the ellipse rounder, so the minor axis is never understated by it.
-        let quantize = |covariance| {
-            (get_term(covariance) / compute_mean_variance(covariance) * SHAPE_STEP_COUNT) as i64
-        };
-        write_column(writer, Distribution::Peaked, covariances().map(quantize));
-    }
-    Variance::write_column(writer, velocity_variances());
-    Variance::write_column(writer, altitude_variances());
+/// Returns each column of variance codes: the index of the code, and the rows that have it.
+fn list_variance_columns(
+    rows: &[Kinematics],
+    predicted_count: usize,
+) -> impl Iterator<Item = (usize, Vec<usize>)> {
+    [0..predicted_count, predicted_count..rows.len()].into_iter().flat_map(move |group| {
+        (0..=ALTITUDE_CODE_INDEX).map(move |code_index| {
+            let has_code = |&index: &usize| {
+                code_index != ALTITUDE_CODE_INDEX || rows[index].altitude_m.is_some()
+            };
+            (code_index, group.clone().filter(has_code).collect())
+        })
+    })
 }
 
-fn read_estimates(reader: &mut BitReader, row_count: usize) -> Result<Vec<Estimate>, DecodeError> {
-    let rows = read_kinematics(reader, row_count)?;
-    let mean_variances = Variance::read_column(reader, row_count)?;
-    let differences = read_column(reader, Distribution::Peaked, row_count)?;
-    let cross_terms = read_column(reader, Distribution::Peaked, row_count)?;
-    let velocity_variances = Variance::read_column(reader, row_count)?;
-    let altitude_variances = read_altitude_scales::<2>(reader, &rows)?;
-    let estimates = rows.iter().enumerate().map(|(index, row)| {
-        let [difference, cross_term] =
-            [differences[index], cross_terms[index]].map(|code| code as f64 / SHAPE_STEP_COUNT);
-        let eccentricity = (difference * difference + cross_term * cross_term).sqrt();
-        let mean = mean_variances[index];
-        let scale = mean * (MAX_ECCENTRICITY / eccentricity).min(1.0);
-        Estimate {
-            domain: row.domain,
-            position_m: row.position_m,
-            velocity_mps: row.velocity_mps,
-            altitude_m: row.altitude_m,
-            position_covariance: Covariance {
-                xx: mean + scale * difference,
-                xy: scale * cross_term,
-                yy: mean - scale * difference,
-            },
-            velocity_variance: velocity_variances[index],
-            altitude_variance: altitude_variances[index],
+fn write_estimates(writer: &mut BitWriter, tracks: &[&ClusterTrack], predictions: &[BaseRow]) {
+    let estimates = || tracks.iter().map(|track| &track.estimate);
+    let altitude_variances =
+        estimates().filter_map(|estimate| estimate.altitude_m.map(|_| estimate.altitude_variance));
+    let sigmas = MinSigmas {
+        position_m: find_min(
+            estimates().map(|estimate| compute_mean_variance(estimate.position_covariance)),
+        )
+        .sqrt(),
+        velocity_mps: find_min(estimates().map(|estimate| estimate.velocity_variance)).sqrt(),
+        altitude_m: find_min(altitude_variances).sqrt(),
+    };
+    let rows: Vec<_> = tracks.iter().map(|track| ClusterMessage::get_kinematics(track)).collect();
+    write_kinematics(writer, &rows, predictions, &sigmas);
+    let codes: Vec<_> =
+        tracks.iter().map(|track| ClusterMessage::get_variance_codes(track)).collect();
+    for (code_index, indices) in list_variance_columns(&rows, predictions.len()) {
+        let compute_residual = |index: usize| {
+            let predicted = predictions.get(index).map_or(0, |row| row.variance_codes[code_index]);
+            i64::from(codes[index][code_index]) - i64::from(predicted)
+        };
+        write_column(writer, Distribution::Peaked, indices.into_iter().map(compute_residual));
+    }
+}
+
+fn read_estimates(
+    reader: &mut BitReader,
+    predictions: &[BaseRow],
+    row_count: usize,
+) -> Result<Vec<Estimate>, DecodeError> {
+    let rows = read_kinematics(reader, predictions, row_count - predictions.len())?;
+    let mut codes: Vec<VarianceCodes> = predictions.iter().map(|row| row.variance_codes).collect();
+    codes.resize(row_count, VarianceCodes::default());
+    for (code_index, indices) in list_variance_columns(&rows, predictions.len()) {
+        for (&index, residual) in
+            indices.iter().zip(read_column(reader, Distribution::Peaked, indices.len())?)
+        {
+            codes[index][code_index] = codes[index][code_index].wrapping_add(residual as i16);
         }
-    });
-    Ok(estimates.collect())
+    }
+    Ok(rows.into_iter().zip(codes).map(|(row, codes)| build_estimate(row, codes)).collect())
+}
+
+fn build_estimate(row: Kinematics, codes: VarianceCodes) -> Estimate {
+    let [mean, velocity_variance, altitude_variance] =
+        [0, 3, ALTITUDE_CODE_INDEX].map(|index| Variance::decode(codes[index].into()));
+    let [difference, cross_term] = [1, 2].map(|index| f64::from(codes[index]) / SHAPE_STEP_COUNT);
+    let eccentricity = (difference * difference + cross_term * cross_term).sqrt();
+    let scale = mean * (MAX_ECCENTRICITY / eccentricity).min(1.0);
+    Estimate {
+        domain: row.domain,
+        position_m: row.position_m,
+        velocity_mps: row.velocity_mps,
+        altitude_m: row.altitude_m,
+        position_covariance: Covariance {
+            xx: mean + scale * difference,
+            xy: scale * cross_term,
+            yy: mean - scale * difference,
+        },
+        velocity_variance,
+        altitude_variance,
+    }
 }
 
 /// Writes a table of the distinct reporters, then each claim as an index into it and a key.
-fn write_claims(writer: &mut BitWriter, cycle: Cycle, tracks: &[ClusterTrack]) {
+fn write_claims(writer: &mut BitWriter, cycle: Cycle, tracks: &[&ClusterTrack]) {
     let claims = || tracks.iter().flat_map(|track| &track.claims);
     let mut reporters: Vec<Reporter> = claims().map(|claim| claim.reporter).collect();
     reporters.sort_unstable();

@@ -42,13 +42,13 @@ pub fn write_column(
     });
     if let Distribution::Uniform = distribution {
         let width = count_significant_bits(max.wrapping_sub(min) as u64);
-        writer.write_bits((width - 1).into(), 6);
+        writer.write_exp_golomb((width - 1).into());
         offsets.for_each(|offset| writer.write_bits(offset, width));
     } else {
         // The mean bit length, unlike the mean value, is robust against an outlier.
         let bit_count: u32 = offsets.clone().map(count_significant_bits).sum();
-        let parameter = (bit_count / values.len() as u32).min(63);
-        writer.write_bits(parameter.into(), 6);
+        let parameter = (4 * bit_count / values.len() as u32).saturating_sub(1).min(255) / 4;
+        writer.write_exp_golomb(parameter.into());
         offsets.for_each(|offset| writer.write_rice(offset, parameter));
     }
 }
@@ -65,7 +65,7 @@ pub fn read_column(
     if reader.read_bool()? {
         return Ok(values);
     }
-    let parameter = reader.read_bits(6)? as u32;
+    let parameter = reader.read_exp_golomb()?.min(63) as u32;
     for value in &mut values {
         *value = value.wrapping_add(match distribution {
             Distribution::Uniform => reader.read_bits(parameter + 1)? as i64,
@@ -81,7 +81,7 @@ pub fn write_sorted(writer: &mut BitWriter, values: impl Iterator<Item = u64>) {
     let values: Vec<u64> = values.collect();
     writer.write_exp_golomb(values.len() as u64);
     if let Some(&first) = values.first() {
-        writer.write_rice(first, 14);
+        writer.write_exp_golomb(first);
         let gaps = values.windows(2).map(|pair| pair[1].wrapping_sub(pair[0]) as i64);
         write_column(writer, Distribution::Geometric, gaps);
     }
@@ -89,7 +89,7 @@ pub fn write_sorted(writer: &mut BitWriter, values: impl Iterator<Item = u64>) {
 
 pub fn read_sorted(reader: &mut BitReader) -> Result<Vec<u64>, DecodeError> {
     let Some(gap_count) = read_row_count(reader)?.checked_sub(1) else { return Ok(Vec::new()) };
-    let mut value = reader.read_rice(14)?;
+    let mut value = reader.read_exp_golomb()?;
     let gaps = read_column(reader, Distribution::Geometric, gap_count)?;
     let values = std::iter::once(0).chain(gaps).map(|gap| {
         value = value.wrapping_add(gap as u64);

@@ -2,22 +2,64 @@
 
 use trackmesh_types::Domain;
 
-use super::column::{Distribution, Scale, read_column, write_column};
+use super::{
+    base::BaseRow,
+    column::{Distribution, Scale, read_column, write_column},
+};
 use crate::{
     DecodeError,
     bits::{BitReader, BitWriter},
 };
 
-const MAX_POSITION_M: f64 = 3e6;
-const MAX_VELOCITY_MPS: f64 = 3e3;
-const MAX_ALTITUDE_M: f64 = 1e6;
+/// The largest magnitude of east and north position, east and north velocity, and altitude.
+const LIMITS: [f64; 5] = [3e6, 3e6, 3e3, 3e3, 1e6];
+const ALTITUDE_FIELD: usize = 4;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub struct Kinematics {
     pub domain: Domain,
     pub position_m: [f64; 2],
     pub velocity_mps: [f64; 2],
     pub altitude_m: Option<f64>,
+}
+
+impl Kinematics {
+    pub fn has_same_kind(&self, other: &Self) -> bool {
+        self.get_kind() == other.get_kind()
+    }
+
+    fn get_kind(&self) -> i64 {
+        match (self.domain, self.altitude_m) {
+            (Domain::Surface, None) => 0,
+            (Domain::Air, Some(_)) => 1,
+            (Domain::Air, None) => 2,
+            (Domain::Surface, Some(_)) => 3,
+        }
+    }
+
+    /// Returns the row of `kind` whose values are all 0.
+    fn create_zero(kind: i64) -> Self {
+        Self {
+            domain: if matches!(kind, 1 | 2) { Domain::Air } else { Domain::Surface },
+            position_m: [0.0; 2],
+            velocity_mps: [0.0; 2],
+            altitude_m: matches!(kind, 1 | 3).then_some(0.0),
+        }
+    }
+
+    /// Returns the values in the order of `LIMITS`.
+    fn to_values(self) -> [f64; 5] {
+        let ([east_m, north_m], [east_mps, north_mps]) = (self.position_m, self.velocity_mps);
+        [east_m, north_m, east_mps, north_mps, self.altitude_m.unwrap_or(0.0)]
+    }
+
+    fn get_value_mut(&mut self, field: usize) -> Option<&mut f64> {
+        match field {
+            0 | 1 => Some(&mut self.position_m[field]),
+            2 | 3 => Some(&mut self.velocity_mps[field - 2]),
+            _ => self.altitude_m.as_mut(),
+        }
+    }
 }
 
 /// The smallest standard deviations among the tracks of a message.
@@ -44,84 +86,87 @@ fn read_step(reader: &mut BitReader) -> Result<f64, DecodeError> {
     Ok(Scale::<0>::decode(reader.read_bits(4)? as i64 - 6))
 }
 
-fn write_values(writer: &mut BitWriter, inverse_step: f64, values: impl Iterator<Item = f64>) {
+/// Returns the row indices that share a column: predicted or not, and surface or air, since the
+/// values of each of the four differ in size by a factor of ten.
+fn group_rows(rows: &[Kinematics], predicted_count: usize) -> [(Distribution, Vec<usize>); 4] {
+    let mut groups =
+        [Distribution::Peaked, Distribution::Peaked, Distribution::Uniform, Distribution::Uniform]
+            .map(|distribution| (distribution, Vec::new()));
+    for (index, row) in rows.iter().enumerate() {
+        groups[2 * usize::from(index >= predicted_count) + usize::from(row.domain == Domain::Air)]
+            .1
+            .push(index);
+    }
+    groups
+}
+
+/// Writes `rows`. The first of them are stored as residuals against `predictions`.
+pub fn write_kinematics(
+    writer: &mut BitWriter,
+    rows: &[Kinematics],
+    predictions: &[BaseRow],
+    sigmas: &MinSigmas,
+) {
     write_column(
         writer,
         Distribution::Uniform,
-        values.map(|value| (value * inverse_step).round() as i64),
+        rows[predictions.len()..].iter().map(Kinematics::get_kind),
     );
-}
-
-fn read_values<'a>(
-    reader: &mut BitReader,
-    step: f64,
-    limit: f64,
-    fields: impl Iterator<Item = &'a mut f64>,
-) -> Result<(), DecodeError> {
-    let fields: Vec<&mut f64> = fields.collect();
-    let codes = read_column(reader, Distribution::Uniform, fields.len())?;
-    for (field, code) in fields.into_iter().zip(codes) {
-        *field = (code as f64 * step).clamp(-limit, limit);
-    }
-    Ok(())
-}
-
-pub fn write_kinematics(writer: &mut BitWriter, rows: &[Kinematics], sigmas: &MinSigmas) {
-    let kinds = rows.iter().map(|row| match (row.domain, row.altitude_m) {
-        (Domain::Surface, None) => 0,
-        (Domain::Air, Some(_)) => 1,
-        (Domain::Air, None) => 2,
-        (Domain::Surface, Some(_)) => 3,
-    });
-    write_column(writer, Distribution::Uniform, kinds);
-    let position_scale = write_step(writer, sigmas.position_m);
-    let velocity_scale = write_step(writer, sigmas.velocity_mps);
-    let altitude_scale = write_step(writer, sigmas.altitude_m);
-    for axis in 0..2 {
-        write_values(writer, position_scale, rows.iter().map(|row| row.position_m[axis]));
-        // Surface and air speeds differ by a factor of ten, so each domain has its own width.
-        for domain in [Domain::Surface, Domain::Air] {
-            let domain_rows = rows.iter().filter(|row| row.domain == domain);
-            write_values(writer, velocity_scale, domain_rows.map(|row| row.velocity_mps[axis]));
+    let [position, velocity, altitude] =
+        [sigmas.position_m, sigmas.velocity_mps, sigmas.altitude_m]
+            .map(|sigma| write_step(writer, sigma));
+    let scales = [position, position, velocity, velocity, altitude];
+    let quantize = |(index, row): (usize, &Kinematics)| -> [i64; 5] {
+        let predicted = predictions.get(index).map_or([0.0; 5], |row| row.kinematics.to_values());
+        let values = row.to_values();
+        std::array::from_fn(|field| {
+            round_to_integer((values[field] - predicted[field]) * scales[field])
+        })
+    };
+    let codes: Vec<[i64; 5]> = rows.iter().enumerate().map(quantize).collect();
+    for (distribution, indices) in group_rows(rows, predictions.len()) {
+        for (field, _) in LIMITS.iter().enumerate() {
+            let present = indices
+                .iter()
+                .filter(|&&index| field != ALTITUDE_FIELD || rows[index].altitude_m.is_some());
+            write_column(writer, distribution, present.map(|&index| codes[index][field]));
         }
     }
-    write_values(writer, altitude_scale, rows.iter().filter_map(|row| row.altitude_m));
 }
 
+/// Rounds half away from zero. Unlike `f64::round`, it needs no library call on x86-64.
+fn round_to_integer(value: f64) -> i64 {
+    (value + 0.5f64.copysign(value)) as i64
+}
+
+/// Reads the rows of `predictions`, and `other_count` rows without one.
 pub fn read_kinematics(
     reader: &mut BitReader,
-    row_count: usize,
+    predictions: &[BaseRow],
+    other_count: usize,
 ) -> Result<Vec<Kinematics>, DecodeError> {
-    let create_row = |kind| Kinematics {
-        domain: if matches!(kind, 1 | 2) { Domain::Air } else { Domain::Surface },
-        position_m: [0.0; 2],
-        velocity_mps: [0.0; 2],
-        altitude_m: matches!(kind, 1 | 3).then_some(0.0),
-    };
-    let kinds = read_column(reader, Distribution::Uniform, row_count)?;
-    let mut rows: Vec<Kinematics> = kinds.into_iter().map(create_row).collect();
-    let (position_step, velocity_step) = (read_step(reader)?, read_step(reader)?);
-    let altitude_step = read_step(reader)?;
-    for axis in 0..2 {
-        let positions = rows.iter_mut().map(|row| &mut row.position_m[axis]);
-        read_values(reader, position_step, MAX_POSITION_M, positions)?;
-        for domain in [Domain::Surface, Domain::Air] {
-            let domain_rows = rows.iter_mut().filter(|row| row.domain == domain);
-            let velocities = domain_rows.map(|row| &mut row.velocity_mps[axis]);
-            read_values(reader, velocity_step, MAX_VELOCITY_MPS, velocities)?;
+    let kinds = read_column(reader, Distribution::Uniform, other_count)?;
+    let mut rows: Vec<Kinematics> = predictions
+        .iter()
+        .map(|row| row.kinematics)
+        .chain(kinds.into_iter().map(Kinematics::create_zero))
+        .collect();
+    let [position, velocity, altitude] =
+        [read_step(reader)?, read_step(reader)?, read_step(reader)?];
+    let steps = [position, position, velocity, velocity, altitude];
+    for (distribution, mut indices) in group_rows(&rows, predictions.len()) {
+        for (field, limit) in LIMITS.into_iter().enumerate() {
+            if field == ALTITUDE_FIELD {
+                indices.retain(|&index| rows[index].altitude_m.is_some());
+            }
+            for (&index, code) in
+                indices.iter().zip(read_column(reader, distribution, indices.len())?)
+            {
+                if let Some(value) = rows[index].get_value_mut(field) {
+                    *value = (*value + code as f64 * steps[field]).clamp(-limit, limit);
+                }
+            }
         }
     }
-    let altitudes = rows.iter_mut().filter_map(|row| row.altitude_m.as_mut());
-    read_values(reader, altitude_step, MAX_ALTITUDE_M, altitudes)?;
     Ok(rows)
-}
-
-/// Reads a scale column that has a value only for the rows with an altitude. The others get 1.
-pub fn read_altitude_scales<const MANTISSA_BITS: u32>(
-    reader: &mut BitReader,
-    rows: &[Kinematics],
-) -> Result<Vec<f64>, DecodeError> {
-    let value_count = rows.iter().filter(|row| row.altitude_m.is_some()).count();
-    let mut values = Scale::<MANTISSA_BITS>::read_column(reader, value_count)?.into_iter();
-    Ok(rows.iter().map(|row| row.altitude_m.and_then(|_| values.next()).unwrap_or(1.0)).collect())
 }

@@ -1,16 +1,16 @@
 //! The message from a radar to a head.
 
 use trackmesh_types::{
-    Bias, BiasEstimate, NodeId, RadarReport, ReportedTrack, Reporter, TrackId, TrackKey,
+    Bias, BiasEstimate, Cycle, FixedPoint, RadarReport, ReportedTrack, Reporter, TrackId, TrackKey,
 };
 
 use super::{
+    base::{BaseRow, VarianceCodes},
+    codec::{Codec, Preamble},
     column::{Distribution, Scale, read_column, read_sorted, write_column, write_sorted},
     get_key_value,
-    kinematics::{
-        Kinematics, MinSigmas, find_min, read_altitude_scales, read_kinematics, write_kinematics,
-    },
-    read_header, read_labels, sort_labels, split_into_messages, write_header, write_labels,
+    kinematics::{Kinematics, MinSigmas, find_min, read_kinematics, write_kinematics},
+    read_labels,
 };
 use crate::{
     DecodeError,
@@ -33,42 +33,66 @@ pub struct RadarMessage {
     pub ended_labels: Vec<TrackId>,
 }
 
-/// Returns messages of at most `max_bytes` that together hold `report` and `ended_labels`.
-pub fn encode_radar_report(
-    mut report: RadarReport,
-    ended_labels: &[TrackId],
-    max_bytes: usize,
-) -> Vec<Vec<u8>> {
-    report.tracks.sort_unstable_by_key(|track| track.key);
-    split_into_messages(
-        &report.tracks,
-        &sort_labels(ended_labels),
-        max_bytes,
-        |_, tracks, ended_labels| {
-            let mut writer = write_header(RADAR_REPORT_TAG, report.cycle, report.origin);
-            writer.write_bits(report.reporter.radar.0.into(), 16);
-            writer.write_exp_golomb(report.reporter.boot.into());
-            writer.write_exp_golomb(report.cycle.cycles_since(report.reporter.label_version));
-            write_bias(&mut writer, &report.bias);
-            write_labels(&mut writer, ended_labels.iter().copied());
-            write_tracks(&mut writer, tracks);
-            writer.finish()
-        },
-    )
-}
+impl Codec for RadarMessage {
+    type Track = ReportedTrack;
+    const TAG: u8 = RADAR_REPORT_TAG;
 
-pub fn decode_radar_message(bytes: &[u8]) -> Result<RadarMessage, DecodeError> {
-    let reader = &mut BitReader::new(bytes);
-    let (cycle, origin) = read_header(RADAR_REPORT_TAG, reader)?;
-    let reporter = Reporter {
-        radar: NodeId(reader.read_bits(16)? as u16),
-        boot: reader.read_integer("boot")?,
-        label_version: cycle - reader.read_exp_golomb()?,
-    };
-    let bias = read_bias(reader)?;
-    let ended_labels = read_labels(reader)?;
-    let report = RadarReport { cycle, reporter, origin, bias, tracks: read_tracks(reader)? };
-    Ok(RadarMessage { report, ended_labels })
+    fn get_cycle(&self) -> Cycle {
+        self.report.cycle
+    }
+
+    fn get_origin(&self) -> FixedPoint {
+        self.report.origin
+    }
+
+    fn get_tracks(&self) -> &[ReportedTrack] {
+        &self.report.tracks
+    }
+
+    fn get_ended_labels(&self) -> &[TrackId] {
+        &self.ended_labels
+    }
+
+    fn get_key(track: &ReportedTrack) -> TrackKey {
+        track.key
+    }
+
+    fn get_kinematics(track: &ReportedTrack) -> Kinematics {
+        let ReportedTrack { domain, position_m, velocity_mps, altitude_m, .. } = *track;
+        Kinematics { domain, position_m, velocity_mps, altitude_m }
+    }
+
+    /// The sigmas of a radar are nearly constant, and need no prediction.
+    fn get_variance_codes(_: &ReportedTrack) -> VarianceCodes {
+        VarianceCodes::default()
+    }
+
+    fn write_body(
+        &self,
+        writer: &mut BitWriter,
+        tracks: &[&ReportedTrack],
+        predictions: &[BaseRow],
+    ) {
+        writer.write_exp_golomb(self.report.reporter.boot.into());
+        writer.write_exp_golomb(self.report.cycle.cycles_since(self.report.reporter.label_version));
+        write_bias(writer, &self.report.bias);
+        write_tracks(writer, tracks, predictions);
+    }
+
+    fn read_body(reader: &mut BitReader, preamble: Preamble) -> Result<Self, DecodeError> {
+        let Preamble { id, origin, ended_labels, predictions } = preamble;
+        let reporter = Reporter {
+            radar: id.sender,
+            boot: reader.read_integer("boot")?,
+            label_version: id.cycle - reader.read_exp_golomb()?,
+        };
+        let bias = read_bias(reader)?;
+        let tracks = read_tracks(reader, &predictions)?;
+        Ok(Self {
+            report: RadarReport { cycle: id.cycle, reporter, origin, bias, tracks },
+            ended_labels,
+        })
+    }
 }
 
 fn write_bias(writer: &mut BitWriter, estimate: &BiasEstimate) {
@@ -104,7 +128,7 @@ struct CrossRangeModel {
 }
 
 impl CrossRangeModel {
-    fn fit(tracks: &[ReportedTrack]) -> Self {
+    fn fit(tracks: &[&ReportedTrack]) -> Self {
         let slopes = tracks
             .iter()
             .map(|track| track.cross_range_sigma_m / compute_range_m(track.position_m));
@@ -126,10 +150,10 @@ fn compute_range_m([east, north]: [f64; 2]) -> f64 {
     (east * east + north * north).sqrt()
 }
 
-/// `tracks` are sorted by key, so the labelled ones come first.
-fn write_tracks(writer: &mut BitWriter, tracks: &[ReportedTrack]) {
-    let labelled_count = tracks.partition_point(|track| matches!(track.key, TrackKey::Labelled(_)));
-    for group in [&tracks[..labelled_count], &tracks[labelled_count..]] {
+fn write_tracks(writer: &mut BitWriter, tracks: &[&ReportedTrack], predictions: &[BaseRow]) {
+    let others = &tracks[predictions.len()..];
+    let labelled_count = others.partition_point(|track| matches!(track.key, TrackKey::Labelled(_)));
+    for group in [&others[..labelled_count], &others[labelled_count..]] {
         write_sorted(writer, group.iter().map(|track| get_key_value(track.key)));
     }
     let with_altitude = || tracks.iter().filter(|track| track.altitude_m.is_some());
@@ -140,16 +164,11 @@ fn write_tracks(writer: &mut BitWriter, tracks: &[ReportedTrack]) {
         velocity_mps: find_min(tracks.iter().map(|track| track.velocity_sigma_mps)),
         altitude_m: find_min(with_altitude().map(|track| track.altitude_sigma_m)),
     };
-    let to_row = |&ReportedTrack { domain, position_m, velocity_mps, altitude_m, .. }| Kinematics {
-        domain,
-        position_m,
-        velocity_mps,
-        altitude_m,
-    };
-    write_kinematics(writer, &tracks.iter().map(to_row).collect::<Vec<_>>(), &sigmas);
-    let predictions =
+    let rows: Vec<_> = tracks.iter().map(|track| RadarMessage::get_kinematics(track)).collect();
+    write_kinematics(writer, &rows, predictions, &sigmas);
+    let durations =
         tracks.iter().map(|track| (track.prediction_s / PREDICTION_STEP_S).round() as i64);
-    write_column(writer, Distribution::Uniform, predictions);
+    write_column(writer, Distribution::Uniform, durations);
     let model = CrossRangeModel::fit(tracks);
     writer.write_bits(model.floor_code as u64, 12);
     writer.write_bits(model.slope_code as u64, 12);
@@ -162,30 +181,34 @@ fn write_tracks(writer: &mut BitWriter, tracks: &[ReportedTrack]) {
     Sigma::write_column(writer, with_altitude().map(|track| track.altitude_sigma_m));
 }
 
-fn read_tracks(reader: &mut BitReader) -> Result<Vec<ReportedTrack>, DecodeError> {
-    let mut keys: Vec<TrackKey> =
-        read_labels(reader)?.into_iter().map(TrackKey::Labelled).collect();
+fn read_tracks(
+    reader: &mut BitReader,
+    predictions: &[BaseRow],
+) -> Result<Vec<ReportedTrack>, DecodeError> {
+    let labels = predictions.iter().map(|row| row.label).chain(read_labels(reader)?);
+    let mut keys: Vec<TrackKey> = labels.map(TrackKey::Labelled).collect();
     keys.extend(read_sorted(reader)?.into_iter().map(|number| TrackKey::Unlabelled(number as u16)));
-    let rows = read_kinematics(reader, keys.len())?;
-    let predictions = read_column(reader, Distribution::Uniform, keys.len())?;
+    let rows = read_kinematics(reader, predictions, keys.len() - predictions.len())?;
+    let durations = read_column(reader, Distribution::Uniform, keys.len())?;
     let mut read_code = || reader.read_bits(12).map(|bits| (bits as i64) << 52 >> 52);
     let model = CrossRangeModel { floor_code: read_code()?, slope_code: read_code()? };
     let cross_range_ratios = Sigma::read_column(reader, keys.len())?;
     let range_sigmas = Sigma::read_column(reader, keys.len())?;
     let velocity_sigmas = Sigma::read_column(reader, keys.len())?;
-    let altitude_sigmas = read_altitude_scales::<3>(reader, &rows)?;
+    let altitude_count = rows.iter().filter(|row| row.altitude_m.is_some()).count();
+    let mut altitude_sigmas = Sigma::read_column(reader, altitude_count)?.into_iter();
     let tracks = rows.iter().enumerate().map(|(index, row)| ReportedTrack {
         key: keys[index],
         domain: row.domain,
         position_m: row.position_m,
         velocity_mps: row.velocity_mps,
         altitude_m: row.altitude_m,
-        prediction_s: (predictions[index] as f64 * PREDICTION_STEP_S)
+        prediction_s: (durations[index] as f64 * PREDICTION_STEP_S)
             .clamp(-MAX_PREDICTION_S, MAX_PREDICTION_S),
         range_sigma_m: range_sigmas[index],
         cross_range_sigma_m: cross_range_ratios[index] * model.predict_sigma_m(row.position_m),
         velocity_sigma_mps: velocity_sigmas[index],
-        altitude_sigma_m: altitude_sigmas[index],
+        altitude_sigma_m: row.altitude_m.and_then(|_| altitude_sigmas.next()).unwrap_or(1.0),
     });
     Ok(tracks.collect())
 }

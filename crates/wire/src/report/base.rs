@@ -1,0 +1,74 @@
+//! The tracks of the previous cycle, against which a message stores only residuals.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use trackmesh_types::{AxisMap, FixedPoint, LocalPlane, TrackId};
+
+use super::kinematics::Kinematics;
+
+/// The quantized variances of a cluster track.
+pub type VarianceCodes = [i16; 5];
+
+#[derive(Clone, Copy, Debug)]
+pub struct BaseRow {
+    pub label: TrackId,
+    pub kinematics: Kinematics,
+    pub variance_codes: VarianceCodes,
+}
+
+/// The labelled tracks of one message, as decoded. Sender and receiver hold identical copies.
+#[derive(Debug)]
+pub struct BasePart {
+    pub origin: FixedPoint,
+    pub rows: Vec<BaseRow>,
+}
+
+struct MappedPart {
+    part: Arc<BasePart>,
+    plane: LocalPlane,
+    axis_map: AxisMap,
+}
+
+/// The rows of several messages, indexed in sequence.
+pub struct Base {
+    parts: Vec<MappedPart>,
+    plane: LocalPlane,
+}
+
+impl Base {
+    /// `origin` is that of the message which refers to `parts`.
+    pub fn new(parts: impl IntoIterator<Item = Arc<BasePart>>, origin: FixedPoint) -> Self {
+        let target_plane = LocalPlane::new(origin.into());
+        let map_part = |part: Arc<BasePart>| {
+            let plane = LocalPlane::new(part.origin.into());
+            MappedPart { part, plane, axis_map: target_plane.map_axes_from(&plane) }
+        };
+        Self { parts: parts.into_iter().map(map_part).collect(), plane: target_plane }
+    }
+
+    pub fn index_labels(&self) -> FxHashMap<TrackId, usize> {
+        let rows = self.parts.iter().flat_map(|mapped| &mapped.part.rows);
+        let mut indices = FxHashMap::default();
+        indices.reserve(self.parts.iter().map(|mapped| mapped.part.rows.len()).sum());
+        indices.extend(rows.enumerate().map(|(index, row)| (row.label, index)));
+        indices
+    }
+
+    /// Returns the row at `index`, moved on by one second and converted to the new plane.
+    ///
+    /// The arithmetic is IEEE 754 and `libm`, so every machine gets the same bits.
+    pub fn predict_row(&self, mut index: usize) -> Option<BaseRow> {
+        for MappedPart { part, plane, axis_map } in &self.parts {
+            if let Some(&(mut row)) = part.rows.get(index) {
+                let Kinematics { position_m, velocity_mps, .. } = &mut row.kinematics;
+                let moved_m = [0, 1].map(|axis| position_m[axis] + velocity_mps[axis]);
+                *position_m = self.plane.project(plane.unproject(moved_m));
+                *velocity_mps = axis_map.apply(*velocity_mps);
+                return Some(row);
+            }
+            index -= part.rows.len();
+        }
+        None
+    }
+}

@@ -1,0 +1,70 @@
+//! The header of a report message.
+
+use trackmesh_types::{Cycle, FixedPoint, GeoPoint, NodeId};
+
+use super::read_row_count;
+use crate::{
+    DecodeError,
+    bits::{BitReader, BitWriter, decode_zigzag, encode_zigzag},
+};
+
+const CYCLE_BITS: u32 = 34;
+const COORDINATE_BITS: u32 = 26;
+
+/// Names one message among those of its kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct MessageId {
+    pub cycle: Cycle,
+    pub sender: NodeId,
+    /// Counts the messages of the sender in the cycle, over all its receivers.
+    pub sequence: u32,
+}
+
+pub struct Header {
+    pub id: MessageId,
+    pub origin: FixedPoint,
+    /// The messages of the previous cycle that form the base, in increasing order.
+    pub base_sequences: Vec<u32>,
+}
+
+/// Returns the ID of a radar or cluster message, which needs no base to read.
+pub fn read_message_id(bytes: &[u8]) -> Result<MessageId, DecodeError> {
+    let mut reader = BitReader::new(bytes.get(1..).ok_or(DecodeError::Truncated)?);
+    Ok(Header::read(&mut reader)?.id)
+}
+
+impl Header {
+    pub fn write(&self, writer: &mut BitWriter) {
+        writer.write_bits(self.id.cycle.0, CYCLE_BITS);
+        writer.write_bits(self.id.sender.0.into(), 16);
+        writer.write_exp_golomb(self.id.sequence.into());
+        for coordinate in [self.origin.lat_e5, self.origin.lon_e5] {
+            writer.write_bits(encode_zigzag(coordinate.into()), COORDINATE_BITS);
+        }
+        writer.write_exp_golomb(self.base_sequences.len() as u64);
+        let mut previous = 0;
+        for &sequence in &self.base_sequences {
+            writer.write_exp_golomb((sequence - std::mem::replace(&mut previous, sequence)).into());
+        }
+    }
+
+    pub fn read(reader: &mut BitReader) -> Result<Self, DecodeError> {
+        let id = MessageId {
+            cycle: Cycle(reader.read_bits(CYCLE_BITS)?),
+            sender: NodeId(reader.read_bits(16)? as u16),
+            sequence: reader.read_integer("sequence")?,
+        };
+        let mut read_coordinate =
+            || reader.read_bits(COORDINATE_BITS).map(|bits| decode_zigzag(bits) as i32);
+        let origin = FixedPoint { lat_e5: read_coordinate()?, lon_e5: read_coordinate()? };
+        if !GeoPoint::from(origin).is_valid() {
+            return Err(DecodeError::InvalidField("origin"));
+        }
+        let mut sequence = 0u32;
+        let base_sequences = (0..read_row_count(reader)?).map(|_| {
+            sequence = sequence.wrapping_add(reader.read_integer("base sequence")?);
+            Ok(sequence)
+        });
+        Ok(Self { id, origin, base_sequences: base_sequences.collect::<Result<_, _>>()? })
+    }
+}
