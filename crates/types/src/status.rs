@@ -18,9 +18,9 @@ pub enum Role {
 #[serde(rename_all = "kebab-case")]
 pub enum ClusteringPolicy {
     /// Heads own regions of equal load.
+    #[default]
     Balanced,
     /// A reconstruction of NU-FTG, in which a radar joins the head with the highest score.
-    #[default]
     NuFtg,
     /// The same election, after which a radar joins the least loaded head.
     NuFtgLeastLoaded,
