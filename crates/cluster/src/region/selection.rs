@@ -10,7 +10,9 @@ use super::{Candidate, compute_distance};
 /// The cost of the lowest score, against the highest.
 const SCORE_WEIGHT: f64 = 0.4;
 /// The cost of holding one target load of local tracks, which the head's radio must also send.
-const OWN_TRACKS_WEIGHT: f64 = 1.2;
+/// It is small, because such a radar is one hop from the others that see a hotspot, and keeps its
+/// own share off the air (`journal/clustering-head-placement.md`).
+const OWN_TRACKS_WEIGHT: f64 = 0.3;
 /// A moving radar is charged the distance that it covers in this time.
 const SPEED_HORIZON_S: f64 = 150.0;
 /// The cost of one more hop from the head to the root.
