@@ -26,7 +26,7 @@ const IDLE_PHASE_START: Duration = Duration::from_millis(520);
 /// Each further hop starts this much earlier, so that relays can pass on many requests at once.
 const IDLE_PHASE_HOP_LEAD: Duration = Duration::from_millis(10);
 const MAX_LEAD_HOP_COUNT: u8 = 12;
-/// Later in its cycle, a report that is stuck is combined where it is.
+/// Later in its cycle, a report that is stuck takes no detour through the root.
 const DETOUR_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// One radar or root replica.
@@ -302,11 +302,7 @@ impl Roles {
         self.clustering.mark_unreachable(context.now, head);
         let cycle = message.report.cycle;
         let is_early = context.now.monotonic < context.get_cycle_start(cycle) + DETOUR_TIMEOUT;
-        // When all heads are dead, a report would otherwise pass from one to the next until it expires.
-        if !is_early {
-            return self.head.handle_report(context, &mut self.clustering, message);
-        }
-        let can_detour = context.mesh.get_sink().is_some_and(|sink| !sink.is_local);
+        let can_detour = is_early && context.mesh.get_sink().is_some_and(|sink| !sink.is_local);
         let report = StuckReport { cycle, track_count: message.report.tracks.len(), can_detour };
         match self.clustering.redirect_report(context.now, context.mesh, report) {
             Redirect::Head(substitute) => context.send_report(Destination::Node(substitute), bytes),
