@@ -124,7 +124,7 @@ pub(crate) fn add_scaled(a: [f64; 2], factor: f64, b: [f64; 2]) -> [f64; 2] {
 pub(crate) fn split_vector(vector: [f64; 2]) -> (f64, [f64; 2]) {
     let length = dot(vector, vector).sqrt();
     if length > 1e-9 {
-        (length, [vector[0] / length, vector[1] / length])
+        (length, add_scaled([0.0; 2], 1.0 / length, vector))
     } else {
         (0.0, [1.0, 0.0])
     }

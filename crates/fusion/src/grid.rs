@@ -4,12 +4,12 @@
 const MAX_EXAMINED_COUNT: usize = 4096;
 
 /// Points sorted by cell. The grid wraps around, so its memory follows the number of points and
-/// not their extent, and the cells of one row are contiguous.
-#[derive(Clone, Debug, Default)]
+/// not their extent. The cells of one row are contiguous, so a query pays for each row but not for
+/// each column, and cells are four times as high as wide.
+#[derive(Clone, Debug)]
 pub struct Grid {
-    cells_per_metre: f64,
-    /// The grid has `1 << side_bits` cells on each side.
-    side_bits: u32,
+    columns: Axis,
+    rows: Axis,
     /// The index in `points` at which each cell starts, and the total at the end.
     cell_starts: Vec<u32>,
     points: Vec<Point>,
@@ -21,50 +21,77 @@ struct Point {
     index: u32,
 }
 
+#[derive(Clone, Copy, Debug)]
+struct Axis {
+    cells_per_metre: f64,
+    /// A power of two.
+    cell_count: usize,
+}
+
+impl Axis {
+    /// Returns the cell before it is wrapped.
+    #[inline(always)]
+    fn find_cell(&self, coordinate_m: f64) -> usize {
+        // Adding 1.5 × 2⁵² rounds to an integer, which the low bits of the sum then hold.
+        (coordinate_m * self.cells_per_metre + 6_755_399_441_055_744.0).to_bits() as usize
+    }
+
+    #[inline(always)]
+    fn wrap_cell(&self, cell: usize) -> usize {
+        cell & (self.cell_count - 1)
+    }
+
+    /// Returns the first cell within `radius_m` of `centre_m`, and the number of such cells.
+    #[inline(always)]
+    fn find_cells(&self, centre_m: f64, radius_m: f64) -> (usize, usize) {
+        let first = self.find_cell(centre_m - radius_m);
+        let span = self.find_cell(centre_m + radius_m).wrapping_sub(first);
+        (self.wrap_cell(first), span.min(self.cell_count - 1) + 1)
+    }
+}
+
 impl Grid {
     /// Indexes `positions`. Queries are fastest if their radius is about half of `cell_size_m`.
     pub fn new(cell_size_m: f64, positions: impl IntoIterator<Item = [f64; 2]>) -> Self {
-        let positions: Vec<[f64; 2]> = positions.into_iter().collect();
-        let side_bits = (positions.len().max(4).ilog2() + 2) / 2;
-        let mut grid = Self {
-            cells_per_metre: 1.0 / cell_size_m,
-            side_bits,
-            cell_starts: vec![0; (1 << (2 * side_bits)) + 1],
-            points: vec![Point::default(); positions.len()],
+        let to_point = |(index, [x, y]): (usize, [f64; 2])| Point {
+            position_m: [x as f32, y as f32],
+            index: index as u32,
         };
-        let cells: Vec<u32> = positions
-            .iter()
-            .map(|&[x, y]| (grid.wrap(grid.to_cell(y)) << side_bits) + grid.wrap(grid.to_cell(x)))
-            .map(|cell| cell as u32)
-            .collect();
-        for &cell in &cells {
-            grid.cell_starts[cell as usize] += 1;
-        }
+        let unsorted: Vec<Point> = positions.into_iter().enumerate().map(to_point).collect();
+        let side = 1 << ((unsorted.len().max(4).ilog2() + 2) / 2);
+        let columns = Axis { cells_per_metre: 2.0 / cell_size_m, cell_count: 2 * side };
+        let rows = Axis { cells_per_metre: 0.5 / cell_size_m, cell_count: side / 2 };
+        let find_cell = |&Point { position_m: [x, y], .. }: &Point| {
+            rows.wrap_cell(rows.find_cell(y.into())) * columns.cell_count
+                + columns.wrap_cell(columns.find_cell(x.into()))
+        };
+        let mut cell_starts = vec![0; side * side + 1];
+        unsorted.iter().for_each(|point| cell_starts[find_cell(point)] += 1);
         let mut total = 0;
-        for start in &mut grid.cell_starts {
+        for start in &mut cell_starts {
             total += *start;
             *start = total;
         }
-        for (index, (&cell, position)) in cells.iter().zip(&positions).enumerate().rev() {
-            let start = &mut grid.cell_starts[cell as usize];
+        let mut points = vec![Point::default(); unsorted.len()];
+        for point in unsorted.iter().rev() {
+            let start = &mut cell_starts[find_cell(point)];
             *start -= 1;
-            grid.points[*start as usize] =
-                Point { position_m: [position[0] as f32, position[1] as f32], index: index as u32 };
+            points[*start as usize] = *point;
         }
-        grid
+        Self { columns, rows, cell_starts, points }
     }
 
     /// Calls `visit` once with the index of each position within `radius_m` of `centre_m`.
     /// It omits the rest after it has examined 4,096 points.
-    #[inline]
+    #[inline(always)]
     pub fn visit_within(&self, centre_m: [f64; 2], radius_m: f64, mut visit: impl FnMut(usize)) {
         let (x, y) = (centre_m[0] as f32, centre_m[1] as f32);
         let radius_squared = (radius_m * radius_m) as f32;
         let mut remaining_count = MAX_EXAMINED_COUNT;
-        self.visit_rows(centre_m, radius_m, |points| {
-            let points = &points[..points.len().min(remaining_count)];
-            remaining_count -= points.len();
-            for point in points {
+        self.visit_rows(centre_m, radius_m, |start, end| {
+            let count = (end - start).min(remaining_count);
+            remaining_count -= count;
+            for point in &self.points[start..start + count] {
                 let [dx, dy] = [point.position_m[0] - x, point.position_m[1] - y];
                 if dx * dx + dy * dy <= radius_squared {
                     visit(point.index as usize);
@@ -73,16 +100,16 @@ impl Grid {
         });
     }
 
-    /// Reduces `radius_m`, but not below one cell, until a query examines at most `max_count` points.
+    /// Reduces `radius_m`, but not below the cell size, until a query examines `max_count` points.
     #[inline]
     pub fn limit_radius(&self, centre_m: [f64; 2], mut radius_m: f64, max_count: usize) -> f64 {
         // The limit on the iterations covers an infinite radius.
         for _ in 0..32 {
-            if radius_m * self.cells_per_metre <= 1.0 {
+            if radius_m * self.columns.cells_per_metre <= 2.0 {
                 break;
             }
             let mut count = 0;
-            self.visit_rows(centre_m, radius_m, |points| count += points.len());
+            self.visit_rows(centre_m, radius_m, |start, end| count += end - start);
             if count <= max_count {
                 break;
             }
@@ -91,47 +118,28 @@ impl Grid {
         radius_m
     }
 
-    /// Calls `visit` with runs of points that cover the square around the circle.
-    #[inline]
-    fn visit_rows(&self, centre_m: [f64; 2], radius_m: f64, mut visit: impl FnMut(&[Point])) {
-        if self.points.is_empty() {
-            return;
-        }
-        let side = 1usize << self.side_bits;
-        let to_cell_range = |centre_m: f64| {
-            let first = self.to_cell(centre_m - radius_m);
-            let last = self.to_cell(centre_m + radius_m);
-            (self.wrap(first), (last.abs_diff(first) as usize).min(side - 1) + 1)
-        };
-        let (first_column, column_count) = to_cell_range(centre_m[0]);
-        let (first_row, row_count) = to_cell_range(centre_m[1]);
-        let mut visit_cells = |first: usize, end: usize| {
-            visit(&self.points[self.cell_starts[first] as usize..self.cell_starts[end] as usize]);
-        };
-        let end_column = first_column + column_count;
-        for row in first_row..first_row + row_count {
-            let row_start = (row & (side - 1)) << self.side_bits;
-            visit_cells(row_start + first_column, row_start + end_column.min(side));
-            if end_column > side {
-                visit_cells(row_start, row_start + end_column - side);
-            }
-        }
-    }
-
     /// Returns the indexes of all positions, cell by cell.
     pub fn iterate_by_cell(&self) -> impl Iterator<Item = usize> {
         self.points.iter().map(|point| point.index as usize)
     }
 
-    #[inline]
-    fn to_cell(&self, coordinate_m: f64) -> u32 {
-        // The offset makes the truncation round down for negative coordinates too.
-        (coordinate_m * self.cells_per_metre + f64::from(1u32 << 31)) as u32
-    }
-
-    #[inline]
-    fn wrap(&self, cell: u32) -> usize {
-        cell as usize & ((1 << self.side_bits) - 1)
+    /// Calls `visit` with the start and end of the runs of `points` that cover the circle.
+    #[inline(always)]
+    fn visit_rows(&self, centre_m: [f64; 2], radius_m: f64, mut visit: impl FnMut(usize, usize)) {
+        let (mut first_column, mut column_count) = self.columns.find_cells(centre_m[0], radius_m);
+        let (first_row, row_count) = self.rows.find_cells(centre_m[1], radius_m);
+        // A second pass covers the columns that wrap around.
+        while column_count > 0 {
+            let run_length = column_count.min(self.columns.cell_count - first_column);
+            for row in first_row..first_row + row_count {
+                let cell = self.rows.wrap_cell(row) * self.columns.cell_count + first_column;
+                visit(
+                    self.cell_starts[cell] as usize,
+                    self.cell_starts[cell + run_length] as usize,
+                );
+            }
+            (first_column, column_count) = (0, column_count - run_length);
+        }
     }
 }
 

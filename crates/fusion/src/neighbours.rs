@@ -8,7 +8,7 @@ use crate::{CovarianceExt, Grid, compute_distance_squared};
 const MAX_NEIGHBOUR_COUNT: usize = 12;
 /// A vague estimate in a crowd searches only about this many of the nearest.
 const MAX_EXAMINED_COUNT: usize = 256;
-const MAX_CELL_M: f64 = 500.0;
+const MAX_CELL_M: f64 = 700.0;
 
 /// Two indexes, and the chi-square distance between their estimates.
 #[derive(Clone, Copy, Debug)]

@@ -30,9 +30,9 @@ pub fn assign_free_tracks(batch: &mut Batch) {
         if free_tracks.is_empty() {
             continue;
         }
-        let (members, groups) = (&batch.radars[radar].members, &mut batch.groups);
+        let (estimates, groups) = (&batch.radars[radar].estimates, &mut batch.groups);
         index.insert_new_groups(groups);
-        let get_estimate = |row: u32| &members[usize::from(free_tracks[row as usize])].estimate;
+        let get_estimate = |row: u32| &estimates[usize::from(free_tracks[row as usize])];
         candidates.clear();
         // Searching and gating are separate loops, so that the loads of the groups overlap.
         for row in 0..free_tracks.len() as u32 {
@@ -49,7 +49,7 @@ pub fn assign_free_tracks(batch: &mut Batch) {
         groups.reserve(columns.iter().filter(|column| column.is_none()).count());
         for (track, column) in free_tracks.into_iter().zip(columns) {
             let member_index = MemberIndex { radar: radar as u16, track };
-            let estimate = &members[usize::from(track)].estimate;
+            let estimate = &estimates[usize::from(track)];
             match column {
                 Some(column) => groups[column as usize].add_member(member_index, estimate),
                 None => groups.push(Group::new(None, member_index, *estimate)),

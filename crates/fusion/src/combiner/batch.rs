@@ -19,13 +19,7 @@ const MAX_TRACK_COUNT: usize = 1 << 22;
 const MIN_SORTED_COUNT: usize = 2048;
 const SORT_CELL_M: f64 = 2000.0;
 
-/// One local track, in the plane of the batch.
-pub struct Member {
-    pub estimate: Estimate,
-    pub key: TrackKey,
-}
-
-/// The indexes of a member in `Batch::radars` and in `Radar::members`.
+/// The indexes of a member in `Batch::radars` and in `Radar::keys`.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct MemberIndex {
     pub radar: u16,
@@ -38,7 +32,10 @@ pub struct Radar {
     pub reporter: Reporter,
     pub bias: BiasEstimate,
     pub position_m: [f64; 2],
-    pub members: Vec<Member>,
+    /// The members of this radar. Most steps read only the keys or only the estimates.
+    pub keys: Vec<TrackKey>,
+    /// In the plane of the batch.
+    pub estimates: Vec<Estimate>,
     /// The members without a group.
     pub free_tracks: Vec<u16>,
     /// One bit for each unlabelled track number that has arrived.
@@ -72,8 +69,6 @@ pub struct Group {
     /// The nearest neighbour that has at least twice as many members. Such a group is probably the
     /// smaller part of a track whose other members are at another head.
     pub dominant_neighbour: Option<u32>,
-    /// The radars whose track with `label` has arrived but is now in another group.
-    departed_radars: SmallVec<[u16; 4]>,
 }
 
 impl Group {
@@ -85,7 +80,6 @@ impl Group {
             sent_count: 0,
             is_contested: false,
             dominant_neighbour: None,
-            departed_radars: SmallVec::new(),
         }
     }
 
@@ -101,14 +95,6 @@ impl Group {
     pub fn add_member(&mut self, index: MemberIndex, estimate: &Estimate) {
         self.estimate = fuse_estimates(&self.estimate, estimate);
         self.members.push(index);
-    }
-
-    /// Leaves `estimate` to the caller.
-    pub fn remove_member(&mut self, index: MemberIndex, key: TrackKey) {
-        self.members.retain(|member| *member != index);
-        if self.label.map(TrackKey::Labelled) == Some(key) {
-            self.departed_radars.push(index.radar);
-        }
     }
 }
 
@@ -127,6 +113,8 @@ pub struct Batch {
     plane: LocalPlane,
     radar_indexes: FxHashMap<NodeId, u16>,
     group_indexes: FxHashMap<TrackId, u32>,
+    /// The labelled members that have arrived but are not in the group of their label.
+    departed_members: FxHashSet<(u16, TrackKey)>,
     track_count: usize,
 }
 
@@ -144,6 +132,7 @@ impl Batch {
             plane: LocalPlane::new(origin.into()),
             radar_indexes: FxHashMap::default(),
             group_indexes: FxHashMap::default(),
+            departed_members: FxHashSet::default(),
             track_count: 0,
         }
     }
@@ -156,7 +145,7 @@ impl Batch {
         if radar.reporter != report.reporter || self.track_count >= MAX_TRACK_COUNT {
             return;
         }
-        let first_track = radar.members.len();
+        let first_track = radar.keys.len();
         report.tracks.retain(is_usable);
         report.tracks.truncate((1 << u16::BITS) - first_track);
         self.track_count += report.tracks.len();
@@ -168,12 +157,11 @@ impl Batch {
         } else {
             (0..report.tracks.len()).collect()
         };
-        radar.members.extend(order.into_iter().map(|index| {
-            let track = &report.tracks[index];
-            let estimate = transform.transform_estimate(&bias_variance.widen_track(track));
-            Member { estimate, key: track.key }
-        }));
-        for track in first_track..radar.members.len() {
+        let tracks = order.iter().map(|&index| &report.tracks[index]);
+        radar.keys.extend(tracks.clone().map(|track| track.key));
+        let convert = |track| transform.transform_estimate(&bias_variance.widen_track(track));
+        radar.estimates.extend(tracks.map(convert));
+        for track in first_track..radar.keys.len() {
             self.insert_member(MemberIndex { radar: radar_index, track: track as u16 });
         }
     }
@@ -184,7 +172,8 @@ impl Batch {
                 reporter: report.reporter,
                 bias: report.bias,
                 position_m: self.plane.project(plane.unproject([0.0; 2])),
-                members: Vec::new(),
+                keys: Vec::new(),
+                estimates: Vec::new(),
                 free_tracks: Vec::new(),
                 received_numbers: Vec::new(),
             });
@@ -195,8 +184,8 @@ impl Batch {
     /// Adds a member to the group of its label, or to the free tracks, unless it is a duplicate.
     fn insert_member(&mut self, index: MemberIndex) {
         let radar = &mut self.radars[usize::from(index.radar)];
-        let member = &radar.members[usize::from(index.track)];
-        let label = match member.key {
+        let key = radar.keys[usize::from(index.track)];
+        let label = match key {
             TrackKey::Labelled(label) => label,
             TrackKey::Unlabelled(number) => {
                 if radar.insert_number(number) {
@@ -206,39 +195,52 @@ impl Batch {
                 return;
             }
         };
+        let estimate = &radar.estimates[usize::from(index.track)];
         let group_index = *self.group_indexes.entry(label).or_insert(self.groups.len() as u32);
         let Some(group) = self.groups.get_mut(group_index as usize) else {
-            self.groups.push(Group::new(Some(label), index, member.estimate));
+            self.groups.push(Group::new(Some(label), index, *estimate));
             self.has_unsent_tracks = true;
             return;
         };
-        if group.find_member(index.radar).is_none() && !group.departed_radars.contains(&index.radar)
+        if group.find_member(index.radar).is_none()
+            && !self.departed_members.contains(&(index.radar, key))
         {
-            if group.estimate.domain == member.estimate.domain {
-                group.add_member(index, &member.estimate);
+            if group.estimate.domain == estimate.domain {
+                group.add_member(index, estimate);
             } else {
-                group.departed_radars.push(index.radar);
+                self.departed_members.insert((index.radar, key));
                 self.outliers.push(index);
             }
             self.has_unsent_tracks = true;
         }
     }
 
+    /// Leaves the estimate of the group to `update_estimate`.
+    pub fn remove_member(&mut self, group_index: usize, index: MemberIndex) {
+        self.groups[group_index].members.retain(|member| *member != index);
+        self.departed_members.insert((index.radar, self.get_key(index)));
+    }
+
     #[inline]
-    pub fn get_member(&self, index: MemberIndex) -> &Member {
-        &self.radars[usize::from(index.radar)].members[usize::from(index.track)]
+    pub fn get_key(&self, index: MemberIndex) -> TrackKey {
+        self.radars[usize::from(index.radar)].keys[usize::from(index.track)]
+    }
+
+    #[inline]
+    pub fn get_estimate(&self, index: MemberIndex) -> &Estimate {
+        &self.radars[usize::from(index.radar)].estimates[usize::from(index.track)]
     }
 
     #[inline]
     pub fn build_claim(&self, index: MemberIndex) -> Claim {
         let reporter = self.radars[usize::from(index.radar)].reporter;
-        Claim { reporter, key: self.get_member(index).key }
+        Claim { reporter, key: self.get_key(index) }
     }
 
     /// `members` must not be empty.
     pub fn fuse_members(&self, members: &[MemberIndex]) -> Estimate {
-        members[1..].iter().fold(self.get_member(members[0]).estimate, |fused, &index| {
-            fuse_estimates(&fused, &self.get_member(index).estimate)
+        members[1..].iter().fold(*self.get_estimate(members[0]), |fused, &index| {
+            fuse_estimates(&fused, self.get_estimate(index))
         })
     }
 

@@ -83,7 +83,7 @@ impl Combiner {
         for group in batch.groups.iter().filter(|group| group.members.len() >= 2) {
             let weight = if group.is_contested { CONTESTED_WEIGHT } else { 1.0 };
             for &index in &group.members {
-                let member = &batch.get_member(index).estimate;
+                let member = batch.get_estimate(index);
                 accumulators[usize::from(index.radar)].add_track(member, &group.estimate, weight);
             }
         }

@@ -59,7 +59,7 @@ impl ReportWriter<'_> {
         }
         let own_key = group.label.map(TrackKey::Labelled);
         let batch = self.batch;
-        let is_own = |&index: &MemberIndex| Some(batch.get_member(index).key) == own_key;
+        let is_own = |&index: &MemberIndex| Some(batch.get_key(index)) == own_key;
         let mut members = MemberList::new();
         for &index in group.get_unsent_members() {
             let is_refused = own_key.is_some()
@@ -73,9 +73,8 @@ impl ReportWriter<'_> {
         }
         // A label that few members carry may be that of a wrong source, so it names no majority.
         let own_count = group.sent_count + members.iter().filter(|index| is_own(index)).count();
-        let is_new = |index: &mut MemberIndex| {
-            matches!(batch.get_member(*index).key, TrackKey::Unlabelled(_))
-        };
+        let is_new =
+            |index: &mut MemberIndex| matches!(batch.get_key(*index), TrackKey::Unlabelled(_));
         if own_key.is_some() && members.len() > 2 * own_count {
             let mut new_members = members.clone();
             new_members.retain(is_new);
@@ -88,7 +87,7 @@ impl ReportWriter<'_> {
     }
 
     fn is_doubtful(&self, group: &Group, index: MemberIndex, is_own: bool) -> bool {
-        let estimate = &self.batch.get_member(index).estimate;
+        let estimate = self.batch.get_estimate(index);
         let fits_neighbour = |neighbour: u32| {
             let neighbour = &self.batch.groups[neighbour as usize].estimate;
             !is_own || compute_distance_squared(estimate, neighbour) < REFERRAL_GATE
@@ -104,7 +103,7 @@ impl ReportWriter<'_> {
     }
 
     fn refer_member(&mut self, index: MemberIndex) {
-        let estimate = self.batch.get_member(index).estimate;
+        let estimate = *self.batch.get_estimate(index);
         let claims = vec![self.batch.build_claim(index)];
         self.tracks.push(ClusterTrack { label: None, estimate, claims });
     }

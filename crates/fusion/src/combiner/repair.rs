@@ -57,8 +57,7 @@ impl Evidence {
 pub fn evict_outliers(batch: &mut Batch) {
     for group_index in 0..batch.groups.len() {
         while let Some(index) = find_outlier(batch, &batch.groups[group_index]) {
-            let key = batch.get_member(index).key;
-            batch.groups[group_index].remove_member(index, key);
+            batch.remove_member(group_index, index);
             batch.update_estimate(group_index);
             batch.outliers.push(index);
         }
@@ -69,9 +68,10 @@ fn find_outlier(batch: &Batch, group: &Group) -> Option<MemberIndex> {
     if group.members.len() < 2 {
         return None;
     }
-    let residuals = group.get_unsent_members().iter().map(|&index| {
-        (compute_residual(&batch.get_member(index).estimate, &group.estimate), index)
-    });
+    let residuals = group
+        .get_unsent_members()
+        .iter()
+        .map(|&index| (compute_residual(batch.get_estimate(index), &group.estimate), index));
     let (_, index) = residuals
         .filter(|(residual, _)| *residual > SEPARATION_GATE)
         .max_by(|a, b| a.0.total_cmp(&b.0))?;
@@ -156,7 +156,7 @@ fn may_be_one_target([first, second]: [&Group; 2]) -> bool {
 /// to the root, which knows all of their sources.
 fn merge_unlabelled_group(batch: &mut Batch, [from, into]: [usize; 2]) {
     let is_unlabelled =
-        |&index: &MemberIndex| matches!(batch.get_member(index).key, TrackKey::Unlabelled(_));
+        |&index: &MemberIndex| matches!(batch.get_key(index), TrackKey::Unlabelled(_));
     let group = &batch.groups[from];
     if compute_distance_squared(&group.estimate, &batch.groups[into].estimate) < CROWD_GATE
         && group.label.is_none()
@@ -172,8 +172,7 @@ fn merge_unlabelled_group(batch: &mut Batch, [from, into]: [usize; 2]) {
 fn exchange_members(batch: &mut Batch, pair: [usize; 2], members: [Option<MemberIndex>; 2]) {
     for (side, member) in members.into_iter().enumerate() {
         if let Some(index) = member {
-            let key = batch.get_member(index).key;
-            batch.groups[pair[side]].remove_member(index, key);
+            batch.remove_member(pair[side], index);
             batch.groups[pair[1 - side]].members.push(index);
         }
     }
@@ -226,14 +225,13 @@ impl<'a> PairSearch<'a> {
             (0..2).all(|side| indexes[side].is_some() || !is_minor[side])
         };
         slots.extend(first_members.chain(second_members).filter(is_allowed).map(|indexes| {
-            let members = indexes.map(|index| index.map(|index| batch.get_member(index)));
-            let [leaving, joining] = members.map(|member| {
-                member.map_or_else(Information::default, |m| Information::new(&m.estimate))
-            });
+            let get_information = |index: Option<MemberIndex>| {
+                index.map_or_else(Information::default, |i| Information::new(batch.get_estimate(i)))
+            };
+            let (leaving, joining) = (get_information(indexes[0]), get_information(indexes[1]));
             let is_bound = (0..2).any(|side| {
-                members[side].is_some_and(|member| {
-                    Some(member.key) == groups[side].label.map(TrackKey::Labelled)
-                })
+                let own_key = groups[side].label.map(TrackKey::Labelled);
+                indexes[side].is_some_and(|index| Some(batch.get_key(index)) == own_key)
             });
             Slot { members: indexes, change: joining - leaving, is_bound, gain: 0.0, evidence: 0.0 }
         }));

@@ -108,7 +108,7 @@ impl Registry {
             }
         }
         pairs.sort_by(|a, b| b.cost.total_cmp(&a.cost));
-        let nodes = recent.iter().map(|probe| (probe.id, probe.estimate.position_m, probe.track));
+        let nodes = recent.iter().map(|probe| (probe.id, probe.estimate, probe.track));
         (pairs, SurplusSearch::new(nodes, &neighbours, cycle))
     }
 

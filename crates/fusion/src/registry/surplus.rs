@@ -8,10 +8,13 @@
 use std::cmp::Reverse;
 
 use smallvec::{SmallVec, smallvec};
-use trackmesh_types::{Cycle, Source, TrackId};
+use trackmesh_types::{Cycle, Estimate, Source, TrackId};
 
 use super::{Registry, claims::PendingClaim, track::TrackState};
-use crate::neighbours::NeighbourPair;
+use crate::{
+    compute_distance_squared,
+    neighbours::{NeighbourPair, to_member_scale},
+};
 
 /// The limit of the chi-square distances along one chain, with `LINK_COST` for each link.
 const MAX_CHAIN_COST: f64 = 56.0;
@@ -34,7 +37,7 @@ pub struct SurplusSearch {
 #[derive(Debug)]
 struct Node {
     id: TrackId,
-    position_m: [f64; 2],
+    estimate: Estimate,
     /// The index of each neighbour, and its distance.
     edges: SmallVec<[(u32, f32); 2]>,
 }
@@ -42,13 +45,13 @@ struct Node {
 impl SurplusSearch {
     /// `tracks` are sorted by ID, and `pairs` holds indexes of them.
     pub fn new<'a>(
-        tracks: impl Iterator<Item = (TrackId, [f64; 2], &'a TrackState)>,
+        tracks: impl Iterator<Item = (TrackId, Estimate, &'a TrackState)>,
         pairs: &[NeighbourPair],
         cycle: Cycle,
     ) -> Self {
         let (mut nodes, sources): (Vec<_>, Vec<_>) = tracks
-            .map(|(id, position_m, track)| {
-                (Node { id, position_m, edges: SmallVec::new() }, track.live_sources())
+            .map(|(id, estimate, track)| {
+                (Node { id, estimate, edges: SmallVec::new() }, track.live_sources())
             })
             .unzip();
         let mut is_suspect = vec![false; nodes.len()];
@@ -109,6 +112,8 @@ impl Registry {
     /// Returns the cheapest chain from `start` to a track in the range of `radar` that lacks it.
     fn find_chain(&self, nodes: &[Node], start: usize, source: Source) -> Option<Vec<TrackId>> {
         let radar = source.radar;
+        let source_count = self.tracks[&nodes[start].id].sources.len();
+        let source_estimate = to_member_scale(&nodes[start].estimate, source_count);
         let mut steps: SmallVec<[Step; MAX_VISIT_COUNT]> =
             smallvec![Step { node: start, cost: 0.0, previous: 0, is_expanded: false }];
         loop {
@@ -121,7 +126,7 @@ impl Registry {
                 continue;
             };
             if track.find_live_source(radar).is_none() {
-                let Node { id, position_m, .. } = nodes[step.node];
+                let Node { id, estimate: Estimate { position_m, .. }, .. } = nodes[step.node];
                 if !self.is_in_range(radar, position_m) || self.is_awaiting_restart(id, source) {
                     continue;
                 }
@@ -131,8 +136,13 @@ impl Registry {
                 chain.reverse();
                 return Some(chain);
             }
-            for &(node, distance) in &nodes[step.node].edges {
-                let (node, cost) = (node as usize, step.cost + f64::from(distance) + LINK_COST);
+            // The errors of this radar can be far larger than those of a typical source here.
+            let Estimate { position_m, velocity_mps, altitude_m, .. } = nodes[step.node].estimate;
+            let displaced = Estimate { position_m, velocity_mps, altitude_m, ..source_estimate };
+            for &(node, typical_distance) in &nodes[step.node].edges {
+                let node = node as usize;
+                let distance = compute_distance_squared(&displaced, &nodes[node].estimate);
+                let cost = step.cost + distance.min(typical_distance.into()) + LINK_COST;
                 let next = Step { node, cost, previous: index, is_expanded: false };
                 match steps.iter().position(|other| other.node == node) {
                     Some(known) if cost < steps[known].cost => steps[known] = next,
