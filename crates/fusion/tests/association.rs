@@ -83,15 +83,18 @@ fn boats_that_start_side_by_side_are_unmixed_when_they_part() {
 
 #[test]
 fn a_false_merge_splits_and_names_its_origin() {
-    for seed in SEEDS {
+    for (seed, first_radar_count) in SEEDS.zip([1, 3].into_iter().cycle()) {
         let boats = [0.0, 2.0].map(|north| Target::new([500.0, 0.0], [0.0, north]));
         // Without other shared targets, a bias would explain the growing distance just as well.
         let buoys =
             (1..30).map(|index| Target::new([400.0 * f64::from(index) - 6e3, -2e3], [0.0; 2]));
         let mut sector = Sector::new(seed, 4, boats.into_iter().chain(buoys).collect());
-        for (radar, hidden_target) in sector.radars.iter_mut().zip([1, 1, 1, 0]) {
-            radar.hidden_targets.insert(hidden_target);
+        sector.radars.iter_mut().for_each(|radar| radar.hidden_targets.extend([0, 1]));
+        for radar in &mut sector.radars[4 - first_radar_count..] {
+            radar.hidden_targets.remove(&0);
         }
+        sector.run_cycle();
+        sector.radars[0].hidden_targets.remove(&1);
         let merged = sector.run_cycles(6);
         assert_eq!(merged.tracks.len(), 30, "seed {seed}");
         let origins: Vec<_> = (0..300)

@@ -13,13 +13,16 @@ use super::{
 };
 use crate::{
     CovarianceExt, compute_distance_squared,
-    estimate::{ASSOCIATION_GATE, CROWD_GATE},
+    estimate::ASSOCIATION_GATE,
     neighbours::{find_neighbours, to_member_scale},
 };
 
 /// The gate for a coasting track, whose covariance already allows for a manoeuvre, and for one that
 /// may be clutter. One target exceeds it with a probability of 10⁻⁵, and rarely for long.
 const NARROW_GATE: f64 = 29.0;
+/// The gate for two tracks of one radar each. They meet at the fringe of the coverage, where errors
+/// are largest, and are tested in every cycle, so noise would let neighbours pass a wider gate.
+const LONE_GATE: f64 = 18.0;
 /// A surface track of one radar may be clutter until it has lasted this long.
 const MAX_CLUTTER_CYCLES: u64 = 10;
 /// A track counts as new for this many cycles.
@@ -182,10 +185,11 @@ fn gate_pair(first: &Probe, second: &Probe, cycle: Cycle) -> Option<Pair> {
 
 /// Returns the widest gate that is unlikely to hide a target. `older` may be coasting.
 fn select_gate(older: &Probe, newer: &Probe, cycle: Cycle) -> f64 {
-    let is_settled = |probe: &Probe| !is_new(probe.track, cycle) && probe.track.sources.len() == 1;
-    if is_settled(older) && is_settled(newer) {
-        // They have failed the test for several cycles, and noise would let them pass in the end.
-        CROWD_GATE
+    let is_lone = |probe: &Probe| {
+        probe.track.live_sources().len() == 1 && probe.age_cycles <= MAX_RECENT_AGE_CYCLES
+    };
+    if is_lone(older) && is_lone(newer) {
+        LONE_GATE
     } else if older.age_cycles > MAX_RECENT_AGE_CYCLES
         || older.may_be_clutter(cycle)
         || newer.may_be_clutter(cycle)

@@ -4,7 +4,7 @@
 //! source from a right one whose partners are at another head. The root has all parts. Costs and
 //! penalties are in units of chi-square.
 
-use std::mem;
+use std::{cmp::Reverse, mem};
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -81,17 +81,13 @@ impl Registry {
         let misfit = self.compute_misfit(*id, data);
         if is_movable {
             let known_misfit = if is_sole_data { 0.0 } else { misfit };
-            let mut target = self.find_better_track(referral, misfits, known_misfit);
-            if sources.len() < track.live_sources().len()
-                && unobserved_cycles == 0
-                && !track.is_consistent_with(data)
-            {
-                let origin = Some(TrackOrigin::SplitFrom(*id));
-                target = target.or_else(|| Some(self.create_track(data.cycle, origin)));
-            }
-            if let Some(to) = target {
+            if let Some(to) = self.find_better_track(referral, misfits, known_misfit) {
                 sources.iter().for_each(|source| _ = misfits.remove(source));
                 return self.move_referral(referral, to, cycle);
+            }
+            let has_other_sources = sources.len() < track.live_sources().len();
+            if has_other_sources && unobserved_cycles == 0 && !track.is_consistent_with(data) {
+                return self.split_track(referral, cycle);
             }
         }
         if is_sole_data || misfit < ASSOCIATION_GATE {
@@ -157,6 +153,30 @@ impl Registry {
             penalty = f64::max(penalty, MOVE_PENALTY - misfit);
         }
         Some(penalty)
+    }
+
+    /// Separates the sources of `referral` from the rest. The ID stays with the larger part, and
+    /// between equal parts with the older source.
+    fn split_track(&mut self, referral: &Referral, cycle: Cycle) {
+        let track = &self.tracks[&referral.id];
+        let Some(track_data) = track.data else { return };
+        let is_other = |source: &Source| !referral.sources.contains(source);
+        let rest = track.live_sources().iter().copied().filter(is_other).collect();
+        let rest = Referral { id: referral.id, data: track_data, sources: rest };
+        let get_first_cycle = |part: &Referral| {
+            let bindings = part.sources.iter().filter_map(|&source| self.find_binding(source));
+            bindings.map(|binding| binding.first_cycle).min().unwrap_or(cycle)
+        };
+        let rank = |part: &Referral| (Reverse(part.sources.len()), get_first_cycle(part));
+        let (staying, leaving) =
+            if rank(referral) < rank(&rest) { (referral, &rest) } else { (&rest, referral) };
+        // The new track is as old as its sources, so that it cannot resume a coasting track.
+        let to =
+            self.create_track(get_first_cycle(leaving), Some(TrackOrigin::SplitFrom(referral.id)));
+        self.move_referral(leaving, to, cycle);
+        self.tracks.entry(referral.id).and_modify(|track| {
+            (track.data, track.geodetic) = (Some(staying.data), None);
+        });
     }
 
     /// Moves the sources to the track `to`, whose sources of the same radars take their places.
