@@ -60,7 +60,8 @@ pub struct LabelUpdate {
     pub scope: Scope,
     /// The newest picture whose IDs may be disclosed.
     pub version: Cycle,
-    /// `None` makes the radar report the track without a label.
+    /// `None` makes the radar report the track without a label. The sender packs it separately.
+    #[serde(skip)]
     pub changes: Vec<(TrackNumber, Option<TrackId>)>,
     /// Set if more changes follow the last one in `changes`.
     pub continuation: Option<LabelCursor>,

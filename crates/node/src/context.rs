@@ -9,7 +9,7 @@ use crate::{Event, Output, Stage, message::Message};
 
 /// A report is worth delivering until the next cycle's report has replaced it.
 pub const REPORT_LIFETIME: Duration = Duration::from_millis(1200);
-pub const BACKGROUND_LIFETIME: Duration = Duration::from_millis(1500);
+const MESSAGE_LIFETIME: Duration = Duration::from_millis(1500);
 
 pub struct Context<'a> {
     pub id: NodeId,
@@ -41,14 +41,12 @@ impl Context<'_> {
         self.mesh.send(self.now, destination, Priority::Tracks, REPORT_LIFETIME, bytes);
     }
 
-    pub fn send_in_background(&mut self, destination: Destination, message: &Message) {
-        self.mesh.send(
-            self.now,
-            destination,
-            Priority::Background,
-            BACKGROUND_LIFETIME,
-            message.encode(),
-        );
+    pub fn send_message(&mut self, destination: Destination, message: &Message) {
+        self.send_payload(destination, message.get_priority(), message.encode());
+    }
+
+    pub fn send_payload(&mut self, destination: Destination, priority: Priority, bytes: Vec<u8>) {
+        self.mesh.send(self.now, destination, priority, MESSAGE_LIFETIME, bytes);
     }
 
     pub fn emit_event(&mut self, event: Event) {

@@ -120,7 +120,7 @@ impl Head {
             && id.cycle >= context.get_cycle()
         {
             let request = Message::ResendRadarReport(id.into());
-            context.send_report(Destination::Node(id.sender), request.encode());
+            context.send_message(Destination::Node(id.sender), &request);
         }
         result.ok()
     }
@@ -242,7 +242,7 @@ impl Head {
                 Vec::new()
             },
         };
-        context.send_in_background(Destination::Sink, &Message::HeadSummary(summary));
+        context.send_message(Destination::Sink, &Message::HeadSummary(summary));
     }
 }
 

@@ -2,8 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 use trackmesh_fusion::{BiasStatistics, LabelUpdate, SyncRequest};
+use trackmesh_mesh::Priority;
 use trackmesh_types::{BiasEstimate, BoundingBox, Cycle, NetworkTotals, NodeId, Scope};
 use trackmesh_wire::{CLUSTER_MESSAGE_TAG, CLUSTER_REPORT_TAG, MessageId, RADAR_REPORT_TAG};
+
+const BULK_LABEL_BYTES: usize = 300;
 
 const MESSAGE_TAG: u8 = 0xD0;
 const REPLICATION_TAG: u8 = 0xE0;
@@ -103,6 +106,17 @@ pub enum Message {
 }
 
 impl Message {
+    pub fn get_priority(&self) -> Priority {
+        match self {
+            Self::ResendRadarReport(_) | Self::ResendClusterReport(_) => Priority::Tracks,
+            // Each cycle without these labels costs more airtime than they do.
+            Self::SyncReply(reply) if reply.packed_changes.len() > BULK_LABEL_BYTES => {
+                Priority::Control
+            }
+            _ => Priority::Background,
+        }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_extend(self, vec![MESSAGE_TAG]).expect("every field has a known length")
     }
@@ -123,6 +137,8 @@ impl From<MessageId> for ResendRequest {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SyncReply {
     pub labels: LabelUpdate,
+    /// `labels.changes`, from `encode_label_changes`.
+    pub packed_changes: Vec<u8>,
     /// `None` until the root merge has evidence, so that the radar keeps its estimate.
     pub bias: Option<BiasEstimate>,
     pub totals: Option<NetworkTotals>,

@@ -231,6 +231,7 @@ impl Roles {
     fn next_deadline(&self, context: &Context) -> Instant {
         let deadlines = [
             self.clustering.next_deadline(),
+            self.radar.as_ref().map_or(Instant::NEVER, Radar::next_deadline),
             self.head.next_deadline(),
             self.sink.next_deadline(context),
             self.pictures.next_deadline(),
@@ -243,6 +244,7 @@ impl Roles {
         if context.is_due(self.clustering.next_deadline()) {
             self.clustering.handle_timeout(context.now, context.mesh);
         }
+        self.radar.iter_mut().for_each(|radar| radar.handle_timeout(context));
         self.head.handle_timeout(context);
         self.sink.advance(context, &mut self.pictures);
         self.pictures.advance(context);

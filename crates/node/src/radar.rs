@@ -6,12 +6,12 @@ use rustc_hash::FxHashMap;
 use trackmesh_fusion::{
     LabelTable, SensorState, build_own_picture, get_bias_prior, prepare_report,
 };
-use trackmesh_mesh::Destination;
+use trackmesh_mesh::{Destination, Priority};
 use trackmesh_types::{
     BiasEstimate, Boot, Cycle, Ecef, GeoPoint, Instant, LocalPlane, NodeId, Picture, RadarHealth,
     RadarReport, ReportedTrack, Reporter, TrackId, TrackKey, TrackList, TrackNumber, UnixTime,
 };
-use trackmesh_wire::{RadarMessage, ReportEncoder};
+use trackmesh_wire::{RadarMessage, ReportEncoder, decode_label_changes};
 
 use crate::{
     Stage,
@@ -22,6 +22,10 @@ use crate::{
 
 /// A list whose time stamp has an age in this range is trusted, in seconds.
 const TRUSTED_LIST_AGES_S: std::ops::Range<f64> = -0.25..0.9;
+/// With more unlabelled tracks than this, the request for their labels is urgent.
+const MANY_UNLABELLED_COUNT: usize = 100;
+/// An urgent request is repeated at this time, when even the slowest cycle has been saved.
+const SECOND_SYNC_TIME: Duration = Duration::from_millis(930);
 const FEED_TIMEOUT_CYCLES: u64 = 2;
 /// For this many lists a radar sends nothing that has no head. When a whole network starts at
 /// once, its raw tracks would congest the root radios and delay the first election.
@@ -39,6 +43,7 @@ pub struct Radar {
     encoder: ReportEncoder<RadarMessage>,
     labels: LabelTable,
     bias: BiasEstimate,
+    sync_deadline: Instant,
     list_count: u64,
     last_list: Option<(Cycle, TrackList)>,
     /// The start of the cycle of `last_list`, on the clock of the sensor.
@@ -54,6 +59,7 @@ impl Radar {
             encoder: ReportEncoder::new(id),
             labels: LabelTable::default(),
             bias: get_bias_prior(),
+            sync_deadline: Instant::NEVER,
             list_count: 0,
             last_list: None,
             cycle_start: UnixTime(0),
@@ -161,6 +167,29 @@ impl Radar {
     pub fn handle_cycle(&mut self, context: &mut Context) {
         self.send_sync_request(context);
         self.encoder.prepare_bases();
+        if self.lacks_many_labels() {
+            self.sync_deadline = context.get_cycle_start(context.get_cycle()) + SECOND_SYNC_TIME;
+        }
+    }
+
+    pub fn next_deadline(&self) -> Instant {
+        self.sync_deadline
+    }
+
+    pub fn handle_timeout(&mut self, context: &mut Context) {
+        if context.is_due(self.sync_deadline) {
+            self.sync_deadline = Instant::NEVER;
+            if self.lacks_many_labels() {
+                self.send_sync_request(context);
+            }
+        }
+    }
+
+    fn lacks_many_labels(&self) -> bool {
+        let tracks = self.last_list.iter().flat_map(|(_, list)| &list.tracks);
+        let is_unlabelled = |number| matches!(self.labels.get_key(number), TrackKey::Unlabelled(_));
+        self.list_count > ELECTION_LIST_COUNT
+            && tracks.filter(|track| is_unlabelled(track.number)).count() > MANY_UNLABELLED_COUNT
     }
 
     pub fn send_sync_request(&mut self, context: &mut Context) {
@@ -185,15 +214,19 @@ impl Radar {
             },
         });
         let request = self.labels.create_request(cycle, self.boot, sensor, sink.scope);
-        context.send_in_background(Destination::Sink, &Message::SyncRequest(request));
+        let priority =
+            if self.lacks_many_labels() { Priority::Control } else { Priority::Background };
+        context.send_payload(Destination::Sink, priority, Message::SyncRequest(request).encode());
     }
 
     pub fn handle_sync_reply(
         &mut self,
         context: &mut Context,
         clustering: &mut Clustering,
-        reply: SyncReply,
+        mut reply: SyncReply,
     ) {
+        let Ok(changes) = decode_label_changes(&reply.packed_changes) else { return };
+        reply.labels.changes = changes;
         self.bias = reply.bias.unwrap_or(self.bias);
         if let Some(totals) = reply.totals {
             clustering.set_totals(totals);

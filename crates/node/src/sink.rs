@@ -9,7 +9,7 @@ use trackmesh_types::{Cycle, Instant, NodeId, Picture, Scope};
 
 use crate::{
     Stage,
-    context::{BACKGROUND_LIFETIME, Context, REPORT_LIFETIME},
+    context::{Context, REPORT_LIFETIME},
     merge::Merge,
     message::{Message, Payload, is_report, wrap_forwarded, wrap_replication, wrap_returned},
     pictures::Pictures,
@@ -124,17 +124,10 @@ impl Sink {
         };
         let Some(reply) = reply else { return };
         if entry == context.id {
-            return_payload(context, origin, reply.encode());
+            context.send_message(Destination::Node(origin), &reply);
         } else {
-            let (destination, payload) =
-                (Destination::Node(entry), wrap_returned(origin, &reply.encode()));
-            context.mesh.send(
-                context.now,
-                destination,
-                get_priority(&reply),
-                BACKGROUND_LIFETIME,
-                payload,
-            );
+            let payload = wrap_returned(origin, &reply.encode());
+            context.send_payload(Destination::Node(entry), reply.get_priority(), payload);
         }
     }
 
@@ -236,26 +229,12 @@ impl Sink {
     }
 }
 
-fn get_priority(reply: &Message) -> Priority {
-    if matches!(reply, Message::ResendClusterReport(_)) {
-        Priority::Tracks
-    } else {
-        Priority::Background
-    }
-}
-
 /// Sends a reply of the root merge along the reverse path of the message that it answers.
 pub fn return_payload(context: &mut Context, destination: NodeId, payload: Vec<u8>) {
     if is_report(&payload) {
         context.send_report(Destination::Node(destination), payload);
     } else if let Some(Payload::Message(reply)) = Payload::parse(&payload) {
-        context.mesh.send(
-            context.now,
-            Destination::Node(destination),
-            get_priority(&reply),
-            BACKGROUND_LIFETIME,
-            payload,
-        );
+        context.send_payload(Destination::Node(destination), reply.get_priority(), payload);
     }
 }
 

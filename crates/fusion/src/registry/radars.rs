@@ -12,7 +12,7 @@ use super::{Registry, bindings::Binding, claims::PendingClaim};
 use crate::sync::{LabelCursor, LabelUpdate, SensorState, SyncRequest, compute_label_digest};
 
 /// The radar asks for the rest at once, so a large table flows at the pace of its links.
-const MAX_CHANGES_PER_UPDATE: usize = 1000;
+const MAX_CHANGES_PER_UPDATE: usize = 2000;
 /// A radar that was heard within this many cycles counts toward the totals.
 const ACTIVE_CYCLES: u64 = 2;
 /// How long a sign of two nodes with one ID keeps the alarm raised.

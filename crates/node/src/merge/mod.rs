@@ -13,7 +13,9 @@ use trackmesh_fusion::{BiasSolver, Registry, SyncRequest};
 use trackmesh_types::{
     Cycle, HeadStatus, Instant, NetworkTotals, NodeId, Picture, RadarStatus, Scope,
 };
-use trackmesh_wire::{ClusterMessage, DecodeError, MessageId, ReportDecoder, read_message_id};
+use trackmesh_wire::{
+    ClusterMessage, DecodeError, MessageId, ReportDecoder, encode_label_changes, read_message_id,
+};
 
 use crate::{
     Event, Stage,
@@ -149,7 +151,13 @@ impl Merge {
         }
         let labels = self.registry.handle_sync(radar, request, self.released_cycle)?;
         tracing::debug!(%radar, upload = ?request.upload.as_ref().map(Vec::len), end_count = request.ended.len(), change_count = labels.changes.len(), "sync");
-        Some(SyncReply { labels, bias: self.solver.get_estimate(radar), totals: self.totals })
+        let packed_changes = encode_label_changes(&labels.changes);
+        Some(SyncReply {
+            labels,
+            packed_changes,
+            bias: self.solver.get_estimate(radar),
+            totals: self.totals,
+        })
     }
 
     pub fn handle_summary(&mut self, context: &Context, head: NodeId, summary: HeadSummary) {

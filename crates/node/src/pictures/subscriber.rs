@@ -102,10 +102,8 @@ impl Subscriber {
             || context.is_due(pending.retry_time)
         {
             pending.retry_time = now + REQUEST_RETRY_PERIOD;
-            context.send_in_background(
-                Destination::Sink,
-                &Message::PictureRequest(pending.request.clone()),
-            );
+            context
+                .send_message(Destination::Sink, &Message::PictureRequest(pending.request.clone()));
         }
     }
 

@@ -1,0 +1,60 @@
+//! The label changes that the root merge sends to a radar. At a cold start they name every track.
+
+use trackmesh_types::{TrackId, TrackNumber};
+
+use super::column::{Distribution, read_column, read_sorted, write_column, write_sorted};
+use crate::{
+    DecodeError,
+    bits::{BitReader, BitWriter},
+};
+
+/// A track number with its new label, or with `None` if it has none now.
+pub type LabelChange = (TrackNumber, Option<TrackId>);
+
+/// Whether the labels of each group are partial. The last group has no labels.
+const GROUPS: [Option<bool>; 3] = [Some(false), Some(true), None];
+
+/// Encodes up to 4,096 changes, without their order.
+pub fn encode_label_changes(changes: &[LabelChange]) -> Vec<u8> {
+    let mut writer = BitWriter::default();
+    for group in GROUPS {
+        let is_member = |(_, label): &LabelChange| label.map(TrackId::is_partial) == group;
+        let mut members: Vec<LabelChange> = changes.iter().copied().filter(is_member).collect();
+        members.sort_unstable();
+        write_sorted(&mut writer, members.iter().map(|&(number, _)| number.into()));
+        let labels = members.iter().filter_map(|&(_, label)| Some(label?.0 as i64));
+        write_column(&mut writer, Distribution::Uniform, labels);
+    }
+    writer.finish()
+}
+
+pub fn decode_label_changes(bytes: &[u8]) -> Result<Vec<LabelChange>, DecodeError> {
+    let reader = &mut BitReader::new(bytes);
+    let mut changes = Vec::new();
+    for group in GROUPS {
+        let numbers = read_sorted(reader)?;
+        let label_count = if group.is_some() { numbers.len() } else { 0 };
+        let labels = read_column(reader, Distribution::Uniform, label_count)?;
+        let mut labels = labels.into_iter().map(|label| TrackId(label as u64));
+        changes.extend(numbers.into_iter().map(|number| (number as TrackNumber, labels.next())));
+    }
+    Ok(changes)
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_types::{Cycle, NodeId};
+
+    use super::*;
+
+    #[test]
+    fn changes_round_trip_in_under_3_bytes_each() {
+        let create_change =
+            |index: u16| (index * 31, Some(TrackId(u64::from(index) * 7919 % 20_000)));
+        let mut expected: Vec<LabelChange> = (0..2000).map(create_change).collect();
+        expected.extend([(1, Some(TrackId::first_partial(NodeId(9), Cycle(77)))), (2, None)]);
+        let bytes = encode_label_changes(&expected);
+        assert!(bytes.len() < 3 * expected.len());
+        assert_eq!(decode_label_changes(&bytes), Ok(expected));
+    }
+}
