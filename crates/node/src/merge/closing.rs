@@ -32,7 +32,8 @@ pub fn compute_closing_time(
     }
     let deadline = typical_time.mul_f64(1.4) + Duration::from_millis(30);
     if is_predictable && progress.missing_count as f64 <= TOLERATED_MISSING_SHARE * expected_count {
-        return deadline.min(MAX_CLOSING_TIME);
+        // The second limit holds while the typical time is still that of a disturbance.
+        return deadline.min(last_arrival.mul_f64(1.3) + MIN_QUIET_TIME).min(MAX_CLOSING_TIME);
     }
     deadline.max(last_arrival + MIN_QUIET_TIME.max(typical_time / 2)).min(MAX_CLOSING_TIME)
 }
