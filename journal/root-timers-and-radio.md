@@ -1,0 +1,48 @@
+# Failover, and replication over the radio
+
+## Problem
+
+Failover should take about 300 ms on a backbone with a 4 ms round trip. Without a backbone, a round trip takes 60 to 400 ms and one entry can take longer than a heartbeat interval. One set of defaults must serve both.
+
+## Timers
+
+The library counts ticks, so the length of a tick follows the measured round trip. The third-largest of 32 samples is used, because a pause yields up to two huge ones and must not slow the next failover.
+
+Time from the death of the leader until a new one is ready, in ms, as median / 99th percentile / maximum of 400 seeds in the root tier's own test network. "Lossy" drops 20% of whole messages, with no repair. "Radio" has a round trip of 120 to 360 ms and 5% loss. Each row adds to the one above.
+
+| change | backbone | lossy | radio |
+|---|---|---|---|
+| timeouts one tick apart, by ID | 233 / 252 / 252 | 342 / 1,398 / 2,085 | 2,135 / 5,691 / 7,446 |
+| one round trip apart, not counting the dead leader | 213 / 232 / 232 | 322 / 1,338 / 1,635 | 2,052 / 4,181 / 5,669 |
+| vote requests repeated each round trip | the same | 251 / 954 / 1,013 | 2,046 / 4,073 / 4,439 |
+| a replica that grants a pre-vote restarts its timer, once a term | the same | 245 / 1,096 / 1,148 | 2,055 / 3,053 / 3,435 |
+
+I blamed the split votes on the radio on lost messages. Repeating requests hardly helped there: the cause was two pre-candidates that both won.
+
+## Entries on a slow link
+
+After each heartbeat the library probes a follower that has not acknowledged everything, and resends on rejection. With 40 KB entries at 1 Mbit/s that made 9.7 copies for 4 followers. Suppressing repeats until a timeout that grows with the size gave 5.0, at 5% loss. Commits travel in a message of their own, which a follower keeps until the entry arrives.
+
+## `reference` without a backbone
+
+`small` with five roots held `saved_cycles` from the first run. `reference` did not save a picture after its warm-up. Simulated, seed 1, balanced clustering; each row adds to the one above:
+
+| change | result | on air per cycle |
+|---|---|---|
+| none | no picture in cycles 10 to 30 | 34.6 MB |
+| no probes during a transfer; lifetime by size instead of 3 s | none | 37.7 MB |
+| entries ahead of tracks in the mesh | none in cycles 10 to 40; commits 8 s late | 32.2 MB |
+| a relay tree, and handover to a central leader (measured together) | none; commits 10 s late | 24.1 MB |
+| followers hold reports while the leader has waited 0.7 s for a commit; distances from a long-term minimum | 41 of 50 cycles saved, every one from cycle 26; 12 or more repeated transfers | 18.8 MB |
+| timeouts twice as long, and counting what is queued | 41 of 50, every one from cycle 31; 2 repeated transfers | 19.0 MB |
+| the smaller reports and other changes that landed meanwhile | every one from cycle 13; no repeated transfer; median track age 486 ms | 11.4 MB |
+
+I expected priorities to cure it. They cannot: the radio is half duplex, and it was what the leader *received* that filled it, about 900 frames a second. No picture was saved, so no labels went back, so the reports stayed large. Only holding them at the followers broke that circle.
+
+The first handover rule used the minimum of the last 8 s of round trips. The leader is the congested node, so it always looked remote and leadership moved in circles.
+
+What remains: clients get their first full picture after 11 s, and over 60 cycles `exactly_once`, `stable_ids`, `no_silent_drop` and `balance` break (934, 5, 15 and 3 violations), mostly during that start. Merging reports at each root before they cross to the leader would be the next step.
+
+## Not done
+
+Followers could acknowledge to each other and learn of a commit one hop sooner. That gains 2 ms on a backbone for 12 more messages a cycle.
