@@ -1,4 +1,7 @@
-//! Track association, bias estimation and identity.
+//! Track association, bias estimation and identity. `docs/fusion.md` describes the rules.
+//!
+//! A radar calls [`prepare_report`] and keeps a [`LabelTable`]. A head runs a [`Combiner`]. The
+//! root merge runs the [`Registry`], which alone binds sources to IDs, and the [`BiasSolver`].
 
 mod assignment;
 mod bias;

@@ -6,6 +6,7 @@
 
 mod associate;
 mod batch;
+mod exchange;
 mod information;
 mod output;
 mod repair;
@@ -14,7 +15,7 @@ use std::collections::BTreeMap;
 
 use trackmesh_types::{ClusterReport, Cycle, RadarReport};
 
-use self::{batch::Batch, output::ClaimHistory, repair::Evidence};
+use self::{batch::Batch, exchange::Evidence, output::ClaimHistory};
 use crate::{
     BiasStatistics,
     bias::{BiasAccumulator, are_statistics_due},

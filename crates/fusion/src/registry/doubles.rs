@@ -41,6 +41,13 @@ struct Probe<'a> {
 }
 
 impl<'a> Probe<'a> {
+    /// Returns whether the radars fell silent just after the track began, and not long ago. It may
+    /// be the double of an older track, because there was no time to compare the two.
+    fn is_untested(&self) -> bool {
+        let is_short = self.track.data.is_some_and(|data| data.cycle <= self.track.created + 1);
+        is_short && self.track.sources_ended.is_none() && self.age_cycles <= MAX_CLUTTER_CYCLES
+    }
+
     fn may_be_clutter(&self, cycle: Cycle) -> bool {
         self.estimate.domain == Domain::Surface
             && self.track.sources.len() == 1
@@ -110,6 +117,14 @@ impl Registry {
                 pairs.extend(others.filter_map(|other| gate_pair(probe, &other, cycle)));
             }
         }
+        let untested = self.index.overdue_ids.iter().rev().filter_map(|&id| {
+            Probe::new(id, self.tracks.get(&id)?, cycle).filter(Probe::is_untested)
+        });
+        for probe in untested.take(MAX_REACQUISITION_COUNT) {
+            let ids = self.index.recent.find_nearby(&probe.estimate);
+            let others = ids.filter_map(|id| Probe::new(id, self.tracks.get(&id)?, cycle));
+            pairs.extend(others.filter_map(|other| gate_pair(&probe, &other, cycle)));
+        }
         pairs.sort_by(|a, b| b.cost.total_cmp(&a.cost));
         let nodes = recent.iter().map(|probe| (probe.id, probe.estimate, probe.track));
         (pairs, SurplusSearch::new(nodes, &neighbours, cycle))
@@ -163,7 +178,9 @@ fn gate_pair(first: &Probe, second: &Probe, cycle: Cycle) -> Option<Pair> {
     let (older, newer) = if is_first_coasting { (first, second) } else { (second, first) };
     let is_coasting = older.track.is_coasting(cycle);
     if first.id == second.id
-        || (is_coasting && (newer.track.is_coasting(cycle) || !is_new(newer.track, cycle)))
+        || (is_coasting
+            && (newer.track.is_coasting(cycle)
+                || !(is_new(newer.track, cycle) || older.is_untested())))
     {
         return None;
     }
