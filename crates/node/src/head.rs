@@ -35,6 +35,8 @@ const QUIET_BITS: f64 = 150e3;
 const MAX_FIRST_REPORT_TIME: Duration = Duration::from_millis(700);
 /// Tracks that arrive within this time share a supplement.
 const SUPPLEMENT_DELAY: Duration = Duration::from_millis(2);
+/// With more claims than this, and than 5% of its load, a report is part of a burst.
+const MIN_BURST_CLAIM_COUNT: usize = 200;
 const REGION_PERIOD_CYCLES: u64 = 4;
 
 struct CycleState {
@@ -132,7 +134,7 @@ impl Head {
         }
     }
 
-    /// Makes the next report independent of those that another root merge has received.
+    /// Makes the next report independent of those so far, which the sink may lack.
     pub fn reset_sink(&mut self, cycle: Cycle) {
         self.encoder.suspend_bases(None, cycle + 1);
     }
@@ -253,6 +255,11 @@ fn send_report(
     report: ClusterReport,
 ) {
     let cycle = report.cycle;
+    let claim_count: usize = report.tracks.iter().map(|track| track.claims.len()).sum();
+    if claim_count > MIN_BURST_CLAIM_COUNT.max(state.load as usize / 20) {
+        // A network that is forming overloads the root radios, so the base would likely be lost.
+        encoder.suspend_bases(None, cycle + 1);
+    }
     state.sent_labels.extend(report.tracks.iter().filter_map(|track| track.label));
     let mut ended_labels = mem::take(&mut state.ended_labels);
     ended_labels.retain(|&label| !state.sent_labels.contains(&label));

@@ -20,8 +20,9 @@ pub enum Payload<'a> {
     ClusterReport,
     Clustering,
     Replication(&'a [u8]),
-    /// From a replica to the leader: a payload that `origin` sent to the sink.
+    /// Between replicas: a payload that `origin` sent to the sink, and that `entry` received.
     Forwarded {
+        entry: NodeId,
         origin: NodeId,
         payload: &'a [u8],
     },
@@ -41,25 +42,28 @@ pub enum Payload<'a> {
 impl<'a> Payload<'a> {
     pub fn parse(bytes: &'a [u8]) -> Option<Self> {
         let (&tag, body) = bytes.split_first()?;
-        let split_node = || {
-            body.split_first_chunk().map(|(id, payload)| (NodeId(u16::from_le_bytes(*id)), payload))
-        };
         match tag {
             RADAR_REPORT_TAG => Some(Self::RadarReport),
             CLUSTER_REPORT_TAG => Some(Self::ClusterReport),
             CLUSTER_MESSAGE_TAG => Some(Self::Clustering),
             REPLICATION_TAG => Some(Self::Replication(body)),
             FORWARDED_TAG => {
-                split_node().map(|(origin, payload)| Self::Forwarded { origin, payload })
+                let (entry, rest) = split_node(body)?;
+                split_node(rest).map(|(origin, payload)| Self::Forwarded { entry, origin, payload })
             }
-            RETURNED_TAG => {
-                split_node().map(|(destination, payload)| Self::Returned { destination, payload })
+            RETURNED_TAG => split_node(body)
+                .map(|(destination, payload)| Self::Returned { destination, payload }),
+            DETOURED_TAG => {
+                split_node(body).map(|(head, payload)| Self::Detoured { head, payload })
             }
-            DETOURED_TAG => split_node().map(|(head, payload)| Self::Detoured { head, payload }),
             MESSAGE_TAG => postcard::from_bytes(body).ok().map(Self::Message),
             _ => None,
         }
     }
+}
+
+fn split_node(bytes: &[u8]) -> Option<(NodeId, &[u8])> {
+    bytes.split_first_chunk().map(|(id, rest)| (NodeId(u16::from_le_bytes(*id)), rest))
 }
 
 /// Returns whether `payload` is cheap to handle and must not wait behind reports.
@@ -67,8 +71,8 @@ pub fn is_urgent(payload: &[u8]) -> bool {
     matches!(payload.first(), Some(&(REPLICATION_TAG | CLUSTER_MESSAGE_TAG | RETURNED_TAG)))
 }
 
-/// The bytes that each wrapping adds. Reports leave room for them, so that they stay one frame.
-pub const FORWARDING_OVERHEAD_BYTES: usize = 3;
+/// The most bytes that a wrapping adds. Reports leave room for them, so that they stay one frame.
+pub const FORWARDING_OVERHEAD_BYTES: usize = 5;
 
 /// Returns whether `payload` holds tracks, and so is on the critical path.
 pub fn is_report(payload: &[u8]) -> bool {
@@ -79,8 +83,8 @@ pub fn wrap_replication(bytes: &[u8]) -> Vec<u8> {
     [&[REPLICATION_TAG], bytes].concat()
 }
 
-pub fn wrap_forwarded(origin: NodeId, payload: &[u8]) -> Vec<u8> {
-    [&[FORWARDED_TAG], &origin.0.to_le_bytes()[..], payload].concat()
+pub fn wrap_forwarded(entry: NodeId, origin: NodeId, payload: &[u8]) -> Vec<u8> {
+    [&[FORWARDED_TAG], &entry.0.to_le_bytes()[..], &origin.0.to_le_bytes()[..], payload].concat()
 }
 
 pub fn wrap_returned(destination: NodeId, payload: &[u8]) -> Vec<u8> {
@@ -103,6 +107,8 @@ pub enum Message {
     ResendRadarReport(ResendRequest),
     /// Asks the same of a head.
     ResendClusterReport(ResendRequest),
+    /// Asks a head for full tracks in the next cycle, when a resend would be of no use.
+    ResetClusterBase,
 }
 
 impl Message {

@@ -78,7 +78,7 @@ impl Node {
             radar: (!is_replica).then(|| Radar::new(id, boot)),
             clustering: Clustering::new(id, clustering, clustering_seed, is_replica),
             head: Head::new(id, radio.rate_bit_s),
-            sink: Sink::new(replica, stale_limit),
+            sink: Sink::new(replica, backbone.is_some(), stale_limit),
             pictures: Pictures::new(radio.rate_bit_s),
             backlog: Backlog::default(),
             idle_phase_deadline: Instant::NEVER,
@@ -266,6 +266,7 @@ impl Roles {
 
     fn run_idle_phase(&mut self, context: &mut Context) {
         let cycle = context.get_cycle();
+        self.sink.remove_old_reports(cycle);
         self.head.handle_cycle(context, &self.clustering, cycle);
         self.clustering.handle_cycle(context.now, context.mesh, cycle);
         if let Some(radar) = &mut self.radar {
@@ -340,6 +341,9 @@ impl Roles {
                     self.head.handle_report(context, &mut self.clustering, message);
                 }
             }
+            Payload::Message(Message::ResetClusterBase) => {
+                self.head.reset_sink(context.get_cycle())
+            }
             Payload::Message(Message::ResendClusterReport(request)) => {
                 self.head.resend_report(context, request)
             }
@@ -349,10 +353,10 @@ impl Roles {
             Payload::ClusterReport
             | Payload::Detoured { .. }
             | Payload::Message(Message::SyncRequest(_) | Message::HeadSummary(_)) => {
-                self.sink.handle_payload(context, origin, bytes);
+                self.sink.handle_payload(context, origin, &bytes);
             }
-            Payload::Forwarded { origin: source, payload } => {
-                self.sink.merge_payload(context, origin, source, payload)
+            Payload::Forwarded { entry, origin, payload } => {
+                self.sink.take_payload(context, entry, origin, payload)
             }
             Payload::Returned { destination, payload } => {
                 return_payload(context, destination, payload.to_vec())

@@ -6,6 +6,9 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use trackmesh_mesh::{Destination, Priority, SinkOffer};
 use trackmesh_replication::{Replica, ReplicaEvent};
 use trackmesh_types::{Cycle, Instant, NodeId, Picture, Scope};
+use trackmesh_wire::{
+    CLUSTER_REPORT_TAG, ClusterMessage, DecodeError, ReportDecoder, read_message_id,
+};
 
 use crate::{
     Stage,
@@ -18,9 +21,12 @@ use crate::{
 /// Bounds the reports that a replica keeps for the next leader.
 const MAX_RETAINED_COUNT: usize = 16_384;
 
+const RETENTION_TIME: Duration = Duration::from_millis(900);
+
 /// A payload for the root merge, kept in case the leader fails before it has saved its effect.
 struct Retained {
     expiry: Instant,
+    entry: NodeId,
     origin: NodeId,
     payload: Vec<u8>,
 }
@@ -28,6 +34,10 @@ struct Retained {
 pub struct Sink {
     replica: Option<Replica>,
     stale_limit: Duration,
+    /// With a backbone every replica decodes every report, so that a new leader has the bases.
+    has_backbone: bool,
+    members: Vec<NodeId>,
+    decoder: ReportDecoder<ClusterMessage>,
     merge: Option<Merge>,
     /// The merge of a partition that this node has stopped serving. An election can return to the
     /// same scope, which must then continue its pictures and must not issue its IDs again.
@@ -40,10 +50,13 @@ pub struct Sink {
 }
 
 impl Sink {
-    pub fn new(replica: Option<Replica>, stale_limit: Duration) -> Self {
+    pub fn new(replica: Option<Replica>, has_backbone: bool, stale_limit: Duration) -> Self {
         Self {
             replica,
             stale_limit,
+            has_backbone,
+            members: Vec::new(),
+            decoder: ReportDecoder::default(),
             merge: None,
             suspended_merge: None,
             leadership: None,
@@ -72,13 +85,33 @@ impl Sink {
     }
 
     /// Handles a payload that `origin` sent to the sink, and that reached this node by radio.
-    pub fn handle_payload(&mut self, context: &mut Context, origin: NodeId, payload: Vec<u8>) {
-        if self.merge.is_some() {
-            self.merge_payload(context, context.id, origin, &payload);
-        } else if let Some((leader, _)) = self.leadership {
-            forward_payload(context, leader, origin, &payload);
+    pub fn handle_payload(&mut self, context: &mut Context, origin: NodeId, payload: &[u8]) {
+        let leader = self.leadership.map(|(leader, _)| leader).filter(|_| self.merge.is_none());
+        if let Some(leader) = leader {
+            forward_payload(context, leader, origin, payload);
         }
-        // A node that is about to become a partition root keeps the first reports too.
+        let is_global = context.mesh.get_sink().is_some_and(|sink| sink.scope == Scope::Global);
+        if self.has_backbone && is_global && payload.first() == Some(&CLUSTER_REPORT_TAG) {
+            let own_id = context.id;
+            for &member in
+                self.members.iter().filter(|&&member| member != own_id && Some(member) != leader)
+            {
+                let forwarded = wrap_forwarded(own_id, origin, payload);
+                context.send_payload(Destination::Node(member), Priority::Background, forwarded);
+            }
+        }
+        self.take_payload(context, context.id, origin, payload);
+    }
+
+    /// Takes a payload that reached the root tier at the node `entry`.
+    pub fn take_payload(
+        &mut self,
+        context: &mut Context,
+        entry: NodeId,
+        origin: NodeId,
+        payload: &[u8],
+    ) {
+        // A node that is about to become the leader or a partition root needs the payloads so far.
         let now = context.now.monotonic;
         while self.retained.front().is_some_and(|oldest| oldest.expiry <= now)
             || self.retained.len() >= MAX_RETAINED_COUNT
@@ -86,41 +119,18 @@ impl Sink {
             self.retained.pop_front();
         }
         self.retained.push_back(Retained {
-            expiry: now + Duration::from_millis(900),
+            expiry: now + RETENTION_TIME,
+            entry,
             origin,
-            payload,
+            payload: payload.to_vec(),
         });
-    }
-
-    /// Gives the root merge a payload that reached the root tier at the node `entry`.
-    pub fn merge_payload(
-        &mut self,
-        context: &mut Context,
-        entry: NodeId,
-        origin: NodeId,
-        payload: &[u8],
-    ) {
-        let Some(merge) = &mut self.merge else { return };
         let reply = match Payload::parse(payload) {
-            Some(Payload::ClusterReport) => {
-                merge.handle_report(context, payload).map(Message::ResendClusterReport)
-            }
-            Some(Payload::Detoured { head, payload }) => {
-                let own_route = (context.id, context.id);
-                let (head, entry) =
-                    merge.detours.find_route(context.get_cycle(), head).unwrap_or(own_route);
-                context.send_report(Destination::Node(entry), wrap_returned(head, payload));
-                None
-            }
-            Some(Payload::Message(Message::SyncRequest(request))) => {
-                merge.handle_sync_request(context, origin, &request).map(Message::SyncReply)
-            }
-            Some(Payload::Message(Message::HeadSummary(summary))) => {
-                merge.detours.record_head(origin, context.get_cycle(), entry);
-                merge.handle_summary(context, origin, summary);
-                None
-            }
-            _ => None,
+            Some(Payload::ClusterReport) => self.take_report(context, payload),
+            Some(payload) => self
+                .merge
+                .as_mut()
+                .and_then(|merge| merge_payload(context, merge, entry, origin, payload)),
+            None => None,
         };
         let Some(reply) = reply else { return };
         if entry == context.id {
@@ -129,6 +139,36 @@ impl Sink {
             let payload = wrap_returned(origin, &reply.encode());
             context.send_payload(Destination::Node(entry), reply.get_priority(), payload);
         }
+    }
+
+    /// Decodes a head's message, and returns the request to the head if its base is missing.
+    fn take_report(&mut self, context: &Context, bytes: &[u8]) -> Option<Message> {
+        let id = read_message_id(bytes).ok()?;
+        let is_admitted =
+            self.merge.as_mut().map_or(self.has_backbone, |merge| merge.admit_report(context, id));
+        if !is_admitted {
+            return None;
+        }
+        match (self.decoder.decode(bytes), &mut self.merge) {
+            (Ok(message), Some(merge)) => merge.handle_report(context, id.sender, &message),
+            (Err(DecodeError::MissingBase), merge) => {
+                tracing::debug!(?id, "missing base");
+                let is_awaited =
+                    merge.as_mut().is_some_and(|merge| merge.await_resend(context, id.cycle));
+                return Some(if is_awaited {
+                    Message::ResendClusterReport(id.into())
+                } else {
+                    Message::ResetClusterBase
+                });
+            }
+            _ => {}
+        }
+        None
+    }
+
+    /// Call it once a cycle.
+    pub fn remove_old_reports(&mut self, cycle: Cycle) {
+        self.decoder.remove_old_messages(cycle);
     }
 
     /// Follows the state of the replica and the mesh, and closes the cycle when it is due.
@@ -181,7 +221,8 @@ impl Sink {
             }
         }
         if std::mem::replace(&mut self.members_cycle, context.get_cycle()) != self.members_cycle {
-            context.mesh.set_replicas(&replica.get_status().members);
+            self.members = replica.get_status().members;
+            context.mesh.set_replicas(&self.members);
         }
         let rank = replica.newest_saved().map_or(0, |picture| picture.cycle.0 as u32);
         context.mesh.set_sink_offer(if replica.has_majority(now) {
@@ -216,17 +257,46 @@ impl Sink {
             // These pass through the node's backlog, because merging them at once would stall a
             // new leader past its first heartbeats.
             for retained in self.retained.drain(..).filter(|retained| retained.expiry > now) {
-                let payload = wrap_forwarded(retained.origin, &retained.payload);
+                let payload = wrap_forwarded(retained.entry, retained.origin, &retained.payload);
                 context.send_report(Destination::Node(context.id), payload);
             }
         } else if let Some((leader, _)) =
             leadership.filter(|_| has_new_leader && self.merge.is_none())
         {
-            for retained in self.retained.iter().filter(|retained| retained.expiry > now) {
+            let own_id = context.id;
+            let is_own = |retained: &&Retained| retained.entry == own_id && retained.expiry > now;
+            for retained in self.retained.iter().filter(is_own) {
                 forward_payload(context, leader, retained.origin, &retained.payload);
             }
         }
     }
+}
+
+/// Gives `merge` a payload other than a cluster report, and returns the reply to `origin`.
+fn merge_payload(
+    context: &mut Context,
+    merge: &mut Merge,
+    entry: NodeId,
+    origin: NodeId,
+    payload: Payload,
+) -> Option<Message> {
+    match payload {
+        Payload::Message(Message::SyncRequest(request)) => {
+            return merge.handle_sync_request(context, origin, &request).map(Message::SyncReply);
+        }
+        Payload::Message(Message::HeadSummary(summary)) => {
+            merge.detours.record_head(origin, context.get_cycle(), entry);
+            merge.handle_summary(context, origin, summary);
+        }
+        Payload::Detoured { head, payload } => {
+            let own_route = (context.id, context.id);
+            let (head, entry) =
+                merge.detours.find_route(context.get_cycle(), head).unwrap_or(own_route);
+            context.send_report(Destination::Node(entry), wrap_returned(head, payload));
+        }
+        _ => {}
+    }
+    None
 }
 
 /// Sends a reply of the root merge along the reverse path of the message that it answers.
@@ -248,7 +318,7 @@ fn forward_payload(context: &mut Context, leader: NodeId, origin: NodeId, payloa
         Destination::Node(leader),
         priority,
         REPORT_LIFETIME,
-        wrap_forwarded(origin, payload),
+        wrap_forwarded(context.id, origin, payload),
     );
 }
 

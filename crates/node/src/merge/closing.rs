@@ -11,6 +11,9 @@ const MAX_CLOSING_TIME: Duration = Duration::from_millis(900);
 const MIN_QUIET_TIME: Duration = Duration::from_millis(70);
 /// At most this share of the tracks is left to the next picture while reports are still arriving.
 const TOLERATED_MISSING_SHARE: f64 = 0.005;
+/// With more tracks missing than this share, routes are being repaired, which is worth a wait.
+const MAJOR_MISSING_SHARE: f64 = 0.1;
+const MAJOR_OUTAGE_TIME: Duration = Duration::from_millis(420);
 /// More new tracks than this share mean that the last picture does not predict this cycle.
 const MAX_NEW_SHARE: f64 = 0.05;
 
@@ -35,6 +38,8 @@ pub fn compute_closing_time(
         // The second limit holds while the typical time is still that of a disturbance.
         return deadline.min(last_arrival.mul_f64(1.3) + MIN_QUIET_TIME).min(MAX_CLOSING_TIME);
     }
+    let has_most = progress.missing_count as f64 <= MAJOR_MISSING_SHARE * expected_count;
+    let deadline = if has_most { deadline } else { deadline.max(MAJOR_OUTAGE_TIME) };
     deadline.max(last_arrival + MIN_QUIET_TIME.max(typical_time / 2)).min(MAX_CLOSING_TIME)
 }
 

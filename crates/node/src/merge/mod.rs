@@ -13,15 +13,13 @@ use trackmesh_fusion::{BiasSolver, Registry, SyncRequest};
 use trackmesh_types::{
     Cycle, HeadStatus, Instant, NetworkTotals, NodeId, Picture, RadarStatus, Scope,
 };
-use trackmesh_wire::{
-    ClusterMessage, DecodeError, MessageId, ReportDecoder, encode_label_changes, read_message_id,
-};
+use trackmesh_wire::{ClusterMessage, MessageId, encode_label_changes};
 
 use crate::{
     Event, Stage,
     arrivals::ArrivalTimes,
     context::Context,
-    message::{HeadSummary, ResendRequest, SyncReply},
+    message::{HeadSummary, SyncReply},
 };
 
 /// The share of a cycle's tracks whose arrival time the deadlines follow.
@@ -32,6 +30,8 @@ const START_DELAY: Duration = Duration::from_millis(30);
 const MAINTENANCE_DELAY: Duration = Duration::from_millis(40);
 /// Lets the node serve its other roles between two steps of that work.
 const MAINTENANCE_PAUSE: Duration = Duration::from_millis(1);
+/// Later in a cycle the network is overloaded, and a resend would only add to that.
+const MAX_RESEND_TIME: Duration = Duration::from_millis(600);
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(120);
 const HEAD_TIMEOUT_CYCLES: u64 = 2;
 
@@ -47,7 +47,6 @@ pub struct Merge {
     is_blocked: bool,
     arrival_times: ArrivalTimes,
     last_arrival: Instant,
-    decoder: ReportDecoder<ClusterMessage>,
     /// A report can reach the root tier through two replicas.
     seen_reports: BTreeSet<MessageId>,
     maintenance_deadline: Instant,
@@ -73,7 +72,6 @@ impl Merge {
             is_blocked: false,
             arrival_times: ArrivalTimes::new(ARRIVAL_SHARE),
             last_arrival: context.now.monotonic,
-            decoder: ReportDecoder::default(),
             seen_reports: BTreeSet::new(),
             maintenance_deadline: Instant::NEVER,
             heads: BTreeMap::new(),
@@ -100,31 +98,25 @@ impl Merge {
         radars
     }
 
-    /// Takes a head's message. Returns a request if the head must send it again in full.
-    pub fn handle_report(&mut self, context: &Context, bytes: &[u8]) -> Option<ResendRequest> {
-        let id = read_message_id(bytes).ok()?;
-        let current_cycle = context.get_cycle();
-        let is_valid = context.get_valid_cycles().contains(&id.cycle)
-            && id.cycle <= current_cycle.max(self.next_cycle);
-        if !is_valid || !self.seen_reports.insert(id) {
-            return None;
-        }
-        match self.decoder.decode(bytes) {
-            Ok(message) => self.add_message(context, id.sender, &message),
-            Err(DecodeError::MissingBase) if id.cycle >= current_cycle => {
-                // The tracks count as arriving once the request and the reply can have travelled.
-                let round_trip =
-                    self.arrival_times.get_typical_time().unwrap_or(INITIAL_ROUND_TRIP) / 2;
-                self.last_arrival = self.last_arrival.max(context.now.monotonic + round_trip);
-                tracing::debug!(?id, "missing base");
-                return Some(id.into());
-            }
-            Err(_) => {}
-        }
-        None
+    /// Returns whether the message `id` is of use and has not come before.
+    pub fn admit_report(&mut self, context: &Context, id: MessageId) -> bool {
+        context.get_valid_cycles().contains(&id.cycle)
+            && id.cycle <= context.get_cycle().max(self.next_cycle)
+            && self.seen_reports.insert(id)
     }
 
-    fn add_message(&mut self, context: &Context, head: NodeId, message: &ClusterMessage) {
+    /// Returns whether a resend of tracks of `cycle` can reach its picture, and if so waits for it.
+    pub fn await_resend(&mut self, context: &Context, cycle: Cycle) -> bool {
+        let now = context.now.monotonic;
+        if cycle < self.next_cycle || now - context.get_cycle_start(cycle) > MAX_RESEND_TIME {
+            return false;
+        }
+        let round_trip = self.arrival_times.get_typical_time().unwrap_or(INITIAL_ROUND_TRIP) / 2;
+        self.last_arrival = self.last_arrival.max(now + round_trip.min(INITIAL_ROUND_TRIP));
+        true
+    }
+
+    pub fn handle_report(&mut self, context: &Context, head: NodeId, message: &ClusterMessage) {
         let (cycle, current_cycle) = (message.report.cycle, context.get_cycle());
         self.registry.begin_cycle(current_cycle);
         self.registry.add_report(&message.report);
@@ -233,7 +225,6 @@ impl Merge {
         }
         self.arrival_times.finish_cycles_before(cycle);
         self.seen_reports.retain(|id| id.cycle + 2 >= cycle);
-        self.decoder.remove_old_messages(cycle);
         self.heads.retain(|_, (head_cycle, _)| *head_cycle + HEAD_TIMEOUT_CYCLES >= cycle);
         // Totals from before every radar could have been heard would make heads retire.
         let is_complete = context.now.monotonic - self.started >= Duration::from_millis(700);
