@@ -18,8 +18,6 @@ const MAX_LOST_FLIGHTS: usize = 256;
 const ACK_REPORT_COUNT: u8 = 3;
 const MAX_ACK_STAMPS: usize = 32;
 const MAX_TIMEOUT: Micros = 1500 * MILLISECOND;
-/// A link that has failed is not tried again for this long, unless it shows a sign of life.
-const DOWN_TIME: Micros = 300 * MILLISECOND;
 
 /// One copy of a packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,7 +74,7 @@ pub struct Link {
     last_lost_stamp: Micros,
     received_frames: VecDeque<ReceivedFrame>,
     pub ack_due_at: Micros,
-    /// The next acknowledgement is to be repeated, because its loss would delay tracks.
+    /// The next acknowledgement is to be repeated, because its loss would cost a long frame.
     needs_second_ack: bool,
 }
 
@@ -113,8 +111,8 @@ impl Link {
         }
     }
 
-    pub fn get_first_entry(&self) -> Option<(QueueKey, PacketCopy)> {
-        self.get_entries().next().map(|(key, entry)| (key, entry.copy))
+    pub fn get_first_entry(&self, first_class: Class) -> Option<(QueueKey, PacketCopy)> {
+        self.get_entries(first_class).next().map(|(key, entry)| (key, entry.copy))
     }
 
     pub fn retain_entries(&mut self, is_kept: impl Fn(PacketId) -> bool) {
@@ -122,8 +120,9 @@ impl Link {
         self.queued_airtime = self.queue.values().map(|entry| entry.airtime).sum();
     }
 
-    pub fn get_entries(&self) -> impl Iterator<Item = (QueueKey, QueueEntry)> {
-        self.queue.iter().map(|(&key, entry)| (key, *entry))
+    /// Returns the entries of `first_class` and of the classes after it.
+    pub fn get_entries(&self, first_class: Class) -> impl Iterator<Item = (QueueKey, QueueEntry)> {
+        self.queue.range((first_class, 0, 0)..).map(|(&key, entry)| (key, *entry))
     }
 
     pub fn remove_entry(&mut self, key: QueueKey) {
@@ -236,7 +235,10 @@ impl Link {
             .excess_delay
             .max(self.estimate_queue_delay(flight.departed_at, medium) * 3)
             .max(medium.get_usual_stall());
-        let backoff = idle_timeout * ((1 << self.failure_count.saturating_sub(2).min(2)) - 1);
+        // An unexpected queue is as long as some frames, so the backoff counts in airtime.
+        let backoff = medium.get_full_airtime()
+            * 3
+            * ((1 << self.failure_count.saturating_sub(2).min(3)) - 1);
         let deadline = idle_deadline + (queue_delay + backoff).min(MAX_TIMEOUT);
         // The acknowledgement may be waiting in the queue of this node's own radio.
         let (backlog, measured_at) = medium.get_backlog();
@@ -291,8 +293,10 @@ impl Link {
         self.failure_count >= 2 && libm::powf(loss, self.lost_frame_count.into()) < 0.004
     }
 
-    pub fn is_down(&self, now: Micros, quality: f32) -> bool {
-        self.failure_count >= 4 && now - self.failed_at < DOWN_TIME && self.is_in_outage(quality)
+    /// Returns whether the link is in an outage that has lasted for several timeouts, the last of
+    /// them after `time`.
+    pub fn has_been_down_since(&self, time: Micros, quality: f32) -> bool {
+        self.failure_count >= 3 && self.failed_at > time && self.is_in_outage(quality)
     }
 
     /// Call this once a beacon interval.
@@ -311,7 +315,7 @@ impl Link {
         now: Micros,
         stamp: Micros,
         ack_delay: Micros,
-        is_urgent: bool,
+        is_repeated: bool,
     ) {
         let is_spent = |frame: &ReceivedFrame| {
             frame.report_count > 0 && now - frame.received_at > 100 * MILLISECOND
@@ -325,7 +329,7 @@ impl Link {
             self.received_frames.iter().filter(|frame| frame.report_count == 0).count();
         let ack_delay = if unreported_count >= MAX_ACK_STAMPS / 3 { 0 } else { ack_delay };
         self.ack_due_at = self.ack_due_at.min(now + ack_delay);
-        self.needs_second_ack = is_urgent;
+        self.needs_second_ack = is_repeated;
     }
 
     /// Returns an acknowledgement with at most `max_count` stamps, if any stamp is to be reported.

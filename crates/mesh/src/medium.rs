@@ -19,9 +19,12 @@ const MAX_USUAL_STALL: Micros = 50 * MILLISECOND;
 const MAX_STALL: Micros = 400 * MILLISECOND;
 const MAX_TRACKED_FRAMES: usize = 1024;
 
-const PROFILE_SLOT_COUNT: usize = 16;
+/// Short slots cover the tracks at the start of a cycle, and long ones cover the rest.
+const SHORT_SLOT_COUNT: Micros = 16;
+const LONG_SLOT_COUNT: Micros = 8;
+const PROFILE_SLOT_COUNT: usize = (SHORT_SLOT_COUNT + LONG_SLOT_COUNT) as usize;
 
-/// How long frames queue for a radio in each slot at the start of a cycle. Traffic repeats from
+/// How long frames queue for a radio in each slot of a cycle. Traffic repeats from
 /// cycle to cycle, so a sender can tell from it a frame that is lost from one that is waiting.
 #[derive(Clone, Copy, Default)]
 pub struct QueueProfile {
@@ -222,14 +225,28 @@ impl Medium {
         profile.delays.get(slot).map_or(0, |&delay| Micros::from(delay) * self.get_profile_unit())
     }
 
+    /// Returns how long a frame that is sent now is expected to queue for this radio.
+    pub fn estimate_own_delay(&self, now: Micros) -> Micros {
+        let (wait, measured_at) = self.last_departure;
+        self.get_queue_delay(&self.queue_profile, now)
+            .max(wait - (now - measured_at) - MAX_QUEUED_AIRTIME)
+    }
+
     fn get_profile_unit(&self) -> Micros {
         (self.full_airtime / 3).max(MILLISECOND)
     }
 
     fn find_slot(&self, time: Micros) -> usize {
         let slot_length =
-            (self.full_airtime * 12).clamp(12 * MILLISECOND, SECOND / PROFILE_SLOT_COUNT as Micros);
-        (time.saturating_add(self.clock_offset).rem_euclid(SECOND) / slot_length) as usize
+            (self.full_airtime * 12).clamp(12 * MILLISECOND, SECOND / SHORT_SLOT_COUNT);
+        let phase = time.saturating_add(self.clock_offset).rem_euclid(SECOND);
+        let short_span = SHORT_SLOT_COUNT * slot_length;
+        if phase < short_span {
+            (phase / slot_length) as usize
+        } else {
+            (SHORT_SLOT_COUNT + (phase - short_span) * LONG_SLOT_COUNT / (SECOND - short_span))
+                as usize
+        }
     }
 
     /// Returns the earliest time at which a frame with packets may be handed to the driver.

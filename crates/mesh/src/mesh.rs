@@ -1,6 +1,7 @@
 //! The state of one node's mesh, and its public interface. The submodules hold the protocol.
 
 mod advertising;
+mod attempt;
 mod forwarding;
 mod hello;
 mod next_hop;
@@ -31,7 +32,7 @@ use crate::{
     counters::Counters,
     election::Election,
     medium::Medium,
-    packet::{Packet, PacketId, SeenPackets},
+    packet::{Class, Packet, PacketId, SeenPackets},
     peer::PeerKey,
     records::{MAX_PACKET_OVERHEAD_BYTES, PayloadKind},
     routes::{Peers, ReversePaths, RouteKind, RouteTable},
@@ -85,6 +86,8 @@ pub struct Mesh {
     parked_packets: BTreeSet<(Micros, PacketId)>,
     /// The peers whose links are not idle.
     active_links: BTreeSet<PeerKey>,
+    /// The class of the packets in the last frame that had any.
+    last_class: Class,
     seen_packets: SeenPackets,
     outgoing: OutgoingTransfers,
     reassembler: Reassembler,
@@ -130,6 +133,7 @@ impl Mesh {
             packets: FxHashMap::default(),
             parked_packets: BTreeSet::new(),
             active_links: BTreeSet::new(),
+            last_class: Class::Control,
             seen_packets: SeenPackets::default(),
             outgoing: OutgoingTransfers::default(),
             reassembler: Reassembler::default(),

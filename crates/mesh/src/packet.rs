@@ -38,7 +38,7 @@ pub enum Class {
         is_spare: bool,
     },
     Background,
-    BackgroundFragment,
+    Bulk,
 }
 
 impl Class {
@@ -86,12 +86,14 @@ impl Packet {
     }
 
     pub fn get_class(&self, is_spare: bool) -> Class {
-        match (self.header.priority, self.header.kind == PayloadKind::Fragment) {
-            (Priority::Control, false) => Class::Control,
-            (Priority::Control, true) => Class::ControlFragment,
+        match (self.header.priority, self.header.kind) {
+            (Priority::Control, PayloadKind::Fragment | PayloadKind::BulkFragment) => {
+                Class::ControlFragment
+            }
+            (Priority::Control, _) => Class::Control,
             (Priority::Tracks, _) => Class::Tracks { cycle: Reverse(self.cycle), is_spare },
-            (Priority::Background, false) => Class::Background,
-            (Priority::Background, true) => Class::BackgroundFragment,
+            (Priority::Background, PayloadKind::BulkFragment) => Class::Bulk,
+            (Priority::Background, _) => Class::Background,
         }
     }
 

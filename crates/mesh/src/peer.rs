@@ -219,10 +219,11 @@ impl Peer {
         self.inbound.get_share() * self.outbound_share
     }
 
-    /// Returns the expected delay of the link. A retransmission takes about as long as two hops.
+    /// Returns the expected delay of the link. A retransmission takes about as long as two hops,
+    /// and the square also counts the airtime that it takes from other packets.
     pub fn get_cost(&self) -> Cost {
-        let retransmission_count = 1.0 / self.get_quality().clamp(0.05, GOOD_QUALITY) - 1.0;
-        (f32::from(HOP_COST) * (1.0 + 2.0 * retransmission_count)) as Cost
+        let transmission_count = 1.0 / self.get_quality().clamp(0.05, GOOD_QUALITY);
+        (f32::from(HOP_COST) * transmission_count * transmission_count) as Cost
     }
 
     /// Returns the number of beacons that are overdue, in the direction that has the most.

@@ -60,6 +60,8 @@ pub enum Target {
 pub enum PayloadKind {
     Message,
     Fragment,
+    /// A fragment of a message that is so long that other background messages overtake it.
+    BulkFragment,
     TransferStatus,
     TimeProbe,
 }
@@ -122,7 +124,7 @@ pub struct NodeState<'a> {
     pub is_time_confirmed: bool,
     pub position: Option<FixedPoint>,
     /// How long frames usually queue for the sender's radio, in each slot of the cycle.
-    pub queue_profile: SmallVec<[u8; 16]>,
+    pub queue_profile: SmallVec<[u8; 24]>,
     pub is_sink: bool,
     pub claims: SmallVec<[ClaimRecord; 2]>,
     pub payload: &'a [u8],
@@ -243,7 +245,7 @@ pub struct AdvertisementContent {
 /// Latitude and longitude in hundredths of a degree.
 pub type CoarsePoint = [i16; 2];
 
-/// Precedes the data in a packet of kind [`PayloadKind::Fragment`].
+/// Precedes the data in a packet of kind `Fragment` or `BulkFragment`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct FragmentHeader {
     pub transfer: u32,

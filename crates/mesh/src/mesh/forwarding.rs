@@ -6,7 +6,7 @@ use trackmesh_types::NodeId;
 
 use super::{
     Mesh,
-    next_hop::{MAX_RETARGET_COUNT, Transmission},
+    attempt::{MAX_RETARGET_COUNT, Transmission},
     receive::Arrival,
     sink::Uplink,
 };
@@ -27,7 +27,7 @@ const MAX_REPLICA_PACKETS: usize = 32_768;
 const MAX_TRIED_HOPS: usize = 12;
 const PARK_TIME: Micros = 20 * MILLISECOND;
 const MAX_PARK_COUNT: u8 = 3;
-/// How long a relay holds a background packet for the sink, for others to share its frame.
+/// The least time that a relay holds a background packet for the sink, for others to share its frame.
 const BATCH_TIME: Micros = 12 * MILLISECOND;
 
 impl Mesh {
@@ -133,7 +133,7 @@ impl Mesh {
         let origin = header.name.origin;
         let result = match header.kind {
             PayloadKind::Message => return self.deliver(origin, payload.to_vec()),
-            PayloadKind::Fragment => postcard::take_from_bytes(payload)
+            PayloadKind::Fragment | PayloadKind::BulkFragment => postcard::take_from_bytes(payload)
                 .map(|(fragment, data)| self.handle_fragment(origin, fragment, data)),
             PayloadKind::TransferStatus => postcard::from_bytes(payload)
                 .map(|status| self.handle_transfer_status(origin, &status)),
@@ -304,7 +304,7 @@ impl Mesh {
             && packet.header.hop_count > 0
             && packet.tried_hops.is_empty();
         if is_batched && peer.link.get_queued_airtime() == 0 {
-            peer.link.hold_until = self.now + BATCH_TIME;
+            peer.link.hold_until = self.now + BATCH_TIME.max(5 * self.radio.get_full_airtime());
         }
         for index in 0..transmission.copy_count {
             let is_spare = index > 0 && transmission.has_spare_copies;

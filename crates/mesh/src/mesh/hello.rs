@@ -262,7 +262,7 @@ impl Mesh {
         let mut records: Vec<_> =
             own_record.into_iter().chain(anchors).chain(self.make_advertiser_records()).collect();
         // A packet that a busy node relays waits for about a quarter of that node's load.
-        let load_cost = self.to_cost(self.radio.load / 4).min((4 * HOP_COST).into()) as Cost;
+        let load_cost = self.to_cost(self.radio.load / 4).min((3 * HOP_COST).into()) as Cost;
         for record in records.iter_mut().filter(|record| record.origin != self.id) {
             record.cost = record.cost.saturating_add(load_cost);
         }

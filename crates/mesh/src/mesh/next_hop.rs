@@ -1,7 +1,7 @@
-//! Chooses the gateway of a packet, its next hop, and how many copies to send.
+//! Chooses the gateway of a packet, and rates its possible next hops.
 
 use rand::Rng;
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 use trackmesh_types::{Interface, NodeId};
 
 use super::{Mesh, sink::Uplink};
@@ -14,15 +14,14 @@ use crate::{
     time::{MILLISECOND, Micros},
 };
 
-pub const MAX_RETARGET_COUNT: u8 = 3;
+/// The least time between two attempts on a link that is down.
+const PROBE_INTERVAL: Micros = 50 * MILLISECOND;
 /// The assumed cost from a common neighbour to the node that this one cannot reach directly.
 const COMMON_NEIGHBOUR_COST: Cost = HOP_COST * 2;
 
 /// Added to a link for a sign of an outage. It is less than a hop, so one sign moves a packet to
 /// an equally good neighbour, but not onto a detour.
 const SUSPICION_COST: Cost = HOP_COST * 3 / 4;
-/// A packet whose whole way costs this much is one of those that its cycle waits for.
-const FAR_COST: Cost = 3 * HOP_COST;
 
 /// The means by which this node reaches a target.
 #[derive(Clone, Copy)]
@@ -70,23 +69,18 @@ impl Way {
 
 /// A possible next hop of a packet.
 #[derive(Clone, Copy)]
-struct Candidate {
-    peer: PeerKey,
-    heading: Heading,
-    /// The cost from the next hop to the target.
-    remaining_cost: Cost,
-    queue_delay: Micros,
-    /// The cost from this node, with the link's present state and the packet's history.
-    score: i64,
-}
-
-/// The copies of one attempt that go to one next hop.
-pub struct Transmission {
+pub struct Candidate {
     pub peer: PeerKey,
     pub heading: Heading,
-    pub copy_count: u8,
-    /// All copies but the first are sent only if the radio has nothing else to send.
-    pub has_spare_copies: bool,
+    /// The cost from the next hop to the target.
+    pub remaining_cost: Cost,
+    /// The cost from this node, with the signs of an outage and the packet's history.
+    pub cost: Cost,
+    /// `cost` plus the expected wait in queues.
+    pub score: i64,
+    /// The expected wait for the busier of the two radios.
+    pub queue_delay: Micros,
+    pub is_congested: bool,
 }
 
 impl Mesh {
@@ -122,7 +116,7 @@ impl Mesh {
 
     /// Returns whether a packet for `node` has a first hop.
     pub(super) fn has_route(&self, node: NodeId) -> bool {
-        self.list_hops(self.find_way_to_node(node, Priority::Control)).next().is_some()
+        self.list_hops(self.find_way_to_node(node, false)).next().is_some()
     }
 
     fn find_way(&self, header: &PacketHeader) -> Way {
@@ -131,12 +125,26 @@ impl Mesh {
                 Some(Uplink::Backbone(replica)) => Way::Backbone(replica),
                 _ => self.find_route((RouteKind::Anchor, gateway)).unwrap_or(Way::Blocked),
             },
-            Target::Node(node) => self.find_way_to_node(node, header.priority),
+            Target::Node(node) => {
+                let origin = header.name.origin;
+                let is_from_anchor = if origin == self.id {
+                    self.sink.role.is_some()
+                } else {
+                    self.routes.get((RouteKind::Anchor, origin)).is_some()
+                };
+                // A partition root is a radar too, and its reports are no replies.
+                let is_report =
+                    header.priority == Priority::Tracks && self.election.has_claim_of(origin);
+                self.find_way_to_node(
+                    node,
+                    (is_from_anchor && !is_report) || header.priority == Priority::Background,
+                )
+            }
             Target::NodeVia { waypoint, .. } => Way::Neighbour(PeerKey::on_radio(waypoint)),
         }
     }
 
-    fn find_way_to_node(&self, node: NodeId, priority: Priority) -> Way {
+    fn find_way_to_node(&self, node: NodeId, is_reply: bool) -> Way {
         if self.get_backbone_peer(node).is_some() {
             return Way::Backbone(node);
         }
@@ -145,7 +153,7 @@ impl Mesh {
         }
         let reverse_path = self.reverse_paths.get_next_hop(node).map(Way::Neighbour);
         // At the edge of an advertiser's scope its route is poor, and a reply does better without.
-        let reply_path = reverse_path.filter(|_| priority == Priority::Background);
+        let reply_path = reverse_path.filter(|_| is_reply);
         (self.find_route((RouteKind::Anchor, node)).or(reply_path))
             .or_else(|| self.find_route((RouteKind::Advertiser, node)).or(reverse_path))
             .unwrap_or(Way::Neighbour(PeerKey::on_radio(node)))
@@ -175,115 +183,70 @@ impl Mesh {
     }
 
     /// Lists the next hops that the packet may still take.
-    fn list_candidates(&self, packet: &Packet) -> SmallVec<[Candidate; 32]> {
-        let header = &packet.header;
-        let way = self.find_way(header);
+    pub(super) fn list_candidates(&self, packet: &Packet) -> SmallVec<[Candidate; 32]> {
+        let way = self.find_way(&packet.header);
         let hops: SmallVec<[_; 32]> = self.list_hops(way).collect();
         let own_cost = hops
             .iter()
             .map(|&(_, peer, cost)| cost.saturating_add(peer.get_cost()))
             .min()
             .unwrap_or(0);
-        let has_detours_left = packet.has_detours_left();
-        // After its last detour, the packet has failed at other nodes before this one.
-        let max_try_count = if has_detours_left { 4 } else { 2 };
         let make_candidate = |(key, peer, remaining_cost): (PeerKey, &Peer, Cost)| {
-            let (link, try_count) = (&peer.link, packet.count_tries(key));
-            let heading = way.make_heading(header.target, own_cost, remaining_cost);
-            let is_exhausted = key.interface == Interface::Radio
-                && (link.is_down(self.now, peer.get_quality())
-                    || (try_count >= max_try_count && link.is_in_outage(peer.get_quality())));
-            if is_exhausted
-                || packet.has_visited(key.id)
-                || (!has_detours_left && heading.is_detour)
-            {
-                return None;
-            }
-            let missed_count = peer.count_missed_beacons(self.now);
-            let outage_cost =
-                (missed_count * missed_count + link.count_lost_frames()) * SUSPICION_COST;
-            let queue_delay = link.estimate_queue_delay(self.now, &self.radio);
-            let relay_delay = if remaining_cost > 0 { queue_delay } else { 0 };
-            let delay = link.get_pending_airtime() / 2 + relay_delay;
-            let score = i64::from(remaining_cost)
-                + i64::from(peer.get_cost() + outage_cost)
-                + (try_count as i64 + i64::from(heading.is_detour)) * i64::from(HOP_COST / 2)
-                + if header.priority == Priority::Tracks { self.to_cost(delay) } else { 0 };
-            Some(Candidate { peer: key, heading, remaining_cost, queue_delay, score })
+            let heading = way.make_heading(packet.header.target, own_cost, remaining_cost);
+            let is_allowed = !packet.has_visited(key.id)
+                && (packet.has_detours_left() || !heading.is_detour)
+                && !self.is_exhausted(packet, key, peer);
+            is_allowed.then(|| self.rate_next_hop(packet, (key, peer), heading, remaining_cost))
         };
         hops.into_iter().filter_map(make_candidate).collect()
     }
 
-    /// Plans the next attempt. The plan is empty if no next hop is left, or if the packet
-    /// should turn to another gateway.
-    pub(super) fn plan_attempt(&self, packet: &Packet) -> SmallVec<[Transmission; 2]> {
-        let candidates = self.list_candidates(packet);
-        let get_rank = |candidate: &&Candidate| (candidate.score, candidate.peer);
-        let Some(best) = candidates.iter().min_by_key(get_rank) else { return SmallVec::new() };
-        let is_retry = !packet.tried_hops.is_empty();
-        if (is_retry || packet.header.detour_count > 0)
-            && self.has_better_gateway(&packet.header, best.score)
-        {
-            return SmallVec::new();
-        }
-        let is_urgent = match best.peer.interface {
-            Interface::Radio => {
-                packet.header.priority == Priority::Tracks
-                    && best.queue_delay <= self.radio.get_idle_timeout()
-            }
-            Interface::Backbone => is_retry,
-        };
-        let copy_count = if is_urgent && self.is_worth_a_copy(packet, best) { 2 } else { 1 };
-        let mut plan: SmallVec<_> = smallvec![Transmission {
-            peer: best.peer,
-            heading: best.heading,
-            copy_count,
-            has_spare_copies: !is_retry
-        }];
-        // A node that two others fail to reach is probably dead, which its sender needs to know soon.
-        let is_suspect =
-            packet.header.detour_count > 0 && matches!(packet.header.target, Target::Node(_));
-        if is_urgent && packet.count_tries(best.peer) >= if is_suspect { 1 } else { 2 } {
-            let untried =
-                candidates.iter().filter(|candidate| packet.count_tries(candidate.peer) == 0);
-            plan.extend(untried.min_by_key(get_rank).map(|other| Transmission {
-                peer: other.peer,
-                heading: other.heading,
-                copy_count: 1,
-                has_spare_copies: false,
-            }));
-        }
-        plan
+    fn is_exhausted(&self, packet: &Packet, key: PeerKey, peer: &Peer) -> bool {
+        // After its last detour, the packet has failed at other nodes before this one.
+        let max_try_count = if packet.has_detours_left() { 4 } else { 2 };
+        // Only a packet that has nowhere else to go tries a failed link before the peer is heard again.
+        let probe_time =
+            if packet.park_count > 0 { self.now - PROBE_INTERVAL } else { peer.heard_at };
+        key.interface == Interface::Radio
+            && (peer.link.has_been_down_since(probe_time, peer.get_quality())
+                || (packet.count_tries(key) >= max_try_count
+                    && peer.link.is_in_outage(peer.get_quality())))
     }
 
-    fn has_better_gateway(&self, header: &PacketHeader, score: i64) -> bool {
-        let Target::Sink { gateway: id, retarget_count: ..MAX_RETARGET_COUNT, abandoned } =
-            header.target
-        else {
-            return false;
-        };
-        let margin = i64::from(HOP_COST);
-        self.get_uplink().is_none()
-            && self.get_gateways().any(|gateway| {
-                gateway.id != id
-                    && Some(gateway.id) != abandoned
-                    && gateway.route.is_reachable(self.now)
-                    && i64::from(gateway.path.cost) + margin + self.to_cost(gateway.load / 2)
-                        < score
-            })
-    }
-
-    /// A second copy saves a timeout in about one case in ten, and always costs its airtime.
-    fn is_worth_a_copy(&self, packet: &Packet, next_hop: &Candidate) -> bool {
-        let header = &packet.header;
-        let medium = self.get_medium(next_hop.peer.interface);
-        let airtime = medium.get_airtime(packet.payload.len());
-        let is_late = !packet.tried_hops.is_empty() || header.detour_count > 0;
-        let covered_cost = Cost::from(header.hop_count) * HOP_COST * 3 / 2;
-        let is_far = covered_cost.saturating_add(next_hop.remaining_cost) >= FAR_COST;
-        let queue_delay =
-            next_hop.queue_delay.max(medium.get_queue_delay(&medium.queue_profile, self.now));
-        let is_idle = queue_delay * airtime < MILLISECOND * medium.get_full_airtime();
-        airtime * 8 < medium.get_idle_timeout() && (is_late || (is_far && is_idle))
+    fn rate_next_hop(
+        &self,
+        packet: &Packet,
+        (key, peer): (PeerKey, &Peer),
+        heading: Heading,
+        remaining_cost: Cost,
+    ) -> Candidate {
+        let (link, priority) = (&peer.link, packet.header.priority);
+        let queue_delay = link.estimate_queue_delay(self.now, &self.radio);
+        let own_delay = self.radio.estimate_own_delay(self.now);
+        let is_congested = (queue_delay + link.get_queued_airtime()).max(own_delay)
+            > self.radio.get_idle_timeout();
+        // A timeout can be a late or lost acknowledgement, and another next hop then forks the
+        // packet. That is a small price only for an urgent packet on a radio with airtime to spare.
+        let tolerated_count = Cost::from(priority == Priority::Background || is_congested);
+        let lost_count = link.count_lost_frames().saturating_sub(tolerated_count);
+        let try_count = (packet.count_tries(key) as Cost).saturating_sub(tolerated_count);
+        let penalty = (peer.count_missed_beacons(self.now).pow(2) + lost_count) * SUSPICION_COST
+            + (try_count + Cost::from(heading.is_detour)) * HOP_COST / 2;
+        let cost = remaining_cost.saturating_add(peer.get_cost() + penalty);
+        let delay =
+            link.get_pending_airtime() / 2 + if remaining_cost > 0 { queue_delay } else { 0 };
+        let is_waiting = is_congested && packet.count_tries(key) == 1;
+        let delay_cost =
+            if priority == Priority::Tracks && !is_waiting { self.to_cost(delay) } else { 0 };
+        let score = i64::from(cost) + delay_cost;
+        Candidate {
+            peer: key,
+            heading,
+            remaining_cost,
+            cost,
+            score,
+            queue_delay: queue_delay.max(own_delay),
+            is_congested,
+        }
     }
 }

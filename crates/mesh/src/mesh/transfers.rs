@@ -12,6 +12,7 @@ use crate::{
 
 const BACKBONE_LIMITS: TransferLimits =
     TransferLimits { window_fragments: 2048, status_timeout: 200 * MILLISECOND };
+const MIN_BULK_BYTES: usize = 48 << 10;
 const RADIO_WINDOW_FRAGMENTS: u32 = 96;
 
 impl Mesh {
@@ -71,12 +72,17 @@ impl Mesh {
             return self.report_undeliverable(transfer.destination, transfer.payload.into());
         }
         let OutgoingTransfer { receiver, priority, expires_at, .. } = transfer;
+        let kind = if transfer.payload.len() > MIN_BULK_BYTES {
+            PayloadKind::BulkFragment
+        } else {
+            PayloadKind::Fragment
+        };
         self.outgoing.transfers.insert(id, transfer);
         for fragment in fragments {
             self.originate_packet(
                 Destination::Node(receiver),
                 priority,
-                PayloadKind::Fragment,
+                kind,
                 expires_at,
                 fragment,
             );

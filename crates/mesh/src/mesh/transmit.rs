@@ -14,9 +14,11 @@ use crate::{
     time::{MILLISECOND, Micros, NEVER},
 };
 
-/// Background transfers pause from this long before the start of a cycle until `TRACKS_PHASE`.
+/// Bulk transfers pause from this long before the start of a cycle until `TRACKS_PHASE`.
 const TRACKS_GUARD: Micros = 20 * MILLISECOND;
 const TRACKS_PHASE: Micros = 200 * MILLISECOND;
+/// From this time in the cycle, tracks and background messages take turns.
+const SHARED_PHASE: Micros = 500 * MILLISECOND;
 /// The most queue entries that are tried for the remaining room of a frame.
 const MAX_SKIPPED_ENTRIES: usize = 4;
 const MAX_OUTBOX_FRAMES: usize = 256;
@@ -69,8 +71,9 @@ impl Mesh {
         }
         self.detect_losses();
         loop {
-            let (key, has_packets) = self.choose_link()?;
-            if let Some(frame) = self.make_data_frame(key, has_packets) {
+            let (key, first_class) = self.choose_link()?;
+            self.last_class = first_class.unwrap_or(self.last_class);
+            if let Some(frame) = self.make_data_frame(key, first_class) {
                 return Some(frame);
             }
         }
@@ -110,7 +113,7 @@ impl Mesh {
             lost_copies.extend(link.take_lost_copies(self.now, medium));
             // What is queued for a link that keeps failing is routed again.
             let has_failed = link.get_failure_count() > previous_failure_count.max(1);
-            while let Some((entry_key, copy)) = link.get_first_entry() {
+            while let Some((entry_key, copy)) = link.get_first_entry(Class::Control) {
                 let is_current = self
                     .packets
                     .get(&copy.packet)
@@ -129,10 +132,19 @@ impl Mesh {
     }
 
     /// Returns the first entry of the link's queue, and the earliest time at which it may leave.
-    fn get_ready_time(&self, interface: Interface, link: &Link) -> Option<(QueueKey, Micros)> {
-        let (key @ (class, ..), _) = link.get_first_entry()?;
+    fn get_ready_time(
+        &self,
+        interface: Interface,
+        link: &Link,
+        first_class: Class,
+    ) -> Option<(QueueKey, Micros)> {
+        let (key @ (class, ..), _) = link.get_first_entry(first_class)?;
         let medium = self.get_medium(interface);
-        if !link.has_window_room(self.now, medium, class) {
+        if !link.has_window_room(
+            self.now,
+            medium,
+            if first_class == Class::Background { Class::Control } else { class },
+        ) {
             return None;
         }
         let hold_until = match class {
@@ -140,7 +152,7 @@ impl Mesh {
             Class::Background if link.get_queued_airtime() < medium.get_full_airtime() * 2 => {
                 link.hold_until
             }
-            Class::BackgroundFragment => {
+            Class::Bulk => {
                 self.now + TRACKS_GUARD + TRACKS_PHASE
                     - self.clock.get_phase(self.now + TRACKS_GUARD)
             }
@@ -155,36 +167,53 @@ impl Mesh {
 
     pub(super) fn get_link_deadline(&self) -> Micros {
         let get_deadline = |(key, link): (PeerKey, &Link)| {
-            let ready_time =
-                self.get_ready_time(key.interface, link).map_or(NEVER, |(_, time)| time);
+            let ready_time = self
+                .get_ready_time(key.interface, link, Class::Control)
+                .map_or(NEVER, |(_, time)| time);
             ready_time.min(link.ack_due_at).min(link.get_loss_time(self.get_medium(key.interface)))
         };
         self.get_active_links().map(get_deadline).min().unwrap_or(NEVER)
     }
 
-    /// Returns the link that sends next, and whether it may send packets. Acknowledgements come first.
-    fn choose_link(&self) -> Option<(PeerKey, bool)> {
-        let get_entry = |(key, link): (PeerKey, &Link)| {
-            let (entry, ready_time) = self.get_ready_time(key.interface, link)?;
-            (ready_time <= self.now).then_some((entry, key))
+    /// Returns the link that sends next, and the first class of the packets that it may send.
+    /// Acknowledgements come first.
+    fn choose_link(&self) -> Option<(PeerKey, Option<Class>)> {
+        let find_entry = |first_class: Class| {
+            let get_entry = |(key, link): (PeerKey, &Link)| {
+                let (entry, ready_time) = self.get_ready_time(key.interface, link, first_class)?;
+                (ready_time <= self.now).then_some((entry, key))
+            };
+            self.get_active_links()
+                .filter_map(get_entry)
+                .min()
+                .map(|((class, ..), key)| (key, class))
         };
-        let ack_link = self
-            .get_active_links()
-            .find(|(_, link)| link.ack_due_at <= self.now)
-            .map(|(key, _)| key);
-        let packet_link = self.get_active_links().filter_map(get_entry).min().map(|(_, key)| key);
-        match ack_link {
-            Some(key) => Some((key, packet_link == ack_link)),
-            None => packet_link.map(|key| (key, true)),
+        let mut packet_link = find_entry(Class::Control);
+        // Labels come as background messages, and tracks without them are longer. If tracks took
+        // the whole cycle, an overload would therefore keep itself going.
+        if matches!(
+            (packet_link, self.last_class),
+            (Some((_, Class::Tracks { .. })), Class::Tracks { .. })
+        ) && self.clock.get_phase(self.now) > SHARED_PHASE
+        {
+            packet_link = find_entry(Class::Background)
+                .filter(|&(_, class)| class == Class::Background)
+                .or(packet_link);
+        }
+        match self.get_active_links().find(|(_, link)| link.ack_due_at <= self.now) {
+            Some((key, _)) => {
+                Some((key, packet_link.filter(|&(other, _)| other == key).map(|(_, class)| class)))
+            }
+            None => packet_link.map(|(key, class)| (key, Some(class))),
         }
     }
 
     /// Returns `None` if every entry that was due has become obsolete.
-    fn make_data_frame(&mut self, key: PeerKey, has_packets: bool) -> Option<Frame> {
+    fn make_data_frame(&mut self, key: PeerKey, first_class: Option<Class>) -> Option<Frame> {
         let capacity = self.get_medium(key.interface).get_body_capacity();
         let mut body = Vec::new();
-        let copies =
-            if has_packets { self.take_packets(key, capacity, &mut body) } else { SmallVec::new() };
+        let copies = first_class
+            .map_or_else(SmallVec::new, |class| self.take_packets(key, class, capacity, &mut body));
         let link = &mut self.peers.get_mut(&key)?.link;
         let room = capacity - body.len();
         if room >= MIN_ACK_BYTES || copies.is_empty() {
@@ -223,6 +252,7 @@ impl Mesh {
     fn take_packets(
         &mut self,
         key: PeerKey,
+        first_class: Class,
         capacity: usize,
         body: &mut Vec<u8>,
     ) -> SmallVec<[PacketCopy; 2]> {
@@ -231,7 +261,7 @@ impl Mesh {
         let mut spare_ids = SmallVec::<[_; 2]>::new();
         let mut skipped_count = 0;
         let Some(peer) = self.peers.get(&key) else { return copies };
-        for (entry_key, QueueEntry { copy, heading, .. }) in peer.link.get_entries() {
+        for (entry_key, QueueEntry { copy, heading, .. }) in peer.link.get_entries(first_class) {
             let is_current =
                 |packet: &&Packet| packet.attempt == copy.attempt && self.now < packet.expires_at;
             let Some(packet) = self.packets.get(&copy.packet).filter(is_current) else {
