@@ -174,7 +174,7 @@ impl Sink {
     /// Follows the state of the replica and the mesh, and closes the cycle when it is due.
     pub fn advance(&mut self, context: &mut Context, pictures: &mut Pictures) {
         self.drain_replica(context, pictures);
-        self.update_merge(context);
+        self.update_merge(context, pictures);
         let Some(merge) = &mut self.merge else { return };
         let Some(picture) = merge.handle_timeout(context) else { return };
         context.emit_stage(picture.cycle, Stage::RootFused);
@@ -233,7 +233,7 @@ impl Sink {
     }
 
     /// Starts or stops the root merge, and passes the retained payloads to a new one.
-    fn update_merge(&mut self, context: &mut Context) {
+    fn update_merge(&mut self, context: &mut Context, pictures: &Pictures) {
         let local_scope =
             context.mesh.get_sink().filter(|sink| sink.is_local).map(|sink| sink.scope);
         let is_leader = self.replica.as_ref().is_some_and(Replica::is_leader);
@@ -252,7 +252,9 @@ impl Sink {
         if let Some(scope) = scope.filter(|_| self.merge.is_none()) {
             let saved = self.replica.as_ref().and_then(Replica::newest_saved);
             let resumed = self.suspended_merge.take().filter(|merge| merge.scope() == scope);
-            let create_merge = || Merge::new(context, scope, saved.as_deref(), self.stale_limit);
+            let earlier = saved.as_ref().and_then(|saved| pictures.find_previous_picture(saved));
+            let create_merge =
+                || Merge::new(context, scope, saved.as_deref(), earlier, self.stale_limit);
             self.merge = Some(resumed.unwrap_or_else(create_merge));
             // These pass through the node's backlog, because merging them at once would stall a
             // new leader past its first heartbeats.

@@ -4,8 +4,8 @@ use std::mem;
 
 use rustc_hash::FxHashSet;
 use trackmesh_types::{
-    Covariance, Cycle, EndReason, EndedTrack, Estimate, GeoPoint, LocalPlane, Picture, Source,
-    Track, TrackId,
+    Covariance, Cycle, EndReason, EndedTrack, Estimate, GeoPoint, LocalPlane, Picture, Scope,
+    Source, Track, TrackId,
 };
 
 use super::{
@@ -19,6 +19,9 @@ use crate::CovarianceExt;
 
 /// A track stays for this many cycles after its last source has ended, so that it can resume.
 const RESUMPTION_CYCLES: u64 = 5;
+/// A partition leaves out the saved tracks that are older than this when it starts, until it has
+/// data of them. Their sources may have ended without its knowledge.
+const MAX_INHERITED_AGE_CYCLES: u64 = 4;
 /// A picture holds no velocity or altitude error, so a restored track assumes these.
 const RESTORED_VELOCITY_VARIANCE: f64 = 2.0;
 const RESTORED_ALTITUDE_VARIANCE: f64 = 1e4;
@@ -35,6 +38,10 @@ impl Registry {
         let mut ending = Vec::new();
         if let Some(plane) = &self.plane {
             tracks.extend(self.tracks.iter_mut().filter_map(|(&id, track)| {
+                let is_outdated = track.data?.cycle + MAX_INHERITED_AGE_CYCLES < cycle;
+                if self.scope != Scope::Global && !track.is_published && is_outdated {
+                    return None;
+                }
                 let published = publish_track(plane, id, track, cycle)?;
                 ending.extend(track.sources_ended.map(|end_cycle| (id, end_cycle)));
                 Some(published)
@@ -120,6 +127,21 @@ impl Registry {
         self.progress = Progress { expected_count, missing_count: expected_count, new_count: 0 };
     }
 
+    /// Dates the restored bindings that `earlier` shows too at that picture. Otherwise a radar that
+    /// has not synced since `saved` would be sent all of its labels again.
+    pub fn backdate_bindings(&mut self, saved: &Picture, earlier: &Picture) {
+        let bindings = self.radars.values_mut().flat_map(|radar| radar.bindings.values_mut());
+        bindings.for_each(|binding| binding.changed = earlier.cycle);
+        for track in &saved.tracks {
+            let known = earlier.find_track(track.id).map_or(&[][..], |known| &known.sources);
+            for &source in track.sources.iter().filter(|source| !known.contains(source)) {
+                if let Some(binding) = self.find_binding_mut(source) {
+                    binding.changed = saved.cycle;
+                }
+            }
+        }
+    }
+
     fn restore_track(&mut self, track: &Track, picture: &Picture) {
         let cycle = picture.cycle;
         let ending_index = picture.ending.binary_search_by_key(&track.id, |&(id, _)| id).ok();
@@ -129,7 +151,7 @@ impl Registry {
             data: Some(data),
             sources: track.sources.clone(),
             sources_ended: ending_index.map(|index| picture.ending[index].1),
-            is_published: true,
+            is_published: self.scope == Scope::Global,
             is_awaited: !track.is_stale(),
             ..TrackState::new(Cycle(0), None)
         };

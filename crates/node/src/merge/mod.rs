@@ -60,11 +60,16 @@ impl Merge {
         context: &Context,
         scope: Scope,
         saved: Option<&Picture>,
+        earlier: Option<&Picture>,
         stale_limit: Duration,
     ) -> Self {
         let saved_cycle = saved.map_or(Cycle(0), |picture| picture.cycle);
+        let mut registry = Registry::new(scope, saved, stale_limit.as_secs());
+        if let Some((saved, earlier)) = saved.zip(earlier) {
+            registry.backdate_bindings(saved, earlier);
+        }
         Self {
-            registry: Registry::new(scope, saved, stale_limit.as_secs()),
+            registry,
             solver: BiasSolver::new(),
             started: context.now.monotonic,
             next_cycle: saved_cycle + 1,

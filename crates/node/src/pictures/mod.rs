@@ -98,6 +98,11 @@ impl Pictures {
         }
     }
 
+    /// Returns the saved picture before `picture`, if this node has served it recently.
+    pub fn find_previous_picture(&self, picture: &Picture) -> Option<&Picture> {
+        self.server.find_global_picture(picture.previous_cycle?)
+    }
+
     /// Returns whether clients wait in vain, as during an election or a long first transfer.
     pub fn is_starved(&self, context: &Context) -> bool {
         let is_global = context.mesh.get_sink().is_some_and(|sink| sink.scope == Scope::Global);

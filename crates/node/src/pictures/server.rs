@@ -8,7 +8,7 @@ use std::{
 };
 
 use trackmesh_mesh::{Destination, Priority};
-use trackmesh_types::{Instant, NodeId, Picture};
+use trackmesh_types::{Cycle, Instant, NodeId, Picture, Scope};
 use trackmesh_wire::encode_picture;
 
 use crate::{
@@ -47,6 +47,11 @@ impl Server {
             self.recent.pop_front();
         }
         self.recent.push_back(picture);
+    }
+
+    pub fn find_global_picture(&self, cycle: Cycle) -> Option<&Picture> {
+        let mut pictures = self.recent.iter().map(|picture| &**picture);
+        pictures.find(|picture| (picture.scope, picture.cycle) == (Scope::Global, cycle))
     }
 
     /// Replaces the request of `origin`. A repeat is ignored while its reply may be under way.
