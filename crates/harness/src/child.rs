@@ -22,6 +22,8 @@ use crate::{generator, node, plan::Plan, schedule::ScheduleReader};
 /// The hidden subcommand with which the launcher starts its own program.
 pub const CHILD_SUBCOMMAND: &str = "up-child";
 
+const CRITICAL_NICE_VALUE: i32 = -15;
+
 /// The single argument of a child process, in JSON.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ChildSpec {
@@ -34,6 +36,16 @@ pub struct ChildSpec {
 pub enum Task {
     Generator,
     Node { id: NodeId, boot: Boot, start_s: f64 },
+}
+
+impl Task {
+    /// Returns whether every track waits for this process.
+    fn is_critical(self, plan: &Plan) -> bool {
+        match self {
+            Self::Generator => true,
+            Self::Node { id, .. } => plan.list_replicas().any(|replica| replica == id),
+        }
+    }
 }
 
 /// One write of at most `PIPE_BUF` bytes is atomic, so lines of different children never mix.
@@ -72,6 +84,11 @@ pub fn run_child(spec_json: &str) -> anyhow::Result<()> {
         Task::Node { .. } => c"trackmesh-node",
     })?;
     let plan = Plan::read(&spec.run_directory)?;
+    if spec.task.is_critical(&plan) {
+        // On a saturated host these would queue behind hundreds of radars, which their own
+        // machines never make them do. Without the privilege, they keep the default priority.
+        let _ = rustix::process::setpriority_process(None, CRITICAL_NICE_VALUE);
+    }
     match spec.task {
         Task::Generator => {
             generator::run_generator(&plan, &Scenario::load_saved(&plan.run_directory)?)

@@ -79,6 +79,14 @@ pub fn is_report(payload: &[u8]) -> bool {
     matches!(payload.first(), Some(&(RADAR_REPORT_TAG | CLUSTER_REPORT_TAG | DETOURED_TAG)))
 }
 
+/// Like [`is_report`], but also for a report that a replica has forwarded.
+pub fn holds_report(payload: &[u8]) -> bool {
+    match payload {
+        [FORWARDED_TAG, _, _, inner @ ..] => is_report(inner),
+        _ => is_report(payload),
+    }
+}
+
 pub fn wrap_replication(bytes: &[u8]) -> Vec<u8> {
     [&[REPLICATION_TAG], bytes].concat()
 }

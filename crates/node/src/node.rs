@@ -164,13 +164,28 @@ impl Node {
     }
 
     pub fn get_status(&self, now: Now) -> NodeStatus {
-        let Roles { radar, clustering, head, sink, .. } = &self.roles;
+        let mut status = self.get_brief_status(now);
+        status.neighbours = (self.mesh.neighbours())
+            .map(|neighbour| NeighbourStatus { id: neighbour.id, quality: neighbour.quality })
+            .collect();
+        match self.roles.sink.merge() {
+            Some(merge) => {
+                (status.heads, status.radars) =
+                    (merge.list_heads(), merge.list_radars(status.cycle));
+            }
+            None => status.heads = self.roles.clustering.get_head_statuses(),
+        }
+        for radar in &mut status.radars {
+            radar.duplicate_id |= self.mesh.is_duplicate_id(radar.id);
+        }
+        status
+    }
+
+    /// Leaves `neighbours`, `heads` and `radars` empty, so its cost does not grow with the picture.
+    pub fn get_brief_status(&self, now: Now) -> NodeStatus {
+        let Roles { radar, head, sink, .. } = &self.roles;
         let network_time = self.mesh.network_time(now);
         let cycle = network_time.to_cycle();
-        let mut radars = sink.merge().map_or_else(Vec::new, |merge| merge.list_radars(cycle));
-        radars
-            .iter_mut()
-            .for_each(|radar| radar.duplicate_id |= self.mesh.is_duplicate_id(radar.id));
         NodeStatus {
             id: self.id,
             role: if radar.is_some() { Role::Radar } else { Role::Root },
@@ -181,13 +196,9 @@ impl Node {
             clock_offset_ms: now.wall.seconds_since(network_time) * 1e3,
             local_track_count: radar.as_ref().map_or(0, Radar::count_tracks),
             head_load: head.get_load(),
-            neighbours: (self.mesh.neighbours())
-                .map(|neighbour| NeighbourStatus { id: neighbour.id, quality: neighbour.quality })
-                .collect(),
-            heads: sink
-                .merge()
-                .map_or_else(|| clustering.get_head_statuses(), |merge| merge.list_heads()),
-            radars,
+            neighbours: Vec::new(),
+            heads: Vec::new(),
+            radars: Vec::new(),
             replica: sink.replica().map(Replica::get_status),
             counters: self
                 .mesh

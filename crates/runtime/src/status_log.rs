@@ -46,7 +46,7 @@ impl StatusLog {
             return;
         }
         self.next_check_time = now.monotonic + CHECK_INTERVAL;
-        let status = node.get_status(now);
+        let status = node.get_brief_status(now);
         let state = State {
             scope: status.scope,
             is_head: status.head_load.is_some(),
@@ -60,7 +60,6 @@ impl StatusLog {
             cycle = status.cycle.0,
             scope = state.scope.map(tracing::field::debug),
             is_head = state.is_head,
-            neighbour_count = status.neighbours.len(),
             replica_state = state.replica_state.map(tracing::field::debug),
             waiting_for = state.waiting_for,
             "state changed"

@@ -161,10 +161,18 @@ impl Registry {
 
     /// Returns the status of each radar. The caller adds the bias and the residual.
     pub fn list_radar_statuses(&self, cycle: Cycle) -> Vec<RadarStatus> {
+        // One pass over the tracks avoids a lookup for each binding, which stalled the leader.
+        let mut unconfirmed_counts = FxHashMap::<NodeId, usize>::default();
+        for (&id, track) in &self.tracks {
+            if let [source] = track.sources[..]
+                && self.find_binding(source).is_some_and(|binding| binding.id == id)
+            {
+                *unconfirmed_counts.entry(source.radar).or_default() += 1;
+            }
+        }
         let statuses = self.radars.iter().filter_map(|(&id, radar)| {
             let sensor = radar.sensor?;
-            let is_unconfirmed = |binding: &&Binding| self.tracks[&binding.id].sources.len() == 1;
-            let unconfirmed_count = radar.bindings.values().filter(is_unconfirmed).count();
+            let unconfirmed_count = unconfirmed_counts.get(&id).copied().unwrap_or(0);
             Some(RadarStatus {
                 id,
                 position: GeoPoint::from(sensor.position),

@@ -182,7 +182,7 @@ impl Platform for EmulatedPlatform {
         if time_us >= u64::from(self.report_step) * STEP_US + REPORT_WINDOW_US[0] {
             let step = ((time_us - REPORT_WINDOW_US[0]) / STEP_US) as u32;
             self.report_step = step + 1;
-            self.report_cycle(step, &node.get_status(now))?;
+            self.report_cycle(step, &node.get_brief_status(now))?;
             // Moving the network takes too long for the start of a cycle.
             self.emulator.advance_network(step + 1);
         }
