@@ -41,3 +41,11 @@ moves a client towards the leader, a client returns to its preferred replica aft
   for an hour. The client refuses a partial picture that is too far ahead of the last global one plus
   the elapsed time. The first limit, 2 cycles, would have refused every partial picture after a global
   one that came 2.5 s late. It is now 4.
+- With 200 clients fetching a keyframe of 100,000 tracks at once on a busy host, one got no picture. I
+  suspected that a client abandons a stream that is silent for 500 ms, even its only one, and so restarts
+  the wait. A test on virtual time confirmed that fault, and a client now leaves a node only for another
+  and doubles the timeout each time. But the benchmark still failed. A trace showed that the first
+  announcement of a global picture made each client reconnect with `scope=global`, which discarded the
+  keyframe on its way. That now waits until the picture has arrived. The benchmark also published
+  nothing more until every client had that picture, which no network does; it now publishes each second
+  and counts skipped pictures.

@@ -5,6 +5,7 @@
 //! The pictures are synthetic. With 0 clients it only serves them, as a load for the console.
 
 use std::{
+    collections::BTreeMap,
     error::Error,
     sync::Arc,
     thread,
@@ -18,7 +19,9 @@ use trackmesh_types::{Changes, Cycle, Picture};
 use trackmesh_wire::{decode_picture, encode_picture, generate_sample_picture};
 
 /// The first pictures are keyframes, and reach clients that are still connecting.
-const WARMUP_CYCLE_COUNT: usize = 3;
+const WARMUP_CYCLE_COUNT: usize = 5;
+/// The next picture is generated only after this time, so that it takes no core from the clients.
+const DELIVERY_TIME: Duration = Duration::from_millis(400);
 
 fn main() -> Result<(), Box<dyn Error>> {
     let numbers: Result<Vec<usize>, _> = std::env::args().skip(1).map(|a| a.parse()).collect();
@@ -32,7 +35,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let clients = (0..client_count).map(|_| Client::connect(config.clone()));
     let clients = clients.collect::<Result<Vec<_>, _>>()?;
     let mut previous: Option<Arc<Picture>> = None;
-    let mut delays = Vec::new();
+    let (mut delays, mut publish_times) = (Vec::new(), BTreeMap::new());
     for index in 0..cycle_count {
         let cycle = Cycle(SystemTime::UNIX_EPOCH.elapsed()?.as_secs() + 1);
         let picture = Arc::new(generate_sample_picture(previous.as_deref(), cycle, track_count, 1));
@@ -44,21 +47,30 @@ fn main() -> Result<(), Box<dyn Error>> {
         thread::sleep(
             Duration::from_secs(cycle.0).saturating_sub(SystemTime::UNIX_EPOCH.elapsed()?),
         );
-        let published_at = Instant::now();
-        server.publish_encoded_picture(picture.clone(), None, Some(encoding));
-        for client in &clients {
-            let update = client.receive_update(Duration::from_secs(10)).ok_or("no picture came")?;
-            assert_eq!(update.picture.tracks.last(), picture.tracks.last());
-            delays.extend((index >= WARMUP_CYCLE_COUNT).then(|| update.decoded_at - published_at));
+        delays.extend(collect_delays(&clients, &publish_times));
+        if index >= WARMUP_CYCLE_COUNT {
+            publish_times.insert(cycle, Instant::now());
         }
+        server.publish_encoded_picture(picture.clone(), None, Some(encoding));
+        thread::sleep(DELIVERY_TIME);
         previous = Some(picture);
     }
+    thread::sleep(Duration::from_secs(1));
+    delays.extend(collect_delays(&clients, &publish_times));
     delays.sort();
+    println!("skipped pictures: {}", client_count * publish_times.len() - delays.len());
     if let Some(max) = delays.last() {
         let (p50, p99) = (delays[delays.len() / 2], delays[delays.len() * 99 / 100]);
         println!("publish to decoded: p50 {p50:.1?}, p99 {p99:.1?}, max {max:.1?}");
     }
     Ok(())
+}
+
+fn collect_delays(clients: &[Client], publish_times: &BTreeMap<Cycle, Instant>) -> Vec<Duration> {
+    (clients.iter())
+        .flat_map(|client| std::iter::from_fn(|| client.receive_update(Duration::ZERO)))
+        .filter_map(|update| Some(update.decoded_at - *publish_times.get(&update.picture.cycle)?))
+        .collect()
 }
 
 fn print_encoding_times(picture: &Picture, base: Option<&Picture>) -> Result<(), Box<dyn Error>> {

@@ -12,7 +12,9 @@ use trackmesh_wire::stream::Announcement;
 /// How long the current node may lag behind the first node that announces a global picture.
 const LAG_TOLERANCE: Duration = Duration::from_millis(50);
 /// How long the current node may send nothing although it has a picture for this client.
+/// Each failure in a row doubles it, so that reconnecting cannot starve an overloaded network.
 const STALL_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_STALL_DOUBLINGS: u32 = 3;
 /// A node that has sent no heartbeat for this long is unreachable.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A node does not stream a picture that is older than this.
@@ -66,6 +68,8 @@ pub struct Failover {
     last_cycle: Option<Cycle>,
     accepted_at: Instant,
     progress_at: Instant,
+    /// The routes that were abandoned since the last accepted picture.
+    failure_count: u32,
 }
 
 impl Failover {
@@ -78,6 +82,7 @@ impl Failover {
             last_cycle: None,
             accepted_at: now,
             progress_at: now,
+            failure_count: 0,
         }
     }
 
@@ -117,6 +122,9 @@ impl Failover {
     /// Bytes arrived on the current route.
     pub fn handle_progress(&mut self, now: Instant) {
         self.progress_at = now;
+        if let Some(route) = self.route {
+            self.endpoints[route.endpoint_index].heard_at = Some(now);
+        }
     }
 
     /// Returns whether a picture that arrived on the current route goes to the application.
@@ -126,21 +134,30 @@ impl Failover {
         if is_accepted {
             self.last_cycle = Some(cycle);
             self.accepted_at = now;
+            self.failure_count = 0;
         }
         is_accepted
     }
 
-    /// Returns the route to use now, or `None` while no node is reachable.
+    /// Returns the route to use now, or `None` while no connection can be opened.
     pub fn update_route(&mut self, now: Instant) -> Option<Route> {
         if let Some(route) = self.route.filter(|&route| self.has_failed(now, route)) {
             self.handle_disconnect(now, route.endpoint_index);
+            self.failure_count += 1;
             // The other nodes get their turn first.
             self.endpoints[route.endpoint_index].retry_at = now + STALL_TIMEOUT;
         }
         let accepts_partial = self.accepts_partial(now);
         self.route = self.select_endpoint(now).map(|endpoint_index| {
+            // A stream of any scope is narrowed only after the global picture that it is delivering.
+            let is_delivering = self.find_awaited_picture(now, endpoint_index).is_some();
+            let is_usable = |old: &Route| {
+                old.endpoint_index == endpoint_index
+                    && (old.accepts_partial == accepts_partial
+                        || (old.accepts_partial && is_delivering))
+            };
             let route = Route { endpoint_index, accepts_partial, opened_at: now };
-            self.route.filter(|&old| Route { opened_at: now, ..old } == route).unwrap_or(route)
+            self.route.filter(is_usable).unwrap_or(route)
         });
         self.route
     }
@@ -183,15 +200,16 @@ impl Failover {
 
     fn has_failed(&self, now: Instant, route: Route) -> bool {
         let active_at = self.progress_at.max(route.opened_at);
+        let stall_timeout = STALL_TIMEOUT * (1 << self.failure_count.min(MAX_STALL_DOUBLINGS));
         let is_stalled = (self.find_awaited_picture(now, route.endpoint_index))
-            .filter(|picture| picture.scope == Scope::Global || route.accepts_partial)
-            .is_some_and(|picture| now - picture.time.max(active_at) >= STALL_TIMEOUT);
+            .is_some_and(|picture| now - picture.time.max(active_at) >= stall_timeout);
         // A large picture on a slow link may take longer than any timeout.
         let is_receiving = now - self.progress_at < POLL_INTERVAL;
-        let is_fruitless = now - self.accepted_at.max(route.opened_at) >= PICTURE_TIMEOUT
-            && !is_receiving
-            && (0..self.endpoints.len()).filter(|&index| self.is_reachable(now, index)).count() > 1;
-        is_stalled || is_fruitless
+        let is_fruitless =
+            now - self.accepted_at.max(route.opened_at) >= PICTURE_TIMEOUT && !is_receiving;
+        let has_alternative = (0..self.endpoints.len())
+            .any(|index| index != route.endpoint_index && self.is_reachable(now, index));
+        has_alternative && (is_stalled || is_fruitless)
     }
 
     fn select_endpoint(&self, now: Instant) -> Option<usize> {
@@ -207,7 +225,7 @@ impl Failover {
             .filter(|&index| self.is_reachable(now, index));
         let Some(current) = current else {
             let least_recently_failed = reachable().min_by_key(|&i| self.endpoints[i].retry_at);
-            return freshest.or(least_recently_failed);
+            return freshest.or(least_recently_failed).or(self.route.map(|r| r.endpoint_index));
         };
         let replacement = match self.newest_global {
             _ if self.accepts_partial(now) => {

@@ -142,3 +142,34 @@ fn without_a_majority_the_client_finds_the_replica_that_has_pictures() {
     let script = |index, _| if index == 2 { Behaviour::Partial(0) } else { Behaviour::Idle };
     assert!(run_script(script).len() >= 19);
 }
+
+/// Each stream takes 1.2 s to deliver its first bytes, and a new connection starts that time again.
+#[test]
+fn overloaded_replicas_are_not_abandoned_before_they_can_deliver() {
+    for endpoint_count in [1, ENDPOINT_COUNT] {
+        let mut failover = Failover::new(Instant(0), endpoint_count);
+        let has_delivered = (0..5000).any(|time_ms| {
+            let now = Instant(time_ms * 1000);
+            for index in (0..endpoint_count).filter(|_| time_ms % 1000 == 0) {
+                let newest =
+                    Announcement { cycle: Cycle(time_ms / 1000), scope: Scope::Global, age_ms: 0 };
+                failover.handle_heartbeat(now, index, Some(newest));
+            }
+            let route = failover.update_route(now);
+            route.is_some_and(|route| (now - route.opened_at).as_millis() >= 1200)
+        });
+        assert!(has_delivered, "{endpoint_count} endpoints");
+    }
+}
+
+#[test]
+fn the_first_global_picture_does_not_interrupt_the_stream_that_carries_it() {
+    let mut failover = Failover::new(Instant(0), 1);
+    failover.handle_heartbeat(Instant(1), 0, None);
+    let first_route = failover.update_route(Instant(1));
+    let newest = Announcement { cycle: Cycle(5), scope: Scope::Global, age_ms: 0 };
+    failover.handle_heartbeat(Instant(2), 0, Some(newest));
+    assert_eq!(failover.update_route(Instant(2)), first_route);
+    assert!(failover.accept_picture(Instant(3), Cycle(5), Scope::Global));
+    assert!(failover.update_route(Instant(3)).is_some_and(|route| !route.accepts_partial));
+}
