@@ -8,7 +8,8 @@ use rustc_hash::FxHashSet;
 use trackmesh_fusion::Combiner;
 use trackmesh_mesh::Destination;
 use trackmesh_types::{
-    ClusterReport, Cycle, FixedPoint, Instant, NodeId, ReportedTrack, TrackId, TrackKey,
+    ClusterReport, Cycle, FixedPoint, Instant, NetworkTotals, NodeId, ReportedTrack, TrackId,
+    TrackKey,
 };
 use trackmesh_wire::{
     ClusterMessage, DecodeError, RadarMessage, ReportDecoder, ReportEncoder, read_message_id,
@@ -16,6 +17,7 @@ use trackmesh_wire::{
 
 use crate::{
     Event, Stage,
+    admission::Admission,
     arrivals::ArrivalTimes,
     clustering::Clustering,
     context::Context,
@@ -83,6 +85,7 @@ pub struct Head {
     quiet_time: Duration,
     decoder: ReportDecoder<RadarMessage>,
     combiner: Combiner,
+    admission: Admission,
     encoder: ReportEncoder<ClusterMessage>,
     cycles: BTreeMap<Cycle, CycleState>,
     arrival_times: ArrivalTimes,
@@ -98,6 +101,7 @@ impl Head {
                 + Duration::from_secs_f64(QUIET_BITS / radio_rate_bit_s),
             decoder: ReportDecoder::default(),
             combiner: Combiner::new(),
+            admission: Admission::new(radio_rate_bit_s),
             encoder: ReportEncoder::new(id),
             cycles: BTreeMap::new(),
             arrival_times: ArrivalTimes::new(FIRST_REPORT_SHARE),
@@ -109,6 +113,10 @@ impl Head {
     /// Returns the load of the last cycle, if the node was a head in it.
     pub fn get_load(&self) -> Option<u32> {
         self.last_load
+    }
+
+    pub fn set_totals(&mut self, totals: NetworkTotals) {
+        self.admission.set_totals(totals);
     }
 
     pub fn next_deadline(&self) -> Instant {
@@ -192,7 +200,8 @@ impl Head {
             if context.is_due(state.flush_deadline) {
                 let empty_report =
                     || ClusterReport { cycle, origin: state.origin, tracks: Vec::new() };
-                let report = self.combiner.flush(cycle).unwrap_or_else(empty_report);
+                let mut report = self.combiner.flush(cycle).unwrap_or_else(empty_report);
+                self.admission.limit_report(&mut report, state.load, state.unlabelled_count);
                 send_report(context, &mut self.encoder, state, report);
             }
         }

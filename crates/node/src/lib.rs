@@ -3,6 +3,7 @@
 //! A driver feeds a [`Node`] its inputs and the time, and drains its frames and outputs. The daemon
 //! and the simulator are two such drivers.
 
+mod admission;
 mod arrivals;
 mod backlog;
 mod clustering;

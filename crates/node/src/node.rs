@@ -379,8 +379,12 @@ impl Roles {
                 }
             }
             Payload::Message(Message::SyncReply(reply)) => {
+                if let Some(totals) = reply.totals {
+                    self.clustering.set_totals(totals);
+                    self.head.set_totals(totals);
+                }
                 if let Some(radar) = &mut self.radar {
-                    radar.handle_sync_reply(context, &mut self.clustering, reply);
+                    radar.handle_sync_reply(context, reply);
                 }
             }
             Payload::Message(Message::PictureRequest(request)) => {

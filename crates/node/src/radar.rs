@@ -219,18 +219,10 @@ impl Radar {
         context.send_payload(Destination::Sink, priority, Message::SyncRequest(request).encode());
     }
 
-    pub fn handle_sync_reply(
-        &mut self,
-        context: &mut Context,
-        clustering: &mut Clustering,
-        mut reply: SyncReply,
-    ) {
+    pub fn handle_sync_reply(&mut self, context: &mut Context, mut reply: SyncReply) {
         let Ok(changes) = decode_label_changes(&reply.packed_changes) else { return };
         reply.labels.changes = changes;
         self.bias = reply.bias.unwrap_or(self.bias);
-        if let Some(totals) = reply.totals {
-            clustering.set_totals(totals);
-        }
         if self.labels.apply_update(&reply.labels) {
             self.send_sync_request(context);
         }
