@@ -66,16 +66,20 @@ impl CycleState {
         expectation: Option<(u32, Duration)>,
         quiet_time: Duration,
     ) -> Instant {
-        if self.has_flushed || !self.is_head {
-            return self.flush_deadline.min(now + SUPPLEMENT_DELAY);
-        }
         let is_labelled =
             f64::from(self.unlabelled_count) <= MAX_UNLABELLED_SHARE * f64::from(self.load);
+        if self.has_flushed || !self.is_head {
+            let delay = if is_labelled || !self.is_head { SUPPLEMENT_DELAY } else { quiet_time };
+            return self.flush_deadline.min(now + delay);
+        }
+        let is_nearly_complete =
+            expectation.is_some_and(|(load, _)| f64::from(self.load) >= 0.95 * f64::from(load));
         let deadline = match expectation.filter(|_| is_labelled) {
             Some((load, _)) if f64::from(self.load) >= FIRST_REPORT_SHARE * f64::from(load) => now,
             Some((_, typical_time)) => cycle_start + typical_time.mul_f64(1.3) + quiet_time / 4,
             None if is_labelled => now + quiet_time / 2,
-            None => now + quiet_time,
+            None if is_nearly_complete => now + quiet_time,
+            None => now + 2 * quiet_time,
         };
         deadline.min(cycle_start + MAX_FIRST_REPORT_TIME)
     }
