@@ -27,7 +27,7 @@ const IDLE_PHASE_START: Duration = Duration::from_millis(520);
 const IDLE_PHASE_HOP_LEAD: Duration = Duration::from_millis(10);
 const MAX_LEAD_HOP_COUNT: u8 = 12;
 /// Later in its cycle, a report that is stuck takes no detour through the root.
-const DETOUR_TIMEOUT: Duration = Duration::from_millis(400);
+const DETOUR_TIMEOUT: Duration = Duration::from_millis(700);
 
 /// One radar or root replica.
 ///
