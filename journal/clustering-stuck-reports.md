@@ -1,0 +1,35 @@
+# What becomes of a report that does not reach its head
+
+## Problem
+
+At first the node that was left with a report combined it and sent it to the root. That is the fastest
+way, but those tracks pass no head, and `balance` allows 1% of them. One frame is 1.5% of the tracks of
+`small`, and far more in a network of ten radars. `travelling-crowd` broke the promise in one cycle,
+and 52 of the first 300 fault-search seeds did.
+
+## Steps
+
+| step | fault-search seeds that break `balance` |
+|---|---|
+| Combine it where it is stuck | 57 of 300 |
+| Send it to the nearest other head | 9 of 150 |
+| With no head in reach, send it through the root tier; keep two heads in all but the smallest networks | 7 of 300 |
+| Send a heavy report to its own head through the root tier; drop repeated messages at the head; never end a zone in favour of one behind a weak link | 11 of 600 |
+
+The detour through the root tier is for two groups of radars that each reach a root, and are joined to
+each other by one link that flaps. It costs those tracks about 100 ms (estimated), and is capped at 96
+messages a cycle.
+
+## What failed
+
+- **Redirecting without a limit.** Under congestion the mesh reports a frame as undeliverable although
+  it has arrived. During a cold start the copies raised the sum of the loads to 1.25 times the tracks.
+  A node now redirects 10 reports a cycle at most, and none when its own track count has just surged.
+- **Every stuck radar as its own head** was rejected on paper: the loads of single radars differ by
+  more than 1.5, so it only trades one violation for another.
+
+## Left
+
+The seeds that still fail have a few dozen radars at most, and mostly fail in a single cycle: all heads
+are cut off or jammed at once without a change of membership, or a radar returns from isolation and is
+a nearly idle head for one more cycle.
