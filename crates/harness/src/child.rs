@@ -17,12 +17,12 @@ use serde::{Deserialize, Serialize};
 use trackmesh_scenario::Scenario;
 use trackmesh_types::{Boot, NodeId};
 
-use crate::{generator, node, plan::Plan, schedule::ScheduleReader};
+use crate::{
+    generator, node, plan::Plan, priority::run_with_raised_priority, schedule::ScheduleReader,
+};
 
 /// The hidden subcommand with which the launcher starts its own program.
 pub const CHILD_SUBCOMMAND: &str = "up-child";
-
-const CRITICAL_NICE_VALUE: i32 = -15;
 
 /// The single argument of a child process, in JSON.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -84,17 +84,13 @@ pub fn run_child(spec_json: &str) -> anyhow::Result<()> {
         Task::Node { .. } => c"trackmesh-node",
     })?;
     let plan = Plan::read(&spec.run_directory)?;
-    if spec.task.is_critical(&plan) {
-        // On a saturated host these would queue behind hundreds of radars, which their own
-        // machines never make them do. Without the privilege, they keep the default priority.
-        let _ = rustix::process::setpriority_process(None, CRITICAL_NICE_VALUE);
-    }
-    match spec.task {
+    let run_task = || match spec.task {
         Task::Generator => {
             generator::run_generator(&plan, &Scenario::load_saved(&plan.run_directory)?)
         }
         Task::Node { id, boot, start_s } => node::run_node(&plan, id, boot, start_s),
-    }
+    };
+    if spec.task.is_critical(&plan) { run_with_raised_priority(run_task) } else { run_task() }
 }
 
 pub fn send_message(message: &ChildMessage) -> io::Result<()> {

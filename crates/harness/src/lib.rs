@@ -10,6 +10,7 @@ mod generator;
 mod launcher;
 mod node;
 mod plan;
+mod priority;
 mod schedule;
 
 pub use child::{CHILD_SUBCOMMAND, run_child};
