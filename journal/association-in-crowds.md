@@ -80,3 +80,14 @@ maintenance in steps brought the longest call to 64 ms in simulation.
 A start on partial data is much worse than a late one. When one overloaded head took the corridor
 first, 13% of all tracks were mixed and 1,446 doubles followed. With regions cut before the first
 reports, 2.8% are mixed and the picture forms in cycle 2.
+
+On `narrowband` the root gets partial data for ten cycles, and its own repairs made things worse:
+it took a missing source for a vacancy. It now compares each radar's bound sources with the track
+count that the radar reports. From `simulate narrowband`, 25 cycles:
+
+| while over 3% of a radar's tracks are unbound | doubles | missing | formed in cycle |
+|---|---|---|---|
+| No special rule | 1,732 | 274 | 15 |
+| Its vacancies are no evidence | 240 | 50 | 8 |
+| **Also a merge gate of 10** | 79 | 18 | 7 |
+| Also a merge gate of 6 | 176 | 25 | 8 |

@@ -23,6 +23,8 @@ const NARROW_GATE: f64 = 29.0;
 /// The gate for two tracks of one radar each. They meet at the fringe of the coverage, where errors
 /// are largest, and are tested in every cycle, so noise would let neighbours pass a wider gate.
 const LONE_GATE: f64 = 18.0;
+/// The gate while many tracks of a radar have not arrived. The right partner may be among them.
+const INCOMPLETE_GATE: f64 = 10.0;
 /// A surface track of one radar may be clutter until it has lasted this long.
 const MAX_CLUTTER_CYCLES: u64 = 10;
 /// A track counts as new for this many cycles.
@@ -70,6 +72,7 @@ impl<'a> Probe<'a> {
 #[derive(Debug)]
 pub struct Pair {
     ids: [TrackId; 2],
+    distance: f64,
     cost: f64,
 }
 
@@ -138,10 +141,16 @@ impl Registry {
                 && first != second
                 && can_be_one_target(&self.tracks[&first], &self.tracks[&second])
                 && !self.is_parted_by_break(first, second)
+                && (pair.distance < INCOMPLETE_GATE || self.are_radars_complete([first, second]))
             {
                 self.merge_tracks(first, second);
             }
         }
+    }
+
+    fn are_radars_complete(&self, ids: [TrackId; 2]) -> bool {
+        let mut sources = ids.iter().flat_map(|id| self.tracks[id].live_sources());
+        sources.all(|source| self.is_complete(source.radar))
     }
 
     /// Returns whether a radar of one track held the other too until a moment ago. That proves
@@ -197,7 +206,7 @@ fn gate_pair(first: &Probe, second: &Probe, cycle: Cycle) -> Option<Pair> {
         first.estimate.position_covariance.add(second.estimate.position_covariance).determinant();
     let velocity_variance = first.estimate.velocity_variance + second.estimate.velocity_variance;
     let cost = chi_square + libm::log(position_volume * velocity_variance * velocity_variance);
-    Some(Pair { ids: [first.id, second.id], cost })
+    Some(Pair { ids: [first.id, second.id], distance: chi_square, cost })
 }
 
 /// Returns the widest gate that is unlikely to hide a target. `older` may be coasting.

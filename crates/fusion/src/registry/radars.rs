@@ -17,6 +17,9 @@ const MAX_CHANGES_PER_UPDATE: usize = 2000;
 const ACTIVE_CYCLES: u64 = 2;
 /// How long a sign of two nodes with one ID keeps the alarm raised.
 const DUPLICATE_ALARM_CYCLES: u64 = 30;
+/// A radar with more unbound tracks than both of these has not been heard in full.
+const MAX_UNBOUND_COUNT: f64 = 20.0;
+const MAX_UNBOUND_SHARE: f64 = 0.03;
 /// Covers the errors of a position, and the motion of a radar since its last request.
 const RANGE_MARGIN_M: f64 = 100.0;
 const MAX_MOVEMENT_PER_CYCLE_M: f64 = 1000.0;
@@ -188,8 +191,23 @@ impl Registry {
         statuses.collect()
     }
 
+    /// Returns whether nearly every track of `radar` is bound. Until then, as on a congested start,
+    /// a track that lacks the radar proves nothing: its source may not have arrived.
+    pub(super) fn is_complete(&self, radar: NodeId) -> bool {
+        self.radars.get(&radar).is_none_or(|state| {
+            let track_count = state.sensor.map_or(0, |sensor| sensor.track_count);
+            let unbound_count = f64::from(track_count) - state.bindings.len() as f64;
+            unbound_count <= MAX_UNBOUND_COUNT.max(MAX_UNBOUND_SHARE * f64::from(track_count))
+        })
+    }
+
+    /// Returns whether a track at `position_m` that lacks `radar` should have a source of it.
+    pub(super) fn is_source_expected(&self, radar: NodeId, position_m: [f64; 2]) -> bool {
+        self.is_complete(radar) && self.is_in_range(radar, position_m)
+    }
+
     /// Returns whether `radar` may hold a target at `position_m`. An unknown range has no limit.
-    pub(super) fn is_in_range(&self, radar: NodeId, position_m: [f64; 2]) -> bool {
+    fn is_in_range(&self, radar: NodeId, position_m: [f64; 2]) -> bool {
         let sensor = self.radars.get(&radar).and_then(|state| state.sensor);
         sensor.zip(self.plane).is_none_or(|(sensor, plane)| {
             let origin = GeoPoint::from(sensor.position).to_ecef();

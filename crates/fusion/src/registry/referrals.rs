@@ -117,10 +117,11 @@ impl Registry {
             }
             let distance = self.compute_misfit(id, &referral.data);
             // A track with far fewer sources than a neighbour is probably surplus.
-            let is_minor = 2 * own_count <= track.live_sources().len();
+            let is_minor = 2 * own_count <= track.live_sources().len()
+                && referral.sources.iter().all(|source| self.is_complete(source.radar));
             let cost = if is_minor { distance - MOVE_PENALTY } else { distance };
             let is_vacant = |&source: &Source| {
-                self.is_in_range(source.radar, estimate.position_m)
+                self.is_source_expected(source.radar, estimate.position_m)
                     && !self.is_awaiting_restart(id, source)
             };
             if occupants.is_empty() && referral.sources.iter().all(is_vacant) {

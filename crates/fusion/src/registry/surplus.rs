@@ -127,7 +127,9 @@ impl Registry {
             };
             if track.find_live_source(radar).is_none() {
                 let Node { id, estimate: Estimate { position_m, .. }, .. } = nodes[step.node];
-                if !self.is_in_range(radar, position_m) || self.is_awaiting_restart(id, source) {
+                if !self.is_source_expected(radar, position_m)
+                    || self.is_awaiting_restart(id, source)
+                {
                     continue;
                 }
                 let get_previous = |&index: &usize| (index > 0).then(|| steps[index].previous);
