@@ -1,6 +1,11 @@
-//! ASTERIX, NMEA, Cursor on Target, GeoJSON and CSV.
+//! ASTERIX, NMEA, Cursor on Target, GeoJSON and CSV. Nothing here opens a socket or reads a clock.
 
+pub mod asterix;
+pub mod cot;
+pub mod csv_table;
 pub mod geojson;
 pub mod json;
 pub mod native_feed;
+pub mod nmea;
+pub mod sensor;
 pub mod track_table;

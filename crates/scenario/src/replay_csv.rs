@@ -1,14 +1,11 @@
 //! Reads the rows of a trajectory file as spreadsheets and loggers save them.
 
-use csv::{ReaderBuilder, StringRecord, Trim};
 use jiff::{Timestamp, civil::DateTime, tz::Offset};
+use trackmesh_formats::csv_table::{self, LineError, parse_number};
 use trackmesh_types::GeoPoint;
 
 use crate::ReplayColumns;
 
-const DELIMITERS: [u8; 4] = *b",;\t|";
-/// Title rows may precede the header.
-const MAX_HEADER_ROW: usize = 100;
 /// Spellings other than ISO 8601 in which the day and the month cannot be confused.
 const DATE_TIME_FORMATS: [&str; 4] = [
     "%Y/%m/%d %H:%M:%S%.f",
@@ -26,60 +23,26 @@ pub(crate) struct Row {
     pub altitude_m: Option<f64>,
 }
 
-/// A line number and what is wrong there.
-type LineError = (usize, String);
-
 /// The name and the index of each column, in the order id, time, lat, lon, alt_m.
 struct Header<'a> {
     names: Vec<&'a str>,
     indices: Vec<usize>,
-    field_count: usize,
 }
 
 pub(crate) fn read_rows(text: &str, columns: &ReplayColumns) -> Result<Vec<Row>, LineError> {
     let required = [&columns.id, &columns.time, &columns.lat, &columns.lon];
     let names: Vec<&str> = required.into_iter().chain(&columns.alt_m).map(|s| s.trim()).collect();
-    for delimiter in DELIMITERS {
-        let mut builder = ReaderBuilder::new();
-        builder.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
-        // Reading from a `str` into flexible records cannot fail.
-        let mut records = builder.from_reader(text.as_bytes()).into_records().map_while(Result::ok);
-        let found = records.by_ref().take(MAX_HEADER_ROW).find_map(|r| Header::find(&names, &r));
-        let Some(header) = found else { continue };
-        return records
-            .filter(|record| record.iter().any(|field| !field.is_empty()))
-            .filter(|record| Header::find(&names, record).is_none())
-            .map(|record| header.parse_row(&record).map_err(|m| (find_line(text, &record), m)))
-            .collect();
-    }
-    Err((1, format!("no header row has all of the columns {}", names.join(", "))))
+    let (header, records) = csv_table::read_table(text, &names)?;
+    let indices = names.iter().filter_map(|name| header.find_column(name)).collect();
+    let header = Header { names: names.clone(), indices };
+    let parse_record = |record: csv_table::Row| {
+        header.parse_row(&record).map_err(|message| (record.line, message))
+    };
+    records.map(|record| parse_record(record?)).collect()
 }
 
-/// The position of a record is that of the empty lines and line ends before it.
-fn find_line(text: &str, record: &StringRecord) -> usize {
-    let Some(position) = record.position() else { return 1 };
-    let line_ends = text.bytes().skip(position.byte() as usize).take_while(|b| b"\r\n".contains(b));
-    position.line() as usize + line_ends.filter(|&byte| byte == b'\n').count()
-}
-
-/// Makes `Latitude (degrees)` equal to `latitude_degrees`.
-fn normalize_name(name: &str) -> impl Iterator<Item = char> {
-    name.chars().filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase)
-}
-
-impl<'a> Header<'a> {
-    fn find(names: &[&'a str], record: &StringRecord) -> Option<Self> {
-        let find_column =
-            |name: &&str| record.iter().position(|f| normalize_name(f).eq(normalize_name(name)));
-        let indices = names.iter().map(find_column).collect::<Option<_>>()?;
-        Some(Self { names: names.to_vec(), indices, field_count: record.len() })
-    }
-
-    fn parse_row(&self, record: &StringRecord) -> Result<Row, String> {
-        if record.iter().skip(self.field_count).any(|field| !field.is_empty()) {
-            let (found, expected) = (record.len(), self.field_count);
-            return Err(format!("the row has {found} fields, but the header has {expected}"));
-        }
+impl Header<'_> {
+    fn parse_row(&self, record: &csv_table::Row) -> Result<Row, String> {
         let id = self.parse_field(record, 0, |text| match text {
             "" => Err("the ID is empty"),
             _ => Ok(text.to_lowercase()),
@@ -96,20 +59,14 @@ impl<'a> Header<'a> {
 
     fn parse_field<T>(
         &self,
-        record: &StringRecord,
+        record: &csv_table::Row,
         column: usize,
         parse: impl Fn(&str) -> Result<T, &'static str>,
     ) -> Result<T, String> {
-        let text = record.get(self.indices[column]).unwrap_or("");
+        let text = record.get_field(self.indices[column]);
         parse(text)
             .map_err(|cause| format!("column `{}` holds {text:?}: {cause}", self.names[column]))
     }
-}
-
-/// Accepts a decimal comma and a typographic minus sign.
-fn parse_number(text: &str) -> Result<f64, &'static str> {
-    let number = text.replace(',', ".").replace('\u{2212}', "-").parse::<f64>();
-    number.ok().filter(|number| number.is_finite()).ok_or("expected a decimal number")
 }
 
 /// An empty field gives an invalid position, so that its row is skipped and counted.

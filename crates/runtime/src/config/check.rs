@@ -6,6 +6,7 @@ use anyhow::{Context, ensure};
 use trackmesh_types::Role;
 
 use super::{ApiConfig, Config, RadioConfig};
+use crate::feed::FeedConfig;
 
 const RATE_RANGE_MBIT_S: RangeInclusive<f64> = 0.001..=1e6;
 const MTU_RANGE_BYTES: RangeInclusive<usize> = 256..=65_000;
@@ -19,6 +20,7 @@ pub fn check_config(config: &Config) -> anyhow::Result<()> {
         ensure!(address.is_some(), "node ID {id} is not a host number of radio.subnet {subnet}");
     }
     ensure!(config.stale_limit_s.is_none_or(|limit| limit >= 10), "stale_limit_s is below 10");
+    config.feed.as_ref().map_or(Ok(()), FeedConfig::check_rules)?;
     if config.get_role() == Role::Root {
         return check_root(config);
     }

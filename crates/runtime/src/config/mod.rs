@@ -1,6 +1,7 @@
 //! The configuration file of one node. `docs/operations.md` describes every key.
 
 mod check;
+mod fleet;
 #[cfg(test)]
 mod tests;
 
@@ -16,6 +17,7 @@ use ipnet::Ipv4Net;
 use serde::Deserialize;
 use trackmesh_types::{ClusteringPolicy, GeoPoint, LinkConfig, NodeId, Role};
 
+pub use self::fleet::{Fleet, FleetSettings};
 use crate::{feed::FeedConfig, keys::read_text_file};
 
 pub const DEFAULT_STALE_LIMIT: Duration = Duration::from_secs(600);

@@ -1,11 +1,18 @@
 //! The inputs through which a sensor hands its tracks to a radar node.
 
 mod native;
+mod port;
+mod sensor;
 
 use std::{net::SocketAddr, os::fd::BorrowedFd};
 
+use anyhow::ensure;
 use serde::Deserialize;
 use trackmesh_types::{Instant, Now, TrackList};
+
+pub use self::sensor::SensorFeedConfig;
+use self::sensor::{Protocol, SensorFeed};
+use crate::endpoint::Endpoint;
 
 /// The `[feed]` table of a radar.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -13,6 +20,26 @@ use trackmesh_types::{Instant, Now, TrackList};
 pub enum FeedConfig {
     /// The datagrams of `trackmesh_formats::native_feed`.
     Native { listen: SocketAddr },
+    /// ASTERIX CAT062.
+    Cat062(SensorFeedConfig),
+    /// NMEA 0183 TTM.
+    Ttm(SensorFeedConfig),
+}
+
+impl FeedConfig {
+    pub fn check_rules(&self) -> anyhow::Result<()> {
+        let (Self::Cat062(feed) | Self::Ttm(feed)) = self else { return Ok(()) };
+        feed.sensor.check_ranges()?;
+        ensure!(feed.navigation != Some(feed.input), "feed.navigation equals feed.input");
+        if let Self::Cat062(_) = self {
+            ensure!(matches!(feed.input, Endpoint::Udp(_)), "a cat062 feed.input must be udp://");
+            ensure!(
+                feed.navigation.is_some() || feed.sensor.position.is_some(),
+                "a cat062 feed needs feed.navigation or feed.sensor.position"
+            );
+        }
+        Ok(())
+    }
 }
 
 /// A source of track lists. No method blocks.
@@ -33,5 +60,7 @@ pub trait Feed {
 pub fn open_feed(config: &FeedConfig) -> anyhow::Result<Box<dyn Feed>> {
     match config {
         FeedConfig::Native { listen } => Ok(Box::new(native::NativeFeed::bind(*listen)?)),
+        FeedConfig::Cat062(feed) => Ok(Box::new(SensorFeed::open(Protocol::Asterix, feed)?)),
+        FeedConfig::Ttm(feed) => Ok(Box::new(SensorFeed::open(Protocol::RadarNmea, feed)?)),
     }
 }

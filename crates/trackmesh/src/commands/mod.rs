@@ -3,7 +3,9 @@
 mod compare;
 mod connection;
 mod export;
+mod fleet;
 mod keygen;
+mod publish;
 mod radar;
 mod root;
 mod root_admin;
@@ -32,6 +34,8 @@ pub enum Command {
     Status(status::Arguments),
     /// Write saved cycles as CSV or GeoJSON, by time, area or track ID
     Export(export::Arguments),
+    /// Send the live picture to a display as ASTERIX CAT062 or Cursor on Target
+    Publish(publish::Arguments),
     /// Run a scenario in one process on virtual time; exits 1 if a promise broke
     Simulate(simulate::Arguments),
     /// Simulate random scenarios with overlapping faults; exits 1 if a promise broke
@@ -46,6 +50,8 @@ pub enum Command {
     Radar(radar::Arguments),
     /// Run one root replica, or administer the root tier
     Root(root::Arguments),
+    /// Generate the configuration of every node from one CSV file
+    Fleet(fleet::Arguments),
     /// Check node configurations and scenarios without running them
     Validate(validate::Arguments),
     /// Write a new network key to a file
@@ -75,6 +81,8 @@ impl Command {
             Self::Search(arguments) => search::run(arguments),
             Self::Verify(arguments) => verify::run(arguments),
             Self::Truth(arguments) => truth::run(arguments),
+            Self::Publish(arguments) => publish::run(arguments),
+            Self::Fleet(arguments) => fleet::run(arguments),
             Self::Keygen(arguments) => keygen::run(arguments),
         }
     }

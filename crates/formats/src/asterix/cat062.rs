@@ -1,0 +1,238 @@
+//! The items of a CAT062 record that Trackmesh reads and writes.
+
+use trackmesh_types::{Covariance, GeoPoint};
+
+use super::{
+    AsterixError, BLOCK_HEADER_BYTES, CATEGORY_TRACKS, DataSource, TIME_UNIT_S,
+    layout::{ACCURACIES, Fields, RECORD, join_fields},
+};
+
+// Field reference numbers of a record.
+const SOURCE_010: usize = 1;
+const TIME_070: usize = 4;
+const POSITION_105: usize = 5;
+const CARTESIAN_POSITION_100: usize = 6;
+const VELOCITY_185: usize = 7;
+const NUMBER_040: usize = 12;
+const STATUS_080: usize = 13;
+const AGES_290: usize = 14;
+const FLIGHT_LEVEL_136: usize = 17;
+const GEOMETRIC_ALTITUDE_130: usize = 18;
+const BAROMETRIC_ALTITUDE_135: usize = 19;
+const ACCURACIES_500: usize = 27;
+
+// Subfield numbers of I062/290 and I062/500.
+const TRACK_AGE: usize = 1;
+const POSITION_SIGMAS: usize = 1;
+const POSITION_COVARIANCE: usize = 2;
+const GEODETIC_SIGMAS: usize = 3;
+const GEOMETRIC_ALTITUDE_SIGMA: usize = 4;
+const VELOCITY_SIGMAS: usize = 6;
+
+// The byte index and the mask of the flags of I062/080.
+const MON: (usize, u8) = (0, 0x80);
+const CNF: (usize, u8) = (0, 0x02);
+const SIM: (usize, u8) = (1, 0x80);
+const TSE: (usize, u8) = (1, 0x40);
+const TSB: (usize, u8) = (1, 0x20);
+const CST: (usize, u8) = (3, 0x80);
+const SFC: (usize, u8) = (5, 0x10);
+
+const ANGLE_UNIT_DEG: f64 = 180.0 / (1 << 25) as f64;
+const LENGTH_UNIT_M: f64 = 0.5;
+const SPEED_UNIT_MPS: f64 = 0.25;
+const AGE_UNIT_S: f64 = 0.25;
+const GEOMETRIC_ALTITUDE_UNIT_M: f64 = 6.25 * 0.3048;
+const FLIGHT_LEVEL_UNIT_M: f64 = 25.0 * 0.3048;
+/// Within 0.6% everywhere, which is enough for a standard deviation.
+const METRES_PER_DEGREE: f64 = 111_200.0;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TrackStatus {
+    pub is_single_sensor: bool,
+    pub is_tentative: bool,
+    pub is_simulated: bool,
+    pub is_first: bool,
+    pub is_last: bool,
+    pub is_coasting: bool,
+    pub is_surface: bool,
+}
+
+/// One CAT062 record.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct SystemTrack {
+    pub source: DataSource,
+    pub number: u16,
+    pub status: TrackStatus,
+    /// Seconds since UTC midnight.
+    pub time_of_day_s: Option<f64>,
+    pub position: Option<GeoPoint>,
+    /// East and north of the reference point of the sender. Only decoded.
+    pub cartesian_position_m: Option<[f64; 2]>,
+    pub velocity_mps: Option<[f64; 2]>,
+    pub altitude_m: Option<f64>,
+    /// Only encoded, and saturates at 63.75 s.
+    pub age_s: Option<f64>,
+    /// Only the diagonal is encoded.
+    pub position_covariance: Option<Covariance>,
+    /// Only decoded.
+    pub velocity_sigma_mps: Option<f64>,
+    /// Only decoded.
+    pub altitude_sigma_m: Option<f64>,
+}
+
+/// Returns the records of all CAT062 data blocks of `datagram`, and skips other categories.
+pub fn decode_datagram(mut datagram: &[u8]) -> Result<Vec<SystemTrack>, AsterixError> {
+    let mut tracks = Vec::new();
+    loop {
+        let &[category, high, low] = datagram.first_chunk().ok_or(AsterixError::BlockLength)?;
+        let block = datagram.split_off(..usize::from(u16::from_be_bytes([high, low])));
+        let records = block.and_then(|block| block.get(BLOCK_HEADER_BYTES..));
+        let mut records = records.ok_or(AsterixError::BlockLength)?;
+        while category == CATEGORY_TRACKS && !records.is_empty() {
+            let fields = Fields::take(&mut records, RECORD).map_err(AsterixError::Layout)?;
+            tracks.push(decode_record(&fields)?);
+        }
+        if datagram.is_empty() {
+            return Ok(tracks);
+        }
+    }
+}
+
+fn decode_record(fields: &Fields<'_>) -> Result<SystemTrack, AsterixError> {
+    let [sac, sic] = fields.get_array(SOURCE_010).ok_or(AsterixError::MissingItem("010"))?;
+    let number = fields.get_array(NUMBER_040).ok_or(AsterixError::MissingItem("040"))?;
+    let get_pair = |number, unit| Some(split_pair(fields.get_slice(number)?, read_signed, unit));
+    let position = get_pair(POSITION_105, ANGLE_UNIT_DEG)
+        .map(|[lat_deg, lon_deg]| GeoPoint { lat_deg, lon_deg });
+    let accuracies = (fields.get_slice(ACCURACIES_500))
+        .and_then(|mut bytes| Fields::take(&mut bytes, ACCURACIES).ok());
+    let get_accuracy = |number| accuracies.as_ref()?.get_slice(number);
+    // Senders write a standard deviation of zero for an unknown one.
+    let is_known = |sigma: &f64| *sigma > 0.0;
+    Ok(SystemTrack {
+        source: DataSource { sac, sic },
+        number: u16::from_be_bytes(number),
+        status: decode_status(fields.get_slice(STATUS_080).unwrap_or_default()),
+        time_of_day_s: fields.get_slice(TIME_070).map(|bytes| read_unsigned(bytes) * TIME_UNIT_S),
+        position,
+        cartesian_position_m: get_pair(CARTESIAN_POSITION_100, LENGTH_UNIT_M),
+        velocity_mps: get_pair(VELOCITY_185, SPEED_UNIT_MPS),
+        altitude_m: decode_altitude_m(fields),
+        age_s: None,
+        position_covariance: accuracies.as_ref().and_then(|a| decode_covariance(a, position)),
+        velocity_sigma_mps: get_accuracy(VELOCITY_SIGMAS)
+            .map(|bytes| split_pair(bytes, read_unsigned, SPEED_UNIT_MPS))
+            .map(|[east, north]| east.max(north))
+            .filter(is_known),
+        altitude_sigma_m: get_accuracy(GEOMETRIC_ALTITUDE_SIGMA)
+            .map(|bytes| read_unsigned(bytes) * GEOMETRIC_ALTITUDE_UNIT_M)
+            .filter(is_known),
+    })
+}
+
+fn decode_status(bytes: &[u8]) -> TrackStatus {
+    let is_set = |(index, mask): (usize, u8)| bytes.get(index).is_some_and(|byte| byte & mask != 0);
+    TrackStatus {
+        is_single_sensor: is_set(MON),
+        is_tentative: is_set(CNF),
+        is_simulated: is_set(SIM),
+        is_first: is_set(TSB),
+        is_last: is_set(TSE),
+        is_coasting: is_set(CST),
+        is_surface: is_set(SFC),
+    }
+}
+
+fn decode_altitude_m(fields: &Fields<'_>) -> Option<f64> {
+    let get_value = |number, unit| Some(read_signed(fields.get_slice(number)?) * unit);
+    // The top bit of I062/135 is the QNH flag.
+    let barometric_m = (fields.get_array(BAROMETRIC_ALTITUDE_135))
+        .map(|bytes| f64::from((i16::from_be_bytes(bytes) << 1) >> 1) * FLIGHT_LEVEL_UNIT_M);
+    (get_value(GEOMETRIC_ALTITUDE_130, GEOMETRIC_ALTITUDE_UNIT_M).or(barometric_m))
+        .or(get_value(FLIGHT_LEVEL_136, FLIGHT_LEVEL_UNIT_M))
+}
+
+fn decode_covariance(accuracies: &Fields<'_>, position: Option<GeoPoint>) -> Option<Covariance> {
+    let get_pair =
+        |number, unit| Some(split_pair(accuracies.get_slice(number)?, read_unsigned, unit));
+    let [east_m, north_m] = get_pair(POSITION_SIGMAS, LENGTH_UNIT_M).or_else(|| {
+        let [north_m, east_m] = get_pair(GEODETIC_SIGMAS, ANGLE_UNIT_DEG * METRES_PER_DEGREE)?;
+        Some([east_m * position?.lat_deg.to_radians().cos(), north_m])
+    })?;
+    if east_m <= 0.0 || north_m <= 0.0 {
+        return None;
+    }
+    // The subfield is the signed square root. Its rounding can make the matrix indefinite.
+    let root_m = accuracies.get_slice(POSITION_COVARIANCE).map_or(0.0, read_signed) * LENGTH_UNIT_M;
+    let xy = (root_m * root_m.abs()).clamp(-east_m * north_m, east_m * north_m);
+    Some(Covariance { xx: east_m * east_m, xy, yy: north_m * north_m })
+}
+
+fn read_unsigned(bytes: &[u8]) -> f64 {
+    bytes.iter().fold(0.0, |value, &byte| value * 256.0 + f64::from(byte))
+}
+
+fn read_signed(bytes: &[u8]) -> f64 {
+    let (value, modulus) = (read_unsigned(bytes), 256f64.powi(bytes.len() as i32));
+    if value >= modulus / 2.0 { value - modulus } else { value }
+}
+
+fn split_pair(bytes: &[u8], read: fn(&[u8]) -> f64, unit: f64) -> [f64; 2] {
+    let (first, second) = bytes.split_at(bytes.len() / 2);
+    [read(first) * unit, read(second) * unit]
+}
+
+pub(super) fn encode_time(time_of_day_s: f64) -> Vec<u8> {
+    ((time_of_day_s / TIME_UNIT_S) as u32).to_be_bytes()[1..].to_vec()
+}
+
+/// Every value saturates at the range of its field.
+pub(super) fn encode_record(track: &SystemTrack) -> Vec<u8> {
+    let encode_angle = |degrees: f64| ((degrees / ANGLE_UNIT_DEG).round() as i32).to_be_bytes();
+    let encode_position = |point: GeoPoint| {
+        // The range of the longitude excludes 180.
+        let lon_deg = if point.lon_deg >= 180.0 { -180.0 } else { point.lon_deg };
+        [point.lat_deg, lon_deg].map(encode_angle).concat()
+    };
+    let encode_speed = |speed_mps: f64| ((speed_mps / SPEED_UNIT_MPS).round() as i16).to_be_bytes();
+    let encode_altitude = |altitude_m: f64| {
+        ((altitude_m / GEOMETRIC_ALTITUDE_UNIT_M).round() as i16).to_be_bytes().to_vec()
+    };
+    let encode_age = |age_s| join_fields(&[(TRACK_AGE, Some(vec![(age_s / AGE_UNIT_S) as u8]))]);
+    let encode_sigma =
+        |variance: f64| ((variance.sqrt() / LENGTH_UNIT_M).ceil() as u16).to_be_bytes();
+    let encode_accuracies = |Covariance { xx, yy, .. }| {
+        join_fields(&[(POSITION_SIGMAS, Some([xx, yy].map(encode_sigma).concat()))])
+    };
+    join_fields(&[
+        (SOURCE_010, Some(vec![track.source.sac, track.source.sic])),
+        (TIME_070, track.time_of_day_s.map(encode_time)),
+        (POSITION_105, track.position.map(encode_position)),
+        (VELOCITY_185, track.velocity_mps.map(|velocity| velocity.map(encode_speed).concat())),
+        (NUMBER_040, Some(track.number.to_be_bytes().to_vec())),
+        (STATUS_080, Some(encode_status(track.status))),
+        (AGES_290, track.age_s.map(encode_age)),
+        (GEOMETRIC_ALTITUDE_130, track.altitude_m.map(encode_altitude)),
+        (ACCURACIES_500, track.position_covariance.map(encode_accuracies)),
+    ])
+}
+
+fn encode_status(status: TrackStatus) -> Vec<u8> {
+    let flags = [
+        (MON, status.is_single_sensor),
+        (CNF, status.is_tentative),
+        (SIM, status.is_simulated),
+        (TSE, status.is_last),
+        (TSB, status.is_first),
+        (CST, status.is_coasting),
+        (SFC, status.is_surface),
+    ];
+    let mut bytes = vec![0];
+    for ((index, mask), _) in flags.into_iter().filter(|&(_, is_set)| is_set) {
+        bytes.resize(index + 1, 0);
+        bytes[index] |= mask;
+    }
+    bytes.iter_mut().rev().skip(1).for_each(|byte| *byte |= 1);
+    bytes
+}

@@ -1,0 +1,77 @@
+//! Pictures as Cursor on Target events. No text of a user enters them, so nothing needs escaping.
+
+use std::collections::BTreeSet;
+
+use jiff::Timestamp;
+use trackmesh_types::{Cycle, Domain, GeoPoint, Picture, Scope, Track, TrackId};
+
+use crate::json::get_scope_name;
+
+/// An event that is not renewed expires after this many cycles, so a dead feed shows.
+const VALID_CYCLES: u64 = 5;
+/// The value of a height or an error that is not known.
+const UNKNOWN: i32 = 9_999_999;
+
+/// Encodes successive pictures.
+#[derive(Default)]
+pub struct EventEncoder {
+    previous_ids: BTreeSet<TrackId>,
+}
+
+impl EventEncoder {
+    /// Returns one XML document for each track, and a deletion for each that `picture` now lacks.
+    pub fn encode_picture(&mut self, picture: &Picture) -> Vec<Vec<u8>> {
+        let (start, stale) =
+            (format_time(picture.cycle), format_time(picture.cycle + VALID_CYCLES));
+        let times = format!(r#"time="{start}" start="{start}" stale="{stale}""#);
+        let ids: BTreeSet<_> = picture.tracks.iter().map(|track| track.id).collect();
+        let deletions = self.previous_ids.difference(&ids).map(|&id| format_deletion(id, &times));
+        let updates = picture.tracks.iter().map(|track| format_track(track, picture.scope, &times));
+        let prefix = r#"<?xml version="1.0" encoding="UTF-8" standalone="yes"?>"#;
+        let events =
+            deletions.chain(updates).map(|event| format!("{prefix}\n{event}").into_bytes());
+        let events = events.collect();
+        self.previous_ids = ids;
+        events
+    }
+}
+
+fn format_time(cycle: Cycle) -> String {
+    format!("{:.3}", Timestamp::from_microsecond(cycle.start_time().0).unwrap_or(Timestamp::MAX))
+}
+
+fn format_track(track: &Track, scope: Scope, times: &str) -> String {
+    let Track { id, accuracy_m, age_cycles, .. } = track;
+    let GeoPoint { lat_deg, lon_deg } = track.position.into();
+    let event_type = match track.domain {
+        Domain::Surface => "a-u-S",
+        Domain::Air => "a-u-A",
+    };
+    // `m-p` is machine-predicted and `m-f` is machine-fused.
+    let (how, stale_label) = if track.is_stale() { ("m-p", " STALE") } else { ("m-f", "") };
+    let scope_label = if scope == Scope::Global { "" } else { " PARTIAL" };
+    let scope_name = get_scope_name(scope);
+    let height_m = track.altitude_m.unwrap_or(UNKNOWN);
+    let (course_deg, speed_mps) = (track.course_deg(), track.speed_mps());
+    let source_count = track.sources.len();
+    [
+        format!(r#"<event version="2.0" uid="trackmesh.{id}" type="{event_type}" how="{how}" "#),
+        format!(r#"{times}><point lat="{lat_deg}" lon="{lon_deg}" hae="{height_m}" "#),
+        format!(r#"ce="{accuracy_m}" le="{UNKNOWN}"/><detail>"#),
+        format!(r#"<contact callsign="{id}{stale_label}{scope_label}"/>"#),
+        format!(r#"<track course="{course_deg:.1}" speed="{speed_mps:.1}"/>"#),
+        format!("<remarks>{scope_name} picture; age {age_cycles} s; sources {source_count}"),
+        "</remarks></detail></event>".to_owned(),
+    ]
+    .concat()
+}
+
+fn format_deletion(id: TrackId, times: &str) -> String {
+    [
+        format!(r#"<event version="2.0" uid="trackmesh.{id}.end" type="t-x-d-d" how="m-g" "#),
+        format!(r#"{times}><point lat="0" lon="0" hae="0" ce="{UNKNOWN}" le="{UNKNOWN}"/>"#),
+        format!(r#"<detail><link uid="trackmesh.{id}" type="none" relation="none"/>"#),
+        "<__forcedelete/></detail></event>".to_owned(),
+    ]
+    .concat()
+}

@@ -1,0 +1,103 @@
+//! The state that the CAT062 and Cursor on Target encoders keep between pictures.
+//!
+//! `tools/check_formats.py` checks the encodings themselves with independent decoders.
+
+use trackmesh_formats::{
+    asterix::{DataSource, PictureEncoder, decode_datagram},
+    cot::EventEncoder,
+};
+use trackmesh_types::*;
+
+const PARTIAL: Scope = Scope::Partial { root: NodeId(4), since: Cycle(1) };
+
+fn build_picture(scope: Scope, ids: impl IntoIterator<Item = u64>) -> Picture {
+    let build_track = |id| Track {
+        id: TrackId(id),
+        domain: Domain::Surface,
+        position: FixedPoint { lat_e5: 6_371_000, lon_e5: -752_001 },
+        velocity_dm_s: [-30, 40],
+        altitude_m: None,
+        accuracy_m: 11,
+        age_cycles: 0,
+        sources: [Source { radar: NodeId(4), boot: 1, number: 2 }].into(),
+        origin: None,
+    };
+    Picture {
+        cycle: Cycle(1_800_000_042),
+        scope,
+        previous_cycle: None,
+        tracks: ids.into_iter().map(build_track).collect(),
+        ended: Vec::new(),
+        ending: Vec::new(),
+        radars: Vec::new(),
+        next_track_id: TrackId(u64::MAX),
+    }
+}
+
+fn create_encoder() -> PictureEncoder {
+    PictureEncoder::new(DataSource { sac: 0, sic: 1 }, DataSource { sac: 0, sic: 2 })
+}
+
+/// Describes each record of the batch as `SIC/number`, with `+` if first and `-` if last.
+fn describe_batch(encoder: &mut PictureEncoder, picture: &Picture) -> Vec<String> {
+    let datagrams = encoder.encode_picture(picture);
+    assert!(datagrams.iter().all(|datagram| datagram.len() <= 1400));
+    let records = datagrams.iter().flat_map(|datagram| decode_datagram(datagram).unwrap());
+    records
+        .map(|record| {
+            let first = if record.status.is_first { "+" } else { "" };
+            let last = if record.status.is_last { "-" } else { "" };
+            format!("{}/{}{first}{last}", record.source.sic, record.number)
+        })
+        .collect()
+}
+
+#[test]
+fn numbers_are_stable_and_the_longest_free_one_is_reused_first() {
+    let mut encoder = create_encoder();
+    let mut describe =
+        |ids: Vec<u64>| describe_batch(&mut encoder, &build_picture(Scope::Global, ids));
+    assert_eq!(describe(vec![100, 200, 300]), ["1/1+", "1/2+", "1/3+"]);
+    assert_eq!(describe(vec![100, 200, 400]), ["1/3-", "1/1", "1/2", "1/4+"]);
+    assert_eq!(describe(vec![200, 400]), ["1/1-", "1/2", "1/4"]);
+    let batch = describe([200, 400].into_iter().chain(1000..1000 + 65_533).collect());
+    assert_eq!(batch[batch.len() - 3..], ["1/65535+", "1/3+", "1/1+"]);
+}
+
+#[test]
+fn tracks_beyond_the_last_number_wait_and_are_flagged_as_overload() {
+    let mut encoder = create_encoder();
+    let datagrams = encoder.encode_picture(&build_picture(Scope::Global, 1..=65_536));
+    let status_byte = datagrams.last().unwrap()[11];
+    assert_eq!(status_byte, 0x20);
+    let picture = build_picture(Scope::Global, 2..=65_536);
+    let batch = describe_batch(&mut encoder, &picture);
+    assert_eq!((batch.len(), batch[0].as_str()), (65_535, "1/1-"));
+    assert_eq!(describe_batch(&mut encoder, &picture).last().unwrap(), "1/1+");
+}
+
+#[test]
+fn a_change_of_scope_moves_each_track_to_the_other_source_under_its_number() {
+    let mut encoder = create_encoder();
+    describe_batch(&mut encoder, &build_picture(Scope::Global, [10, 20]));
+    let batch = describe_batch(&mut encoder, &build_picture(PARTIAL, [20]));
+    assert_eq!(batch, ["1/1-", "1/2-", "2/2+"]);
+}
+
+#[test]
+fn events_show_stale_and_partial_and_delete_a_missing_track_once() {
+    let mut encoder = EventEncoder::default();
+    let mut encode = |picture: &Picture| -> Vec<String> {
+        let events = encoder.encode_picture(picture).into_iter();
+        events.map(|bytes| String::from_utf8(bytes).unwrap()).collect()
+    };
+    assert!(encode(&build_picture(Scope::Global, [10, 20]))[1].contains(r#"callsign="20"/>"#));
+    let mut picture = build_picture(PARTIAL, [20]);
+    picture.tracks[0].age_cycles = 12;
+    let [deletion, update] = encode(&picture).try_into().unwrap();
+    assert!(deletion.contains(r#"<link uid="trackmesh.10" "#), "{deletion}");
+    for expected in [r#""20 STALE PARTIAL""#, "age 12 s", r#"stale="2027-01-15T08:00:47.000Z""#] {
+        assert!(update.contains(expected), "expected {expected} in {update}");
+    }
+    assert_eq!(encode(&picture).len(), 1);
+}

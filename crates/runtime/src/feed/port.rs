@@ -1,0 +1,176 @@
+//! A non-blocking input: a UDP socket, or a TCP connection that is opened again when it fails.
+
+use std::{
+    io::{self, ErrorKind, Read},
+    net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket},
+    os::fd::{AsFd, BorrowedFd},
+    time::Duration,
+};
+
+use nix::errno::Errno;
+use socket2::{Domain, Socket, Type};
+use trackmesh_types::Instant;
+
+use crate::{
+    endpoint::Endpoint,
+    socket::{BatchReceiver, MAX_DATAGRAM_BYTES, bind_configured_socket},
+};
+
+const RECONNECT_DELAY: Duration = Duration::from_secs(1);
+/// A server that has lost power closes nothing, so only silence reveals it.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
+/// NMEA allows 82 bytes. The rest is room for tag blocks and for senders that exceed the limit.
+const MAX_LINE_BYTES: usize = 1024;
+const READ_BYTES: usize = 16 << 10;
+/// Bounds one call, so that a flood cannot starve the timers.
+const MAX_READ_COUNT: usize = 64;
+
+pub enum Port {
+    Udp { socket: UdpSocket, receiver: BatchReceiver },
+    Tcp(LineStream),
+}
+
+impl Port {
+    /// A multicast address is joined on `multicast_interface`, or on that of the routing table.
+    pub fn open(endpoint: Endpoint, multicast_interface: Option<Ipv4Addr>) -> anyhow::Result<Self> {
+        let address = match endpoint {
+            Endpoint::Udp(address) => address,
+            Endpoint::Tcp(address) => return Ok(Self::Tcp(LineStream::new(address))),
+        };
+        let socket = bind_configured_socket(address, |socket| match address.ip() {
+            IpAddr::V4(group) if group.is_multicast() => {
+                socket.set_reuse_address(true)?;
+                let interface = multicast_interface.unwrap_or(Ipv4Addr::UNSPECIFIED);
+                socket.join_multicast_v4(&group, &interface)
+            }
+            _ => Ok(()),
+        })?;
+        Ok(Self::Udp { socket, receiver: BatchReceiver::new(MAX_DATAGRAM_BYTES) })
+    }
+
+    /// Passes each waiting datagram, or each run of complete lines of a stream, to `handle`.
+    pub fn receive(&mut self, now: Instant, mut handle: impl FnMut(&[u8])) -> io::Result<()> {
+        match self {
+            Self::Udp { socket, receiver } => {
+                receiver.receive(socket, |datagram| handle(datagram.bytes));
+                Ok(())
+            }
+            Self::Tcp(stream) => stream.receive(now, handle),
+        }
+    }
+
+    pub fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
+        match self {
+            Self::Udp { socket, .. } => Some(socket.as_fd()),
+            Self::Tcp(stream) => stream.socket.as_ref().map(AsFd::as_fd),
+        }
+    }
+}
+
+pub fn is_line_end(byte: &u8) -> bool {
+    b"\r\n".contains(byte)
+}
+
+pub struct LineStream {
+    address: SocketAddr,
+    socket: Option<Socket>,
+    /// When to give up a silent connection, or to open the next one.
+    deadline: Instant,
+    incomplete_line: Vec<u8>,
+}
+
+impl LineStream {
+    fn new(address: SocketAddr) -> Self {
+        Self { address, socket: None, deadline: Instant(0), incomplete_line: Vec::new() }
+    }
+
+    fn receive(&mut self, now: Instant, handle: impl FnMut(&[u8])) -> io::Result<()> {
+        self.read_lines(now, handle).map_err(|error| {
+            *self = Self { deadline: now + RECONNECT_DELAY, ..Self::new(self.address) };
+            io::Error::new(error.kind(), format!("tcp://{}: {error}", self.address))
+        })
+    }
+
+    fn read_lines(&mut self, now: Instant, mut handle: impl FnMut(&[u8])) -> io::Result<()> {
+        let Some(socket) = &mut self.socket else { return self.connect_if_due(now) };
+        let mut buffer = [0; READ_BYTES];
+        for _ in 0..MAX_READ_COUNT {
+            let length = match socket.read(&mut buffer) {
+                Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                result => result?,
+            };
+            self.deadline = now + SILENCE_TIMEOUT;
+            self.incomplete_line.extend(&buffer[..length]);
+            if let Some(end) = self.incomplete_line.iter().rposition(is_line_end) {
+                handle(self.incomplete_line.drain(..=end).as_slice());
+            }
+            if self.incomplete_line.len() > MAX_LINE_BYTES {
+                return Err(io::Error::other(format!("a line exceeds {MAX_LINE_BYTES} bytes")));
+            }
+        }
+        if now >= self.deadline { Err(ErrorKind::TimedOut.into()) } else { Ok(()) }
+    }
+
+    fn connect_if_due(&mut self, now: Instant) -> io::Result<()> {
+        if now < self.deadline {
+            return Ok(());
+        }
+        let domain = Domain::for_address(self.address);
+        let socket = Socket::new(domain, Type::STREAM.nonblocking(), None)?;
+        // A read reports the outcome of a connection that is in progress.
+        if let Err(error) = socket.connect(&self.address.into())
+            && error.raw_os_error() != Some(Errno::EINPROGRESS as i32)
+        {
+            return Err(error);
+        }
+        (self.socket, self.deadline) = (Some(socket), now + SILENCE_TIMEOUT);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{io::Write, net::TcpListener};
+
+    use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+
+    use super::*;
+
+    fn wait_for_input(port: &mut Port, now: Instant) -> io::Result<Vec<u8>> {
+        let entry = PollFd::new(port.get_descriptor().unwrap(), PollFlags::POLLIN);
+        poll(&mut [entry], PollTimeout::from(60_000u16)).unwrap();
+        let mut lines = Vec::new();
+        port.receive(now, |bytes| lines.extend(bytes)).map(|()| lines)
+    }
+
+    #[test]
+    fn a_stream_joins_split_lines_and_reconnects_after_each_failure() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut port = Port::open(Endpoint::Tcp(listener.local_addr().unwrap()), None).unwrap();
+        let accept_connection = |port: &mut Port, now| {
+            port.receive(now, |_| panic!("no input expected")).unwrap();
+            listener.accept().unwrap().0
+        };
+        let mut now = Instant(0);
+        let mut server = accept_connection(&mut port, now);
+        server.write_all(b"one\r\ntw").unwrap();
+        assert_eq!(wait_for_input(&mut port, now).unwrap(), b"one\r\n");
+        server.write_all(b"o\nthr").unwrap();
+        assert_eq!(wait_for_input(&mut port, now).unwrap(), b"two\n");
+        drop(server);
+        assert_eq!(wait_for_input(&mut port, now).unwrap_err().kind(), ErrorKind::UnexpectedEof);
+
+        now = now + RECONNECT_DELAY;
+        let mut server = accept_connection(&mut port, now);
+        server.write_all(b"four\n").unwrap();
+        assert_eq!(wait_for_input(&mut port, now).unwrap(), b"four\n");
+        server.write_all(&[b'x'; MAX_LINE_BYTES + 1]).unwrap();
+        assert!(wait_for_input(&mut port, now).unwrap_err().to_string().contains("exceeds"));
+
+        now = now + RECONNECT_DELAY;
+        let _silent_server = accept_connection(&mut port, now);
+        let result = port.receive(now + SILENCE_TIMEOUT, |_| {});
+        assert_eq!(result.unwrap_err().kind(), ErrorKind::TimedOut);
+    }
+}

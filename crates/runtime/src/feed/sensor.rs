@@ -1,0 +1,109 @@
+//! Receives single tracks as CAT062 or TTM, and builds a list at the start of each second.
+
+use std::{net::Ipv4Addr, os::fd::BorrowedFd, time::Duration};
+
+use anyhow::Context;
+use serde::Deserialize;
+use trackmesh_formats::sensor::{Sensor, SensorConfig};
+use trackmesh_types::{Cycle, Instant, Now, TrackList};
+
+use super::{
+    Feed,
+    port::{Port, is_line_end},
+};
+use crate::{endpoint::Endpoint, log_limit::LogLimit};
+
+/// If a poll is later than this, the process was paused. The input that waits is then of unknown
+/// age, and is discarded so that a TTM sentence without a time cannot pass as fresh.
+const MAX_POLL_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SensorFeedConfig {
+    pub input: Endpoint,
+    /// A second source of NMEA sentences, for own position and heading.
+    pub navigation: Option<Endpoint>,
+    /// The address of the interface on which to join a multicast `input` or `navigation`.
+    pub multicast_interface: Option<Ipv4Addr>,
+    pub sensor: SensorConfig,
+}
+
+#[derive(Clone, Copy)]
+pub enum Protocol {
+    Asterix,
+    RadarNmea,
+    NavigationNmea,
+}
+
+pub struct SensorFeed {
+    ports: Vec<(Protocol, Port)>,
+    sensor: Sensor,
+    last_list_cycle: Option<Cycle>,
+    deadline: Instant,
+    log_limit: LogLimit,
+}
+
+impl SensorFeed {
+    pub fn open(protocol: Protocol, config: &SensorFeedConfig) -> anyhow::Result<Self> {
+        let navigation = config.navigation.map(|endpoint| (Protocol::NavigationNmea, endpoint));
+        let open_port = |(protocol, endpoint)| {
+            let port = Port::open(endpoint, config.multicast_interface);
+            Ok((protocol, port.context("cannot open the feed")?))
+        };
+        // Navigation is read first, so that a target finds the position that arrived with it.
+        let ports = navigation.into_iter().chain([(protocol, config.input)]).map(open_port);
+        Ok(Self {
+            ports: ports.collect::<anyhow::Result<_>>()?,
+            sensor: Sensor::new(config.sensor.clone()),
+            last_list_cycle: None,
+            deadline: Instant(0),
+            log_limit: LogLimit::default(),
+        })
+    }
+
+    fn read_ports(&mut self, now: Now) {
+        let is_backlog = now.monotonic > self.deadline + MAX_POLL_DELAY;
+        let mut log_error = |error: &dyn std::fmt::Display| {
+            if let Some(error_count) = self.log_limit.admit_message(now.monotonic) {
+                tracing::warn!(%error, error_count, "dropped feed input");
+            }
+        };
+        for (protocol, port) in &mut self.ports {
+            let mut add_message = |bytes: &[u8]| {
+                let result = match protocol {
+                    _ if is_backlog => Ok(()),
+                    Protocol::Asterix => self.sensor.add_asterix_datagram(now.wall, bytes),
+                    Protocol::RadarNmea => self.sensor.add_radar_sentence(now.wall, bytes),
+                    Protocol::NavigationNmea => {
+                        self.sensor.add_navigation_sentence(now.wall, bytes)
+                    }
+                };
+                result.unwrap_or_else(|error| log_error(&error));
+            };
+            let result = port.receive(now.monotonic, |bytes| match protocol {
+                Protocol::Asterix => add_message(bytes),
+                _ => bytes.split(is_line_end).filter(|l| !l.is_empty()).for_each(&mut add_message),
+            });
+            result.unwrap_or_else(|error| log_error(&error));
+        }
+    }
+}
+
+impl Feed for SensorFeed {
+    fn poll_list(&mut self, now: Now) -> Option<TrackList> {
+        self.read_ports(now);
+        let cycle = now.wall.to_cycle();
+        let remaining_us = (cycle + 1).start_time().0.saturating_sub(now.wall.0);
+        self.deadline = now.monotonic + Duration::from_micros(remaining_us.max(0) as u64);
+        let is_new_cycle = self.last_list_cycle.replace(cycle).is_some_and(|last| last != cycle);
+        is_new_cycle.then(|| self.sensor.take_list(now.wall))?
+    }
+
+    fn list_descriptors<'a>(&'a self, descriptors: &mut Vec<BorrowedFd<'a>>) {
+        descriptors.extend(self.ports.iter().filter_map(|(_, port)| port.get_descriptor()));
+    }
+
+    fn next_deadline(&self) -> Instant {
+        self.deadline
+    }
+}

@@ -1,0 +1,77 @@
+//! Sends paced messages to a display, over UDP or a TCP connection that is opened on demand.
+
+use std::{
+    io::{self, Write},
+    net::SocketAddr,
+    thread,
+    time::{Duration, Instant},
+};
+
+use socket2::{Domain, Socket, Type};
+
+use crate::{clock, endpoint::Endpoint, log_limit::LogLimit};
+
+const TCP_TIMEOUT: Duration = Duration::from_secs(2);
+/// Shorter sleeps would cost more than the sends between them.
+const MIN_SLEEP: Duration = Duration::from_millis(1);
+
+pub struct MessageSender {
+    endpoint: Endpoint,
+    rate_bit_s: f64,
+    multicast_ttl: u8,
+    socket: Option<Socket>,
+    log_limit: LogLimit,
+}
+
+impl MessageSender {
+    pub fn new(endpoint: Endpoint, rate_bit_s: f64, multicast_ttl: u8) -> Self {
+        Self { endpoint, rate_bit_s, multicast_ttl, socket: None, log_limit: LogLimit::default() }
+    }
+
+    /// On a failure, logs it and drops the remaining messages. The next call opens a new socket.
+    pub fn send_messages(&mut self, messages: &[Vec<u8>]) {
+        if let Err(error) = self.write_messages(messages)
+            && let Some(error_count) = self.log_limit.admit_message(clock::read_monotonic_clock())
+        {
+            tracing::warn!(endpoint = %self.endpoint, %error, error_count, "cannot send");
+        }
+    }
+
+    fn write_messages(&mut self, messages: &[Vec<u8>]) -> io::Result<()> {
+        let mut socket = self.socket.take().map_or_else(|| self.open_socket(), Ok)?;
+        let mut due_time = Instant::now();
+        for message in messages {
+            match self.endpoint {
+                Endpoint::Udp(address) => socket.send_to(message, &address.into()).map(drop)?,
+                Endpoint::Tcp(_) => socket.write_all(message)?,
+            }
+            due_time += Duration::from_secs_f64(message.len() as f64 * 8.0 / self.rate_bit_s);
+            let delay = due_time.saturating_duration_since(Instant::now());
+            if delay >= MIN_SLEEP {
+                thread::sleep(delay);
+            }
+        }
+        self.socket = Some(socket);
+        Ok(())
+    }
+
+    fn open_socket(&self) -> io::Result<Socket> {
+        match self.endpoint {
+            Endpoint::Udp(address) => {
+                let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+                socket.set_broadcast(true)?;
+                match address {
+                    SocketAddr::V4(_) => socket.set_multicast_ttl_v4(self.multicast_ttl.into())?,
+                    SocketAddr::V6(_) => socket.set_multicast_hops_v6(self.multicast_ttl.into())?,
+                }
+                Ok(socket)
+            }
+            Endpoint::Tcp(address) => {
+                let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+                socket.connect_timeout(&address.into(), TCP_TIMEOUT)?;
+                socket.set_write_timeout(Some(TCP_TIMEOUT))?;
+                Ok(socket)
+            }
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! `trackmesh fleet`.
+
+use std::{fs, path::PathBuf};
+
+use anyhow::{Context, ensure};
+use trackmesh_runtime::config::{Fleet, FleetSettings};
+
+use super::Outcome;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A CSV file with one row for each node
+    file: PathBuf,
+    /// The directory for root-ID.toml and radar-ID.toml [default: print them]
+    #[arg(long, value_name = "DIRECTORY")]
+    out: Option<PathBuf>,
+    /// Replace files whose content differs
+    #[arg(long, requires = "out")]
+    overwrite: bool,
+    /// The subnet of the radios, such as 198.18.0.0/16
+    #[arg(long)]
+    subnet: String,
+    /// The rate that the radios sustain
+    #[arg(long)]
+    rate_mbit_s: f64,
+    /// Replaces the broadcast address of the subnet
+    #[arg(long, value_name = "IP")]
+    multicast_group: Option<String>,
+    /// The rate between roots that have a backbone address
+    #[arg(long, default_value_t = 1000.0)]
+    backbone_rate_mbit_s: f64,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
+    let Arguments { subnet, rate_mbit_s, multicast_group, backbone_rate_mbit_s, .. } = arguments;
+    let settings = FleetSettings { subnet, rate_mbit_s, multicast_group, backbone_rate_mbit_s };
+    let fleet = Fleet::load(&arguments.file, &settings)?;
+    for column in &fleet.ignored_columns {
+        eprintln!("warning: ignoring the unknown column {column:?}");
+    }
+    let Some(directory) = arguments.out else {
+        fleet.files.iter().for_each(|(name, text)| println!("### {name}\n{text}"));
+        return Ok(Outcome::Success);
+    };
+    for (name, text) in &fleet.files {
+        let path = directory.join(name);
+        let is_different = fs::read(&path).is_ok_and(|bytes| bytes != text.as_bytes());
+        let path = path.display();
+        ensure!(arguments.overwrite || !is_different, "{path} differs; --overwrite replaces it");
+    }
+    let write_files = || {
+        fs::create_dir_all(&directory)?;
+        fleet.files.iter().try_for_each(|(name, text)| fs::write(directory.join(name), text))
+    };
+    write_files().with_context(|| format!("cannot write to {}", directory.display()))?;
+    println!("wrote {} configurations to {}", fleet.files.len(), directory.display());
+    Ok(Outcome::Success)
+}

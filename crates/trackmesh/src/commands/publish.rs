@@ -1,0 +1,114 @@
+//! `trackmesh publish`.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use clap::ValueEnum;
+use trackmesh_client::Client;
+use trackmesh_formats::{
+    asterix::{DataSource, PictureEncoder},
+    cot::EventEncoder,
+};
+use trackmesh_runtime::{clock, endpoint::Endpoint, sender::MessageSender};
+use trackmesh_types::{BoundingBox, Picture};
+
+use super::{Outcome, connection::ConnectionArguments};
+
+/// After this long without a picture, a CAT062 display is told that the service is down.
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    /// The format that the display takes
+    #[arg(long)]
+    format: Format,
+    /// udp://IP:PORT (unicast, broadcast or multicast), or tcp://IP:PORT of a server
+    #[arg(long, value_name = "URL")]
+    to: Endpoint,
+    /// Only the tracks of this area, in degrees
+    #[arg(long, value_name = "W,S,E,N", allow_hyphen_values = true)]
+    bbox: Option<BoundingBox>,
+    /// Output is paced to this rate, so that a picture does not overflow the receiver's buffer
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
+    rate_mbit_s: u32,
+    /// The time to live of multicast datagrams
+    #[arg(long, default_value_t = 1)]
+    multicast_ttl: u8,
+    /// Exit after this many pictures
+    #[arg(long)]
+    count: Option<u64>,
+    /// The system area code
+    #[arg(long, default_value_t = 0, help_heading = "CAT062")]
+    sac: u8,
+    /// The system identification code of a global picture
+    #[arg(long, default_value_t = 1, help_heading = "CAT062")]
+    sic: u8,
+    /// The system identification code of a partial picture [default: --sic plus 1]
+    #[arg(long, help_heading = "CAT062")]
+    partial_sic: Option<u8>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Format {
+    /// ASTERIX CAT062 with CAT065
+    Cat062,
+    /// Cursor on Target, for TAK
+    Cot,
+}
+
+enum Encoder {
+    Asterix(PictureEncoder),
+    Cot(EventEncoder),
+}
+
+impl Encoder {
+    fn new(arguments: &Arguments) -> anyhow::Result<Self> {
+        let Format::Cat062 = arguments.format else {
+            return Ok(Self::Cot(EventEncoder::default()));
+        };
+        let partial_sic = arguments.partial_sic.unwrap_or(arguments.sic.wrapping_add(1));
+        ensure!(partial_sic != arguments.sic, "--partial-sic equals --sic {partial_sic}");
+        let to_source = |sic| DataSource { sac: arguments.sac, sic };
+        Ok(Self::Asterix(PictureEncoder::new(to_source(arguments.sic), to_source(partial_sic))))
+    }
+
+    fn encode_picture(&mut self, picture: &Picture) -> Vec<Vec<u8>> {
+        match self {
+            Self::Asterix(encoder) => encoder.encode_picture(picture),
+            Self::Cot(encoder) => encoder.encode_picture(picture),
+        }
+    }
+
+    /// Cursor on Target needs no message, because its events expire.
+    fn encode_outage(&self) -> Vec<Vec<u8>> {
+        let Self::Asterix(encoder) = self else { return Vec::new() };
+        vec![encoder.encode_outage(clock::read_wall_clock().to_cycle())]
+    }
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
+    let mut encoder = Encoder::new(&arguments)?;
+    let rate_bit_s = f64::from(arguments.rate_mbit_s) * 1e6;
+    let mut sender = MessageSender::new(arguments.to, rate_bit_s, arguments.multicast_ttl);
+    let client = Client::connect(arguments.connection.build_config(arguments.bbox)?)?;
+    let mut picture_count = 0;
+    while arguments.count.is_none_or(|count| picture_count < count) {
+        // The encoders compare whole pictures, so a slow display can skip to the newest one.
+        let waiting = std::iter::from_fn(|| client.receive_update(Duration::ZERO)).last();
+        let messages = match waiting.or_else(|| client.receive_update(OUTAGE_TIMEOUT)) {
+            Some(update) => {
+                picture_count += 1;
+                encoder.encode_picture(&update.picture)
+            }
+            None => {
+                let errors: Vec<_> = client.get_errors().into_iter().flatten().collect();
+                eprintln!("warning: no picture for {OUTAGE_TIMEOUT:?}: {}", errors.join("; "));
+                encoder.encode_outage()
+            }
+        };
+        sender.send_messages(&messages);
+    }
+    Ok(Outcome::Success)
+}
