@@ -76,7 +76,9 @@ impl CycleState {
             expectation.is_some_and(|(load, _)| f64::from(self.load) >= 0.95 * f64::from(load));
         let deadline = match expectation.filter(|_| is_labelled) {
             Some((load, _)) if f64::from(self.load) >= FIRST_REPORT_SHARE * f64::from(load) => now,
-            Some((_, typical_time)) => cycle_start + typical_time.mul_f64(1.3) + quiet_time / 4,
+            Some((_, typical_time)) => {
+                now.max(cycle_start + typical_time.mul_f64(1.3)) + quiet_time / 4
+            }
             None if is_labelled => now + quiet_time / 2,
             None if is_nearly_complete => now + quiet_time,
             None => now + 2 * quiet_time,
