@@ -1,0 +1,62 @@
+"""Records a running `trackmesh up` through its HTTP API, and checks the promises.
+
+Exits 0 if every promise held, 1 if one broke, and 2 if the run cannot be read.
+"""
+
+import argparse
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from .checks import check_recording
+from .findings import PROMISES
+from .recorder import Recorder
+from .recording import read_recording
+from .truth import read_truth
+
+START_TIMEOUT_S = 120
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m tools.audit", description=__doc__)
+    parser.add_argument("command", choices=["record", "check"])
+    parser.add_argument("run_directory", type=Path, help="the --out directory of `trackmesh up`")
+    parser.add_argument("--binary", type=Path, default="trackmesh", help="for `trackmesh truth`")
+    parser.add_argument(
+        "--radar-clients",
+        type=int,
+        default=3,
+        help="how many random radars serve the whole picture throughout the run (default: 3)",
+    )
+    return parser.parse_args()
+
+
+def record_run(run_directory: Path, radar_client_count: int) -> None:
+    deadline = time.monotonic() + START_TIMEOUT_S
+    while not (run_directory / "nodes.json").exists() and time.monotonic() < deadline:
+        time.sleep(0.1)
+    recorder = Recorder(run_directory)
+    if not recorder.is_running():
+        raise ValueError(f"the run in {run_directory} ended at cycle {recorder.end_cycle}")
+    recorder.record_run(radar_client_count)
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    try:
+        if arguments.command == "record":
+            record_run(arguments.run_directory, arguments.radar_clients)
+            return 0
+        recording = read_recording(arguments.run_directory / "audit")
+        truth = read_truth(arguments.binary, arguments.run_directory)
+    except (OSError, ValueError, subprocess.CalledProcessError) as error:
+        print(f"audit: {error}", file=sys.stderr)
+        return 2
+    findings = check_recording(recording, truth)
+    print(findings.format_summary())
+    return 0 if all(map(findings.is_held, PROMISES)) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

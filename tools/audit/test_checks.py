@@ -1,0 +1,251 @@
+"""Each test corrupts a faultless recording in one way, and expects that kind of violation."""
+
+import random
+import unittest
+from collections.abc import Callable
+from dataclasses import replace
+
+from .checks import check_recording
+from .findings import PROMISES
+from .matching import match_targets
+from .recording import End, Exchange, Picture, Recording, RequestKind, Track
+from .truth import LocalTrack, Target, Truth
+
+FIRST_CYCLE = 1000
+STEP_COUNT = 30
+ROOTS = (1, 2, 3)
+RADARS = range(4, 30)
+CUT_RADAR = 29
+CUT_STEP = 8
+TARGET_COUNT = 12
+
+
+def build_truth() -> Truth:
+    """Radar 4 holds every target but the last, which `CUT_RADAR` holds."""
+    scenario = {
+        "duration_s": STEP_COUNT,
+        "warmup_s": 4,
+        "radio": {"range_km": 25},
+        "backbone": {"enabled": True},
+        "roots": [{} for _ in ROOTS],
+        "radars": [
+            {"count": len(RADARS), "velocity_sigma_mps": 1, "scan_period_s": 1, "correlation_s": 0}
+        ],
+        "targets": [{"start_s": 0, "ramp_s": 0}],
+        "faults": [],
+    }
+    truth, noise = Truth(FIRST_CYCLE, scenario), random.Random(1)
+    for step in range(STEP_COUNT):
+        state = truth.cycles[FIRST_CYCLE + step]
+        state.running = {*ROOTS, *RADARS}
+        state.positions = dict.fromkeys(state.running, (60.0, 5.0))
+        linked = state.running - ({CUT_RADAR} if step >= CUT_STEP else set())
+        state.losses = {(first, second): 0.1 for first in linked for second in linked - {first}}
+        for target in range(TARGET_COUNT):
+            lat = 60 + target / 100
+            radar = CUT_RADAR if target == TARGET_COUNT - 1 else 4
+            state.targets[target] = Target((lat, 5.0), (0, 0), 20, "0")
+            measured = (lat + noise.gauss(0, 1e-4), 5.0)
+            state.local_tracks[radar, 1, target] = LocalTrack(target, measured)
+    return truth
+
+
+class AuditTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.truth = build_truth()
+        self.recording = Recording([], {})
+        self.pictures: list[Picture] = []
+        self.partial_pictures: list[Picture] = []
+        for step in range(STEP_COUNT):
+            self.record_step(step)
+
+    def record_step(self, step: int) -> None:
+        cycle = FIRST_CYCLE + step
+        tracks = [
+            Track(str(100 + local.target), *local.measured, 0, False, (source,))
+            for source, local in self.truth.cycles[cycle].local_tracks.items()
+        ]
+        if step >= CUT_STEP:
+            partial = Picture(cycle, tracks[-1:], {}, (CUT_RADAR, FIRST_CYCLE), step == CUT_STEP)
+            self.partial_pictures.append(partial)
+            self.add_answer("poll", CUT_RADAR, step + 0.2, partial)
+            tracks[-1] = tracks[-1]._replace(age_cycles=step - CUT_STEP + 1, stale=True)
+        self.pictures.append(Picture(cycle, tracks))
+        for root in ROOTS:
+            self.add_answer("poll", root, step + 0.2, self.pictures[-1])
+            self.add_answer("read", root, step + 0.5, self.pictures[-1])
+            self.add_answer("saved", root, STEP_COUNT - 0.1, self.pictures[-1])
+        for radar in RADARS:
+            load = 100 if radar < 7 else None
+            status = Exchange("status", "status", radar, cycle + 0.7, cycle + 0.8, 200)
+            self.recording.exchanges.append(replace(status, head_load=load))
+
+    def add_answer(self, kind: RequestKind, node: int, time_s: float, picture: Picture) -> None:
+        digest, received_at = str(len(self.recording.pictures)), FIRST_CYCLE + time_s
+        client = f"follower-{node}" if kind == "poll" else kind
+        self.recording.pictures[digest] = picture
+        self.recording.exchanges.append(
+            Exchange(client, kind, node, received_at - 0.1, received_at, 200, None, digest)
+        )
+
+    def list_exchanges(self, kind: RequestKind, node: int) -> list[Exchange]:
+        return [item for item in self.recording.exchanges if (item.kind, item.node) == (kind, node)]
+
+    def fail_requests(self, exchanges: list[Exchange]) -> None:
+        for exchange in exchanges:
+            exchange.status, exchange.body_digest = 503, None
+
+    def edit_first_track(self, steps: range, edit: Callable[[Track], list[Track]]) -> None:
+        for step in steps:
+            self.pictures[step].tracks[:1] = edit(self.pictures[step].tracks[0])
+
+    def end_first_track(self, end: End) -> None:
+        self.edit_first_track(range(20, STEP_COUNT), lambda track: [])
+        self.pictures[20].ended["100"] = end
+
+    def assert_violation(self, promise: str, kind: str) -> None:
+        findings = check_recording(self.recording, self.truth)
+        self.assertIn((promise, kind), findings.violations)
+        self.assertFalse(findings.is_held(promise))
+
+    def assert_all_held(self) -> None:
+        findings = check_recording(self.recording, self.truth)
+        self.assertTrue(all(map(findings.is_held, PROMISES)), findings.format_summary())
+
+    def test_faultless_recording_holds_every_promise(self) -> None:
+        self.assert_all_held()
+
+    def test_empty_recording_holds_no_promise(self) -> None:
+        findings = check_recording(Recording([], {}), self.truth)
+        self.assertFalse(any(map(findings.is_held, PROMISES)))
+
+    def test_conflicting_pictures(self) -> None:
+        self.add_answer("saved", 2, 29, replace(self.pictures[9], tracks=[]))
+        self.assert_violation("saved_cycles", "conflicting")
+
+    def test_lost_cycle(self) -> None:
+        self.fail_requests(self.list_exchanges("saved", 3)[9:10])
+        self.assert_violation("saved_cycles", "not_read_back")
+
+    def test_older_read(self) -> None:
+        self.add_answer("read", 2, 10.4, self.pictures[9])
+        self.assert_violation("saved_cycles", "older_read")
+
+    def test_concurrent_read_may_be_older(self) -> None:
+        self.add_answer("read", 2, 10.25, self.pictures[9])
+        self.assert_all_held()
+
+    def test_repeated_cycle(self) -> None:
+        self.add_answer("poll", 1, 10.4, self.pictures[10])
+        self.assert_violation("saved_cycles", "cycle_not_increasing")
+
+    def test_picture_gap(self) -> None:
+        self.fail_requests(self.list_exchanges("poll", 1)[10:14])
+        self.assert_violation("exactly_once", "picture_gap")
+
+    def test_late_picture(self) -> None:
+        for exchange in self.list_exchanges("poll", 1):
+            exchange.received_at += 3
+        self.assert_violation("exactly_once", "picture_late")
+
+    def test_displaced_track(self) -> None:
+        self.edit_first_track(range(10, 11), lambda track: [track._replace(lat=60.002)])
+        self.assert_violation("exactly_once", "missing_target")
+
+    def test_old_track(self) -> None:
+        self.edit_first_track(range(10, 11), lambda old: [old._replace(age_cycles=4, stale=True)])
+        self.assert_violation("exactly_once", "track_too_old")
+
+    def test_double(self) -> None:
+        self.edit_first_track(range(26, 30), lambda track: [track, track._replace(id="900")])
+        self.assert_violation("exactly_once", "double")
+        self.assert_violation("no_silent_drop", "source_listed_twice")
+
+    def test_ghost(self) -> None:
+        for step in range(21, STEP_COUNT):
+            del self.truth.cycles[FIRST_CYCLE + step].local_tracks[4, 1, 0]
+        self.assert_violation("exactly_once", "ghost")
+        self.assert_violation("no_silent_drop", "wrong_age")
+
+    def test_changed_id(self) -> None:
+        self.edit_first_track(range(20, STEP_COUNT), lambda track: [track._replace(id="900")])
+        self.pictures[20].ended["100"] = End("merged", "900")
+        self.assert_violation("stable_ids", "id_changed")
+
+    def test_merge_into_older_id_is_allowed(self) -> None:
+        self.edit_first_track(range(20, STEP_COUNT), lambda track: [track._replace(id="7")])
+        self.pictures[20].ended["100"] = End("merged", "7")
+        self.assert_all_held()
+
+    def test_reused_id(self) -> None:
+        self.pictures[10].ended["100"] = End("lost")
+        self.assert_violation("stable_ids", "id_reused")
+
+    def test_dropped_track(self) -> None:
+        self.edit_first_track(range(10, 11), lambda track: [])
+        for kind in ("source_unlisted", "id_left_without_end", "end_not_delivered"):
+            self.assert_violation("no_silent_drop", kind)
+
+    def test_untrue_end_reasons(self) -> None:
+        for end in (End("lost"), End("expired"), End("merged", "7")):
+            with self.subTest(end=end):
+                self.setUp()
+                self.end_first_track(end)
+                self.assert_violation("no_silent_drop", "untrue_end_reason")
+
+    def test_wrong_stale_flag(self) -> None:
+        self.edit_first_track(range(10, 11), lambda track: [track._replace(stale=True)])
+        self.assert_violation("no_silent_drop", "wrong_age")
+
+    def test_fresh_track_of_cut_off_radar(self) -> None:
+        tracks = self.pictures[20].tracks
+        tracks[-1] = tracks[-1]._replace(age_cycles=0, stale=False)
+        self.assert_violation("no_silent_drop", "wrong_age")
+
+    def test_predicted_tracks(self) -> None:
+        for picture in self.pictures:
+            picture.tracks = [track._replace(lat=round(track.lat, 2)) for track in picture.tracks]
+        self.assert_violation("no_silent_drop", "not_fresh")
+
+    def test_missing_reset(self) -> None:
+        self.partial_pictures[10].partition = (CUT_RADAR, FIRST_CYCLE + 18)
+        self.assert_violation("no_silent_drop", "missing_reset")
+
+    def test_global_picture_without_majority(self) -> None:
+        for step in range(20, STEP_COUNT):
+            self.truth.cycles[FIRST_CYCLE + step].running -= {2, 3}
+        self.assert_violation("partial_label", "false_global")
+
+    def test_partition_without_picture(self) -> None:
+        self.fail_requests(self.list_exchanges("poll", CUT_RADAR)[:6])
+        self.assert_violation("partial_label", "no_partial")
+
+    def test_partition_without_its_target(self) -> None:
+        self.partial_pictures[10].tracks = []
+        self.assert_violation("partial_label", "missing_target")
+
+    def test_overloaded_head(self) -> None:
+        self.list_exchanges("status", 4)[20].head_load = 201
+        self.assert_violation("balance", "head_overloaded")
+
+    def test_too_few_heads(self) -> None:
+        for radar in RADARS:
+            local_tracks = self.truth.cycles[FIRST_CYCLE + 20].local_tracks
+            local_tracks[radar, 1, 99] = local_tracks[4, 1, 0]
+            self.list_exchanges("status", radar)[20].head_load = None
+        self.assert_violation("balance", "too_few_heads")
+
+    def test_ambiguous_cases_are_limited(self) -> None:
+        state = self.truth.cycles[FIRST_CYCLE + 10]
+        state.targets[99] = state.targets[0]
+        state.local_tracks[5, 1, 99] = LocalTrack(99, state.targets[0].position)
+        self.edit_first_track(range(10, 11), lambda track: [track._replace(lat=60.002)])
+        findings = check_recording(self.recording, self.truth)
+        self.assertEqual(findings.ambiguous["exactly_once"], 1)
+        self.assertEqual(findings.count_violations("exactly_once"), 0)
+        self.assertFalse(findings.is_held("exactly_once"))
+
+    def test_matching_keeps_pairs_and_maximizes_the_rest(self) -> None:
+        candidates = {1: ["a", "b"], 2: ["a"]}
+        self.assertEqual(match_targets(candidates, {}), {1: "b", 2: "a"})
+        self.assertEqual(match_targets(candidates, {1: "a"}), {1: "a"})
