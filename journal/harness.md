@@ -1,0 +1,56 @@
+# Emulating the radio without a hub
+
+## Problem
+
+`up` must hold 1,000 processes to one radio model (rate, queues, delay, loss), on one host or on
+several, without the emulation setting the track age. A hub would double every datagram, serialize
+30,000 frames a second, and be a single point of failure across hosts.
+
+## Where a frame waits
+
+| option | wake-ups a frame | verdict |
+|---|---|---|
+| The sender holds the frame until its arrival | one at the sender for each receiver, and two at the receiver | A broadcast with jitter would wake its sender 25 times. Not built |
+| The sender sends at once, with the arrival time | up to two at the receiver | Chosen |
+| The sender arms the receiver's timer through shared memory | one | Not UDP, and not across hosts. Not built |
+
+No frame can arrive sooner than the shortest delay after it was sent. A node whose next deadline is
+within that time therefore does not watch its socket, and a busy node takes several frames in one
+wake-up. `reference` has about 31,000 wake-ups a second for 42,000 received frames and 9,000 timeouts.
+
+A beacon that is read late is charged at its stamped arrival, before any later send or receive, so
+deferring it changes no airtime. The emulator shares the `Transceiver` of the simulator, and its tests
+run it on real sockets with virtual time.
+
+The cost of this option: frames that a node had queued still arrive after it is killed, and the hosts
+of one run need synchronized clocks.
+
+## Faults
+
+A control channel to each process would cost a descriptor and a wake-up each, and would not reach a
+paused process. The launcher instead writes the chosen nodes and times to one file, 180 ms before the
+cycle. Each process calls `stat` on it once a cycle. Boots and power are pure functions of that file,
+so a launcher that restarts after a power loss needs no other state.
+
+Across hosts, each launcher repeats its nodes' loads in signed datagrams, and all choose from the
+same earlier cycle. In three network namespaces at an MTU of 1,500, the three schedules of a run with
+four faults were identical, and no datagram was fragmented.
+
+## Ports
+
+Ephemeral ports race with a restart, because a client's connection can take the port of a killed
+node. Sockets that the launcher holds for its children would keep accepting connections for a dead
+node. So a run takes fixed ports below the ephemeral range, on a loopback address of its own.
+
+## The generator
+
+It computes a cycle 400 ms ahead, and sends from 16 threads, largest list first. The last list leaves
+0.3 ms after the boundary on `small`, 1.2 to 2 ms on `reference` and about 5 ms on `scale`.
+
+## Priorities
+
+On `scale`, radars waited 175 to 375 ms a cycle for a core of the shared machine, and so did the
+roots and the generator. The generator's last list left 32 ms late on average, and 5.5 ms with a
+raised priority. Clients fell up to 33 s behind. The roots, the generator and the clients now run at
+nice −15 where that is allowed. Lowering the radars would need no privilege, but would let any other
+program on a laptop starve them.
