@@ -204,17 +204,11 @@ impl Medium {
         for ((smoothed, peak), delay) in
             self.smoothed_waits.iter_mut().zip(peak_waits).zip(&mut self.queue_profile.delays)
         {
-            // The end of an overload must not leave long timeouts behind.
+            // Timeouts follow the start and the end of an overload at once, but not single spikes.
+            let has_started = peak > *smoothed * 2 + 20 * self.full_airtime;
             let has_ended = *smoothed > peak * 4 + 4 * self.full_airtime;
-            *smoothed += (peak - *smoothed)
-                * if has_ended {
-                    9
-                } else if peak > *smoothed {
-                    4
-                } else {
-                    3
-                }
-                / 12;
+            let gain_percent = if has_started || has_ended { 75 } else { 30 };
+            *smoothed += (peak - *smoothed) * gain_percent / 100;
             *delay = (*smoothed / unit).min(u8::MAX.into()) as u8;
         }
     }

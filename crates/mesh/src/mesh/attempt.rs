@@ -45,10 +45,15 @@ impl Mesh {
         let has_copy = is_urgent && self.is_worth_a_copy(packet, best);
         // A node that two others fail to reach is probably dead, which its sender needs to know soon.
         let is_suspect = header.detour_count > 0 && matches!(header.target, Target::Node(_));
-        let is_hedged =
-            is_urgent && packet.count_tries(best.peer) >= if is_suspect { 1 } else { 2 };
-        let is_forked =
-            has_copy && !is_retry && best.remaining_cost > 0 && self.is_worth_a_fork(header);
+        let has_idle_gateway = self.has_idle_gateway(header);
+        let is_hedged = is_urgent
+            && packet.count_tries(best.peer) >= if is_suspect || has_idle_gateway { 1 } else { 2 };
+        // The origin sends over two paths, so that no single outage delays the packet.
+        let is_forked = has_copy
+            && !is_retry
+            && best.remaining_cost > 0
+            && header.hop_count == 0
+            && has_idle_gateway;
         let is_alternative = |other: &&Candidate| {
             let is_as_good =
                 !other.heading.is_detour && other.score < best.score + i64::from(HOP_COST);
@@ -69,15 +74,13 @@ impl Mesh {
         plan
     }
 
-    /// Returns whether the origin sends a packet for the sink over two paths, so that no single
-    /// outage delays it. Unless the paths meet, that doubles its airtime at the gateway.
-    fn is_worth_a_fork(&self, header: &PacketHeader) -> bool {
+    /// Returns whether the packet's gateway has the airtime for a copy that takes another path.
+    fn has_idle_gateway(&self, header: &PacketHeader) -> bool {
         let Target::Sink { gateway: id, retarget_count: 0, .. } = header.target else {
             return false;
         };
         let max_load = 4 * self.radio.get_idle_timeout();
-        header.hop_count == 0
-            && self.get_gateways().any(|gateway| gateway.id == id && gateway.load < max_load)
+        self.get_gateways().any(|gateway| gateway.id == id && gateway.load < max_load)
     }
 
     fn has_better_gateway(&self, header: &PacketHeader, cost: Cost) -> bool {

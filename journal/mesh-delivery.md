@@ -1,0 +1,89 @@
+# The tail of delivery
+
+## Problem
+
+A cycle ends when its last report arrives. At 10% loss and 17 ms a timeout, some frame of a few
+hundred always meets several losses.
+
+## Method
+
+A traffic model of `reference` on the crate's virtual radio: 600 fixed radars, 48 heads, 7 bytes a
+local track and 9 a cluster track (2.25 and 4 after reports became residuals: the "light" rows), and
+heads that report at 88% of their load. Figures are the time of a cycle's last cluster frame in
+milliseconds, as mean / 90th / 98th percentile over 4 seeds of 25 cycles. The noise is about 3 ms in
+the mean and 15 ms in the last figure. Without loss or outages the model takes 109/118/145, which
+is the floor: corridor radars need 55 ms of airtime, and then come five hops.
+
+## Steps
+
+| change | before | after |
+|---|---|---|
+| first version: copies on far and retried packets, retry through a second neighbour too | | 163/187/237 |
+| the same with no copies at all | 163/187/237 | 163/185/225 |
+| second neighbour only from the second retry; no first copies | 185/225/303 (a step with more relaying of copies) | 159/189/245 |
+| relays add their load to route costs | 159/189/245 | 153/171/203 |
+| links above 0.72 quality cost the same | 159/189/245 | 153/174/253 |
+| both | 159/189/245 | 147/166/179 |
+| one round of timeouts starts no detour, and the timeout follows the newest round trip | 147/166/179, busiest root radio 84/108/182 | 147/162/182, root 77/89/107 |
+| copies of far packets, if both radios expect under 3 ms of queue | 147/162/182 | 141/157/171 |
+| the same, under 1 ms | 141/157/171 | 136/148/167 |
+| second acknowledgement for frames over 300 bytes | 140/156/169, 692 retries | 136/148/167, 592 retries |
+| light: copies of all packets for the sink | 101/119/146 | 100/116/133 |
+| light: origin forks over two next hops | 101/119/146 | 99/116/125 |
+| the same over 200 cycles, so most of that was noise | 101/116/131 | 100/117/128 |
+| light, 200 cycles: a first retry for an idle gateway takes a second neighbour too | 100/117/128 | 99/112/124 |
+| five times the tracks, cycles 2 and 3: the queue profile follows a jump at once | 2,294 retries, root 456 ms | 1,879 retries, root 410 ms |
+
+## What failed
+
+- **Redundancy everywhere gained nothing.** A root radio with a 20 ms queue made senders time out. Each
+  then sent two copies and a detour, and one cycle put 231 packets into a root that was due 60. The
+  queue profile, and the rule that congestion allows no copy and no fork, made copies pay.
+- **Shorter timeouts** (1 instead of 2 times the expected queue): 164/179/214. **Longer** (4 times):
+  150/159/193. Three times was kept, since it is also best at 2 Mbit/s.
+- **Delaying acknowledgements by 2 ms** on a busy radio: 175/226/321 against 159/189/245.
+- **Forking at every hop**: 108/124/150 against 101/119/146. **Three copies**: 105/123/135.
+- **Stronger or weaker weight on the root's load**: 152/169/181 and 151/172/185 against 147/162/182.
+- **Light radars as corridor heads** looked right, since a corridor radar that is also a head needs 60 ms
+  of airtime. But the light ones are two hops away, and the result was no better (175/213/287 against
+  185/225/303, in the same build).
+- **Shrinking the window after two lost frames** showed no gain by itself (145/159/176 without it). It
+  stays as a bound on what a wrong timeout can cost.
+
+## 2 Mbit/s
+
+| change | after |
+|---|---|
+| as tuned at 10 Mbit/s | 658/819/987 |
+| no copy if its airtime exceeds an eighth of the timeout | 630/761/917 |
+| timeout of 3 times the expected queue | 588/693/864 |
+| window shrinks faster with the queue | 560/645/776 |
+| finer queue profile, and one airtime more in the timeout | 534/594/671 |
+
+In the cold start of `scale`, the queue profile covered only the first 192 ms of the cycle. Senders took
+a saturated root for idle, and the network sent 69 MB a cycle. With a profile of the whole cycle and no
+copies or forks on a congested link it sent 31 MB, though smaller reports landed at the same time.
+
+## Stalled processes
+
+On a saturated host, `up reference` gave up live heads as dead, and 4.6% of one cycle's tracks passed no
+head. The model with random stalls of 25 ms mean reproduced it: 119 undeliverable reports in 15 cycles.
+
+| allowance for the mean unexplained delay | undeliverable | frames a cycle | last frame |
+|---|---|---|---|
+| none, but a pause before giving up | 38 | 23,300 | 367/408/436 |
+| 2 times, with a longer pause (2 times was kept) | 16 | 18,100 | 406/473/517 |
+| 3 times | 9 | 16,800 | 421/495/628 |
+| 6 times | 3 | 15,500 | 516/663/696 |
+
+The model does not charge for frames, while on a saturated host each frame deepens the stall.
+
+## Dead roots
+
+Tests on 12 more seeds found packets that took 800 to 970 ms when their root died. They had used their
+detours, and waited on a poor link with an exponential backoff. Three changes fixed it: turn to another
+gateway as soon as it is cheaper, remember the abandoned one (a packet went back to it twice), and count
+the backoff in airtime.
+
+A dead head is reported after about 100 ms, not the 60 ms first aimed at. With one detour instead of
+two, about one live head a cycle would be given up, by calculation.
