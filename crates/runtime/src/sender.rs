@@ -3,15 +3,19 @@
 use std::{
     io::{self, Write},
     net::SocketAddr,
+    os::fd::AsRawFd,
     thread,
     time::{Duration, Instant},
 };
 
+use nix::sys::socket::{MsgFlags, recv};
 use socket2::{Domain, Socket, Type};
 
 use crate::{clock, endpoint::Endpoint, log_limit::LogLimit};
 
 const TCP_TIMEOUT: Duration = Duration::from_secs(2);
+/// The most input that is discarded for each batch of messages.
+const DISCARD_BYTES: usize = 1 << 20;
 /// Shorter sleeps would cost more than the sends between them.
 const MIN_SLEEP: Duration = Duration::from_millis(1);
 
@@ -39,6 +43,13 @@ impl MessageSender {
 
     fn write_messages(&mut self, messages: &[Vec<u8>]) -> io::Result<()> {
         let mut socket = self.socket.take().map_or_else(|| self.open_socket(), Ok)?;
+        // A TAK server sends its other traffic back, and would stall if nobody read it.
+        if let Endpoint::Tcp(_) = self.endpoint
+            && recv(socket.as_raw_fd(), &mut vec![0; DISCARD_BYTES], MsgFlags::MSG_DONTWAIT)
+                == Ok(0)
+        {
+            socket = self.open_socket()?;
+        }
         let mut due_time = Instant::now();
         for message in messages {
             match self.endpoint {
@@ -72,6 +83,34 @@ impl MessageSender {
                 socket.set_write_timeout(Some(TCP_TIMEOUT))?;
                 Ok(socket)
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io::Read,
+        net::{Shutdown, TcpListener},
+        os::fd::AsFd,
+    };
+
+    use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+
+    use super::*;
+
+    #[test]
+    fn a_closed_connection_is_opened_again_for_the_next_messages() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut sender = MessageSender::new(Endpoint::Tcp(listener.local_addr().unwrap()), 1e8, 1);
+        for expected in [b"abcd", b"efgh"] {
+            sender.send_messages(&[expected[..2].to_vec(), expected[2..].to_vec()]);
+            let (mut display, mut received) = (listener.accept().unwrap().0, [0; 4]);
+            display.read_exact(&mut received).unwrap();
+            assert_eq!(&received, expected);
+            display.shutdown(Shutdown::Both).unwrap();
+            let entry = PollFd::new(sender.socket.as_ref().unwrap().as_fd(), PollFlags::POLLIN);
+            poll(&mut [entry], PollTimeout::from(60_000u16)).unwrap();
         }
     }
 }

@@ -65,7 +65,7 @@ impl SensorFeed {
         let is_backlog = now.monotonic > self.deadline + MAX_POLL_DELAY;
         let mut log_error = |error: &dyn std::fmt::Display| {
             if let Some(error_count) = self.log_limit.admit_message(now.monotonic) {
-                tracing::warn!(%error, error_count, "dropped feed input");
+                tracing::warn!(%error, error_count, "cannot use feed input");
             }
         };
         for (protocol, port) in &mut self.ports {
@@ -105,5 +105,43 @@ impl Feed for SensorFeed {
 
     fn next_deadline(&self) -> Instant {
         self.deadline
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+
+    use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+    use trackmesh_types::UnixTime;
+
+    use super::*;
+
+    fn poll_track_count(feed: &mut SensorFeed, time_ms: u64) -> Option<usize> {
+        let time_us = time_ms * 1000;
+        let now = Now { monotonic: Instant(time_us), wall: UnixTime(time_us as i64) };
+        feed.poll_list(now).map(|list| list.tracks.len())
+    }
+
+    #[test]
+    fn one_list_is_built_each_second_and_input_from_a_pause_is_discarded() {
+        let text = "input = 'udp://127.0.0.1:0'
+            sensor = { range_km = 20, scan_period_s = 2, position = [63, 4] }";
+        let mut feed =
+            SensorFeed::open(Protocol::RadarNmea, &toml::from_str(text).unwrap()).unwrap();
+        let send_target = |feed: &SensorFeed| {
+            let (_, Port::Udp { socket, .. }) = &feed.ports[0] else { panic!("expected UDP") };
+            let sentence = b"$RATTM,1,1,60,T,1,0,T,,,N,,T*43\r\n";
+            let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
+            sender.send_to(sentence, socket.local_addr().unwrap()).unwrap();
+            let entry = PollFd::new(feed.ports[0].1.get_descriptor().unwrap(), PollFlags::POLLIN);
+            poll(&mut [entry], PollTimeout::from(60_000u16)).unwrap();
+        };
+        send_target(&feed);
+        assert_eq!(poll_track_count(&mut feed, 300), None);
+        assert_eq!(feed.next_deadline(), Instant(1_000_000));
+        assert_eq!([1000, 1500].map(|ms| poll_track_count(&mut feed, ms)), [Some(1), None]);
+        send_target(&feed);
+        assert_eq!(poll_track_count(&mut feed, 7000), Some(0));
     }
 }
