@@ -207,10 +207,9 @@ impl Clusterer {
     }
 
     pub fn is_head(&self, cycle: Cycle) -> bool {
-        if cycle > self.position_cycle {
-            return self.head_cycles.contains(&cycle) || self.policy.is_head(&self.local);
-        }
+        // The reports of other radars can arrive before this radar's own track list.
         self.head_cycles.contains(&cycle)
+            || (cycle > self.local.cycle && self.policy.is_head(&self.local, cycle))
     }
 
     /// Returns the heads that this node knows, itself included.
@@ -234,7 +233,7 @@ impl Clusterer {
 
     fn record_role(&mut self) {
         let cycle = self.local.cycle;
-        if self.policy.is_head(&self.local) && !self.head_cycles.contains(&cycle) {
+        if self.policy.is_head(&self.local, cycle) && !self.head_cycles.contains(&cycle) {
             self.head_cycles.push(cycle);
         }
     }

@@ -86,7 +86,7 @@ pub(crate) trait Policy: Send {
         positions: &[Ecef],
     ) -> Vec<Option<NodeId>>;
 
-    fn is_head(&self, local: &LocalState) -> bool;
+    fn is_head(&self, local: &LocalState, cycle: Cycle) -> bool;
 
     /// Returns the heads of this cycle that this node knows.
     fn list_heads(&self, local: &LocalState, network: &dyn Network) -> Vec<NodeId>;

@@ -8,6 +8,7 @@ use trackmesh_replication::Replica;
 use trackmesh_types::{
     Frame, GeoPoint, Instant, NeighbourStatus, NodeId, NodeStatus, Now, Role, Scope,
 };
+use trackmesh_wire::RadarMessage;
 
 use crate::{
     Input, NodeConfig, Output,
@@ -314,9 +315,19 @@ impl Roles {
     fn redirect_report(&mut self, context: &mut Context, head: NodeId, bytes: Vec<u8>) {
         let Some(message) = self.head.decode_report(context, &bytes) else { return };
         self.clustering.mark_unreachable(context.now, head);
+        self.pass_report_on(context, head, bytes, message);
+    }
+
+    fn pass_report_on(
+        &mut self,
+        context: &mut Context,
+        head: NodeId,
+        bytes: Vec<u8>,
+        message: RadarMessage,
+    ) {
         let cycle = message.report.cycle;
         let is_early = context.now.monotonic < context.get_cycle_start(cycle) + DETOUR_TIMEOUT;
-        let can_detour = is_early && context.mesh.get_sink().is_some_and(|sink| !sink.is_local);
+        let can_detour = is_early && context.mesh.get_sink().is_some();
         let report = StuckReport { cycle, track_count: message.report.tracks.len(), can_detour };
         match self.clustering.redirect_report(context.now, context.mesh, report) {
             Redirect::Head(substitute) => context.send_report(Destination::Node(substitute), bytes),
@@ -348,8 +359,12 @@ impl Roles {
         let Some(payload) = Payload::parse(&bytes) else { return };
         match payload {
             Payload::RadarReport => {
-                if let Some(message) = self.head.decode_report(context, &bytes) {
+                let Some(message) = self.head.decode_report(context, &bytes) else { return };
+                if origin == context.id || self.clustering.is_head(message.report.cycle) {
                     self.head.handle_report(context, &mut self.clustering, message);
+                } else {
+                    // The sender has an outdated table.
+                    self.pass_report_on(context, context.id, bytes, message);
                 }
             }
             Payload::Message(Message::ResetClusterBase) => {

@@ -293,7 +293,7 @@ fn merge_payload(
         Payload::Detoured { head, payload } => {
             let own_route = (context.id, context.id);
             let (head, entry) =
-                merge.detours.find_route(context.get_cycle(), head).unwrap_or(own_route);
+                merge.detours.find_route(context.get_cycle(), head, payload).unwrap_or(own_route);
             context.send_report(Destination::Node(entry), wrap_returned(head, payload));
         }
         _ => {}

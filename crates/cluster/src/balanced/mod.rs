@@ -18,7 +18,7 @@ mod view;
 
 use std::{collections::BTreeSet, time::Duration};
 
-use trackmesh_types::{BoundingBox, Ecef, HeadStatus, Instant, NodeId};
+use trackmesh_types::{BoundingBox, Cycle, Ecef, HeadStatus, Instant, NodeId};
 
 use self::{
     coordinator::{Context, Coordinator},
@@ -286,9 +286,9 @@ impl Policy for BalancedPolicy {
         heads
     }
 
-    fn is_head(&self, local: &LocalState) -> bool {
-        let zones = self.get_owning_zones(local);
-        zones.iter().any(|zone| zone.get_table(local.cycle).has_head(local.id))
+    fn is_head(&self, local: &LocalState, cycle: Cycle) -> bool {
+        let zones = self.view.get_owning_zones(local, cycle);
+        zones.iter().any(|zone| zone.get_table(cycle).has_head(local.id))
     }
 
     fn list_heads(&self, local: &LocalState, _: &dyn Network) -> Vec<NodeId> {

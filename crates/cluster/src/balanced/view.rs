@@ -140,7 +140,13 @@ impl View {
         claims.sort_by_key(|Claim { origin, record, .. }| {
             let is_superseded = *origin != record.coordinator
                 && self.is_advertiser(record.coordinator, record.site);
-            let rank = (!is_superseded, record.phase, record.load, record.coordinator);
+            let rank = (
+                !is_superseded,
+                !record.is_ending(),
+                record.phase,
+                record.load,
+                record.coordinator,
+            );
             (record.site, std::cmp::Reverse(rank))
         });
         claims.dedup_by_key(|claim| claim.record.site);

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use rand::Rng;
 use serde::{Deserialize, Serialize};
-use trackmesh_types::{BoundingBox, ClusteringPolicy, Ecef, GeoPoint, HeadStatus, Instant, NodeId};
+use trackmesh_types::{
+    BoundingBox, ClusteringPolicy, Cycle, Ecef, GeoPoint, HeadStatus, Instant, NodeId,
+};
 
 use self::{
     heed::{Announcement, Election, Outcome},
@@ -285,7 +287,7 @@ impl Policy for WholeRadarPolicy {
         })
     }
 
-    fn is_head(&self, _: &LocalState) -> bool {
+    fn is_head(&self, _: &LocalState, _: Cycle) -> bool {
         self.is_serving()
     }
 
