@@ -1,4 +1,4 @@
-# Reports without shared state
+# Report encoding: self-contained first, then residuals
 
 ## Problem
 
@@ -14,7 +14,7 @@ Calculated for the default sensor (15 m × 0.2°, 1 m/s, correlation time 5 s):
 | **columns fitted to each frame, steps of half a sigma** | 6.7 | 27 ms |
 | deltas against the last acknowledged cycle | about 2.5 | 10 ms |
 
-Deltas would gain about 17 ms at the corridor radars and about 30 ms at the busiest root radio. They would lose what makes faults cheap: a frame could no longer be combined by whichever node holds it, and a new head or leader would need a full resend just when the network is disturbed. The self-contained encoding was chosen.
+Deltas would gain about 17 ms at the corridor radars and about 30 ms at the busiest root radio. They would lose what makes faults cheap: a frame could no longer be combined by whichever node holds it, and a new head or leader would need a full resend just when the network is disturbed. The self-contained encoding was built first.
 
 ## Details
 
@@ -22,3 +22,28 @@ Deltas would gain about 17 ms at the corridor radars and about 30 ms at the busi
 - Surface and air velocities have separate columns: 14 bits against 20 for the pair.
 - The Rice parameter comes from the mean bit length, not the mean value. One partition ID among global IDs is a gap of 2⁶³, which would otherwise set the parameter for the whole column.
 - Scale values are small floats cut from the bits of an `f32`. That needs no logarithm, and is identical on every machine.
+
+## The first choice was wrong
+
+A trace of arrivals at the leader (`simulate reference`, `--log-filter trackmesh_node::merge=trace`) showed half of the tracks in by 76 ms, 90% by 115 ms and 98% by 140 ms: a straight line, which is a saturated root radio and not hop latency. A fused track cost about 9 bytes, and the mesh's spare copies came on top.
+
+| option | estimate | verdict |
+|---|---|---|
+| Send positions modulo 128 m, resolved against the saved picture | 35% fewer bytes, no state | A wrong resolution is silent, and a checksum voids the whole frame. Not built. |
+| Residuals against messages that the receiver has acknowledged | 2.6 to 3.7 times fewer bytes | 1,500 more messages a cycle, and no base on a network too slow to acknowledge in time. Not built. |
+| **Residuals against the previous cycle's messages, assumed to have arrived; a resend on request** | the same, with no acknowledgements | built |
+
+Measured in simulation on `reference`, steady state. The two builds also differ by changes to the mesh and to the cold start, so the gain is not that of the residuals alone.
+
+| | full tracks | residuals |
+|---|---|---|
+| 50% / 90% / 98% of tracks at the leader, ms | 76 / 115 / 140 | 55 / 78 / 90 |
+| median track age, ms | 165 to 175 | 106 |
+| bytes on air a cycle | 7.5 MB | 4.7 MB |
+| `narrowband`, steady track age | over 900 ms, congested | about 250 ms |
+| `scale`, steady track age | 500 to 600 ms | about 190 ms |
+
+## What residuals broke
+
+- **Failover.** A new leader lacked every base, so each head needed a round trip. The first guess for the 13,000 stale tracks in a failover cycle was that these requests got lost. Counting them showed that they worked, and that two thirds of the reports never reached the new leader: followers forwarded them on its first heartbeat, before it had a root merge. Now every replica keeps and decodes every report. The failover cycle went from 625 to 742 ms with 13,000 stale tracks, to 267 to 298 ms with 1.
+- **Overload.** A message with residuals is lost with any message of its base, and is then sent twice. `scale` logged 3,115 missing bases in its first 13 cycles. A head now uses no base after a cycle with many claims, and the root asks for no resend after 600 ms.

@@ -1,0 +1,27 @@
+# When heads flush and the root closes a cycle
+
+## Problem
+
+A picture is one log entry, so every track waits for the root to close the cycle. The p99 over 110 cycles is the second slowest cycle. Closing early defers tracks by a second, and two deferred frames of one head break the p99 of its region.
+
+## What the root waits for
+
+| option | why |
+|---|---|
+| A fixed time | Must be set for the slowest radio: 900 ms. |
+| A completion marker from each head, after a goodbye from each radar | Every re-cut, dead head or redirected report leaves the root waiting for the wrong set. Not built. |
+| **Every track of the last cycle is refreshed, or a radar has said that its source ended** | Needs no knowledge of who sends what. Radars add their ended labels to the report: 1,200 labels a cycle. |
+
+On `reference` in simulation about 95% of the cycles close by that rule, most between 85 and 125 ms. The rest close at a deadline of 1.4 times the usual arrival time plus 30 ms.
+
+## Wrong guesses
+
+- **The median of the last seven cycles** as the usual time. After a slow start it held the deadline at 900 ms for four more cycles, which alone set the p99 (907 ms with a median of 176 ms). The lower quartile recovers in two. A second limit, 1.3 times the last arrival plus 70 ms, covers those two.
+- **Waiting only for tracks that were fresh in the last picture.** A track that missed one picture would never be waited for again, and stay a cycle old. Late data now makes a track expected.
+- **One deadline for any number of missing tracks.** While routes were being repaired a small network closed at 78 ms with nothing fresh, and the reports came at 80 to 200 ms. With over 10% missing the root now waits until 420 ms.
+
+## When a head flushes
+
+A head flushes at 88% of its last load, and sends later tracks only if they bring a new target or claim. That costs accuracy (a ratio of 0.47 to 0.48 against 0.43 with every radar), and takes the slowest radar's retries off the critical path.
+
+Its deadline was first a multiple of its usual time alone. On a loaded host that cut off radars that were still arriving, and the ratio rose to 0.53. The deadline now also waits for a gap in the arrivals.
