@@ -173,3 +173,14 @@ fn the_first_global_picture_does_not_interrupt_the_stream_that_carries_it() {
     assert!(failover.accept_picture(Instant(3), Cycle(5), Scope::Global));
     assert!(failover.update_route(Instant(3)).is_some_and(|route| !route.accepts_partial));
 }
+
+#[test]
+fn a_partial_picture_that_was_not_requested_is_no_sign_of_a_stall() {
+    let mut failover = Failover::new(Instant(0), 1);
+    let announce = |cycle, scope| Some(Announcement { cycle: Cycle(cycle), scope, age_ms: 0 });
+    failover.handle_heartbeat(Instant(0), 0, announce(0, Scope::Global));
+    failover.update_route(Instant(0));
+    assert!(failover.accept_picture(Instant(0), Cycle(0), Scope::Global));
+    failover.handle_heartbeat(Instant(1_300_000), 0, announce(1, PARTIAL));
+    assert!(failover.update_route(Instant(2_000_000)).is_some_and(|route| route.accepts_partial));
+}

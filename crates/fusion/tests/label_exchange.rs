@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
-use trackmesh_fusion::{Combiner, LabelTable, Registry};
+use trackmesh_fusion::{Combiner, LabelTable, Registry, SyncRequest};
 use trackmesh_types::*;
 
 const FIRST_CYCLE: Cycle = Cycle(1_800_000_000);
@@ -200,4 +200,50 @@ fn a_partition_keeps_global_ids_and_the_root_replaces_its_own() {
     assert_eq!(list_ids(&healed)[..5], list_ids(&saved));
     assert_eq!(healed.tracks[5].origin, Some(TrackOrigin::Replaces(partial.tracks[5].id)));
     network.assert_consistent(&healed);
+}
+
+#[test]
+fn a_failover_does_not_delay_the_loss_of_a_track() {
+    let mut network = Network::new(1, 2);
+    let ids = list_ids(&network.run_cycles(3));
+    network.radars[0].number_by_target.remove(&0);
+    let saved = network.run_cycles(5);
+    network.registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
+    network.radars[0].is_cut_off = true;
+    assert_eq!(network.run_cycle().ended, [EndedTrack { id: ids[0], reason: EndReason::Lost }]);
+}
+
+#[test]
+fn healing_uploads_only_the_ends_and_labels_of_the_partition() {
+    let mut network = Network::new(1, 50);
+    let saved = network.run_cycles(3);
+    let scope = Scope::Partial { root: NodeId(0), since: network.cycle };
+    network.registry = Registry::new(scope, None, STALE_LIMIT_CYCLES);
+    network.run_cycles(3);
+    network.radars[0].number_by_target.remove(&4);
+    network.run_cycle();
+    network.radars[0].number_by_target.insert(4, 400);
+    network.run_cycles(15);
+
+    let request = network.radars[0].labels.create_request(network.cycle, 0, None, Scope::Global);
+    assert_eq!(request.upload, Some(vec![(400, saved.tracks[4].id)]));
+    assert!(request.ended.iter().map(|end| end.number).eq([4]));
+    network.registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
+    let healed = network.run_cycles(2);
+    assert_eq!(list_ids(&healed), list_ids(&saved));
+    network.assert_consistent(&healed);
+}
+
+#[test]
+fn a_new_leader_sends_only_the_labels_of_the_last_saved_picture() {
+    let mut network = Network::new(1, 50);
+    let earlier = network.run_cycles(3);
+    let request = network.radars[0].labels.create_request(network.cycle, 0, None, Scope::Global);
+    network.radars[0].number_by_target.insert(60, 60);
+    let saved = network.run_cycle();
+    let mut registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
+    registry.backdate_bindings(&saved, &earlier);
+    let request = SyncRequest { cycle: saved.cycle, ..request };
+    let update = registry.handle_sync(NodeId(0), &request, saved.cycle).unwrap();
+    assert_eq!(update.changes, [(60, Some(saved.tracks[50].id))]);
 }

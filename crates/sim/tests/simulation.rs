@@ -21,6 +21,14 @@ const REGRESSION_SEEDS: &[(u64, &str)] = &[
     (17, "no_silent_drop/wrong_age"),
     // A second registry of one partial scope issued an ID twice.
     (199, "panic"),
+    // The election of a partition root took longer than three cycles.
+    (37, "partial_label/no_partial_picture"),
+    // After a pause, a restarted track seemed concurrent with the one that it replaced.
+    (160, "exactly_once/double"),
+    // Reports circled among dead heads.
+    (104, "exactly_once/track_too_old"),
+    // A partition showed a saved track whose end it could not learn.
+    (931, "partial_label/ghost"),
 ];
 
 fn run_scenario(scenario: &Scenario, options: Options, run_directory: &Path) -> Report {
@@ -38,6 +46,15 @@ fn search_failures(seeds: impl Iterator<Item = u64> + Send) -> Vec<(u64, String)
     })
     .unwrap();
     failed
+}
+
+#[test]
+fn small_keeps_every_promise() {
+    let directory = tempfile::tempdir().unwrap();
+    let report =
+        run_scenario(&Scenario::load("small").unwrap(), Options::default(), directory.path());
+    assert_eq!(list_broken_promises(&report), []);
+    assert_eq!(report.skipped_cycle_count, 0);
 }
 
 #[test]
@@ -86,6 +103,15 @@ fn generated_faults_stay_within_the_budget() {
         assert!(count_roots(|f| f.disk.is_some_and(|disk| disk != DiskState::Kept)) <= minority);
         assert!(count_roots(|f| f.action == ActionKind::ClockSkew) <= minority);
     }
+}
+
+/// Leaves out `balance`, which about 3% of the thin networks of the search are known to break
+/// (`journal/fault-search.md`). `small_keeps_every_promise` and `tests/clustering.rs` cover it.
+#[test]
+fn a_fixed_batch_keeps_the_promises_about_pictures_and_tracks() {
+    let mut failures = search_failures(1..=16);
+    failures.retain(|(_, kind)| !kind.starts_with("balance/"));
+    assert_eq!(failures, []);
 }
 
 #[test]

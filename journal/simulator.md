@@ -1,0 +1,44 @@
+# The simulator
+
+## Problem
+
+Most testing of the protocols happens in simulation, at up to 600 nodes, so its speed sets the speed
+of all other work. A seed must also give the same run on any machine and any number of threads.
+
+## Design
+
+Each host has its own event queue and random stream. Time advances in windows no longer than the
+shortest link delay (2 ms by default, on the backbone). Nothing sent in a window arrives in it, so the
+hosts of one window run in parallel, and their frames are handed over afterwards in the order of the
+senders. Faults, sensors and clients act only between windows. A test compares the reports of 1 and 3
+threads byte for byte.
+
+One global queue on one thread would be simpler. The windows cost little more, and with one thread
+they are that design.
+
+## Measured
+
+`simulate reference --clustering balanced --duration-s 20`, which is 24 cycles with the settling, one
+run each on a 32-core machine with a load average of about 30:
+
+| threads | wall time | processor time |
+|---|---|---|
+| 1 | 41 s | 46 s |
+| 8 | 18 s | 76 s |
+
+Eight threads gain a factor of 2.3. The root merge and the corridor's heads are serial, and between
+them the pool sleeps and wakes 500 times a simulated second: the kernel had 26% of the profile. The
+simulator's own code had 2.5%, the scenario models 2.5%, and the allocator and the rest of libc 13%.
+The remainder is node logic, so a faster simulator now needs faster nodes. More than 8 threads and
+another allocator were not measured. For many runs, one thread for each run is the cheapest.
+
+## Virtual time hides stalls
+
+The first run of `reference` kept its timing promises and took 4 s a cycle. The profile showed why: one
+input of the leader, the first merge of 160,000 unlabelled tracks, took 25 s. On real processes that
+would have deposed every leader in turn. The simulator has since measured the processor time of each
+input over 1 ms, and prints the slowest. It reads the thread's clock at most once a millisecond
+otherwise, because that is a system call.
+
+Charging processor time to virtual time would show such stalls in the figures, but runs would no longer
+be reproducible.
