@@ -14,6 +14,10 @@ use tracing_subscriber::{
 
 use crate::commands::{Command, Outcome};
 
+/// With 100,000 tracks, the root leader spent a quarter of its time in glibc's allocator.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 #[command(version, about)]
 struct Arguments {

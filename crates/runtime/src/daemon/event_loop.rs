@@ -19,6 +19,9 @@ use crate::{
 /// A signal that another thread handles does not end the sleep, so this bounds its latency.
 const MAX_SLEEP: Duration = Duration::from_secs(1);
 const TIMEOUT_SLICE: Duration = Duration::from_micros(500);
+/// An older beacon means that the process was paused. The node must see that as a jump of time,
+/// and not relive the pause.
+const MAX_DEFERRAL: Duration = Duration::from_millis(1100);
 const MAX_DEFERRED_BEACON_COUNT: usize = 256;
 
 pub(super) struct EventLoop<P> {
@@ -168,7 +171,8 @@ impl<P: Platform> EventLoop<P> {
 
     fn handle_frame(&mut self, frame: ReceivedFrame) {
         let now = self.platform.read_clocks();
-        self.node_time = frame.arrival.unwrap_or(now.monotonic).max(self.node_time);
+        let arrival = frame.arrival.filter(|&arrival| now.monotonic - arrival <= MAX_DEFERRAL);
+        self.node_time = arrival.unwrap_or(now.monotonic).max(self.node_time);
         let deferral_us = (now.monotonic - self.node_time).as_micros() as i64;
         let now = Now { monotonic: self.node_time, wall: UnixTime(now.wall.0 - deferral_us) };
         let ReceivedFrame { interface, bytes, .. } = frame;
