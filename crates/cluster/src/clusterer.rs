@@ -154,7 +154,9 @@ impl Clusterer {
         self.reported_cycle = cycle;
         self.local.suspects.retain(|_, until| now < *until);
         // A radar whose feed is silent has no `assign_heads` call, and remains a head.
-        self.record_role();
+        if self.position_cycle != cycle {
+            self.record_role();
+        }
         self.local.beacon.head_load = self.is_head(cycle).then_some(self.arrivals.len() as u32);
         self.update_beacon(network);
         self.policy.handle_cycle(&mut self.local, network, &std::mem::take(&mut self.arrivals));
