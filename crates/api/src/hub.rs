@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch},
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 use trackmesh_types::{ChangeLog, Changes, Cycle, MAX_SKIPPED_CYCLES, NodeStatus, Picture, Scope};
 
@@ -29,6 +29,9 @@ const RECENT_PICTURE_COUNT: usize = 3;
 const SUBSCRIBE_INTERVAL: Duration = Duration::from_millis(700);
 const READ_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a client with `after` waits for the archive to get the pictures that it skipped.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(1);
+const ARCHIVE_RETRY_INTERVAL: Duration = Duration::from_millis(25);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// Text encoding and archive reads get this many threads, so that they cannot delay the streams.
 const MAX_SLOW_JOBS: usize = 4;
@@ -175,26 +178,59 @@ impl Hub {
         picture: &Arc<Picture>,
         after: Option<Cycle>,
         is_same_scope: bool,
-    ) -> Changes {
-        let Some(after) = after else { return Changes::from_picture(picture) };
+    ) -> Result<Changes, ApiError> {
+        let Some(after) = after else { return Ok(Changes::from_picture(picture)) };
         {
             let past = lock_mutex(&self.past);
             if picture.cycle.cycles_since(after) > MAX_SKIPPED_CYCLES
                 || (!is_same_scope && Some(after) <= past.last_cycle_of_old_scope)
             {
-                return Changes::from_reset(picture);
+                return Ok(Changes::from_reset(picture));
             }
             if let Some(changes) = past.change_log.collect_changes(after, picture) {
-                return changes;
+                return Ok(changes);
             }
         }
-        let archived = self.read_archived_changes(picture.clone(), after).await;
-        archived.unwrap_or_else(|| Changes::from_reset(picture))
+        let Some(history) = self.history.as_ref().filter(|_| picture.scope == Scope::Global) else {
+            return Ok(Changes::from_reset(picture));
+        };
+        // A replica that catches up publishes its newest picture before it has archived the rest.
+        let deadline = Instant::now() + ARCHIVE_TIMEOUT;
+        while Instant::now() < deadline {
+            let is_complete = self.is_archive_complete(history.clone(), picture).await?;
+            match self.read_archived_changes(history.clone(), picture.clone(), after).await? {
+                Some(changes) => return Ok(changes),
+                None if is_complete => return Ok(Changes::from_reset(picture)),
+                None => sleep(ARCHIVE_RETRY_INTERVAL).await,
+            }
+        }
+        Err(ApiError::from_unavailable(format!(
+            "this replica is still filling in its history after cycle {after}"
+        )))
+    }
+
+    pub async fn is_history_complete(&self) -> Result<bool, ApiError> {
+        Ok(self.fetch_status().await?.replica.is_some_and(|replica| replica.history_complete))
+    }
+
+    /// Returns whether `history` holds every saved picture before `picture`.
+    async fn is_archive_complete(
+        &self,
+        history: Arc<dyn History>,
+        picture: &Picture,
+    ) -> Result<bool, ApiError> {
+        let cycles = run_job(move || Ok(history.read_summary().cycles)).await?;
+        let newest_cycle = cycles.map(|cycles| *cycles.end());
+        Ok(newest_cycle >= picture.previous_cycle && self.is_history_complete().await?)
     }
 
     /// Covers the pictures that this replica saved before its start or while it was catching up.
-    async fn read_archived_changes(&self, picture: Arc<Picture>, after: Cycle) -> Option<Changes> {
-        let history = self.history.clone().filter(|_| picture.scope == Scope::Global)?;
+    async fn read_archived_changes(
+        &self,
+        history: Arc<dyn History>,
+        picture: Arc<Picture>,
+        after: Cycle,
+    ) -> Result<Option<Changes>, ApiError> {
         let read = move || {
             let mut log = ChangeLog::default();
             let cycles = after + 1..=picture.cycle - 1;
@@ -202,7 +238,7 @@ impl Hub {
             log.record_picture(&picture);
             Ok(log.collect_changes(after, &picture))
         };
-        self.run_slow_job(read).await.ok()?
+        self.run_slow_job(read).await
     }
 
     /// Encodes `view` once for all clients that ask for it.

@@ -118,7 +118,7 @@ fn get_history(hub: &Hub) -> Result<Arc<dyn History>, ApiError> {
 /// Fails while the replica fills in its history, because absent data then proves nothing.
 async fn read_complete_range(hub: &Hub) -> Result<Option<RangeInclusive<Cycle>>, ApiError> {
     let history = get_history(hub)?;
-    if !hub.fetch_status().await?.replica.is_some_and(|replica| replica.history_complete) {
+    if !hub.is_history_complete().await? {
         return Err(ApiError::from_unavailable("this replica is still filling in its history"));
     }
     run_job(move || Ok(history.read_summary().cycles)).await

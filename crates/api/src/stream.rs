@@ -91,7 +91,7 @@ impl Cursor {
             Some(last) if last.scope != picture.scope => (Changes::from_reset(picture), None),
             last => {
                 let is_same_scope = is_global_only || last.is_some();
-                let changes = self.hub.collect_changes(picture, after, is_same_scope).await;
+                let changes = self.hub.collect_changes(picture, after, is_same_scope).await?;
                 (changes, last.filter(|_| format == Format::Binary))
             }
         };

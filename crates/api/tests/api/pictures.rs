@@ -64,6 +64,19 @@ fn unknown_changes_give_a_reset() {
 }
 
 #[test]
+fn a_replica_that_is_catching_up_refuses_instead_of_dropping_ends() {
+    let pictures = generate_pictures(8, 50);
+    let (refilling, lagging) =
+        (TestNode::start_root(&pictures[5..]), TestNode::start_root(&pictures[..4]));
+    refilling.status.lock().unwrap().replica.as_mut().unwrap().history_complete = false;
+    for node in [refilling, lagging] {
+        node.publish_pictures(&pictures[7..]);
+        assert_eq!(node.fetch_json("/v1/picture?after=102").0, 503);
+        assert_eq!(node.fetch_json("/v1/picture?after=106").1["reset"], false);
+    }
+}
+
+#[test]
 fn a_change_of_scope_gives_a_reset() {
     let pictures = generate_pictures(4, 50);
     let node = TestNode::start_root(&pictures);
