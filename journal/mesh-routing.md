@@ -56,3 +56,18 @@ learn of its death from undeliverable reports in the same cycle.
 A time stamp check would need correct clocks at the start, and stored counters would need a disk on
 each radar. A challenge needs neither. It costs three rounds of hellos at a cold start, after which
 the nodes sampled on `reference` had the global sink within 260 ms.
+
+## Crowds
+
+The first version listed every neighbour in every hello, and answered every question. Nodes all in reach
+of each other, with the airtime that one radio spends on a second of hellos:
+
+| nodes | every link | a subset of links, paced hellos, few answers |
+|---|---|---|
+| 100 at 10 Mbit/s | formed in 1 s, 8% | 1 s, 6% |
+| 200 at 10 Mbit/s | 2 s, 26% | 1 s (with the first subset below) |
+| 400 at 10 Mbit/s | the test did not finish 10 cycles in 100 s | 1 s, 19% |
+| 100 at 2 Mbit/s | never formed, 100% | 1 s, 21% |
+
+The first subset kept any link that the peer listed, and chose by a hash modulo the neighbour count. Links
+then only accumulated: 400 nodes went from 34% to 62% in 9 s.

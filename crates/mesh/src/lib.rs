@@ -6,6 +6,7 @@ mod advertisements;
 mod api;
 mod clock;
 mod counters;
+mod density;
 mod election;
 mod link;
 mod medium;

@@ -108,6 +108,11 @@ impl Medium {
         ((bit_count as f64 * 1e6 / self.config.rate_bit_s) as Micros).clamp(1, SECOND)
     }
 
+    /// Returns the number of bytes that the medium carries in `duration`.
+    pub fn count_bytes(&self, duration: Micros) -> usize {
+        (self.config.rate_bit_s * duration as f64 / 8e6) as usize
+    }
+
     pub fn get_full_airtime(&self) -> Micros {
         self.full_airtime
     }

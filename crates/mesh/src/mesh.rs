@@ -2,6 +2,7 @@
 
 mod advertising;
 mod attempt;
+mod discovery;
 mod forwarding;
 mod hello;
 mod next_hop;

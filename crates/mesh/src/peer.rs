@@ -106,6 +106,8 @@ pub struct Peer {
     pub served_claim: Option<Claim>,
     /// The nodes that the peer hears well.
     pub neighbour_ids: Vec<NodeId>,
+    /// When the peer last offered a route to itself. Every neighbour keeps a link to such a node.
+    pub hub_at: Micros,
     pub offers: Offers,
     pub link: Link,
 }
@@ -130,6 +132,7 @@ impl Default for Peer {
             is_time_confirmed: false,
             served_claim: None,
             neighbour_ids: Vec::new(),
+            hub_at: LONG_AGO,
             offers: Offers::default(),
             link: Link::default(),
         }

@@ -117,6 +117,13 @@ pub struct Hello<'a> {
     pub routes: Vec<RouteRecord>,
 }
 
+impl Hello<'_> {
+    /// Returns whether the sender offers a route to itself.
+    pub fn is_from_hub(&self) -> bool {
+        self.routes.iter().any(|route| route.hop_count == 0)
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeState<'a> {
     /// The network time minus the frame's stamp.

@@ -3,7 +3,7 @@
 use rand::Rng;
 use trackmesh_types::{FrameKind, GeoPoint, Interface, NodeId};
 
-use super::{Mesh, hello::Witness, receive::Arrival};
+use super::{Mesh, discovery::Witness, receive::Arrival};
 use crate::{
     MAX_SCOPE_DISCS,
     peer::PeerKey,

@@ -1,23 +1,19 @@
-//! When hellos are sent, what they hold, and what a node learns from them.
+//! When hellos are sent, and what they hold.
 
-use rand::Rng;
+use rand::{Rng, seq::SliceRandom};
 use smallvec::SmallVec;
-use trackmesh_types::{FrameKind, GeoPoint, Interface, NodeId};
+use trackmesh_types::{FrameKind, Interface, NodeId};
 
-use super::{
-    Mesh,
-    receive::{Arrival, MAX_LATENESS},
-};
+use super::Mesh;
 use crate::{
-    MAX_BEACON_PAYLOAD_BYTES,
-    medium::QueueProfile,
+    density::HelloBudget,
     peer::{BEACON_INTERVAL, HOP_COST, Peer, PeerKey},
     records::{
-        Cost, Hello, HelloKind, NodeState, Record, RouteRecord, RouteRole, encode_into,
-        get_encoded_size,
+        Cost, Echo, Hello, HelloKind, LinkReport, NodeState, Record, RouteRecord, RouteRole,
+        encode_into, get_encoded_size,
     },
-    routes::{Path, RouteKind},
-    time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND, decode_age},
+    routes::RouteKind,
+    time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND},
 };
 
 /// Beacons start this long after the start of the cycle, when the tracks have passed.
@@ -29,11 +25,8 @@ const BEACON_JITTER: Micros = 10 * MILLISECOND;
 const STARTUP_HELLO_COUNT: u8 = 5;
 const STARTUP_INTERVAL: Micros = 50 * MILLISECOND;
 const MIN_BROADCAST_INTERVAL: Micros = 30 * MILLISECOND;
-/// The least time between two unicast hellos that no verified request has asked for.
-const MIN_GREETING_INTERVAL: Micros = 40 * MILLISECOND;
 const SPARSE_NEIGHBOUR_COUNT: usize = 4;
 const PEER_LIFETIME: Micros = 60 * SECOND;
-const MAX_NEIGHBOUR_IDS: usize = 256;
 /// The record tag, the kind and the lengths of the three lists.
 const HELLO_OVERHEAD_BYTES: usize = 12;
 
@@ -43,6 +36,10 @@ pub struct HelloSchedule {
     triggered_at: Micros,
     pub advertise_at: Micros,
     last_broadcast_at: Micros,
+    /// The least time from the last broadcast to one outside the beacon schedule.
+    pause: Micros,
+    /// As of the last broadcast.
+    neighbour_count: usize,
     sequence: u8,
     startup_count: u8,
     /// The neighbour whose frame the last beacon echoed. Echoes keep the clock bounds tight.
@@ -57,6 +54,8 @@ impl HelloSchedule {
             triggered_at: now + rng.random_range(0..STARTUP_INTERVAL / 2),
             advertise_at: NEVER,
             last_broadcast_at: LONG_AGO,
+            pause: 0,
+            neighbour_count: 0,
             sequence: 0,
             startup_count: STARTUP_HELLO_COUNT,
             last_echoed: NodeId(0),
@@ -69,32 +68,11 @@ impl HelloSchedule {
     }
 }
 
-/// The neighbour that vouches for a claim or a route.
-#[derive(Clone, Copy)]
-pub struct Witness {
-    pub link: Path,
-    sent_at: Micros,
-    two_way_time: Micros,
-}
-
-impl Witness {
-    fn new(now: Micros, arrival: Arrival, peer: &Peer) -> Self {
-        let link = Path::to_neighbour(now, arrival.peer.id, peer);
-        Self { link, sent_at: arrival.sent_at, two_way_time: peer.get_two_way_time() }
-    }
-
-    /// Returns when a node that the neighbour confirmed `age_ms` ago was last joined to this one.
-    pub fn get_confirmation_time(self, age_ms: u16) -> Micros {
-        (self.sent_at - decode_age(age_ms)).min(self.two_way_time)
-    }
-}
-
-/// Sending.
 impl Mesh {
     /// Schedules a broadcast for news that must not wait for the next beacon.
     pub(super) fn trigger_hello(&mut self) {
         let time = self.now + self.rng.random_range(MILLISECOND..12 * MILLISECOND);
-        let time = time.max(self.schedule.last_broadcast_at + MIN_BROADCAST_INTERVAL);
+        let time = time.max(self.schedule.last_broadcast_at + self.schedule.pause);
         self.schedule.triggered_at = self.schedule.triggered_at.min(time);
     }
 
@@ -102,7 +80,11 @@ impl Mesh {
     /// question is almost surely answered, and each costs many wake-ups.
     pub(super) fn get_next_question_time(&self) -> Micros {
         let interval = 60 * MILLISECOND + 8 * MILLISECOND * self.peers.len() as Micros;
-        self.schedule.last_broadcast_at + interval
+        self.schedule.last_broadcast_at + interval.max(self.schedule.pause)
+    }
+
+    pub(super) fn is_hello_imminent(&self) -> bool {
+        self.schedule.triggered_at < self.now + STARTUP_INTERVAL
     }
 
     pub(super) fn run_hello_timers(&mut self) {
@@ -163,22 +145,72 @@ impl Mesh {
         self.routes.refresh(self.now, &self.peers);
         self.refresh_advertisements();
         self.update_sink();
-        let is_urgent = self.schedule.triggered_at < self.now + STARTUP_INTERVAL;
-        let schedule = &mut self.schedule;
-        schedule.startup_count = schedule.startup_count.saturating_sub(1);
-        schedule.last_broadcast_at = self.now;
-        schedule.triggered_at =
-            if schedule.startup_count > 0 { self.now + STARTUP_INTERVAL } else { NEVER };
+        let now = self.now;
+        let is_urgent = self.is_hello_imminent();
+        let frame_kind = if is_urgent { FrameKind::Control } else { FrameKind::Beacon };
+        self.schedule.neighbour_count =
+            self.peers.values().filter(|peer| now - peer.get_last_activity() < 2 * SECOND).count();
+        let mut airtime = 0;
         for _ in 0..self.count_broadcast_copies() {
             self.schedule.sequence = self.schedule.sequence.wrapping_add(1);
-            let kind = HelloKind::Broadcast { sequence: self.schedule.sequence };
-            self.send_hello(
+            airtime += self.send_hello(
                 None,
-                kind,
-                if is_urgent { FrameKind::Control } else { FrameKind::Beacon },
+                HelloKind::Broadcast { sequence: self.schedule.sequence },
+                frame_kind,
             );
         }
+        let pause = self.get_hello_budget().get_pause(airtime).max(MIN_BROADCAST_INTERVAL);
+        let schedule = &mut self.schedule;
+        schedule.startup_count = schedule.startup_count.saturating_sub(1);
+        (schedule.last_broadcast_at, schedule.pause) = (now, pause);
+        schedule.triggered_at =
+            if schedule.startup_count > 0 { now + pause.max(STARTUP_INTERVAL) } else { NEVER };
         self.update_sink();
+    }
+
+    pub(super) fn get_hello_budget(&self) -> HelloBudget {
+        let is_starting = self.schedule.startup_count > 0;
+        HelloBudget::new(
+            if is_starting { self.peers.len() } else { self.schedule.neighbour_count },
+            &self.radio,
+        )
+    }
+
+    /// Returns whether this node is the origin of a route.
+    fn is_hub(&self) -> bool {
+        self.sink.role.is_some()
+            || self.advertisements.get(self.id).is_some_and(|own| own.content.is_some())
+    }
+
+    /// Returns the echoes and the link reports of a hello for `receiver`, or for all radio neighbours.
+    fn list_links(&mut self, receiver: Option<PeerKey>) -> (Vec<Echo>, Vec<LinkReport>) {
+        let (now, own_id, budget, is_hub) =
+            (self.now, self.id, self.get_hello_budget(), self.is_hub());
+        let is_listed = |key: PeerKey, peer: &Peer| match receiver {
+            Some(only) => only == key,
+            None if key.interface != Interface::Radio => false,
+            None => {
+                // A peer at the edge of a crowd has few links to choose from, and keeps them all.
+                let is_needed = peer.neighbour_ids.len() < budget.get_link_count() / 2
+                    && (peer.needs_echo || now - peer.reached_at < LinkReport::MAX_AGE);
+                budget.includes_link(own_id, key.id)
+                    || is_hub
+                    || is_needed
+                    || now - peer.hub_at < LinkReport::MAX_AGE
+            }
+        };
+        let mut peers: Vec<_> =
+            self.peers.iter_mut().filter(|(key, peer)| is_listed(**key, peer)).collect();
+        let links =
+            peers.iter().filter_map(|(key, peer)| peer.make_link_report(now, key.id)).collect();
+        let max_echo_count = if is_hub { usize::MAX } else { budget.get_echo_count() };
+        if peers.len() > max_echo_count {
+            // An answer completes a handshake, while a challenge only starts one.
+            peers.shuffle(&mut self.rng);
+            peers.sort_by_key(|(_, peer)| (peer.hub_at == LONG_AGO, !peer.needs_echo));
+        }
+        let echoes = peers.into_iter().flat_map(|(key, peer)| peer.take_echoes(now, key.id));
+        (echoes.take(max_echo_count).collect(), links)
     }
 
     /// With few good neighbours, nobody else makes up for a lost broadcast.
@@ -201,16 +233,15 @@ impl Mesh {
     }
 
     /// Sends a hello to `receiver` or to all radio neighbours, in as many frames as it takes.
-    fn send_hello(&mut self, receiver: Option<PeerKey>, kind: HelloKind, frame_kind: FrameKind) {
-        let now = self.now;
+    /// Returns their airtime.
+    fn send_hello(
+        &mut self,
+        receiver: Option<PeerKey>,
+        kind: HelloKind,
+        frame_kind: FrameKind,
+    ) -> Micros {
         let interface = receiver.map_or(Interface::Radio, |key| key.interface);
-        let (mut echoes, mut links) = (Vec::new(), Vec::new());
-        let is_listed =
-            |key: &PeerKey| receiver.map_or(key.interface == interface, |only| only == *key);
-        for (key, peer) in self.peers.iter_mut().filter(|(key, _)| is_listed(key)) {
-            echoes.extend(peer.take_echoes(now, key.id));
-            links.extend(peer.make_link_report(now, key.id));
-        }
+        let (mut echoes, mut links) = self.list_links(receiver);
         let mut routes =
             if interface == Interface::Radio { self.make_route_records() } else { Vec::new() };
         let capacity = self.get_medium(interface).get_body_capacity();
@@ -235,9 +266,10 @@ impl Mesh {
             bodies.push(body);
         }
         drop(state);
-        for body in bodies {
-            self.queue_control_frame(interface, receiver.map(|key| key.id), frame_kind, &body);
+        for body in &bodies {
+            self.queue_control_frame(interface, receiver.map(|key| key.id), frame_kind, body);
         }
+        bodies.iter().map(|body| self.get_medium(interface).get_airtime(body.len())).sum()
     }
 
     fn make_node_state(&self) -> NodeState<'_> {
@@ -275,7 +307,7 @@ impl Mesh {
 
     /// Returns whether routes to a node with `role` cross the whole network. Those to a radar do
     /// so only while its claim stands.
-    fn is_anchor_role(&self, role: RouteRole) -> bool {
+    pub(super) fn is_anchor_role(&self, role: RouteRole) -> bool {
         match role {
             RouteRole::Advertiser { .. } => false,
             RouteRole::PartialGateway { root, is_replica: false, .. } => {
@@ -293,153 +325,4 @@ fn take_fitting<T: serde::Serialize>(items: &mut Vec<T>, room: &mut usize) -> Ve
     };
     let count = items.iter().rev().take_while(fits).count();
     items.split_off(items.len() - count)
-}
-
-/// Receiving.
-impl Mesh {
-    pub(super) fn handle_hello(&mut self, arrival: Arrival, hello: Hello) {
-        let Some(peer) = self.peers.get_mut(&arrival.peer) else { return };
-        if let HelloKind::Broadcast { sequence } = hello.kind {
-            peer.record_broadcast(sequence);
-            peer.neighbour_ids.clear();
-        }
-        for report in &hello.links {
-            if report.node == self.id {
-                peer.record_link_report(arrival.sent_at, report);
-            } else if report.reception > 160 && peer.neighbour_ids.len() < MAX_NEIGHBOUR_IDS {
-                peer.neighbour_ids.push(report.node);
-            }
-        }
-        let is_newest =
-            peer.last_receipt.is_some_and(|last| last.stamp - arrival.stamp < BEACON_INTERVAL / 2);
-        if let Some(state) = hello.state.as_ref().filter(|_| is_newest) {
-            peer.offers.clear();
-            peer.position = state.position.map(GeoPoint::from);
-            peer.payload.clear();
-            peer.payload.extend(state.payload.iter().take(MAX_BEACON_PAYLOAD_BYTES));
-            peer.time_offset = Some(state.time_offset.clamp(LONG_AGO, NEVER));
-            peer.is_time_confirmed = state.is_time_confirmed;
-            peer.served_claim =
-                state.claims.first().filter(|_| state.is_sink).map(|record| record.claim);
-            if arrival.peer.interface == Interface::Radio {
-                peer.link.peer_queue = QueueProfile::decode(&state.queue_profile);
-            }
-        }
-        let needs_echo = peer.needs_echo;
-        if peer.is_usable(self.now) {
-            self.learn_from_hello(arrival, &hello);
-        }
-        let is_requested =
-            hello.kind == HelloKind::Request || (needs_echo && !arrival.is_broadcast);
-        if is_requested && arrival.lateness < MAX_LATENESS {
-            self.greet_peer(arrival.peer, HelloKind::Statement);
-        } else if arrival.lateness >= MAX_LATENESS {
-            self.offer_greeting(arrival.peer, HelloKind::Request);
-        } else if arrival.is_broadcast {
-            self.compare_sinks(arrival.peer, &hello, HelloKind::Statement);
-        }
-    }
-
-    fn learn_from_hello(&mut self, arrival: Arrival, hello: &Hello) {
-        let mut has_news = arrival.peer.interface == Interface::Backbone;
-        if let Some(state) = &hello.state {
-            let witness = Witness::new(self.now, arrival, &self.peers[&arrival.peer]);
-            for record in &state.claims {
-                let confirmed_at = witness.get_confirmation_time(record.age_ms);
-                has_news |= self.election.confirm(
-                    self.now,
-                    record.claim,
-                    confirmed_at,
-                    record.is_established,
-                );
-            }
-            if state.is_time_confirmed && !self.clock.is_confirmed {
-                self.update_clock();
-            }
-        }
-        if self.learn_routes(arrival, &hello.routes) {
-            self.trigger_hello();
-            has_news = true;
-        }
-        if has_news {
-            self.update_sink();
-        }
-    }
-
-    /// Returns whether an anchor has appeared or has changed its role.
-    fn learn_routes(&mut self, arrival: Arrival, records: &[RouteRecord]) -> bool {
-        let Some(witness) = self.add_offers(arrival, records) else { return false };
-        let mut has_news = false;
-        let own_id = self.id;
-        for record in records.iter().filter(|record| record.origin != own_id && record.is_valid()) {
-            let confirmed_at = witness.get_confirmation_time(record.age_ms);
-            if matches!(record.role, RouteRole::Advertiser { .. }) {
-                if self.add_advertiser_record(witness, record) {
-                    self.request_advertisement(arrival.peer, record.origin);
-                }
-            } else if self.is_anchor_role(record.role) {
-                has_news |= self.routes.add_record(self.now, witness.link, record, confirmed_at);
-            }
-        }
-        has_news
-    }
-
-    /// Notes that the sender offers these routes. Returns `None` if its link cannot be used.
-    pub(super) fn add_offers(
-        &mut self,
-        arrival: Arrival,
-        records: &[RouteRecord],
-    ) -> Option<Witness> {
-        let peer = self.peers.get_mut(&arrival.peer)?;
-        if arrival.peer.interface != Interface::Radio || !peer.is_usable(self.now) {
-            return None;
-        }
-        records
-            .iter()
-            .filter(|record| record.is_valid())
-            .for_each(|record| peer.offers.insert(record));
-        Some(Witness::new(self.now, arrival, peer))
-    }
-
-    /// Starts the handshake at once if it is urgent. Otherwise the next beacon starts it.
-    pub(super) fn handle_unverified_frame(
-        &mut self,
-        key: PeerKey,
-        is_broadcast: bool,
-        records: &[Record],
-    ) {
-        if !is_broadcast {
-            self.offer_greeting(key, HelloKind::Request);
-        } else if let Some(Record::Hello(hello)) = records.first().filter(|_| key.id != self.id) {
-            self.compare_sinks(key, hello, HelloKind::Request);
-        }
-    }
-
-    /// Answers a broadcast whose sender lacks this node's sink, or has one that this node lacks.
-    fn compare_sinks(&mut self, key: PeerKey, hello: &Hello, answer_kind: HelloKind) {
-        let Some(state) = &hello.state else { return };
-        let their_claim = self.election.find_fresh_record(&state.claims);
-        if their_claim > self.election.get_fresh_claim(self.now) {
-            // The claim was not taken over because the link is not known to work both ways.
-            let two_way_time =
-                self.peers.get(&key).map_or(LONG_AGO, |peer| peer.get_two_way_time());
-            if self.now - two_way_time > BEACON_INTERVAL {
-                self.offer_greeting(key, HelloKind::Request);
-            }
-        } else if their_claim < self.election.get_fresh_claim(self.now + 150 * MILLISECOND)
-            && self.schedule.triggered_at > self.now + STARTUP_INTERVAL
-        {
-            self.offer_greeting(key, answer_kind);
-        }
-    }
-
-    fn offer_greeting(&mut self, key: PeerKey, kind: HelloKind) {
-        if self
-            .peers
-            .get(&key)
-            .is_some_and(|peer| self.now - peer.greeted_at >= MIN_GREETING_INTERVAL)
-        {
-            self.greet_peer(key, kind);
-        }
-    }
 }

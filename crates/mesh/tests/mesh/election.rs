@@ -165,3 +165,17 @@ fn a_paused_node_resumes_without_becoming_a_partition_root() {
         are_global(network, 0..63)
     });
 }
+
+#[test]
+fn a_crowd_on_slow_radios_forms_and_leaves_airtime_for_tracks() {
+    let crowd = (0..100).map(|index| [f64::from(index % 10), f64::from(index / 10)]);
+    // The last station hears only a part of the crowd.
+    let positions: Vec<_> = crowd.chain([[28.5, 4.5]]).collect();
+    let mut network =
+        Network::new(Conditions { rate_bit_s: 2e6, ..Conditions::default() }, 1, &positions);
+    network.run_until(3 * SECOND, |network| are_global(network, 0..101));
+    network.run_for(5 * SECOND);
+    let previous_airtime = network.stations[50].airtime;
+    assert_global_throughout(&mut network, 5 * SECOND);
+    assert!(network.stations[50].airtime - previous_airtime < 2 * SECOND);
+}

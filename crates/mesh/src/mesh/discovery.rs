@@ -1,0 +1,195 @@
+//! What a node learns from the hellos of its neighbours, and which of them it answers.
+
+use rand::Rng;
+use trackmesh_types::{GeoPoint, Interface};
+
+use super::{
+    Mesh,
+    receive::{Arrival, MAX_LATENESS},
+};
+use crate::{
+    MAX_BEACON_PAYLOAD_BYTES,
+    medium::QueueProfile,
+    peer::{BEACON_INTERVAL, Peer, PeerKey},
+    records::{Hello, HelloKind, Record, RouteRecord, RouteRole},
+    routes::Path,
+    time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND, decode_age},
+};
+
+/// The least time between two unicast hellos that no verified request has asked for.
+const MIN_GREETING_INTERVAL: Micros = 40 * MILLISECOND;
+const MAX_NEIGHBOUR_IDS: usize = 256;
+
+/// The neighbour that vouches for a claim or a route.
+#[derive(Clone, Copy)]
+pub struct Witness {
+    pub link: Path,
+    sent_at: Micros,
+    two_way_time: Micros,
+}
+
+impl Witness {
+    fn new(now: Micros, arrival: Arrival, peer: &Peer) -> Self {
+        let link = Path::to_neighbour(now, arrival.peer.id, peer);
+        Self { link, sent_at: arrival.sent_at, two_way_time: peer.get_two_way_time() }
+    }
+
+    /// Returns when a node that the neighbour confirmed `age_ms` ago was last joined to this one.
+    pub fn get_confirmation_time(self, age_ms: u16) -> Micros {
+        (self.sent_at - decode_age(age_ms)).min(self.two_way_time)
+    }
+}
+
+impl Mesh {
+    pub(super) fn handle_hello(&mut self, arrival: Arrival, hello: Hello) {
+        let Some(peer) = self.peers.get_mut(&arrival.peer) else { return };
+        if hello.is_from_hub() {
+            peer.hub_at = self.now;
+        }
+        if let HelloKind::Broadcast { sequence } = hello.kind {
+            peer.record_broadcast(sequence);
+            peer.neighbour_ids.clear();
+        }
+        for report in &hello.links {
+            if report.node == self.id {
+                peer.record_link_report(arrival.sent_at, report);
+            } else if report.reception > 160 && peer.neighbour_ids.len() < MAX_NEIGHBOUR_IDS {
+                peer.neighbour_ids.push(report.node);
+            }
+        }
+        let is_newest =
+            peer.last_receipt.is_some_and(|last| last.stamp - arrival.stamp < BEACON_INTERVAL / 2);
+        if let Some(state) = hello.state.as_ref().filter(|_| is_newest) {
+            peer.offers.clear();
+            peer.position = state.position.map(GeoPoint::from);
+            peer.payload.clear();
+            peer.payload.extend(state.payload.iter().take(MAX_BEACON_PAYLOAD_BYTES));
+            peer.time_offset = Some(state.time_offset.clamp(LONG_AGO, NEVER));
+            peer.is_time_confirmed = state.is_time_confirmed;
+            peer.served_claim =
+                state.claims.first().filter(|_| state.is_sink).map(|record| record.claim);
+            if arrival.peer.interface == Interface::Radio {
+                peer.link.peer_queue = QueueProfile::decode(&state.queue_profile);
+            }
+        }
+        let needs_echo = peer.needs_echo;
+        if peer.is_usable(self.now) {
+            self.learn_from_hello(arrival, &hello);
+        }
+        let is_requested =
+            hello.kind == HelloKind::Request || (needs_echo && !arrival.is_broadcast);
+        if is_requested && arrival.lateness < MAX_LATENESS {
+            self.greet_peer(arrival.peer, HelloKind::Statement);
+        } else if arrival.lateness >= MAX_LATENESS {
+            self.offer_greeting(arrival.peer, HelloKind::Request);
+        } else if arrival.is_broadcast {
+            self.compare_sinks(arrival.peer, &hello, HelloKind::Statement);
+        }
+    }
+
+    fn learn_from_hello(&mut self, arrival: Arrival, hello: &Hello) {
+        let mut has_news = arrival.peer.interface == Interface::Backbone;
+        if let Some(state) = &hello.state {
+            let witness = Witness::new(self.now, arrival, &self.peers[&arrival.peer]);
+            for record in &state.claims {
+                let confirmed_at = witness.get_confirmation_time(record.age_ms);
+                has_news |= self.election.confirm(
+                    self.now,
+                    record.claim,
+                    confirmed_at,
+                    record.is_established,
+                );
+            }
+            if state.is_time_confirmed && !self.clock.is_confirmed {
+                self.update_clock();
+            }
+        }
+        if self.learn_routes(arrival, &hello.routes) {
+            self.trigger_hello();
+            has_news = true;
+        }
+        if has_news {
+            self.update_sink();
+        }
+    }
+
+    /// Returns whether an anchor has appeared or has changed its role.
+    fn learn_routes(&mut self, arrival: Arrival, records: &[RouteRecord]) -> bool {
+        let Some(witness) = self.add_offers(arrival, records) else { return false };
+        let mut has_news = false;
+        let own_id = self.id;
+        for record in records.iter().filter(|record| record.origin != own_id && record.is_valid()) {
+            let confirmed_at = witness.get_confirmation_time(record.age_ms);
+            if matches!(record.role, RouteRole::Advertiser { .. }) {
+                if self.add_advertiser_record(witness, record) {
+                    self.request_advertisement(arrival.peer, record.origin);
+                }
+            } else if self.is_anchor_role(record.role) {
+                has_news |= self.routes.add_record(self.now, witness.link, record, confirmed_at);
+            }
+        }
+        has_news
+    }
+
+    /// Notes that the sender offers these routes. Returns `None` if its link cannot be used.
+    pub(super) fn add_offers(
+        &mut self,
+        arrival: Arrival,
+        records: &[RouteRecord],
+    ) -> Option<Witness> {
+        let peer = self.peers.get_mut(&arrival.peer)?;
+        if arrival.peer.interface != Interface::Radio || !peer.is_usable(self.now) {
+            return None;
+        }
+        records
+            .iter()
+            .filter(|record| record.is_valid())
+            .for_each(|record| peer.offers.insert(record));
+        Some(Witness::new(self.now, arrival, peer))
+    }
+
+    /// Starts the handshake at once if it is urgent. Otherwise the next beacon starts it.
+    pub(super) fn handle_unverified_frame(
+        &mut self,
+        key: PeerKey,
+        is_broadcast: bool,
+        records: &[Record],
+    ) {
+        if !is_broadcast {
+            self.offer_greeting(key, HelloKind::Request);
+        } else if let Some(Record::Hello(hello)) = records.first().filter(|_| key.id != self.id) {
+            if hello.is_from_hub() {
+                self.peers.entry(key).or_default().hub_at = self.now;
+            }
+            self.compare_sinks(key, hello, HelloKind::Request);
+        }
+    }
+
+    /// Answers a broadcast whose sender lacks this node's sink, or has one that this node lacks.
+    fn compare_sinks(&mut self, key: PeerKey, hello: &Hello, answer_kind: HelloKind) {
+        let Some(state) = &hello.state else { return };
+        let their_claim = self.election.find_fresh_record(&state.claims);
+        if their_claim > self.election.get_fresh_claim(self.now) {
+            // The claim was not taken over because the link is not known to work both ways.
+            let two_way_time =
+                self.peers.get(&key).map_or(LONG_AGO, |peer| peer.get_two_way_time());
+            if self.now - two_way_time > BEACON_INTERVAL {
+                self.offer_greeting(key, HelloKind::Request);
+            }
+        } else if their_claim < self.election.get_fresh_claim(self.now + 150 * MILLISECOND)
+            && !self.is_hello_imminent()
+        {
+            self.offer_greeting(key, answer_kind);
+        }
+    }
+
+    /// Greets a peer that has not asked for it, unless that would be too often or too many.
+    fn offer_greeting(&mut self, key: PeerKey, kind: HelloKind) {
+        let Some(peer) = self.peers.get(&key) else { return };
+        let is_certain = key.interface == Interface::Backbone || self.now - peer.hub_at < SECOND;
+        let share = if is_certain { 1.0 } else { self.get_hello_budget().get_answer_share() };
+        if self.now - peer.greeted_at >= MIN_GREETING_INTERVAL && self.rng.random_bool(share) {
+            self.greet_peer(key, kind);
+        }
+    }
+}
