@@ -79,7 +79,7 @@ mod tests {
     #[test]
     fn reports_leave_last_and_expired_messages_never() {
         let mut backlog = Backlog::default();
-        let report = wrap_forwarded(NodeId(9), &[CLUSTER_REPORT_TAG]);
+        let report = wrap_forwarded(NodeId(1), NodeId(9), &[CLUSTER_REPORT_TAG]);
         let messages = [(0, 1, vec![]), (500_000, 2, report), (550_000, 3, vec![])];
         for (time_us, origin, payload) in messages {
             backlog.push_message(Instant(time_us), NodeId(origin), payload);

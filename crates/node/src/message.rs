@@ -82,7 +82,7 @@ pub fn is_report(payload: &[u8]) -> bool {
 /// Like [`is_report`], but also for a report that a replica has forwarded.
 pub fn holds_report(payload: &[u8]) -> bool {
     match payload {
-        [FORWARDED_TAG, _, _, inner @ ..] => is_report(inner),
+        [FORWARDED_TAG, _, _, _, _, inner @ ..] => is_report(inner),
         _ => is_report(payload),
     }
 }
