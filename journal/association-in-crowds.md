@@ -46,6 +46,7 @@ Referrals raise the root's input by about 0.005 tracks per target (1.027 to 1.03
 | A narrow gate at the root during a cold start | 4 of 24 against 4 |
 | Longer chains (cost 80, doubled covariance) | 7 of 24 against 4: real tracks were dissolved |
 | Referring every source that a minor group contests | root input 1.18 against 1.14 in the corridor, no fewer violations |
+| Completing an accepted exchange with every slot that gains anything | corridor 6 of 96 against 6; more missing targets on Solent (766 against 490) |
 | Refusing every merge into a track whose source had just ended | doubles, where the ended source had been the wrong one |
 
 ## Indistinguishable targets
@@ -91,3 +92,21 @@ count that the radar reports. From `simulate narrowband`, 25 cycles:
 | Its vacancies are no evidence | 240 | 50 | 8 |
 | **Also a merge gate of 10** | 79 | 18 | 7 |
 | Also a merge gate of 6 | 176 | 25 | 8 |
+
+## Where it stands
+
+From `simulate` with the real checker, on commits near the last one, with shortened runs:
+
+| scenario | seeds without a violation | violations in the others |
+|---|---|---|
+| `small`, 60 cycles | 8 of 8 | |
+| `surge`, 60 cycles | 5 of 5 | |
+| `reference`, 40 to 50 cycles | 4 of 10 | 1 to 15, of 600,000 checks or more |
+| `biased`, 50 to 60 cycles | 4 of 6 | 2 to 5 |
+
+The causes, by frequency: kept pairs among close targets in the corridor; a surplus track that
+outlives the warm-up; and clutter that merges with other clutter or swaps with a passing boat.
+
+Closing a cycle of 20,000 tracks takes about 6 ms on a loaded machine: 1.5 ms for claims, 1.2 ms for
+referrals, and 3.5 ms to copy the tracks into the picture. A picture that is built ahead and patched
+would remove most of the last term. It was not tried.

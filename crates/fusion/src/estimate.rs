@@ -267,10 +267,6 @@ impl PlaneTransform {
             ..*estimate
         }
     }
-
-    pub fn axis_map(&self) -> &AxisMap {
-        &self.axis_map
-    }
 }
 
 #[cfg(test)]

@@ -15,16 +15,20 @@ mod prepare;
 mod registry;
 mod sync;
 
-pub use assignment::{Candidate, solve_assignment};
 pub use bias::{BiasSolver, BiasStatistics, get_bias_prior};
 pub use combiner::Combiner;
-pub use estimate::{
-    CovarianceExt, PlaneTransform, add_prediction_error, compute_distance_squared, fuse_estimates,
-    predict_estimate,
-};
-pub use grid::Grid;
+pub use estimate::CovarianceExt;
 pub use labels::LabelTable;
 pub use own_picture::build_own_picture;
 pub use prepare::prepare_report;
 pub use registry::{Progress, Registry};
 pub use sync::{LabelUpdate, SensorState, SyncRequest};
+
+use self::{
+    assignment::{Candidate, solve_assignment},
+    estimate::{
+        PlaneTransform, add_prediction_error, compute_distance_squared, fuse_estimates,
+        predict_estimate,
+    },
+    grid::Grid,
+};

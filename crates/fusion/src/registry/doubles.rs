@@ -43,6 +43,14 @@ struct Probe<'a> {
 }
 
 impl<'a> Probe<'a> {
+    /// Returns `None` for a track that cannot merge.
+    fn new(id: TrackId, track: &'a TrackState, cycle: Cycle) -> Option<Self> {
+        let data = track.data.as_ref().filter(|_| !track.sources.is_empty())?;
+        let age_cycles = cycle.cycles_since(data.cycle);
+        let create_probe = || Self { id, track, estimate: data.predict_to(cycle), age_cycles };
+        (age_cycles <= MAX_REACQUISITION_AGE_CYCLES).then(create_probe)
+    }
+
     /// Returns whether the radars fell silent just after the track began, and not long ago. It may
     /// be the double of an older track, because there was no time to compare the two.
     fn is_untested(&self) -> bool {
@@ -54,18 +62,6 @@ impl<'a> Probe<'a> {
         self.estimate.domain == Domain::Surface
             && self.track.sources.len() == 1
             && cycle.cycles_since(self.track.created) <= MAX_CLUTTER_CYCLES
-    }
-
-    /// Returns `None` for a track that cannot merge.
-    fn new(id: TrackId, track: &'a TrackState, cycle: Cycle) -> Option<Self> {
-        let data = track.data.as_ref().filter(|_| !track.sources.is_empty())?;
-        let age_cycles = cycle.cycles_since(data.cycle);
-        (age_cycles <= MAX_REACQUISITION_AGE_CYCLES).then(|| Self {
-            id,
-            track,
-            estimate: data.predict_to(cycle),
-            age_cycles,
-        })
     }
 }
 

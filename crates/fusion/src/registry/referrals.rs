@@ -127,7 +127,11 @@ impl Registry {
             if occupants.is_empty() && referral.sources.iter().all(is_vacant) {
                 return (distance < ASSOCIATION_GATE).then_some((cost + VACANCY_PENALTY, id));
             }
-            let penalty = self.compute_displacement_penalty(referral, &occupants, misfits)?;
+            let mut penalty = self.compute_displacement_penalty(referral, &occupants, misfits)?;
+            if is_minor && !occupants.is_empty() {
+                // The minor track may as well be clutter that a target is passing.
+                penalty += MOVE_PENALTY / 2.0;
+            }
             (distance < DISPLACEMENT_GATE).then_some((cost + penalty, id))
         };
         let ids = self.index.recent.find_nearby(&referral.data.predict_to(self.open_cycle));
