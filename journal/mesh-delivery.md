@@ -12,7 +12,8 @@ local track and 9 a cluster track (2.25 and 4 after reports became residuals: th
 heads that report at 88% of their load. Figures are the time of a cycle's last cluster frame in
 milliseconds, as mean / 90th / 98th percentile over 4 seeds of 25 cycles. The noise is about 3 ms in
 the mean and 15 ms in the last figure. Without loss or outages the model takes 109/118/145, which
-is the floor: corridor radars need 55 ms of airtime, and then come five hops.
+is the floor: corridor radars need 55 ms of airtime, and then come five hops. The model was a
+throwaway, since `trackmesh simulate` now gives the same stages from the real traffic.
 
 ## Steps
 

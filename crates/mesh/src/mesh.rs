@@ -204,7 +204,7 @@ impl Mesh {
             self.now + lifetime.as_micros().min(MAX_TRANSFER_LIFETIME as u128) as Micros;
         if self.is_local(destination) {
             self.deliver(self.id, payload);
-        } else if payload.len() <= self.max_payload_bytes() {
+        } else if payload.len() <= self.get_packet_capacity() {
             self.originate_packet(
                 destination,
                 priority,
@@ -343,6 +343,12 @@ impl Mesh {
         }
         self.now = self.now.max(time);
         self.radio.clock_offset = self.clock.offset;
+    }
+
+    /// Returns the longest payload that fits in one frame on every interface of this node.
+    fn get_packet_capacity(&self) -> usize {
+        let backbone_capacity = self.get_medium(Interface::Backbone).get_body_capacity();
+        self.max_payload_bytes().min(backbone_capacity.saturating_sub(MAX_PACKET_OVERHEAD_BYTES))
     }
 
     fn get_cycle(&self) -> i64 {

@@ -9,7 +9,7 @@ use crate::{
     Priority,
     packet::{Heading, Packet},
     peer::{HOP_COST, Peer, PeerKey},
-    records::{Cost, PacketHeader, Target},
+    records::{Cost, Target},
     routes::{RouteKey, RouteKind},
     time::{MILLISECOND, Micros},
 };
@@ -119,12 +119,17 @@ impl Mesh {
         self.list_hops(self.find_way_to_node(node, false)).next().is_some()
     }
 
-    fn find_way(&self, header: &PacketHeader) -> Way {
+    fn find_way(&self, packet: &Packet) -> Way {
+        let header = &packet.header;
+        let fits_backbone = packet.payload.len() <= self.get_packet_capacity();
         match header.target {
             Target::Sink { gateway, .. } => match self.get_uplink() {
-                Some(Uplink::Backbone(replica)) => Way::Backbone(replica),
+                Some(Uplink::Backbone(replica)) if fits_backbone => Way::Backbone(replica),
                 _ => self.find_route((RouteKind::Anchor, gateway)).unwrap_or(Way::Blocked),
             },
+            Target::Node(node) if !fits_backbone && self.replicas.contains_key(&node) => {
+                self.find_route((RouteKind::Anchor, node)).unwrap_or(Way::Blocked)
+            }
             Target::Node(node) => {
                 let origin = header.name.origin;
                 let is_from_anchor = if origin == self.id {
@@ -184,7 +189,7 @@ impl Mesh {
 
     /// Lists the next hops that the packet may still take.
     pub(super) fn list_candidates(&self, packet: &Packet) -> SmallVec<[Candidate; 32]> {
-        let way = self.find_way(&packet.header);
+        let way = self.find_way(packet);
         let hops: SmallVec<[_; 32]> = self.list_hops(way).collect();
         let own_cost = hops
             .iter()

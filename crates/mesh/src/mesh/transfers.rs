@@ -29,7 +29,8 @@ impl Mesh {
             }
             (Destination::Sink, _) => self.choose_gateway(priority, &[]),
         };
-        let fragment_bytes = self.max_payload_bytes().saturating_sub(FragmentHeader::MAX_BYTES + 1);
+        let fragment_bytes =
+            self.get_packet_capacity().saturating_sub(FragmentHeader::MAX_BYTES + 1);
         let is_possible = fragment_bytes > 0
             && payload.len() <= MAX_MESSAGE_BYTES
             && self.outgoing.has_room(payload.len());

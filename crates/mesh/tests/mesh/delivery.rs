@@ -159,6 +159,17 @@ fn long_messages_survive_loss_on_the_backbone() {
 }
 
 #[test]
+fn the_backbone_may_have_a_smaller_mtu_than_the_radio() {
+    let mut network = start_grid(Conditions { backbone_mtu_bytes: 400, ..Conditions::default() });
+    for byte_count in [1000, 100_000] {
+        assert!(transfer(&mut network, (0, 1), Priority::Control, byte_count) < 10 * MILLISECOND);
+    }
+    network.call(0, |mesh, _| mesh.set_sink_offer(SinkOffer::Candidate { rank: 0 }));
+    network.run_for(3 * SECOND);
+    assert!(run_cycle(&mut network) < 300 * MILLISECOND);
+}
+
+#[test]
 fn replicas_without_a_backbone_use_the_radio() {
     let mut network = start_grid(Conditions { backbone_loss: None, ..Conditions::default() });
     let duration = transfer(&mut network, (0, 2), Priority::Control, 100_000);

@@ -29,6 +29,7 @@ pub struct Conditions {
     pub rate_bit_s: f64,
     /// `None` disables the backbone.
     pub backbone_loss: Option<f64>,
+    pub backbone_mtu_bytes: usize,
     pub seed: u64,
 }
 
@@ -40,6 +41,7 @@ impl Default for Conditions {
             outage_duration: 2 * SECOND,
             rate_bit_s: 10e6,
             backbone_loss: Some(0.0),
+            backbone_mtu_bytes: 1200,
             seed: 1,
         }
     }
@@ -160,7 +162,10 @@ impl Network {
             seed: self.rng.random(),
             keys: make_keys(1, None),
             radio: LinkConfig { rate_bit_s: self.conditions.rate_bit_s, mtu_bytes: 1200 },
-            backbone: has_backbone.then_some(LinkConfig { rate_bit_s: 1e9, mtu_bytes: 1200 }),
+            backbone: has_backbone.then_some(LinkConfig {
+                rate_bit_s: 1e9,
+                mtu_bytes: self.conditions.backbone_mtu_bytes,
+            }),
             is_replica,
         };
         let mut mesh = Mesh::new(config, self.get_now(index));
