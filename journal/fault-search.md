@@ -21,6 +21,7 @@ as a failure (3 of 300 seeds). Passing such seeds would loosen the rule. They ar
 | own picture while starved; stuck reports go to another head | 277 of 300 |
 | ends dated at the last list | 946 of 1,000 |
 | dead heads forgotten by the root; inherited tracks limited | 957 of 1,000 |
+| at the commit "Test the fixes of the fault search, and record them" | 961 of 1,000 |
 
 Other changes went in between these rows, so the differences are not those of one change alone.
 No seed has broken `saved_cycles`, given an out-of-date read, or left a replica behind.
@@ -61,8 +62,15 @@ sends 1,307, and the next picture comes after 306 ms instead of 350 ms.
 
 ## Still open
 
+The goal of 1,000 passing seeds is missed. Of the 39 that fail, 25 break only `balance`.
+
 - `balance` in thin networks: a radar or a group whose route to every head is out for a cycle, two or
-  three heads that cannot be evened, and a redirected report that two heads count.
-- A stale track of a radar that has just gone silent never merges with an older fresh track.
-- Two targets that each have one source at the edge of its range are merged, or a stale track resumes on a neighbour.
-- A partition whose parts are joined only by links that come and go changes its root, and misses targets for a cycle.
+  three heads that cannot be evened, and a redirected report that two heads count (seeds 9, 107, 170, 410).
+- A stale track of a radar that has just gone silent never merges with an older fresh track (319).
+- Two targets that each have one source at the edge of its range are merged, or a stale track resumes on a neighbour (131).
+- A partition whose parts are joined only by links that come and go changes its root, and misses targets for a cycle
+  (305; the cause is inferred from the geometry).
+- A client on a radar gets a reset in place of the ends of a picture that was saved over 2.8 s late,
+  because such a picture is not sent over the radio (890).
+- Not traced: a few tracks that are too old or unlisted for a cycle or two after a fault (80, 196, 205,
+  470, 517, 701), and seeds 544, 722, 932 and 963.
