@@ -88,3 +88,10 @@ the backoff in airtime.
 
 A dead head is reported after about 100 ms, not the 60 ms first aimed at. With one detour instead of
 two, about one live head a cycle would be given up, by calculation.
+
+## The backbone
+
+With real processes on `scale`, the leader retransmitted 3,700 of its 7,000 frames a second, most likely
+to replicas that were computing for 10 to 100 ms. A fixed longer timeout would slow a lossy backbone, so
+it applies only while no frame has gone unacknowledged for 20 s. A test shows no retransmission across a
+pause of 80 ms; the gain on `scale` was not measured.

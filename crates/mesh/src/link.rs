@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use smallvec::SmallVec;
+use trackmesh_types::Interface;
 
 use crate::{
     medium::{Medium, QueueProfile},
@@ -17,6 +18,10 @@ const MAX_LOST_FLIGHTS: usize = 256;
 /// Each stamp is named in this many acknowledgements, if that many are sent.
 const ACK_REPORT_COUNT: u8 = 3;
 const MAX_ACK_STAMPS: usize = 32;
+/// On a backbone without loss, a late acknowledgement means that the replica is computing.
+const LOSSLESS_BACKBONE_DELAY: Micros = 100 * MILLISECOND;
+/// A link counts as lossy for this long after a frame was never acknowledged.
+const LOSS_MEMORY: Micros = 20 * SECOND;
 const MAX_TIMEOUT: Micros = 1500 * MILLISECOND;
 
 /// One copy of a packet.
@@ -72,6 +77,7 @@ pub struct Link {
     lost_frame_count: u8,
     failed_at: Micros,
     last_lost_stamp: Micros,
+    lossy_until: Micros,
     received_frames: VecDeque<ReceivedFrame>,
     pub ack_due_at: Micros,
     /// The next acknowledgement is to be repeated, because its loss would cost a long frame.
@@ -95,6 +101,7 @@ impl Default for Link {
             lost_frame_count: 0,
             failed_at: LONG_AGO,
             last_lost_stamp: LONG_AGO,
+            lossy_until: LONG_AGO,
             received_frames: VecDeque::new(),
             ack_due_at: NEVER,
             needs_second_ack: false,
@@ -235,6 +242,9 @@ impl Link {
             .excess_delay
             .max(self.estimate_queue_delay(flight.departed_at, medium) * 3)
             .max(medium.get_usual_stall());
+        let is_lossless =
+            medium.interface == Interface::Backbone && flight.stamp > self.lossy_until;
+        let queue_delay = queue_delay.max(if is_lossless { LOSSLESS_BACKBONE_DELAY } else { 0 });
         // An unexpected queue is as long as some frames, so the backoff counts in airtime.
         let backoff = medium.get_full_airtime()
             * 3
@@ -304,6 +314,9 @@ impl Link {
         // A long delay halves each time, so that timeouts are short again soon after an overload.
         self.excess_delay -=
             self.excess_delay / if self.excess_delay > 30 * MILLISECOND { 2 } else { 4 };
+        if self.lost_flights.front().is_some_and(|flight| now - flight.stamp > SECOND / 2) {
+            self.lossy_until = now + LOSS_MEMORY;
+        }
         self.lost_flights.retain(|flight| now - flight.stamp < LATE_ACK_TIME);
     }
 }

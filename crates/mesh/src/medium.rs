@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use smallvec::SmallVec;
-use trackmesh_types::LinkConfig;
+use trackmesh_types::{Interface, LinkConfig};
 
 use crate::{
     peer::PeerKey,
@@ -52,6 +52,7 @@ pub struct QueuedFrame {
 }
 
 pub struct Medium {
+    pub interface: Interface,
     config: LinkConfig,
     /// When the frames sent so far will have left, if nothing is received meanwhile.
     paced_until: Micros,
@@ -78,8 +79,9 @@ pub struct Medium {
 }
 
 impl Medium {
-    pub fn new(config: LinkConfig) -> Self {
+    pub fn new(interface: Interface, config: LinkConfig) -> Self {
         let mut medium = Self {
+            interface,
             config,
             paced_until: 0,
             queued_frames: VecDeque::new(),

@@ -159,6 +159,19 @@ fn long_messages_survive_loss_on_the_backbone() {
 }
 
 #[test]
+fn a_busy_replica_causes_no_retransmission_on_a_backbone_without_loss() {
+    let mut network = start_grid(Conditions::default());
+    let previous_count = network.get_counter(0, "retransmissions");
+    network.pause(1);
+    network.send(0, Destination::Node(NodeId(1)), Priority::Control, vec![7; 100_000]);
+    network.run_for(80 * MILLISECOND);
+    network.resume(1);
+    network.run_for(20 * MILLISECOND);
+    assert_eq!(network.take_deliveries(1).len(), 1);
+    assert_eq!(network.get_counter(0, "retransmissions"), previous_count);
+}
+
+#[test]
 fn the_backbone_may_have_a_smaller_mtu_than_the_radio() {
     let mut network = start_grid(Conditions { backbone_mtu_bytes: 400, ..Conditions::default() });
     for byte_count in [1000, 100_000] {
