@@ -30,7 +30,8 @@ empty. `sendmmsg` was left out: the prototype measured 4.5 against 4.7 µs a dat
 | Handle reports after acknowledgements (below) | `reference`, one run each: p50 197 to 182 ms, heads' p99 121 to 97 ms. The run before lost heads to late acknowledgements and broke two promises; the run after held all six | yes |
 | A brief status for the log and the launcher (below) | Leader: 63 ms a second less on `reference`, 379 on `scale` | yes |
 | Fat LTO, one codegen unit | `small`, three pairs of simultaneous runs: 0.29/0.27/0.39 cores against 0.32/0.30/0.41. The build took 4 min against 1.5 | no |
-| mimalloc | `small`, three pairs: 0.31/0.29/0.28 cores against 0.30/0.28/0.28, and the largest radar 31 MB against 13 | no |
+| mimalloc, defaults | `small`, three pairs: 0.31/0.29/0.28 cores against 0.30/0.28/0.28, and the largest radar 31 MB against 13 | no |
+| mimalloc without huge pages | `small`: equal CPU, 17.6 MB against 16.1. `reference`: 26 MB against 22, p50 154 and 157 ms against 180 (a second glibc run failed on a full disk; an earlier commit had given 145). `scale`: the roots' allocator time 120 ms a second against 270, and the clients' p99 1.6 s against 13.7. Radars gained nothing | yes |
 
 ## Reports wait behind acknowledgements
 
@@ -53,6 +54,10 @@ and fuses one at each timeout (`node/src/backlog.rs`). Three more causes showed 
 
 The last two went in together with raised priorities for the roots, so their gains are not separate.
 Together they took `scale` from an election every few seconds to one in 40 s.
+
+What is left on `scale` is the leader's one thread. With the host saturated it uses about 0.9 of a
+core on reports, maintenance and the picture. It sheds reports until about cycle 24, and pictures then
+take 1.2 s. The next step would be to move the registry's maintenance to a second thread.
 
 ## Mistakes
 

@@ -15,7 +15,7 @@ use nix::{
 };
 use serde::{Deserialize, Serialize};
 use trackmesh_scenario::Scenario;
-use trackmesh_types::{Boot, NodeId};
+use trackmesh_types::{Boot, Cycle, NodeId};
 
 use crate::{
     generator, node, plan::Plan, priority::run_with_raised_priority, schedule::ScheduleReader,
@@ -34,15 +34,22 @@ pub struct ChildSpec {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Task {
-    Generator,
-    Node { id: NodeId, boot: Boot, start_s: f64 },
+    /// `first_cycle` is set if the run has begun, so that the generator must catch up.
+    Generator {
+        first_cycle: Option<Cycle>,
+    },
+    Node {
+        id: NodeId,
+        boot: Boot,
+        start_s: f64,
+    },
 }
 
 impl Task {
     /// Returns whether every track waits for this process.
     fn is_critical(self, plan: &Plan) -> bool {
         match self {
-            Self::Generator => true,
+            Self::Generator { .. } => true,
             Self::Node { id, .. } => plan.list_replicas().any(|replica| replica == id),
         }
     }
@@ -80,14 +87,16 @@ pub fn run_child(spec_json: &str) -> anyhow::Result<()> {
     ensure!(getppid().as_raw() as u32 == spec.launcher_pid, "the launcher has exited");
     // Otherwise `ps` shows the `exe` of `/proc/self/exe`.
     prctl::set_name(match spec.task {
-        Task::Generator => c"trackmesh-feed",
+        Task::Generator { .. } => c"trackmesh-feed",
         Task::Node { .. } => c"trackmesh-node",
     })?;
     let plan = Plan::read(&spec.run_directory)?;
     let run_task = || match spec.task {
-        Task::Generator => {
-            generator::run_generator(&plan, &Scenario::load_saved(&plan.run_directory)?)
-        }
+        Task::Generator { first_cycle } => generator::run_generator(
+            &plan,
+            &Scenario::load_saved(&plan.run_directory)?,
+            first_cycle,
+        ),
         Task::Node { id, boot, start_s } => node::run_node(&plan, id, boot, start_s),
     };
     if spec.task.is_critical(&plan) { run_with_raised_priority(run_task) } else { run_task() }

@@ -14,7 +14,7 @@ use rayon::prelude::*;
 use trackmesh_formats::native_feed::encode_track_list;
 use trackmesh_runtime::{clock, socket::MAX_DATAGRAM_BYTES};
 use trackmesh_scenario::{NodeSpec, Scenario, World};
-use trackmesh_types::{Boot, Role, UnixTime};
+use trackmesh_types::{Boot, Cycle, Role, UnixTime};
 
 use crate::{
     child::{ChildMessage, send_message, wait_for_schedule},
@@ -38,7 +38,11 @@ struct Handover {
     datagrams: Vec<Vec<u8>>,
 }
 
-pub fn run_generator(plan: &Plan, scenario: &Scenario) -> anyhow::Result<()> {
+pub fn run_generator(
+    plan: &Plan,
+    scenario: &Scenario,
+    first_cycle: Option<Cycle>,
+) -> anyhow::Result<()> {
     let mut world = World::with_radars(scenario, |id| plan.placement.is_local(id));
     let radars = scenario.list_nodes().into_iter();
     let mut handovers: Vec<_> = radars
@@ -52,6 +56,12 @@ pub fn run_generator(plan: &Plan, scenario: &Scenario) -> anyhow::Result<()> {
     let bind = |_| UdpSocket::bind("127.0.0.1:0");
     let sockets = (0..sender_count).map(bind).collect::<Result<Vec<_>, _>>()?;
     world.advance();
+    // The nodes start only after this, or they would run without the lists that the checker expects.
+    while first_cycle
+        .is_some_and(|first| first + world.step().into() <= clock::read_wall_clock().to_cycle())
+    {
+        world.advance();
+    }
     let mut reader = wait_for_schedule(plan)?;
     loop {
         let time_s = f64::from(world.step());

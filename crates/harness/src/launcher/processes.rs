@@ -111,7 +111,8 @@ impl Supervisor {
         let (gate_reader, start_gate) = io::pipe()?;
         self.start_gate = Some(start_gate);
         let open_gate = || gate_reader.try_clone().map(Stdio::from);
-        self.generator = Some(self.spawner.spawn_process(Task::Generator, open_gate()?)?);
+        let task = Task::Generator { first_cycle: (time_s > 0.0).then_some(schedule.first_cycle) };
+        self.generator = Some(self.spawner.spawn_process(task, open_gate()?)?);
         for node in &mut self.nodes {
             let start_s = time_s.max(node.spec.start_s);
             // A kill at the very start of a node must still find its process.

@@ -86,6 +86,11 @@ pub fn start_run(
         schedule.resume_times_s.push(start_s);
     } else if is_resumed {
         disks::remove_disks(&plan)?;
+    } else if is_late {
+        progress.print_line(
+            "warning: --start-time has passed, so a replica on this host must recover from the \
+             others. If no host started in time, choose a later --start-time.",
+        );
     }
     let mut faults = FaultDriver::new(&options.scenario, &schedule, start_s);
     faults.choose_nodes(&mut schedule, start_s as u32, end_s, &[]);

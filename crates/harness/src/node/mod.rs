@@ -40,7 +40,13 @@ pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Re
     let is_disk_full = Arc::new(AtomicBool::new(false));
     let role_setup = if is_root {
         RoleSetup::Root {
-            archive: Box::new(open_archive(plan, id, boot, &events, &is_disk_full)?),
+            archive: Box::new(open_archive(
+                plan,
+                id,
+                start_s == 0.0 && boot == 1,
+                &events,
+                &is_disk_full,
+            )?),
             replicas: plan.list_replicas().collect(),
             data_directory: plan.get_replica_directory(id),
         }
@@ -79,16 +85,17 @@ pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Re
     daemon.run(platform)
 }
 
+/// A replica that starts later may replace one that has voted, so it must recover first.
 fn open_archive(
     plan: &Plan,
     id: NodeId,
-    boot: Boot,
+    is_first_start: bool,
     events: &EventSink,
     is_disk_full: &Arc<AtomicBool>,
 ) -> anyhow::Result<Archive> {
     let directory = plan.get_archive_directory(id);
     let file_system = DiskFileSystem::new(&directory).with_full_flag(Arc::clone(is_disk_full));
-    let open = if boot == 1 { Archive::create } else { Archive::open };
+    let open = if is_first_start { Archive::create } else { Archive::open };
     let mut archive = open(Arc::new(file_system))
         .with_context(|| format!("cannot open the archive {}", directory.display()))?;
     let events = events.clone();
