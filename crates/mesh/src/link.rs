@@ -262,7 +262,9 @@ impl Link {
             && let Some(flight) = self.flights.pop_front()
         {
             self.flight_airtime -= flight.airtime;
-            if flight.departed_at > self.acked_departure {
+            if flight.departed_at <= self.acked_departure {
+                self.lossy_until = now + LOSS_MEMORY;
+            } else {
                 self.lost_frame_count = self.lost_frame_count.saturating_add(1);
                 self.last_lost_stamp = flight.stamp;
                 if flight.stamp >= self.failed_at || self.failure_count == 0 {
