@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 use trackmesh_fusion::Combiner;
 use trackmesh_mesh::Destination;
 use trackmesh_types::{
@@ -48,8 +48,8 @@ struct CycleState {
     unlabelled_count: u32,
     flush_deadline: Instant,
     has_flushed: bool,
-    /// The radar and the first track of each message. A redirected message can arrive twice.
-    seen_messages: FxHashSet<(NodeId, TrackKey)>,
+    /// A track can arrive twice, in different messages, if a report was redirected or resent.
+    seen_tracks: FxHashSet<(NodeId, TrackKey)>,
     sent_labels: FxHashSet<TrackId>,
     ended_labels: Vec<TrackId>,
     origin: FixedPoint,
@@ -159,7 +159,7 @@ impl Head {
         clustering: &mut Clustering,
         message: RadarMessage,
     ) {
-        let RadarMessage { report, ended_labels } = message;
+        let RadarMessage { mut report, ended_labels } = message;
         let cycle = report.cycle;
         if cycle < self.first_open_cycle || !context.get_valid_cycles().contains(&cycle) {
             return;
@@ -174,15 +174,16 @@ impl Head {
             unlabelled_count: 0,
             flush_deadline: Instant::NEVER,
             has_flushed: false,
-            seen_messages: FxHashSet::default(),
+            seen_tracks: FxHashSet::with_capacity_and_hasher(
+                previous_load.unwrap_or(0) as usize,
+                FxBuildHasher,
+            ),
             sent_labels: FxHashSet::default(),
             ended_labels: Vec::new(),
             origin: report.origin,
         });
-        let name = report.tracks.first().map(|track| (report.reporter.radar, track.key));
-        if name.is_some_and(|name| !state.seen_messages.insert(name)) {
-            return;
-        }
+        let radar = report.reporter.radar;
+        report.tracks.retain(|track| state.seen_tracks.insert((radar, track.key)));
         let is_unlabelled = |track: &&ReportedTrack| matches!(track.key, TrackKey::Unlabelled(_));
         state.load += report.tracks.len() as u32;
         state.unlabelled_count += report.tracks.iter().filter(is_unlabelled).count() as u32;
