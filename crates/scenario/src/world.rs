@@ -89,10 +89,6 @@ impl World {
     pub fn get_sensor(&self, id: NodeId) -> Option<&Sensor> {
         self.sensors.binary_search_by_key(&id, Sensor::id).ok().map(|index| &self.sensors[index])
     }
-
-    pub fn projection(&self) -> &Projection {
-        &self.projection
-    }
 }
 
 /// What the sensors can observe at one step.

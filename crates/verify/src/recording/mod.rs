@@ -25,5 +25,4 @@ pub use recorder::{BackgroundRecorder, PictureRecorder, Receipt};
 /// The version of every file in a run directory.
 pub const FORMAT_VERSION: u8 = 1;
 
-pub const SCENARIO_FILE: &str = "scenario.toml";
 pub const REPORT_FILE: &str = "report.json";
