@@ -9,7 +9,7 @@ use trackmesh_types::{BoundingBox, Role};
 
 #[derive(clap::Args)]
 pub struct ConnectionArguments {
-    /// The base URLs of nodes, such as http://127.0.0.1:4100, or the directory of a running `up`
+    /// The base URLs of nodes, such as http://127.0.0.1:7480, or the directory of a running `up`
     #[arg(required = true, value_name = "NODE")]
     pub nodes: Vec<String>,
     /// A file that holds the API token

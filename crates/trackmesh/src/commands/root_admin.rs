@@ -49,11 +49,13 @@ pub enum Command {
     },
     /// Copy the archive, also while the replica runs; a repeated backup copies only what is new
     Backup {
+        /// The directory of the backup
         #[arg(long, value_name = "DIRECTORY")]
         to: PathBuf,
     },
     /// Copy a backup into the empty archive directory of a stopped replica
     Restore {
+        /// A directory that `root backup` wrote
         #[arg(long, value_name = "DIRECTORY")]
         from: PathBuf,
     },
