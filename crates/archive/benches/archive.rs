@@ -75,7 +75,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut timings = Timings::default();
     let mut archive = Archive::create(disk.clone())?;
     write_pictures(&mut archive, &mut timings)?;
-    let reader = archive.reader();
+    let reader = archive.create_reader();
     for repetition in (1..=10).rev() {
         let last_of_segment = FIRST_CYCLE + repetition * SEGMENT_LENGTH;
         let picture =

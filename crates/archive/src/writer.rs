@@ -77,7 +77,7 @@ impl Archive {
         Ok(Self { store, history, log, term, uncommitted, found_log, sync_observer: None })
     }
 
-    pub fn reader(&self) -> ArchiveReader {
+    pub fn create_reader(&self) -> ArchiveReader {
         ArchiveReader::new(self.store.clone())
     }
 

@@ -65,7 +65,7 @@ fn every_cycle_reads_back_from_a_real_disk_in_any_order() {
     let archive = write_archive(open_disk(), &pictures, 10);
     assert!(Archive::open(open_disk()).is_err(), "a second writer is refused");
     drop(archive);
-    let reader = Archive::open(open_disk()).unwrap().reader();
+    let reader = Archive::open(open_disk()).unwrap().create_reader();
     for picture in pictures.iter().rev().chain(pictures.iter().step_by(3)) {
         assert_eq!(reader.read_picture(picture.cycle).unwrap().as_deref(), Some(picture));
     }
@@ -86,18 +86,21 @@ fn an_uncommitted_entry_is_invisible_and_can_be_replaced() {
         let payload = Payload::Picture(encode(picture, Some(&pictures[0])));
         let entry = Entry { position: LogPosition { term, index: 2 }, payload };
         archive.append_entries(term, &[entry]).unwrap();
-        assert_eq!(read_all_pictures(&archive.reader()), pictures[..1]);
+        assert_eq!(read_all_pictures(&archive.create_reader()), pictures[..1]);
     }
     let mut archive = Archive::open(disk).unwrap();
-    assert_eq!(read_all_pictures(&archive.reader()), pictures[..1]);
+    assert_eq!(read_all_pictures(&archive.create_reader()), pictures[..1]);
     archive.mark_committed(2);
-    assert_eq!(read_all_pictures(&archive.reader()), [pictures[0].clone(), pictures[2].clone()]);
+    assert_eq!(
+        read_all_pictures(&archive.create_reader()),
+        [pictures[0].clone(), pictures[2].clone()]
+    );
 }
 
 #[test]
 fn the_history_of_a_track_follows_merges() {
     let pictures = generate_pictures(50, 20);
-    let reader = write_archive(Arc::new(MemoryFileSystem::new()), &pictures, 10).reader();
+    let reader = write_archive(Arc::new(MemoryFileSystem::new()), &pictures, 10).create_reader();
     let mut merge_count = 0;
     for first_id in pictures[14].tracks.iter().map(|track| track.id).chain([TrackId(55)]) {
         let (mut id, mut expected_points, mut expected_ends) = (first_id, Vec::new(), Vec::new());
@@ -128,7 +131,8 @@ fn a_changed_or_missing_byte_costs_only_what_follows_it() {
         for tail in [&changed_tail[..], &[]] {
             let damaged = disk.copy_disk();
             damaged.write_tail(LOG_PATH, offset as u64, tail).unwrap();
-            let kept = read_all_pictures(&Archive::open(Arc::new(damaged)).unwrap().reader());
+            let kept =
+                read_all_pictures(&Archive::open(Arc::new(damaged)).unwrap().create_reader());
             assert!(pictures.starts_with(&kept) && kept.len() >= previous_count, "offset {offset}");
             previous_count = kept.len();
         }
@@ -145,12 +149,12 @@ fn damage_that_a_query_finds_is_refilled() {
     let file = &disk.list_directory("history/00000000").unwrap()[1];
     disk.write_tail(&format!("history/00000000/{}", file.name), file.length - 700, &[0; 700])
         .unwrap();
-    let result = archive.reader().read_picture(get_cycle(19));
+    let result = archive.create_reader().read_picture(get_cycle(19));
     assert!(matches!(result, Err(ArchiveError::Damaged { .. })));
     while let Some(&gap) = archive.maintain_history(Cycle(0)).gaps.first() {
         archive.write_history(&peer.read_history(gap, 1).unwrap()).unwrap();
     }
-    assert_eq!(read_all_pictures(&archive.reader()), pictures);
+    assert_eq!(read_all_pictures(&archive.create_reader()), pictures);
 }
 
 #[test]

@@ -78,7 +78,7 @@ impl LabelTable {
     }
 
     /// The labels include every binding up to the picture of this cycle.
-    pub fn version(&self) -> Cycle {
+    pub fn get_version(&self) -> Cycle {
         self.version
     }
 

@@ -49,7 +49,7 @@ impl Network {
 
     fn run_cycle(&mut self) -> Picture {
         self.cycle = self.cycle + 1;
-        let (cycle, scope) = (self.cycle, self.registry.scope());
+        let (cycle, scope) = (self.cycle, self.registry.get_scope());
         let mut combiner = Combiner::new();
         for (index, radar) in self.radars.iter_mut().enumerate() {
             radar.labels.update_numbers(cycle, radar.number_by_target.values().copied());
@@ -111,7 +111,8 @@ fn create_report(id: NodeId, radar: &Radar, cycle: Cycle) -> RadarReport {
         velocity_sigma_mps: 1.0,
         altitude_sigma_m: 60.0,
     });
-    let reporter = Reporter { radar: id, boot: radar.boot, label_version: radar.labels.version() };
+    let reporter =
+        Reporter { radar: id, boot: radar.boot, label_version: radar.labels.get_version() };
     RadarReport {
         cycle,
         reporter,

@@ -52,7 +52,7 @@ impl NetworkClock {
     }
 
     /// Moves the offset into `bounds`: to the wall clock if that lies there.
-    pub fn follow(&mut self, bounds: OffsetBounds) {
+    pub fn follow_bounds(&mut self, bounds: OffsetBounds) {
         let contains = |offset: Micros, margin: Micros| {
             (bounds.lower.saturating_sub(margin)..=bounds.upper.saturating_add(margin))
                 .contains(&offset)
@@ -68,16 +68,18 @@ impl NetworkClock {
     }
 
     /// Keeps the offset, except that it follows the slow drift of the wall clock.
-    pub fn hold(&mut self) {
-        self.follow(OffsetBounds { lower: self.offset, upper: self.offset });
+    pub fn hold_offset(&mut self) {
+        self.follow_bounds(OffsetBounds { lower: self.offset, upper: self.offset });
     }
 
     /// Moves to the median of the neighbours' clocks and this one, if they disagree with this one.
     pub fn follow_median(&mut self, mut offsets: Vec<OffsetBounds>) {
         offsets.push(OffsetBounds { lower: self.offset, upper: self.offset });
         match find_agreeing_median(&offsets, offsets.len() / 2 + 1) {
-            Some(median) if !agree(median.get_middle(), self.offset) => self.follow(median),
-            _ => self.hold(),
+            Some(median) if !do_offsets_agree(median.get_middle(), self.offset) => {
+                self.follow_bounds(median)
+            }
+            _ => self.hold_offset(),
         }
     }
 
@@ -97,7 +99,7 @@ impl NetworkClock {
     pub fn follow_replicas(&mut self, now: Micros, replica_count: usize) -> bool {
         if replica_count <= 1 {
             self.is_confirmed = true;
-            self.hold();
+            self.hold_offset();
             return true;
         }
         self.samples.retain(|_, sample| now - sample.taken_at < SAMPLE_LIFETIME);
@@ -114,14 +116,14 @@ impl NetworkClock {
         if let Some(bounds) =
             agreed.or_else(|| if self.is_confirmed { None } else { find_fallback() })
         {
-            self.follow(bounds);
+            self.follow_bounds(bounds);
             self.is_confirmed = true;
         }
         agreed.is_some()
     }
 }
 
-fn agree(first: Micros, second: Micros) -> bool {
+fn do_offsets_agree(first: Micros, second: Micros) -> bool {
     first.abs_diff(second) < AGREEMENT_TOLERANCE as u64
 }
 
@@ -134,7 +136,7 @@ fn get_lower_median(mut offsets: Vec<OffsetBounds>) -> OffsetBounds {
 /// Returns the median of a group of at least `min_count` clocks that agree.
 fn find_agreeing_median(offsets: &[OffsetBounds], min_count: usize) -> Option<OffsetBounds> {
     let median = get_lower_median(offsets.to_vec());
-    let agrees = |bounds: &OffsetBounds| agree(bounds.get_middle(), median.get_middle());
+    let agrees = |bounds: &OffsetBounds| do_offsets_agree(bounds.get_middle(), median.get_middle());
     let group: Vec<_> = offsets.iter().copied().filter(agrees).collect();
     (group.len() >= min_count).then(|| get_lower_median(group))
 }

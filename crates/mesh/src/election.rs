@@ -151,7 +151,7 @@ impl Election {
     }
 
     /// Makes or renews the claim of this node, if it is the best candidate that it knows of.
-    pub fn stand(&mut self, now: Micros, cycle: Cycle, rank: u32) {
+    pub fn renew_own_claim(&mut self, now: Micros, cycle: Cycle, rank: u32) {
         self.remove_beaten_claims(now);
         if self.own_claim.is_none() && now >= self.listen_until {
             let since = cycle.max(self.last_since + 1);

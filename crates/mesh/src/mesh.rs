@@ -249,7 +249,7 @@ impl Mesh {
     }
 
     /// Returns the nodes that this node has heard on the radio in the last few seconds.
-    pub fn neighbours(&self) -> impl Iterator<Item = Neighbour<'_>> {
+    pub fn get_neighbours(&self) -> impl Iterator<Item = Neighbour<'_>> {
         let is_neighbour = |key: &PeerKey| key.interface == Interface::Radio && key.id != self.id;
         (self.peers.iter())
             .filter(move |(key, peer)| {
@@ -276,7 +276,7 @@ impl Mesh {
     }
 
     /// Returns the advertisements of other nodes, ascending by origin.
-    pub fn advertisements(&self) -> impl Iterator<Item = KnownAdvertisement<'_>> {
+    pub fn get_advertisements(&self) -> impl Iterator<Item = KnownAdvertisement<'_>> {
         self.routes.iter(RouteKind::Advertiser).filter_map(|(origin, route)| {
             let content = self.advertisements.get(origin)?.content.as_ref()?;
             let path = route.get_path(self.now)?;
@@ -330,7 +330,7 @@ impl Mesh {
     }
 
     /// Returns the totals since the start, by name. They include `relayed_bytes`.
-    pub fn counters(&self) -> impl Iterator<Item = (&'static str, u64)> {
+    pub fn get_counters(&self) -> impl Iterator<Item = (&'static str, u64)> {
         self.counters.to_pairs()
     }
 

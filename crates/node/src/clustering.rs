@@ -86,7 +86,7 @@ struct MeshNetwork<'a> {
 
 impl Network for MeshNetwork<'_> {
     fn get_neighbours(&self) -> Vec<cluster::Neighbour<'_>> {
-        let neighbours = self.mesh.neighbours();
+        let neighbours = self.mesh.get_neighbours();
         neighbours
             .map(|neighbour| cluster::Neighbour {
                 id: neighbour.id,
@@ -99,7 +99,7 @@ impl Network for MeshNetwork<'_> {
     }
 
     fn get_advertisements(&self) -> Vec<cluster::KnownAdvertisement<'_>> {
-        let advertisements = self.mesh.advertisements();
+        let advertisements = self.mesh.get_advertisements();
         advertisements
             .map(|known| cluster::KnownAdvertisement {
                 origin: known.origin,

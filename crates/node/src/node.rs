@@ -166,10 +166,10 @@ impl Node {
 
     pub fn get_status(&self, now: Now) -> NodeStatus {
         let mut status = self.get_brief_status(now);
-        status.neighbours = (self.mesh.neighbours())
+        status.neighbours = (self.mesh.get_neighbours())
             .map(|neighbour| NeighbourStatus { id: neighbour.id, quality: neighbour.quality })
             .collect();
-        match self.roles.sink.merge() {
+        match self.roles.sink.get_merge() {
             Some(merge) => {
                 (status.heads, status.radars) =
                     (merge.list_heads(), merge.list_radars(status.cycle));
@@ -200,10 +200,10 @@ impl Node {
             neighbours: Vec::new(),
             heads: Vec::new(),
             radars: Vec::new(),
-            replica: sink.replica().map(Replica::get_status),
+            replica: sink.get_replica().map(Replica::get_status),
             counters: self
                 .mesh
-                .counters()
+                .get_counters()
                 .chain([("messages_shed", self.roles.backlog.get_dropped_count())])
                 .map(|(name, count)| (name.to_owned(), count))
                 .collect(),
@@ -283,7 +283,7 @@ impl Roles {
         self.clustering.handle_cycle(context.now, context.mesh, cycle);
         if let Some(radar) = &mut self.radar {
             radar.handle_cycle(context);
-            if self.pictures.is_starved(context)
+            if self.pictures.is_picture_overdue(context)
                 && let Some(picture) = radar.build_own_picture(context)
             {
                 self.pictures.publish_own_picture(context, picture);

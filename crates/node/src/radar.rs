@@ -118,8 +118,11 @@ impl Radar {
         list: &TrackList,
         get_key: impl Fn(TrackNumber) -> TrackKey,
     ) -> RadarReport {
-        let reporter =
-            Reporter { radar: context.id, boot: self.boot, label_version: self.labels.version() };
+        let reporter = Reporter {
+            radar: context.id,
+            boot: self.boot,
+            label_version: self.labels.get_version(),
+        };
         prepare_report(list, self.cycle_start, cycle, reporter, &self.bias, get_key)
     }
 

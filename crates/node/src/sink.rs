@@ -65,7 +65,7 @@ impl Sink {
         }
     }
 
-    pub fn replica(&self) -> Option<&Replica> {
+    pub fn get_replica(&self) -> Option<&Replica> {
         self.replica.as_ref()
     }
 
@@ -73,7 +73,7 @@ impl Sink {
         self.replica.as_mut()
     }
 
-    pub fn merge(&self) -> Option<&Merge> {
+    pub fn get_merge(&self) -> Option<&Merge> {
         self.merge.as_ref()
     }
 
@@ -239,19 +239,20 @@ impl Sink {
         let is_leader = self.replica.as_ref().is_some_and(Replica::is_leader);
         let scope = local_scope.filter(|&scope| scope != Scope::Global || is_leader);
         let replica = self.replica.as_ref().filter(|replica| !replica.is_leader_backlogged());
-        let leadership = replica.and_then(|replica| Some((replica.leader()?, replica.term())));
+        let leadership =
+            replica.and_then(|replica| Some((replica.get_leader()?, replica.get_term())));
         let leadership = leadership.filter(|&(leader, _)| leader != context.id || is_leader);
         let has_new_leader = std::mem::replace(&mut self.leadership, leadership) != leadership;
         let is_obsolete = |merge: &mut Merge| {
-            Some(merge.scope()) != scope || (has_new_leader && scope == Some(Scope::Global))
+            Some(merge.get_scope()) != scope || (has_new_leader && scope == Some(Scope::Global))
         };
         if let Some(merge) = self.merge.take_if(is_obsolete) {
-            self.suspended_merge = Some(merge).filter(|merge| merge.scope() != Scope::Global);
+            self.suspended_merge = Some(merge).filter(|merge| merge.get_scope() != Scope::Global);
         }
         let now = context.now.monotonic;
         if let Some(scope) = scope.filter(|_| self.merge.is_none()) {
             let saved = self.replica.as_ref().and_then(Replica::newest_saved);
-            let resumed = self.suspended_merge.take().filter(|merge| merge.scope() == scope);
+            let resumed = self.suspended_merge.take().filter(|merge| merge.get_scope() == scope);
             let earlier = saved.as_ref().and_then(|saved| pictures.find_previous_picture(saved));
             let create_merge =
                 || Merge::new(context, scope, saved.as_deref(), earlier, self.stale_limit);
@@ -330,7 +331,7 @@ fn handle_saved_picture(
     merge: Option<&mut Merge>,
     picture: Arc<Picture>,
 ) {
-    if let Some(merge) = merge.filter(|merge| merge.scope() == Scope::Global) {
+    if let Some(merge) = merge.filter(|merge| merge.get_scope() == Scope::Global) {
         merge.release_picture(picture.cycle);
     }
     context.emit_stage(picture.cycle, Stage::Saved);

@@ -134,7 +134,7 @@ impl Sensor {
     }
 
     pub fn true_position(&self) -> GeoPoint {
-        self.plane.origin()
+        self.plane.get_origin()
     }
 
     /// Returns the tracks of the current step, sorted by target. Empty before `start_s`.
@@ -188,7 +188,8 @@ impl Sensor {
 
         let clutter = self.clutter.states.clone();
         let range_m = self.config.sensor_range_km * 1e3;
-        let in_range = scene.find_targets(self.plane.origin().to_ecef(), range_m).chain(&clutter);
+        let in_range =
+            scene.find_targets(self.plane.get_origin().to_ecef(), range_m).chain(&clutter);
         let capacity = self.observations.len() + 16;
         let previous = std::mem::replace(&mut self.observations, Vec::with_capacity(capacity));
         let mut previous = previous.iter().peekable();

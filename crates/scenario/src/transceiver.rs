@@ -108,7 +108,7 @@ impl Transceiver {
         self.queues[SEND].get(self.count_finished_frames(SEND, now)).map(|&ns| to_instant(ns))
     }
 
-    pub fn counters(&self) -> TransceiverCounters {
+    pub fn get_counters(&self) -> TransceiverCounters {
         self.counters
     }
 

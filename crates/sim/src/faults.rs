@@ -47,14 +47,14 @@ fn get_relayed_bytes(status: &NodeStatus) -> u64 {
 
 impl Simulation {
     fn list_statuses(&self) -> impl Iterator<Item = NodeStatus> {
-        self.scheduler.hosts().iter().filter_map(|host| host.get_status(self.now))
+        self.scheduler.get_hosts().iter().filter_map(|host| host.get_status(self.now))
     }
 
     pub(crate) fn copy_disks(&mut self, index: usize) {
         let copy_disk =
             |host: &Host| Some((host.spec.id, host.disk.as_ref()?.file_system.copy_disk()));
         self.faults[index].old_disks =
-            self.scheduler.hosts().iter().filter_map(copy_disk).collect();
+            self.scheduler.get_hosts().iter().filter_map(copy_disk).collect();
     }
 
     pub(crate) fn sample_relayed_bytes(&mut self, index: usize) {

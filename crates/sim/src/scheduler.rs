@@ -24,7 +24,7 @@ impl Scheduler {
         Self { next_times: vec![Instant::NEVER; hosts.len()], hosts, notifications: Vec::new() }
     }
 
-    pub fn hosts(&self) -> &[Host] {
+    pub fn get_hosts(&self) -> &[Host] {
         &self.hosts
     }
 

@@ -36,7 +36,7 @@ impl Simulation {
     fn find_unsettled_replica(&self) -> Option<String> {
         let last_cycle = self.clients.global_cycles.last().copied();
         // A replica that has crashed will not settle, and is reported as a crash.
-        let roots = self.scheduler.hosts().iter().filter(|host| host.spec.role == Role::Root);
+        let roots = self.scheduler.get_hosts().iter().filter(|host| host.spec.role == Role::Root);
         roots.filter_map(|host| host.get_status(self.now)).find_map(|status| {
             let replica = status.replica?;
             let is_settled = replica.state != ReplicaState::Recovering
@@ -47,7 +47,7 @@ impl Simulation {
     }
 
     fn read_back_archives(&mut self) -> anyhow::Result<()> {
-        let archives: Vec<_> = (self.scheduler.hosts().iter())
+        let archives: Vec<_> = (self.scheduler.get_hosts().iter())
             .filter_map(|host| Some((host.spec.id, host.disk.as_ref()?.reader.clone()?)))
             .collect();
         let cycles = &self.clients.global_cycles;
@@ -69,7 +69,7 @@ impl Simulation {
     }
 
     fn log_bias_estimates(&mut self) -> anyhow::Result<()> {
-        let roots = self.scheduler.hosts().iter().filter(|host| host.spec.role == Role::Root);
+        let roots = self.scheduler.get_hosts().iter().filter(|host| host.spec.role == Role::Root);
         let leader = roots.filter_map(|host| host.get_status(self.now)).find(|status| {
             status.replica.as_ref().is_some_and(|r| r.state == ReplicaState::Leader)
         });

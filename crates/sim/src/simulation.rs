@@ -101,11 +101,11 @@ pub fn simulate(
         simulation.run_until(to_instant(cycle_count.into()))?;
         report_progress(cycle_count);
     }
-    let hosts = simulation.scheduler.hosts().iter();
+    let hosts = simulation.scheduler.get_hosts().iter();
     simulation.outcome.statuses = hosts.filter_map(|h| h.get_status(simulation.now)).collect();
     simulation.heal_and_settle()?;
     simulation.event_log.flush()?;
-    simulation.outcome.slowest_events = find_slowest_events(simulation.scheduler.hosts());
+    simulation.outcome.slowest_events = find_slowest_events(simulation.scheduler.get_hosts());
     Ok(simulation.outcome)
 }
 

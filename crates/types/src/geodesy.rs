@@ -121,7 +121,7 @@ impl LocalPlane {
         }
     }
 
-    pub fn origin(&self) -> GeoPoint {
+    pub fn get_origin(&self) -> GeoPoint {
         self.origin
     }
 
@@ -230,7 +230,7 @@ mod tests {
         let plane = LocalPlane::new(GeoPoint { lat_deg: 63.0, lon_deg: 4.0 });
         let local = LocalPlane::new(GeoPoint { lat_deg: 64.0, lon_deg: 10.0 });
         let [start, end] = [[0.0, 0.0], [3.0, 4.0]].map(|p| plane.project(local.unproject(p)));
-        let mapped = plane.map_axes_at(local.origin().to_ecef()).apply([3.0, 4.0]);
+        let mapped = plane.map_axes_at(local.get_origin().to_ecef()).apply([3.0, 4.0]);
         assert!((0..2).all(|axis| (end[axis] - start[axis] - mapped[axis]).abs() < 1e-5));
     }
 

@@ -151,7 +151,7 @@ impl Cluster {
         };
         self.stations[index] = Station {
             disk: self.stations[index].disk.clone(),
-            reader: Some(archive.reader()),
+            reader: Some(archive.create_reader()),
             replica: Some(Replica::new(config, Box::new(archive), self.now)),
             ..Station::default()
         };
@@ -183,7 +183,7 @@ impl Cluster {
 
     pub fn find_leader(&self) -> Option<usize> {
         let leaders = self.list_running().into_iter().filter(|&i| self.get_replica(i).is_leader());
-        leaders.max_by_key(|&index| self.get_replica(index).term())
+        leaders.max_by_key(|&index| self.get_replica(index).get_term())
     }
 
     pub fn list_followers(&self) -> Vec<usize> {

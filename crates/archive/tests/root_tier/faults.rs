@@ -57,13 +57,13 @@ fn a_slow_radio_keeps_its_leader_and_sends_each_entry_about_once() {
     ALL.into_iter().for_each(|index| cluster.create_station(index));
     cluster.run_for(seconds(20));
     let leader = cluster.find_leader().unwrap();
-    let (term, saved_count) = (cluster.get_replica(leader).term(), cluster.saved.len());
+    let (term, saved_count) = (cluster.get_replica(leader).get_term(), cluster.saved.len());
     let count_sent_bytes = |c: &Cluster| c.stations.iter().map(|s| s.sent_bytes).sum::<usize>();
     let (sent_bytes, stored_bytes) =
         (count_sent_bytes(&cluster), cluster.stations[leader].disk.count_bytes());
     let lacks_majority = |c: &Cluster| ALL.iter().any(|&i| !c.get_replica(i).has_majority(c.now));
     assert_eq!(cluster.run_until(seconds(30), lacks_majority), None);
-    assert_eq!(cluster.get_replica(leader).term(), term);
+    assert_eq!(cluster.get_replica(leader).get_term(), term);
     assert!(cluster.saved.len() >= saved_count + 28);
     let entry_bytes = (cluster.stations[leader].disk.count_bytes() - stored_bytes) as usize;
     let copy_count = (count_sent_bytes(&cluster) - sent_bytes) as f64 / entry_bytes as f64;

@@ -6,9 +6,9 @@ use trackmesh_types::{Cycle, NodeId};
 
 use super::{
     LEAD_CYCLES, MAX_SEARCH_HOPS, SETTLING_CYCLES,
-    coverage::{Coverage, STARVED_LOAD},
+    coverage::{Coverage, UNDERLOAD_THRESHOLD},
     messages::{MessageBody, Phase, ZoneRecord},
-    sizing::{Sizing, compute_ideal_count, is_upset},
+    sizing::{Sizing, compute_ideal_count, needs_urgent_resize},
     view::{View, Zone},
 };
 use crate::{
@@ -29,7 +29,7 @@ const LOAD_UPDATE_RATIO: f64 = 1.3;
 const SETTLING_MIN_LOAD: f64 = 2.0;
 const SETTLED_MIN_LOAD: f64 = 1.5;
 /// A zone that can fill one head does not end in favour of a zone farther away than this.
-const MAX_HEIR_HOPS: u8 = 8;
+const MAX_SUCCESSOR_HOPS: u8 = 8;
 /// A settled zone ends only after it has been too light for this many cycles.
 const LIGHT_CYCLES: u32 = 3;
 const MAX_REPORT_COUNT: usize = 2048;
@@ -96,9 +96,9 @@ impl Coordinator {
     pub fn revise_record(&mut self, context: &Context) -> ZoneRecord {
         let mut record = context.zone.record.clone();
         let cycle = context.local.cycle;
-        let has_heir = context.view.get_other_zones(record.site).next().is_some();
-        if record.is_ending() && cycle + 1 < record.effective_cycle && !has_heir {
-            // The heir has failed, or has ended too on a stale view of this zone.
+        let has_successor = context.view.get_other_zones(record.site).next().is_some();
+        if record.is_ending() && cycle + 1 < record.effective_cycle && !has_successor {
+            // The successor has failed, or has ended too on a stale view of this zone.
             record.table = context.zone.get_table(cycle).clone();
             record.effective_cycle = cycle + 1;
         }
@@ -156,7 +156,8 @@ impl Coordinator {
         let kept_grid = (record.phase != Phase::Founded).then_some(record.table.grid);
         let profile = LoadProfile::new(&reports, kept_grid);
         let load = profile.get_load();
-        let is_urgent = is_first || is_upset(load / mean_load, record.table.get_head_count());
+        let is_urgent =
+            is_first || needs_urgent_resize(load / mean_load, record.table.get_head_count());
         if is_urgent || context.nominal_load.is_none() {
             record.settled_cycle = cycle + SETTLING_CYCLES;
         }
@@ -203,8 +204,11 @@ impl Coordinator {
         let min_load = if is_settling { SETTLING_MIN_LOAD } else { SETTLED_MIN_LOAD };
         let nominal_load = context.nominal_load.unwrap_or(0.0);
         let is_light = load < min_load * nominal_load;
-        let max_hop_count =
-            if load < STARVED_LOAD * nominal_load { MAX_SEARCH_HOPS } else { MAX_HEIR_HOPS };
+        let max_hop_count = if load < UNDERLOAD_THRESHOLD * nominal_load {
+            MAX_SEARCH_HOPS
+        } else {
+            MAX_SUCCESSOR_HOPS
+        };
         self.light_cycles = if is_light { self.light_cycles.saturating_add(1) } else { 0 };
         // Both sides compare advertised loads, so two zones never end in favour of each other.
         let record = &context.zone.record;

@@ -15,9 +15,9 @@ pub(super) const REQUEST_INTERVAL_CYCLES: u64 = 5;
 const MEMORY_CYCLES: usize = 3 * REQUEST_INTERVAL_CYCLES as usize;
 const MAX_HOP_LIMIT: u8 = 96;
 /// A zone with fewer nominal loads than this cannot fill even one head.
-pub(super) const STARVED_LOAD: f64 = 0.7;
+pub(super) const UNDERLOAD_THRESHOLD: f64 = 0.7;
 /// A zone takes over area from an ending one if no other is nearer to it by this factor.
-const HEIR_DISTANCE_RATIO: f64 = 1.5;
+const SUCCESSOR_DISTANCE_RATIO: f64 = 1.5;
 
 pub(super) struct Coverage {
     requested_hop_limit: u8,
@@ -58,23 +58,25 @@ impl Coverage {
 fn compute_neighbour_need(context: &Context) -> u8 {
     let own = &context.zone.record;
     let nominal_load = context.nominal_load.unwrap_or(0.0);
-    let is_starved = |record: &ZoneRecord| {
-        record.phase == Phase::Measured && f64::from(record.load) < STARVED_LOAD * nominal_load
+    let is_underloaded = |record: &ZoneRecord| {
+        record.phase == Phase::Measured
+            && f64::from(record.load) < UNDERLOAD_THRESHOLD * nominal_load
     };
     let mut others = context.view.get_zones().filter(|zone| zone.record.site != own.site);
-    let ending = others.clone().filter(|zone| zone.record.is_ending() && is_heir(context, zone));
+    let ending =
+        others.clone().filter(|zone| zone.record.is_ending() && is_successor(context, zone));
     let get_radius = |zone: &Zone| zone.record.hop_limit.saturating_sub(BASE_HOP_LIMIT / 2);
     let needed = ending.map(|zone| zone.hop_count.saturating_add(get_radius(zone))).max();
-    // Starved zones and their neighbours search outwards until they hear each other. Doubling
+    // Underloaded zones and their neighbours search outwards until they hear each other. Doubling
     // crosses a long and nearly empty area in a few cycles.
-    let is_searching = is_starved(own) || others.any(|zone| is_starved(&zone.record));
+    let is_searching = is_underloaded(own) || others.any(|zone| is_underloaded(&zone.record));
     let doubled =
         if is_searching { own.hop_limit.saturating_mul(2).min(MAX_SEARCH_HOPS) } else { 0 };
     needed.unwrap_or(0).max(doubled)
 }
 
-fn is_heir(context: &Context, ending: &Zone) -> bool {
+fn is_successor(context: &Context, ending: &Zone) -> bool {
     let get_distance = |zone: &Zone| zone.site_ecef.distance_m(ending.site_ecef);
     let mut rivals = context.view.get_other_zones(context.zone.record.site);
-    rivals.all(|rival| HEIR_DISTANCE_RATIO * get_distance(rival) >= get_distance(context.zone))
+    rivals.all(|rival| SUCCESSOR_DISTANCE_RATIO * get_distance(rival) >= get_distance(context.zone))
 }

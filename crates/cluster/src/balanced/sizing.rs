@@ -10,15 +10,15 @@ const FULL_LOAD: f64 = 1.1;
 /// Heads retire until the rest carry this load.
 const RETIREMENT_LOAD: f64 = 0.88;
 /// Outside these loads the zone has met a sudden change, and is sized from scratch.
-const UPSET_LOADS: std::ops::Range<f64> = 0.6..1.5;
+const TOLERATED_LOADS: std::ops::Range<f64> = 0.6..1.5;
 
 #[derive(Default)]
 pub(super) struct Sizing {
     low_cycles: u32,
 }
 
-pub(super) fn is_upset(zone_load: f64, head_count: usize) -> bool {
-    !UPSET_LOADS.contains(&(zone_load / head_count as f64))
+pub(super) fn needs_urgent_resize(zone_load: f64, head_count: usize) -> bool {
+    !TOLERATED_LOADS.contains(&(zone_load / head_count as f64))
         && compute_ideal_count(zone_load) != head_count
 }
 

@@ -97,9 +97,9 @@ impl WholeRadarPolicy {
         }
     }
 
-    /// Returns whether this node takes tracks, as an elected head or as the helper of one.
+    /// Returns whether this node takes tracks, as an elected head or as the delegate of one.
     fn is_serving(&self) -> bool {
-        self.is_head || self.splitter.helped.is_some()
+        self.is_head || self.splitter.delegation.is_some()
     }
 
     fn start_election(&mut self, local: &LocalState) {
@@ -273,17 +273,20 @@ impl Policy for WholeRadarPolicy {
         let advertisements = read_advertisements(network);
         let mut splits = (advertisements.iter())
             .filter_map(|(id, advertisement)| Some((*id, advertisement.split.as_ref()?)));
-        let helped = splits.clone().find(|(_, split)| split.table.has_head(local.id));
-        self.splitter.helped = helped.map(|(id, split)| (id, split.clone()));
+        let delegation = splits.clone().find(|(_, split)| split.table.has_head(local.id));
+        self.splitter.delegation = delegation.map(|(id, split)| (id, split.clone()));
         self.advertise(network);
         let own_split = self.splitter.split.as_ref().filter(|_| self.is_head);
         let split = own_split.or(splits.find(|(id, _)| Some(*id) == head).map(|(_, split)| split));
-        let is_usable = |helper: &NodeId| {
-            let is_advertised = advertisements.iter().any(|(id, _)| id == helper);
-            *helper == local.id || (is_advertised && !local.is_suspect(*helper))
+        let is_usable = |delegate: &NodeId| {
+            let is_advertised = advertisements.iter().any(|(id, _)| id == delegate);
+            *delegate == local.id || (is_advertised && !local.is_suspect(*delegate))
         };
         split.map_or(vec![head; positions.len()], |split| {
-            split.route_tracks(positions).map(|helper| helper.filter(is_usable).or(head)).collect()
+            split
+                .route_tracks(positions)
+                .map(|delegate| delegate.filter(is_usable).or(head))
+                .collect()
         })
     }
 

@@ -1,6 +1,6 @@
 //! Splits an overloaded whole-radar cluster by position.
 //!
-//! The head recruits helpers among its neighbours and gives each a key range. Light clusters stay
+//! The head recruits delegates among its neighbours and gives each a key range. Light clusters stay
 //! as they are, and targets that two clusters see still reach the root twice.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -23,9 +23,9 @@ const REPORT_TIMEOUT: Duration = Duration::from_millis(220);
 /// parts carry fewer than `LOW_LOAD` on average.
 const HIGH_LOAD: f64 = 1.25;
 const LOW_LOAD: f64 = 0.6;
-/// A helper whose report is missing for this many cycles is replaced.
+/// A delegate whose report is missing for this many cycles is replaced.
 const DEAD_CYCLES: u32 = 3;
-/// How many hops nearer to a range another radar must be to replace a helper.
+/// How many hops nearer to a range another radar must be to replace a delegate.
 const INCUMBENCY: f64 = 2.5;
 /// Keeps the elected head among the heads of its cluster.
 const ELECTED_INCUMBENCY: f64 = 100.0;
@@ -54,8 +54,8 @@ impl Split {
 pub(super) struct Splitter {
     /// The ranges of this node's cluster, while it is an elected head.
     pub split: Option<Split>,
-    /// The elected head that this node helps.
-    pub helped: Option<(NodeId, Split)>,
+    /// The elected head whose delegate this node is.
+    pub delegation: Option<(NodeId, Split)>,
     pub revision_time: Option<Instant>,
     reports: BTreeMap<NodeId, LoadReport>,
     incomplete_cycles: u32,
@@ -88,14 +88,14 @@ impl Splitter {
             });
             self.reports.insert(local.id, build_report(split));
             self.revision_time = Some(local.now + REPORT_TIMEOUT);
-        } else if let Some((head, split)) = &self.helped {
+        } else if let Some((head, split)) = &self.delegation {
             network.send(*head, build_report(split).encode_message());
         }
     }
 
     pub fn handle_message(&mut self, origin: NodeId, body: &[u8]) {
-        let is_helper = self.split.as_ref().is_some_and(|split| split.table.has_head(origin));
-        if let Some(report) = LoadReport::decode(body).filter(|_| is_helper) {
+        let is_delegate = self.split.as_ref().is_some_and(|split| split.table.has_head(origin));
+        if let Some(report) = LoadReport::decode(body).filter(|_| is_delegate) {
             self.reports.insert(origin, report);
         }
     }

@@ -116,11 +116,11 @@ impl Registry {
         registry
     }
 
-    pub fn scope(&self) -> Scope {
+    pub fn get_scope(&self) -> Scope {
         self.scope
     }
 
-    pub fn progress(&self) -> Progress {
+    pub fn get_progress(&self) -> Progress {
         self.progress
     }
 

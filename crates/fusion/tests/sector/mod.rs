@@ -210,7 +210,7 @@ impl Sector {
         for (&target, &(number, _)) in &radar.tracks {
             self.target_by_source.insert(Source { radar: id, boot, number }, target);
         }
-        let reporter = Reporter { radar: id, boot, label_version: radar.labels.version() };
+        let reporter = Reporter { radar: id, boot, label_version: radar.labels.get_version() };
         let get_key = |number| radar.labels.get_key(number);
         let report = prepare_report(&list, list.time, cycle, reporter, &radar.bias, get_key);
         let (west, east) = (report.tracks.iter())

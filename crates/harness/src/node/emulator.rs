@@ -155,10 +155,10 @@ impl Emulator {
         let channel = &mut self.channels[frame.interface as usize];
         channel.reserve_arrivals(now);
         let transceiver = &mut channel.transceiver;
-        let previous_sent_bytes = transceiver.counters().sent_bytes;
+        let previous_sent_bytes = transceiver.get_counters().sent_bytes;
         let Some(departure) = transceiver.send(now, frame.bytes.len()) else { return };
         if frame.interface == Interface::Radio {
-            let bytes_on_air = transceiver.counters().sent_bytes - previous_sent_bytes;
+            let bytes_on_air = transceiver.get_counters().sent_bytes - previous_sent_bytes;
             self.usage.add_sent_frame(frame.kind, bytes_on_air as usize);
         }
         let port = if frame.kind == FrameKind::Beacon { Port::Beacon } else { Port::Main };
@@ -193,7 +193,7 @@ impl Emulator {
 
     /// Returns what the radio did since the last call.
     pub fn take_usage(&mut self) -> RadioUsage {
-        let airtime_ns = self.channels[0].transceiver.counters().airtime_ns;
+        let airtime_ns = self.channels[0].transceiver.get_counters().airtime_ns;
         let previous_ns = std::mem::replace(&mut self.reported_airtime_ns, airtime_ns);
         let airtime_s = (airtime_ns - previous_ns) as f32 / 1e9;
         RadioUsage { airtime_s, ..std::mem::take(&mut self.usage) }

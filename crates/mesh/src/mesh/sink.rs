@@ -156,7 +156,7 @@ impl Mesh {
             self.election.confirm(now, Claim::Global, confirmed_at, true);
         } else {
             let rank = if let SinkOffer::Candidate { rank } = self.sink.offer { rank } else { 0 };
-            self.election.stand(now, Cycle(self.get_cycle().max(0) as u64), rank);
+            self.election.renew_own_claim(now, Cycle(self.get_cycle().max(0) as u64), rank);
         }
         let (fresh_claim, role) = (self.election.get_fresh_claim(now), self.choose_role());
         if fresh_claim.is_some() {

@@ -71,7 +71,9 @@ impl Trio {
                     mesh.next_deadline() > now.monotonic,
                     "node {sender} has a deadline in the past"
                 );
-                assert!(mesh.neighbours().count() <= 2 && mesh.advertisements().count() <= 1024);
+                assert!(
+                    mesh.get_neighbours().count() <= 2 && mesh.get_advertisements().count() <= 1024
+                );
                 mesh.get_sink();
             }
         }

@@ -145,10 +145,10 @@ impl Mesh {
         };
         if let Some((source, bounds)) = source.and_then(|peer| Some((peer, get_time_bounds(peer)?)))
         {
-            self.clock.follow(bounds);
+            self.clock.follow_bounds(bounds);
             self.clock.is_confirmed |= source.is_time_confirmed;
         } else if self.clock.is_confirmed {
-            self.clock.hold();
+            self.clock.hold_offset();
         } else {
             let neighbours = self.peers.iter().filter(|(key, peer)| {
                 key.interface == Interface::Radio && peer.is_usable(self.now)

@@ -15,7 +15,7 @@ pub fn advertise(network: &mut Network, index: usize, payload: &[u8], hop_limit:
 /// Counts the running stations to which `origin` is reachable with `payload`.
 fn count_informed(network: &Network, origin: u16, payload: &[u8]) -> usize {
     let meshes = network.stations.iter().filter_map(|station| station.mesh.as_ref());
-    (meshes.flat_map(|mesh| mesh.advertisements()))
+    (meshes.flat_map(|mesh| mesh.get_advertisements()))
         .filter(|known| {
             known.origin == NodeId(origin) && known.payload == payload && known.is_reachable
         })
@@ -46,7 +46,7 @@ fn a_dead_advertiser_becomes_unreachable_and_its_restart_is_accepted() {
     let mut network = start_grid(Conditions::default());
     network.kill(37);
     let is_gone_at = |network: &Network, index| {
-        network.get_mesh(index).advertisements().all(|known| !known.is_reachable)
+        network.get_mesh(index).get_advertisements().all(|known| !known.is_reachable)
     };
     network.run_until(2300 * MILLISECOND, |network| {
         [27, 36, 38, 47].into_iter().all(|index| is_gone_at(network, index))
@@ -83,8 +83,9 @@ fn the_scope_limits_who_learns_an_advertisement() {
         Advertisement { payload: vec![1], scope: AdvertisementScope { hop_limit: 2, discs } };
     network.call(4, |mesh, _| mesh.set_advertisement(Some(advertisement)));
     network.run_for(3 * SECOND);
-    let informed: Vec<_> =
-        (0..12).filter(|&index| network.get_mesh(index).advertisements().count() == 1).collect();
+    let informed: Vec<_> = (0..12)
+        .filter(|&index| network.get_mesh(index).get_advertisements().count() == 1)
+        .collect();
     assert_eq!(informed, [2, 3, 5, 6, 7, 8, 9]);
     network.send(8, Destination::Node(NodeId(4)), Priority::Tracks, vec![7]);
     network.run_until(200 * MILLISECOND, |network| !network.take_deliveries(4).is_empty());
@@ -97,7 +98,8 @@ fn neighbours_report_quality_position_and_payload() {
         Network::new(conditions, 1, &[[0.0, 0.0], [10.0, 0.0], [-22.5, 0.0], [30.0, 0.0]]);
     network.call(1, |mesh, _| mesh.set_beacon_payload(vec![5, 6]));
     network.run_for(30 * SECOND);
-    let find = |id| network.get_mesh(0).neighbours().find(|neighbour| neighbour.id == NodeId(id));
+    let find =
+        |id| network.get_mesh(0).get_neighbours().find(|neighbour| neighbour.id == NodeId(id));
     let near = find(1).expect("station 1 is in reach");
     assert!((0.65..0.95).contains(&near.quality), "{near:?}");
     assert_eq!(near.payload, [5, 6]);
@@ -114,6 +116,6 @@ fn a_one_way_link_makes_no_neighbour() {
     network.stations[1].group = 1;
     network.is_cut_one_way = true;
     network.run_for(5 * SECOND);
-    assert_eq!(network.get_mesh(1).neighbours().count(), 0);
+    assert_eq!(network.get_mesh(1).get_neighbours().count(), 0);
     assert!(network.get_mesh(1).get_sink().is_some_and(|sink| sink.is_local));
 }

@@ -204,7 +204,7 @@ impl Network {
     }
 
     pub fn get_counter(&self, index: usize, name: &str) -> u64 {
-        self.get_mesh(index).counters().collect::<BTreeMap<_, _>>()[name]
+        self.get_mesh(index).get_counters().collect::<BTreeMap<_, _>>()[name]
     }
 
     /// Sends a message with a lifetime of 2 s.

@@ -85,8 +85,8 @@ impl Merge {
         }
     }
 
-    pub fn scope(&self) -> Scope {
-        self.registry.scope()
+    pub fn get_scope(&self) -> Scope {
+        self.registry.get_scope()
     }
 
     pub fn list_heads(&self) -> Vec<HeadStatus> {
@@ -130,7 +130,7 @@ impl Merge {
         }
         let elapsed = context.now.monotonic - context.get_cycle_start(cycle);
         self.arrival_times.record_arrival(cycle, elapsed, message.report.tracks.len());
-        let (track_count, progress) = (message.report.tracks.len(), self.registry.progress());
+        let (track_count, progress) = (message.report.tracks.len(), self.registry.get_progress());
         tracing::trace!(%cycle, %head, track_count, progress.missing_count, ?elapsed, "report");
         if cycle >= current_cycle {
             self.last_arrival = self.last_arrival.max(context.now.monotonic);
@@ -184,7 +184,7 @@ impl Merge {
             return None;
         }
         let cycle = context.get_cycle().max(self.next_cycle);
-        tracing::debug!(%cycle, progress = ?self.registry.progress(), "closing");
+        tracing::debug!(%cycle, progress = ?self.registry.get_progress(), "closing");
         context.emit_stage(cycle, Stage::RootClosed);
         let picture = self.registry.build_picture(cycle);
         tracing::debug!(%cycle, scope = ?picture.scope, track_count = picture.tracks.len(), "built a picture");
@@ -205,7 +205,7 @@ impl Merge {
         let cycle_start = context.get_cycle_start(context.get_cycle().max(self.next_cycle));
         let typical_time = self.arrival_times.get_typical_time();
         let closing_time = closing::compute_closing_time(
-            self.registry.progress(),
+            self.registry.get_progress(),
             typical_time,
             self.last_arrival - cycle_start,
         );
@@ -224,7 +224,7 @@ impl Merge {
         if track_count > 0 {
             context.emit_event(Event::RootInput {
                 cycle: cycle - 1,
-                is_global: self.scope() == Scope::Global,
+                is_global: self.get_scope() == Scope::Global,
                 track_count,
             });
         }

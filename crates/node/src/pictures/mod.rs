@@ -103,8 +103,8 @@ impl Pictures {
         self.server.find_global_picture(picture.previous_cycle?)
     }
 
-    /// Returns whether clients wait in vain, as during an election or a long first transfer.
-    pub fn is_starved(&self, context: &Context) -> bool {
+    /// Returns whether the picture for clients is late, as in an election or a long first transfer.
+    pub fn is_picture_overdue(&self, context: &Context) -> bool {
         let is_global = context.mesh.get_sink().is_some_and(|sink| sink.scope == Scope::Global);
         let timeout = if is_global { GLOBAL_TIMEOUT } else { PARTIAL_TIMEOUT };
         let age_cycles =

@@ -30,11 +30,11 @@ impl Replica {
             Body::Proposal(proposal) => self.handle_proposal(now, from, &proposal),
             Body::HistoryRequest { gap, max_bytes } => {
                 let chunk = self.storage.read_history(gap, max_bytes.min(MAX_CHUNK_BYTES) as usize);
-                let (term, chunk) = (self.term(), chunk.map(Box::new));
+                let (term, chunk) = (self.get_term(), chunk.map(Box::new));
                 self.send_body(from, Body::HistoryResponse { term, chunk });
             }
             Body::HistoryResponse { term, chunk } => {
-                let chunk = chunk.filter(|_| get_epoch(term) == get_epoch(self.term()));
+                let chunk = chunk.filter(|_| get_epoch(term) == get_epoch(self.get_term()));
                 let storage = self.storage.as_mut();
                 self.refill.handle_response(now, storage, chunk.as_deref(), bytes.len());
             }

@@ -186,7 +186,7 @@ impl Replica {
         self.consensus.is_ready_leader()
     }
 
-    pub fn leader(&self) -> Option<NodeId> {
+    pub fn get_leader(&self) -> Option<NodeId> {
         self.consensus.get_leader().filter(|_| self.is_running()).map(Incarnation::get_node)
     }
 
@@ -203,11 +203,11 @@ impl Replica {
     ///
     /// It has no use for new reports then, and on a radio they would take the airtime of the entry.
     pub fn is_leader_backlogged(&self) -> bool {
-        let leader = self.leader().and_then(|leader| self.peers.get_peer(leader));
+        let leader = self.get_leader().and_then(|leader| self.peers.get_peer(leader));
         leader.is_some_and(|leader| leader.status.is_backlogged)
     }
 
-    pub fn term(&self) -> u64 {
+    pub fn get_term(&self) -> u64 {
         self.consensus.node.raft.term
     }
 
@@ -239,10 +239,10 @@ impl Replica {
     fn get_standing(&self) -> Standing {
         Standing {
             incarnation: self.consensus.get_incarnation(),
-            term: self.term(),
+            term: self.get_term(),
             position: self.consensus.stored_position,
             is_voter: self.consensus.is_voter(),
-            knows_leader: self.leader().is_some(),
+            knows_leader: self.get_leader().is_some(),
             can_write: self.is_running(),
             is_blank: !self.is_initialized && self.consensus.stored_position.index == 0,
         }

@@ -26,7 +26,7 @@ impl Replica {
                 StateRole::Follower => ReplicaState::Follower,
                 StateRole::PreCandidate | StateRole::Candidate => ReplicaState::Candidate,
             },
-            leader: self.leader(),
+            leader: self.get_leader(),
             members: self.consensus.applied.group.membership.list_nodes(),
             newest_saved_cycle: self
                 .consensus
@@ -46,7 +46,7 @@ impl Replica {
             Some(format!("an empty data directory, because entry {index} is invalid: {error}"))
         } else if let Some(error) = &self.write_error {
             Some(format!("the disk to accept writes: {error}"))
-        } else if !self.consensus.is_voter() || self.leader().is_none() {
+        } else if !self.consensus.is_voter() || self.get_leader().is_none() {
             Some(match &self.recovery.obstacle {
                 Some(Obstacle::LeaderExists) if self.consensus.is_voter() => {
                     "contact with the leader".to_owned()
@@ -85,7 +85,7 @@ impl Replica {
         }
         if self.is_leader() {
             self.execute_command(now, &command);
-        } else if let Some(leader) = self.leader() {
+        } else if let Some(leader) = self.get_leader() {
             self.send_body(leader, Body::Command(command));
         }
         Ok(())

@@ -204,7 +204,11 @@ impl Replica {
         let can_refill = self.is_running() && self.consensus.is_voter();
         let get_cost = |peer: &Peer| {
             let node = peer.status.standing.get_node();
-            (peer.round_trip.as_millis() / MIN_TICK.as_millis(), self.leader() == Some(node), node)
+            (
+                peer.round_trip.as_millis() / MIN_TICK.as_millis(),
+                self.get_leader() == Some(node),
+                node,
+            )
         };
         let mut costs: Vec<_> =
             self.peers.iterate_reachable(now).filter(|_| can_refill).map(get_cost).collect();

@@ -82,7 +82,7 @@ impl Daemon {
                 raise_file_limit();
                 let admin = AdminServer::start(data_directory, requests.create_sender());
                 let admin = admin.inspect_err(|error| tracing::warn!("{error:#}")).ok();
-                (Some(Arc::new(archive.reader()) as Arc<dyn History>), admin)
+                (Some(Arc::new(archive.create_reader()) as Arc<dyn History>), admin)
             }
         };
         let sender = requests.create_sender();

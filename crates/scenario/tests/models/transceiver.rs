@@ -74,7 +74,10 @@ fn the_queue_is_bounded_and_idle_airtime_is_not_saved() {
     assert_eq!(starts, (0..256).map(|index| Instant(now.0 + 800 * index)).collect::<Vec<_>>());
     assert_eq!(radio.get_next_departure(now), Some(starts[1]));
     assert_eq!([now, starts[6]].map(|time| radio.get_send_queue_depth(time)), [256, 250]);
-    assert_eq!((radio.counters().dropped_frames, radio.counters().sent_bytes), (45, 256_000));
+    assert_eq!(
+        (radio.get_counters().dropped_frames, radio.get_counters().sent_bytes),
+        (45, 256_000)
+    );
 }
 
 #[test]

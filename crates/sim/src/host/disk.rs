@@ -34,7 +34,7 @@ impl Disk {
             // The receiver outlives the archive.
             let _ = sender.send(create_synced(node, &synced));
         }));
-        self.reader = Some(archive.reader());
+        self.reader = Some(archive.create_reader());
         Ok(archive)
     }
 }

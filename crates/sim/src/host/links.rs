@@ -61,9 +61,9 @@ impl Links {
         rng: &mut impl Rng,
     ) {
         let Frame { interface, receiver, kind, bytes } = frame;
-        let sent_bytes_before = self.radio.counters().sent_bytes;
+        let sent_bytes_before = self.radio.get_counters().sent_bytes;
         let Some(start) = self.get_transceiver(interface).send(now, bytes.len()) else { return };
-        let bytes_on_air = self.radio.counters().sent_bytes - sent_bytes_before;
+        let bytes_on_air = self.radio.get_counters().sent_bytes - sent_bytes_before;
         self.usage.add_sent_frame(kind, bytes_on_air as usize);
 
         let Environment { network, link_faults, lookahead, options, .. } = environment;
@@ -94,7 +94,7 @@ impl Links {
 
     /// Returns the use of the radio since the last call.
     pub fn take_usage(&mut self) -> RadioUsage {
-        let airtime_ns = self.radio.counters().airtime_ns;
+        let airtime_ns = self.radio.get_counters().airtime_ns;
         let new_ns = airtime_ns - std::mem::replace(&mut self.reported_airtime_ns, airtime_ns);
         RadioUsage { airtime_s: new_ns as f32 / 1e9, ..std::mem::take(&mut self.usage) }
     }
