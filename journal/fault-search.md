@@ -72,5 +72,8 @@ The goal of 1,000 passing seeds is missed. Of the 39 that fail, 25 break only `b
   (305; the cause is inferred from the geometry).
 - A client on a radar gets a reset in place of the ends of a picture that was saved over 2.8 s late,
   because such a picture is not sent over the radio (890).
+- After all heads have paused, a radar can deliver nothing for four cycles. Seed 4, which is in the fixed
+  batch, showed this at the commit "Record the open failures of the fault search". It passed again one
+  commit later because the timing changed, not because of a fix.
 - Not traced: a few tracks that are too old or unlisted for a cycle or two after a fault (80, 196, 205,
   470, 517, 701), and seeds 544, 722, 932 and 963.
