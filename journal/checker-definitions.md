@@ -57,3 +57,28 @@ spuriousness 0.05956). The first attempt used `small`, and failed: completeness 
 0.9992, ambiguity 1.0094 against 1.0040. Stone Soup's associator is nearest neighbour and not one to
 one, so in the dense lane it gives two tracks to one target. It also took 4 minutes for 5 cycles,
 because each of its association sets is built in quadratic time.
+
+## Independent review
+
+The author of `tools/audit`, who wrote none of the checker, compared each departure above with the
+stated promises, after finishing that tool. Each restored rule has a test with a defect that the
+looser rule accepted.
+
+| change | verdict | action |
+|---|---|---|
+| A new ID after `lost` while only cut-off radars held the target | The original is impossible, by the argument above. But the replacement also excused a root that ends a track at the moment of healing, or right after an outage of the majority, when the same radar is about to report the new source. Nothing forces that end. | Narrowed: the track must have stood for 5 cycles after its radars could first exchange frames with the majority. |
+| `wrong_age`: any radar that holds the target will do | Sound for age 0. For a stale track it dropped the condition that the radar can deliver, so a track of a cut-off radar could claim age 1 for ever. Partial pictures never had that condition. | Restored for stale tracks, and added for partitions. |
+| The sum of the loads is limited only in the cycles that `balance` covers | Looser. The stated limit has no such condition, and the change hid alarms that the table above calls true. The literal rule is impossible only for a head that is paused or cannot answer, and for a radar that cannot hear a confirmation. | Restored for every cycle, less exactly those two. Leaving out only the heads was tried first, and wrongly failed 2 of 120 seeds, with jammed radars and a one-way cut. |
+| Freshness uses only connected sources | Looser, since tracks of radars between connected and cut off went untested, and also wrong: a track that rests on two such radars and one connected radar raised 4 false alarms (search seed 77109). | It uses the sources that can exchange frames. No alarm in 120 seeds. |
+| Freshness scales c by the claimed accuracy, and areas use c = 0.25 | As strict. The promise asks for a test over a run; this one is per track and per area. The cap on the claim keeps it from being turned off. | None. |
+| `wrong_age` counts the cycle before a cut | Needed: the frames did arrive, so the age is true. | None. |
+| A ghost needs 3 more established cycles | Needed: on a link that loses 30% of its frames, no protocol is sure to deliver in one cycle. The audit applies the rule without them. | None. |
+| A ghost in a partition counts from its start; a short pause changes a partition | Both are what "judged within that partition" and "unchanged" say. | None. |
+| `id_left_without_end` is not judged if no client could see the end | As strict for a checker that judges what clients received: they got the reset that is promised. The audit closes the gap, since it reads `ended` from the archives. | None. |
+| `balance` waits for a partition's own members | Needed: a partition that splits changes nobody's connection, yet needs new heads. | None. |
+| `merged` is true if the survivor is confusable | Needed: the same sensor data can come from one target. | None. |
+| The other readings | Equal or stricter. | None. |
+
+On 120 search seeds from 77000, the restored rules on IDs and ages raised no alarm. The restored
+limit on the sum failed up to 3 seeds that had passed. Those are true: connected radars delivered over
+10% of the local tracks to two heads.

@@ -45,3 +45,9 @@ Two changes fixed it:
   exceeds sixfold.
 
 A test now feeds tracks that use one source, a different one in each cycle, and expects no alarm.
+
+## Review
+
+The verdict on both changes is in [checker-definitions.md](checker-definitions.md#independent-review).
+They stand. The review changed which sources give the noise: those that can deliver, where it had
+been only the connected ones.

@@ -70,12 +70,11 @@ impl BalanceChecker {
         let loads = history.loads.get(&history.to_cycle(step)).unwrap_or(&no_loads);
         let partitions = self.update_partitions(scene);
         let recent_steps = step.saturating_sub(SETTLING_CYCLES - 1)..=step;
-        if self.change_steps.range(recent_steps).next().is_some()
-            || lacks_load_record(history, loads, step)
-        {
+        let is_settled = self.change_steps.range(recent_steps).next().is_none();
+        check_total_load(scene, loads, is_settled, tally);
+        if !is_settled || lacks_load_record(history, loads, step) {
             return false;
         }
-        check_total_load(scene, loads, tally);
         for members in partitions {
             let name = format!("the partition of {} nodes with node {}", members.len(), members[0]);
             check_part(scene, loads, &name, &members, tally);
@@ -146,14 +145,25 @@ fn lacks_load_record(history: &History, loads: &LoadRecord, step: Step) -> bool 
     })
 }
 
-fn check_total_load(scene: &Scene, loads: &LoadRecord, tally: &mut Tally) {
-    let history = scene.history;
+/// Unless `is_settled`, the limit allows for the duplicates that no protocol avoids. A head that is
+/// not connected takes in tracks that its radars must also send elsewhere. A radar that is heard but
+/// not connected cannot learn which head got its tracks.
+fn check_total_load(scene: &Scene, loads: &LoadRecord, is_settled: bool, tally: &mut Tally) {
+    let (history, connectivity, step) = (scene.history, scene.connectivity, scene.step);
     let is_fed =
-        |&radar: &NodeId| history.get_timeline(radar).list_fed_boots(scene.step).next().is_some();
-    let generated_count: usize =
-        history.list_radars().filter(is_fed).map(|radar| count_local_tracks(scene, radar)).sum();
-    let total_load: u64 = loads.head_loads.values().sum();
-    if total_load as f64 > MAX_TOTAL_LOAD_RATIO * generated_count as f64 {
+        |&radar: &NodeId| history.get_timeline(radar).list_fed_boots(step).next().is_some();
+    let is_excused = |node| !is_settled && !connectivity.is_connected(Vantage::Global, node, step);
+    let (mut generated_count, mut unconfirmed_count) = (0, 0);
+    for radar in history.list_radars().filter(is_fed) {
+        generated_count += count_local_tracks(scene, radar);
+        if is_excused(radar) && connectivity.can_reach_root(radar, step) {
+            unconfirmed_count += count_local_tracks(scene, radar);
+        }
+    }
+    let counted_loads = loads.head_loads.iter().filter(|&(&head, _)| !is_excused(head));
+    let total_load: u64 = counted_loads.map(|(_, load)| load).sum();
+    let duplicate_count = unconfirmed_count * loads.head_loads.len().saturating_sub(1);
+    if total_load as f64 > MAX_TOTAL_LOAD_RATIO * (generated_count + duplicate_count) as f64 {
         let message =
             format!("the loads sum to {total_load}, but the radars hold {generated_count} tracks");
         add_case(scene, ViolationKind::LoadsUnaccounted, message, tally);

@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// The cycles without data after which a track whose sources have ended is lost.
-const RESUME_CYCLES: u64 = 5;
+pub const RESUME_CYCLES: u64 = 5;
 /// The stale limit with which the drivers configure every node.
 const STALE_LIMIT_CYCLES: u64 = 600;
 /// A client that is further behind than this may get a reset instead of the ends.

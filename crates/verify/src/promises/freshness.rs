@@ -143,16 +143,16 @@ impl FreshnessChecker {
     }
 }
 
-/// Returns the local tracks of connected radars that the track lists. If there are none, a fresh
-/// track can only follow those that it does not list yet, so these are returned.
+/// Returns the listed local tracks whose radars can deliver. If there are none, a fresh track can
+/// only follow those that it does not list yet, so these are returned.
 fn list_contributions<'a>(
     matched: &'a MatchedPicture,
     track_index: usize,
 ) -> SmallVec<[&'a Observation; 16]> {
     let (scene, truth) = (matched.scene, matched.scene.truth);
     let find_observation = |radar, observation_index| {
-        let is_connected = scene.connectivity.is_connected(scene.vantage, radar, scene.step);
-        is_connected.then(|| truth.get_observation(radar, observation_index))
+        let can_deliver = scene.connectivity.can_exchange_frames(scene.vantage, radar, scene.step);
+        can_deliver.then(|| truth.get_observation(radar, observation_index))
     };
     let sources = matched.picture.tracks[track_index].sources.iter();
     let listed: SmallVec<_> = (sources.zip(&matched.matching.tracks[track_index].sources))
@@ -169,7 +169,7 @@ fn list_contributions<'a>(
     }
 }
 
-/// Returns how far the new noise of the connected sources moves their best linear fusion, and
+/// Returns how far the new noise of the contributions moves their best linear fusion, and
 /// `Sample::coupling`.
 fn fuse_innovations(matched: &MatchedPicture, track_index: usize) -> Option<([f64; 2], f64)> {
     let track = &matched.picture.tracks[track_index];

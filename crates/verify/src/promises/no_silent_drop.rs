@@ -122,8 +122,14 @@ fn could_have_data(
     let delivery_step = (matched.deliveries[0].current.time_s as Step).max(scene.step);
     let could_deliver = |radar| {
         let mut steps = data_step.saturating_sub(1)..=delivery_step;
-        scene.vantage != Vantage::Global
-            || steps.any(|step| scene.connectivity.can_reach_root(radar, step))
+        let connectivity = scene.connectivity;
+        let Vantage::Partition(server) = scene.vantage else {
+            return steps.any(|step| connectivity.can_reach_root(radar, step));
+        };
+        // A node that joined the partition since `data_step` may have brought the data along.
+        steps.any(|step| connectivity.can_exchange_frames(scene.vantage, radar, step))
+            || !(data_step..=scene.step)
+                .all(|step| connectivity.is_partition_unchanged(server, step))
     };
     let could_supply = |source: &Source, record: Option<SourceRecord>| {
         record.is_some_and(|record| (record.first_step..=record.last_step).contains(&data_step))
@@ -133,11 +139,7 @@ fn could_have_data(
     let previous_track = || matched.previous.as_ref()?.find_track(track.id);
     // A new source may supply data for 3 cycles before it has to be listed.
     let is_target_held = |&target: &TargetId| {
-        if track.is_stale() {
-            let frame = truth.list_frames_since(data_step).find(|frame| frame.step == data_step);
-            return frame.and_then(|frame| frame.find(target)).is_some_and(|target| target.is_held);
-        }
-        let holdings = truth.frame().find_index(target).map(|index| truth.get_holdings(index));
+        let holdings = truth.find_holdings(target, data_step);
         holdings.unwrap_or_default().iter().any(|holding| could_deliver(holding.radar))
     };
     track

@@ -1,8 +1,8 @@
 //! A target keeps its ID, and an ended ID is never used again.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_scenario::TargetId;
-use trackmesh_types::{EndReason, TrackId};
+use trackmesh_types::{EndReason, Source, TrackId};
 
 use super::{Case, Example, Tally, ViolationKind, ambiguity, ends};
 use crate::{
@@ -30,6 +30,8 @@ pub struct StableIdChecker {
     identities: FxHashMap<TargetId, Identity>,
     /// The reason is `None` if the end was in a saved picture that no client saw.
     ends: FxHashMap<TrackId, Option<EndReason>>,
+    /// The tracks that ended as lost under 5 cycles after their radars could first report the end.
+    prematurely_lost_ids: FxHashSet<TrackId>,
 }
 
 impl StableIdChecker {
@@ -52,6 +54,7 @@ impl StableIdChecker {
     /// Returns the frame indices of the targets whose ID changed, ambiguous cases included.
     pub fn check_picture(&mut self, matched: &MatchedPicture, tally: &mut Tally) -> Vec<usize> {
         self.check_reuse(matched, tally);
+        self.record_premature_losses(matched);
         let scene = matched.scene;
         let mut changed = Vec::new();
         for (index, coverage) in scene.coverage.iter().enumerate() {
@@ -88,6 +91,7 @@ impl StableIdChecker {
     fn check_reuse(&mut self, matched: &MatchedPicture, tally: &mut Tally) {
         if matched.previous.is_none() {
             self.ends.clear();
+            self.prematurely_lost_ids.clear();
         }
         if let Some(previous) =
             matched.previous.as_ref().filter(|_| ends::has_unobserved_ends(matched))
@@ -119,6 +123,21 @@ impl StableIdChecker {
         }
     }
 
+    fn record_premature_losses(&mut self, matched: &MatchedPicture) {
+        let (scene, Some(previous)) = (matched.scene, &matched.previous) else { return };
+        let could_be_known = |&source: &Source| {
+            let end_step = scene.truth.sources.find_end_step(source).unwrap_or(scene.step);
+            (end_step..=scene.step.saturating_sub(ends::RESUME_CYCLES as Step)).any(|step| {
+                scene.connectivity.can_exchange_frames(scene.vantage, source.radar, step)
+            })
+        };
+        let premature = (matched.picture.ended.iter())
+            .filter(|ended| ended.reason == EndReason::Lost)
+            .filter_map(|ended| previous.find_track(ended.id))
+            .filter(|track| !track.sources.iter().all(could_be_known));
+        self.prematurely_lost_ids.extend(premature.map(|track| track.id));
+    }
+
     fn is_change_allowed(&self, old: &Identity, new_id: TrackId) -> bool {
         let mut id = old.id;
         while id != new_id {
@@ -128,7 +147,9 @@ impl StableIdChecker {
                 Some(Some(EndReason::Expired)) => return true,
                 // The rule against ghosts forces this end while only cut-off radars hold the
                 // target, and an ended ID cannot return. See journal/checker-definitions.md.
-                Some(Some(EndReason::Lost)) => return old.was_out_of_view,
+                Some(Some(EndReason::Lost)) => {
+                    return old.was_out_of_view && !self.prematurely_lost_ids.contains(&id);
+                }
                 _ => return false,
             }
         }

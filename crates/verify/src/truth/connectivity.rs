@@ -100,6 +100,16 @@ impl Connectivity {
         self.get_links(node, step).is_none_or(|links| links.can_reach_root)
     }
 
+    /// Returns whether `node` can exchange any frame with the majority, or with the serving node.
+    pub fn can_exchange_frames(&self, vantage: Vantage, node: NodeId, step: Step) -> bool {
+        self.get_links(node, step).is_some_and(|links| match vantage {
+            Vantage::Global => !links.is_cut_off,
+            Vantage::Partition(server) => {
+                self.get_links(server, step).is_some_and(|other| other.reachable == links.reachable)
+            }
+        })
+    }
+
     /// Returns whether `node` is cut off in `step` and the step before, with the same nodes running.
     pub fn is_partition_unchanged(&self, node: NodeId, step: Step) -> bool {
         let list_members = |step: Step| {

@@ -92,8 +92,6 @@ impl SensorLimits {
 pub struct TargetTruth {
     pub state: TargetState,
     pub limits: SensorLimits,
-    /// Whether any running radar holds the target.
-    pub is_held: bool,
 }
 
 impl TargetTruth {
@@ -157,7 +155,6 @@ impl Frame {
         }
         for (target, limits) in frame.targets.iter_mut().zip(limits) {
             let find_previous = || Some(previous?.find(target.state.id)?.limits);
-            target.is_held = limits.is_some();
             target.limits = limits.or_else(find_previous).unwrap_or_default();
         }
         let pairs = lists.iter().flatten().map(|&(index, holding, _)| (index, holding));
@@ -168,9 +165,8 @@ impl Frame {
     fn collect_targets(world: &World) -> Self {
         let clutter = world.sensors().iter().flat_map(|sensor| sensor.clutter());
         let states = world.targets().iter().flatten().chain(clutter);
-        let targets: Vec<_> = states
-            .map(|&state| TargetTruth { state, limits: SensorLimits::default(), is_held: false })
-            .collect();
+        let targets: Vec<_> =
+            states.map(|&state| TargetTruth { state, limits: SensorLimits::default() }).collect();
         let mut indices = vec![ABSENT; world.targets().len()];
         let mut clutter_indices = FxHashMap::default();
         for (target, index) in targets.iter().zip(0..) {

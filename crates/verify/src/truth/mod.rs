@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 pub use connectivity::{Connectivity, Vantage, collect_link_faults};
 pub use frame::{Frame, Holding, TargetTruth};
 pub use sources::{SourceRecord, SourceTable};
-use trackmesh_scenario::{Observation, World};
+use trackmesh_scenario::{Observation, TargetId, World};
 use trackmesh_types::{NodeId, Source};
 
 use crate::history::{History, Step};
@@ -24,8 +24,8 @@ pub struct Truth {
     pub sources: SourceTable,
     /// Newest first.
     frames: VecDeque<Frame>,
-    /// By the index of a target in the newest frame, sorted by radar.
-    holdings: frame::Holdings,
+    /// For each of `frames`: by the index of a target, sorted by radar.
+    holdings: VecDeque<frame::Holdings>,
 }
 
 impl Truth {
@@ -49,7 +49,8 @@ impl Truth {
         self.sources.update(&self.world, history);
         let (frame, holdings) =
             Frame::build(&self.world, &self.sources, history, self.frames.front());
-        self.holdings = holdings;
+        self.holdings.truncate(FRAME_HISTORY - 1);
+        self.holdings.push_front(holdings);
         self.frames.truncate(FRAME_HISTORY - 1);
         self.frames.push_front(frame);
     }
@@ -65,7 +66,13 @@ impl Truth {
 
     /// Returns the running radars that hold the target at `target_index` of the newest frame.
     pub fn get_holdings(&self, target_index: usize) -> &[Holding] {
-        self.holdings.get(target_index)
+        self.holdings[0].get(target_index)
+    }
+
+    /// Returns the running radars that held `target` in `step`, if that frame is still kept.
+    pub fn find_holdings(&self, target: TargetId, step: Step) -> Option<&[Holding]> {
+        let frame_index = self.frames.iter().position(|frame| frame.step == step)?;
+        Some(self.holdings[frame_index].get(self.frames[frame_index].find_index(target)?))
     }
 
     pub fn get_source(&self, holding: &Holding) -> Source {

@@ -11,7 +11,7 @@ use crate::ideal::*;
 const UNUSED_ID: TrackId = TrackId(1_000_000);
 const END_STEP: usize = 80;
 
-fn add_end(picture: &mut Picture, id: TrackId, reason: EndReason) {
+pub fn add_end(picture: &mut Picture, id: TrackId, reason: EndReason) {
     picture.ended.push(EndedTrack { id, reason });
     picture.ended.sort_by_key(|ended| ended.id);
 }
@@ -356,6 +356,13 @@ fn loads_must_agree_with_the_generator_and_the_picture() {
         edit_head_loads(&mut run, 20, [factor; 3]);
         assert_violations(&run.verify(), &[("balance", LoadsUnaccounted)]);
     }
+}
+
+#[test]
+fn the_sum_of_loads_is_limited_before_membership_has_settled() {
+    let mut run = Run::new(BUSY_SECTOR);
+    edit_head_loads(&mut run, 5, [1.2; 3]);
+    assert_violations(&run.verify(), &[("balance", LoadsUnaccounted)]);
 }
 
 #[test]

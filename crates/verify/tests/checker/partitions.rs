@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
-use trackmesh_types::{NodeId, Scope, TrackId};
+use trackmesh_types::{EndReason, GeoPoint, LocalPlane, NodeId, Scope, Track, TrackId};
 use trackmesh_verify::{ViolationKind::*, recording::Entry};
 
-use crate::{defects::add_double, ideal::*};
+use crate::{
+    defects::{add_double, add_end},
+    ideal::*,
+};
 
 fn make_partitioned_run() -> Run {
     let partition = Partition { nodes: (20..30).map(NodeId).collect(), steps: 20..50 };
@@ -51,6 +54,44 @@ fn a_global_track_cannot_be_fresh_from_a_radar_that_is_cut_off() {
     run.edit_track(id, 30..31, |track| track.age_cycles = 0);
     let kinds = run.verify().promises.no_silent_drop.kinds;
     assert!(kinds[&WrongAge].by_step.contains_key(&30));
+}
+
+#[test]
+fn a_stale_track_cannot_understate_its_age_while_its_radars_are_cut_off() {
+    let partition = Partition { nodes: (4..34).map(NodeId).collect(), steps: 20..50 };
+    let mut run = Run::with_partition(BUSY_SECTOR, &partition);
+    let id = run.pictures[19].tracks[0].id;
+    run.edit_track(id, 30..31, |track| track.age_cycles = 1);
+    let kinds = run.verify().promises.no_silent_drop.kinds;
+    assert!(kinds[&WrongAge].by_step.contains_key(&30));
+}
+
+#[test]
+fn a_partial_track_cannot_be_fresh_from_a_radar_outside_the_partition() {
+    let mut run = make_partitioned_run();
+    let mut tracks = run.pictures[30].tracks.iter().filter(|track| !track.is_stale());
+    let partial = &mut run.partial_pictures[10];
+    let outside = tracks.find(|track| {
+        let is_near = |other: &Track| {
+            let plane = LocalPlane::new(track.position.into());
+            let [east_m, north_m] = plane.project(GeoPoint::from(other.position).to_ecef());
+            east_m.hypot(north_m) < 500.0
+        };
+        !partial.tracks.iter().any(is_near)
+    });
+    partial.tracks.push(Track { id: TrackId(u64::MAX >> 1), ..outside.unwrap().clone() });
+    let kinds = run.verify().promises.partial_label.kinds;
+    assert!(kinds[&WrongAge].by_step.contains_key(&30));
+}
+
+#[test]
+fn an_end_at_the_moment_of_healing_does_not_excuse_a_new_id() {
+    let partition = Partition { nodes: (4..34).map(NodeId).collect(), steps: 20..50 };
+    let mut run = Run::with_partition(BUSY_SECTOR, &partition);
+    let (id, new_id) = (run.pictures[19].tracks[0].id, TrackId(1_000_000));
+    run.edit_track(id, 50..80, |track| track.id = new_id);
+    add_end(&mut run.pictures[50], id, EndReason::Lost);
+    assert!(run.verify().promises.stable_ids.kinds[&IdChanged].by_step.contains_key(&53));
 }
 
 #[test]
