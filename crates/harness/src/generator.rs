@@ -58,13 +58,13 @@ pub fn run_generator(
     world.advance();
     // The nodes start only after this, or they would run without the lists that the checker expects.
     while first_cycle
-        .is_some_and(|first| first + world.step().into() <= clock::read_wall_clock().to_cycle())
+        .is_some_and(|first| first + world.get_step().into() <= clock::read_wall_clock().to_cycle())
     {
         world.advance();
     }
     let mut reader = wait_for_schedule(plan)?;
     loop {
-        let time_s = f64::from(world.step());
+        let time_s = f64::from(world.get_step());
         let boundary = reader.get_schedule().to_unix_time(time_s);
         // A list that is a whole cycle late is skipped, so the generator catches up after a stall.
         if clock::read_wall_clock() < boundary.add_seconds(1.0) {
@@ -90,7 +90,7 @@ impl Handover {
 
 /// Encodes the list of each radar whose state differs from that of its datagrams.
 fn update_handovers(handovers: &mut [Handover], world: &World, schedule: &Schedule) {
-    let time_s = f64::from(world.step());
+    let time_s = f64::from(world.get_step());
     handovers.par_iter_mut().for_each(|handover| {
         let id = handover.radar.id;
         let has_power = schedule.find_power_time_s(&handover.radar, time_s) == time_s;

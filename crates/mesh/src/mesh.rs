@@ -188,7 +188,7 @@ impl Mesh {
 
     /// Sends a message, which is dropped if it has not arrived after `lifetime`.
     ///
-    /// A payload of up to [`max_payload_bytes`](Self::max_payload_bytes) travels as one packet,
+    /// A payload of up to [`Self::get_max_payload_bytes`] travels as one packet,
     /// and lives for at most 5 s. A longer one, up to [`MAX_MESSAGE_BYTES`], is fragmented.
     pub fn send(
         &mut self,
@@ -218,7 +218,7 @@ impl Mesh {
     }
 
     /// Returns the longest payload that fits in one frame on the radio.
-    pub fn max_payload_bytes(&self) -> usize {
+    pub fn get_max_payload_bytes(&self) -> usize {
         self.radio.get_body_capacity().saturating_sub(MAX_PACKET_OVERHEAD_BYTES)
     }
 
@@ -304,7 +304,7 @@ impl Mesh {
         self.describe_sink()
     }
 
-    pub fn network_time(&self, now: Now) -> UnixTime {
+    pub fn get_network_time(&self, now: Now) -> UnixTime {
         UnixTime(self.clock.to_network_time(self.local_clock.to_local(now.monotonic)))
     }
 
@@ -318,7 +318,7 @@ impl Mesh {
     }
 
     /// Returns a fingerprint of the key that this node seals with.
-    pub fn key_id(&self) -> u32 {
+    pub fn get_key_id(&self) -> u32 {
         self.sealer.get_fingerprint()
     }
 
@@ -348,7 +348,8 @@ impl Mesh {
     /// Returns the longest payload that fits in one frame on every interface of this node.
     fn get_packet_capacity(&self) -> usize {
         let backbone_capacity = self.get_medium(Interface::Backbone).get_body_capacity();
-        self.max_payload_bytes().min(backbone_capacity.saturating_sub(MAX_PACKET_OVERHEAD_BYTES))
+        self.get_max_payload_bytes()
+            .min(backbone_capacity.saturating_sub(MAX_PACKET_OVERHEAD_BYTES))
     }
 
     fn get_cycle(&self) -> i64 {

@@ -20,7 +20,7 @@ pub struct Context<'a> {
 
 impl Context<'_> {
     pub fn get_cycle(&self) -> Cycle {
-        self.mesh.network_time(self.now).to_cycle()
+        self.mesh.get_network_time(self.now).to_cycle()
     }
 
     pub fn get_cycle_start(&self, cycle: Cycle) -> Instant {
@@ -29,7 +29,7 @@ impl Context<'_> {
 
     /// Returns the cycles whose data is of use now. Clocks differ a little, so the next is one.
     pub fn get_valid_cycles(&self) -> RangeInclusive<Cycle> {
-        let network_time = self.mesh.network_time(self.now);
+        let network_time = self.mesh.get_network_time(self.now);
         network_time.to_cycle() - 2..=network_time.add_seconds(0.1).to_cycle()
     }
 

@@ -293,7 +293,7 @@ fn send_message(
     encoder: &mut ReportEncoder<ClusterMessage>,
     message: &ClusterMessage,
 ) {
-    let max_bytes = context.mesh.max_payload_bytes() - FORWARDING_OVERHEAD_BYTES;
+    let max_bytes = context.mesh.get_max_payload_bytes() - FORWARDING_OVERHEAD_BYTES;
     let mut parts = encoder.encode(None, message, max_bytes);
     rotate_for_cycle(&mut parts, message.report.cycle);
     for bytes in parts {

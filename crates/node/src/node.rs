@@ -185,7 +185,7 @@ impl Node {
     /// Leaves `neighbours`, `heads` and `radars` empty, so its cost does not grow with the picture.
     pub fn get_brief_status(&self, now: Now) -> NodeStatus {
         let Roles { radar, head, sink, .. } = &self.roles;
-        let network_time = self.mesh.network_time(now);
+        let network_time = self.mesh.get_network_time(now);
         let cycle = network_time.to_cycle();
         NodeStatus {
             id: self.id,

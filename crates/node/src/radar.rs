@@ -85,7 +85,7 @@ impl Radar {
             return;
         }
         let Some(list_age_s) = self.find_list_age_s(context, &list) else { return };
-        let list_time = context.mesh.network_time(context.now).add_seconds(-list_age_s);
+        let list_time = context.mesh.get_network_time(context.now).add_seconds(-list_age_s);
         let cycle = list_time.add_seconds(0.5).to_cycle();
         if self.last_list.as_ref().is_some_and(|(last_cycle, _)| *last_cycle == cycle) {
             return;
@@ -139,7 +139,7 @@ impl Radar {
             self.last_untrusted_list.replace((context.now.monotonic, age_s))?;
         let is_steady = context.now.monotonic - arrival > Duration::from_millis(500)
             && (age_s - previous_age_s).abs() < 0.2;
-        let network_time = context.mesh.network_time(context.now);
+        let network_time = context.mesh.get_network_time(context.now);
         is_steady.then(|| {
             network_time.seconds_since(network_time.add_seconds(0.1).to_cycle().start_time())
         })
@@ -197,7 +197,7 @@ impl Radar {
 
     pub fn send_sync_request(&mut self, context: &mut Context) {
         let Some(sink) = context.mesh.get_sink() else { return };
-        let network_time = context.mesh.network_time(context.now);
+        let network_time = context.mesh.get_network_time(context.now);
         let cycle = network_time.to_cycle();
         let sensor = self.last_list.as_ref().map(|(list_cycle, list)| SensorState {
             position: list.sensor_position.into(),
@@ -211,7 +211,7 @@ impl Radar {
                     env!("CARGO_PKG_VERSION_PATCH"),
                 ]
                 .map(|part| part.parse().unwrap_or(u8::MAX)),
-                key_id: context.mesh.key_id(),
+                key_id: context.mesh.get_key_id(),
                 clock_offset_ms: (context.now.wall.seconds_since(network_time) * 1e3) as i32,
                 next_hop: sink.next_hop,
             },
@@ -287,7 +287,7 @@ fn send_report(
 }
 
 fn get_max_report_bytes(context: &Context) -> usize {
-    context.mesh.max_payload_bytes() - 2 * FORWARDING_OVERHEAD_BYTES
+    context.mesh.get_max_payload_bytes() - 2 * FORWARDING_OVERHEAD_BYTES
 }
 
 /// Starts each cycle with another message, so that tracks take turns if the last ones expire.

@@ -224,7 +224,7 @@ impl Sink {
             self.members = replica.get_status().members;
             context.mesh.set_replicas(&self.members);
         }
-        let rank = replica.newest_saved().map_or(0, |picture| picture.cycle.0 as u32);
+        let rank = replica.get_newest_saved().map_or(0, |picture| picture.cycle.0 as u32);
         context.mesh.set_sink_offer(if replica.has_majority(now) {
             SinkOffer::Global
         } else {
@@ -251,7 +251,7 @@ impl Sink {
         }
         let now = context.now.monotonic;
         if let Some(scope) = scope.filter(|_| self.merge.is_none()) {
-            let saved = self.replica.as_ref().and_then(Replica::newest_saved);
+            let saved = self.replica.as_ref().and_then(Replica::get_newest_saved);
             let resumed = self.suspended_merge.take().filter(|merge| merge.get_scope() == scope);
             let earlier = saved.as_ref().and_then(|saved| pictures.find_previous_picture(saved));
             let create_merge =

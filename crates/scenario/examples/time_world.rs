@@ -19,7 +19,7 @@ fn main() -> Result<(), ScenarioError> {
         advance_s += start.elapsed().as_secs_f64();
         let start = Instant::now();
         let count_tracks = |sensor: &Sensor| sensor.build_track_list(1, UnixTime(0)).tracks.len();
-        track_count = world.sensors().par_iter().map(count_tracks).sum();
+        track_count = world.get_sensors().par_iter().map(count_tracks).sum();
         lists_s += start.elapsed().as_secs_f64();
     }
     let [advance_ms, lists_ms] = [advance_s, lists_s].map(|s| s * 1e3 / f64::from(STEP_COUNT));

@@ -100,11 +100,11 @@ impl Network {
         self.positions[1] = self.sector_positions_m[1].iter().map(to_ecef).collect();
     }
 
-    pub fn step(&self) -> u32 {
+    pub fn get_step(&self) -> u32 {
         self.step
     }
 
-    pub fn nodes(&self) -> &[NodeSpec] {
+    pub fn get_nodes(&self) -> &[NodeSpec] {
         &self.nodes
     }
 

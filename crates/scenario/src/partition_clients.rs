@@ -25,9 +25,9 @@ impl PartitionClients {
         is_running: impl Fn(NodeId) -> bool,
         is_disk_full: impl Fn(NodeId) -> bool,
     ) -> &[NodeId] {
-        let roots = network.nodes().iter().filter(|node| node.role == Role::Root);
+        let roots = network.get_nodes().iter().filter(|node| node.role == Role::Root);
         let roots: Vec<_> = roots.map(|node| node.id).collect();
-        let key = derive_key(network.seed, Stream::PartitionClient, network.step().into());
+        let key = derive_key(network.seed, Stream::PartitionClient, network.get_step().into());
         let select_radar = |component: Vec<NodeId>| {
             let (replicas, radars): (Vec<_>, Vec<_>) =
                 component.into_iter().partition(|id| roots.contains(id));
@@ -54,7 +54,7 @@ fn find_components(
     is_running: impl Fn(NodeId) -> bool,
 ) -> Vec<Vec<NodeId>> {
     let mut edges = Vec::new();
-    for sender in network.nodes().iter().map(|node| node.id).filter(|&id| is_running(id)) {
+    for sender in network.get_nodes().iter().map(|node| node.id).filter(|&id| is_running(id)) {
         let receivers = network.list_in_reach(sender).into_iter().chain(roots.iter().copied());
         let linked =
             receivers.filter(|&id| is_running(id) && network.can_deliver(sender, id, faults));

@@ -121,29 +121,29 @@ impl Sensor {
         }
     }
 
-    pub fn id(&self) -> NodeId {
+    pub fn get_id(&self) -> NodeId {
         self.id
     }
 
-    pub fn config(&self) -> &RadarGroup {
+    pub fn get_config(&self) -> &RadarGroup {
         &self.config
     }
 
-    pub fn bias(&self) -> SensorBias {
+    pub fn get_bias(&self) -> SensorBias {
         self.bias
     }
 
-    pub fn true_position(&self) -> GeoPoint {
+    pub fn get_true_position(&self) -> GeoPoint {
         self.plane.get_origin()
     }
 
     /// Returns the tracks of the current step, sorted by target. Empty before `start_s`.
-    pub fn observations(&self) -> &[Observation] {
+    pub fn get_observations(&self) -> &[Observation] {
         &self.observations
     }
 
     /// Returns the true states of the false targets of this radar, sorted by ID.
-    pub fn clutter(&self) -> &[TargetState] {
+    pub fn get_clutter(&self) -> &[TargetState] {
         &self.clutter.states
     }
 

@@ -72,22 +72,25 @@ impl World {
     }
 
     /// Returns the step that the last call of [`World::advance`] computed.
-    pub fn step(&self) -> u32 {
+    pub fn get_step(&self) -> u32 {
         self.next_step.saturating_sub(1)
     }
 
     /// Returns the state of each target by its ID, `None` where it is absent. Excludes clutter.
-    pub fn targets(&self) -> &[Option<TargetState>] {
+    pub fn get_targets(&self) -> &[Option<TargetState>] {
         &self.history[0]
     }
 
     /// Returns the sensors in the order of their IDs, also those that have not powered on.
-    pub fn sensors(&self) -> &[Sensor] {
+    pub fn get_sensors(&self) -> &[Sensor] {
         &self.sensors
     }
 
     pub fn get_sensor(&self, id: NodeId) -> Option<&Sensor> {
-        self.sensors.binary_search_by_key(&id, Sensor::id).ok().map(|index| &self.sensors[index])
+        self.sensors
+            .binary_search_by_key(&id, Sensor::get_id)
+            .ok()
+            .map(|index| &self.sensors[index])
     }
 }
 

@@ -115,7 +115,7 @@ impl Simulation {
         prepare_run_directory(run_directory)?;
         scenario.save(run_directory)?;
         Manifest::new(Mode::Simulated, options.clustering, FIRST_CYCLE).write(run_directory)?;
-        let nodes = (network.nodes().iter())
+        let nodes = (network.get_nodes().iter())
             .map(|node| NodeListEntry { id: node.id, role: node.role, pid: None, api: None })
             .collect();
         NodeList { first_cycle: FIRST_CYCLE, nodes }.write(run_directory)?;
@@ -123,7 +123,7 @@ impl Simulation {
         let mut simulation = Self {
             now: Instant(0),
             scheduler: Scheduler::new(
-                network.nodes().iter().map(|&n| Host::new(n, scenario)).collect(),
+                network.get_nodes().iter().map(|&n| Host::new(n, scenario)).collect(),
             ),
             environment: Environment {
                 scenario: scenario.clone(),
@@ -236,7 +236,7 @@ impl Simulation {
     }
 
     fn list_roots(&self) -> Vec<NodeId> {
-        let nodes = self.environment.network.nodes().iter();
+        let nodes = self.environment.network.get_nodes().iter();
         nodes.take_while(|node| node.role == Role::Root).map(|node| node.id).collect()
     }
 

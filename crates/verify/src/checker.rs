@@ -147,7 +147,8 @@ impl Checker<'_> {
     }
 
     fn check_partitions(&mut self, truth: &Truth) -> io::Result<()> {
-        let (history, connectivity, step) = (self.history, self.connectivity, truth.frame().step);
+        let (history, connectivity, step) =
+            (self.history, self.connectivity, truth.get_frame().step);
         self.partitions.retain(|&server, _| connectivity.is_partition_unchanged(server, step));
         for &server in self.deliveries.keys().flatten() {
             if !connectivity.is_cut_off(server, step) {

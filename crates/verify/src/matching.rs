@@ -38,7 +38,7 @@ impl ResolvedTrack {
         });
         let position = GeoPoint::from(track.position).to_ecef();
         let mut resolved = Self { position, sources, targets, allowed: SmallVec::new() };
-        let frame = truth.frame();
+        let frame = truth.get_frame();
         resolved.allowed = (resolved.targets.iter().filter_map(|&id| frame.find_index(id)))
             .filter(|&index| {
                 let distance_m = position.distance_m(frame.targets[index].state.position);
@@ -50,7 +50,7 @@ impl ResolvedTrack {
 
     /// Returns the sigma of a target, grown since the last observation in this track.
     pub fn compute_sigma_m(&self, track: &Track, truth: &Truth, target_index: usize) -> f64 {
-        let frame = truth.frame();
+        let frame = truth.get_frame();
         let target = &frame.targets[target_index];
         let mut lag_s = f64::from(target.limits.max_scan_lag_s);
         if lag_s > 0.0 && !track.is_stale() {
@@ -80,7 +80,7 @@ impl Matching {
         truth: &Truth,
         previous_pairs: &FxHashMap<TrackId, TargetId>,
     ) -> Self {
-        let frame = truth.frame();
+        let frame = truth.get_frame();
         let tracks: Vec<_> = (picture.tracks.par_iter().with_min_len(256))
             .map(|track| ResolvedTrack::resolve(track, truth))
             .collect();

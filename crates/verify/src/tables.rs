@@ -83,13 +83,13 @@ fn visit_truth(
 fn write_tracks(history: &History, steps: Range<Step>, output: &mut impl Write) -> io::Result<()> {
     writeln!(output, "cycle,radar,boot,track,target,lat,lon,true_lat,true_lon")?;
     visit_truth(history, steps, |cycle, truth| {
-        for sensor in truth.world.sensors() {
-            let radar = sensor.id();
-            for boot in history.get_timeline(radar).list_fed_boots(truth.frame().step) {
-                for observation in sensor.observations() {
+        for sensor in truth.world.get_sensors() {
+            let radar = sensor.get_id();
+            for boot in history.get_timeline(radar).list_fed_boots(truth.get_frame().step) {
+                for observation in sensor.get_observations() {
                     let (track, target) =
                         (sensor.get_number(boot, observation), observation.target);
-                    let state = truth.frame().find(target).map(|target| target.state);
+                    let state = truth.get_frame().find(target).map(|target| target.state);
                     let true_position =
                         state.map_or(observation.true_position, |state| state.position);
                     let [measured, actual] = [observation.position, true_position]
@@ -172,7 +172,7 @@ fn write_targets(history: &History, steps: Range<Step>, output: &mut impl Write)
     let connectivity = Connectivity::compute(history, steps.end);
     visit_truth(history, steps, |cycle, truth| {
         let scene = Scene::new(history, &connectivity, truth, Vantage::Global);
-        for (target, coverage) in truth.frame().targets.iter().zip(&scene.coverage) {
+        for (target, coverage) in truth.get_frame().targets.iter().zip(&scene.coverage) {
             let (id, [east_mps, north_mps]) = (target.state.id, target.state.velocity_mps);
             let group = target.state.group.map_or("clutter".into(), |group| group.to_string());
             let position = format_point(target.state.position.to_geo_point());

@@ -40,7 +40,7 @@ impl<'a> Scene<'a> {
         truth: &'a Truth,
         vantage: Vantage,
     ) -> Self {
-        let step = truth.frame().step;
+        let step = truth.get_frame().step;
         let nodes = history.list_nodes();
         let is_connected: Vec<_> =
             nodes.clone().map(|node| connectivity.is_connected(vantage, node, step)).collect();
@@ -57,7 +57,8 @@ impl<'a> Scene<'a> {
             }
             coverage
         };
-        let target_indices = (0..truth.frame().targets.len()).into_par_iter().with_min_len(4096);
+        let target_indices =
+            (0..truth.get_frame().targets.len()).into_par_iter().with_min_len(4096);
         let coverage = target_indices.map(compute_coverage).collect();
         Self { history, connectivity, truth, vantage, step, coverage, is_established }
     }
@@ -81,7 +82,7 @@ impl<'a> Scene<'a> {
     }
 
     pub fn get_target_id(&self, target_index: usize) -> TargetId {
-        self.truth.frame().targets[target_index].state.id
+        self.truth.get_frame().targets[target_index].state.id
     }
 
     pub fn is_warmup(&self) -> bool {

@@ -309,7 +309,7 @@ impl Cluster {
             station.proposed_cycle = None;
             return;
         }
-        let base = replica.newest_saved();
+        let base = replica.get_newest_saved();
         if station.proposed_cycle > base.as_ref().map(|base| base.cycle)
             && self.rng.random_bool(0.7)
         {

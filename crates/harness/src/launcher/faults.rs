@@ -71,7 +71,7 @@ impl FaultDriver {
         {
             self.next_index += 1;
             self.network.advance_to(fault.start_s as u32);
-            let nodes = self.network.nodes().iter();
+            let nodes = self.network.get_nodes().iter();
             let running = nodes.filter(|node| schedule.is_running(node, fault.start_s));
             let candidates: Vec<_> = running.map(|node| to_candidate(node.id)).collect();
             schedule.faults.push(ChosenFault {

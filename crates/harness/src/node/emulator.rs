@@ -113,7 +113,7 @@ impl Emulator {
     }
 
     pub fn advance_network(&mut self, step: u32) {
-        if step > self.network.step() {
+        if step > self.network.get_step() {
             self.network.advance_to(step);
             self.in_reach = self.network.list_in_reach(self.id);
         }

@@ -61,7 +61,7 @@ impl EmulatedPlatform {
         usage_meter.take_usage();
         Self {
             id,
-            report_step: emulator.get_network().step(),
+            report_step: emulator.get_network().get_step(),
             emulator,
             schedule,
             events,

@@ -103,7 +103,7 @@ impl Mesh {
         if is_delivered {
             return self.deliver_packet(&header, payload);
         }
-        if payload.len() > self.max_payload_bytes() {
+        if payload.len() > self.get_max_payload_bytes() {
             return self.counters.messages_overflowed += 1;
         }
         self.counters.relayed_bytes += payload.len() as u64;

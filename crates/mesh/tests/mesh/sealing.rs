@@ -85,7 +85,7 @@ fn replayed_frames_deliver_nothing_whichever_node_has_restarted() {
 #[test]
 fn a_fleet_is_rekeyed_without_losing_a_message() {
     let mut network = start_pair();
-    let first_key_id = network.get_mesh(0).key_id();
+    let first_key_id = network.get_mesh(0).get_key_id();
     for keys in [make_keys(1, Some(2)), make_keys(2, Some(1)), make_keys(2, None)] {
         for index in 0..2 {
             network.call(index, |mesh, _| mesh.set_keys(keys.clone()));
@@ -94,7 +94,7 @@ fn a_fleet_is_rekeyed_without_losing_a_message() {
         }
     }
     assert_eq!(network.take_deliveries(0).len(), 6);
-    assert_ne!(network.get_mesh(0).key_id(), first_key_id);
+    assert_ne!(network.get_mesh(0).get_key_id(), first_key_id);
 
     network.call(1, |mesh, _| mesh.set_keys(make_keys(1, None)));
     network.run_for(3 * SECOND);

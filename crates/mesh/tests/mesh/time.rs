@@ -12,7 +12,7 @@ fn get_max_error(network: &Network) -> u64 {
     let get_error = |index| {
         network
             .get_mesh(index)
-            .network_time(network.get_now(index))
+            .get_network_time(network.get_now(index))
             .0
             .abs_diff(EPOCH + network.time as i64)
     };

@@ -203,7 +203,7 @@ impl Pictures {
         area: Option<BoundingBox>,
     ) -> bool {
         let delay_s =
-            context.mesh.network_time(context.now).seconds_since(picture.cycle.start_time());
+            context.mesh.get_network_time(context.now).seconds_since(picture.cycle.start_time());
         if delay_s > MAX_PICTURE_DELAY.as_secs_f64() {
             return false;
         }

@@ -89,7 +89,7 @@ impl Subscriber {
         let pending = self.pending.get_or_insert_with(|| PendingRequest {
             request: PictureRequest {
                 // The time is unique across restarts, unlike a counter.
-                sequence: context.mesh.network_time(context.now).0 as u64,
+                sequence: context.mesh.get_network_time(context.now).0 as u64,
                 area,
                 base: self.base.as_ref().map(|(picture, _)| (picture.scope, picture.cycle)),
                 needs_confirmation: unconfirmed_token.is_some(),

@@ -212,7 +212,7 @@ impl Replica {
     }
 
     /// Returns the newest picture that this replica knows to be saved. Others may know newer ones.
-    pub fn newest_saved(&self) -> Option<Arc<Picture>> {
+    pub fn get_newest_saved(&self) -> Option<Arc<Picture>> {
         self.consensus.applied.picture.clone()
     }
 
@@ -297,7 +297,7 @@ impl Replica {
     }
 
     fn announce_pictures(&mut self, now: Instant, pictures: Vec<Arc<Picture>>) {
-        for picture in pictures.into_iter().chain(self.newest_saved()) {
+        for picture in pictures.into_iter().chain(self.get_newest_saved()) {
             if Some(picture.cycle) > self.announced_cycle {
                 (self.announced_cycle, self.last_saved_at) = (Some(picture.cycle), Some(now));
                 self.refill.record_saved_picture(now);

@@ -46,7 +46,7 @@ fn each_partition_without_the_majority_keeps_one_client() {
     assert!(clients.update(&network, &faults, |_| true, |_| false).is_empty());
     assert_eq!(clients.update(&network, &faults, |_| true, |id| id.0 <= 2).len(), 1);
 
-    let ids = network.nodes().iter().map(|node| node.id);
+    let ids = network.get_nodes().iter().map(|node| node.id);
     let west: Vec<_> = ids.filter(|&id| network.get_sector_position_m(id)[0] < 30e3).collect();
     faults.add(&FaultAction::Partition { one_way: true }, &west);
     let selected = clients.update(&network, &faults, |_| true, |_| false).to_vec();

@@ -97,8 +97,8 @@ proptest! {
         for step in 0..150 {
             world.advance();
             network.advance_to(step);
-            for sensor in world.sensors() {
-                prop_assert!(network.get_position(sensor.id()).is_valid());
+            for sensor in world.get_sensors() {
+                prop_assert!(network.get_position(sensor.get_id()).is_valid());
                 for track in sensor.build_track_list(1, Default::default()).tracks {
                     prop_assert!(track.position.is_valid() && track.velocity_mps[0].is_finite());
                 }

@@ -106,12 +106,12 @@ fn units_move_at_their_speed_inside_their_drifting_area() {
     for step in 0..600 {
         network.advance_to(step);
         world.advance();
-        for (sensor, path) in world.sensors().iter().zip(&mut paths) {
-            let [x, y] = network.get_sector_position_m(sensor.id());
+        for (sensor, path) in world.get_sensors().iter().zip(&mut paths) {
+            let [x, y] = network.get_sector_position_m(sensor.get_id());
             let x = x - 10.0 * f64::from(step.saturating_sub(50));
             assert!((0.0..=9e3).contains(&x) && (0.0..=5e3).contains(&y));
-            let position = network.get_position(sensor.id()).to_ecef();
-            assert!(position.distance_m(sensor.true_position().to_ecef()) < 1e-3);
+            let position = network.get_position(sensor.get_id()).to_ecef();
+            assert!(position.distance_m(sensor.get_true_position().to_ecef()) < 1e-3);
             path.push([x, y]);
         }
     }

@@ -27,7 +27,7 @@ fn record_states(scenario: &Scenario, step_count: u32) -> Vec<Vec<Option<TargetS
     let mut world = World::new(scenario);
     let compute_step = |_| {
         world.advance();
-        world.targets().to_vec()
+        world.get_targets().to_vec()
     };
     (0..step_count).map(compute_step).collect()
 }

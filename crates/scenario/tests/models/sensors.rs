@@ -20,7 +20,7 @@ fn create_world(radar_keys: &str, area_km: &str, speed_mps: u32) -> World {
 
 fn advance_sensor(world: &mut World) -> Vec<Observation> {
     world.advance();
-    world.sensors()[0].observations().to_vec()
+    world.get_sensors()[0].get_observations().to_vec()
 }
 
 #[test]
@@ -29,12 +29,14 @@ fn a_radar_holds_exactly_the_targets_in_range() {
     scenario.radars.iter_mut().for_each(|group| group.track_break_rate = 0.0);
     let mut world = World::new(&scenario);
     (0..5).for_each(|_| world.advance());
-    for sensor in world.sensors() {
-        let centre = sensor.true_position().to_ecef();
+    for sensor in world.get_sensors() {
+        let centre = sensor.get_true_position().to_ecef();
         let in_range =
-            world.targets().iter().flatten().filter(|t| t.position.distance_m(centre) <= 12e3);
-        let expected = in_range.chain(sensor.clutter()).map(|target| target.id);
-        assert!(expected.eq(sensor.observations().iter().map(|observation| observation.target)));
+            world.get_targets().iter().flatten().filter(|t| t.position.distance_m(centre) <= 12e3);
+        let expected = in_range.chain(sensor.get_clutter()).map(|target| target.id);
+        assert!(
+            expected.eq(sensor.get_observations().iter().map(|observation| observation.target))
+        );
     }
 }
 
@@ -43,10 +45,10 @@ fn errors_have_the_stated_sigmas_and_correlation() {
     // Due north of the radar, the cross-range error points east.
     let mut world = create_world(CLEAN, "[0, 10, 0, 10]", 0);
     let steps: Vec<_> = (0..300).map(|_| advance_sensor(&mut world)).collect();
-    let plane = LocalPlane::new(world.sensors()[0].true_position());
+    let plane = LocalPlane::new(world.get_sensors()[0].get_true_position());
     let compute_errors = |observation: &Observation| {
         let [east, north] = plane.project(observation.position);
-        let target = world.targets()[observation.target as usize].unwrap();
+        let target = world.get_targets()[observation.target as usize].unwrap();
         let altitude_m = observation.altitude_m.unwrap() - target.altitude_m.unwrap();
         [east, north - 10e3, observation.velocity_mps[0], observation.velocity_mps[1], altitude_m]
     };
@@ -80,8 +82,8 @@ fn bias_rotates_and_shifts_what_the_radar_reports() {
     let keys = format!("{CLEAN}\nheading_bias_deg = 3\nposition_bias_m = 200\ncorrelation_s = 0");
     let mut world = create_world(&keys, "[0, 10, 0, 10]\ndrift_mps = [0, 100]", 0);
     let observations = advance_sensor(&mut world);
-    let sensor = &world.sensors()[0];
-    let (bias, plane) = (sensor.bias(), LocalPlane::new(sensor.true_position()));
+    let sensor = &world.get_sensors()[0];
+    let (bias, plane) = (sensor.get_bias(), LocalPlane::new(sensor.get_true_position()));
     let sin = bias.heading_deg.to_radians().sin();
     assert!(sin.abs() > 0.005);
     let east_m = compute_mean(observations.iter().map(|o| plane.project(o.position)[0]));
@@ -102,7 +104,7 @@ fn a_slow_scan_updates_each_track_once_a_turn_at_its_true_position() {
         for (before, after) in previous.iter().zip(&current) {
             let age_s = f64::from(step) - after.time_s;
             assert!((0.0..4.9).contains(&age_s));
-            let target = world.targets()[after.target as usize].unwrap();
+            let target = world.get_targets()[after.target as usize].unwrap();
             assert_near(after.true_position.distance_m(target.position), 200.0 * age_s, 0.05);
             if after.time_s == before.time_s {
                 assert_eq!((after.position, after.innovation_m), (before.position, [0.0; 2]));
@@ -124,7 +126,7 @@ fn tracks_break_at_their_rate_and_numbers_rest_for_a_minute() {
     for step in 0..400 {
         for observation in advance_sensor(&mut world) {
             let (number, target) =
-                (world.sensors()[0].get_number(1, &observation), observation.target);
+                (world.get_sensors()[0].get_number(1, &observation), observation.target);
             if let Some((last_step, last_target)) = last_by_number.insert(number, (step, target)) {
                 assert!(step - last_step > 60 || (step - last_step, last_target) == (1, target));
                 reuse_count += usize::from(last_target != target);
@@ -146,7 +148,7 @@ fn numbers_say_nothing_about_the_target_and_change_with_the_boot() {
     let mut world = create_world(CLEAN, "[0, 0, 5, 5]", 0);
     let observations = advance_sensor(&mut world);
     let list_numbers = |boot| -> Vec<_> {
-        observations.iter().map(|o| world.sensors()[0].get_number(boot, o)).collect()
+        observations.iter().map(|o| world.get_sensors()[0].get_number(boot, o)).collect()
     };
     let (first, second) = (list_numbers(1), list_numbers(2));
     assert_near(compute_mean(first.windows(2).map(|pair| f64::from(pair[0] < pair[1]))), 0.5, 0.05);
@@ -158,8 +160,8 @@ fn clutter_appears_at_its_rate_for_2_to_8_seconds() {
     let mut world = create_world("false_track_rate = 2", "[50, 50, 50, 50]", 0);
     let mut lifetimes_s = BTreeMap::new();
     for _ in 0..1000 {
-        assert_eq!(advance_sensor(&mut world).len(), world.sensors()[0].clutter().len());
-        for target in world.sensors()[0].clutter() {
+        assert_eq!(advance_sensor(&mut world).len(), world.get_sensors()[0].get_clutter().len());
+        for target in world.get_sensors()[0].get_clutter() {
             assert!(target.id >= 500 && compute_distance(target.velocity_mps, [0.0; 2]) <= 5.0);
             assert!(compute_distance(target.sector_position_m, [0.0; 2]) <= 12_040.0);
             *lifetimes_s.entry(target.id).or_insert(0) += 1;

@@ -9,7 +9,7 @@ fn record_states(top_keys: &str, group_keys: &str, step_count: u32) -> Vec<Vec<T
     let mut world = World::new(&parse_scenario(&text));
     let compute_step = |_| {
         world.advance();
-        world.targets().iter().flatten().copied().collect()
+        world.get_targets().iter().flatten().copied().collect()
     };
     (0..step_count).map(compute_step).collect()
 }

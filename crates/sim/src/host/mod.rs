@@ -172,7 +172,7 @@ impl Host {
             Some(HostEvent::Scan) => {
                 let Some(sensor) = environment.world.get_sensor(self.spec.id) else { return };
                 let cycle_start =
-                    self.read_clocks(to_instant(environment.world.step().into())).wall;
+                    self.read_clocks(to_instant(environment.world.get_step().into())).wall;
                 let list = Box::new(sensor.build_track_list(self.boot, cycle_start));
                 self.deliver_input(now, HostInput::TrackList(list), environment);
             }

@@ -91,11 +91,11 @@ pub fn collect_picture_delays(history: &History) -> Distribution {
 
 /// Returns the RMS error of the final heading estimates. A missing estimate counts as 0°.
 pub fn compute_heading_error_deg(history: &History, truth: &Truth) -> Option<f64> {
-    let sensors = truth.world.sensors();
+    let sensors = truth.world.get_sensors();
     let squared_errors = sensors.iter().map(|sensor| {
         let estimate_deg =
-            history.bias_estimates.get(&sensor.id()).map_or(0.0, |e| e.mean.heading_deg);
-        (f64::from(estimate_deg) - sensor.bias().heading_deg).powi(2)
+            history.bias_estimates.get(&sensor.get_id()).map_or(0.0, |e| e.mean.heading_deg);
+        (f64::from(estimate_deg) - sensor.get_bias().heading_deg).powi(2)
     });
     compute_root_ratio(squared_errors.sum(), sensors.len() as f64)
 }

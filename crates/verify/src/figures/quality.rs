@@ -143,7 +143,7 @@ impl QualityMeter {
     fn add_target(&mut self, matched: &MatchedPicture, target_index: usize) {
         let scene = matched.scene;
         let (state, coverage) =
-            (&scene.truth.frame().targets[target_index].state, scene.coverage[target_index]);
+            (&scene.truth.get_frame().targets[target_index].state, scene.coverage[target_index]);
         let track_index = matched.matching.pairs.track_of_target[target_index];
         let error_m = track_index
             .map(|index| matched.matching.tracks[index].position.distance_m(state.position));
@@ -183,7 +183,7 @@ impl QualityMeter {
             return;
         }
         let doubled_target = targets.iter().copied().find(|&id| {
-            let index = scene.truth.frame().find_index(id);
+            let index = scene.truth.get_frame().find_index(id);
             index.is_some_and(|index| is_held(index) && pairs.track_of_target[index].is_some())
         });
         self.update_counts(doubled_target.or(targets.first().copied()), |counts| {
@@ -240,7 +240,7 @@ fn compute_distance_km(area_km: Area, target: &TargetState) -> f64 {
 /// Returns the error at the start of the cycle of the established radar with the smallest sigma,
 /// which is chosen without regard to the noise that it has drawn.
 fn compute_best_radar_error_m(scene: &Scene, target_index: usize) -> f64 {
-    let target = &scene.truth.frame().targets[target_index].state;
+    let target = &scene.truth.get_frame().targets[target_index].state;
     let get_lag_s = |observation: &Observation| f64::from(scene.step) - observation.time_s;
     let rank = |o: &Observation| (o.sigma_m, o.covariance.xx + o.covariance.yy, get_lag_s(o));
     let best = (scene.list_established_holdings(target_index))

@@ -60,14 +60,14 @@ impl TrackAgeMeter {
         {
             self.close_samples(scene.history, step, &samples);
         }
-        let targets = scene.list_held().map(|index| &scene.truth.frame().targets[index].state);
+        let targets = scene.list_held().map(|index| &scene.truth.get_frame().targets[index].state);
         let samples =
             targets.map(|t| Sample { target: t.id, region: to_region(t), picture_mask: 0 });
         self.pending.push_back((scene.step, samples.collect()));
     }
 
     pub fn add_picture(&mut self, matched: &MatchedPicture) {
-        let frame = matched.scene.truth.frame();
+        let frame = matched.scene.truth.get_frame();
         let update_steps: Vec<_> = (0..frame.targets.len())
             .map(|index| {
                 matched.find_matched_track(index).map(|track| matched.get_update_step(track))

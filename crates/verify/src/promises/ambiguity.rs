@@ -34,7 +34,7 @@ pub fn list_confusable<'a>(
 /// Returns a confusable target that no established radar holds together with `target_index`.
 pub fn find_unresolved(scene: &Scene, target_index: usize, update_step: Step) -> Option<TargetId> {
     let is_held_with = |other: TargetId| {
-        let Some(other_index) = scene.truth.frame().find_index(other) else { return false };
+        let Some(other_index) = scene.truth.get_frame().find_index(other) else { return false };
         let other_holdings = scene.truth.get_holdings(other_index);
         scene.list_established_holdings(target_index).any(|holding| {
             other_holdings.binary_search_by_key(&holding.radar, |other| other.radar).is_ok()

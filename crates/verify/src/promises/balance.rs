@@ -129,7 +129,7 @@ fn add_case(scene: &Scene, kind: ViolationKind, message: String, tally: &mut Tal
 }
 
 fn count_local_tracks(scene: &Scene, radar: NodeId) -> usize {
-    scene.truth.world.get_sensor(radar).map_or(0, |sensor| sensor.observations().len())
+    scene.truth.world.get_sensor(radar).map_or(0, |sensor| sensor.get_observations().len())
 }
 
 /// Returns whether a recent head was killed before it could log its load of `step`.

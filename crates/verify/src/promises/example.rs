@@ -74,7 +74,7 @@ impl Example {
 
     /// Adds the target, if it exists now, and the tracks that list one of its sources.
     pub fn with_target(mut self, matched: &MatchedPicture, id: TargetId) -> Self {
-        let Some(index) = matched.scene.truth.frame().find_index(id) else { return self };
+        let Some(index) = matched.scene.truth.get_frame().find_index(id) else { return self };
         self.targets.push(describe_target(matched.scene, index));
         let tracks = matched.picture.tracks.iter().zip(&matched.matching.tracks);
         let listing = tracks.filter(|(_, resolved)| resolved.targets.contains(&id));
@@ -114,7 +114,7 @@ pub fn format_source(source: Source) -> String {
 
 fn describe_target(scene: &Scene, target_index: usize) -> TargetEvidence {
     let truth = scene.truth;
-    let target = &truth.frame().targets[target_index];
+    let target = &truth.get_frame().targets[target_index];
     let describe_holding = |holding: &Holding| {
         let source = truth.get_source(holding);
         let observation = truth.get_observation(holding.radar, holding.observation_index);
@@ -143,11 +143,11 @@ fn describe_target(scene: &Scene, target_index: usize) -> TargetEvidence {
 fn describe_track(scene: &Scene, track: &Track, step: i64) -> TrackEvidence {
     let truth = scene.truth;
     let resolved = ResolvedTrack::resolve(track, truth);
-    let describe_distance = |&id: &TargetId| match truth.frame().find_index(id) {
+    let describe_distance = |&id: &TargetId| match truth.get_frame().find_index(id) {
         None => format!("target {id} has vanished"),
         Some(index) => {
             let distance_m =
-                resolved.position.distance_m(truth.frame().targets[index].state.position);
+                resolved.position.distance_m(truth.get_frame().targets[index].state.position);
             let sigmas = distance_m / resolved.compute_sigma_m(track, truth, index);
             format!("target {id}: {distance_m:.0} m, {sigmas:.1} sigma")
         }

@@ -117,7 +117,7 @@ impl FreshnessChecker {
         is_successive: bool,
     ) -> Option<(&'a Track, TrackState, Option<Sample>)> {
         let target_index = matched.matching.pairs.target_of_track[track_index]?;
-        let target = &matched.scene.truth.frame().targets[target_index].state;
+        let target = &matched.scene.truth.get_frame().targets[target_index].state;
         let plane = LocalPlane::new(GeoPoint::from(track.position));
         let error_m = plane.project(target.position).map(|metres| -metres);
         let previous = self.tracks.get(&track.id);

@@ -35,7 +35,7 @@ fn check_sources(matched: &MatchedPicture, tally: &mut Tally) {
     let scene = matched.scene;
     let truth = scene.truth;
     let mut listing_counts: Vec<Vec<u8>> = (scene.history.list_nodes())
-        .map(|node| vec![0; truth.world.get_sensor(node).map_or(0, |s| s.observations().len())])
+        .map(|node| vec![0; truth.world.get_sensor(node).map_or(0, |s| s.get_observations().len())])
         .collect();
     for (track, resolved) in matched.picture.tracks.iter().zip(&matched.matching.tracks) {
         for (source, record) in track.sources.iter().zip(&resolved.sources) {

@@ -38,7 +38,7 @@ impl StableIdChecker {
     /// Must be called in every cycle, also in one without a picture.
     pub fn observe_scene(&mut self, scene: &Scene) {
         self.identities.retain(|&target, identity| {
-            if let Some(index) = scene.truth.frame().find_index(target) {
+            if let Some(index) = scene.truth.get_frame().find_index(target) {
                 if !scene.truth.get_holdings(index).is_empty() {
                     identity.held_step = scene.step;
                 }

@@ -75,7 +75,7 @@ impl FrameReader {
     }
 
     /// Returns the offset of the next frame.
-    pub fn offset(&self) -> u64 {
+    pub fn get_offset(&self) -> u64 {
         self.offset
     }
 

@@ -97,7 +97,7 @@ impl PictureStore {
         for (file_index, path) in paths.iter().enumerate() {
             let mut reader = FrameReader::open(path)?;
             loop {
-                let offset = reader.offset();
+                let offset = reader.get_offset();
                 let Some(payload) = reader.read_frame()? else { break };
                 let Header { digest, base_digest } = split_payload(payload)?.0;
                 // A base must precede its delta, which also rules out a loop of bases.

@@ -147,7 +147,7 @@ fn is_disk_full(history: &History, root: NodeId, is_active: impl Fn(&Interval) -
 }
 
 fn compute_links(history: &History, network: &Network) -> Vec<NodeLinks> {
-    let step = network.step();
+    let step = network.get_step();
     let faults_at_any_time = collect_link_faults(history, |interval| interval.overlaps(step));
     let faults_throughout = collect_link_faults(history, |interval| interval.covers(step));
     let timelines = history.list_nodes().map(|node| history.get_timeline(node));

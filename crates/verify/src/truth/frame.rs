@@ -63,7 +63,7 @@ pub struct SensorLimits {
 
 impl SensorLimits {
     fn new(sensor: &Sensor, observation: &Observation, step: Step) -> Self {
-        let config = sensor.config();
+        let config = sensor.get_config();
         Self {
             position_sigma_m: observation.sigma_m as f32,
             velocity_sigma_mps: config.velocity_sigma_mps as f32,
@@ -133,8 +133,9 @@ impl Frame {
         let mut frame = Self::collect_targets(world);
         let step = frame.step;
         let list_holdings = |sensor: &Sensor| -> Vec<_> {
-            let radar = sensor.id();
-            let list = sensor.observations().iter().zip(sources.get_first_steps(radar)).zip(0..);
+            let radar = sensor.get_id();
+            let list =
+                sensor.get_observations().iter().zip(sources.get_first_steps(radar)).zip(0..);
             list.filter_map(|((observation, &first_step), observation_index)| {
                 let holding = Holding { radar, observation_index, first_step };
                 Some((
@@ -145,8 +146,8 @@ impl Frame {
             })
             .collect()
         };
-        let lists: Vec<_> = (world.sensors().par_iter())
-            .filter(|sensor| history.get_timeline(sensor.id()).is_ever_running(step))
+        let lists: Vec<_> = (world.get_sensors().par_iter())
+            .filter(|sensor| history.get_timeline(sensor.get_id()).is_ever_running(step))
             .map(list_holdings)
             .collect();
         let mut limits: Vec<Option<SensorLimits>> = vec![None; frame.targets.len()];
@@ -163,11 +164,11 @@ impl Frame {
     }
 
     fn collect_targets(world: &World) -> Self {
-        let clutter = world.sensors().iter().flat_map(|sensor| sensor.clutter());
-        let states = world.targets().iter().flatten().chain(clutter);
+        let clutter = world.get_sensors().iter().flat_map(|sensor| sensor.get_clutter());
+        let states = world.get_targets().iter().flatten().chain(clutter);
         let targets: Vec<_> =
             states.map(|&state| TargetTruth { state, limits: SensorLimits::default() }).collect();
-        let mut indices = vec![ABSENT; world.targets().len()];
+        let mut indices = vec![ABSENT; world.get_targets().len()];
         let mut clutter_indices = FxHashMap::default();
         for (target, index) in targets.iter().zip(0..) {
             match indices.get_mut(target.state.id as usize) {
@@ -175,7 +176,13 @@ impl Frame {
                 None => clutter_indices.extend([(target.state.id, index)]),
             }
         }
-        Self { step: world.step(), targets, indices, clutter_indices, sweep_order: OnceLock::new() }
+        Self {
+            step: world.get_step(),
+            targets,
+            indices,
+            clutter_indices,
+            sweep_order: OnceLock::new(),
+        }
     }
 
     pub fn find_index(&self, id: TargetId) -> Option<usize> {

@@ -39,7 +39,7 @@ impl Truth {
     }
 
     pub fn advance_to(&mut self, history: &History, step: Step) {
-        while self.frame().step < step {
+        while self.get_frame().step < step {
             self.advance(history);
         }
     }
@@ -55,7 +55,7 @@ impl Truth {
         self.frames.push_front(frame);
     }
 
-    pub fn frame(&self) -> &Frame {
+    pub fn get_frame(&self) -> &Frame {
         &self.frames[0]
     }
 
@@ -77,14 +77,14 @@ impl Truth {
 
     pub fn get_source(&self, holding: &Holding) -> Source {
         let Holding { radar, observation_index, .. } = *holding;
-        let sensor = &self.world.sensors()[self.sources.to_sensor_index(radar)];
+        let sensor = &self.world.get_sensors()[self.sources.to_sensor_index(radar)];
         let boot = self.sources.get_newest_boot(radar).unwrap_or_default();
         let number = sensor.get_number(boot, self.get_observation(radar, observation_index));
         Source { radar, boot, number }
     }
 
     pub fn get_observation(&self, radar: NodeId, observation_index: u32) -> &Observation {
-        let sensor = &self.world.sensors()[self.sources.to_sensor_index(radar)];
-        &sensor.observations()[observation_index as usize]
+        let sensor = &self.world.get_sensors()[self.sources.to_sensor_index(radar)];
+        &sensor.get_observations()[observation_index as usize]
     }
 }

@@ -37,7 +37,7 @@ impl RadarSources {
             _ => self.boots.push((boot, step, step)),
         }
         self.first_steps.clear();
-        for (observation, observation_index) in sensor.observations().iter().zip(0..) {
+        for (observation, observation_index) in sensor.get_observations().iter().zip(0..) {
             let target = observation.target;
             let new = SourceRecord { target, first_step: step, last_step: step, observation_index };
             let key = (boot, sensor.get_number(boot, observation));
@@ -61,17 +61,17 @@ pub struct SourceTable {
 impl SourceTable {
     pub fn new(world: &World) -> Self {
         Self {
-            first_radar: world.sensors().first().map_or(0, |sensor| sensor.id().0),
-            radars: world.sensors().iter().map(|_| RadarSources::default()).collect(),
+            first_radar: world.get_sensors().first().map_or(0, |sensor| sensor.get_id().0),
+            radars: world.get_sensors().iter().map(|_| RadarSources::default()).collect(),
         }
     }
 
     /// Adds the lists of the current step of `world`. A paused radar is fed too.
     pub fn update(&mut self, world: &World, history: &History) {
-        let step = world.step();
-        self.radars.par_iter_mut().zip(world.sensors()).for_each(|(radar, sensor)| {
+        let step = world.get_step();
+        self.radars.par_iter_mut().zip(world.get_sensors()).for_each(|(radar, sensor)| {
             radar.first_steps.clear();
-            for boot in history.get_timeline(sensor.id()).list_fed_boots(step) {
+            for boot in history.get_timeline(sensor.get_id()).list_fed_boots(step) {
                 radar.add_list(sensor, boot, step);
             }
         });

@@ -259,7 +259,7 @@ fn a_track_that_fuses_only_one_of_its_sources_is_fresh() {
         for track in picture.tracks.iter_mut().filter(|track| !track.is_stale()) {
             let source = track.sources[step % track.sources.len()];
             let sensor = world.get_sensor(source.radar).unwrap();
-            let mut observations = sensor.observations().iter();
+            let mut observations = sensor.get_observations().iter();
             let used = observations.find(|o| sensor.get_number(1, o) == source.number).unwrap();
             track.position = used.position.to_geo_point().into();
             track.accuracy_m = (used.covariance.xx + used.covariance.yy).sqrt() as u32;

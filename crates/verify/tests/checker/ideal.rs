@@ -96,10 +96,10 @@ impl Registry {
 
     fn build_picture(&mut self, world: &World, is_heard: impl Fn(NodeId) -> bool) -> Picture {
         let mut reports = BTreeMap::<TargetId, Vec<(Source, &Observation)>>::new();
-        for sensor in world.sensors().iter().filter(|sensor| is_heard(sensor.id())) {
-            for observation in sensor.observations() {
+        for sensor in world.get_sensors().iter().filter(|sensor| is_heard(sensor.get_id())) {
+            for observation in sensor.get_observations() {
                 let number = sensor.get_number(1, observation);
-                let source = Source { radar: sensor.id(), boot: 1, number };
+                let source = Source { radar: sensor.get_id(), boot: 1, number };
                 reports.entry(observation.target).or_default().push((source, observation));
             }
         }
@@ -124,7 +124,7 @@ impl Registry {
         let mut tracks: Vec<_> = self.tracks.values().cloned().collect();
         tracks.sort_by_key(|track| track.id);
         ended.sort_by_key(|ended| ended.id);
-        let cycle = to_cycle(world.step() as usize);
+        let cycle = to_cycle(world.get_step() as usize);
         let previous_cycle = self.previous_cycle.replace(cycle);
         let (scope, next_track_id) = (self.scope, self.next_track_id);
         Picture {
@@ -215,7 +215,7 @@ impl Run {
             let radars =
                 nodes.iter().filter(|node| node.role == Role::Radar && !is_cut_off(node.id));
             let sensors = radars.filter_map(|node| world.get_sensor(node.id));
-            let track_count: usize = sensors.map(|sensor| sensor.observations().len()).sum();
+            let track_count: usize = sensors.map(|sensor| sensor.get_observations().len()).sum();
             let (cycle, load) = (to_cycle(step), (track_count / HEADS.len()) as u32);
             run.events.extend(
                 HEADS.map(|node| (step as f64 + 1.0, Entry::HeadLoad { node, cycle, load })),
