@@ -84,6 +84,15 @@ fn a_member_that_fits_nowhere_goes_to_the_root_alone() {
 }
 
 #[test]
+fn a_member_that_fits_poorly_is_referred_although_its_group_has_no_neighbour() {
+    let reports =
+        [(1, 1e3), (2, 1140.0), (3, 1e3)].map(|(radar, x)| create_report(radar, &[(LABEL, x)]));
+    let [referred, group] = &combine_reports(&reports)[..] else { panic!("expected two tracks") };
+    assert_eq!((referred.label, list_claims(referred)), (None, vec![(2, LABEL)]));
+    assert_eq!((group.label, group.estimate.position_m[0]), (Some(TrackId(7)), 1e3));
+}
+
+#[test]
 fn evidence_swaps_members_that_one_cycle_does_not() {
     let other = TrackKey::Labelled(TrackId(8));
     let mut combiner = Combiner::new();

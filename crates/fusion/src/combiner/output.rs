@@ -14,6 +14,8 @@ use crate::{
 /// In a crowd, a member that fits its group worse than this chi-square is referred, and so is one
 /// that fits a dominant neighbour better. The right group exceeds it with a probability of 10⁻³.
 const REFERRAL_GATE: f64 = 20.0;
+/// The same for a group without neighbours. The target of a wrong member can be far beyond them.
+const UNCONTESTED_REFERRAL_GATE: f64 = 24.0;
 
 /// The cycle in which this head first made each recent claim for a labelled group.
 #[derive(Default)]
@@ -95,11 +97,14 @@ impl ReportWriter<'_> {
         if group.dominant_neighbour.is_some_and(fits_neighbour) {
             return true;
         }
-        let gate = if is_own || group.label.is_none() { REFERRAL_GATE } else { CROWD_GATE };
-        (group.is_contested || !is_own)
-            && group.members.len() >= 2
+        let gate = match (is_own || group.label.is_none(), group.is_contested) {
+            (false, _) => CROWD_GATE,
+            (true, true) => REFERRAL_GATE,
+            (true, false) => UNCONTESTED_REFERRAL_GATE,
+        };
+        group.members.len() >= 2
             && (compute_residual(estimate, &group.estimate) > gate
-                || self.batch.misfits.contains(&index))
+                || (group.is_contested && self.batch.misfits.contains(&index)))
     }
 
     fn refer_member(&mut self, index: MemberIndex) {

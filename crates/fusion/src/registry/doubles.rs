@@ -136,7 +136,7 @@ impl Registry {
             if let [Some(first), Some(second)] = pair.ids.map(|id| self.resolve_label(id))
                 && first != second
                 && can_be_one_target(&self.tracks[&first], &self.tracks[&second])
-                && !self.is_parted_by_break(first, second)
+                && !self.is_parted_by_break(first, second, pair.distance)
                 && (pair.distance < INCOMPLETE_GATE || self.are_radars_complete([first, second]))
             {
                 self.merge_tracks(first, second);
@@ -150,10 +150,11 @@ impl Registry {
     }
 
     /// Returns whether a radar of one track held the other too until a moment ago. That proves
-    /// nothing if one has far more radars: they would see both, so the ended source was a wrong one.
-    fn is_parted_by_break(&self, first: TrackId, second: TrackId) -> bool {
+    /// nothing if the two fit closely and one has far more radars: those would see both targets,
+    /// so the ended source was a wrong one.
+    fn is_parted_by_break(&self, first: TrackId, second: TrackId, distance: f64) -> bool {
         let [own, other] = [first, second].map(|id| self.tracks[&id].live_sources());
-        own.len().max(other.len()) <= 2 * own.len().min(other.len())
+        (distance > INCOMPLETE_GATE || own.len().max(other.len()) <= 2 * own.len().min(other.len()))
             && (own.iter().any(|&source| self.is_awaiting_restart(second, source))
                 || other.iter().any(|&source| self.is_awaiting_restart(first, source)))
     }
