@@ -24,6 +24,7 @@ late so that only 7 cycles of warm-up remain. "Bad" counts the seeds with any vi
 | Gate of 14 for a new source with several tracks nearby (16 and 20 did as well; 16 is used) | corridor: 11 of 24 bad | 4 of 24 |
 | Move the sources of a minor track to its large neighbour; withhold a label after two disputes | 7 of 48 | 3 of 48 |
 | Protect a moved source only against the source that it displaced | 3 of 48 | 2 of 48 |
+| Refer a member with a residual over 24 also if its group has no neighbour, with a stricter rule for breaks | 3 of 64 | 2 of 64 |
 | Price a chain with the errors of its own radar | 3 of 64 | 3 of 64; written for a case seen on `reference` seed 13 |
 
 Why the edges were the cause:
@@ -106,6 +107,12 @@ From `simulate` with the real checker, on commits near the last one, with shorte
 
 The causes, by frequency: kept pairs among close targets in the corridor; a surplus track that
 outlives the warm-up; and clutter that merges with other clutter or swaps with a passing boat.
+
+Those runs preceded the referral of misfits in groups without neighbours. A wrong source 7 to 9 sigma
+away was too near for eviction, and its own track too far to be a neighbour, so nothing examined it.
+Afterwards, 7 of 8 runs of 22 cycles held, on seeds that had all failed before (seven of `reference`,
+one of `storm`). Two of those seeds had failed only after cycle 22. The eighth had kept pairs.
+The Solent replay held on 7 of 8 seeds, and the eighth had 855 violations.
 
 Closing a cycle of 20,000 tracks takes about 6 ms on a loaded machine: 1.5 ms for claims, 1.2 ms for
 referrals, and 3.5 ms to copy the tracks into the picture. A picture that is built ahead and patched
