@@ -44,8 +44,10 @@ fn list_pids(run_directory: &Path) -> Vec<u64> {
 }
 
 /// A zombie counts as ended, because the init process of a container may never reap it.
+/// Its other threads must have exited too, since they keep its sockets open.
 fn has_ended(pid: u64) -> bool {
-    fs::read_to_string(format!("/proc/{pid}/stat")).map_or(true, |stat| stat.contains(") Z "))
+    fs::read_to_string(format!("/proc/{pid}/status"))
+        .map_or(true, |status| status.contains("State:\tZ") && status.contains("Threads:\t1\n"))
 }
 
 fn list_entries(run_directory: &Path) -> Vec<Entry> {
