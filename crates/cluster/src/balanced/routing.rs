@@ -9,8 +9,10 @@ use trackmesh_types::{Cycle, Ecef, NodeId};
 use super::view::{View, Zone, find_nearest_zone};
 use crate::{policy::LocalState, region::Site};
 
-/// The range of an unreachable head is spread over other heads in this many slices.
-const SLICE_COUNT: u64 = 64;
+/// The range of an unreachable head is spread over other heads in at least this many slices.
+const SLICE_COUNT: u32 = 64;
+/// A slice is about 400 m wide at most, so that a dense corner of a wide range is divided too.
+const MAX_SLICE_KEYS: u32 = 1 << 12;
 
 /// Where one position lies.
 pub(super) struct Owner {
@@ -57,7 +59,7 @@ pub(super) fn route_tracks(
 /// Picks by rendezvous hashing, so that radars with slightly different `usable` mostly agree.
 fn find_substitute(usable: &[NodeId], owner: &Owner) -> Option<NodeId> {
     let Owner { keys, key, .. } = owner;
-    let slice = u64::from(key - keys.start) * SLICE_COUNT / u64::from(keys.end - keys.start);
+    let slice = u64::from(key / ((keys.end - keys.start) / SLICE_COUNT).clamp(1, MAX_SLICE_KEYS));
     usable.iter().copied().max_by_key(|head| {
         let seed = slice << 32 | u64::from(owner.head.0) << 16 | u64::from(head.0);
         Pcg64Mcg::seed_from_u64(seed).next_u64()
