@@ -15,6 +15,11 @@ and 52 of the first 300 fault-search seeds did.
 | Send it to the nearest other head | 9 of 150 |
 | With no head in reach, send it through the root tier; keep two heads in all but the smallest networks | 7 of 300 |
 | Send a heavy report to its own head through the root tier; drop repeated messages at the head; never end a zone in favour of one behind a weak link | 11 of 600 |
+| Detours end at 400 ms, while the mesh had begun to give up stuck packets at about that time | 34 of 600 |
+| Detours until 700 ms | 14 of 600 |
+| Try each head once; pass on reports that reach a former head | 16 of 600: no measurable gain, but it bounds the copies |
+
+Other parts changed between these runs, and any change redraws which seeds fail.
 
 The detour through the root tier is for two groups of radars that each reach a root, and are joined to
 each other by one link that flaps. It costs those tracks about 100 ms (estimated), and is capped at 96
