@@ -35,7 +35,7 @@ Of the two NU-FTG join rules, the least loaded head gives the lower age and the 
 |---|---|---|---|---|
 | `small` | 101 to 120 | 0 | 1.18 | 0 |
 | `reference` | 101 to 108 | 0 | 1.21 | 0 |
-| `storm` | 101, 102 | 0 | 1.35 | 0 |
+| `storm` | 101 to 104 | 0 | 1.35 | up to 0.0005 |
 | `surge` | 101 to 104 | 2, both in seed 101 | 1.60 | 0.008 to 0.010, surges included |
 | `travelling-crowd` | 101 to 103 | 0 | 1.30 | up to 0.002 |
 | `sudden-crowd` | 101 to 103 | 0 | 1.15 | 0.03 to 0.06, surges included |
