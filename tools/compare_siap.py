@@ -70,7 +70,8 @@ def build_paths(
 ) -> tuple[dict[str, GroundTruthPath], dict[str, Track], dict[str, set[str]]]:
     """Return the held targets, the tracks, and the targets that each track comes close to.
 
-    As in the checker, a track of a target that no established radar holds is left out.
+    As in the checker, one track of each target that no established radar holds is left out. A
+    second track of such a target is spurious.
     """
     truths: dict[str, GroundTruthPath] = defaultdict(GroundTruthPath)
     tracks: dict[str, Track] = defaultdict(Track)
@@ -81,12 +82,15 @@ def build_paths(
             truths[target.name].extend(GroundTruthState(target.vector, time) for time in times)
         tree = KDTree(np.array([target.vector for target in targets[cycle]]))
         distances, indices = tree.query(np.array([track.vector for track in picture]))
+        omitted_targets = set()
         for track, distance, index in zip(picture, distances, indices, strict=True):
             nearest = targets[cycle][index]
-            if distance < ASSOCIATION_THRESHOLD_M and not nearest.is_held:
+            is_near = distance < ASSOCIATION_THRESHOLD_M
+            if is_near and not nearest.is_held and nearest.name not in omitted_targets:
+                omitted_targets.add(nearest.name)
                 continue
             tracks[track.name].extend(State(track.vector, time) for time in times)
-            if distance < ASSOCIATION_THRESHOLD_M:
+            if is_near and nearest.is_held:
                 nearby_targets[track.name].add(nearest.name)
     return truths, tracks, nearby_targets
 
