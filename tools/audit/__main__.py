@@ -4,6 +4,7 @@ Exits 0 if every promise held, 1 if one broke, and 2 if the run cannot be read.
 """
 
 import argparse
+import gc
 import subprocess
 import sys
 import time
@@ -48,6 +49,8 @@ def main() -> int:
         if arguments.command == "record":
             record_run(arguments.run_directory, arguments.radar_clients)
             return 0
+        # The tables hold millions of tuples and no reference cycles, so collection only costs time.
+        gc.disable()
         recording = read_recording(arguments.run_directory / "audit")
         truth = read_truth(arguments.binary, arguments.run_directory)
     except (OSError, ValueError, subprocess.CalledProcessError) as error:
