@@ -20,6 +20,10 @@ use trackmesh_types::{
     RadarReport, ReportedTrack, Reporter, TrackKey,
 };
 
+/// The allocator of the `trackmesh` program.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const RADAR_COUNT: u16 = 5;
 const REPEAT_COUNT: usize = 9;
 /// The radars stand outside the area, so that each has a similar line of sight to all targets.
