@@ -117,3 +117,17 @@ The Solent replay held on 7 of 8 seeds, and the eighth had 855 violations.
 Closing a cycle of 20,000 tracks takes about 6 ms on a loaded machine: 1.5 ms for claims, 1.2 ms for
 referrals, and 3.5 ms to copy the tracks into the picture. A picture that is built ahead and patched
 would remove most of the last term. It was not tried.
+
+## Deferring crowds until the bias is known (no gain)
+
+`surge` held `exactly_once` on 20 of 20 seeds and `reference` on 12, and five of those eight failures began in the first cycle after the warm-up. In `surge` the corridor fills after the biases have converged, so the guess was that association under the wide starting sigmas makes the mixed tracks.
+
+Heads withheld every new track with a neighbour within 300 m for one cycle, and the root solved for the biases at 850 ms so that the next cycle could use them. Seeds 201 to 220, simulated:
+
+| seeds that break `exactly_once` | before | with deferral |
+|---|---|---|
+| `reference`, 30 cycles | 5 | 6 |
+| `storm`, 24 cycles | 6 | 7 |
+| `small` | 4 | 3 |
+
+`impure_share` fell by about a tenth, and the picture formed a cycle later. It was removed. The other difference of `surge` is untested: its targets appear over 15 cycles, each among neighbours that already have IDs.

@@ -12,7 +12,7 @@ A picture is one log entry, so every track waits for the root to close the cycle
 | A completion marker from each head, after a goodbye from each radar | Every re-cut, dead head or redirected report leaves the root waiting for the wrong set. Not built. |
 | **Every track of the last cycle is refreshed, or a radar has said that its source ended** | Needs no knowledge of who sends what. Radars add their ended labels to the report: 1,200 labels a cycle. |
 
-On `reference` in simulation about 95% of the cycles close by that rule, most between 85 and 125 ms. The rest close at a deadline of 1.4 times the usual arrival time plus 30 ms.
+In a trace of simulated `reference`, 23 of 24 steady cycles closed by that rule, between 86 and 127 ms. The rest close at a deadline of 1.4 times the usual arrival time plus 30 ms.
 
 ## Wrong guesses
 
@@ -24,4 +24,4 @@ On `reference` in simulation about 95% of the cycles close by that rule, most be
 
 A head flushes at 88% of its last load, and sends later tracks only if they bring a new target or claim. That costs accuracy (a ratio of 0.47 to 0.48 against 0.43 with every radar), and takes the slowest radar's retries off the critical path.
 
-Its deadline was first a multiple of its usual time alone. On a loaded host that cut off radars that were still arriving, and the ratio rose to 0.53. The deadline now also waits for a gap in the arrivals.
+Its deadline was first a multiple of its usual time alone. On a loaded host the ratio rose to 0.53, presumably because that cut off radars that were still arriving. The deadline now also waits for a gap in the arrivals. On a quiet host the ratio is 0.46; the change was not measured alone.

@@ -38,3 +38,9 @@ messages a cycle.
 The seeds that still fail have a few dozen radars at most, and mostly fail in a single cycle: all heads
 are cut off or jammed at once without a change of membership, or a radar returns from isolation and is
 a nearly idle head for one more cycle.
+
+## A budget for each relay (no gain where it was needed)
+
+Simulated `reference` (seed 1, cycle 61) and `storm` (seed 202, cycle 54) each break `balance` for one cycle, at 1.51 and 1.50. In both, one head loses half of its load and one other head gains it. The guess was a relay that is itself a head and combines all that it cannot pass on.
+
+So each node was allowed to substitute a tenth of a head's load in a cycle, and sent the rest through the root tier. Both cases stayed exactly as they were. The next two worst `storm` seeds went from 1.38 and 1.37 to 1.32 and 1.31, and the fault search from 947 to 942 of 1,000. It was removed. The next suspect is `route_tracks`: a radar that finds a head unreachable spreads its range only over the heads that it can reach, which may be one.

@@ -4,7 +4,7 @@
 
 In steady state `narrowband` and `scale` use under half of their busiest radio. But all sources are new at the start: each costs a claim of 3.3 bytes up and a label down, and an unlabelled track cannot use residuals. Frames expired at random, heads associated on part of their radars, and the next cycle repeated the whole burst. `narrowband` needed 14 cycles to get out of that, and `scale` did not within 25.
 
-## Steps, each measured alone
+## Steps
 
 Simulated, seed of the scenario. Violations are those of `exactly_once`, over 20 to 30 cycles for `narrowband` and 13 to 25 for `scale`. The build also moved with other work between the rows, and one seed varies by a factor of two, so only large steps mean anything.
 
@@ -40,3 +40,7 @@ At 2 Mbit/s a corridor radar needs over 180 ms to send its 5,100 unlabelled trac
 ## Earlier, on `reference`
 
 Radars without a head first sent raw tracks to the root: 160,000 in each of two cycles, 41 MB on air, and 25 s of CPU in one call of the root merge. They now send nothing without a head for their first two lists.
+
+## With real processes
+
+`scale` forms in cycle 7 in simulation, but in cycle 14 on 26 machines and later on one. The leader's single thread takes about a core for the million new sources, sheds reports, and the heads repeat them. The budget follows the radio rate only. A profile shows no single hot spot: lookups in the track and binding maps, allocation, and the searches for neighbours.
