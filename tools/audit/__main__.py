@@ -23,6 +23,10 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m tools.audit", description=__doc__)
     parser.add_argument("command", choices=["record", "check"])
     parser.add_argument("run_directory", type=Path, help="the --out directory of `trackmesh up`")
+    parser.add_argument(
+        "other_directories", type=Path, nargs="*", help="for `check`: those of the other hosts"
+    )
+    parser.add_argument("--faults", type=Path, help="for `check`: the faults injected from outside")
     parser.add_argument("--binary", type=Path, default="trackmesh", help="for `trackmesh truth`")
     parser.add_argument(
         "--radar-clients",
@@ -52,7 +56,8 @@ def main() -> int:
         # The tables hold millions of tuples and no reference cycles, so collection only costs time.
         gc.disable()
         recording = read_recording(arguments.run_directory / "audit")
-        truth = read_truth(arguments.binary, arguments.run_directory)
+        directories = [arguments.run_directory, *arguments.other_directories]
+        truth = read_truth(arguments.binary, directories, arguments.faults)
     except (OSError, ValueError, subprocess.CalledProcessError) as error:
         print(f"audit: {error}", file=sys.stderr)
         return 2

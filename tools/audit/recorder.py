@@ -32,6 +32,8 @@ class Recorder:
     def __init__(self, run_directory: Path) -> None:
         listing = json.loads((run_directory / "nodes.json").read_text())
         scenario = tomllib.loads((run_directory / "scenario.toml").read_text())
+        token = json.loads((run_directory / "launch.json").read_text())["api_token"]
+        self.headers = {"Authorization": f"Bearer {token}"} if token else {}
         nodes = listing["nodes"]
         self.addresses: dict[int, str] = {
             node["id"]: urlsplit(node["api"]).netloc for node in nodes
@@ -73,7 +75,7 @@ class Recorder:
     def send_request(self, node: int, path: str, timeout_s: float) -> tuple[int, bytes]:
         connection = http.client.HTTPConnection(self.addresses[node], timeout=timeout_s)
         try:
-            connection.request("GET", path)
+            connection.request("GET", path, headers=self.headers)
             response = connection.getresponse()
             return response.status, response.read()
         except (OSError, http.client.HTTPException):

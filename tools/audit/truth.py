@@ -86,8 +86,8 @@ def compute_distance_m(first: Position, second: Position) -> float:
     return math.hypot(*compute_offset_m(first, second))
 
 
-def read_table(binary: Path, run_directory: Path, table: str) -> Iterator[list[str]]:
-    command = [str(binary), "truth", str(run_directory), "--table", table]
+def read_table(truth_command: list[str], table: str) -> Iterator[list[str]]:
+    command = [*truth_command, "--table", table]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         rows = csv.reader(process.stdout or [])
         next(rows, None)
@@ -96,25 +96,28 @@ def read_table(binary: Path, run_directory: Path, table: str) -> Iterator[list[s
         raise subprocess.CalledProcessError(process.returncode, command)
 
 
-def read_truth(binary: Path, run_directory: Path) -> Truth:
+def read_truth(binary: Path, run_directories: list[Path], faults_file: Path | None) -> Truth:
+    command = [str(binary), "truth", *map(str, run_directories)]
+    if faults_file is not None:
+        command += ["--faults", str(faults_file)]
     truth = Truth(
-        json.loads((run_directory / "nodes.json").read_text())["first_cycle"],
-        tomllib.loads((run_directory / "scenario.toml").read_text()),
+        json.loads((run_directories[0] / "nodes.json").read_text())["first_cycle"],
+        tomllib.loads((run_directories[0] / "scenario.toml").read_text()),
     )
-    for cycle, node, state, lat, lon in read_table(binary, run_directory, "nodes"):
+    for cycle, node, state, lat, lon in read_table(command, "nodes"):
         cycle_truth = truth.cycles[int(cycle)]
         cycle_truth.positions[int(node)] = (float(lat), float(lon))
         if state == "running":
             cycle_truth.running.add(int(node))
         elif state == "dead":
             cycle_truth.dead.add(int(node))
-    for cycle, sender, receiver, loss in read_table(binary, run_directory, "links"):
+    for cycle, sender, receiver, loss in read_table(command, "links"):
         truth.cycles[int(cycle)].losses[int(sender), int(receiver)] = float(loss)
-    for row in read_table(binary, run_directory, "tracks"):
+    for row in read_table(command, "tracks"):
         local_track = LocalTrack(int(row[4]), (float(row[5]), float(row[6])))
         truth.cycles[int(row[0])].local_tracks[int(row[1]), int(row[2]), int(row[3])] = local_track
     # The columns `established_radars` and `due` are the built-in checker's verdicts: not read.
-    for row in read_table(binary, run_directory, "targets"):
+    for row in read_table(command, "targets"):
         lat_deg, lon_deg, east_mps, north_mps, sigma_m = (float(text or 0) for text in row[3:8])
         target = Target((lat_deg, lon_deg), (east_mps, north_mps), sigma_m, row[2])
         truth.cycles[int(row[0])].targets[int(row[1])] = target
