@@ -21,6 +21,11 @@ of several runs; instruction counts are from callgrind, for the whole program.
 - Members in single precision (44 instead of 96 bytes) gained 3%, within the noise. After the sort
   the code is bound by instructions, about 1,300 a track, and not by memory. It was removed.
 - Validating tracks in sorted order instead of input order cost 4% in cache misses.
+- Copying sorted tracks to a buffer of 128 before converting them, so that the loads overlap: medians
+  of 28 to 70 ms against 30 to 63 ms, in 12 alternating runs on a machine with busy neighbours. There
+  the 25 MB that one cycle touches decide the time, not the instructions. It was removed.
+- Thin link-time optimization with one code generation unit: 29 to 46 ms in the same runs, and 42.2
+  against 43.1 s of CPU for 16 simulated cycles of `reference` (medians of 4). It is not enabled.
 
 ## Correctness
 
