@@ -116,7 +116,8 @@ impl Registry {
         index.recent.clear();
         index.coasting.clear();
         index.overdue_ids.clear();
-        for (&id, track) in &self.tracks {
+        self.tracks.compact_slots();
+        for (&id, track) in self.tracks.iter() {
             let age_cycles =
                 cycle.cycles_since(track.data.map_or(track.created, |data| data.cycle));
             if age_cycles > 1 {

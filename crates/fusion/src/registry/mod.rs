@@ -13,9 +13,10 @@ mod picture;
 mod radars;
 mod referrals;
 mod surplus;
+mod table;
 mod track;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use trackmesh_types::{
@@ -29,6 +30,7 @@ use self::{
     maintenance::Maintenance,
     radars::RadarState,
     referrals::Referral,
+    table::TrackTable,
     track::TrackState,
 };
 
@@ -59,8 +61,8 @@ pub struct Registry {
     /// The earliest cycle that the next picture can have.
     open_cycle: Cycle,
     next_track_id: TrackId,
-    tracks: BTreeMap<TrackId, TrackState>,
-    radars: BTreeMap<NodeId, RadarState>,
+    tracks: TrackTable,
+    radars: FxHashMap<NodeId, RadarState>,
     aliases: FxHashMap<TrackId, Alias>,
     /// Published tracks that have ended since the last picture, with their sources in it.
     ended: Vec<(EndedTrack, Arc<[Source]>)>,
@@ -95,8 +97,8 @@ impl Registry {
             last_picture_cycle,
             open_cycle: saved.map_or(Cycle(0), |picture| picture.cycle + 1),
             next_track_id,
-            tracks: BTreeMap::new(),
-            radars: BTreeMap::new(),
+            tracks: TrackTable::default(),
+            radars: FxHashMap::default(),
             aliases: FxHashMap::default(),
             ended: Vec::new(),
             pending_claims: Vec::new(),

@@ -1,7 +1,5 @@
 //! What the registry knows of each radar, and the root's side of the label exchange.
 
-use std::collections::BTreeMap;
-
 use rustc_hash::FxHashMap;
 use trackmesh_types::{
     BiasEstimate, Boot, Cycle, GeoPoint, NetworkTotals, NodeId, RadarCoverage, RadarHealth,
@@ -27,7 +25,7 @@ const MAX_MOVEMENT_PER_CYCLE_M: f64 = 1000.0;
 #[derive(Debug)]
 pub struct RadarState {
     pub boot: Boot,
-    pub bindings: BTreeMap<TrackNumber, Binding>,
+    pub bindings: FxHashMap<TrackNumber, Binding>,
     /// The newest cycle of a request or a claim of this boot.
     heard_cycle: Cycle,
     /// The cycle of the newest request. Every end up to it is known.
@@ -45,7 +43,7 @@ impl RadarState {
     pub fn new(boot: Boot, heard_cycle: Cycle) -> Self {
         Self {
             boot,
-            bindings: BTreeMap::new(),
+            bindings: FxHashMap::default(),
             heard_cycle,
             sync_cycle: Cycle(0),
             sync_sequence: 0,
@@ -166,7 +164,7 @@ impl Registry {
     pub fn list_radar_statuses(&self, cycle: Cycle) -> Vec<RadarStatus> {
         // One pass over the tracks avoids a lookup for each binding, which stalled the leader.
         let mut unconfirmed_counts = FxHashMap::<NodeId, usize>::default();
-        for (&id, track) in &self.tracks {
+        for (&id, track) in self.tracks.iter() {
             if let [source] = track.sources[..]
                 && self.find_binding(source).is_some_and(|binding| binding.id == id)
             {
@@ -188,7 +186,9 @@ impl Registry {
                 duplicate_id: cycle < radar.duplicate_alarm_until,
             })
         });
-        statuses.collect()
+        let mut statuses: Vec<_> = statuses.collect();
+        statuses.sort_unstable_by_key(|status| status.id);
+        statuses
     }
 
     /// Returns whether nearly every track of `radar` is bound. Until then, as on a congested start,
@@ -227,7 +227,9 @@ impl Registry {
                 feed_ok: health.feed_ok,
             })
         });
-        coverage.collect()
+        let mut coverage: Vec<_> = coverage.collect();
+        coverage.sort_unstable_by_key(|radar| radar.id);
+        coverage
     }
 
     /// Notes that `boot` of `radar` ran in `cycle`. Returns `None` if another boot has replaced it.
@@ -257,11 +259,12 @@ impl Registry {
         let oldest_cycle = self.open_cycle - self.stale_limit_cycles;
         let silent_radars =
             self.radars.iter().filter(|(_, state)| state.heard_cycle < oldest_cycle);
-        let sources: Vec<Source> = silent_radars
+        let mut sources: Vec<Source> = silent_radars
             .flat_map(|(&radar, state)| {
                 state.bindings.keys().map(move |&number| Source { radar, boot: state.boot, number })
             })
             .collect();
+        sources.sort_unstable();
         for source in sources {
             if self
                 .find_binding(source)
