@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use rustc_hash::FxHashMap;
-use trackmesh_types::{Cycle, EndReason, Picture, Scope, Track, TrackId};
+use trackmesh_types::{Cycle, EndReason, Picture, Track, TrackId};
 
 use super::{Case, Example, Tally, ViolationKind, ambiguity, example::format_source};
 use crate::{
@@ -25,14 +25,12 @@ pub fn collect_ends(matched: &MatchedPicture) -> BTreeMap<TrackId, EndReason> {
     ended.map(|ended| (ended.id, ended.reason)).collect()
 }
 
-/// Returns whether saved pictures that no client received may hold ends that no client was told,
+/// Returns whether pictures that no client received may hold ends that no client was told,
 /// because every client came to this picture from another scope.
 pub fn has_unobserved_ends(matched: &MatchedPicture) -> bool {
     let is_in_scope =
         |pair: &DeliveryPair| pair.previous.is_some_and(|p| p.scope == pair.current.scope);
-    matched.picture.scope == Scope::Global
-        && !is_successor(matched)
-        && !matched.deliveries.iter().any(is_in_scope)
+    !is_successor(matched) && !matched.deliveries.iter().any(is_in_scope)
 }
 
 fn is_successor(matched: &MatchedPicture) -> bool {

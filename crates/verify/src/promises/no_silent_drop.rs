@@ -127,7 +127,7 @@ fn could_have_data(
             return steps.any(|step| connectivity.can_reach_root(radar, step));
         };
         // A node that joined the partition since `data_step` may have brought the data along.
-        steps.any(|step| connectivity.can_exchange_frames(scene.vantage, radar, step))
+        steps.any(|step| connectivity.can_reach_node(radar, server, step))
             || !(data_step..=scene.step)
                 .all(|step| connectivity.is_partition_unchanged(server, step))
     };

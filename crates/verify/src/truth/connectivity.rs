@@ -1,8 +1,9 @@
 //! Which nodes are joined to which in each cycle, and where the root majority is.
 
 use petgraph::{
-    algo::kosaraju_scc,
+    algo::{has_path_connecting, kosaraju_scc},
     graph::{DiGraph, NodeIndex},
+    graphmap::DiGraphMap,
     unionfind::UnionFind,
     visit::{Dfs, Reversed},
 };
@@ -40,6 +41,8 @@ struct NodeLinks {
 
 struct StepLinks {
     nodes: Vec<NodeLinks>,
+    /// The links between different values of `NodeLinks::reachable`.
+    one_way_links: DiGraphMap<Component, ()>,
     majority: Option<Component>,
 }
 
@@ -54,7 +57,7 @@ impl Connectivity {
             .into_par_iter()
             .map_with(network, |network, step| {
                 network.advance_to(step);
-                StepLinks { nodes: compute_links(history, network), majority: None }
+                compute_links(history, network)
             })
             .collect();
         let mut majority_tracker = MajorityTracker::new(history);
@@ -98,6 +101,16 @@ impl Connectivity {
     /// Returns whether any frame of `node` can reach a replica, also over one-way links.
     pub fn can_reach_root(&self, node: NodeId, step: Step) -> bool {
         self.get_links(node, step).is_none_or(|links| links.can_reach_root)
+    }
+
+    /// Returns whether any frame of `sender` can reach `receiver`, also over one-way links.
+    pub fn can_reach_node(&self, sender: NodeId, receiver: NodeId, step: Step) -> bool {
+        let links = self.get_links(sender, step).zip(self.get_links(receiver, step));
+        links.is_some_and(|(from, to)| {
+            let graph = &self.steps[step as usize].one_way_links;
+            from.reachable == to.reachable
+                || has_path_connecting(graph, from.reachable, to.reachable, None)
+        })
     }
 
     /// Returns whether `node` can exchange any frame with the majority, or with the serving node.
@@ -146,7 +159,7 @@ fn is_disk_full(history: &History, root: NodeId, is_active: impl Fn(&Interval) -
     })
 }
 
-fn compute_links(history: &History, network: &Network) -> Vec<NodeLinks> {
+fn compute_links(history: &History, network: &Network) -> StepLinks {
     let step = network.get_step();
     let faults_at_any_time = collect_link_faults(history, |interval| interval.overlaps(step));
     let faults_throughout = collect_link_faults(history, |interval| interval.covers(step));
@@ -199,7 +212,13 @@ fn compute_links(history: &History, network: &Network) -> Vec<NodeLinks> {
     while let Some(vertex) = search.next(Reversed(&graph)) {
         nodes[vertex.index()].can_reach_root = true;
     }
-    nodes
+    let one_way_links = (graph.raw_edges().iter())
+        .map(|edge| {
+            (nodes[edge.source().index()].reachable, nodes[edge.target().index()].reachable)
+        })
+        .filter(|(from, to)| from != to)
+        .collect();
+    StepLinks { nodes, one_way_links, majority: None }
 }
 
 /// Applies the rule that a restarted replica counts only 3 cycles after it is joined to a root

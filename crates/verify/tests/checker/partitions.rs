@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use trackmesh_types::{EndReason, GeoPoint, LocalPlane, NodeId, Scope, Track, TrackId};
-use trackmesh_verify::{ViolationKind::*, recording::Entry};
+use trackmesh_verify::{
+    ViolationKind::*,
+    recording::{Entry, FaultAction},
+};
 
 use crate::{
     defects::{add_double, add_end},
@@ -67,8 +70,23 @@ fn a_stale_track_cannot_understate_its_age_while_its_radars_are_cut_off() {
 }
 
 #[test]
-fn a_partial_track_cannot_be_fresh_from_a_radar_outside_the_partition() {
-    let mut run = make_partitioned_run();
+fn a_partial_track_can_be_fresh_from_an_outside_radar_only_if_the_partition_hears_it() {
+    let [two_way, one_way] = [false, true].map(|one_way| {
+        let mut run = make_partitioned_run();
+        for (_, entry) in &mut run.events {
+            if let Entry::FaultStarted { action, .. } = entry {
+                *action = FaultAction::Partition { one_way };
+            }
+        }
+        add_outside_track(&mut run);
+        run.verify().promises.partial_label.kinds
+    });
+    assert!(two_way[&WrongAge].by_step.contains_key(&30));
+    assert!(!one_way.contains_key(&WrongAge));
+}
+
+/// Adds a fresh track that no radar of the partition holds to the partial picture of step 30.
+fn add_outside_track(run: &mut Run) {
     let mut tracks = run.pictures[30].tracks.iter().filter(|track| !track.is_stale());
     let partial = &mut run.partial_pictures[10];
     let outside = tracks.find(|track| {
@@ -80,8 +98,6 @@ fn a_partial_track_cannot_be_fresh_from_a_radar_outside_the_partition() {
         !partial.tracks.iter().any(is_near)
     });
     partial.tracks.push(Track { id: TrackId(u64::MAX >> 1), ..outside.unwrap().clone() });
-    let kinds = run.verify().promises.partial_label.kinds;
-    assert!(kinds[&WrongAge].by_step.contains_key(&30));
 }
 
 #[test]
@@ -107,6 +123,29 @@ fn ends_in_a_saved_picture_that_no_client_got_are_not_demanded() {
         recording.find_receipt(client, end_step + 1).changes.reset = client == 0;
     }
     assert_violations(&recording.verify(), &[("no_silent_drop", MissingReset)]);
+}
+
+#[test]
+fn ends_in_a_skipped_partial_picture_are_demanded_unless_the_client_changed_scope() {
+    for has_changed_scope in [false, true] {
+        let run = make_partitioned_run();
+        let has_ends = |step: &usize| !run.partial_pictures[step - 20].ended.is_empty();
+        let end_step = (30..48).find(has_ends).unwrap();
+        let mut recording = run.deliver();
+        if has_changed_scope {
+            let receipt = recording.find_receipt(PARTITION_CLIENT, end_step);
+            receipt.server = NodeId(21);
+            let scope = Scope::Partial { root: receipt.server, since: to_cycle(end_step) };
+            Arc::make_mut(&mut receipt.picture).scope = scope;
+            receipt.changes.reset = true;
+        } else {
+            let skipped = (PARTITION_CLIENT, to_cycle(end_step));
+            recording.receipts.retain(|r| (r.client, r.picture.cycle) != skipped);
+        }
+        recording.find_receipt(PARTITION_CLIENT, end_step + 1).changes.reset = true;
+        let kinds = recording.verify().promises.partial_label.kinds;
+        assert_eq!(kinds.contains_key(&IdLeftWithoutEnd), !has_changed_scope);
+    }
 }
 
 #[test]
