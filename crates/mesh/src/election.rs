@@ -20,13 +20,16 @@ const ELECTION_AGE: Micros = 1400 * MILLISECOND;
 const EXPIRY_AGE: Micros = 1800 * MILLISECOND;
 /// A new claim takes effect when no greater one has appeared for this long.
 const SETTLE_TIME: Micros = 250 * MILLISECOND;
-/// A claim that has stood for this long is no longer challenged by rank.
+/// A claim that has stood for this long takes effect at once on a node that learns of it.
 const ESTABLISH_TIME: Micros = 1000 * MILLISECOND;
 /// The most by which a claim ages in one hop, when no beacon is lost.
 const AGE_PER_HOP: Micros = 35 * MILLISECOND;
 /// The ages above include this many hops.
 const INCLUDED_HOP_COUNT: u8 = 6;
 const MAX_CLAIMS: usize = 4;
+/// The least quality of a link over which a node joins a partition, and stays in it.
+const JOIN_QUALITY: f32 = 0.3;
+const KEEP_QUALITY: f32 = 0.2;
 
 #[derive(Clone, Copy)]
 struct KnownClaim {
@@ -34,6 +37,13 @@ struct KnownClaim {
     confirmed_at: Micros,
     learned_at: Micros,
     is_established: bool,
+}
+
+impl KnownClaim {
+    /// A settled claim is in effect, and is no longer challenged by rank.
+    fn is_settled(&self, now: Micros) -> bool {
+        self.is_established || now >= self.learned_at + SETTLE_TIME
+    }
 }
 
 pub struct Election {
@@ -77,7 +87,7 @@ impl Election {
     /// Returns the claim whose maker is the sink of this node.
     pub fn get_active_claim(&self, now: Micros) -> Option<Claim> {
         let known = self.claims.iter().find(|known| now < self.get_time(known, EXPIRY_AGE))?;
-        (known.is_established || now >= known.learned_at + SETTLE_TIME).then_some(known.claim)
+        known.is_settled(now).then_some(known.claim)
     }
 
     pub fn get_fresh_claim(&self, now: Micros) -> Option<Claim> {
@@ -88,10 +98,17 @@ impl Election {
     /// Returns whether this node lacks a fresh confirmation of its greatest claim, or waits for
     /// the end of an election.
     pub fn is_unsettled(&self, now: Micros) -> bool {
-        self.claims.first().is_none_or(|known| {
-            now >= self.get_time(known, FRESH_AGE)
-                || (!known.is_established && now < known.learned_at + SETTLE_TIME)
-        })
+        self.claims
+            .first()
+            .is_none_or(|known| now >= self.get_time(known, FRESH_AGE) || !known.is_settled(now))
+    }
+
+    /// Returns whether to learn from a neighbour with `claim`, over a link of `quality`.
+    ///
+    /// Two parts of a partition that only poor links join each do better with a root of their own.
+    pub fn accepts_link(&self, claim: Claim, quality: f32) -> bool {
+        let is_known = self.claims.iter().any(|known| known.claim == claim);
+        claim == Claim::Global || quality >= if is_known { KEEP_QUALITY } else { JOIN_QUALITY }
     }
 
     pub fn get_own_claim(&self) -> Option<Claim> {
@@ -184,7 +201,7 @@ impl Election {
         let outranks_radar =
             self.is_replica && matches!(known.claim, Claim::Partial { is_replica: false, .. });
         now >= self.get_time(known, ELECTION_AGE + self.claim_delay)
-            || (claim > known.claim && (!known.is_established || outranks_radar))
+            || (claim > known.claim && (!known.is_settled(now) || outranks_radar))
     }
 
     fn remove_beaten_claims(&mut self, now: Micros) {

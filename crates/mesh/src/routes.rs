@@ -202,6 +202,16 @@ impl RouteTable {
         has_new_role || (!was_reachable && route.is_reachable(now))
     }
 
+    /// Makes the anchors with a role that `is_obsolete` accepts unusable, until they are offered again.
+    pub fn withdraw_anchors(&mut self, is_obsolete: impl Fn(RouteRole) -> bool) {
+        let entries = self.keys.iter().zip(&mut self.routes);
+        for (_, route) in entries.filter(|(key, _)| key.0 == RouteKind::Anchor) {
+            if is_obsolete(route.role) {
+                (route.best_path, route.advanced_at) = (None, LONG_AGO);
+            }
+        }
+    }
+
     /// Finds the best path of each route, and drops what has expired.
     pub fn refresh(&mut self, now: Micros, peers: &Peers) {
         let mut offer_counts = vec![0u8; self.routes.len()];

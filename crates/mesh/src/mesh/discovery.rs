@@ -73,7 +73,10 @@ impl Mesh {
             }
         }
         let needs_echo = peer.needs_echo;
-        if peer.is_usable(self.now) {
+        let (is_usable, quality) = (peer.is_usable(self.now), peer.get_quality());
+        let claim = hello.state.as_ref().and_then(|state| state.claims.first());
+        if is_usable && claim.is_none_or(|record| self.election.accepts_link(record.claim, quality))
+        {
             self.learn_from_hello(arrival, &hello);
         }
         let is_requested =

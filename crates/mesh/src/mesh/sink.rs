@@ -175,6 +175,11 @@ impl Mesh {
         let active_claim = self.get_active_claim();
         if (fresh_claim, active_claim) != (self.sink.fresh_claim, self.sink.active_claim) {
             tracing::debug!(?fresh_claim, ?active_claim, "the claims to be the sink changed");
+            // Nobody relays the route to a beaten candidate, so it would only hide the other ways.
+            self.routes.withdraw_anchors(|role| {
+                matches!(role, RouteRole::PartialGateway { root, is_replica: false, .. }
+                    if !self.election.has_claim_of(root))
+            });
         }
         (self.sink.fresh_claim, self.sink.active_claim, self.sink.role) =
             (fresh_claim, active_claim, role);

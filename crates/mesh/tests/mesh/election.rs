@@ -98,6 +98,61 @@ fn a_partition_replaces_a_dead_root_and_keeps_the_successor() {
 }
 
 #[test]
+fn a_rank_that_rises_after_the_election_does_not_change_the_root() {
+    let mut network = Network::new_grid(Conditions::default());
+    (0..3).for_each(|index| network.kill(index));
+    let radars: Vec<_> = (3..63).collect();
+    network.run_until(3 * SECOND, |network| find_common_root(network, &radars) == Some(NodeId(62)));
+    network.call(30, |mesh, _| mesh.set_sink_offer(SinkOffer::Candidate { rank: 1000 }));
+    network.run_for(3 * SECOND);
+    assert_eq!(find_common_root(&network, &radars), Some(NodeId(62)));
+}
+
+#[test]
+fn a_new_partition_root_reaches_every_beaten_candidate() {
+    for seed in 0..8 {
+        let mut network = Network::new_grid(Conditions { seed, ..Conditions::default() });
+        network.run_for(3 * SECOND);
+        (0..3).for_each(|index| network.kill(index));
+        let radars: Vec<_> = (3..62).collect();
+        network.run_until(3 * SECOND, |network| {
+            find_common_root(network, &radars) == Some(NodeId(62))
+        });
+        radars
+            .iter()
+            .for_each(|&index| network.send(index, Destination::Sink, Priority::Tracks, vec![7]));
+        network.run_for(200 * MILLISECOND);
+        for &index in &radars {
+            network.send(
+                62,
+                Destination::Node(NodeId(index as u16)),
+                Priority::Background,
+                vec![8],
+            );
+        }
+        network.run_for(SECOND);
+        let missed: Vec<_> =
+            radars.into_iter().filter(|&index| network.take_deliveries(index).is_empty()).collect();
+        assert_eq!(missed, [], "seed {seed}");
+    }
+}
+
+#[test]
+fn two_groups_that_only_a_poor_link_joins_keep_a_root_each() {
+    // The middle link loses about 70% of its frames.
+    let positions = [[0.0, 0.0], [10.0, 0.0], [33.3, 0.0], [43.3, 0.0]];
+    let mut network =
+        Network::new(Conditions { outage_share: 0.0, ..Conditions::default() }, 0, &positions);
+    network.run_for(20 * SECOND);
+    let scopes = [0, 3].map(|index| network.get_scope(index));
+    assert_ne!(scopes[0], scopes[1]);
+    for _ in 0..300 {
+        network.run_for(200 * MILLISECOND);
+        assert_eq!([0, 3].map(|index| network.get_scope(index)), scopes);
+    }
+}
+
+#[test]
 fn a_lone_node_is_its_own_sink() {
     let mut network = Network::new_chain(Conditions::default(), 0, 1);
     network.run_until(2 * SECOND, |network| {
