@@ -117,6 +117,10 @@ impl Hub {
         drop(evicted);
     }
 
+    pub fn record_changes(&self, picture: &Picture) {
+        lock_mutex(&self.past).change_log.record_picture(picture);
+    }
+
     pub fn confirm_read(&self, request_id: u64) {
         if let Some(answer) = lock_mutex(&self.pending_reads).get(&request_id) {
             answer.send_replace(self.get_newest());

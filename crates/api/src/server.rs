@@ -103,6 +103,11 @@ impl ApiServer {
         self.publish_encoded_picture(picture, area, None);
     }
 
+    /// Notes the ends of a picture that directly precedes the next one, without offering it.
+    pub fn record_skipped_picture(&self, picture: &Picture) {
+        self.hub.record_changes(picture);
+    }
+
     /// Like [`Self::publish_picture`], with an output of `encode_picture` that streams can reuse.
     /// It is ignored unless it has the cycle and the scope of `picture`.
     pub fn publish_encoded_picture(

@@ -55,6 +55,8 @@ pub enum Output {
         /// Set if the picture holds only the tracks of this area.
         area: Option<BoundingBox>,
     },
+    /// A picture that was not served, and precedes the next `Picture`. Clients are owed its ends.
+    SkippedPicture(Arc<Picture>),
     /// The last `Picture` is partial, or no older than any global picture that a client had when
     /// the read began. A read that cannot be confirmed gets no answer.
     ReadReady {

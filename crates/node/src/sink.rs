@@ -22,6 +22,8 @@ use crate::{
 const MAX_RETAINED_COUNT: usize = 16_384;
 
 const RETENTION_TIME: Duration = Duration::from_millis(900);
+/// The radars of a partition need this long to follow a new root and to upload their labels.
+const SYNC_TIME_S: f64 = 0.2;
 
 /// A payload for the root merge, kept in case the leader fails before it has saved its effect.
 struct Retained {
@@ -47,6 +49,10 @@ pub struct Sink {
     retained: VecDeque<Retained>,
     /// The cycle of the last membership check.
     members_cycle: Cycle,
+    /// The last scope that this node was in.
+    scope: Option<Scope>,
+    /// Earlier partial pictures may be incomplete, and are not served.
+    first_served_cycle: Cycle,
 }
 
 impl Sink {
@@ -62,6 +68,8 @@ impl Sink {
             leadership: None,
             retained: VecDeque::new(),
             members_cycle: Cycle(0),
+            scope: None,
+            first_served_cycle: Cycle(0),
         }
     }
 
@@ -174,6 +182,7 @@ impl Sink {
     /// Follows the state of the replica and the mesh, and closes the cycle when it is due.
     pub fn advance(&mut self, context: &mut Context, pictures: &mut Pictures) {
         self.drain_replica(context, pictures);
+        self.follow_scope(context);
         self.update_merge(context, pictures);
         let Some(merge) = &mut self.merge else { return };
         let Some(picture) = merge.handle_timeout(context) else { return };
@@ -188,7 +197,9 @@ impl Sink {
             }
             None => {
                 merge.release_picture(picture.cycle);
-                pictures.add_local_picture(context, picture);
+                if picture.cycle >= self.first_served_cycle {
+                    pictures.add_local_picture(context, picture);
+                }
             }
         }
     }
@@ -230,6 +241,16 @@ impl Sink {
         } else {
             SinkOffer::Candidate { rank }
         });
+    }
+
+    /// When a partition changes its root, clients keep the last picture of the old one until the
+    /// new one has had a whole cycle. After a global picture, any partial one is better than none.
+    fn follow_scope(&mut self, context: &Context) {
+        let Some(scope) = context.mesh.get_sink().map(|sink| sink.scope) else { return };
+        if self.scope.replace(scope).is_some_and(|old| old != scope && old != Scope::Global) {
+            let time = context.mesh.get_network_time(context.now);
+            self.first_served_cycle = time.add_seconds(SYNC_TIME_S).to_cycle() + 1;
+        }
     }
 
     /// Starts or stops the root merge, and passes the retained payloads to a new one.

@@ -104,6 +104,10 @@ impl Clients {
         server.newest = Some((picture, now));
     }
 
+    pub fn record_changes(&mut self, node: NodeId, picture: &Picture) {
+        self.servers.entry(node).or_default().change_log.record_picture(picture);
+    }
+
     pub fn disconnect_server(&mut self, now: Instant, node: NodeId) {
         self.servers.remove(&node);
         for client in &mut self.clients {

@@ -255,6 +255,9 @@ impl Simulation {
                     self.clients.publish_picture(time, node, picture);
                     self.clients.poll(time, self.now, &mut self.scheduler)?;
                 }
+                Notification::SkippedPicture(picture) => {
+                    self.clients.record_changes(node, &picture)
+                }
                 Notification::ReadReady { request_id } => {
                     let answer = self.clients.get_newest_picture(node);
                     let violation = self.read_probe.check_answer(request_id, answer);

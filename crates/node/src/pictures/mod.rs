@@ -7,7 +7,10 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use trackmesh_types::{BoundingBox, Cycle, Instant, NodeId, Picture, Scope};
 
-use self::{server::Server, subscriber::Subscriber};
+use self::{
+    server::{RECENT_PICTURE_COUNT, Server},
+    subscriber::Subscriber,
+};
 use crate::{
     Output,
     context::Context,
@@ -54,6 +57,8 @@ pub struct Pictures {
     published: Option<(Scope, Cycle, Option<BoundingBox>)>,
     /// The newest local picture was too old to publish, so what is published is not the newest.
     is_behind: bool,
+    /// The pictures since the last published one that were too old, or of another scope.
+    skipped: VecDeque<Arc<Picture>>,
 }
 
 impl Pictures {
@@ -65,6 +70,7 @@ impl Pictures {
             reads: VecDeque::new(),
             published: None,
             is_behind: true,
+            skipped: VecDeque::new(),
         }
     }
 
@@ -81,6 +87,10 @@ impl Pictures {
         self.subscriber.subscribe(now, area);
     }
 
+    pub fn has_clients(&self, now: Instant) -> bool {
+        self.subscriber.get_subscription_age(now).is_some()
+    }
+
     pub fn begin_read(&mut self, now: Instant, request_id: u64, area: Option<BoundingBox>) {
         self.subscribe(now, area);
         self.reads.push_back(Read {
@@ -93,9 +103,7 @@ impl Pictures {
     /// Takes a picture that this node has saved, or built as a partition root.
     pub fn add_local_picture(&mut self, context: &mut Context, picture: Arc<Picture>) {
         self.is_behind = !self.publish(context, picture.clone(), None);
-        if !self.is_behind {
-            self.server.add_picture(picture);
-        }
+        self.server.add_picture(picture);
     }
 
     /// Returns the saved picture before `picture`, if this node has served it recently.
@@ -109,8 +117,12 @@ impl Pictures {
         let timeout = if is_global { GLOBAL_TIMEOUT } else { PARTIAL_TIMEOUT };
         let age_cycles =
             self.published.map(|(_, cycle, _)| context.get_cycle().cycles_since(cycle));
+        // Clients learn at once that the global picture is out of reach.
+        let has_left_global =
+            !is_global && self.published.is_some_and(|last| last.0 == Scope::Global);
+        let max_age_cycles = if has_left_global { 1 } else { MAX_PICTURE_AGE_CYCLES };
         self.subscriber.get_subscription_age(context.now.monotonic) >= Some(timeout)
-            && age_cycles.is_none_or(|age_cycles| age_cycles > MAX_PICTURE_AGE_CYCLES)
+            && age_cycles.is_none_or(|age_cycles| age_cycles > max_age_cycles)
     }
 
     /// Cycles only increase, so such a picture hides any picture that is under way. It is
@@ -148,9 +160,15 @@ impl Pictures {
 
     pub fn handle_reply(&mut self, context: &mut Context, reply: &PictureReply) {
         let Some((pictures, confirmed_token)) = self.subscriber.handle_reply(reply) else { return };
+        let scope = context.mesh.get_sink().map(|sink| sink.scope);
         for picture in pictures {
             tracing::debug!(cycle = %picture.cycle, "received a picture");
-            self.is_behind = !self.publish(context, picture, reply.request.area);
+            // A one-way link can still bring a picture of a scope that this node has left.
+            if scope.is_some_and(|scope| scope != picture.scope) {
+                self.skip_picture(picture);
+            } else {
+                self.is_behind = !self.publish(context, picture, reply.request.area);
+            }
         }
         self.confirm_reads(confirmed_token);
     }
@@ -195,6 +213,13 @@ impl Pictures {
             || self.server.iterate_tokens().any(is_unconfirmed)
     }
 
+    fn skip_picture(&mut self, picture: Arc<Picture>) {
+        if self.skipped.len() == RECENT_PICTURE_COUNT {
+            self.skipped.pop_front();
+        }
+        self.skipped.push_back(picture);
+    }
+
     /// Hands `picture` to the clients unless they have it. Returns false if it is too old.
     fn publish(
         &mut self,
@@ -205,6 +230,7 @@ impl Pictures {
         let delay_s =
             context.mesh.get_network_time(context.now).seconds_since(picture.cycle.start_time());
         if delay_s > MAX_PICTURE_DELAY.as_secs_f64() {
+            self.skip_picture(picture);
             return false;
         }
         let is_known = self.published.is_some_and(|(scope, cycle, published_area)| {
@@ -213,6 +239,8 @@ impl Pictures {
         });
         if !is_known {
             self.published = Some((picture.scope, picture.cycle, area));
+            let skipped = self.skipped.drain(..).filter(|skipped| skipped.scope == picture.scope);
+            context.outputs.extend(skipped.map(Output::SkippedPicture));
             context.outputs.push_back(Output::Picture { picture, area });
         }
         true

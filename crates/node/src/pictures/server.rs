@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// A requester that is further behind gets a whole picture instead of deltas.
-const RECENT_PICTURE_COUNT: usize = 8;
+pub const RECENT_PICTURE_COUNT: usize = 8;
 const REQUEST_LIFETIME: Duration = Duration::from_secs(3);
 /// A transfer may take this many times its airtime on one link before it is repeated.
 const TRANSFER_TIME_FACTOR: f64 = 6.0;

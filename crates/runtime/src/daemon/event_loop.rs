@@ -205,6 +205,7 @@ impl<P: Platform> EventLoop<P> {
                 let encoding = self.node.replica_mut().and_then(|r| r.get_newest_encoding());
                 self.services.api.publish_encoded_picture(picture, area, encoding);
             }
+            Output::SkippedPicture(picture) => self.services.api.record_skipped_picture(&picture),
             Output::ReadReady { request_id } => self.services.api.confirm_read(request_id),
             Output::Event(event) => self.platform.record_event(event),
         }

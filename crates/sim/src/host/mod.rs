@@ -66,6 +66,7 @@ pub(crate) enum HostInput {
 pub(crate) enum Notification {
     Entry(Entry),
     Picture(Arc<Picture>),
+    SkippedPicture(Arc<Picture>),
     ReadReady {
         request_id: u64,
     },
@@ -254,6 +255,7 @@ fn convert_output(spec: &NodeSpec, output: Output) -> Option<Notification> {
         Output::Picture { picture, area } => {
             area.is_none().then_some(Notification::Picture(picture))
         }
+        Output::SkippedPicture(picture) => Some(Notification::SkippedPicture(picture)),
         Output::ReadReady { request_id } => Some(Notification::ReadReady { request_id }),
         Output::Event(event) => Some(Notification::Entry(convert_event(spec.id, event))),
     }
