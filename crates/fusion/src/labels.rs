@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use rustc_hash::FxHashMap;
-use trackmesh_types::{Boot, Cycle, Scope, TrackId, TrackKey, TrackNumber};
+use rustc_hash::{FxHashMap, FxHashSet};
+use trackmesh_types::{Boot, Cycle, RadarReport, Scope, TrackId, TrackKey, TrackNumber};
 
 use crate::sync::{
     EndedSource, LabelCursor, LabelUpdate, SensorState, SyncRequest, compute_label_digest,
@@ -19,6 +19,10 @@ struct Entry {
     label: Option<TrackId>,
     /// The last cycle whose list held the track.
     listed: Cycle,
+    /// The first cycle whose list held the track, until the root merge has bound it.
+    unbound_since: Option<Cycle>,
+    /// The cycle in which the track bypasses the heads.
+    direct_cycle: Cycle,
     /// A partition has set the label since the last update from the global scope.
     is_from_partition: bool,
 }
@@ -62,7 +66,8 @@ impl LabelTable {
     ) -> Vec<(TrackNumber, TrackId)> {
         self.list_cycle = cycle;
         for number in numbers {
-            self.entries.entry(number).or_default().listed = cycle;
+            let create_entry = || Entry { unbound_since: Some(cycle), ..Entry::default() };
+            self.entries.entry(number).or_insert_with(create_entry).listed = cycle;
         }
         let ended: Vec<_> = self.entries.extract_if(|_, entry| entry.listed != cycle).collect();
         for (number, entry) in &ended {
@@ -75,6 +80,15 @@ impl LabelTable {
     pub fn get_key(&self, number: TrackNumber) -> TrackKey {
         let label = self.entries.get(&number).and_then(|entry| entry.label);
         label.map_or(TrackKey::Unlabelled(number), TrackKey::Labelled)
+    }
+
+    /// Takes the tracks that are to bypass the heads out of `report`, if there are any.
+    pub fn extract_direct_tracks(&self, report: &mut RadarReport) -> Option<RadarReport> {
+        let entries = self.entries.iter().filter(|(_, entry)| entry.direct_cycle == report.cycle);
+        let keys: FxHashSet<_> = entries.map(|(&number, _)| self.get_key(number)).collect();
+        let tracks: Vec<_> =
+            report.tracks.extract_if(.., |track| keys.contains(&track.key)).collect();
+        (!tracks.is_empty()).then_some(RadarReport { tracks, ..*report })
     }
 
     /// The labels include every binding up to the picture of this cycle.
@@ -134,6 +148,9 @@ impl LabelTable {
         for &(number, label) in &update.changes {
             self.set_label(number, label, update.scope);
         }
+        if let Some(numbers) = &update.direct_numbers {
+            self.mark_direct_tracks(numbers, update.version);
+        }
         self.scope = Some(update.scope);
         self.cursor = update.continuation.or(Some(LabelCursor::after_cycle(update.version)));
         self.version = update.continuation.map_or(update.version, |cursor| cursor.changed - 1);
@@ -151,6 +168,16 @@ impl LabelTable {
 
     fn iterate_labels(&self) -> impl Iterator<Item = (TrackNumber, TrackId)> {
         self.entries.iter().filter_map(|(&number, entry)| Some((number, entry.label?)))
+    }
+
+    /// Marks `numbers`, and the tracks that three pictures up to `version` have left unbound.
+    fn mark_direct_tracks(&mut self, numbers: &[TrackNumber], version: Cycle) {
+        let next_cycle = self.list_cycle + 1;
+        for number in numbers {
+            self.entries.entry(*number).and_modify(|entry| entry.direct_cycle = next_cycle);
+        }
+        let is_overdue = |entry: &&mut Entry| entry.unbound_since.is_some_and(|c| c + 2 <= version);
+        self.entries.values_mut().filter(is_overdue).for_each(|e| e.direct_cycle = next_cycle);
     }
 
     fn add_end(&mut self, number: TrackNumber, label: Option<TrackId>, cycle: Cycle) {
@@ -176,6 +203,7 @@ impl LabelTable {
             end.label = label;
         } else if let Some(entry) = self.entries.get_mut(&number) {
             (entry.label, entry.is_from_partition) = (label, scope != Scope::Global);
+            entry.unbound_since = None;
         } else {
             self.add_end(number, label, self.list_cycle);
         }

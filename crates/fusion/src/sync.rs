@@ -69,6 +69,9 @@ pub struct LabelUpdate {
     pub digest: Option<u32>,
     /// The root merge does not know the labels that the upload left out.
     pub needs_all_labels: bool,
+    /// The tracks whose data has not arrived lately. The next report bypasses the heads with them,
+    /// and with the tracks that are overdue for a label. `None` forbids both.
+    pub direct_numbers: Option<Vec<TrackNumber>>,
 }
 
 /// Returns a digest that does not depend on the order of `labels`.

@@ -18,6 +18,9 @@ struct Radar {
     labels: LabelTable,
     number_by_target: BTreeMap<u16, TrackNumber>,
     is_cut_off: bool,
+    /// The reports to the head are lost, and the requests to the root merge are not.
+    has_dead_head: bool,
+    loses_requests: bool,
 }
 
 struct Network {
@@ -54,15 +57,22 @@ impl Network {
         for (index, radar) in self.radars.iter_mut().enumerate() {
             radar.labels.update_numbers(cycle, radar.number_by_target.values().copied());
             if !radar.is_cut_off && !self.rng.random_bool(self.loss) {
-                combiner.add_report(create_report(NodeId(index as u16), radar, cycle));
+                let mut report = create_report(NodeId(index as u16), radar, cycle);
+                let direct_report = radar.labels.extract_direct_tracks(&mut report);
+                let reports =
+                    direct_report.into_iter().chain((!radar.has_dead_head).then_some(report));
+                reports.for_each(|report| combiner.add_report(report));
             }
         }
         self.registry.begin_cycle(cycle);
         combiner.flush(cycle).iter().for_each(|report| self.registry.add_report(report));
         let picture = self.registry.build_picture(cycle);
         while self.registry.prepare_next_cycle() {}
-        for (index, radar) in
-            self.radars.iter_mut().enumerate().filter(|(_, radar)| !radar.is_cut_off)
+        for (index, radar) in self
+            .radars
+            .iter_mut()
+            .enumerate()
+            .filter(|(_, radar)| !radar.is_cut_off && !radar.loses_requests)
         {
             loop {
                 let request = radar.labels.create_request(cycle, radar.boot, None, scope);
@@ -247,4 +257,47 @@ fn a_new_leader_sends_only_the_labels_of_the_last_saved_picture() {
     let request = SyncRequest { cycle: saved.cycle, ..request };
     let update = registry.handle_sync(NodeId(0), &request, saved.cycle).unwrap();
     assert_eq!(update.changes, [(60, Some(saved.tracks[50].id))]);
+}
+
+#[test]
+fn a_radar_whose_head_is_dead_keeps_its_tracks_recent_and_listed() {
+    let mut network = Network::new(1, 10);
+    network.run_cycles(3);
+    network.radars[0].has_dead_head = true;
+    network.radars[0].number_by_target.insert(20, 20);
+    for cycle_index in 0..12 {
+        let picture = network.run_cycle();
+        assert!(picture.tracks.iter().all(|track| track.age_cycles <= 2));
+        assert!(cycle_index < 3 || picture.tracks.len() == 11);
+    }
+}
+
+#[test]
+fn a_track_that_broke_during_an_outage_of_the_root_resumes_its_id() {
+    let mut network = Network::new(1, 2);
+    let saved = network.run_cycles(3);
+    network.radars[0].is_cut_off = true;
+    network.radars[0].number_by_target.remove(&0);
+    network.run_cycle();
+    network.radars[0].number_by_target.insert(0, 100);
+    network.run_cycles(8);
+    // The end arrives one picture before the data of the restarted track.
+    network.registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
+    (network.radars[0].is_cut_off, network.radars[0].has_dead_head) = (false, true);
+    network.run_cycles(2);
+    network.radars[0].has_dead_head = false;
+    assert_eq!(list_ids(&network.run_cycles(3)), list_ids(&saved));
+}
+
+#[test]
+fn a_restart_whose_end_never_arrives_leaves_no_double() {
+    let mut network = Network::new(2, 2);
+    let expected_ids = list_ids(&network.run_cycles(3));
+    (network.radars[0].is_cut_off, network.radars[0].loses_requests) = (true, true);
+    network.radars[0].number_by_target.insert(0, 100);
+    network.run_cycles(3);
+    network.radars[0].is_cut_off = false;
+    network.run_cycle();
+    network.radars[0].is_cut_off = true;
+    assert_eq!(list_ids(&network.run_cycles(3)), expected_ids);
 }

@@ -6,7 +6,7 @@ use trackmesh_cluster::{Redirect, StuckReport};
 use trackmesh_mesh::{Destination, Mesh, MeshConfig, MeshEvent, SinkOffer};
 use trackmesh_replication::Replica;
 use trackmesh_types::{
-    Frame, GeoPoint, Instant, NeighbourStatus, NodeId, NodeStatus, Now, Role, Scope,
+    Frame, GeoPoint, Instant, NeighbourStatus, NodeId, NodeStatus, Now, Role, Scope, TrackList,
 };
 use trackmesh_wire::RadarMessage;
 
@@ -29,6 +29,9 @@ const IDLE_PHASE_HOP_LEAD: Duration = Duration::from_millis(10);
 const MAX_LEAD_HOP_COUNT: u8 = 12;
 /// Later in its cycle, a report that is stuck takes no detour through the root.
 const DETOUR_TIMEOUT: Duration = Duration::from_millis(700);
+/// A radar with clients outranks the others as a partition root. Their pictures then cross no radio,
+/// and hold every radar that good links join to them.
+const CLIENT_RANK: u32 = 1 << 20;
 
 /// One radar or root replica.
 ///
@@ -103,14 +106,7 @@ impl Node {
         let (mut context, roles) = self.split();
         match input {
             Input::Frame { interface, bytes } => context.mesh.handle_frame(now, interface, bytes),
-            Input::TrackList(list) => {
-                if let Some(radar) = &mut roles.radar {
-                    radar.handle_list(&mut context, &mut roles.clustering, list);
-                    context
-                        .mesh
-                        .set_sink_offer(SinkOffer::Candidate { rank: radar.count_tracks() });
-                }
-            }
+            Input::TrackList(list) => roles.handle_list(&mut context, list),
             Input::Timeout => {
                 if let Some((origin, payload)) = roles.backlog.pop_message(now.monotonic) {
                     roles.handle_payload(&mut context, origin, payload);
@@ -252,11 +248,26 @@ impl Roles {
         deadlines.into_iter().fold(self.idle_phase_deadline, Instant::min)
     }
 
+    fn handle_list(&mut self, context: &mut Context, list: TrackList) {
+        let Some(radar) = &mut self.radar else { return };
+        if let Some(report) = radar.handle_list(context, &mut self.clustering, list) {
+            tracing::debug!(track_count = report.tracks.len(), "bypassing the heads");
+            self.head.reset_sink(report.cycle - 1);
+            let message = RadarMessage { report, ended_labels: Vec::new() };
+            self.head.handle_report(context, &mut self.clustering, message);
+        }
+    }
+
     fn handle_timeouts(&mut self, context: &mut Context) {
         if context.is_due(self.clustering.next_deadline()) {
             self.clustering.handle_timeout(context.now, context.mesh);
         }
-        self.radar.iter_mut().for_each(|radar| radar.handle_timeout(context));
+        if let Some(radar) = &mut self.radar {
+            radar.handle_timeout(context);
+            let has_clients = self.pictures.has_clients(context.now.monotonic);
+            let rank = radar.count_tracks() | if has_clients { CLIENT_RANK } else { 0 };
+            context.mesh.set_sink_offer(SinkOffer::Candidate { rank });
+        }
         self.head.handle_timeout(context);
         self.sink.advance(context, &mut self.pictures);
         self.pictures.advance(context);

@@ -22,6 +22,9 @@ use crate::{
 
 /// A list whose time stamp has an age in this range is trusted, in seconds.
 const TRUSTED_LIST_AGES_S: std::ops::Range<f64> = -0.25..0.9;
+/// The time between two successive lists of a feed. Lists after two pauses are further apart.
+const STEADY_LIST_INTERVALS: std::ops::Range<Duration> =
+    Duration::from_millis(500)..Duration::from_millis(1500);
 /// With more unlabelled tracks than this, the request for their labels is urgent.
 const MANY_UNLABELLED_COUNT: usize = 100;
 /// An urgent request is repeated at this time, when even the slowest cycle has been saved.
@@ -75,32 +78,35 @@ impl Radar {
         self.last_list.as_ref().map_or(0, |(_, list)| list.tracks.len() as u32)
     }
 
+    /// Returns the tracks that the root merge is missing, which this node is to combine itself.
     pub fn handle_list(
         &mut self,
         context: &mut Context,
         clustering: &mut Clustering,
         list: TrackList,
-    ) {
+    ) -> Option<RadarReport> {
         if !list.sensor_position.is_valid() {
-            return;
+            return None;
         }
-        let Some(list_age_s) = self.find_list_age_s(context, &list) else { return };
+        let list_age_s = self.find_list_age_s(context, &list)?;
         let list_time = context.mesh.get_network_time(context.now).add_seconds(-list_age_s);
         let cycle = list_time.add_seconds(0.5).to_cycle();
         if self.last_list.as_ref().is_some_and(|(last_cycle, _)| *last_cycle == cycle) {
-            return;
+            return None;
         }
         context.mesh.set_position(list.sensor_position);
         let ended_tracks = self.update_labels(cycle, &list);
         self.cycle_start = list.time.add_seconds(cycle.start_time().seconds_since(list_time));
-        let report =
+        let mut report =
             self.create_report(context, cycle, &list, |number| self.labels.get_key(number));
+        let direct_report = self.labels.extract_direct_tracks(&mut report);
         self.list_count += 1;
         // A radar without a head names itself, and the sink finds a head or combines the tracks.
         let fallback_head = (self.list_count > ELECTION_LIST_COUNT).then_some(context.id);
         send_report(context, clustering, &mut self.encoder, report, &ended_tracks, fallback_head);
         context.emit_stage(cycle, Stage::RadarReported);
         self.last_list = Some((cycle, list));
+        direct_report
     }
 
     /// Returns the picture of this radar alone, if it has a list of the current cycle.
@@ -137,7 +143,7 @@ impl Radar {
         }
         let (arrival, previous_age_s) =
             self.last_untrusted_list.replace((context.now.monotonic, age_s))?;
-        let is_steady = context.now.monotonic - arrival > Duration::from_millis(500)
+        let is_steady = STEADY_LIST_INTERVALS.contains(&(context.now.monotonic - arrival))
             && (age_s - previous_age_s).abs() < 0.2;
         let network_time = context.mesh.get_network_time(context.now);
         is_steady.then(|| {

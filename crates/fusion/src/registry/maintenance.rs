@@ -55,6 +55,7 @@ impl Registry {
             }
             Maintenance::UpdateIndex | Maintenance::Done => {
                 self.update_index(self.open_cycle);
+                self.index_stale_sources();
                 Maintenance::Done
             }
         };

@@ -9,6 +9,7 @@ mod doubles;
 mod index;
 mod ingest;
 mod maintenance;
+mod overdue;
 mod picture;
 mod radars;
 mod referrals;
@@ -28,6 +29,7 @@ use self::{
     claims::{PendingClaim, PendingTrack},
     index::TrackIndex,
     maintenance::Maintenance,
+    overdue::DirectBudget,
     radars::RadarState,
     referrals::Referral,
     table::TrackTable,
@@ -80,6 +82,10 @@ pub struct Registry {
     index: TrackIndex,
     maintenance: Maintenance,
     progress: Progress,
+    direct_budget: DirectBudget,
+    /// Many sources are unbound, as on a cold start. Their claims congest the radios, so late data
+    /// and late syncs are no sign of a fault.
+    is_forming: bool,
 }
 
 impl Registry {
@@ -111,6 +117,8 @@ impl Registry {
             index: TrackIndex::default(),
             maintenance: Maintenance::Done,
             progress: Progress::default(),
+            direct_budget: DirectBudget::default(),
+            is_forming: false,
         };
         if let Some(picture) = saved {
             registry.restore_picture(picture);

@@ -4,8 +4,8 @@ use std::mem;
 
 use rustc_hash::FxHashSet;
 use trackmesh_types::{
-    Covariance, Cycle, EndReason, EndedTrack, Estimate, GeoPoint, LocalPlane, Picture, Scope,
-    Source, Track, TrackId,
+    Covariance, Cycle, EndReason, EndedTrack, Estimate, GeoPoint, LocalPlane, NodeId, Picture,
+    Scope, Source, Track, TrackId, TrackOrigin,
 };
 
 use super::{
@@ -22,6 +22,10 @@ const RESUMPTION_CYCLES: u64 = 5;
 /// A partition leaves out the saved tracks that are older than this when it starts, until it has
 /// data of them. Their sources may have ended without its knowledge.
 const MAX_INHERITED_AGE_CYCLES: u64 = 4;
+/// The creation cycle of the tracks of a saved picture, which does not hold the true one.
+const INHERITED_CREATION_CYCLE: Cycle = Cycle(0);
+/// A new track waits for the ends of its radars until it has had data for this many more cycles.
+const MAX_HOLD_CYCLES: u64 = 3;
 /// A picture holds no velocity or altitude error, so a restored track assumes these.
 const RESTORED_VELOCITY_VARIANCE: f64 = 2.0;
 const RESTORED_ALTITUDE_VARIANCE: f64 = 1e4;
@@ -36,10 +40,17 @@ impl Registry {
         self.end_tracks(cycle);
         let mut tracks = Vec::with_capacity(self.tracks.len());
         let mut ending = Vec::new();
+        let mut expected_count = 0;
         if let Some(plane) = &self.plane {
             tracks.extend(self.tracks.iter_mut().filter_map(|(&id, track)| {
-                let is_outdated = track.data?.cycle + MAX_INHERITED_AGE_CYCLES < cycle;
-                if self.scope != Scope::Global && !track.is_published && is_outdated {
+                let is_fresh = track.data.is_some_and(|data| data.cycle >= cycle);
+                track.is_awaited = is_fresh || track.awaited_cycle > cycle;
+                expected_count += usize::from(track.is_awaited);
+                let has_unknown_ends = |radar, cycle| {
+                    !self.is_forming
+                        && self.radars.get(&radar).is_some_and(|r| r.has_unknown_ends(cycle))
+                };
+                if !track.is_published && !is_publishable(track, cycle, has_unknown_ends) {
                     return None;
                 }
                 let published = publish_track(plane, id, track, cycle)?;
@@ -47,7 +58,6 @@ impl Registry {
                 Some(published)
             }));
         }
-        let expected_count = tracks.iter().filter(|track| !track.is_stale()).count();
         self.progress = Progress { expected_count, missing_count: expected_count, new_count: 0 };
         self.open_cycle = cycle + 1;
         self.maintenance = Maintenance::FindDoubles;
@@ -153,7 +163,7 @@ impl Registry {
             sources_ended: ending_index.map(|index| picture.ending[index].1),
             is_published: self.scope == Scope::Global,
             is_awaited: !track.is_stale(),
-            ..TrackState::new(Cycle(0), None)
+            ..TrackState::new(INHERITED_CREATION_CYCLE, None)
         };
         for &source in track.sources.iter().filter(|_| ending_index.is_none()) {
             let radar = self
@@ -196,20 +206,41 @@ fn find_end_reason(track: &TrackState, cycle: Cycle, stale_limit_cycles: u64) ->
     (age_cycles > stale_limit_cycles).then_some(EndReason::Expired)
 }
 
+/// Returns whether a track that clients have not seen may enter the picture of `cycle`.
+fn is_publishable(
+    track: &TrackState,
+    cycle: Cycle,
+    has_unknown_ends: impl Fn(NodeId, Cycle) -> bool,
+) -> bool {
+    let Some(data) = track.data else { return false };
+    if track.created == INHERITED_CREATION_CYCLE {
+        return data.cycle + MAX_INHERITED_AGE_CYCLES >= cycle;
+    }
+    // A radar may have restarted the source of an older track. Until it has reported that end, the
+    // two tracks cannot merge, and they never do if the data of the new one stops.
+    let is_unconfirmed =
+        track.live_sources().iter().all(|source| has_unknown_ends(source.radar, track.created));
+    !is_unconfirmed
+        || (track.sources_ended.is_none() && data.cycle >= track.created + MAX_HOLD_CYCLES)
+}
+
 fn publish_track(
     plane: &LocalPlane,
     id: TrackId,
     track: &mut TrackState,
     cycle: Cycle,
 ) -> Option<Track> {
-    (track.referred_count, track.published_sources, track.is_awaited) = (0, None, false);
+    (track.referred_count, track.published_sources) = (0, None);
     let data = track.data.as_ref().filter(|_| !track.sources.is_empty())?;
     let estimate = data.predict_to(cycle);
     let converted = track.geodetic.filter(|_| data.cycle == cycle);
     let GeodeticState { position, velocity_dm_s } =
         converted.unwrap_or_else(|| GeodeticState::compute(plane, &estimate));
-    track.is_published = true;
-    track.is_awaited = data.cycle >= cycle;
+    let is_first = !mem::replace(&mut track.is_published, true);
+    if is_first && matches!(track.origin, Some(TrackOrigin::Replaces(_))) {
+        // An upload can name a track long before it has data, and only a new track resumes another.
+        track.created = data.cycle;
+    }
     Some(Track {
         id,
         domain: estimate.domain,

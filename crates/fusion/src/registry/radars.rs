@@ -30,7 +30,11 @@ pub struct RadarState {
     heard_cycle: Cycle,
     /// The cycle of the newest request. Every end up to it is known.
     pub sync_cycle: Cycle,
+    /// The first cycle of the current unbroken sequence of requests.
+    pub synced_since: Cycle,
     sync_sequence: u32,
+    /// The sources whose tracks were stale in a recent picture.
+    pub stale_numbers: Vec<TrackNumber>,
     /// The bindings started from a saved picture or from an upload of all labels.
     has_all_labels: bool,
     sensor: Option<SensorState>,
@@ -46,7 +50,9 @@ impl RadarState {
             bindings: FxHashMap::default(),
             heard_cycle,
             sync_cycle: Cycle(0),
+            synced_since: Cycle(0),
             sync_sequence: 0,
+            stale_numbers: Vec::new(),
             has_all_labels: false,
             sensor: None,
             recent_ends: FxHashMap::default(),
@@ -68,6 +74,21 @@ impl RadarState {
 
     pub fn has_ended_since(&self, number: TrackNumber, cycle: Cycle) -> bool {
         self.recent_ends.get(&number).is_some_and(|&end_cycle| end_cycle > cycle)
+    }
+
+    pub fn is_active(&self, cycle: Cycle) -> bool {
+        cycle.cycles_since(self.sync_cycle) <= ACTIVE_CYCLES
+    }
+
+    /// Returns how many more tracks the radar has reported to hold than are bound.
+    pub fn count_unbound(&self) -> usize {
+        let track_count = self.sensor.map_or(0, |sensor| sensor.track_count as usize);
+        track_count.saturating_sub(self.bindings.len())
+    }
+
+    /// Returns whether the radar may have ended sources before `cycle` without reporting it.
+    pub fn has_unknown_ends(&self, cycle: Cycle) -> bool {
+        self.has_all_labels && self.sync_cycle + 1 < cycle
     }
 
     /// Returns whether `request` comes from another position than the last request of its cycle.
@@ -120,6 +141,7 @@ impl Registry {
         if let Some(labels) = &request.upload {
             self.adopt_upload(radar, request, labels, is_foreign);
         }
+        let direct_numbers = self.request_direct_tracks(radar, request);
         let state = self.radars.get_mut(&radar)?;
         state.has_all_labels |= request.upload.is_some() && request.cursor.is_none();
         let mut changes = state.list_changes(request, version);
@@ -141,13 +163,14 @@ impl Registry {
                 .map(|(position, label)| (position.number, label))
                 .collect(),
             needs_all_labels: !state.has_all_labels,
+            direct_numbers,
             digest: is_complete.then(|| compute_label_digest(labels)),
         })
     }
 
     /// Returns the totals of the radars that were heard lately. The caller counts the heads.
     pub fn compute_totals(&self, cycle: Cycle) -> NetworkTotals {
-        let is_active = |radar: &&RadarState| cycle.cycles_since(radar.sync_cycle) <= ACTIVE_CYCLES;
+        let is_active = |radar: &&RadarState| radar.is_active(cycle);
         let count_tracks = |radar: &RadarState| {
             radar.sensor.map_or(0, |sensor| sensor.track_count).max(radar.bindings.len() as u32)
         };
@@ -289,6 +312,9 @@ impl Registry {
         if (request.cycle, request.sequence) < (state.sync_cycle, state.sync_sequence) {
             return None;
         }
+        if !state.is_active(request.cycle) {
+            state.synced_since = request.cycle;
+        }
         (state.sync_cycle, state.sync_sequence) = (request.cycle, request.sequence);
         state.sensor = request.sensor.or(state.sensor);
         let ends =
@@ -297,8 +323,12 @@ impl Registry {
         for (number, end_cycle) in ends {
             let source = Source { radar, boot: request.boot, number };
             // A binding from `end_cycle` on is that of a new track with the same number.
-            if self.find_binding(source).is_some_and(|binding| binding.first_cycle < end_cycle) {
-                self.end_source(source, end_cycle);
+            let binding = self.find_binding(source).filter(|b| b.first_cycle < end_cycle);
+            let Some(id) = binding.map(|binding| binding.id) else { continue };
+            self.end_source(source, end_cycle);
+            // The time to resume the track counts from now. Its successor was out of reach too.
+            if let Some(ended) = self.tracks.get_mut(&id).and_then(|t| t.sources_ended.as_mut()) {
+                *ended = request.cycle;
             }
         }
         Some(())
@@ -321,6 +351,7 @@ impl Registry {
             if from.is_none() || (is_foreign && from != Some(label) && !label.is_partial()) {
                 let to = self.adopt_label(label, request.cycle);
                 claims.push(PendingClaim { source, from, to, cycle: request.cycle });
+                self.await_track(to, request.cycle + 1);
             }
         }
         self.apply_claims(claims);

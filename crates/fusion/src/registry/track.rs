@@ -81,6 +81,8 @@ pub struct TrackState {
     pub is_published: bool,
     /// The track had data in the last cycle and counts as missing in `Progress`.
     pub is_awaited: bool,
+    /// A cycle in which the track is awaited even if it is stale.
+    pub awaited_cycle: Cycle,
     /// How many sources have arrived apart from the label since the last picture.
     pub referred_count: usize,
     /// The last cycle in which two parts of the track disagreed.
@@ -100,6 +102,7 @@ impl TrackState {
             origin,
             is_published: false,
             is_awaited: false,
+            awaited_cycle: Cycle(0),
             referred_count: 0,
             conflict_cycle: None,
         }
