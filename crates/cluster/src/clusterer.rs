@@ -66,6 +66,7 @@ pub struct Clusterer {
     local: LocalState,
     policy: Box<dyn Policy>,
     is_replica: bool,
+    start_delay: Duration,
     /// The cycle in which `local.position` was last set.
     position_cycle: Cycle,
     /// The cycle of the last `handle_cycle`.
@@ -101,6 +102,7 @@ impl Clusterer {
                 _ => Box::new(WholeRadarPolicy::new(policy)),
             },
             is_replica,
+            start_delay: Duration::ZERO,
             position_cycle: Cycle::default(),
             reported_cycle: Cycle::default(),
             redirect_count: 0,
@@ -233,6 +235,11 @@ impl Clusterer {
         }
     }
 
+    /// Postpones the first election by whole cycles, on radios that exchange scores slowly.
+    pub fn set_start_delay(&mut self, delay: Duration) {
+        self.start_delay = delay;
+    }
+
     fn record_role(&mut self) {
         let cycle = self.local.cycle;
         if self.policy.is_head(&self.local, cycle) && !self.head_cycles.contains(&cycle) {
@@ -248,7 +255,7 @@ impl Clusterer {
             local.beacon.speed_mps =
                 (previous.to_ecef().distance_m(origin) / elapsed_s as f64) as u8;
         }
-        local.start_time.get_or_insert(local.now);
+        local.start_time.get_or_insert(local.now + self.start_delay);
         local.position = Some(radar);
         self.position_cycle = local.cycle;
         local.has_surged = positions.len() as f64

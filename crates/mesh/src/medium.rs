@@ -53,7 +53,7 @@ pub struct QueuedFrame {
 
 pub struct Medium {
     pub interface: Interface,
-    config: LinkConfig,
+    pub config: LinkConfig,
     /// When the frames sent so far will have left, if nothing is received meanwhile.
     paced_until: Micros,
     queued_frames: VecDeque<QueuedFrame>,

@@ -222,6 +222,10 @@ impl Mesh {
         self.radio.get_body_capacity().saturating_sub(MAX_PACKET_OVERHEAD_BYTES)
     }
 
+    pub fn get_radio_rate_bit_s(&self) -> f64 {
+        self.radio.config.rate_bit_s
+    }
+
     /// Returns the longest payload of an advertisement.
     pub fn max_advertisement_bytes(&self) -> usize {
         let frame_limit =

@@ -5,63 +5,95 @@
 //! See journal/cold-start.md.
 
 use rustc_hash::FxHashMap;
-use trackmesh_types::{ClusterReport, ClusterTrack, Cycle, NetworkTotals, NodeId, TrackKey};
+use trackmesh_types::{Claim, ClusterReport, ClusterTrack, Cycle, NetworkTotals, NodeId, TrackKey};
 
 /// The new sources that the root tier takes in each cycle, for each bit/s of the radios.
 const SOURCES_PER_BIT_S: f64 = 0.024;
 /// A head may always send this many claims in a cycle.
 const MIN_CLAIM_BUDGET: usize = 400;
 /// The labels of an admitted track return within this many cycles. After that it is sent again.
-const LABEL_DELAY_CYCLES: u64 = 2;
+const LABEL_DELAY_CYCLES: u64 = 3;
+/// A track that is sent again within this many cycles does not wait for the budget.
+const MEMORY_CYCLES: u64 = LABEL_DELAY_CYCLES + 2;
+
+/// Returns the share of the network's sources that one cycle can introduce.
+pub fn compute_share(totals: NetworkTotals, radio_rate_bit_s: f64) -> f64 {
+    SOURCES_PER_BIT_S * radio_rate_bit_s / f64::from(totals.track_count.max(1))
+}
 
 pub struct Admission {
-    capacity: f64,
-    /// The share of the network's sources that one cycle can introduce.
+    radio_rate_bit_s: f64,
     share: f64,
-    admitted_cycles: FxHashMap<(NodeId, TrackKey), Cycle>,
+    /// When each source was last claimed.
+    claimed_cycles: FxHashMap<(NodeId, TrackKey), Cycle>,
     /// The current cycle, and the claims admitted in it.
     spent: (Cycle, usize),
 }
 
 impl Admission {
     pub fn new(radio_rate_bit_s: f64) -> Self {
-        let capacity = SOURCES_PER_BIT_S * radio_rate_bit_s;
-        Self { capacity, share: 1.0, admitted_cycles: FxHashMap::default(), spent: (Cycle(0), 0) }
+        Self {
+            radio_rate_bit_s,
+            share: 1.0,
+            claimed_cycles: FxHashMap::default(),
+            spent: (Cycle(0), 0),
+        }
     }
 
     pub fn set_totals(&mut self, totals: NetworkTotals) {
-        self.share = self.capacity / f64::from(totals.track_count.max(1));
+        self.share = compute_share(totals, self.radio_rate_bit_s);
     }
 
     /// Removes the unlabelled tracks beyond this cycle's budget from the report of a head that has
     /// taken in `load` local tracks, `unlabelled_count` of them without a label.
     pub fn limit_report(&mut self, report: &mut ClusterReport, load: u32, unlabelled_count: u32) {
         let cycle = report.cycle;
-        self.admitted_cycles.retain(|_, admitted| *admitted + LABEL_DELAY_CYCLES > cycle);
-        let budget = MIN_CLAIM_BUDGET.max((self.share * f64::from(load)) as usize);
-        if unlabelled_count as usize <= budget {
-            return;
-        }
         if self.spent.0 != cycle {
             self.spent = (cycle, 0);
+            self.claimed_cycles.retain(|_, claimed| *claimed + MEMORY_CYCLES > cycle);
         }
+        if self.share >= 1.0 || unlabelled_count as usize <= MIN_CLAIM_BUDGET {
+            return;
+        }
+        let budget = MIN_CLAIM_BUDGET.max((self.share * f64::from(load)) as usize);
         // Neighbouring targets are admitted together, so that the root sees them side by side.
         report.tracks.sort_by(|a, b| a.estimate.position_m[0].total_cmp(&b.estimate.position_m[0]));
-        report
-            .tracks
-            .retain(|track| track.label.is_some() || self.admit_track(track, cycle, budget));
+        report.tracks.retain_mut(|track| self.admit_track(track, cycle, budget));
     }
 
-    fn admit_track(&mut self, track: &ClusterTrack, cycle: Cycle, budget: usize) -> bool {
-        let names = || track.claims.iter().map(|claim| (claim.reporter.radar, claim.key));
-        let repeat_count = names().filter(|name| self.admitted_cycles.contains_key(name)).count();
-        if 2 * repeat_count > track.claims.len() || self.spent.1 >= budget {
-            return false;
+    /// Returns whether to send `track`, and removes the claims whose labels are under way.
+    fn admit_track(&mut self, track: &mut ClusterTrack, cycle: Cycle, budget: usize) -> bool {
+        let find_cycle = |claim: &Claim| self.claimed_cycles.get(&get_source_name(claim)).copied();
+        let is_awaited = |claim: &Claim| {
+            find_cycle(claim).is_some_and(|claimed| claimed + LABEL_DELAY_CYCLES > cycle)
+        };
+        let is_labelled = |claim: &Claim| matches!(claim.key, TrackKey::Labelled(_));
+        // Such a track has an ID already, and costs no new label.
+        if track.label.is_none() && track.claims.iter().any(is_labelled) {
+            return true;
         }
-        self.spent.1 += track.claims.len();
-        self.admitted_cycles.extend(names().map(|name| (name, cycle)));
+        if track.label.is_some() {
+            track.claims.retain(|claim| !is_awaited(claim));
+        } else {
+            let is_majority = |count: usize| 2 * count > track.claims.len();
+            // The root may have this track already, which would then grow too old.
+            let is_repeated = is_majority(track.claims.iter().filter_map(find_cycle).count());
+            if is_majority(track.claims.iter().filter(|claim| is_awaited(claim)).count())
+                || (!is_repeated && self.spent.1 >= budget)
+            {
+                return false;
+            }
+        }
+        let new_claims = track.claims.iter().filter(|claim| find_cycle(claim).is_none());
+        self.spent.1 += new_claims.count();
+        self.claimed_cycles
+            .extend(track.claims.iter().map(|claim| (get_source_name(claim), cycle)));
         true
     }
+}
+
+fn get_source_name(claim: &Claim) -> (NodeId, TrackKey) {
+    (claim.reporter.radar, claim.key)
 }
 
 #[cfg(test)]
@@ -97,10 +129,13 @@ mod tests {
     #[test]
     fn a_slow_radio_admits_the_next_tracks_while_labels_are_under_way() {
         let mut admission = Admission::new(1e6);
-        let track_count = (4.0 * admission.capacity) as u32;
+        let track_count = (4e6 * SOURCES_PER_BIT_S) as u32;
         admission.set_totals(NetworkTotals { track_count, ..NetworkTotals::default() });
         assert!(admit_tracks(&mut admission, Cycle(10)).into_iter().eq(0..250));
         assert!(admit_tracks(&mut admission, Cycle(11)).into_iter().eq(250..500));
+        assert!(admit_tracks(&mut admission, Cycle(12)).into_iter().eq(500..750));
+        // Tracks whose labels are overdue are repeated, and take no budget from the last new ones.
+        assert!(admit_tracks(&mut admission, Cycle(13)).into_iter().eq((0..250).chain(750..1000)));
     }
 
     #[test]

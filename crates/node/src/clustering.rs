@@ -50,6 +50,7 @@ impl Clustering {
         radar: GeoPoint,
         positions: &[Ecef],
     ) -> Vec<Option<NodeId>> {
+        self.clusterer.set_start_delay(Duration::from_secs(mesh.count_discovery_cycles()));
         let network = &mut MeshNetwork { now, mesh };
         self.clusterer.assign_heads(now.monotonic, network, cycle, radar, positions)
     }

@@ -6,7 +6,7 @@ use trackmesh_mesh::Priority;
 use trackmesh_types::{BiasEstimate, BoundingBox, Cycle, NetworkTotals, NodeId, Scope};
 use trackmesh_wire::{CLUSTER_MESSAGE_TAG, CLUSTER_REPORT_TAG, MessageId, RADAR_REPORT_TAG};
 
-const BULK_LABEL_BYTES: usize = 300;
+const BULK_LABEL_BYTES: usize = 40;
 
 const MESSAGE_TAG: u8 = 0xD0;
 const REPLICATION_TAG: u8 = 0xE0;

@@ -15,6 +15,7 @@ use trackmesh_wire::{RadarMessage, ReportEncoder, decode_label_changes};
 
 use crate::{
     Stage,
+    admission::compute_share,
     clustering::Clustering,
     context::Context,
     message::{FORWARDING_OVERHEAD_BYTES, Message, ResendRequest, SyncReply, wrap_detoured},
@@ -27,6 +28,11 @@ const STEADY_LIST_INTERVALS: std::ops::Range<Duration> =
     Duration::from_millis(500)..Duration::from_millis(1500);
 /// With more unlabelled tracks than this, the request for their labels is urgent.
 const MANY_UNLABELLED_COUNT: usize = 100;
+/// So it is with more than this share of the tracks, unless they are only a few.
+const MANY_UNLABELLED_SHARE: f64 = 0.2;
+const FEW_UNLABELLED_COUNT: usize = 10;
+/// The reply to an urgent request is long, and is not asked for again within this time.
+const URGENT_REPLY_TIMEOUT: Duration = Duration::from_millis(1300);
 /// An urgent request is repeated at this time, when even the slowest cycle has been saved.
 const SECOND_SYNC_TIME: Duration = Duration::from_millis(930);
 const FEED_TIMEOUT_CYCLES: u64 = 2;
@@ -47,6 +53,12 @@ pub struct Radar {
     labels: LabelTable,
     bias: BiasEstimate,
     sync_deadline: Instant,
+    /// Until when the reply to an urgent request may still arrive.
+    reply_deadline: Instant,
+    /// An urgent request was left out because the reply to the last one was under way.
+    has_skipped_request: bool,
+    /// The network has more sources than its radios can introduce in one cycle.
+    is_paced: bool,
     list_count: u64,
     last_list: Option<(Cycle, TrackList)>,
     /// The start of the cycle of `last_list`, on the clock of the sensor.
@@ -63,6 +75,9 @@ impl Radar {
             labels: LabelTable::default(),
             bias: get_bias_prior(),
             sync_deadline: Instant::NEVER,
+            reply_deadline: Instant(0),
+            has_skipped_request: false,
+            is_paced: false,
             list_count: 0,
             last_list: None,
             cycle_start: UnixTime(0),
@@ -102,11 +117,16 @@ impl Radar {
         let direct_report = self.labels.extract_direct_tracks(&mut report);
         self.list_count += 1;
         // A radar without a head names itself, and the sink finds a head or combines the tracks.
-        let fallback_head = (self.list_count > ELECTION_LIST_COUNT).then_some(context.id);
+        let fallback_head = self.has_election_ended(context).then_some(context.id);
         send_report(context, clustering, &mut self.encoder, report, &ended_tracks, fallback_head);
         context.emit_stage(cycle, Stage::RadarReported);
         self.last_list = Some((cycle, list));
         direct_report
+    }
+
+    fn has_election_ended(&self, context: &Context) -> bool {
+        let delay = if self.is_paced { context.mesh.count_discovery_cycles() } else { 0 };
+        self.list_count > ELECTION_LIST_COUNT + delay
     }
 
     /// Returns the picture of this radar alone, if it has a list of the current cycle.
@@ -174,9 +194,14 @@ impl Radar {
 
     /// Call it in the idle half of each cycle.
     pub fn handle_cycle(&mut self, context: &mut Context) {
-        self.send_sync_request(context);
         self.encoder.prepare_bases();
-        if self.lacks_many_labels() {
+        if !self.lacks_many_labels() {
+            self.send_sync_request(context);
+        } else {
+            // A paced cycle closes late, so no new labels exist yet.
+            if !self.is_paced {
+                self.send_urgent_request(context);
+            }
             self.sync_deadline = context.get_cycle_start(context.get_cycle()) + SECOND_SYNC_TIME;
         }
     }
@@ -189,16 +214,25 @@ impl Radar {
         if context.is_due(self.sync_deadline) {
             self.sync_deadline = Instant::NEVER;
             if self.lacks_many_labels() {
-                self.send_sync_request(context);
+                self.send_urgent_request(context);
             }
+        }
+    }
+
+    fn send_urgent_request(&mut self, context: &mut Context) {
+        self.has_skipped_request = !context.is_due(self.reply_deadline);
+        if !self.has_skipped_request {
+            self.send_sync_request(context);
         }
     }
 
     fn lacks_many_labels(&self) -> bool {
         let tracks = self.last_list.iter().flat_map(|(_, list)| &list.tracks);
         let is_unlabelled = |number| matches!(self.labels.get_key(number), TrackKey::Unlabelled(_));
+        let max_count = ((MANY_UNLABELLED_SHARE * f64::from(self.count_tracks())) as usize)
+            .clamp(FEW_UNLABELLED_COUNT, MANY_UNLABELLED_COUNT);
         self.list_count > ELECTION_LIST_COUNT
-            && tracks.filter(|track| is_unlabelled(track.number)).count() > MANY_UNLABELLED_COUNT
+            && tracks.filter(|track| is_unlabelled(track.number)).count() > max_count
     }
 
     pub fn send_sync_request(&mut self, context: &mut Context) {
@@ -223,8 +257,11 @@ impl Radar {
             },
         });
         let request = self.labels.create_request(cycle, self.boot, sensor, sink.scope);
-        let priority =
-            if self.lacks_many_labels() { Priority::Control } else { Priority::Background };
+        let is_urgent = self.lacks_many_labels();
+        if is_urgent {
+            self.reply_deadline = context.now.monotonic + URGENT_REPLY_TIMEOUT;
+        }
+        let priority = if is_urgent { Priority::Control } else { Priority::Background };
         context.send_payload(Destination::Sink, priority, Message::SyncRequest(request).encode());
     }
 
@@ -232,7 +269,12 @@ impl Radar {
         let Ok(changes) = decode_label_changes(&reply.packed_changes) else { return };
         reply.labels.changes = changes;
         self.bias = reply.bias.unwrap_or(self.bias);
-        if self.labels.apply_update(&reply.labels) {
+        self.reply_deadline = Instant(0);
+        if let Some(totals) = reply.totals {
+            self.is_paced = compute_share(totals, context.mesh.get_radio_rate_bit_s()) < 1.0;
+        }
+        let has_skipped_request = std::mem::take(&mut self.has_skipped_request);
+        if self.labels.apply_update(&reply.labels) || has_skipped_request {
             self.send_sync_request(context);
         }
     }

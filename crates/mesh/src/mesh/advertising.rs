@@ -9,7 +9,7 @@ use crate::{
     peer::PeerKey,
     records::{AdvertisementRecord, Record, RouteRecord, RouteRole, encode_into, get_encoded_size},
     routes::RouteKind,
-    time::MILLISECOND,
+    time::{MILLISECOND, NEVER},
 };
 
 impl Mesh {
@@ -113,9 +113,10 @@ impl Mesh {
                 path.map_or(u8::MAX, |path| path.hop_count),
                 self.position.map(GeoPoint::to_ecef),
             );
-            if stored.is_relayed {
-                let time = self.now + self.rng.random_range(2 * MILLISECOND..30 * MILLISECOND);
-                self.schedule.advertise_at = self.schedule.advertise_at.min(time);
+            // A new delay for each advertisement would leave a burst no time for suppression.
+            if stored.is_relayed && self.schedule.advertise_at == NEVER {
+                self.schedule.advertise_at =
+                    self.now + self.rng.random_range(2 * MILLISECOND..30 * MILLISECOND);
             }
         }
         self.advertisements.count_copy(route.origin, version);

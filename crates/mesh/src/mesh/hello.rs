@@ -24,6 +24,8 @@ const BEACON_JITTER: Micros = 10 * MILLISECOND;
 /// A new node sends this many broadcasts in quick succession, to verify its neighbours.
 const STARTUP_HELLO_COUNT: u8 = 5;
 const STARTUP_INTERVAL: Micros = 50 * MILLISECOND;
+/// With longer frames, the first hellos of some 30 neighbours take most of the first cycle.
+const MAX_FAST_AIRTIME: Micros = 5 * MILLISECOND / 2;
 const MIN_BROADCAST_INTERVAL: Micros = 30 * MILLISECOND;
 const SPARSE_NEIGHBOUR_COUNT: usize = 4;
 const PEER_LIFETIME: Micros = 60 * SECOND;
@@ -69,6 +71,12 @@ impl HelloSchedule {
 }
 
 impl Mesh {
+    /// Returns the whole cycles that pass at a start before neighbours have each other's beacon
+    /// payloads. It depends on the radio rate alone, so all nodes of a network agree on it.
+    pub fn count_discovery_cycles(&self) -> u64 {
+        (self.radio.get_full_airtime() > MAX_FAST_AIRTIME).into()
+    }
+
     /// Schedules a broadcast for news that must not wait for the next beacon.
     pub(super) fn trigger_hello(&mut self) {
         let time = self.now + self.rng.random_range(MILLISECOND..12 * MILLISECOND);
