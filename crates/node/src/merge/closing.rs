@@ -9,6 +9,8 @@ const INITIAL_ARRIVAL_TIME: Duration = Duration::from_millis(250);
 /// Leaves time to save the picture before the next cycle's reports arrive.
 const MAX_CLOSING_TIME: Duration = Duration::from_millis(900);
 const MIN_QUIET_TIME: Duration = Duration::from_millis(70);
+/// So few missing tracks have mostly ended or changed their label, and are awaited only briefly.
+const NEGLIGIBLE_MISSING_SHARE: f64 = 0.0002;
 /// At most this share of the tracks is left to the next picture while reports are still arriving.
 const TOLERATED_MISSING_SHARE: f64 = 0.005;
 /// With more tracks missing than this share, routes are being repaired, which is worth a wait.
@@ -33,7 +35,12 @@ pub fn compute_closing_time(
     if is_predictable && progress.missing_count == 0 {
         return Duration::ZERO;
     }
-    let deadline = typical_time.mul_f64(1.4) + Duration::from_millis(30);
+    let is_negligible = progress.missing_count as f64 <= NEGLIGIBLE_MISSING_SHARE * expected_count;
+    let deadline = if is_predictable && is_negligible {
+        typical_time.mul_f64(1.25)
+    } else {
+        typical_time.mul_f64(1.4) + Duration::from_millis(30)
+    };
     if is_predictable && progress.missing_count as f64 <= TOLERATED_MISSING_SHARE * expected_count {
         // The second limit holds while the typical time is still that of a disturbance.
         return deadline.min(last_arrival.mul_f64(1.3) + MIN_QUIET_TIME).min(MAX_CLOSING_TIME);
@@ -62,6 +69,11 @@ mod tests {
     fn a_few_missing_tracks_are_awaited_until_the_deadline_only() {
         assert_eq!(compute_closing_ms(3, 20, 90), compute_closing_ms(3, 20, 160));
         assert!(compute_closing_ms(3, 20, 90) > 100);
+    }
+
+    #[test]
+    fn one_track_in_10_000_is_awaited_for_a_shorter_time() {
+        assert!((101..compute_closing_ms(3, 20, 90)).contains(&compute_closing_ms(1, 20, 90)));
     }
 
     #[test]
