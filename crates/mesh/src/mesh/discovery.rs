@@ -73,7 +73,10 @@ impl Mesh {
             }
         }
         let needs_echo = peer.needs_echo;
-        let (is_usable, quality) = (peer.is_usable(self.now), peer.get_quality());
+        let is_usable = peer.is_usable(self.now);
+        // The backbone has no beacons to measure its quality by.
+        let quality =
+            if arrival.peer.interface == Interface::Radio { peer.get_quality() } else { 1.0 };
         let claim = hello.state.as_ref().and_then(|state| state.claims.first());
         if is_usable && claim.is_none_or(|record| self.election.accepts_link(record.claim, quality))
         {

@@ -153,6 +153,15 @@ fn two_groups_that_only_a_poor_link_joins_keep_a_root_each() {
 }
 
 #[test]
+fn replicas_that_only_the_backbone_joins_share_a_partition_root() {
+    let mut network = Network::new(Conditions::default(), 2, &[[0.0, 0.0], [90.0, 0.0]]);
+    for index in 0..2 {
+        network.call(index, |mesh, _| mesh.set_sink_offer(SinkOffer::Candidate { rank: 0 }));
+    }
+    network.run_until(4 * SECOND, |network| find_common_root(network, &[0, 1]).is_some());
+}
+
+#[test]
 fn a_lone_node_is_its_own_sink() {
     let mut network = Network::new_chain(Conditions::default(), 0, 1);
     network.run_until(2 * SECOND, |network| {
