@@ -301,3 +301,22 @@ fn a_restart_whose_end_never_arrives_leaves_no_double() {
     network.radars[0].is_cut_off = true;
     assert_eq!(list_ids(&network.run_cycles(3)), expected_ids);
 }
+
+#[test]
+fn new_tracks_whose_first_picture_is_long_delayed_leave_no_double() {
+    let mut network = Network::new(2, 1);
+    network.run_cycles(3);
+    // Two heads report a new target, and the root merge stalls before its next picture.
+    network.cycle = network.cycle + 1;
+    for (index, radar) in network.radars.iter_mut().enumerate() {
+        radar.number_by_target.insert(5, 5);
+        radar.labels.update_numbers(network.cycle, radar.number_by_target.values().copied());
+        let mut combiner = Combiner::new();
+        combiner.add_report(create_report(NodeId(index as u16), radar, network.cycle));
+        network.registry.add_report(&combiner.flush(network.cycle).unwrap());
+    }
+    network.cycle = network.cycle + 12;
+    network.registry.build_picture(network.cycle);
+    network.radars[0].number_by_target.remove(&5);
+    assert_eq!(network.run_cycles(3).tracks.len(), 2);
+}

@@ -216,12 +216,15 @@ fn is_publishable(
     if track.created == INHERITED_CREATION_CYCLE {
         return data.cycle + MAX_INHERITED_AGE_CYCLES >= cycle;
     }
+    // Two coasting tracks never merge, so one that starts out coasting could stay a double.
+    if track.is_coasting(cycle) {
+        return false;
+    }
     // A radar may have restarted the source of an older track. Until it has reported that end, the
     // two tracks cannot merge, and they never do if the data of the new one stops.
     let is_unconfirmed =
         track.live_sources().iter().all(|source| has_unknown_ends(source.radar, track.created));
-    !is_unconfirmed
-        || (track.sources_ended.is_none() && data.cycle >= track.created + MAX_HOLD_CYCLES)
+    !is_unconfirmed || data.cycle >= track.created + MAX_HOLD_CYCLES
 }
 
 fn publish_track(
@@ -237,8 +240,9 @@ fn publish_track(
     let GeodeticState { position, velocity_dm_s } =
         converted.unwrap_or_else(|| GeodeticState::compute(plane, &estimate));
     let is_first = !mem::replace(&mut track.is_published, true);
-    if is_first && matches!(track.origin, Some(TrackOrigin::Replaces(_))) {
-        // An upload can name a track long before it has data, and only a new track resumes another.
+    let is_split = matches!(track.origin, Some(TrackOrigin::SplitFrom(_)));
+    if is_first && !is_split && track.created != INHERITED_CREATION_CYCLE {
+        // A track can wait long for its first picture, and only a new track resumes another.
         track.created = data.cycle;
     }
     Some(Track {
