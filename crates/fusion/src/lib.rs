@@ -6,8 +6,10 @@
 mod assignment;
 mod bias;
 mod combiner;
+mod crowd;
 mod estimate;
 mod grid;
+mod information;
 mod labels;
 mod neighbours;
 mod own_picture;

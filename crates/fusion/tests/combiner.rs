@@ -92,25 +92,6 @@ fn a_member_that_fits_poorly_is_referred_although_its_group_has_no_neighbour() {
     assert_eq!((group.label, group.estimate.position_m[0]), (Some(TrackId(7)), 1e3));
 }
 
-#[test]
-fn evidence_swaps_members_that_one_cycle_does_not() {
-    let other = TrackKey::Labelled(TrackId(8));
-    let mut combiner = Combiner::new();
-    let mut list_cycle_claims = |cycle: Cycle| {
-        for radar in 0..6 {
-            // The last radar is a little nearer to the wrong group with both tracks.
-            let [first_m, second_m] = if radar == 5 { [1065.0, 1045.0] } else { [1000.0, 1110.0] };
-            let report = create_report(radar, &[(LABEL, first_m), (other, second_m)]);
-            combiner.add_report(RadarReport { cycle, ..report });
-        }
-        combiner.flush(cycle).unwrap().tracks.iter().flat_map(list_claims).collect::<Vec<_>>()
-    };
-    assert_eq!(list_cycle_claims(CYCLE), []);
-    let first_claims =
-        (1..30).map(|offset| list_cycle_claims(CYCLE + offset)).find(|c| !c.is_empty());
-    assert_eq!(first_claims, Some(vec![(5, other), (5, LABEL)]));
-}
-
 fn draw_number(rng: &mut Pcg64, scale: f64) -> f64 {
     let extremes = [0.0, -1.0, 1e-300, 1e6, 1e300, f64::INFINITY, f64::NAN];
     if rng.random_bool(0.02) { *extremes.choose(rng).unwrap() } else { scale * rng.random::<f64>() }
@@ -169,7 +150,9 @@ fn arbitrary_reports_never_give_a_source_to_two_tracks() {
                 registry
                     .handle_sync(NodeId(radar), &request, cycle)
                     .map(|u| table.apply_update(&u));
+                registry.add_samples(&draw_report(&mut rng, cycle, radar));
             }
+            while registry.review_associations() {}
             let is_live = |track: &&Track| picture.ending.iter().all(|(id, _)| *id != track.id);
             let mut sources: Vec<_> =
                 picture.tracks.iter().filter(is_live).flat_map(|t| t.sources.iter()).collect();

@@ -117,6 +117,8 @@ pub enum Message {
     ResendClusterReport(ResendRequest),
     /// Asks a head for full tracks in the next cycle, when a resend would be of no use.
     ResetClusterBase,
+    /// Answers `SyncReply::sample_request`: one message of a radar report without a base.
+    Samples(Vec<u8>),
 }
 
 impl Message {
@@ -156,6 +158,8 @@ pub struct SyncReply {
     /// `None` until the root merge has evidence, so that the radar keeps its estimate.
     pub bias: Option<BiasEstimate>,
     pub totals: Option<NetworkTotals>,
+    /// The local tracks that the root merge needs for its review, from `encode_track_numbers`.
+    pub sample_request: Vec<u8>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -389,7 +389,9 @@ impl Roles {
             }
             Payload::ClusterReport
             | Payload::Detoured { .. }
-            | Payload::Message(Message::SyncRequest(_) | Message::HeadSummary(_)) => {
+            | Payload::Message(
+                Message::SyncRequest(_) | Message::HeadSummary(_) | Message::Samples(_),
+            ) => {
                 self.sink.handle_payload(context, origin, &bytes);
             }
             Payload::Forwarded { entry, origin, payload } => {

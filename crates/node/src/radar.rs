@@ -11,7 +11,7 @@ use trackmesh_types::{
     BiasEstimate, Boot, Cycle, Ecef, GeoPoint, Instant, LocalPlane, NodeId, Picture, RadarHealth,
     RadarReport, ReportedTrack, Reporter, TrackId, TrackKey, TrackList, TrackNumber, UnixTime,
 };
-use trackmesh_wire::{RadarMessage, ReportEncoder, decode_label_changes};
+use trackmesh_wire::{RadarMessage, ReportEncoder, decode_label_changes, decode_track_numbers};
 
 use crate::{
     Stage,
@@ -276,6 +276,26 @@ impl Radar {
         let has_skipped_request = std::mem::take(&mut self.has_skipped_request);
         if self.labels.apply_update(&reply.labels) || has_skipped_request {
             self.send_sync_request(context);
+        }
+        self.send_samples(
+            context,
+            &decode_track_numbers(&reply.sample_request).unwrap_or_default(),
+        );
+    }
+
+    /// Sends the root merge the tracks of the last list that have one of the sorted `numbers`.
+    fn send_samples(&self, context: &mut Context, numbers: &[TrackNumber]) {
+        let Some((cycle, list)) = self.last_list.as_ref().filter(|_| !numbers.is_empty()) else {
+            return;
+        };
+        let tracks =
+            list.tracks.iter().filter(|track| numbers.binary_search(&track.number).is_ok());
+        let list = TrackList { tracks: tracks.cloned().collect(), ..*list };
+        let report = self.create_report(context, *cycle, &list, TrackKey::Unlabelled);
+        let message = RadarMessage { report, ended_labels: Vec::new() };
+        let max_bytes = get_max_report_bytes(context);
+        for bytes in ReportEncoder::new(context.id).encode(None, &message, max_bytes) {
+            context.send_message(Destination::Sink, &Message::Samples(bytes));
         }
     }
 }

@@ -312,6 +312,7 @@ fn merge_payload(
             merge.detours.record_head(origin, context.get_cycle(), entry);
             merge.handle_summary(context, origin, summary);
         }
+        Payload::Message(Message::Samples(bytes)) => merge.handle_samples(context, &bytes),
         Payload::Detoured { head, payload } => {
             let own_route = (context.id, context.id);
             let (head, entry) =

@@ -2,13 +2,11 @@
 
 use trackmesh_types::Estimate;
 
-use super::{
-    batch::{Batch, Group, MemberIndex},
-    information::compute_dilution,
-};
+use super::batch::{Batch, Group, MemberIndex};
 use crate::{
     Candidate, CovarianceExt, Grid, compute_distance_squared,
     estimate::{ASSOCIATION_GATE, CROWD_GATE},
+    information::compute_dilution,
     solve_assignment,
 };
 
@@ -71,7 +69,7 @@ fn gate_groups(
     for &(row, column) in pairs {
         let group = &groups[column as usize];
         let distance = compute_distance_squared(track, &group.estimate);
-        if distance < ASSOCIATION_GATE && !group.members.is_empty() {
+        if distance < ASSOCIATION_GATE {
             gated_count += 1;
             if group.find_member(radar).is_none() {
                 let cost = distance + compute_dilution(track, &group.estimate) - TYPICAL_DILUTION;

@@ -60,27 +60,14 @@ pub struct Group {
     /// Fused from all members.
     pub estimate: Estimate,
     pub label: Option<TrackId>,
-    /// Empty only after the group was merged into another.
     pub members: MemberList,
     /// The first `sent_count` members were covered by an earlier flush, and never move.
     pub sent_count: usize,
-    /// Another group is close enough for their members to be confused.
-    pub is_contested: bool,
-    /// The nearest neighbour that has at least twice as many members. Such a group is probably the
-    /// smaller part of a track whose other members are at another head.
-    pub dominant_neighbour: Option<u32>,
 }
 
 impl Group {
     pub fn new(label: Option<TrackId>, index: MemberIndex, estimate: Estimate) -> Self {
-        Self {
-            estimate,
-            label,
-            members: smallvec![index],
-            sent_count: 0,
-            is_contested: false,
-            dominant_neighbour: None,
-        }
+        Self { estimate, label, members: smallvec![index], sent_count: 0 }
     }
 
     pub fn find_member(&self, radar: u16) -> Option<MemberIndex> {
@@ -104,11 +91,6 @@ pub struct Batch {
     pub groups: Vec<Group>,
     /// The labelled members that fit no group, and go to the root alone.
     pub outliers: Vec<MemberIndex>,
-    /// The members that fit a neighbour without their radar better, but not enough to move there.
-    pub misfits: FxHashSet<MemberIndex>,
-    /// The pairs of neighbouring groups, nearest first, among the first `searched_group_count`.
-    pub neighbours: Vec<[u32; 2]>,
-    pub searched_group_count: usize,
     pub has_unsent_tracks: bool,
     plane: LocalPlane,
     radar_indexes: FxHashMap<NodeId, u16>,
@@ -125,9 +107,6 @@ impl Batch {
             radars: Vec::new(),
             groups: Vec::new(),
             outliers: Vec::new(),
-            misfits: FxHashSet::default(),
-            neighbours: Vec::new(),
-            searched_group_count: 0,
             has_unsent_tracks: false,
             plane: LocalPlane::new(origin.into()),
             radar_indexes: FxHashMap::default(),

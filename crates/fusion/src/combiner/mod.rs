@@ -1,24 +1,23 @@
 //! A head's step: groups the local tracks of one cycle by target, and fuses each group.
 //!
 //! Labelled tracks are fused by label as they arrive. A flush then evicts the members that do not
-//! fit, assigns the tracks without a group, and repairs pairs of neighbouring groups. Every change
-//! is only a `Claim`, because a head may see just a part of a group, and the root decides.
+//! fit, and assigns the tracks without a group. An assignment is only a `Claim`, because a head may
+//! see just a part of a group. The root decides, and it alone repairs wrong associations.
 
 mod associate;
 mod batch;
-mod exchange;
-mod information;
+mod outliers;
 mod output;
-mod repair;
 
 use std::collections::BTreeMap;
 
 use trackmesh_types::{ClusterReport, Cycle, RadarReport};
 
-use self::{batch::Batch, exchange::Evidence, output::ClaimHistory};
+use self::{batch::Batch, output::ClaimHistory};
 use crate::{
     BiasStatistics,
     bias::{BiasAccumulator, are_statistics_due},
+    neighbours::{find_neighbours, to_member_scale},
 };
 
 /// The number of cycles that can be open at once.
@@ -26,14 +25,15 @@ const MAX_OPEN_CYCLES: usize = 4;
 /// The weight in the bias statistics of a group whose members may belong to a neighbour. Such
 /// groups confirm whatever bias the radars have applied.
 const CONTESTED_WEIGHT: f64 = 0.05;
-/// How long the head remembers a claim or evidence that no report has renewed.
+/// A group is contested within this distance of another, measured with the errors of single members.
+const CONTEST_GATE: f64 = 30.0;
+/// How long the head remembers a claim that no report has renewed.
 const MEMORY_CYCLES: u64 = 4;
 
 /// Merges radar reports into cluster reports. Its state is soft: losing it costs no identity.
 #[derive(Default)]
 pub struct Combiner {
     batches: BTreeMap<Cycle, Batch>,
-    evidence: Evidence,
     claim_history: ClaimHistory,
 }
 
@@ -59,11 +59,8 @@ impl Combiner {
     pub fn flush(&mut self, cycle: Cycle) -> Option<ClusterReport> {
         let batch = self.batches.get_mut(&cycle).filter(|batch| batch.has_unsent_tracks)?;
         batch.has_unsent_tracks = false;
-        repair::evict_outliers(batch);
+        outliers::evict_outliers(batch);
         associate::assign_free_tracks(batch);
-        repair::repair_neighbours(batch, &mut self.evidence, cycle);
-
-        self.evidence.remove_older_than(cycle - MEMORY_CYCLES);
         self.claim_history.remove_older_than(cycle - MEMORY_CYCLES);
         let report = output::write_report(batch, &mut self.claim_history, cycle);
         (!report.tracks.is_empty()).then_some(report)
@@ -81,8 +78,8 @@ impl Combiner {
             .iter()
             .map(|radar| BiasAccumulator::new(radar.reporter.radar, radar.bias, radar.position_m))
             .collect();
-        for group in batch.groups.iter().filter(|group| group.members.len() >= 2) {
-            let weight = if group.is_contested { CONTESTED_WEIGHT } else { 1.0 };
+        let groups = batch.groups.iter().zip(compute_bias_weights(&batch));
+        for (group, weight) in groups.filter(|(group, _)| group.members.len() >= 2) {
             for &index in &group.members {
                 let member = batch.get_estimate(index);
                 accumulators[usize::from(index.radar)].add_track(member, &group.estimate, weight);
@@ -93,4 +90,17 @@ impl Combiner {
         }
         accumulators.iter().filter_map(BiasAccumulator::to_statistics).collect()
     }
+}
+
+/// Returns the weight of each group of `batch` in the bias statistics.
+fn compute_bias_weights(batch: &Batch) -> Vec<f64> {
+    let estimates: Vec<_> = (batch.groups.iter())
+        .map(|group| to_member_scale(&group.estimate, group.members.len()))
+        .collect();
+    let mut weights = vec![1.0; estimates.len()];
+    for index in find_neighbours(&estimates, CONTEST_GATE).into_iter().flat_map(|pair| pair.indexes)
+    {
+        weights[index] = CONTESTED_WEIGHT;
+    }
+    weights
 }

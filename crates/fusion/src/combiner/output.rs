@@ -6,16 +6,11 @@ use rustc_hash::FxHashMap;
 use trackmesh_types::{Claim, ClusterReport, ClusterTrack, Cycle, NodeId, TrackId, TrackKey};
 
 use super::batch::{Batch, Group, MemberIndex, MemberList};
-use crate::{
-    compute_distance_squared,
-    estimate::{CROWD_GATE, compute_residual},
-};
+use crate::estimate::{CROWD_GATE, compute_residual};
 
-/// In a crowd, a member that fits its group worse than this chi-square is referred, and so is one
-/// that fits a dominant neighbour better. The right group exceeds it with a probability of 10⁻³.
-const REFERRAL_GATE: f64 = 20.0;
-/// The same for a group without neighbours. The target of a wrong member can be far beyond them.
-const UNCONTESTED_REFERRAL_GATE: f64 = 24.0;
+/// A member that fits the group of its label worse than this chi-square is referred. The right
+/// group exceeds it with a probability of 10⁻⁴.
+const REFERRAL_GATE: f64 = 24.0;
 
 /// The cycle in which this head first made each recent claim for a labelled group.
 #[derive(Default)]
@@ -56,7 +51,7 @@ struct ReportWriter<'a> {
 
 impl ReportWriter<'_> {
     fn write_group(&mut self, group: &Group) {
-        if group.label.is_none() && !group.is_contested {
+        if group.label.is_none() {
             return self.write_members(group, None, group.get_unsent_members());
         }
         let own_key = group.label.map(TrackKey::Labelled);
@@ -89,22 +84,9 @@ impl ReportWriter<'_> {
     }
 
     fn is_doubtful(&self, group: &Group, index: MemberIndex, is_own: bool) -> bool {
-        let estimate = self.batch.get_estimate(index);
-        let fits_neighbour = |neighbour: u32| {
-            let neighbour = &self.batch.groups[neighbour as usize].estimate;
-            !is_own || compute_distance_squared(estimate, neighbour) < REFERRAL_GATE
-        };
-        if group.dominant_neighbour.is_some_and(fits_neighbour) {
-            return true;
-        }
-        let gate = match (is_own || group.label.is_none(), group.is_contested) {
-            (false, _) => CROWD_GATE,
-            (true, true) => REFERRAL_GATE,
-            (true, false) => UNCONTESTED_REFERRAL_GATE,
-        };
+        let gate = if is_own { REFERRAL_GATE } else { CROWD_GATE };
         group.members.len() >= 2
-            && (compute_residual(estimate, &group.estimate) > gate
-                || (group.is_contested && self.batch.misfits.contains(&index)))
+            && compute_residual(self.batch.get_estimate(index), &group.estimate) > gate
     }
 
     fn refer_member(&mut self, index: MemberIndex) {

@@ -16,14 +16,6 @@ pub struct Binding {
     pub first_cycle: Cycle,
     /// The earliest picture that shows this binding.
     pub changed: Cycle,
-    /// The radar is told to send the track without its label, so that it is associated afresh.
-    pub is_withheld: bool,
-}
-
-impl Binding {
-    pub fn get_label(&self) -> Option<TrackId> {
-        (!self.is_withheld).then_some(self.id)
-    }
 }
 
 /// Of equally frequent IDs, returns the oldest.
@@ -50,13 +42,14 @@ impl Registry {
         let Some(track) = self.tracks.get_mut(&id).filter(|_| !sources.is_empty()) else { return };
         for &(source, first_cycle) in sources {
             debug_assert!(track.find_live_source(source.radar).is_none());
-            let binding = Binding { id, first_cycle, changed: self.open_cycle, is_withheld: false };
+            let binding = Binding { id, first_cycle, changed: self.open_cycle };
             self.radars.entry(source.radar).and_modify(|radar| {
                 debug_assert_eq!(radar.boot, source.boot);
                 radar.bindings.insert(source.number, binding);
             });
         }
         track.add_sources(sources.iter().map(|&(source, _)| source));
+        self.review.record_binding(id, self.open_cycle);
     }
 
     /// Unbinds a source that goes on, which may leave its track without sources.
@@ -142,26 +135,6 @@ impl Registry {
         }
         if track.origin == Some(TrackOrigin::SplitFrom(merged_id)) {
             track.origin = None;
-        }
-    }
-
-    /// Lets the radar use the label of `source` again, if it was withheld.
-    pub(super) fn release_label(&mut self, source: Source) {
-        let open_cycle = self.open_cycle;
-        if let Some(binding) = self.find_binding_mut(source).filter(|binding| binding.is_withheld) {
-            (binding.is_withheld, binding.changed) = (false, open_cycle);
-        }
-    }
-
-    /// Makes the radars send the sources of the track `id` without their label.
-    pub(super) fn withhold_label(&mut self, id: TrackId) {
-        let open_cycle = self.open_cycle;
-        for source in self.tracks[&id].live_sources().to_vec() {
-            if let Some(binding) =
-                self.find_binding_mut(source).filter(|binding| !binding.is_withheld)
-            {
-                (binding.is_withheld, binding.changed) = (true, open_cycle);
-            }
         }
     }
 }

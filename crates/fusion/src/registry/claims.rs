@@ -82,7 +82,6 @@ impl Registry {
             return None;
         }
         let to = self.resolve_label(claim.to)?;
-        self.release_label(claim.source);
         (bound_id != Some(to)).then_some(PendingClaim { to, ..claim })
     }
 

@@ -8,7 +8,6 @@ use trackmesh_types::{Cycle, Domain, Estimate, Source, TrackId};
 use super::{
     Registry,
     index::EstimateIndex,
-    surplus::SurplusSearch,
     track::{MAX_RECENT_AGE_CYCLES, TrackState},
 };
 use crate::{
@@ -23,10 +22,12 @@ const NARROW_GATE: f64 = 29.0;
 /// The gate for two tracks of one radar each. They meet at the fringe of the coverage, where errors
 /// are largest, and are tested in every cycle, so noise would let neighbours pass a wider gate.
 const LONE_GATE: f64 = 18.0;
+/// A position is certainly in the range of a radar if it is this many sigmas inside.
+const COVERAGE_SIGMA_COUNT: f64 = 3.0;
 /// The gate while many tracks of a radar have not arrived. The right partner may be among them.
 const INCOMPLETE_GATE: f64 = 10.0;
 /// A surface track of one radar may be clutter until it has lasted this long.
-const MAX_CLUTTER_CYCLES: u64 = 10;
+pub const MAX_CLUTTER_CYCLES: u64 = 10;
 /// A track counts as new for this many cycles.
 const NEW_TRACK_CYCLES: u64 = 4;
 /// The most new tracks that are compared with the coasting ones again between two pictures.
@@ -51,11 +52,12 @@ impl<'a> Probe<'a> {
         (age_cycles <= MAX_REACQUISITION_AGE_CYCLES).then(create_probe)
     }
 
-    /// Returns whether the radars fell silent just after the track began, and not long ago. It may
-    /// be the double of an older track, because there was no time to compare the two.
+    /// Returns whether the data stopped just after the track began, and not long ago. It may be the
+    /// double of an older track, because there was no time to compare the two.
     fn is_untested(&self) -> bool {
-        let is_short = self.track.data.is_some_and(|data| data.cycle <= self.track.created + 1);
-        is_short && self.track.sources_ended.is_none() && self.age_cycles <= MAX_CLUTTER_CYCLES
+        let cycle_count = if self.track.sources_ended.is_some() { NEW_TRACK_CYCLES } else { 1 };
+        self.track.data.is_some_and(|data| data.cycle <= self.track.created + cycle_count)
+            && self.age_cycles <= MAX_CLUTTER_CYCLES
     }
 
     fn may_be_clutter(&self, cycle: Cycle) -> bool {
@@ -68,6 +70,7 @@ impl<'a> Probe<'a> {
 #[derive(Debug)]
 pub struct Pair {
     ids: [TrackId; 2],
+    cycle: Cycle,
     distance: f64,
     cost: f64,
 }
@@ -83,7 +86,7 @@ impl Registry {
                 .chain(self.index.coasting.find_nearby(&probe.estimate))
                 .chain(new_tracks.find_nearby(&probe.estimate));
             let others = ids.filter_map(|other| find_probe(self.resolve_label(other)?));
-            pairs.extend(others.filter_map(|other| gate_pair(&probe, &other, cycle)));
+            pairs.extend(others.filter_map(|other| self.gate_pair(&probe, &other, cycle)));
             new_tracks.insert(id, probe.estimate);
         }
         self.merge_pairs(pairs);
@@ -95,7 +98,7 @@ impl Registry {
     }
 
     /// Searches all tracks of the last picture. Returns the doubles, the likeliest last.
-    pub(super) fn find_doubles(&self) -> (Vec<Pair>, SurplusSearch) {
+    pub(super) fn find_doubles(&self) -> Vec<Pair> {
         let cycle = self.last_picture_cycle.unwrap_or(self.open_cycle);
         let recent: Vec<Probe> = (self.tracks.iter())
             .filter(|(_, track)| !track.is_coasting(cycle))
@@ -106,14 +109,16 @@ impl Registry {
             .collect();
         let neighbours = find_neighbours(&estimates, ASSOCIATION_GATE);
         let mut pairs: Vec<Pair> = (neighbours.iter())
-            .filter_map(|pair| gate_pair(&recent[pair.indexes[0]], &recent[pair.indexes[1]], cycle))
+            .filter_map(|pair| {
+                self.gate_pair(&recent[pair.indexes[0]], &recent[pair.indexes[1]], cycle)
+            })
             .collect();
         if !self.index.coasting.is_empty() {
             let new_probes = recent.iter().rev().filter(|probe| is_new(probe.track, cycle));
             for probe in new_probes.take(MAX_REACQUISITION_COUNT) {
                 let ids = self.index.coasting.find_nearby(&probe.estimate);
                 let others = ids.filter_map(|id| Probe::new(id, self.tracks.get(&id)?, cycle));
-                pairs.extend(others.filter_map(|other| gate_pair(probe, &other, cycle)));
+                pairs.extend(others.filter_map(|other| self.gate_pair(probe, &other, cycle)));
             }
         }
         let untested = self.index.overdue_ids.iter().rev().filter_map(|&id| {
@@ -122,11 +127,10 @@ impl Registry {
         for probe in untested.take(MAX_REACQUISITION_COUNT) {
             let ids = self.index.recent.find_nearby(&probe.estimate);
             let others = ids.filter_map(|id| Probe::new(id, self.tracks.get(&id)?, cycle));
-            pairs.extend(others.filter_map(|other| gate_pair(&probe, &other, cycle)));
+            pairs.extend(others.filter_map(|other| self.gate_pair(&probe, &other, cycle)));
         }
         pairs.sort_by(|a, b| b.cost.total_cmp(&a.cost));
-        let nodes = recent.iter().map(|probe| (probe.id, probe.estimate, probe.track));
-        (pairs, SurplusSearch::new(nodes, &neighbours, cycle))
+        pairs
     }
 
     /// Merges the likeliest pairs first, and skips a pair that earlier merges have ruled out.
@@ -135,13 +139,97 @@ impl Registry {
         for pair in pairs {
             if let [Some(first), Some(second)] = pair.ids.map(|id| self.resolve_label(id))
                 && first != second
-                && can_be_one_target(&self.tracks[&first], &self.tracks[&second])
+                && self.is_still_gated(&pair, [first, second])
+                && !self.review.is_recent_split(first, second)
                 && !self.is_parted_by_break(first, second, pair.distance)
                 && (pair.distance < INCOMPLETE_GATE || self.are_radars_complete([first, second]))
             {
                 self.merge_tracks(first, second);
             }
         }
+    }
+
+    /// Returns the pair if the two tracks pass the gate.
+    fn gate_pair(&self, first: &Probe, second: &Probe, cycle: Cycle) -> Option<Pair> {
+        let is_first_coasting = first.track.is_coasting(cycle);
+        let (older, newer) = if is_first_coasting { (first, second) } else { (second, first) };
+        let is_coasting = older.track.is_coasting(cycle);
+        if first.id == second.id
+            || (is_coasting
+                && (newer.track.is_coasting(cycle)
+                    || !(is_new(newer.track, cycle) || older.is_untested())))
+        {
+            return None;
+        }
+        let mut chi_square = compute_distance_squared(&first.estimate, &second.estimate);
+        if is_coasting {
+            chi_square += compute_speed_chi_square(&older.estimate, &newer.estimate);
+        }
+        let gate = self.select_gate(older, newer, cycle);
+        if chi_square > gate || !self.can_be_one_target(first.track, second.track) {
+            return None;
+        }
+        // The normalizing terms of the likelihood keep a vague track from winning over a precise one.
+        let position_volume = first
+            .estimate
+            .position_covariance
+            .add(second.estimate.position_covariance)
+            .determinant();
+        let velocity_variance =
+            first.estimate.velocity_variance + second.estimate.velocity_variance;
+        let cost = chi_square + libm::log(position_volume * velocity_variance * velocity_variance);
+        Some(Pair { ids: [first.id, second.id], cycle, distance: chi_square, cost })
+    }
+
+    /// Returns the widest gate that is unlikely to hide a target. `older` may be coasting.
+    fn select_gate(&self, older: &Probe, newer: &Probe, cycle: Cycle) -> f64 {
+        let is_lone = |probe: &Probe| {
+            probe.track.live_sources().len() == 1 && probe.age_cycles <= MAX_RECENT_AGE_CYCLES
+        };
+        // The radar of one track has no other track of a target that is well within its range.
+        let is_covered = |probe: &Probe, other: &Probe| {
+            let margin_m = self
+                .compute_range_margin_m(other.track.sources[0].radar, probe.estimate.position_m);
+            margin_m > COVERAGE_SIGMA_COUNT * probe.estimate.position_covariance.trace().sqrt()
+        };
+        let is_expected = || {
+            (is_covered(older, newer) || is_covered(newer, older))
+                && !(older.may_be_clutter(cycle) && newer.may_be_clutter(cycle))
+        };
+        let has_ended_beside = older.track.sources_ended.is_some() && !is_new(newer.track, cycle);
+        if has_ended_beside || (is_lone(older) && is_lone(newer) && !is_expected()) {
+            LONE_GATE
+        } else if older.age_cycles > MAX_RECENT_AGE_CYCLES
+            || older.may_be_clutter(cycle)
+            || newer.may_be_clutter(cycle)
+        {
+            NARROW_GATE
+        } else {
+            ASSOCIATION_GATE
+        }
+    }
+
+    /// Tests `pair` again, whose tracks have the `ids` now.
+    fn is_still_gated(&self, pair: &Pair, ids: [TrackId; 2]) -> bool {
+        let tracks = ids.map(|id| &self.tracks[&id]);
+        if ids == pair.ids {
+            return self.can_be_one_target(tracks[0], tracks[1]);
+        }
+        let [first, second] = [0, 1].map(|side| Probe::new(ids[side], tracks[side], pair.cycle));
+        first.zip(second).is_some_and(|(a, b)| self.gate_pair(&a, &b, pair.cycle).is_some())
+    }
+
+    /// A radar may restart a broken track, but what it held at the same time is another target.
+    fn can_be_one_target(&self, first: &TrackState, second: &TrackState) -> bool {
+        let resumes = |broken: &TrackState, source: Source| {
+            let times = broken.data.zip(self.find_binding(source));
+            broken.sources_ended.is_some()
+                && times.is_some_and(|(data, binding)| binding.first_cycle > data.cycle)
+        };
+        first.sources.iter().all(|&own| {
+            let index = second.sources.binary_search_by_key(&own.radar, |source| source.radar);
+            index.ok().is_none_or(|i| resumes(first, second.sources[i]) || resumes(second, own))
+        })
     }
 
     fn are_radars_complete(&self, ids: [TrackId; 2]) -> bool {
@@ -162,65 +250,6 @@ impl Registry {
 
 fn is_new(track: &TrackState, cycle: Cycle) -> bool {
     cycle.cycles_since(track.created) <= NEW_TRACK_CYCLES
-}
-
-fn can_be_one_target(first: &TrackState, second: &TrackState) -> bool {
-    let shares_radar = |a: &[Source], b: &[Source]| {
-        a.iter().any(|a| b.binary_search_by_key(&a.radar, |b| b.radar).is_ok())
-    };
-    // A radar may restart a broken track, but what it held at the same time is another target.
-    let resumes = |broken: &TrackState, restarted: &TrackState| {
-        broken.sources_ended.is_some()
-            && broken.data.is_some_and(|data| restarted.created > data.cycle)
-    };
-    !shares_radar(&first.sources, &second.sources)
-        || resumes(first, second)
-        || resumes(second, first)
-}
-
-/// Returns the pair if the two tracks pass the gate.
-fn gate_pair(first: &Probe, second: &Probe, cycle: Cycle) -> Option<Pair> {
-    let is_first_coasting = first.track.is_coasting(cycle);
-    let (older, newer) = if is_first_coasting { (first, second) } else { (second, first) };
-    let is_coasting = older.track.is_coasting(cycle);
-    if first.id == second.id
-        || (is_coasting
-            && (newer.track.is_coasting(cycle)
-                || !(is_new(newer.track, cycle) || older.is_untested())))
-    {
-        return None;
-    }
-    let mut chi_square = compute_distance_squared(&first.estimate, &second.estimate);
-    if is_coasting {
-        chi_square += compute_speed_chi_square(&older.estimate, &newer.estimate);
-    }
-    let gate = select_gate(older, newer, cycle);
-    if chi_square > gate || !can_be_one_target(first.track, second.track) {
-        return None;
-    }
-    // The normalizing terms of the likelihood keep a vague track from winning over a precise one.
-    let position_volume =
-        first.estimate.position_covariance.add(second.estimate.position_covariance).determinant();
-    let velocity_variance = first.estimate.velocity_variance + second.estimate.velocity_variance;
-    let cost = chi_square + libm::log(position_volume * velocity_variance * velocity_variance);
-    Some(Pair { ids: [first.id, second.id], distance: chi_square, cost })
-}
-
-/// Returns the widest gate that is unlikely to hide a target. `older` may be coasting.
-fn select_gate(older: &Probe, newer: &Probe, cycle: Cycle) -> f64 {
-    let is_lone = |probe: &Probe| {
-        probe.track.live_sources().len() == 1 && probe.age_cycles <= MAX_RECENT_AGE_CYCLES
-    };
-    if is_lone(older) && is_lone(newer) {
-        LONE_GATE
-    } else if older.age_cycles > MAX_RECENT_AGE_CYCLES
-        || older.may_be_clutter(cycle)
-        || newer.may_be_clutter(cycle)
-    {
-        NARROW_GATE
-    } else {
-        ASSOCIATION_GATE
-    }
 }
 
 /// A turn makes the course of a coasting track uncertain, but changes its speed little.

@@ -20,8 +20,6 @@ struct Member {
     source: Source,
     /// The track to which the source is bound.
     bound_id: Option<TrackId>,
-    /// The head knew `bound_id`, or the label was withheld, so the head's choice overrides it.
-    may_move: bool,
 }
 
 impl Registry {
@@ -64,15 +62,13 @@ impl Registry {
             TrackKey::Unlabelled(number) => {
                 let source = Source { radar, boot, number };
                 let binding = self.find_binding(source);
-                let may_move = binding.is_some_and(|binding| binding.is_withheld);
-                Some(Member { source, bound_id: binding.map(|binding| binding.id), may_move })
+                Some(Member { source, bound_id: binding.map(|binding| binding.id) })
             }
             TrackKey::Labelled(label) => {
                 let id = self.resolve_label(label)?;
                 let source = self.tracks[&id].find_live_source(radar)?;
-                // A head repeats a swap until the radar has its new labels. Applying it twice would undo it.
                 let is_current = self.find_binding(source)?.changed <= claim.reporter.label_version;
-                is_current.then_some(Member { source, bound_id: Some(id), may_move: true })
+                is_current.then_some(Member { source, bound_id: Some(id) })
             }
         }
     }
@@ -84,9 +80,7 @@ impl Registry {
         if let Some(track) = self.tracks.get_mut(&label)
             && track.record_dispute(&data)
         {
-            // A labelled part does not name its sources. If no head refers the wrong ones, the
-            // radars send them all without the label, and the claims then name them.
-            self.withhold_label(label);
+            self.review.record_misfit(label, data.cycle, data.estimate);
         }
         let id = self.refresh_track(label, data);
         self.queue_claims(id, data, members);
@@ -120,8 +114,7 @@ impl Registry {
             }
             return;
         };
-        let is_withheld_source = matches!(members, [member] if member.may_move);
-        if !is_withheld_source && self.tracks[&id].is_consistent_with(&data) {
+        if self.tracks[&id].is_consistent_with(&data) {
             self.refresh_track(id, data);
             self.queue_claims(id, data, members);
         } else {
@@ -133,10 +126,10 @@ impl Registry {
     fn queue_referral(&mut self, label: TrackId, data: TrackData, members: &[Member]) {
         let Some(id) = self.resolve_label(label) else { return };
         let Some(track) = self.tracks.get_mut(&id) else { return };
-        let own_members = members.iter().filter(|member| member.bound_id == Some(id));
-        let referral = Referral { id, data, sources: own_members.map(|m| m.source).collect() };
+        let own_count = members.iter().filter(|member| member.bound_id == Some(id)).count();
+        let referral = Referral { id, data, is_current: own_count > 0 };
         if data.cycle >= self.open_cycle {
-            track.add_referred_sources(referral.sources.len().max(1), &mut self.progress);
+            track.add_referred_sources(own_count.max(1), &mut self.progress);
         }
         self.referrals.push(referral);
     }
@@ -149,14 +142,14 @@ impl Registry {
                 track.add_referred_sources(1, &mut self.progress);
             }
             match member.bound_id {
-                Some(bound_id) if !member.may_move => {
+                Some(bound_id) => {
                     if bound_id != id && self.tracks[&bound_id].is_consistent_with(&data) {
                         self.refresh_track(bound_id, TrackData { is_borrowed: true, ..data });
                     }
                 }
-                from => self.pending_claims.push(PendingClaim {
+                None => self.pending_claims.push(PendingClaim {
                     source: member.source,
-                    from,
+                    from: None,
                     to: id,
                     cycle: data.cycle,
                 }),

@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use super::{Registry, doubles::Pair, surplus::SurplusSearch};
+use super::{Registry, doubles::Pair};
 
 /// A radar restarts a broken track within this time, and the root has bound it.
 const RESTART_CYCLES: u64 = 4;
@@ -14,10 +14,10 @@ pub enum Maintenance {
     #[default]
     FindDoubles,
     /// The pairs are sorted, the likeliest last.
-    MergeDoubles(Vec<Pair>, SurplusSearch),
-    DissolveSurplus(SurplusSearch),
+    MergeDoubles(Vec<Pair>),
     RemoveObsoleteState,
     UpdateIndex,
+    PlanReview,
     Done,
 }
 
@@ -26,24 +26,14 @@ impl Registry {
     /// remain. Call it after each picture has left, until it returns false.
     pub fn prepare_next_cycle(&mut self) -> bool {
         self.maintenance = match mem::take(&mut self.maintenance) {
-            Maintenance::FindDoubles => {
-                let (pairs, search) = self.find_doubles();
-                Maintenance::MergeDoubles(pairs, search)
-            }
-            Maintenance::MergeDoubles(mut pairs, search) => {
+            Maintenance::FindDoubles => Maintenance::MergeDoubles(self.find_doubles()),
+            Maintenance::MergeDoubles(mut pairs) => {
                 let likeliest = pairs.split_off(pairs.len().saturating_sub(PAIRS_PER_STEP));
                 self.merge_pairs(likeliest);
                 if pairs.is_empty() {
-                    Maintenance::DissolveSurplus(search)
-                } else {
-                    Maintenance::MergeDoubles(pairs, search)
-                }
-            }
-            Maintenance::DissolveSurplus(mut search) => {
-                if self.dissolve_surplus_tracks(&mut search) {
-                    Maintenance::DissolveSurplus(search)
-                } else {
                     Maintenance::RemoveObsoleteState
+                } else {
+                    Maintenance::MergeDoubles(pairs)
                 }
             }
             Maintenance::RemoveObsoleteState => {
@@ -53,11 +43,13 @@ impl Registry {
                 self.aliases.retain(|_, alias| alias.created >= oldest_cycle);
                 Maintenance::UpdateIndex
             }
-            Maintenance::UpdateIndex | Maintenance::Done => {
+            Maintenance::UpdateIndex => {
                 self.update_index(self.open_cycle);
                 self.index_stale_sources();
-                Maintenance::Done
+                Maintenance::PlanReview
             }
+            Maintenance::PlanReview if self.plan_review() => Maintenance::PlanReview,
+            Maintenance::PlanReview | Maintenance::Done => Maintenance::Done,
         };
         !matches!(self.maintenance, Maintenance::Done)
     }

@@ -13,7 +13,7 @@ mod overdue;
 mod picture;
 mod radars;
 mod referrals;
-mod surplus;
+mod review;
 mod table;
 mod track;
 
@@ -32,6 +32,7 @@ use self::{
     overdue::DirectBudget,
     radars::RadarState,
     referrals::Referral,
+    review::Review,
     table::TrackTable,
     track::TrackState,
 };
@@ -73,8 +74,7 @@ pub struct Registry {
     /// The unbound sources in `pending_claims` and `pending_tracks`.
     pending_source_count: usize,
     referrals: Vec<Referral>,
-    /// For each source that was displaced lately: by which source, and when.
-    displacements: FxHashMap<Source, (Source, Cycle)>,
+    review: Review,
     /// When each track last lost a source of each radar, while that radar may still restart it.
     breaks: FxHashMap<(TrackId, NodeId), Cycle>,
     /// The tracks that have not been searched for a double yet.
@@ -111,7 +111,7 @@ impl Registry {
             pending_tracks: Vec::new(),
             pending_source_count: 0,
             referrals: Vec::new(),
-            displacements: FxHashMap::default(),
+            review: Review::new(next_track_id),
             breaks: FxHashMap::default(),
             new_ids: Vec::new(),
             index: TrackIndex::default(),

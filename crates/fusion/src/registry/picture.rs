@@ -35,7 +35,7 @@ impl Registry {
     pub fn build_picture(&mut self, cycle: Cycle) -> Picture {
         self.open_cycle = cycle;
         self.apply_pending_claims();
-        self.resolve_referrals(cycle);
+        self.resolve_referrals();
         self.merge_new_tracks(cycle);
         self.end_tracks(cycle);
         let mut tracks = Vec::with_capacity(self.tracks.len());
@@ -58,6 +58,7 @@ impl Registry {
                 Some(published)
             }));
         }
+        self.publish_anchors(&mut tracks, cycle);
         self.progress = Progress { expected_count, missing_count: expected_count, new_count: 0 };
         self.open_cycle = cycle + 1;
         self.maintenance = Maintenance::FindDoubles;
@@ -174,12 +175,7 @@ impl Registry {
                 radar.boot = source.boot;
             }
             if radar.boot == source.boot && !radar.bindings.contains_key(&source.number) {
-                let binding = Binding {
-                    id: track.id,
-                    first_cycle: Cycle(0),
-                    changed: cycle,
-                    is_withheld: false,
-                };
+                let binding = Binding { id: track.id, first_cycle: Cycle(0), changed: cycle };
                 radar.bindings.insert(source.number, binding);
             } else if state.sources.len() > 1 {
                 state.remove_source(source);

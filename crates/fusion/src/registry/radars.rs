@@ -116,7 +116,7 @@ impl RadarState {
         };
         let mut changes: Vec<_> = (self.bindings.iter())
             .map(|(&number, binding)| {
-                (LabelCursor { changed: binding.changed, number }, binding.get_label())
+                (LabelCursor { changed: binding.changed, number }, Some(binding.id))
             })
             .filter(|&(position, label)| position.changed <= version && is_missing(position, label))
             .collect();
@@ -149,10 +149,7 @@ impl Registry {
         changes.truncate(MAX_CHANGES_PER_UPDATE);
         let is_complete =
             !is_truncated && state.bindings.values().all(|binding| binding.changed <= version);
-        let labels = state
-            .bindings
-            .iter()
-            .filter_map(|(&number, binding)| Some((number, binding.get_label()?)));
+        let labels = state.bindings.iter().map(|(&number, binding)| (number, binding.id));
         Some(LabelUpdate {
             sequence: request.sequence,
             scope: self.scope,
@@ -226,16 +223,15 @@ impl Registry {
 
     /// Returns whether a track at `position_m` that lacks `radar` should have a source of it.
     pub(super) fn is_source_expected(&self, radar: NodeId, position_m: [f64; 2]) -> bool {
-        self.is_complete(radar) && self.is_in_range(radar, position_m)
+        self.is_complete(radar) && self.compute_range_margin_m(radar, position_m) >= -RANGE_MARGIN_M
     }
 
-    /// Returns whether `radar` may hold a target at `position_m`. An unknown range has no limit.
-    fn is_in_range(&self, radar: NodeId, position_m: [f64; 2]) -> bool {
+    /// Returns how far `position_m` is inside the range of `radar`. It is zero for an unknown range.
+    pub(super) fn compute_range_margin_m(&self, radar: NodeId, position_m: [f64; 2]) -> f64 {
         let sensor = self.radars.get(&radar).and_then(|state| state.sensor);
-        sensor.zip(self.plane).is_none_or(|(sensor, plane)| {
+        sensor.zip(self.plane).map_or(0.0, |(sensor, plane)| {
             let origin = GeoPoint::from(sensor.position).to_ecef();
-            origin.distance_m(plane.unproject(position_m))
-                <= f64::from(sensor.range_m) + RANGE_MARGIN_M
+            f64::from(sensor.range_m) - origin.distance_m(plane.unproject(position_m))
         })
     }
 
@@ -359,9 +355,9 @@ impl Registry {
         for &(number, label) in labels {
             let binding = self.find_binding_mut(Source { radar, boot: request.boot, number });
             // The radar has this label already, so no later update needs to repeat it.
-            if let Some(binding) = binding.filter(|binding| {
-                binding.changed == open_cycle && binding.get_label() == Some(label)
-            }) {
+            if let Some(binding) =
+                binding.filter(|binding| binding.changed == open_cycle && binding.id == label)
+            {
                 binding.changed = Cycle(0);
             }
         }

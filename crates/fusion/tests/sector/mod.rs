@@ -184,7 +184,7 @@ impl Sector {
         for target in &mut self.targets {
             target.position_m = target.predict_position(1.0);
         }
-        (0..self.radars.len()).for_each(|index| self.send_reports(index));
+        let lists: Vec<_> = (0..self.radars.len()).map(|index| self.send_reports(index)).collect();
         self.registry.begin_cycle(cycle);
         for head in &mut self.heads {
             head.flush(cycle).iter().for_each(|report| self.registry.add_report(report));
@@ -198,11 +198,25 @@ impl Sector {
             let request = radar.labels.create_request(cycle, radar.boot, None, Scope::Global);
             radar.labels.apply_update(&self.registry.handle_sync(id, &request, cycle).unwrap());
             radar.bias = self.solver.get_estimate(id).unwrap_or(radar.bias);
+            let numbers = self.registry.take_sample_request(id);
+            let mut list = lists[index].clone();
+            list.tracks.retain(|track| numbers.contains(&track.number));
+            let reporter = Reporter { radar: id, boot: radar.boot, label_version: cycle };
+            let get_key = TrackKey::Unlabelled;
+            self.registry.add_samples(&prepare_report(
+                &list,
+                list.time,
+                cycle,
+                reporter,
+                &radar.bias,
+                get_key,
+            ));
         }
+        while self.registry.review_associations() {}
         picture
     }
 
-    fn send_reports(&mut self, index: usize) {
+    fn send_reports(&mut self, index: usize) -> TrackList {
         let (radar, cycle) = (&mut self.radars[index], self.cycle);
         let list = radar.scan(&self.plane, &self.targets, cycle, &mut self.rng);
         radar.labels.update_numbers(cycle, list.tracks.iter().map(|track| track.number));
@@ -218,6 +232,7 @@ impl Sector {
         for (head, tracks) in self.heads.iter_mut().zip([west, east]) {
             head.add_report(RadarReport { tracks, ..report.clone() });
         }
+        list
     }
 
     /// Returns the ID of each target, after asserting that its only track lists no other target.

@@ -13,7 +13,10 @@ use trackmesh_fusion::{BiasSolver, Registry, SyncRequest};
 use trackmesh_types::{
     Cycle, HeadStatus, Instant, NetworkTotals, NodeId, Picture, RadarStatus, Scope,
 };
-use trackmesh_wire::{ClusterMessage, MessageId, encode_label_changes};
+use trackmesh_wire::{
+    ClusterMessage, MessageId, RadarMessage, ReportDecoder, encode_label_changes,
+    encode_track_numbers,
+};
 
 use crate::{
     Event, Stage,
@@ -30,6 +33,8 @@ const START_DELAY: Duration = Duration::from_millis(30);
 const MAINTENANCE_DELAY: Duration = Duration::from_millis(40);
 /// Lets the node serve its other roles between two steps of that work.
 const MAINTENANCE_PAUSE: Duration = Duration::from_millis(1);
+/// By this time in a cycle the samples for the review of associations have arrived.
+const REVIEW_TIME: Duration = Duration::from_millis(830);
 /// Later in a cycle the network is overloaded, and a resend would only add to that.
 const MAX_RESEND_TIME: Duration = Duration::from_millis(600);
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(120);
@@ -50,6 +55,7 @@ pub struct Merge {
     /// A report can reach the root tier through two replicas.
     seen_reports: BTreeSet<MessageId>,
     maintenance_deadline: Instant,
+    review_deadline: Instant,
     heads: BTreeMap<NodeId, (Cycle, HeadStatus)>,
     pub detours: detours::Detours,
     totals: Option<NetworkTotals>,
@@ -65,6 +71,7 @@ impl Merge {
     ) -> Self {
         let saved_cycle = saved.map_or(Cycle(0), |picture| picture.cycle);
         let mut registry = Registry::new(scope, saved, stale_limit.as_secs());
+        registry.set_radio_rate(context.mesh.get_radio_rate_bit_s());
         if let Some((saved, earlier)) = saved.zip(earlier) {
             registry.backdate_bindings(saved, earlier);
         }
@@ -79,6 +86,7 @@ impl Merge {
             last_arrival: context.now.monotonic,
             seen_reports: BTreeSet::new(),
             maintenance_deadline: Instant::NEVER,
+            review_deadline: Instant::NEVER,
             heads: BTreeMap::new(),
             detours: detours::Detours::default(),
             totals: None,
@@ -154,7 +162,21 @@ impl Merge {
             packed_changes,
             bias: self.solver.get_estimate(radar),
             totals: self.totals,
+            sample_request: encode_track_numbers(&self.registry.take_sample_request(radar)),
         })
+    }
+
+    pub fn handle_samples(&mut self, context: &Context, bytes: &[u8]) {
+        let message = ReportDecoder::<RadarMessage>::default().decode(bytes).ok();
+        let report = message.map(|message| message.report);
+        if let Some(report) = report.filter(|r| context.get_valid_cycles().contains(&r.cycle)) {
+            self.registry.add_samples(&report);
+            // Samples that are too late for their review count in the next one.
+            let review_time = context.get_cycle_start(context.get_cycle()) + REVIEW_TIME;
+            if !context.is_due(review_time) {
+                self.review_deadline = review_time;
+            }
+        }
     }
 
     pub fn handle_summary(&mut self, context: &Context, head: NodeId, summary: HeadSummary) {
@@ -171,7 +193,7 @@ impl Merge {
     }
 
     pub fn next_deadline(&self, context: &Context) -> Instant {
-        self.get_closing_deadline(context).min(self.maintenance_deadline)
+        self.get_closing_deadline(context).min(self.maintenance_deadline).min(self.review_deadline)
     }
 
     /// Returns the picture if a cycle closes. The next one waits for `release_picture`.
@@ -179,6 +201,11 @@ impl Merge {
         let is_closing = context.is_due(self.get_closing_deadline(context));
         if context.is_due(self.maintenance_deadline) {
             self.run_maintenance(context);
+        }
+        if context.is_due(self.review_deadline) {
+            let has_more = self.registry.review_associations();
+            let next_step = context.now.monotonic + MAINTENANCE_PAUSE;
+            self.review_deadline = if has_more { next_step } else { Instant::NEVER };
         }
         if !is_closing {
             return None;

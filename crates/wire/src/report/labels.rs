@@ -41,6 +41,21 @@ pub fn decode_label_changes(bytes: &[u8]) -> Result<Vec<LabelChange>, DecodeErro
     Ok(changes)
 }
 
+/// Encodes up to 4,096 sorted `numbers`. None take no bytes.
+pub fn encode_track_numbers(numbers: &[TrackNumber]) -> Vec<u8> {
+    let mut writer = BitWriter::default();
+    if !numbers.is_empty() {
+        write_sorted(&mut writer, numbers.iter().map(|&number| number.into()));
+    }
+    writer.finish()
+}
+
+pub fn decode_track_numbers(bytes: &[u8]) -> Result<Vec<TrackNumber>, DecodeError> {
+    let numbers =
+        if bytes.is_empty() { Vec::new() } else { read_sorted(&mut BitReader::new(bytes))? };
+    Ok(numbers.into_iter().map(|number| number as TrackNumber).collect())
+}
+
 #[cfg(test)]
 mod tests {
     use trackmesh_types::{Cycle, NodeId};

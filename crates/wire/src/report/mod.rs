@@ -18,7 +18,10 @@ mod radar;
 pub use channel::{ReportDecoder, ReportEncoder};
 pub use cluster::{CLUSTER_REPORT_TAG, ClusterMessage};
 pub use header::{MessageId, read_message_id};
-pub use labels::{LabelChange, decode_label_changes, encode_label_changes};
+pub use labels::{
+    LabelChange, decode_label_changes, decode_track_numbers, encode_label_changes,
+    encode_track_numbers,
+};
 pub use radar::{RADAR_REPORT_TAG, RadarMessage};
 use trackmesh_types::{Cycle, FixedPoint, TrackId, TrackKey};
 

@@ -2,12 +2,15 @@
 
 use std::ops;
 
-use trackmesh_types::{Covariance, Estimate};
+use trackmesh_types::{Covariance, Domain, Estimate};
 
 use crate::{
     CovarianceExt,
     estimate::{add_scaled, dot},
 };
+
+/// A smaller weight is the rounding error of a subtraction.
+const MIN_ALTITUDE_WEIGHT: f64 = 1e-11;
 
 /// The inverse covariances of an estimate, and its state multiplied by them.
 #[derive(Clone, Copy, Default)]
@@ -36,26 +39,32 @@ impl Information {
         }
     }
 
-    /// Returns twice the log-likelihood that all members of this sum are one target, up to a
-    /// constant for each member. The constants cancel when members move between groups.
     #[inline]
-    pub fn compute_score(&self) -> f64 {
-        let determinant =
-            self.position_weight.determinant() * self.velocity_weight * self.velocity_weight;
-        self.compute_fit() - approximate_ln(determinant)
+    pub fn to_estimate(self, domain: Domain) -> Estimate {
+        let position_covariance = self.position_weight.invert();
+        let has_altitude = self.altitude_weight > MIN_ALTITUDE_WEIGHT;
+        Estimate {
+            domain,
+            position_m: position_covariance.multiply(self.position),
+            velocity_mps: add_scaled([0.0; 2], 1.0 / self.velocity_weight, self.velocity),
+            altitude_m: has_altitude.then(|| self.altitude / self.altitude_weight),
+            position_covariance,
+            velocity_variance: 1.0 / self.velocity_weight,
+            altitude_variance: 1.0 / self.altitude_weight.max(MIN_ALTITUDE_WEIGHT),
+        }
     }
 
-    /// Returns the negated chi-square of the members about their mean, up to the same constants.
+    /// Returns the chi-square distance of the mean from zero.
     #[inline]
-    pub fn compute_fit(&self) -> f64 {
-        let has_altitude = self.altitude_weight > 1e-11;
+    pub fn compute_chi_square(&self) -> f64 {
+        let has_altitude = self.altitude_weight > MIN_ALTITUDE_WEIGHT;
         self.position_weight.compute_chi_square(self.position)
             + dot(self.velocity, self.velocity) / self.velocity_weight
             + if has_altitude { self.altitude * self.altitude / self.altitude_weight } else { 0.0 }
     }
 
     #[inline]
-    fn add_scaled(self, factor: f64, other: Self) -> Self {
+    pub fn add_scaled(self, factor: f64, other: Self) -> Self {
         Self {
             position_weight: self.position_weight.add(other.position_weight.scale(factor)),
             position: add_scaled(self.position, factor, other.position),

@@ -1,0 +1,130 @@
+//! Gives each group of a review the ID that has followed its target, and moves the sources.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use trackmesh_types::{Cycle, Source, TrackId, TrackOrigin};
+
+use super::Registry;
+use crate::{
+    Candidate,
+    registry::{claims::PendingClaim, track::TrackData},
+    solve_assignment,
+};
+
+/// The votes of a source for the ID that it has. An undecided source has one.
+const DECIDED_VOTES: f64 = 4.0;
+/// An anchor outvotes all other sources of its track.
+const ANCHOR_VOTES: f64 = 1000.0;
+
+/// The result of a review for one source.
+pub struct Regrouped {
+    pub source: Source,
+    pub from: TrackId,
+    /// The track whose group the source has ended up in. `None` if it is a target of its own.
+    pub group: Option<TrackId>,
+    pub was_decided: bool,
+    pub is_decided: bool,
+}
+
+/// The sources of one target, each with its present track and its votes.
+type Ballot = Vec<(Source, TrackId, f64)>;
+
+impl Registry {
+    pub(super) fn apply_regrouping(&mut self, regrouped: &[Regrouped], cycle: Cycle) {
+        let moved = regrouped.iter().filter(|member| member.group != Some(member.from));
+        let ids: BTreeSet<TrackId> =
+            moved.flat_map(|member| [Some(member.from), member.group]).flatten().collect();
+        let ids: Vec<TrackId> = ids.into_iter().collect();
+        let ballots = self.list_ballots(&ids, regrouped);
+        let winners = self.elect_ids(&ids, &ballots);
+        let mut claims = Vec::new();
+        for (ballot, winner) in ballots.iter().zip(winners) {
+            let Some(to) = winner.or_else(|| self.create_split_track(ballot)) else { continue };
+            for &(source, from, _) in ballot.iter().filter(|&&(_, from, _)| from != to) {
+                claims.push(PendingClaim { source, from: Some(from), to, cycle });
+            }
+        }
+        self.move_sources(&claims);
+    }
+
+    /// Returns the new groups of the sources of the tracks `ids`.
+    fn list_ballots(&self, ids: &[TrackId], regrouped: &[Regrouped]) -> Vec<Ballot> {
+        let results: BTreeMap<Source, &Regrouped> = (regrouped.iter())
+            .filter(|member| ids.binary_search(&member.from).is_ok())
+            .map(|member| (member.source, member))
+            .collect();
+        let mut ballots = vec![Ballot::new(); ids.len()];
+        for &id in ids {
+            for &source in self.tracks[&id].live_sources() {
+                let result = results.get(&source);
+                let is_decided = result.is_some_and(|member| member.was_decided);
+                let vote = (source, id, if is_decided { DECIDED_VOTES } else { 1.0 });
+                let group = result.map_or(Some(id), |member| member.group);
+                match group.and_then(|group| ids.binary_search(&group).ok()) {
+                    Some(index) => ballots[index].push(vote),
+                    None => ballots.push(vec![vote]),
+                }
+            }
+        }
+        ballots
+    }
+
+    /// Returns the one of `ids` that each group takes.
+    ///
+    /// Each ID claims the group of its anchor, or else that of most of its votes, and the earliest
+    /// claim to a group wins. The other IDs go to the other groups by their votes.
+    fn elect_ids(&self, ids: &[TrackId], ballots: &[Ballot]) -> Vec<Option<TrackId>> {
+        let mut candidates = Vec::new();
+        for (row, ballot) in (0..).zip(ballots) {
+            let mut votes = BTreeMap::<TrackId, f64>::new();
+            for &(source, id, own_votes) in ballot {
+                let is_anchor = self.review.is_anchor(id, source);
+                *votes.entry(id).or_default() += if is_anchor { ANCHOR_VOTES } else { own_votes };
+            }
+            // Between equal parts, the ID stays with the older source.
+            let bindings = ballot.iter().filter_map(|&(source, ..)| self.find_binding(source));
+            let first_cycle = bindings.map(|binding| binding.first_cycle).min().unwrap_or_default();
+            let age_votes = self.open_cycle.cycles_since(first_cycle).min(900) as f64 / 1000.0;
+            candidates.extend(votes.into_iter().filter_map(|(id, votes)| {
+                let column = ids.binary_search(&id).ok()? as u32;
+                Some(Candidate { row, column, gain: votes + age_votes })
+            }));
+        }
+        let get_id = |candidate: &Candidate| ids[candidate.column as usize];
+        candidates.sort_by(|a, b| {
+            let [first, second] = [a, b].map(|candidate| self.get_seniority(get_id(candidate)));
+            first.cmp(&second).then(b.gain.total_cmp(&a.gain))
+        });
+        let mut winners = vec![None; ballots.len()];
+        for claim in candidates.chunk_by(|a, b| a.column == b.column).map(|claims| &claims[0]) {
+            winners[claim.row as usize].get_or_insert(get_id(claim));
+        }
+        candidates.retain(|candidate| {
+            winners[candidate.row as usize].is_none() && !winners.contains(&Some(get_id(candidate)))
+        });
+        let columns = solve_assignment(ballots.len(), ids.len(), &candidates);
+        let runners_up = columns.into_iter().map(|column| Some(ids[column? as usize]));
+        winners
+            .into_iter()
+            .zip(runners_up)
+            .map(|(winner, runner_up)| winner.or(runner_up))
+            .collect()
+    }
+
+    /// Returns `None` if `ballot` is empty.
+    fn create_split_track(&mut self, ballot: &Ballot) -> Option<TrackId> {
+        let &(first_source, from, _) = ballot.first()?;
+        // The new track is as old as its source, so that it cannot resume a coasting track.
+        let created = self.find_binding(first_source)?.first_cycle;
+        let id = self.create_track(created, Some(TrackOrigin::SplitFrom(from)));
+        self.review.split_parents.insert(id, (from, self.open_cycle));
+        let parent_data = self.tracks[&from].data;
+        let track = self.tracks.get_mut(&id)?;
+        let histories = ballot.iter().filter_map(|(source, ..)| self.review.histories.get(source));
+        for (cycle, estimate) in histories.filter_map(|history| history.get_newest()) {
+            track.add_data(TrackData::new(cycle, *estimate));
+        }
+        track.data = track.data.or(parent_data);
+        Some(id)
+    }
+}

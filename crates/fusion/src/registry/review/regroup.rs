@@ -1,0 +1,188 @@
+//! Runs a planned review: regroups the sampled sources, and records what has been decided.
+
+use smallvec::SmallVec;
+use trackmesh_types::{Cycle, Estimate, Source, TrackId};
+
+use super::{Crowd, Registry, identity::Regrouped};
+use crate::{
+    CovarianceExt, Grid, compute_distance_squared,
+    crowd::{Group, Member, regroup_sources},
+    estimate::ASSOCIATION_GATE,
+    registry::{
+        doubles::MAX_CLUTTER_CYCLES,
+        track::{TrackData, TrackState},
+    },
+};
+
+/// What a move must gain, in units of chi-square. A decided source may have no samples left of
+/// the time when its target was apart from the others.
+const UNDECIDED_HYSTERESIS: f64 = 2.0;
+const DECIDED_HYSTERESIS: f64 = 12.0;
+/// A source that was bound within this many cycles is undecided until a review decides it.
+const NEW_BINDING_CYCLES: u64 = 6;
+const MAX_ALTERNATIVE_COUNT: usize = 8;
+const TRACKS_PER_STEP: usize = 150;
+const CELL_M: f64 = 600.0;
+
+/// A track of the review, predicted to the cycle of the last picture.
+struct Subject<'a> {
+    id: TrackId,
+    track: &'a TrackState,
+    estimate: Estimate,
+    has_surroundings: bool,
+    is_incomplete: bool,
+}
+
+impl Registry {
+    /// Does one step of repairing the planned associations, and returns whether more remain. Call it
+    /// when their samples have arrived, until it returns false.
+    pub fn review_associations(&mut self) -> bool {
+        self.update_index(self.open_cycle);
+        let mut track_count = 0;
+        while track_count < TRACKS_PER_STEP
+            && let Some(crowd) = self.review.plan.crowds.pop_front()
+        {
+            track_count += crowd.len();
+            self.review_crowd(&crowd);
+        }
+        !self.review.plan.crowds.is_empty()
+    }
+
+    fn review_crowd(&mut self, crowd: &Crowd) {
+        let cycle = self.last_picture_cycle.unwrap_or(self.open_cycle);
+        let create_subject = |(&id, &has_surroundings): (&TrackId, &bool)| {
+            let track = self.tracks.get(&id).filter(|track| !track.is_coasting(cycle))?;
+            let is_incomplete =
+                self.review.watches.get(&id).is_some_and(|watch| watch.is_incomplete)
+                    && self.is_incomplete(id, &self.find_neighbours(id, ASSOCIATION_GATE));
+            let estimate = track.data?.predict_to(cycle);
+            Some(Subject { id, track, estimate, has_surroundings, is_incomplete })
+        };
+        let subjects: Vec<Subject> = crowd.iter().filter_map(create_subject).collect();
+        let (sources, members) = self.list_members(&subjects, cycle);
+        let placements = regroup_sources(&list_groups(&subjects, &members), &members);
+
+        let regrouped: Vec<Regrouped> = (sources.into_iter().zip(&members).zip(placements))
+            .map(|((source, member), placement)| {
+                let home = &subjects[member.home as usize];
+                let was_decided = member.hysteresis == DECIDED_HYSTERESIS;
+                Regrouped {
+                    source,
+                    from: home.id,
+                    group: placement.group.map(|group| subjects[group as usize].id),
+                    was_decided,
+                    is_decided: placement.is_decided && home.has_surroundings,
+                }
+            })
+            .collect();
+        let reviewed: Vec<_> = (subjects.iter().filter(|subject| subject.has_surroundings))
+            .map(|subject| (subject.id, subject.is_incomplete))
+            .collect();
+        self.apply_regrouping(&regrouped, cycle);
+        self.update_watches(&reviewed, &regrouped, self.review.plan.cycle);
+    }
+
+    /// Returns the sources that have samples, sorted by radar.
+    fn list_members(&self, subjects: &[Subject], cycle: Cycle) -> (Vec<Source>, Vec<Member<'_>>) {
+        let grid = Grid::new(CELL_M, subjects.iter().map(|subject| subject.estimate.position_m));
+        let mut members = Vec::new();
+        for (home, subject) in subjects.iter().enumerate() {
+            for &source in subject.track.live_sources() {
+                let Some(history) = self.review.histories.get(&source) else { continue };
+                let Some((sample_cycle, sample)) = history.get_newest() else { continue };
+                let estimate = TrackData::new(sample_cycle, *sample).predict_to(cycle);
+                let radius_m =
+                    (1.5 * ASSOCIATION_GATE * estimate.position_covariance.trace()).sqrt();
+                let mut nearby = SmallVec::<[(f64, u32); 16]>::new();
+                grid.visit_within(estimate.position_m, radius_m, |index| {
+                    let distance = compute_distance_squared(&estimate, &subjects[index].estimate);
+                    if index != home
+                        && distance < ASSOCIATION_GATE
+                        && self.may_enter(source, subject, &subjects[index])
+                    {
+                        nearby.push((distance, index as u32));
+                    }
+                });
+                nearby.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
+                let is_decided = self.is_decided(subject.id, source);
+                let member = Member {
+                    radar: source.radar,
+                    history,
+                    home: home as u32,
+                    hysteresis: if is_decided { DECIDED_HYSTERESIS } else { UNDECIDED_HYSTERESIS },
+                    alternatives: nearby.iter().take(MAX_ALTERNATIVE_COUNT).map(|n| n.1).collect(),
+                    may_be_clutter: self
+                        .find_binding(source)
+                        .is_some_and(|binding| binding.first_cycle + MAX_CLUTTER_CYCLES >= cycle),
+                    may_split: subject.has_surroundings,
+                };
+                members.push((source, member));
+            }
+        }
+        members.sort_by_key(|(source, _)| source.radar);
+        members.into_iter().unzip()
+    }
+
+    /// Returns whether `source` may leave `home` for `other`.
+    fn may_enter(&self, source: Source, home: &Subject, other: &Subject) -> bool {
+        match other.track.find_live_source(source.radar) {
+            Some(occupant) => self.review.histories.contains_key(&occupant),
+            // The search for doubles has a narrower gate for two tracks of one radar each.
+            None => {
+                home.track.sources.len() + other.track.sources.len() > 2
+                    && self.is_source_expected(source.radar, other.estimate.position_m)
+                    && !self.is_awaiting_restart(other.id, source)
+            }
+        }
+    }
+
+    fn is_decided(&self, id: TrackId, source: Source) -> bool {
+        let watch = self.review.watches.get(&id);
+        let since = watch.map_or(self.open_cycle, |watch| watch.since);
+        let since = since.min(self.open_cycle - NEW_BINDING_CYCLES);
+        watch.is_some_and(|watch| watch.decided_sources.contains(&source))
+            || self.find_binding(source).is_some_and(|binding| binding.changed < since)
+    }
+
+    /// Records the result for each `reviewed` track, which comes with whether it is incomplete.
+    fn update_watches(
+        &mut self,
+        reviewed: &[(TrackId, bool)],
+        regrouped: &[Regrouped],
+        cycle: Cycle,
+    ) {
+        for member in regrouped.iter().filter(|member| member.is_decided && !member.was_decided) {
+            let id = self.find_binding(member.source).map(|binding| binding.id);
+            if let Some(watch) = id.and_then(|id| self.review.watches.get_mut(&id)) {
+                watch.decided_sources.push(member.source);
+            }
+        }
+        for &(id, is_incomplete) in reviewed {
+            let sources = self.tracks.get(&id).map_or(&[][..], |track| track.live_sources());
+            if !is_incomplete && sources.iter().all(|&source| self.is_decided(id, source)) {
+                self.review.watches.remove(&id);
+            } else if let Some(watch) = self.review.watches.get_mut(&id) {
+                watch.decided_sources.retain(|source| sources.contains(source));
+                (watch.misfit, watch.is_incomplete) = (None, is_incomplete);
+                (watch.review_count, watch.last_review) = (watch.review_count + 1, cycle);
+            }
+        }
+    }
+}
+
+/// Of incomplete tracks whose sources can move to each other, the smallest is probably surplus.
+fn list_groups(subjects: &[Subject], members: &[Member]) -> Vec<Group> {
+    let create_group = |subject: &Subject| Group {
+        source_count: subject.track.live_sources().len(),
+        is_probably_surplus: subject.is_incomplete && subject.has_surroundings,
+    };
+    let mut groups: Vec<Group> = subjects.iter().map(create_group).collect();
+    let get_rank = |index: u32| (subjects[index as usize].track.sources.len(), !index);
+    for member in members.iter().filter(|member| subjects[member.home as usize].is_incomplete) {
+        for &other in member.alternatives.iter().filter(|&&i| subjects[i as usize].is_incomplete) {
+            let larger = std::cmp::max_by_key(member.home, other, |&index| get_rank(index));
+            groups[larger as usize].is_probably_surplus = false;
+        }
+    }
+    groups
+}
