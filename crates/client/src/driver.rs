@@ -47,7 +47,10 @@ struct Driver {
     started_at: std::time::Instant,
     failover: Failover,
     stream: Option<Stream>,
+    /// The last decoded picture. No other copy is kept, so the next can be decoded in its memory.
     last_picture: Option<Arc<Picture>>,
+    /// The last picture that the application got.
+    last_offered: Option<(Cycle, Scope)>,
 }
 
 pub async fn follow_pictures(
@@ -68,6 +71,7 @@ pub async fn follow_pictures(
         started_at: std::time::Instant::now(),
         stream: None,
         last_picture: None,
+        last_offered: None,
     };
     loop {
         let now = driver.read_clock();
@@ -116,7 +120,7 @@ impl Driver {
     fn handle_chunk(&mut self, bytes: &[u8]) -> Result<(), ClientError> {
         let Some(mut stream) = self.stream.take() else { return Ok(()) };
         stream.decoder.push_bytes(bytes);
-        while let Some(message) = stream.decoder.decode_message()? {
+        while let Some(message) = stream.decoder.decode_message(&mut self.last_picture)? {
             if let Message::Picture(picture, changes) = message {
                 let after = stream.after.replace(picture.cycle);
                 self.offer_picture(stream.route, picture, after, changes);
@@ -139,10 +143,9 @@ impl Driver {
         if !self.failover.accept_picture(self.read_clock(), picture.cycle, picture.scope) {
             return;
         }
-        let previous = self.last_picture.replace(picture.clone());
-        let is_continuous = (previous.as_ref()).is_none_or(|previous| {
-            (Some(previous.cycle), previous.scope) == (after, picture.scope)
-        });
+        let previous = self.last_offered.replace((picture.cycle, picture.scope));
+        let is_continuous =
+            previous.is_none_or(|(cycle, scope)| (Some(cycle), scope) == (after, picture.scope));
         let changes = if is_continuous { changes } else { Changes::from_reset(&picture) };
         let endpoint_index = route.endpoint_index;
         self.mailbox.push_update(Update { picture, changes, endpoint_index, decoded_at });
@@ -157,10 +160,13 @@ impl Driver {
 
     fn open_stream(&self, route: Route) -> Stream {
         let after = self.failover.get_last_cycle();
-        let base = self.last_picture.clone().filter(|picture| picture.scope == Scope::Global);
+        let base = (self.last_picture.as_ref()).filter(|picture| {
+            picture.scope == Scope::Global
+                && self.last_offered == Some((picture.cycle, picture.scope))
+        });
         let parameters = [
             ("after", after.map(|cycle| cycle.to_string())),
-            ("base", base.as_ref().map(|picture| picture.cycle.to_string())),
+            ("base", base.map(|picture| picture.cycle.to_string())),
             ("bbox", self.area.map(|area| area.to_string())),
             ("scope", (!route.accepts_partial).then(|| "global".into())),
         ];
@@ -177,7 +183,7 @@ impl Driver {
             .await;
             let _ = events.send(Event::StreamError { route, error }).await;
         });
-        Stream { route, task, decoder: FrameDecoder::with_base(base), after }
+        Stream { route, task, decoder: FrameDecoder::default(), after }
     }
 }
 
@@ -198,7 +204,7 @@ async fn forward_heartbeats(
     let mut decoder = FrameDecoder::default();
     while let Some(bytes) = response.chunk().await? {
         decoder.push_bytes(&bytes);
-        while let Some(message) = decoder.decode_message()? {
+        while let Some(message) = decoder.decode_message(&mut None)? {
             if let Message::Heartbeat(newest) = message {
                 let _ = events.send(Event::Heartbeat { endpoint_index, newest }).await;
             }

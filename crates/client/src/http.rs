@@ -6,7 +6,7 @@ use bytes::{Buf, BytesMut};
 use reqwest::{Certificate, Response, StatusCode, Url};
 use trackmesh_types::{Changes, Picture};
 use trackmesh_wire::{
-    DecodeError, decode_picture,
+    DecodeError, decode_picture, decode_picture_in_place,
     stream::{Announcement, StreamFrame, StreamHeader},
 };
 
@@ -139,30 +139,33 @@ pub enum Message {
 #[derive(Default)]
 pub struct FrameDecoder {
     buffer: BytesMut,
-    /// The picture that the next delta refers to.
-    base: Option<Arc<Picture>>,
 }
 
 impl FrameDecoder {
-    pub fn with_base(base: Option<Arc<Picture>>) -> Self {
-        Self { buffer: BytesMut::new(), base }
-    }
-
     pub fn push_bytes(&mut self, bytes: &[u8]) {
         self.buffer.extend_from_slice(bytes);
     }
 
-    pub fn decode_message(&mut self) -> Result<Option<Message>, DecodeError> {
+    /// `last_picture` is the base of a delta. A picture replaces it, and an invalid one clears it.
+    pub fn decode_message(
+        &mut self,
+        last_picture: &mut Option<Arc<Picture>>,
+    ) -> Result<Option<Message>, DecodeError> {
         let Some((frame, size)) = StreamFrame::decode(&self.buffer)? else { return Ok(None) };
         let message = match frame.header {
             StreamHeader::Heartbeat(newest) => Message::Heartbeat(newest),
             StreamHeader::Picture { base: base_cycle, changes } => {
-                let base = self.base.as_deref().filter(|base| Some(base.cycle) == base_cycle);
+                let base = last_picture.take().filter(|base| Some(base.cycle) == base_cycle);
                 if base.is_none() && base_cycle.is_some() {
                     return Err(DecodeError::InvalidField("base"));
                 }
-                let picture = Arc::new(decode_picture(frame.body, base)?);
-                self.base = Some(picture.clone());
+                // The base is copied only if the application still holds it.
+                let picture = Arc::new(match base.map(Arc::try_unwrap) {
+                    Some(Ok(base)) => decode_picture_in_place(frame.body, base)?,
+                    Some(Err(base)) => decode_picture(frame.body, Some(&base))?,
+                    None => decode_picture(frame.body, None)?,
+                });
+                *last_picture = Some(picture.clone());
                 Message::Picture(picture, changes)
             }
         };

@@ -100,7 +100,7 @@ fn decode_pictures(body: &[u8]) -> Result<Vec<Arc<Picture>>, ClientError> {
     let mut decoder = FrameDecoder::default();
     decoder.push_bytes(body);
     let mut pictures = Vec::new();
-    while let Some(message) = decoder.decode_message()? {
+    while let Some(message) = decoder.decode_message(&mut pictures.last().cloned())? {
         if let Message::Picture(picture, _) = message {
             pictures.push(picture);
         }

@@ -58,7 +58,7 @@ pub fn convert_gaps_to_indexes(gaps: &mut [u64], length: usize) -> Result<(), De
 }
 
 /// Where an item of the new list comes from.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Provenance {
     /// The index in the base list.
     Kept(usize),
@@ -109,6 +109,14 @@ impl IdEdit {
 
     pub fn trace_items(&self) -> impl Iterator<Item = Provenance> {
         trace_items(&self.alignment.removed, &self.alignment.inserted, self.count_items())
+    }
+
+    /// Returns the index in the base list before which the first item is inserted, or its length.
+    pub fn find_first_insertion(&self) -> usize {
+        let advance = |index, &removed: &u64| index + usize::from(removed as usize <= index);
+        let to_base_index =
+            |&index: &u64| self.alignment.removed.iter().fold(index as usize, advance);
+        self.alignment.inserted.first().map_or(self.base_length, to_base_index)
     }
 
     /// Returns the new index of the item at `base_index`, unless the edit removes it.

@@ -203,27 +203,45 @@ impl Block {
         cursor.row += 1;
     }
 
-    /// Decodes the next parsed track.
-    #[inline]
-    pub fn pop_track(&mut self, base: &Track, elapsed_cycles: u32) -> Result<Track, DecodeError> {
-        let row: [u64; COLUMN_COUNT] =
-            std::array::from_fn(|column| self.columns[column][self.cursor.row]);
-        let sources = match [row[REMOVED_SOURCE_COUNT], row[INSERTED_SOURCE_COUNT]] {
-            [0, 0] => Arc::clone(&base.sources),
-            [removed, inserted] => {
-                self.apply_source_edit(&base.sources, removed as usize, inserted as usize)?
-            }
-        };
+    /// Turns `track` from the base of the next parsed track into that track.
+    #[inline(always)]
+    pub fn update_track(
+        &mut self,
+        track: &mut Track,
+        elapsed_cycles: u32,
+    ) -> Result<(), DecodeError> {
+        let row = self.cursor.row;
+        let (removed_count, inserted_count, flags) = (
+            self.columns[REMOVED_SOURCE_COUNT][row],
+            self.columns[INSERTED_SOURCE_COUNT][row],
+            self.columns[FLAGS][row],
+        );
+        let decode =
+            |column: usize, prediction| decode_residual(self.columns[column][row], prediction);
         let velocity_dm_s = [
-            decode_residual(row[EAST_VELOCITY], base.velocity_dm_s[0].into()) as i16,
-            decode_residual(row[NORTH_VELOCITY], base.velocity_dm_s[1].into()) as i16,
+            decode(EAST_VELOCITY, track.velocity_dm_s[0].into()) as i16,
+            decode(NORTH_VELOCITY, track.velocity_dm_s[1].into()) as i16,
         ];
-        let [latitude, longitude] = predict_position(base, velocity_dm_s, elapsed_cycles);
-        let flags = row[FLAGS];
-        let is_air = (base.domain == Domain::Air) != (flags & DOMAIN_CHANGED != 0);
-        let has_altitude = base.altitude_m.is_some() != (flags & ALTITUDE_PRESENCE_CHANGED != 0);
-        let altitude_m = decode_residual(row[ALTITUDE], base.altitude_m.unwrap_or(0).into()) as i32;
-        let origin = has_origin(flags).then(|| {
+        let [latitude, longitude] = predict_position(track, velocity_dm_s, elapsed_cycles);
+        track.position = FixedPoint {
+            lat_e5: decode(LATITUDE, latitude) as i32,
+            lon_e5: decode(LONGITUDE, longitude) as i32,
+        };
+        track.velocity_dm_s = velocity_dm_s;
+        let has_altitude = track.altitude_m.is_some() != (flags & ALTITUDE_PRESENCE_CHANGED != 0);
+        let altitude_m = decode(ALTITUDE, track.altitude_m.unwrap_or(0).into()) as i32;
+        track.altitude_m = has_altitude.then_some(altitude_m);
+        track.accuracy_m = decode(ACCURACY, track.accuracy_m.into()) as u32;
+        track.age_cycles = decode(AGE, predict_age(track.age_cycles, elapsed_cycles)) as u32;
+        track.origin = None;
+        if removed_count | inserted_count | flags == 0 {
+            self.cursor.row += 1;
+            return Ok(());
+        }
+        if flags & DOMAIN_CHANGED != 0 {
+            track.domain = if track.domain == Domain::Air { Domain::Surface } else { Domain::Air };
+        }
+        track.origin = has_origin(flags).then(|| {
             let id = TrackId(self.origin_ids[self.cursor.origin_offset]);
             if flags & REPLACES != 0 {
                 TrackOrigin::Replaces(id)
@@ -231,22 +249,15 @@ impl Block {
                 TrackOrigin::SplitFrom(id)
             }
         });
+        if removed_count | inserted_count != 0 {
+            track.sources = self.apply_source_edit(
+                &track.sources,
+                removed_count as usize,
+                inserted_count as usize,
+            )?;
+        }
         self.skip_track();
-        Ok(Track {
-            id: base.id,
-            domain: if is_air { Domain::Air } else { Domain::Surface },
-            position: FixedPoint {
-                lat_e5: decode_residual(row[LATITUDE], latitude) as i32,
-                lon_e5: decode_residual(row[LONGITUDE], longitude) as i32,
-            },
-            velocity_dm_s,
-            altitude_m: has_altitude.then_some(altitude_m),
-            accuracy_m: decode_residual(row[ACCURACY], base.accuracy_m.into()) as u32,
-            age_cycles: decode_residual(row[AGE], predict_age(base.age_cycles, elapsed_cycles))
-                as u32,
-            sources,
-            origin,
-        })
+        Ok(())
     }
 
     fn apply_source_edit(

@@ -45,7 +45,7 @@ impl TrackCursor {
         let kept = base.and_then(|(index, base)| Some((track_edit.map_base_index(index)?, base)));
         let find_inserted =
             || Some((track_edit.find_inserted_index(self.id.0)?, create_blank_track(self.id)));
-        if let Some((index, base)) = kept.or_else(find_inserted) {
+        if let Some((index, mut track)) = kept.or_else(find_inserted) {
             let (block_index, row) = (index / TRACKS_PER_BLOCK, index % TRACKS_PER_BLOCK);
             // Skips the radars and the earlier blocks.
             for _ in 0..=block_index {
@@ -54,7 +54,7 @@ impl TrackCursor {
             let track_count = (track_edit.count_items() - (index - row)).min(TRACKS_PER_BLOCK);
             self.block.parse(sections.take_section()?, track_count)?;
             (0..row).for_each(|_| self.block.skip_track());
-            let track = self.block.pop_track(&base, header.count_elapsed_cycles())?;
+            self.block.update_track(&mut track, header.count_elapsed_cycles())?;
             self.position = Some((index, track));
         }
         Ok(ended.iter().find(|end| end.id == self.id).map(|end| end.reason))

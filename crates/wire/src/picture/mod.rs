@@ -7,6 +7,7 @@ mod alignment;
 mod block;
 mod column;
 mod cursor;
+mod decoder;
 mod header;
 mod radars;
 #[cfg(any(test, feature = "samples"))]
@@ -14,9 +15,7 @@ mod sample;
 #[cfg(test)]
 mod tests;
 
-use std::{hint::black_box, sync::Arc};
-
-use trackmesh_types::{Picture, Track, TrackId};
+use trackmesh_types::{Picture, TrackId};
 
 #[cfg(any(test, feature = "samples"))]
 pub use self::sample::generate_sample_picture;
@@ -25,7 +24,11 @@ use self::{
     block::{Block, TRACKS_PER_BLOCK, create_blank_track},
     header::Outline,
 };
-pub use self::{cursor::TrackCursor, header::PictureHeader};
+pub use self::{
+    cursor::TrackCursor,
+    decoder::{decode_picture, decode_picture_in_place},
+    header::PictureHeader,
+};
 use crate::{
     DecodeError,
     bits::{BitReader, BitWriter},
@@ -66,65 +69,8 @@ pub fn encode_picture(picture: &Picture, base: Option<&Picture>) -> Vec<u8> {
     bytes
 }
 
-/// Decodes a picture. A delta needs the `base` that it was encoded against; a keyframe ignores it.
-pub fn decode_picture(bytes: &[u8], base: Option<&Picture>) -> Result<Picture, DecodeError> {
-    let mut sections = Sections::new(bytes)?;
-    let Outline { header, previous_cycle, next_track_id, ended, track_edit } =
-        Outline::read(&mut BitReader::new(sections.take_section()?))?;
-    let (base_tracks, base_radars) = match (header.base_cycle, base) {
-        (None, _) => (&[][..], &[][..]),
-        (Some(cycle), Some(base)) if base.cycle == cycle => (&base.tracks[..], &base.radars[..]),
-        (Some(_), _) => return Err(DecodeError::InvalidField("base cycle")),
-    };
-    if track_edit.base_length != base_tracks.len() {
-        return Err(DecodeError::InvalidField("base track count"));
-    }
-    let elapsed_cycles = header.count_elapsed_cycles();
-    let radar_reader = &mut BitReader::new(sections.take_section()?);
-    let radars = radars::read_radars(radar_reader, base_radars, elapsed_cycles)?;
-    let track_count = track_edit.count_items();
-    let mut tracks = Vec::with_capacity(track_count);
-    let mut blank_track = create_blank_track(TrackId(0));
-    let mut block = Block::default();
-    let mut prefetched_count = 0;
-    for (index, provenance) in track_edit.trace_items().enumerate() {
-        if index % TRACKS_PER_BLOCK == 0 {
-            block.parse(sections.take_section()?, (track_count - index).min(TRACKS_PER_BLOCK))?;
-        }
-        let base_track = match provenance {
-            Provenance::Kept(base_index) => {
-                if base_index >= prefetched_count {
-                    prefetched_count = (base_index + TRACKS_PER_BLOCK).min(base_tracks.len());
-                    prefetch_sources(&base_tracks[base_index..prefetched_count]);
-                }
-                &base_tracks[base_index]
-            }
-            Provenance::Inserted(inserted_index) => {
-                blank_track.id = TrackId(track_edit.inserted_ids[inserted_index]);
-                &blank_track
-            }
-        };
-        tracks.push(block.pop_track(base_track, elapsed_cycles)?);
-    }
-    let ending = match sections.0 {
-        [] => Vec::new(),
-        _ => header::read_ending(&mut BitReader::new(sections.take_section()?), header.cycle)?,
-    };
-    if !sections.0.is_empty() {
-        return Err(DecodeError::InvalidField("section count"));
-    }
-    let PictureHeader { cycle, scope, .. } = header;
-    Ok(Picture { cycle, previous_cycle, scope, tracks, ended, ending, radars, next_track_id })
-}
-
 pub fn read_picture_header(bytes: &[u8]) -> Result<PictureHeader, DecodeError> {
     PictureHeader::read(&mut BitReader::new(Sections::new(bytes)?.take_section()?))
-}
-
-/// Loads the reference counts of the source lists into the cache. Plain loads overlap their cache
-/// misses, whereas the atomic increments of `Arc::clone` would wait for one at a time.
-fn prefetch_sources(tracks: &[Track]) {
-    black_box(tracks.iter().fold(0, |bits, track| bits | Arc::strong_count(&track.sources)));
 }
 
 fn append_section(bytes: &mut Vec<u8>, write_contents: impl FnOnce(&mut BitWriter)) {

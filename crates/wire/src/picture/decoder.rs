@@ -1,0 +1,137 @@
+//! Decodes a picture, into a new list of tracks or into that of its base.
+
+use std::{hint::black_box, mem, sync::Arc};
+
+use trackmesh_types::{Picture, Track, TrackId};
+
+use super::{
+    PictureHeader, Sections,
+    alignment::{IdEdit, Provenance},
+    block::{Block, TRACKS_PER_BLOCK, create_blank_track},
+    header::{self, Outline},
+    radars,
+};
+use crate::{DecodeError, bits::BitReader};
+
+/// Decodes a picture. A delta needs the `base` that it was encoded against; a keyframe ignores it.
+pub fn decode_picture(bytes: &[u8], base: Option<&Picture>) -> Result<Picture, DecodeError> {
+    let (mut decoder, mut picture, edit) = Decoder::read_outline(bytes, base)?;
+    let base_tracks = base.map_or(&[][..], |base| &base.tracks[..edit.base_length]);
+    picture.tracks.reserve_exact(edit.count_items());
+    let mut prefetched_count = 0;
+    for provenance in edit.trace_items() {
+        let mut track = match provenance {
+            Provenance::Kept(index) => {
+                if index >= prefetched_count {
+                    prefetched_count = (index + TRACKS_PER_BLOCK).min(base_tracks.len());
+                    prefetch_sources(&base_tracks[index..prefetched_count]);
+                }
+                base_tracks[index].clone()
+            }
+            Provenance::Inserted(index) => create_blank_track(TrackId(edit.inserted_ids[index])),
+        };
+        decoder.update_track(&mut track)?;
+        picture.tracks.push(track);
+    }
+    decoder.read_ending(picture)
+}
+
+/// Equals `decode_picture`, but updates the tracks of `base` in place. That allocates no list and
+/// does not touch the sources of a track unless they have changed.
+pub fn decode_picture_in_place(bytes: &[u8], mut base: Picture) -> Result<Picture, DecodeError> {
+    let (mut decoder, mut picture, edit) = Decoder::read_outline(bytes, Some(&base))?;
+    let mut tracks = mem::take(&mut base.tracks);
+    tracks.truncate(edit.base_length);
+    // New IDs are the largest, so few tracks follow the first insertion and have to make room.
+    let mut provenances = edit.trace_items().peekable();
+    let suffix = tracks.split_off(edit.find_first_insertion());
+    let (mut base_index, mut result) = (0, Ok(()));
+    tracks.retain_mut(|track| {
+        let is_kept = provenances.next_if_eq(&Provenance::Kept(base_index)).is_some();
+        base_index += 1;
+        if is_kept && result.is_ok() {
+            result = decoder.update_track(track);
+        }
+        is_kept
+    });
+    result?;
+    let suffix_start = edit.base_length - suffix.len();
+    for provenance in provenances {
+        let mut track = match provenance {
+            Provenance::Kept(index) => suffix[index - suffix_start].clone(),
+            Provenance::Inserted(index) => create_blank_track(TrackId(edit.inserted_ids[index])),
+        };
+        decoder.update_track(&mut track)?;
+        tracks.push(track);
+    }
+    picture.tracks = tracks;
+    decoder.read_ending(picture)
+}
+
+/// Loads the reference counts of the source lists into the cache. Plain loads overlap their cache
+/// misses, whereas the atomic increments of `Arc::clone` would wait for one at a time.
+fn prefetch_sources(tracks: &[Track]) {
+    black_box(tracks.iter().fold(0, |bits, track| bits | Arc::strong_count(&track.sources)));
+}
+
+struct Decoder<'a> {
+    sections: Sections<'a>,
+    block: Block,
+    elapsed_cycles: u32,
+    decoded_count: usize,
+    track_count: usize,
+}
+
+impl<'a> Decoder<'a> {
+    /// Also returns the picture without its tracks, and the edit of the list of tracks.
+    fn read_outline(
+        bytes: &'a [u8],
+        base: Option<&Picture>,
+    ) -> Result<(Self, Picture, IdEdit), DecodeError> {
+        let mut sections = Sections::new(bytes)?;
+        let Outline { header, previous_cycle, next_track_id, ended, track_edit } =
+            Outline::read(&mut BitReader::new(sections.take_section()?))?;
+        let (base_track_count, base_radars) = match (header.base_cycle, base) {
+            (None, _) => (0, &[][..]),
+            (Some(cycle), Some(base)) if base.cycle == cycle => {
+                (base.tracks.len(), &base.radars[..])
+            }
+            (Some(_), _) => return Err(DecodeError::InvalidField("base cycle")),
+        };
+        if track_edit.base_length != base_track_count {
+            return Err(DecodeError::InvalidField("base track count"));
+        }
+        let elapsed_cycles = header.count_elapsed_cycles();
+        let radar_reader = &mut BitReader::new(sections.take_section()?);
+        let radars = radars::read_radars(radar_reader, base_radars, elapsed_cycles)?;
+        let PictureHeader { cycle, scope, .. } = header;
+        let (tracks, ending) = (Vec::new(), Vec::new());
+        let picture =
+            Picture { cycle, previous_cycle, scope, tracks, ended, ending, radars, next_track_id };
+        let (block, track_count) = (Block::default(), track_edit.count_items());
+        let decoder = Self { sections, block, elapsed_cycles, decoded_count: 0, track_count };
+        Ok((decoder, picture, track_edit))
+    }
+
+    /// Turns the base of the next track into that track.
+    #[inline(always)]
+    fn update_track(&mut self, track: &mut Track) -> Result<(), DecodeError> {
+        if self.decoded_count.is_multiple_of(TRACKS_PER_BLOCK) {
+            let row_count = (self.track_count - self.decoded_count).min(TRACKS_PER_BLOCK);
+            self.block.parse(self.sections.take_section()?, row_count)?;
+        }
+        self.decoded_count += 1;
+        self.block.update_track(track, self.elapsed_cycles)
+    }
+
+    fn read_ending(mut self, mut picture: Picture) -> Result<Picture, DecodeError> {
+        if !self.sections.0.is_empty() {
+            let reader = &mut BitReader::new(self.sections.take_section()?);
+            picture.ending = header::read_ending(reader, picture.cycle)?;
+        }
+        if !self.sections.0.is_empty() {
+            return Err(DecodeError::InvalidField("section count"));
+        }
+        Ok(picture)
+    }
+}
