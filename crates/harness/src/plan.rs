@@ -91,9 +91,9 @@ pub fn create_mac(key: &NetworkKey, purpose: &str) -> Hmac<Sha256> {
 /// The ports of one node, as offsets in its block.
 #[derive(Clone, Copy)]
 pub enum Port {
-    /// UDP for all frames but beacons, and TCP for the client API.
+    /// UDP for all frames but deferrable ones, and TCP for the client API.
     Main = 0,
-    Beacon = 1,
+    Deferrable = 1,
     Feed = 2,
 }
 
@@ -136,7 +136,7 @@ impl Placement {
         let address = self.to_bind_address(self.hosts[self.host_index]);
         let socket = trackmesh_runtime::socket::bind_socket(address.into())?;
         for id in (1..=node_count).map(|id| NodeId(id as u16)).filter(|&id| self.is_local(id)) {
-            for port in [Port::Main, Port::Beacon, Port::Feed] {
+            for port in [Port::Main, Port::Deferrable, Port::Feed] {
                 let address = self.get_bind_address(id, port);
                 UdpSocket::bind(address).with_context(|| describe(address))?;
             }
@@ -203,7 +203,9 @@ mod tests {
         let root_hosts: BTreeSet<_> = (1..=5).map(|id| *get_main_address(id).ip()).collect();
         assert_eq!(root_hosts.len(), 5);
         let addresses: BTreeSet<_> = (1..=1005)
-            .flat_map(|id| [Port::Main, Port::Beacon].map(|p| placement.get_address(NodeId(id), p)))
+            .flat_map(|id| {
+                [Port::Main, Port::Deferrable].map(|p| placement.get_address(NodeId(id), p))
+            })
             .collect();
         assert_eq!(addresses.len(), 2 * 1005);
         assert!(addresses.iter().all(|address| (10_001..10_604).contains(&address.port())));

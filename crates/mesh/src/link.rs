@@ -177,6 +177,16 @@ impl Link {
         self.flights.push_back(flight);
     }
 
+    /// Returns whether an acknowledgement could open the window, or bring a timeout forward.
+    pub fn is_waiting_for_acks(&self, now: Micros, medium: &Medium) -> bool {
+        let (Some(first), Some(last)) = (self.flights.front(), self.flights.back()) else {
+            return false;
+        };
+        last.departed_at > first.departed_at + medium.get_idle_timeout() / 4
+            || (self.get_first_entry(Class::Control))
+                .is_some_and(|((class, ..), _)| !self.has_window_room(now, medium, class))
+    }
+
     /// Records that the frame with `stamp` is still in the driver's queue.
     pub fn postpone_departure(&mut self, now: Micros, stamp: Micros) {
         if let Ok(index) = self.flights.binary_search_by_key(&stamp, |flight| flight.stamp) {

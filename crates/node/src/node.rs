@@ -155,6 +155,11 @@ impl Node {
         self.deadline.min(self.mesh.next_deadline())
     }
 
+    /// Returns whether a [`trackmesh_types::FrameKind::Ack`] is worth a wake-up before the deadline.
+    pub fn is_waiting_for_acks(&self) -> bool {
+        self.mesh.is_waiting_for_acks()
+    }
+
     /// After a change to the replica, the driver sends `Input::Timeout`.
     pub fn replica_mut(&mut self) -> Option<&mut Replica> {
         self.roles.sink.replica_mut()

@@ -12,7 +12,7 @@ use crate::{
 /// The share of the reach beyond which the loss rises.
 const RELIABLE_REACH_SHARE: f64 = 0.8;
 const MAX_USABLE_LOSS: f64 = 0.3;
-const FOCUS_MARGIN_M: f64 = 10_000.0;
+const FOCUS_MARGIN_M: f64 = 15_000.0;
 const OUT_OF_REACH: Ecef = Ecef([1e12; 3]);
 const STEP_US: u64 = 1_000_000;
 
@@ -86,12 +86,14 @@ impl Network {
         self.sector_positions_m[1] = self.paths.iter_mut().map(|p| p.advance_to(time_s)).collect();
         let focus = self.focus.map(to_index).map(|index| {
             // The margin covers the distortion of the projection, and the movement in one step.
-            let radius_m = 2.0 * self.nodes[index].radio_range_m + FOCUS_MARGIN_M;
-            (self.sector_positions_m[1][index], radius_m)
+            let ([x, y], range_m) =
+                (self.sector_positions_m[1][index], self.nodes[index].radio_range_m);
+            let angle_rad = (x.abs() + y.abs() + range_m) / 6.3e6;
+            ([x, y], (1.0 + angle_rad * angle_rad) * range_m + FOCUS_MARGIN_M)
         });
         let to_ecef = |&[x, y]: &[f64; 2]| match focus {
             Some(([focus_x, focus_y], radius_m))
-                if (x - focus_x).abs().max((y - focus_y).abs()) > radius_m =>
+                if (x - focus_x).powi(2) + (y - focus_y).powi(2) > radius_m * radius_m =>
             {
                 OUT_OF_REACH
             }

@@ -18,8 +18,17 @@ pub enum FrameKind {
     Beacon,
     /// Any other routing or election traffic.
     Control,
-    /// Messages and their acknowledgements.
+    /// Messages, and any acknowledgements that share their frame or use the backbone.
     Data,
+    /// An acknowledgement alone on the radio. The receiver wakes for it only if it is waiting to send.
+    Ack,
+}
+
+impl FrameKind {
+    /// Returns whether the receiver may read the frame at its next wake-up.
+    pub fn is_deferrable(self) -> bool {
+        matches!(self, Self::Beacon | Self::Ack)
+    }
 }
 
 /// One sealed datagram.

@@ -11,7 +11,10 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use nix::{
-    sys::signal::{Signal, kill},
+    sys::{
+        personality::{self, Persona},
+        signal::{Signal, kill},
+    },
     unistd::Pid,
 };
 use trackmesh_scenario::{FaultAction, NodeSpec};
@@ -75,8 +78,19 @@ impl Drop for Supervisor {
     }
 }
 
+/// Gives all children the same code addresses, so that they share what the branch predictors have
+/// learned. A node has too short a time slice to train them itself. The children must listen on
+/// loopback only. A container may refuse the call, which costs time only.
+fn disable_address_randomization() {
+    let _ =
+        personality::get().and_then(|flags| personality::set(flags | Persona::ADDR_NO_RANDOMIZE));
+}
+
 impl Supervisor {
     pub fn new(plan: &Plan, events: EventSink) -> anyhow::Result<(Self, ReportBoard)> {
+        if !plan.placement.is_multi_host() {
+            disable_address_randomization();
+        }
         let (message_reader, message_pipe) = io::pipe()?;
         let log_file = File::options().create(true).append(true).open(plan.get_log_file())?;
         let specs = plan.network.list_nodes().into_iter();

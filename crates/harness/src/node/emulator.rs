@@ -20,7 +20,7 @@ use trackmesh_runtime::{
     socket::{BatchReceiver, bind_socket},
 };
 use trackmesh_scenario::{LinkFaults, Network, Scenario, Transceiver};
-use trackmesh_types::{Frame, FrameKind, Instant, Interface, NodeId};
+use trackmesh_types::{Frame, Instant, Interface, NodeId};
 use trackmesh_verify::recording::RadioUsage;
 
 use crate::plan::{Placement, Port};
@@ -37,7 +37,7 @@ struct InFlightFrame {
     arrival: Instant,
     /// Keeps the order of frames with equal arrival times.
     sequence: u64,
-    is_beacon: bool,
+    is_deferrable: bool,
     bytes: Vec<u8>,
 }
 
@@ -55,8 +55,10 @@ pub struct Emulator {
     network: Network,
     in_reach: Vec<NodeId>,
     pub link_faults: LinkFaults,
+    /// Deferrable frames cause wake-ups like all others.
+    pub is_deferrable_urgent: bool,
     main_socket: UdpSocket,
-    beacon_socket: UdpSocket,
+    deferrable_socket: UdpSocket,
     receiver: BatchReceiver,
     /// Indexed like `INTERFACES`.
     channels: [Channel; 2],
@@ -94,8 +96,11 @@ impl Emulator {
             in_reach: network.list_in_reach(id),
             network,
             link_faults: LinkFaults::default(),
+            is_deferrable_urgent: false,
             main_socket: bind_socket(placement.get_bind_address(id, Port::Main).into())?,
-            beacon_socket: bind_socket(placement.get_bind_address(id, Port::Beacon).into())?,
+            deferrable_socket: bind_socket(
+                placement.get_bind_address(id, Port::Deferrable).into(),
+            )?,
             receiver: BatchReceiver::new(HEADER_BYTES + radio.mtu_bytes.max(backbone.mtu_bytes)),
             min_delay: delays.take(1 + usize::from(has_backbone)).min().unwrap_or_default(),
             channels,
@@ -125,7 +130,7 @@ impl Emulator {
         for (channel, interface) in self.channels.iter_mut().zip(INTERFACES) {
             channel.reserve_arrivals(now);
             while let Some((time, frame)) = channel.queued.pop_front_if(|(time, _)| *time <= now) {
-                let arrival = frame.is_beacon.then_some(time);
+                let arrival = frame.is_deferrable.then_some(time);
                 frames.push(ReceivedFrame { interface, bytes: frame.bytes, arrival });
             }
         }
@@ -133,7 +138,8 @@ impl Emulator {
 
     fn read_sockets(&mut self, now: Instant) {
         self.last_read_time = now;
-        for (socket, is_beacon) in [(&self.beacon_socket, true), (&self.main_socket, false)] {
+        for (socket, is_deferrable) in [(&self.deferrable_socket, true), (&self.main_socket, false)]
+        {
             self.receiver.receive(socket, |datagram| {
                 if let Some((&[interface, ref arrival @ ..], bytes)) =
                     datagram.bytes.split_first_chunk::<HEADER_BYTES>()
@@ -144,7 +150,7 @@ impl Emulator {
                 {
                     self.received_count += 1;
                     let (sequence, bytes) = (self.received_count, bytes.to_vec());
-                    let frame = InFlightFrame { arrival, sequence, is_beacon, bytes };
+                    let frame = InFlightFrame { arrival, sequence, is_deferrable, bytes };
                     channel.in_flight.push(Reverse(frame));
                 }
             });
@@ -161,7 +167,7 @@ impl Emulator {
             let bytes_on_air = transceiver.get_counters().sent_bytes - previous_sent_bytes;
             self.usage.add_sent_frame(frame.kind, bytes_on_air as usize);
         }
-        let port = if frame.kind == FrameKind::Beacon { Port::Beacon } else { Port::Main };
+        let port = if frame.kind.is_deferrable() { Port::Deferrable } else { Port::Main };
         let mut datagram = [&[frame.interface as u8; HEADER_BYTES], &frame.bytes[..]].concat();
         for &receiver in frame.receiver.as_ref().map_or(&self.in_reach[..], std::slice::from_ref) {
             let faults = &self.link_faults;
@@ -181,14 +187,20 @@ impl Emulator {
         self.channels[0].transceiver.get_send_queue_depth(now)
     }
 
-    /// Returns the earliest time at which a known frame, other than a beacon, can be delivered.
+    /// Returns the earliest time at which a known frame that needs a wake-up can be delivered.
     pub fn next_deadline(&self) -> Instant {
-        self.channels.iter().map(Channel::next_deadline).min().unwrap_or(Instant::NEVER)
+        self.channels
+            .iter()
+            .map(|channel| channel.next_deadline(self.is_deferrable_urgent))
+            .min()
+            .unwrap_or(Instant::NEVER)
     }
 
-    /// Returns the socket to watch until `deadline`, or `None` if no new frame can arrive by then.
-    pub fn get_descriptor(&self, deadline: Instant) -> Option<BorrowedFd<'_>> {
-        (deadline > self.last_read_time + self.min_delay).then(|| self.main_socket.as_fd())
+    /// Returns the sockets to watch until `deadline`: none if no new frame can arrive by then.
+    pub fn list_descriptors(&self, deadline: Instant) -> impl Iterator<Item = BorrowedFd<'_>> {
+        let can_arrive = deadline > self.last_read_time + self.min_delay;
+        let count = usize::from(can_arrive) * (1 + usize::from(self.is_deferrable_urgent));
+        [&self.main_socket, &self.deferrable_socket].into_iter().take(count).map(AsFd::as_fd)
     }
 
     /// Returns what the radio did since the last call.
@@ -206,7 +218,7 @@ impl Channel {
     }
 
     /// Charges airtime for the frames that have arrived by `now`, at their own arrival times, so a
-    /// beacon that is read late costs the same as one that is read at once.
+    /// frame that is read late costs the same as one that is read at once.
     fn reserve_arrivals(&mut self, now: Instant) {
         while self.in_flight.peek().is_some_and(|Reverse(frame)| frame.arrival <= now) {
             if let Some(Reverse(frame)) = self.in_flight.pop()
@@ -217,12 +229,13 @@ impl Channel {
         }
     }
 
-    fn next_deadline(&self) -> Instant {
-        if let Some((time, _)) = self.queued.iter().find(|(_, frame)| !frame.is_beacon) {
+    fn next_deadline(&self, is_deferrable_urgent: bool) -> Instant {
+        let is_urgent = |frame: &InFlightFrame| is_deferrable_urgent || !frame.is_deferrable;
+        if let Some((time, _)) = self.queued.iter().find(|(_, frame)| is_urgent(frame)) {
             return *time;
         }
         let frames = self.in_flight.iter().map(|Reverse(frame)| frame);
-        let first = frames.filter(|frame| !frame.is_beacon).min_by_key(|frame| frame.arrival);
+        let first = frames.filter(|frame| is_urgent(frame)).min_by_key(|frame| frame.arrival);
         first.map_or(Instant::NEVER, |frame| {
             self.transceiver.predict_delivery(frame.arrival, frame.bytes.len())
         })

@@ -57,8 +57,6 @@ impl EmulatedPlatform {
         events: EventSink,
         is_disk_full: Arc<AtomicBool>,
     ) -> Self {
-        let mut usage_meter = UsageMeter::default();
-        usage_meter.take_usage();
         Self {
             id,
             report_step: emulator.get_network().get_step(),
@@ -70,7 +68,7 @@ impl EmulatedPlatform {
             faults_expiry: Instant(0),
             origin_us: 0,
             relayed_bytes: 0,
-            usage_meter,
+            usage_meter: UsageMeter::start(),
             result: Ok(()),
         }
     }
@@ -154,12 +152,16 @@ impl Link for EmulatedPlatform {
         self.emulator.get_radio_queue_depth(self.to_scenario_time(now))
     }
 
+    fn set_deferrable_urgent(&mut self, is_urgent: bool) {
+        self.emulator.is_deferrable_urgent = is_urgent;
+    }
+
     fn next_deadline(&self) -> Instant {
         self.to_monotonic_time(self.emulator.next_deadline().min(self.get_report_deadline()))
     }
 
     fn list_descriptors<'a>(&'a self, deadline: Instant, descriptors: &mut Vec<BorrowedFd<'a>>) {
-        descriptors.extend(self.emulator.get_descriptor(self.to_scenario_time(deadline)));
+        descriptors.extend(self.emulator.list_descriptors(self.to_scenario_time(deadline)));
     }
 }
 

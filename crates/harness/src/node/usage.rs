@@ -1,13 +1,15 @@
 //! The processor time and the memory of this process.
 
-use std::{fs, time::Duration};
+use std::{fs::File, os::unix::fs::FileExt, time::Duration};
 
 use nix::time::ClockId;
 
-#[derive(Default)]
 pub struct UsageMeter {
     cpu_time: Duration,
     run_queue_ns: u64,
+    /// Both stay open, because resolving their paths costs more than reading them.
+    schedstat_file: Option<File>,
+    status_file: Option<File>,
 }
 
 pub struct ProcessUsage {
@@ -19,26 +21,39 @@ pub struct ProcessUsage {
 }
 
 impl UsageMeter {
+    /// Starts measuring now.
+    pub fn start() -> Self {
+        let mut meter = Self {
+            cpu_time: Duration::ZERO,
+            run_queue_ns: 0,
+            schedstat_file: File::open("/proc/self/schedstat").ok(),
+            status_file: File::open("/proc/self/status").ok(),
+        };
+        meter.take_usage();
+        meter
+    }
+
     /// Returns the usage since the last call.
     pub fn take_usage(&mut self) -> ProcessUsage {
         let cpu_time = ClockId::CLOCK_PROCESS_CPUTIME_ID.now().map_or(self.cpu_time, Into::into);
-        let run_queue_ns = read_run_queue_ns().unwrap_or(self.run_queue_ns);
-        let previous = std::mem::replace(self, Self { cpu_time, run_queue_ns });
-        ProcessUsage {
-            cpu_s: (cpu_time - previous.cpu_time).as_secs_f32(),
-            run_queue_ms: (run_queue_ns - previous.run_queue_ns) as f32 / 1e6,
-            peak_rss_bytes: read_peak_rss_bytes().unwrap_or(0),
-        }
+        let run_queue_ns =
+            read_number(self.schedstat_file.as_ref(), " ").unwrap_or(self.run_queue_ns);
+        // `getrusage` would be cheaper, but its peak includes the memory of the launcher before `exec`.
+        let peak_rss_kib = read_number(self.status_file.as_ref(), "VmHWM:").unwrap_or(0);
+        let usage = ProcessUsage {
+            cpu_s: (cpu_time - self.cpu_time).as_secs_f32(),
+            run_queue_ms: (run_queue_ns - self.run_queue_ns) as f32 / 1e6,
+            peak_rss_bytes: peak_rss_kib * 1024,
+        };
+        (self.cpu_time, self.run_queue_ns) = (cpu_time, run_queue_ns);
+        usage
     }
 }
 
-fn read_run_queue_ns() -> Option<u64> {
-    fs::read_to_string("/proc/self/schedstat").ok()?.split(' ').nth(1)?.parse().ok()
-}
-
-/// `getrusage` would be cheaper, but its peak includes the memory of the launcher before `exec`.
-fn read_peak_rss_bytes() -> Option<u64> {
-    let status = fs::read_to_string("/proc/self/status").ok()?;
-    let kib: u64 = status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()?;
-    Some(kib * 1024)
+/// Returns the number that follows the first `prefix` in the first 4 KiB of `file`.
+fn read_number(file: Option<&File>, prefix: &str) -> Option<u64> {
+    let mut buffer = [0; 4096];
+    let length = file?.read_at(&mut buffer, 0).ok()?;
+    let (_, rest) = str::from_utf8(&buffer[..length]).ok()?.split_once(prefix)?;
+    rest.split_whitespace().next()?.parse().ok()
 }

@@ -165,6 +165,14 @@ impl Mesh {
         self.active_links.iter().filter_map(|&key| Some((key, &self.peers.get(&key)?.link)))
     }
 
+    /// Returns whether an acknowledgement could make this node send before its next deadline.
+    /// If not, the driver may pass in a [`FrameKind::Ack`] late, with the time of its arrival.
+    pub fn is_waiting_for_acks(&self) -> bool {
+        self.get_active_links().any(|(key, link)| {
+            key.interface == Interface::Radio && link.is_waiting_for_acks(self.now, &self.radio)
+        })
+    }
+
     pub(super) fn get_link_deadline(&self) -> Micros {
         let get_deadline = |(key, link): (PeerKey, &Link)| {
             let ready_time = self
@@ -228,6 +236,7 @@ impl Mesh {
             return None;
         }
         let bytes = self.seal_body(key.interface, Some(key.id), &body);
+        let is_lone_ack = copies.is_empty() && key.interface == Interface::Radio;
         let acknowledging_peer = (!copies.is_empty()).then_some(key);
         if !copies.is_empty() {
             let airtime = self.get_medium(key.interface).get_airtime(body.len());
@@ -242,7 +251,7 @@ impl Mesh {
         let frame = Frame {
             interface: key.interface,
             receiver: Some(key.id),
-            kind: FrameKind::Data,
+            kind: if is_lone_ack { FrameKind::Ack } else { FrameKind::Data },
             bytes,
         };
         Some(self.record_frame(frame, acknowledging_peer))

@@ -19,19 +19,20 @@ use crate::{
 /// A signal that another thread handles does not end the sleep, so this bounds its latency.
 const MAX_SLEEP: Duration = Duration::from_secs(1);
 const TIMEOUT_SLICE: Duration = Duration::from_micros(500);
-/// An older beacon means that the process was paused. The node must see that as a jump of time,
+/// An older deferred frame means that the process was paused. The node must see that as a jump of time,
 /// and not relive the pause.
 const MAX_DEFERRAL: Duration = Duration::from_millis(1100);
-const MAX_DEFERRED_BEACON_COUNT: usize = 256;
+const MAX_DEFERRED_FRAME_COUNT: usize = 256;
 
 pub(super) struct EventLoop<P> {
     node: Node,
     platform: P,
     feed: Option<Box<dyn Feed>>,
     services: Services,
-    /// The newest time that the node has seen. A deferred beacon must not turn it back.
+    /// The newest time that the node has seen. A deferred frame must not turn it back.
     node_time: Instant,
     node_deadline: Instant,
+    is_waiting_for_acks: bool,
     feed_deadline: Instant,
     status_log: StatusLog,
     wake_count: u64,
@@ -60,6 +61,7 @@ impl<P: Platform> EventLoop<P> {
             services,
             node_time: now,
             node_deadline: now,
+            is_waiting_for_acks: false,
             status_log: StatusLog::default(),
             wake_count: 0,
             timeout_count: 0,
@@ -78,8 +80,8 @@ impl<P: Platform> EventLoop<P> {
             let has_work = is_feed_due
                 || readiness.has_requests
                 || self.node_deadline <= wake_time
-                || frames.iter().any(|frame| frame.arrival.is_none())
-                || frames.len() > MAX_DEFERRED_BEACON_COUNT;
+                || frames.iter().any(|frame| frame.arrival.is_none() || self.is_waiting_for_acks)
+                || frames.len() > MAX_DEFERRED_FRAME_COUNT;
             // A wake-up that concerns only the link leaves the node's code and data out of the
             // caches, whose misses are most of its cost.
             if has_work {
@@ -197,6 +199,8 @@ impl<P: Platform> EventLoop<P> {
             }
         }
         self.node_deadline = self.node.next_deadline();
+        self.is_waiting_for_acks = self.node.is_waiting_for_acks();
+        self.platform.set_deferrable_urgent(self.is_waiting_for_acks);
     }
 
     fn handle_output(&mut self, output: Output) {

@@ -11,13 +11,13 @@ pub use udp::UdpLink;
 pub struct ReceivedFrame {
     pub interface: Interface,
     pub bytes: Vec<u8>,
-    /// Set for a beacon, which is read later than it arrived.
+    /// Set for a deferrable frame, which may be read later than it arrived.
     pub arrival: Option<Instant>,
 }
 
 /// The radio and the backbone of one node. No method blocks.
 ///
-/// Wake-ups dominate the CPU time of a node, so a beacon never causes one: the daemon calls
+/// Wake-ups dominate the CPU time of a node, so a deferrable frame causes none: the daemon calls
 /// [`Link::receive`] whenever it is awake, before it handles anything else.
 pub trait Link {
     /// Appends the frames that have arrived until `now`, and sends paced frames that are due.
@@ -27,6 +27,9 @@ pub trait Link {
     fn send(&mut self, now: Instant, frame: Frame);
 
     fn get_radio_queue_depth(&mut self, now: Instant) -> usize;
+
+    /// While `is_urgent` is set, deferrable frames end a sleep like all others.
+    fn set_deferrable_urgent(&mut self, is_urgent: bool);
 
     /// Returns when to call [`Link::receive`] even if no descriptor is readable.
     fn next_deadline(&self) -> Instant;

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::Context;
 use nix::sys::socket::{setsockopt, sockopt::ReceiveTimestampns};
-use trackmesh_types::{Frame, FrameKind, Instant, Interface, NodeId};
+use trackmesh_types::{Frame, Instant, Interface, NodeId};
 
 use super::{Link, ReceivedFrame, pacer::Pacer};
 use crate::{
@@ -25,7 +25,8 @@ pub struct UdpLink {
     radio: Radio,
     backbone: Option<Backbone>,
     receiver: BatchReceiver,
-    beacon_receiver: BatchReceiver,
+    deferrable_receiver: BatchReceiver,
+    is_deferrable_urgent: bool,
     log_limit: LogLimit,
 }
 
@@ -36,6 +37,7 @@ struct Radio {
     unicast_socket: UdpSocket,
     broadcast_socket: UdpSocket,
     beacon_socket: UdpSocket,
+    ack_socket: UdpSocket,
     pacer: Pacer,
 }
 
@@ -55,7 +57,8 @@ impl UdpLink {
             radio: Radio::bind(id, radio).context("cannot open the radio")?,
             backbone: backbone.map(|config| Backbone::bind(id, config)).transpose()?,
             receiver: BatchReceiver::new(MAX_DATAGRAM_BYTES),
-            beacon_receiver: BatchReceiver::new(MAX_DATAGRAM_BYTES),
+            deferrable_receiver: BatchReceiver::new(MAX_DATAGRAM_BYTES),
+            is_deferrable_urgent: false,
             log_limit: LogLimit::default(),
         })
     }
@@ -82,7 +85,7 @@ impl UdpLink {
         }
     }
 
-    /// Returns every socket but that of the beacons.
+    /// Returns every socket but those of the deferrable frames.
     fn list_urgent_sockets<'a>(
         radio: &'a Radio,
         backbone: Option<&'a Backbone>,
@@ -99,14 +102,18 @@ impl Link for UdpLink {
         // The kernel loops the broadcasts of this node back to it.
         let own_source = Some(SocketAddrV4::new(self.radio.own_address, self.radio.config.port));
         let clocks = clock::read_clocks();
-        self.beacon_receiver.receive(&self.radio.beacon_socket, |datagram| {
-            if datagram.source != own_source {
-                let age_us = datagram.receive_time.map_or(0, |time| clocks.wall.0 - time.0);
-                let arrival = Instant(clocks.monotonic.0.saturating_sub(age_us.max(0) as u64));
-                let (interface, bytes) = (Interface::Radio, datagram.bytes.to_vec());
-                frames.push(ReceivedFrame { interface, bytes, arrival: Some(arrival) });
-            }
-        });
+        let first_index = frames.len();
+        for socket in [&self.radio.beacon_socket, &self.radio.ack_socket] {
+            self.deferrable_receiver.receive(socket, |datagram| {
+                if datagram.source != own_source {
+                    let age_us = datagram.receive_time.map_or(0, |time| clocks.wall.0 - time.0);
+                    let arrival = Instant(clocks.monotonic.0.saturating_sub(age_us.max(0) as u64));
+                    let (interface, bytes) = (Interface::Radio, datagram.bytes.to_vec());
+                    frames.push(ReceivedFrame { interface, bytes, arrival: Some(arrival) });
+                }
+            });
+        }
+        frames[first_index..].sort_by_key(|frame| frame.arrival);
         for (interface, socket) in Self::list_urgent_sockets(&self.radio, self.backbone.as_ref()) {
             self.receiver.receive(socket, |datagram| {
                 if datagram.source != own_source {
@@ -131,6 +138,10 @@ impl Link for UdpLink {
         self.radio.pacer.get_queue_depth()
     }
 
+    fn set_deferrable_urgent(&mut self, is_urgent: bool) {
+        self.is_deferrable_urgent = is_urgent;
+    }
+
     fn next_deadline(&self) -> Instant {
         let backbone = self.backbone.as_ref().map(|backbone| backbone.pacer.next_deadline());
         self.radio.pacer.next_deadline().min(backbone.unwrap_or(Instant::NEVER))
@@ -139,6 +150,7 @@ impl Link for UdpLink {
     fn list_descriptors<'a>(&'a self, _deadline: Instant, descriptors: &mut Vec<BorrowedFd<'a>>) {
         let sockets = Self::list_urgent_sockets(&self.radio, self.backbone.as_ref());
         descriptors.extend(sockets.map(|(_, socket)| socket.as_fd()));
+        descriptors.extend(self.is_deferrable_urgent.then(|| self.radio.ack_socket.as_fd()));
     }
 }
 
@@ -159,23 +171,26 @@ impl Radio {
             })
         };
         let beacon_socket = bind_shared(config.port + 1)?;
+        let ack_socket = bind_socket((own_address, config.port + 1).into())?;
         setsockopt(&beacon_socket, ReceiveTimestampns, &true)?;
+        setsockopt(&ack_socket, ReceiveTimestampns, &true)?;
         Ok(Self {
             config: config.clone(),
             own_address,
             unicast_socket,
             broadcast_socket: bind_shared(config.port)?,
             beacon_socket,
+            ack_socket,
             pacer: Pacer::new(config.to_link_config().rate_bit_s, RADIO_QUEUE_FRAMES),
         })
     }
 
     fn get_destination(&self, frame: &Frame) -> Option<SocketAddrV4> {
+        let port = self.config.port + u16::from(frame.kind.is_deferrable());
         let Some(receiver) = frame.receiver else {
-            let port = self.config.port + u16::from(frame.kind == FrameKind::Beacon);
             return Some(SocketAddrV4::new(self.config.get_broadcast_address(), port));
         };
-        Some(SocketAddrV4::new(self.config.get_node_address(receiver)?, self.config.port))
+        Some(SocketAddrV4::new(self.config.get_node_address(receiver)?, port))
     }
 }
 

@@ -186,7 +186,7 @@ impl RadioUsage {
         let counter = match kind {
             FrameKind::Beacon => &mut self.beacon_bytes,
             FrameKind::Control => &mut self.control_bytes,
-            FrameKind::Data => &mut self.data_bytes,
+            FrameKind::Data | FrameKind::Ack => &mut self.data_bytes,
         };
         *counter = counter.saturating_add(bytes_on_air as u32);
     }

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use trackmesh_scenario::FaultAction;
+use trackmesh_types::FrameKind;
 
 use super::*;
 
@@ -86,6 +87,21 @@ fn beacons_cause_no_wake_up_but_use_airtime() {
     send_frames(&mut source, 50_000, Some(1), 1);
     let [time_us] = list_delivery_times_us(&mut root)[..] else { panic!("expected one frame") };
     assert!(time_us > 81 * AIRTIME_US, "{time_us}");
+}
+
+#[test]
+fn an_acknowledgement_causes_a_wake_up_only_if_it_is_urgent() {
+    let ([mut root, mut sender, ..], _reservation) = bind_emulators(0.0);
+    let (receiver, bytes) = (Some(NodeId(1)), vec![0; FRAME_BYTES]);
+    let frame = Frame { interface: Interface::Radio, receiver, kind: FrameKind::Ack, bytes };
+    sender.send_frame(Instant(0), &frame);
+    let mut frames = Vec::new();
+    root.receive_frames(Instant(0), &mut frames);
+    assert_eq!(root.next_deadline(), Instant::NEVER);
+    root.is_deferrable_urgent = true;
+    let delivery_time = root.next_deadline();
+    root.receive_frames(Instant(100_000), &mut frames);
+    assert_eq!(frames.pop().and_then(|frame| frame.arrival), Some(delivery_time));
 }
 
 #[test]
