@@ -4,6 +4,7 @@ import itertools
 import math
 from collections import defaultdict
 
+from .api_checks import ApiChecks
 from .client_checks import ClientChecks
 from .findings import Findings
 from .recording import Picture, Recording
@@ -33,6 +34,7 @@ def check_recording(recording: Recording, truth: Truth) -> Findings:
     for cycle in sorted(pictures):
         global_checks.check_picture(pictures[cycle])
     check_freshness(list(pictures.values()), truth, findings)
+    ApiChecks(recording, topology, findings, pictures).run_checks()
 
     for answers in client_checks.polls_by_client.values():
         for partition, group in itertools.groupby(answers, lambda answer: answer[1].partition):

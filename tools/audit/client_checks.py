@@ -9,6 +9,7 @@ from .recording import Exchange, Picture, Recording
 from .topology import Topology
 
 MAX_WAIT_S = 3
+GLOBAL_ONLY_CLIENTS = ("rotating", "stream")
 UNREAD_FINAL_CYCLES = 3
 """The run ends before these cycles can be read back."""
 
@@ -56,7 +57,7 @@ class ClientChecks:
         saved = {
             (exchange.node, picture.cycle)
             for exchange, picture in self.recording.list_answers("saved")
-            if picture.partition is None
+            if picture.partition is None and exchange.client != "archive"
         }
         last_cycle = self.truth.end_cycle - UNREAD_FINAL_CYCLES - 1
         received = {
@@ -101,6 +102,21 @@ class ClientChecks:
             detail += f", reset={picture.reset}, without the ends of {sorted(dropped)[:5]}"
             check("no_silent_drop", "end_not_delivered", not dropped, detail)
 
+    def is_in_majority(self, root: int, cycle: int) -> bool:
+        """The tables do not name the full disks, so these are taken to be the furthest behind."""
+
+        def find_newest_cycle(member: int) -> int:
+            answers = self.polls_by_client.get(f"follower-{member}", [])
+            return max(
+                (p.cycle for e, p in answers if p.partition is None and e.received_at < cycle),
+                default=0,
+            )
+
+        members = self.topology.majority[cycle]
+        if not (full_count := self.truth.count_full_disks(cycle)):
+            return root in members
+        return root in sorted(members, key=find_newest_cycle)[full_count:]
+
     def check_delays(self, root: int) -> None:
         """While `root` is in the majority and targets are due, its follower waits at most 3 s."""
         answers = self.polls_by_client.get(f"follower-{root}", [])
@@ -108,7 +124,7 @@ class ClientChecks:
         first, check = self.truth.first_cycle, self.findings.check_condition
         served_cycles = range(first + 3, self.truth.end_cycle)
         for is_served, group in itertools.groupby(
-            served_cycles, lambda cycle: root in self.topology.majority[cycle]
+            served_cycles, lambda cycle: self.is_in_majority(root, cycle)
         ):
             if not is_served:
                 continue
@@ -143,7 +159,7 @@ class ClientChecks:
         """After 3 cycles cut off, a node gives its client a recent partial picture in the next."""
         polls: dict[tuple[str, int], list[Exchange]] = defaultdict(list)
         for exchange in self.recording.exchanges:
-            if exchange.kind == "poll" and exchange.client != "rotating":
+            if exchange.kind == "poll" and exchange.client not in GLOBAL_ONLY_CLIENTS:
                 polls[exchange.client, exchange.node].append(exchange)
         for (client, node), exchanges in polls.items():
             start = int(min(exchange.sent_at for exchange in exchanges)) + 1

@@ -10,7 +10,9 @@ PROMISES = (
     "no_silent_drop",
     "partial_label",
     "balance",
+    "api",
 )
+"""The six promises, and the further guarantees of docs/api.md."""
 MAX_AMBIGUOUS_SHARE = 5 / 10_000
 MAX_EXAMPLES_PER_KIND = 8
 

@@ -9,11 +9,13 @@ import time
 import tomllib
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from .recording import Exchange, RecordingWriter, RequestKind
+from .recording import BoundingBox, Exchange, RecordingWriter, RequestKind
+from .truth import Position
 
 EMPTY_BBOX = "0,-89,0.001,-88.999"
 POLL_TIMEOUT_S = 4.0
@@ -22,8 +24,29 @@ STATUS_TIMEOUT_S = 0.3
 STATUS_PHASE_S = 0.7
 RETRY_DELAY_S = 0.1
 READ_BACK_DURATION_S = 14
+ARCHIVE_INTERVAL_S = 0.5
+POLLS_PER_AREA = 7
 # Pictures are parsed after the run, so that a large one does not delay the other clients.
 CYCLE_PATTERN = re.compile(rb'"cycle":\s*(\d+)')
+POSITION_PATTERN = re.compile(rb'"lat":\s*([-.\de]+),\s*"lon":\s*([-.\de]+)')
+ID_PATTERNS = [
+    re.compile(rb'"id":\s*"(\d+)",\s*' + member)
+    for member in (rb'"domain"', rb'"reason"', rb'"reason":\s*"merged"')
+]
+"""The IDs of live tracks, of ended ones and of merged ones."""
+
+
+def parse_cycle(body: bytes) -> int:
+    """Returns the cycle of the picture in `body`, or 0 if it holds none."""
+    match = CYCLE_PATTERN.search(body)
+    return int(match[1]) if match else 0
+
+
+def span_box(first: Position, second: Position) -> BoundingBox:
+    """Returns the narrower box with these corners, which may cross the antimeridian."""
+    south, north = sorted((first[0], second[0]))
+    west, east = sorted((first[1], second[1]))
+    return (west, south, east, north) if east - west <= 180 else (east, south, west, north)
 
 
 class Recorder:
@@ -46,6 +69,8 @@ class Recorder:
         self.writer = RecordingWriter(run_directory / "audit")
         self.threads: list[threading.Thread] = []
         self.followed_radars: set[int] = set()
+        self.newest_body = b""
+        """The newest global picture that `rotating` received."""
 
     def record_run(self, radar_client_count: int) -> None:
         self.wait_until(self.first_cycle)
@@ -56,7 +81,12 @@ class Recorder:
         for radar in self.random.sample(self.radars, min(radar_client_count, len(self.radars))):
             self.start_client(partial(self.follow_node, radar))
             self.start_client(partial(self.read_newest, radar, 0.7))
+        area_radars = self.random.sample(self.radars, min(radar_client_count, 1))
+        for index, node in enumerate([self.random.choice(self.roots), *area_radars * 2]):
+            self.start_client(partial(self.follow_areas, f"area-{node}-{index}", node))
         self.start_client(self.rotate_between_roots)
+        self.start_client(self.follow_streams)
+        self.start_client(self.query_archives)
         self.poll_statuses()
         for thread in self.threads:
             thread.join()
@@ -83,24 +113,31 @@ class Recorder:
         finally:
             connection.close()
 
-    def fetch_picture(
-        self, client: str, kind: RequestKind, node: int, path: str, cycle: int | None = None
+    def fetch_answer(
+        self,
+        client: str,
+        kind: RequestKind,
+        node: int,
+        path: str,
+        cycle: int | None = None,
+        bbox: BoundingBox | None = None,
+        track_id: str | None = None,
     ) -> tuple[int, bytes]:
         sent_at = time.time()
         timeout_s = READ_TIMEOUT_S if kind == "read" else POLL_TIMEOUT_S
         status, body = self.send_request(node, path, timeout_s)
         exchange = Exchange(client, kind, node, sent_at, time.time(), status, cycle)
+        exchange.bbox, exchange.track_id = bbox, track_id
         self.writer.add_exchange(exchange, body if status == 200 else None)
         if status != 200:
             time.sleep(RETRY_DELAY_S)
         return status, body
 
-    def poll_picture(self, client: str, node: int, after: int, query: str = "") -> int:
+    def poll_picture(self, client: str, node: int, after: int) -> int:
         """Makes one long poll, and returns the next `after`."""
-        path = f"/v1/picture?after={after}{query}"
-        _, body = self.fetch_picture(client, "poll", node, path, after)
-        match = CYCLE_PATTERN.search(body)
-        return int(match[1]) if match else after
+        path = f"/v1/picture?after={after}"
+        _, body = self.fetch_answer(client, "poll", node, path, after)
+        return parse_cycle(body) or after
 
     def follow_node(self, node: int) -> None:
         after = 0
@@ -118,12 +155,70 @@ class Recorder:
         after = 0
         while self.is_running():
             root = self.random.choice(self.roots)
-            after = self.poll_picture("rotating", root, after, "&scope=global")
+            path = f"/v1/picture?after={after}&scope=global"
+            status, body = self.fetch_answer("rotating", "poll", root, path, after)
+            if status == 200:
+                after, self.newest_body = parse_cycle(body), body
             time.sleep(self.random.choice([0, 0, 1.5, 4.0]))
+
+    def follow_streams(self) -> None:
+        """Reads the global JSON stream of a random replica, and changes it every few seconds."""
+        after = 0
+        while self.is_running():
+            root, sent_at = self.random.choice(self.roots), time.time()
+            deadline = min(self.end_cycle, sent_at + self.random.uniform(3, 15))
+            connection = http.client.HTTPConnection(self.addresses[root], timeout=POLL_TIMEOUT_S)
+            with closing(connection), suppress(OSError, http.client.HTTPException):
+                path = f"/v1/stream?format=json&scope=global&after={after}"
+                connection.request("GET", path, headers=self.headers)
+                response = connection.getresponse()
+                while response.status == 200 and time.time() < deadline:
+                    if not (line := response.readline()).endswith(b"\n"):
+                        break
+                    if line.strip():
+                        exchange = Exchange(
+                            "stream", "poll", root, sent_at, time.time(), 200, after
+                        )
+                        self.writer.add_exchange(exchange, line)
+                        after = parse_cycle(line)
+            time.sleep(self.random.choice([RETRY_DELAY_S, 2.5]))
+
+    def follow_areas(self, client: str, node: int) -> None:
+        """Long polls a box between two random tracks, and then another."""
+        after = 0
+        while self.is_running():
+            positions = POSITION_PATTERN.findall(self.newest_body)
+            if not positions:
+                time.sleep(RETRY_DELAY_S)
+                continue
+            bbox = span_box(*((float(a), float(b)) for a, b in self.random.choices(positions, k=2)))
+            for _ in range(POLLS_PER_AREA):
+                path = f"/v1/picture?after={after}&bbox={','.join(map(str, bbox))}"
+                _, body = self.fetch_answer(client, "area", node, path, after, bbox)
+                after = parse_cycle(body) or after
+
+    def query_archives(self) -> None:
+        """Asks random replicas for past cycles and track histories, also while they recover."""
+        id_lists: list[list[bytes]] = [[] for _ in ID_PATTERNS]
+        while self.is_running():
+            time.sleep(ARCHIVE_INTERVAL_S)
+            body, root = self.newest_body, self.random.choice(self.roots)
+            if not body:
+                continue
+            newest = parse_cycle(body)
+            cycle = self.random.randint(min(self.first_cycle, newest), newest)
+            self.fetch_answer("archive", "saved", root, f"/v1/pictures/{cycle}", cycle)
+            id_lists[0].clear()
+            for ids, pattern in zip(id_lists, ID_PATTERNS, strict=True):
+                ids.extend(pattern.findall(body))
+            if ids := self.random.choice(id_lists):
+                track_id = self.random.choice(ids).decode()
+                path = f"/v1/tracks/{track_id}?from={self.first_cycle}&to={newest}"
+                self.fetch_answer("archive", "history", root, path, newest, track_id=track_id)
 
     def read_newest(self, node: int, interval_s: float) -> None:
         while self.is_running():
-            self.fetch_picture(f"reader-{node}", "read", node, f"/v1/picture?bbox={EMPTY_BBOX}")
+            self.fetch_answer(f"reader-{node}", "read", node, f"/v1/picture?bbox={EMPTY_BBOX}")
             time.sleep(interval_s)
 
     def read_back_cycles(self, root: int) -> None:
@@ -136,7 +231,7 @@ class Recorder:
                 continue
             pending.remove(cycle)
             path = f"/v1/pictures/{cycle}"
-            status, _ = self.fetch_picture(f"read-back-{root}", "saved", root, path, cycle)
+            status, _ = self.fetch_answer(f"read-back-{root}", "saved", root, path, cycle)
             if status not in (200, 404):
                 pending.append(cycle)
 

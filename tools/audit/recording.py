@@ -11,7 +11,11 @@ from typing import Any, Literal, NamedTuple
 Source = tuple[int, int, int]
 """Radar, boot and track number."""
 
-RequestKind = Literal["poll", "read", "saved", "status"]
+RequestKind = Literal["poll", "area", "read", "saved", "history", "status"]
+"""A line of the stream counts as a `poll`. An `area` is a long poll with a `bbox`."""
+
+BoundingBox = tuple[float, float, float, float]
+"""West, south, east and north in degrees."""
 
 
 class Track(NamedTuple):
@@ -31,6 +35,18 @@ class End(NamedTuple):
     into: str | None = None
 
 
+class Origin(NamedTuple):
+    member: str
+    """`split_from` or `replaces`."""
+    id: str
+
+
+@dataclass
+class TrackHistory:
+    points: list[tuple[int, Track]]
+    ends: list[tuple[int, str, End]]
+
+
 @dataclass
 class Picture:
     cycle: int
@@ -40,6 +56,7 @@ class Picture:
     """The partition's root and first cycle; None for a global picture."""
     reset: bool = False
     radars: list[Any] = field(default_factory=list)
+    origins: dict[str, Origin] = field(default_factory=dict)
 
     def has_same_content(self, other: "Picture") -> bool:
         return self is other or (self.tracks == other.tracks and self.radars == other.radars)
@@ -56,9 +73,11 @@ class Exchange:
     received_at: float
     status: int
     requested_cycle: int | None = None
-    """The `after` of a poll, or the cycle of a read-back."""
+    """The `after` of a poll, the cycle of a read-back, or the `to` of a history."""
     body_digest: str | None = None
     head_load: int | None = None
+    bbox: BoundingBox | None = None
+    track_id: str | None = None
 
 
 @dataclass
@@ -66,6 +85,7 @@ class Recording:
     exchanges: list[Exchange]
     pictures: dict[str, Picture]
     """By the digest of the body."""
+    histories: dict[str, TrackHistory] = field(default_factory=dict)
 
     def list_answers(self, *kinds: RequestKind) -> list[tuple[Exchange, Picture]]:
         """Returns the exchanges that carried a picture, in the order of their receipt."""
@@ -87,51 +107,73 @@ class RecordingWriter:
         self._digests: set[str] = set()
         self._exchanges: list[Exchange] = []
 
-    def add_exchange(self, exchange: Exchange, picture_body: bytes | None = None) -> None:
+    def add_exchange(self, exchange: Exchange, body: bytes | None = None) -> None:
         self._exchanges.append(exchange)
-        if picture_body is None:
+        if body is None:
             return
-        digest = exchange.body_digest = hashlib.sha256(picture_body).hexdigest()
+        digest = exchange.body_digest = hashlib.sha256(body).hexdigest()
         with self._lock:
             is_new = digest not in self._digests
             self._digests.add(digest)
         if is_new:
-            (self._directory / f"{digest}.z").write_bytes(zlib.compress(picture_body, 1))
+            (self._directory / f"{digest}.z").write_bytes(zlib.compress(body, 1))
 
     def write_index(self) -> None:
         lines = (json.dumps(asdict(exchange)) + "\n" for exchange in self._exchanges)
         (self._directory / "exchanges.jsonl").write_text("".join(lines))
 
 
-def parse_picture(body: bytes) -> Picture:
-    document = json.loads(body)
+def parse_track(track: dict[str, Any]) -> Track:
     other_names = ("domain", "alt_m", "speed_mps", "course_deg", "accuracy_m")
-    tracks = [
-        Track(
-            track["id"],
-            track["lat"],
-            track["lon"],
-            track["age_cycles"],
-            track["stale"],
-            tuple(map(tuple, track["sources"])),
-            tuple(track[name] for name in other_names),
-        )
-        for track in document["tracks"]
-    ]
+    return Track(
+        track["id"],
+        track["lat"],
+        track["lon"],
+        track["age_cycles"],
+        track["stale"],
+        tuple(map(tuple, track["sources"])),
+        tuple(track[name] for name in other_names),
+    )
+
+
+def parse_end(end: dict[str, Any]) -> End:
+    return End(end["reason"], end.get("into"))
+
+
+def parse_picture(document: dict[str, Any]) -> Picture:
     partition = None
     if document["scope"] != "global":
         partition = (document["partition"]["root"], document["partition"]["since"])
-    ended = {end["id"]: End(end["reason"], end.get("into")) for end in document["ended"]}
     return Picture(
-        document["cycle"], tracks, ended, partition, document["reset"], document["radars"]
+        document["cycle"],
+        [parse_track(track) for track in document["tracks"]],
+        {end["id"]: parse_end(end) for end in document["ended"]},
+        partition,
+        document["reset"],
+        document["radars"],
+        {
+            track["id"]: Origin(member, track[member])
+            for track in document["tracks"]
+            for member in ("split_from", "replaces")
+            if member in track
+        },
+    )
+
+
+def parse_history(document: dict[str, Any]) -> TrackHistory:
+    return TrackHistory(
+        [(point["cycle"], parse_track(point)) for point in document["points"]],
+        [(end["cycle"], end["id"], parse_end(end)) for end in document["ended"]],
     )
 
 
 def read_recording(directory: Path) -> Recording:
     with (directory / "exchanges.jsonl").open() as lines:
-        exchanges = [Exchange(**json.loads(line)) for line in lines]
-    pictures = {
-        path.stem: parse_picture(zlib.decompress(path.read_bytes()))
-        for path in directory.glob("*.z")
-    }
-    return Recording(exchanges, pictures)
+        recording = Recording([Exchange(**json.loads(line)) for line in lines], {})
+    for path in directory.glob("*.z"):
+        document = json.loads(zlib.decompress(path.read_bytes()))
+        if "points" in document:
+            recording.histories[path.stem] = parse_history(document)
+        else:
+            recording.pictures[path.stem] = parse_picture(document)
+    return recording

@@ -8,7 +8,7 @@ from dataclasses import replace
 from .checks import check_recording
 from .findings import PROMISES
 from .matching import match_targets
-from .recording import End, Exchange, Picture, Recording, RequestKind, Track
+from .recording import End, Exchange, Origin, Picture, Recording, RequestKind, Track, TrackHistory
 from .truth import LocalTrack, Target, Truth
 
 FIRST_CYCLE = 1000
@@ -66,11 +66,14 @@ class AuditTest(unittest.TestCase):
             for source, local in self.truth.cycles[cycle].local_tracks.items()
         ]
         if step >= CUT_STEP:
-            partial = Picture(cycle, tracks[-1:], {}, (CUT_RADAR, FIRST_CYCLE), step == CUT_STEP)
+            partition = (CUT_RADAR, FIRST_CYCLE + CUT_STEP)
+            partial = Picture(cycle, tracks[-1:], {}, partition, step == CUT_STEP)
             self.partial_pictures.append(partial)
             self.add_answer("poll", CUT_RADAR, step + 0.2, partial)
             tracks[-1] = tracks[-1]._replace(age_cycles=step - CUT_STEP + 1, stale=True)
-        self.pictures.append(Picture(cycle, tracks))
+        radars = [{"id": radar, "lat": 60.0, "lon": 5.0, "age_cycles": 0} for radar in RADARS]
+        radars[-1]["age_cycles"] = max(0, step - CUT_STEP)
+        self.pictures.append(Picture(cycle, tracks, radars=radars))
         for root in ROOTS:
             self.add_answer("poll", root, step + 0.2, self.pictures[-1])
             self.add_answer("read", root, step + 0.5, self.pictures[-1])
@@ -80,13 +83,14 @@ class AuditTest(unittest.TestCase):
             status = Exchange("status", "status", radar, cycle + 0.7, cycle + 0.8, 200)
             self.recording.exchanges.append(replace(status, head_load=load))
 
-    def add_answer(self, kind: RequestKind, node: int, time_s: float, picture: Picture) -> None:
+    def add_answer(self, kind: RequestKind, node: int, time_s: float, picture: Picture) -> Exchange:
         digest, received_at = str(len(self.recording.pictures)), FIRST_CYCLE + time_s
         client = f"follower-{node}" if kind == "poll" else kind
         self.recording.pictures[digest] = picture
-        self.recording.exchanges.append(
-            Exchange(client, kind, node, received_at - 0.1, received_at, 200, None, digest)
-        )
+        cycle = picture.cycle if kind == "saved" else picture.cycle - 1
+        exchange = Exchange(client, kind, node, received_at - 0.1, received_at, 200, cycle, digest)
+        self.recording.exchanges.append(exchange)
+        return exchange
 
     def list_exchanges(self, kind: RequestKind, node: int) -> list[Exchange]:
         return [item for item in self.recording.exchanges if (item.kind, item.node) == (kind, node)]
@@ -244,6 +248,60 @@ class AuditTest(unittest.TestCase):
         self.assertEqual(findings.ambiguous["exactly_once"], 1)
         self.assertEqual(findings.count_violations("exactly_once"), 0)
         self.assertFalse(findings.is_held("exactly_once"))
+
+    def test_full_disk_excuses_one_replica(self) -> None:
+        fault = {"action": "disk_full", "at_s": 10, "duration_s": 6, "select": "root"}
+        self.truth.scenario["faults"] = [fault]
+        self.fail_requests(self.list_exchanges("poll", 2)[10:16])
+        findings = check_recording(self.recording, self.truth)
+        self.assertEqual(findings.count_violations("exactly_once"), 0)
+        self.fail_requests(self.list_exchanges("poll", 3)[10:16])
+        self.assert_violation("exactly_once", "picture_gap")
+
+    def test_area(self) -> None:
+        area = replace(self.pictures[9], tracks=self.pictures[9].tracks[:2])
+        self.add_answer("area", 1, 9.3, area).bbox = (4, 59, -179, 60.015)
+        self.assert_all_held()
+        area.tracks = area.tracks[:1]
+        self.assert_violation("api", "wrong_area")
+        area.tracks = self.pictures[9].tracks[:3]
+        self.assert_violation("api", "wrong_area")
+
+    def test_changes_since_after(self) -> None:
+        self.add_answer("poll", 4, 9.3, replace(self.pictures[9], ended={"7": End("lost")}))
+        self.assert_violation("api", "wrong_ends")
+        self.pictures[7].origins["100"] = Origin("split_from", "101")
+        self.add_answer("poll", 5, 9.3, self.pictures[9]).requested_cycle = FIRST_CYCLE + 5
+        self.assert_violation("api", "wrong_origins")
+
+    def test_saved_cycle_reported_as_absent(self) -> None:
+        time_s, cycle = FIRST_CYCLE + 12, FIRST_CYCLE + 9
+        self.recording.exchanges.append(Exchange("archive", "saved", 2, time_s, time_s, 404, cycle))
+        self.assert_violation("api", "saved_cycle_absent")
+
+    def test_history_continues_through_a_merge(self) -> None:
+        self.edit_first_track(range(20, STEP_COUNT), lambda track: [track._replace(id="7")])
+        end = self.pictures[20].ended["100"] = End("merged", "7")
+        points = [(picture.cycle, picture.tracks[0]) for picture in self.pictures[:26]]
+        self.recording.histories["h"] = TrackHistory(points, [(FIRST_CYCLE + 20, "100", end)])
+        exchange = Exchange("archive", "history", 1, 0, 0, 200, FIRST_CYCLE + 25, "h")
+        self.recording.exchanges.append(replace(exchange, track_id="100"))
+        self.assert_all_held()
+        del points[20:]
+        self.assert_violation("api", "wrong_history")
+
+    def test_partition_ids(self) -> None:
+        for picture in self.partial_pictures:
+            picture.tracks = [track._replace(id="p29-1") for track in picture.tracks]
+        self.assert_violation("api", "id_not_inherited")
+        self.pictures[27].tracks[-1] = self.pictures[27].tracks[-1]._replace(id="900")
+        self.assert_violation("api", "origin_missing")
+
+    def test_radar_list(self) -> None:
+        del self.pictures[20].radars[0]
+        self.assert_violation("api", "radar_unlisted")
+        self.pictures[20].radars[-1]["age_cycles"] = 0
+        self.assert_violation("api", "wrong_radar_age")
 
     def test_matching_keeps_pairs_and_maximizes_the_rest(self) -> None:
         candidates = {1: ["a", "b"], 2: ["a"]}

@@ -78,6 +78,12 @@ class Topology:
                 is_joined = root in self.connected[cycle] or roots <= self.usable[cycle][root]
                 countdowns[root] = countdowns[root] - 1 if is_joined else 3
 
+    def can_deliver(self, radar: int, root: int, cycle: int) -> bool:
+        """Whether frames of `radar` can reach `root`, or wait in its socket while it is paused."""
+        state = self.truth.cycles[cycle]
+        is_paused = root not in state.running and root not in state.dead
+        return radar in self.audible[cycle][root] or (is_paused and radar in state.running)
+
     def is_cut_off(self, node: int, cycle: int) -> bool:
         """Whether `node` runs, and no links join it both ways to over half of the replicas."""
         component = self.audible[cycle][node]
