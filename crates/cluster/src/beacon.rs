@@ -9,6 +9,14 @@ use crate::{Network, codec::Payload};
 
 /// A link of lower quality makes no neighbour for the purposes of clustering.
 const MIN_LINK_QUALITY: f32 = 0.3;
+/// A neighbour that has been silent for longer than its beacon interval has lost a frame. One that
+/// has been silent for `MAX_SAMPLED_AGE` may be dead, and says nothing about this radio.
+const BEACON_INTERVAL: Duration = Duration::from_millis(510);
+const MAX_SAMPLED_AGE: Duration = Duration::from_secs(2);
+/// The weight of one cycle in the smoothed reception, with `FULL_WEIGHT_PEER_COUNT` neighbours.
+const RECEPTION_WEIGHT: f32 = 0.35;
+const FULL_WEIGHT_PEER_COUNT: f32 = 8.0;
+const MIN_RECEPTION: f32 = 0.7;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Beacon {
@@ -21,6 +29,8 @@ pub(crate) struct Beacon {
     pub sink_hop_count: u8,
     /// The radar has run for long enough to have heard of every head around it.
     pub is_established: bool,
+    /// The radar has begun to lose many more frames than its links used to, as when it is jammed.
+    pub is_impaired: bool,
 }
 
 impl Beacon {
@@ -60,6 +70,43 @@ pub(crate) fn read_peers(network: &dyn Network) -> Vec<Peer> {
         .collect()
 }
 
+pub(crate) fn is_own_sink(network: &dyn Network) -> bool {
+    network.get_sink_hop_count() == Some(0)
+}
+
+/// Returns whether this node is its own partition root, and has missed two beacons of every neighbour.
+pub(crate) fn is_isolated(network: &dyn Network) -> bool {
+    is_own_sink(network)
+        && network.get_neighbours().iter().all(|neighbour| neighbour.age > 2 * BEACON_INTERVAL)
+}
+
 pub(crate) fn compute_score(track_count: u32, peers: &[Peer]) -> u32 {
     peers.iter().fold(track_count, |sum, peer| sum.saturating_add(peer.beacon.track_count))
+}
+
+/// The beacons that have lately arrived, as a share of those that the link qualities predict.
+///
+/// The qualities take 20 s to follow a change, and a head must be replaced within 10.
+pub(crate) struct Reception(f32);
+
+impl Default for Reception {
+    fn default() -> Self {
+        Self(1.0)
+    }
+}
+
+impl Reception {
+    /// Call it at the start of each cycle, when a neighbour's last frame is usually its beacon.
+    pub fn add_sample(&mut self, peers: &[Peer]) {
+        let peers = peers.iter().filter(|peer| peer.age < MAX_SAMPLED_AGE);
+        // A quality is that of both directions together.
+        let expected_count: f32 = peers.clone().map(|peer| peer.quality.sqrt()).sum();
+        let heard_count = peers.filter(|peer| peer.age < BEACON_INTERVAL).count() as f32;
+        let weight = RECEPTION_WEIGHT / expected_count.max(FULL_WEIGHT_PEER_COUNT);
+        self.0 += weight * (heard_count - self.0 * expected_count);
+    }
+
+    pub fn is_impaired(&self) -> bool {
+        self.0 < MIN_RECEPTION
+    }
 }

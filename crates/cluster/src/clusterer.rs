@@ -13,9 +13,9 @@ use trackmesh_wire::CLUSTER_MESSAGE_TAG;
 use crate::{
     Network,
     balanced::BalancedPolicy,
-    beacon::{Beacon, compute_score, read_peers},
+    beacon::{Beacon, Reception, compute_score, is_isolated, is_own_sink, read_peers},
     codec::Payload,
-    policy::{Arrival, LocalState, Policy, find_nearest_head},
+    policy::{Arrival, LocalState, Policy},
     region::LoadTarget,
     whole_radar::WholeRadarPolicy,
 };
@@ -25,11 +25,13 @@ const SUSPICION_DURATION: Duration = Duration::from_millis(1500);
 /// A radar hears of every head around it within this time of its start.
 const LISTENING_DURATION: Duration = Duration::from_millis(1300);
 /// Under congestion a report that seems undeliverable has often arrived, and more copies only add
-/// to the congestion. So a node redirects no more than this many in one cycle.
+/// to the congestion. So a radar redirects no more than this many in one cycle.
 const MAX_REDIRECT_COUNT: u32 = 10;
-/// A report with more than this share of a head's load would unbalance a substitute. It takes the
-/// slower way to its own head, through the root tier.
-const MAX_SUBSTITUTED_SHARE: f64 = 0.1;
+/// With this many heads, the whole load of one is under a tenth of all tracks. Only then do tracks
+/// go to a second head although the first may have them.
+const MIN_DUPLICATING_HEAD_COUNT: u32 = 12;
+/// The first beacons of a cycle have been exchanged by this time. The root merge waits longer.
+const REJOINING_DELAY: Duration = Duration::from_millis(380);
 /// A smaller rise of the track count congests no radio.
 const MIN_SURGE_TRACK_COUNT: f64 = 300.0;
 /// Arrivals beyond this count in one cycle are left out of the load samples.
@@ -37,24 +39,15 @@ const MAX_ARRIVAL_COUNT: usize = 1 << 20;
 /// The number of past cycles for which `is_head` has an answer.
 const HISTORY_CYCLES: u64 = 4;
 
-/// A radar's report that has failed to reach its head.
+/// A message of this radar that its head has not confirmed.
 #[derive(Clone, Copy, Debug)]
-pub struct StuckReport {
+pub struct StuckReport<'a> {
     pub cycle: Cycle,
-    pub track_count: usize,
-    /// There is time and a route to send it through the root tier.
-    pub can_detour: bool,
-}
-
-/// Where a [`StuckReport`] goes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Redirect {
-    /// To the nearest other head.
-    Head(NodeId),
-    /// To the root tier, which may reach a head that this node does not.
-    Root,
-    /// This node combines it.
-    Local,
+    pub head: NodeId,
+    /// Only the acknowledgement may have been lost.
+    pub may_have_arrived: bool,
+    /// The positions of its tracks.
+    pub positions: &'a [Ecef],
 }
 
 /// Elects heads and assigns local tracks to them.
@@ -67,11 +60,12 @@ pub struct Clusterer {
     policy: Box<dyn Policy>,
     is_replica: bool,
     start_delay: Duration,
+    reception: Reception,
     /// The cycle in which `local.position` was last set.
     position_cycle: Cycle,
     /// The cycle of the last `handle_cycle`.
     reported_cycle: Cycle,
-    /// The reports that this node has redirected in this cycle.
+    /// The reports that this radar has redirected in this cycle.
     redirect_count: u32,
     /// The cycles in which this node was a head.
     head_cycles: Vec<Cycle>,
@@ -94,6 +88,7 @@ impl Clusterer {
                 peers: Vec::new(),
                 target: LoadTarget::default(),
                 has_surged: false,
+                is_isolated: false,
                 suspects: BTreeMap::new(),
                 rng: Pcg64Mcg::seed_from_u64(seed),
             },
@@ -103,6 +98,7 @@ impl Clusterer {
             },
             is_replica,
             start_delay: Duration::ZERO,
+            reception: Reception::default(),
             position_cycle: Cycle::default(),
             reported_cycle: Cycle::default(),
             redirect_count: 0,
@@ -111,7 +107,16 @@ impl Clusterer {
         }
     }
 
-    /// Returns the head for each of this radar's tracks, or `None` where no head is reachable.
+    /// Returns how long to wait before this cycle's `assign_heads`, if this radar is isolated.
+    ///
+    /// A link may have returned since the last beacons. The radar would then be a nearly idle head
+    /// in a network that it does not know of, and its tracks would miss that network's picture.
+    pub fn compute_report_delay(&self, network: &dyn Network) -> Option<Duration> {
+        let was_isolated = self.local.is_isolated && is_own_sink(network);
+        (was_isolated || is_isolated(network)).then_some(REJOINING_DELAY)
+    }
+
+    /// Returns the head for each of this radar's tracks, or `None` where it knows none.
     pub fn assign_heads(
         &mut self,
         now: Instant,
@@ -124,6 +129,8 @@ impl Clusterer {
         if !self.is_replica {
             self.observe_radar(radar, positions);
             self.update_beacon(network);
+            self.reception.add_sample(&self.local.peers);
+            self.local.is_isolated = is_isolated(network);
         }
         let heads = self.policy.assign_heads(&mut self.local, network, positions);
         self.record_role();
@@ -184,30 +191,38 @@ impl Clusterer {
         self.policy.get_deadline()
     }
 
-    /// Avoids `head` for the next cycle, because a report did not reach it.
-    pub fn mark_unreachable(&mut self, now: Instant, head: NodeId) {
+    /// Returns the head for each track of `report`, or `None` if they wait for the next cycle.
+    /// The radio route to its head is avoided until the end of that cycle.
+    pub fn reassign_heads(
+        &mut self,
+        now: Instant,
+        network: &dyn Network,
+        report: StuckReport,
+    ) -> Option<Vec<NodeId>> {
+        let StuckReport { cycle, head, may_have_arrived, positions } = report;
         self.local.now = now;
         if head != self.local.id {
             self.local.suspects.insert(head, now + SUSPICION_DURATION);
         }
-    }
-
-    /// Decides what becomes of a report that is stuck at this node.
-    pub fn redirect_report(&mut self, network: &dyn Network, report: StuckReport) -> Redirect {
-        let StuckReport { cycle, track_count, can_detour } = report;
         self.redirect_count += 1;
         let is_congested = self.redirect_count > MAX_REDIRECT_COUNT || self.local.has_surged;
-        if cycle < self.local.cycle || self.is_head(cycle) || is_congested {
-            return Redirect::Local;
+        if cycle < self.local.cycle || is_congested {
+            return None;
         }
-        let heads = self.policy.list_heads(&self.local, network);
-        let nominal_load = self.local.target.get_nominal_load().unwrap_or(f64::INFINITY);
-        let is_heavy = track_count as f64 > MAX_SUBSTITUTED_SHARE * nominal_load;
-        match find_nearest_head(&self.local, network, &heads) {
-            Some(head) if !(is_heavy && can_detour) => Redirect::Head(head),
-            _ if can_detour => Redirect::Root,
-            _ => Redirect::Local,
+        if may_have_arrived && self.local.target.get_head_count() < MIN_DUPLICATING_HEAD_COUNT {
+            return Some(vec![head; positions.len()]);
         }
+        let heads = self.policy.reassign_heads(&self.local, network, positions);
+        Some(heads.into_iter().map(|other| other.unwrap_or(head)).collect())
+    }
+
+    /// Returns whether the tracks of `cycle` for `head` go through the root tier, which may reach
+    /// that head or another although this radar does not.
+    pub fn needs_detour(&self, cycle: Cycle, head: NodeId) -> bool {
+        if head == self.local.id {
+            return !self.is_head(cycle);
+        }
+        self.local.is_suspect(head) || !self.policy.has_route(head)
     }
 
     pub fn is_head(&self, cycle: Cycle) -> bool {
@@ -275,6 +290,7 @@ impl Clusterer {
             local.beacon.score =
                 compute_score(local.beacon.track_count, &local.peers).max(min_score);
             local.beacon.is_established = local.get_uptime() >= LISTENING_DURATION;
+            local.beacon.is_impaired = self.reception.is_impaired();
             local.beacon.sink_hop_count = network.get_sink_hop_count().unwrap_or(0);
             network.set_beacon_payload(local.beacon.encode());
         }

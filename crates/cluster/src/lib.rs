@@ -12,5 +12,5 @@ mod policy;
 mod region;
 mod whole_radar;
 
-pub use clusterer::{Clusterer, Redirect, StuckReport};
+pub use clusterer::{Clusterer, StuckReport};
 pub use network::*;

@@ -27,6 +27,8 @@ pub(crate) struct LocalState {
     pub target: LoadTarget,
     /// The track count of this radar has risen by half within one cycle.
     pub has_surged: bool,
+    /// At the start of this cycle the radar was its own partition root, and heard no other node.
+    pub is_isolated: bool,
     /// Heads that failed to take a report, with the time until which they are avoided.
     pub suspects: BTreeMap<NodeId, Instant>,
     pub rng: Pcg64Mcg,
@@ -88,24 +90,18 @@ pub(crate) trait Policy: Send {
 
     fn is_head(&self, local: &LocalState, cycle: Cycle) -> bool;
 
-    /// Returns the heads of this cycle that this node knows.
-    fn list_heads(&self, local: &LocalState, network: &dyn Network) -> Vec<NodeId>;
+    /// Returns the head of each of `positions`, after a head has become suspect within a cycle.
+    fn reassign_heads(
+        &self,
+        local: &LocalState,
+        network: &dyn Network,
+        positions: &[Ecef],
+    ) -> Vec<Option<NodeId>>;
+
+    /// Returns whether the radio has a route to `head`, which this policy has assigned tracks to.
+    fn has_route(&self, head: NodeId) -> bool;
 
     fn get_head_statuses(&self, local: &LocalState) -> Vec<HeadStatus>;
 
     fn get_own_region(&self) -> Vec<BoundingBox>;
-}
-
-/// Returns the usable one of `heads` with the fewest hops. Ties differ from node to node.
-pub(crate) fn find_nearest_head(
-    local: &LocalState,
-    network: &dyn Network,
-    heads: &[NodeId],
-) -> Option<NodeId> {
-    let advertisements = network.get_advertisements().into_iter();
-    advertisements
-        .filter(|known| known.is_reachable && !local.is_suspect(known.origin))
-        .filter(|known| heads.contains(&known.origin))
-        .min_by_key(|known| (known.hop_count, known.origin.0 ^ local.id.0))
-        .map(|known| known.origin)
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trackmesh_cluster::{self as cluster, Clusterer, Network, Redirect, StuckReport};
+use trackmesh_cluster::{self as cluster, Clusterer, Network, StuckReport};
 use trackmesh_mesh::{Advertisement, AdvertisementScope, Destination, Disc, Mesh, Priority};
 use trackmesh_types::{
     BoundingBox, ClusteringPolicy, Cycle, Ecef, GeoPoint, HeadStatus, Instant, NetworkTotals,
@@ -42,6 +42,10 @@ impl Clustering {
         self.clusterer.next_deadline()
     }
 
+    pub fn compute_report_delay(&self, now: Now, mesh: &mut Mesh) -> Option<Duration> {
+        self.clusterer.compute_report_delay(&MeshNetwork { now, mesh })
+    }
+
     pub fn assign_heads(
         &mut self,
         now: Now,
@@ -59,12 +63,17 @@ impl Clustering {
         self.clusterer.record_load(cycle, positions, velocities);
     }
 
-    pub fn mark_unreachable(&mut self, now: Now, head: NodeId) {
-        self.clusterer.mark_unreachable(now.monotonic, head);
+    pub fn reassign_heads(
+        &mut self,
+        now: Now,
+        mesh: &mut Mesh,
+        report: StuckReport,
+    ) -> Option<Vec<NodeId>> {
+        self.clusterer.reassign_heads(now.monotonic, &MeshNetwork { now, mesh }, report)
     }
 
-    pub fn redirect_report(&mut self, now: Now, mesh: &mut Mesh, report: StuckReport) -> Redirect {
-        self.clusterer.redirect_report(&MeshNetwork { now, mesh }, report)
+    pub fn needs_detour(&self, cycle: Cycle, head: NodeId) -> bool {
+        self.clusterer.needs_detour(cycle, head)
     }
 
     pub fn is_head(&self, cycle: Cycle) -> bool {

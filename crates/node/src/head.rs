@@ -1,6 +1,6 @@
 //! The head role: combines radar reports and decides when to send the result to the sink.
 //!
-//! Every node has this role, because a node that cannot pass a report on combines it itself.
+//! Every node has this role, because the root merge combines a report itself if no head takes it.
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -21,8 +21,9 @@ use crate::{
     arrivals::ArrivalTimes,
     clustering::Clustering,
     context::Context,
+    dispatch::compute_positions,
     message::{FORWARDING_OVERHEAD_BYTES, HeadSummary, Message, ResendRequest},
-    radar::{compute_positions, rotate_for_cycle},
+    radar::rotate_for_cycle,
 };
 
 /// The first report leaves when this share of the last cycle's load has arrived. Later tracks add

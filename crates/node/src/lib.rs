@@ -8,6 +8,7 @@ mod arrivals;
 mod backlog;
 mod clustering;
 mod context;
+mod dispatch;
 mod head;
 mod io;
 mod merge;

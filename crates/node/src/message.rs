@@ -26,7 +26,8 @@ pub enum Payload<'a> {
         origin: NodeId,
         payload: &'a [u8],
     },
-    /// From the leader to the replica that has the reverse path to `destination`.
+    /// From the leader to the replica that has the reverse path to `destination`. A report keeps
+    /// this wrapping as far as `destination`, which then sends a receipt.
     Returned {
         destination: NodeId,
         payload: &'a [u8],
@@ -34,6 +35,7 @@ pub enum Payload<'a> {
     /// To the sink: a radar's report that found no route to `head`.
     Detoured {
         head: NodeId,
+        attempt: Attempt,
         payload: &'a [u8],
     },
     Message(Message),
@@ -54,12 +56,24 @@ impl<'a> Payload<'a> {
             RETURNED_TAG => split_node(body)
                 .map(|(destination, payload)| Self::Returned { destination, payload }),
             DETOURED_TAG => {
-                split_node(body).map(|(head, payload)| Self::Detoured { head, payload })
+                let (head, rest) = split_node(body)?;
+                let (attempt, payload) = postcard::take_from_bytes(rest).ok()?;
+                Some(Self::Detoured { head, attempt, payload })
             }
             MESSAGE_TAG => postcard::from_bytes(body).ok().map(Self::Message),
             _ => None,
         }
     }
+}
+
+/// What has been tried to take a radar's report to one head.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Attempt {
+    None,
+    /// It was sent, and no acknowledgement came. It may have arrived all the same.
+    Unconfirmed,
+    /// It arrived, and the receiver is no head.
+    Refused,
 }
 
 fn split_node(bytes: &[u8]) -> Option<(NodeId, &[u8])> {
@@ -99,8 +113,8 @@ pub fn wrap_returned(destination: NodeId, payload: &[u8]) -> Vec<u8> {
     [&[RETURNED_TAG], &destination.0.to_le_bytes()[..], payload].concat()
 }
 
-pub fn wrap_detoured(head: NodeId, payload: &[u8]) -> Vec<u8> {
-    [&[DETOURED_TAG], &head.0.to_le_bytes()[..], payload].concat()
+pub fn wrap_detoured(head: NodeId, attempt: Attempt, payload: &[u8]) -> Vec<u8> {
+    [&[DETOURED_TAG], &head.0.to_le_bytes()[..], &[attempt as u8], payload].concat()
 }
 
 /// The messages other than reports and replication.
@@ -119,12 +133,23 @@ pub enum Message {
     ResetClusterBase,
     /// Answers `SyncReply::sample_request`: one message of a radar report without a base.
     Samples(Vec<u8>),
+    /// Tells a radar that its message has not been taken in by the head that it was sent to.
+    RedirectRadarReport(ResendRequest, Attempt),
+    /// To the sink: a report of `radar` has arrived through the root tier.
+    DetourReceipt {
+        radar: NodeId,
+        message: ResendRequest,
+        is_head: bool,
+    },
 }
 
 impl Message {
     pub fn get_priority(&self) -> Priority {
         match self {
-            Self::ResendRadarReport(_) | Self::ResendClusterReport(_) => Priority::Tracks,
+            Self::DetourReceipt { .. }
+            | Self::RedirectRadarReport(..)
+            | Self::ResendRadarReport(_)
+            | Self::ResendClusterReport(_) => Priority::Tracks,
             // Each cycle without these labels costs more airtime than they do.
             Self::SyncReply(reply) if reply.packed_changes.len() > BULK_LABEL_BYTES => {
                 Priority::Control

@@ -2,8 +2,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use trackmesh_cluster::{Redirect, StuckReport};
-use trackmesh_mesh::{Destination, Mesh, MeshConfig, MeshEvent, SinkOffer};
+use trackmesh_mesh::{Mesh, MeshConfig, MeshEvent, SinkOffer};
 use trackmesh_replication::Replica;
 use trackmesh_types::{
     Frame, GeoPoint, Instant, NeighbourStatus, NodeId, NodeStatus, Now, Role, Scope, TrackList,
@@ -15,8 +14,9 @@ use crate::{
     backlog::Backlog,
     clustering::Clustering,
     context::Context,
+    dispatch::{notify_radar, receive_detour, receive_report},
     head::Head,
-    message::{Message, Payload, ResendRequest, is_urgent, wrap_detoured},
+    message::{Attempt, Message, Payload, is_report, is_urgent},
     pictures::Pictures,
     radar::Radar,
     sink::{Sink, return_payload},
@@ -27,8 +27,6 @@ const IDLE_PHASE_START: Duration = Duration::from_millis(520);
 /// Each further hop starts this much earlier, so that relays can pass on many requests at once.
 const IDLE_PHASE_HOP_LEAD: Duration = Duration::from_millis(10);
 const MAX_LEAD_HOP_COUNT: u8 = 12;
-/// Later in its cycle, a report that is stuck takes no detour through the root.
-const DETOUR_TIMEOUT: Duration = Duration::from_millis(700);
 /// A radar with clients outranks the others as a partition root. Their pictures then cross no radio,
 /// and hold every radar that good links join to them.
 const CLIENT_RANK: u32 = 1 << 20;
@@ -55,6 +53,8 @@ struct Roles {
     sink: Sink,
     pictures: Pictures,
     backlog: Backlog,
+    /// A track list, and when to handle it.
+    deferred_list: Option<(Instant, TrackList)>,
     idle_phase_deadline: Instant,
     scope: Option<Scope>,
 }
@@ -85,6 +85,7 @@ impl Node {
             sink: Sink::new(replica, backbone.is_some(), stale_limit),
             pictures: Pictures::new(radio.rate_bit_s),
             backlog: Backlog::default(),
+            deferred_list: None,
             idle_phase_deadline: Instant::NEVER,
             scope: None,
         };
@@ -106,7 +107,7 @@ impl Node {
         let (mut context, roles) = self.split();
         match input {
             Input::Frame { interface, bytes } => context.mesh.handle_frame(now, interface, bytes),
-            Input::TrackList(list) => roles.handle_list(&mut context, list),
+            Input::TrackList(list) => roles.receive_list(&mut context, list),
             Input::Timeout => {
                 if let Some((origin, payload)) = roles.backlog.pop_message(now.monotonic) {
                     roles.handle_payload(&mut context, origin, payload);
@@ -249,8 +250,16 @@ impl Roles {
             self.sink.next_deadline(context),
             self.pictures.next_deadline(),
             self.backlog.next_deadline(),
+            self.deferred_list.as_ref().map_or(Instant::NEVER, |(time, _)| *time),
         ];
         deadlines.into_iter().fold(self.idle_phase_deadline, Instant::min)
+    }
+
+    fn receive_list(&mut self, context: &mut Context, list: TrackList) {
+        match self.clustering.compute_report_delay(context.now, context.mesh) {
+            Some(delay) => self.deferred_list = Some((context.now.monotonic + delay, list)),
+            None => self.handle_list(context, list),
+        }
     }
 
     fn handle_list(&mut self, context: &mut Context, list: TrackList) {
@@ -264,6 +273,9 @@ impl Roles {
     }
 
     fn handle_timeouts(&mut self, context: &mut Context) {
+        if let Some((_, list)) = self.deferred_list.take_if(|(time, _)| context.is_due(*time)) {
+            self.handle_list(context, list);
+        }
         if context.is_due(self.clustering.next_deadline()) {
             self.clustering.handle_timeout(context.now, context.mesh);
         }
@@ -319,53 +331,8 @@ impl Roles {
             MeshEvent::Delivered { origin, payload } => {
                 self.backlog.push_message(context.now.monotonic, origin, payload)
             }
-            MeshEvent::Undeliverable { destination: Destination::Node(head), payload } => {
-                self.redirect_report(context, head, payload);
-            }
-            MeshEvent::Undeliverable { destination: Destination::Sink, .. } => {}
-        }
-    }
-
-    /// Passes a radar's report that did not reach `head` to another head, or combines it here.
-    /// Either way a dead head costs no cycle.
-    fn redirect_report(&mut self, context: &mut Context, head: NodeId, bytes: Vec<u8>) {
-        let Some(message) = self.head.decode_report(context, &bytes) else { return };
-        self.clustering.mark_unreachable(context.now, head);
-        self.pass_report_on(context, head, bytes, message);
-    }
-
-    fn pass_report_on(
-        &mut self,
-        context: &mut Context,
-        head: NodeId,
-        bytes: Vec<u8>,
-        message: RadarMessage,
-    ) {
-        let cycle = message.report.cycle;
-        let is_early = context.now.monotonic < context.get_cycle_start(cycle) + DETOUR_TIMEOUT;
-        let can_detour = is_early && context.mesh.get_sink().is_some();
-        let report = StuckReport { cycle, track_count: message.report.tracks.len(), can_detour };
-        match self.clustering.redirect_report(context.now, context.mesh, report) {
-            Redirect::Head(substitute) => context.send_report(Destination::Node(substitute), bytes),
-            Redirect::Root => {
-                context.send_report(Destination::Sink, wrap_detoured(head, &bytes));
-            }
-            Redirect::Local => self.head.handle_report(context, &mut self.clustering, message),
-        }
-    }
-
-    /// Answers a head that lacks the base of a report, or a node that is left with the report.
-    fn resend_report(&mut self, context: &mut Context, requester: NodeId, request: ResendRequest) {
-        let radar = self.radar.as_mut();
-        let Some((head, messages)) = radar.and_then(|radar| radar.encode_in_full(context, request))
-        else {
-            return;
-        };
-        for bytes in messages {
-            if head == requester {
-                context.send_report(Destination::Node(head), bytes);
-            } else {
-                self.redirect_report(context, head, bytes);
+            MeshEvent::Undeliverable { payload, .. } => {
+                notify_radar(context, &payload, Attempt::Unconfirmed)
             }
         }
     }
@@ -375,13 +342,12 @@ impl Roles {
         let Some(payload) = Payload::parse(&bytes) else { return };
         match payload {
             Payload::RadarReport => {
-                let Some(message) = self.head.decode_report(context, &bytes) else { return };
-                if origin == context.id || self.clustering.is_head(message.report.cycle) {
-                    self.head.handle_report(context, &mut self.clustering, message);
-                } else {
-                    // The sender has an outdated table.
-                    self.pass_report_on(context, context.id, bytes, message);
-                }
+                receive_report(context, &mut self.head, &mut self.clustering, origin, &bytes)
+            }
+            Payload::Returned { destination, payload }
+                if destination == context.id && is_report(payload) =>
+            {
+                receive_detour(context, &mut self.head, &mut self.clustering, payload)
             }
             Payload::Message(Message::ResetClusterBase) => {
                 self.head.reset_sink(context.get_cycle())
@@ -390,12 +356,27 @@ impl Roles {
                 self.head.resend_report(context, request)
             }
             Payload::Message(Message::ResendRadarReport(request)) => {
-                self.resend_report(context, origin, request)
+                if let Some(radar) = &mut self.radar {
+                    radar.dispatcher.resend_report(context, &self.clustering, request);
+                }
+            }
+            Payload::Message(Message::RedirectRadarReport(request, attempt)) => {
+                if let Some(radar) = &mut self.radar {
+                    radar.dispatcher.redirect_report(
+                        context,
+                        &mut self.clustering,
+                        request,
+                        attempt,
+                    );
+                }
             }
             Payload::ClusterReport
             | Payload::Detoured { .. }
             | Payload::Message(
-                Message::SyncRequest(_) | Message::HeadSummary(_) | Message::Samples(_),
+                Message::SyncRequest(_)
+                | Message::HeadSummary(_)
+                | Message::Samples(_)
+                | Message::DetourReceipt { .. },
             ) => {
                 self.sink.handle_payload(context, origin, &bytes);
             }

@@ -1,6 +1,6 @@
 //! The radar role: reports each track list to the heads, and keeps its labels up to date.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use trackmesh_fusion::{
@@ -8,8 +8,8 @@ use trackmesh_fusion::{
 };
 use trackmesh_mesh::{Destination, Priority};
 use trackmesh_types::{
-    BiasEstimate, Boot, Cycle, Ecef, GeoPoint, Instant, LocalPlane, NodeId, Picture, RadarHealth,
-    RadarReport, ReportedTrack, Reporter, TrackId, TrackKey, TrackList, TrackNumber, UnixTime,
+    BiasEstimate, Boot, Cycle, Ecef, GeoPoint, Instant, NodeId, Picture, RadarHealth, RadarReport,
+    Reporter, TrackId, TrackKey, TrackList, TrackNumber, UnixTime,
 };
 use trackmesh_wire::{RadarMessage, ReportEncoder, decode_label_changes, decode_track_numbers};
 
@@ -18,7 +18,8 @@ use crate::{
     admission::compute_share,
     clustering::Clustering,
     context::Context,
-    message::{FORWARDING_OVERHEAD_BYTES, Message, ResendRequest, SyncReply, wrap_detoured},
+    dispatch::{Dispatcher, get_max_report_bytes},
+    message::{Message, SyncReply},
 };
 
 /// A list whose time stamp has an age in this range is trusted, in seconds.
@@ -40,16 +41,9 @@ const FEED_TIMEOUT_CYCLES: u64 = 2;
 /// once, its raw tracks would congest the root radios and delay the first election.
 const ELECTION_LIST_COUNT: u64 = 2;
 
-/// The part of a report that goes to one head.
-#[derive(Default)]
-struct Share {
-    tracks: Vec<ReportedTrack>,
-    ended_labels: Vec<TrackId>,
-}
-
 pub struct Radar {
     boot: Boot,
-    encoder: ReportEncoder<RadarMessage>,
+    pub dispatcher: Dispatcher,
     labels: LabelTable,
     bias: BiasEstimate,
     sync_deadline: Instant,
@@ -71,7 +65,7 @@ impl Radar {
     pub fn new(id: NodeId, boot: Boot) -> Self {
         Self {
             boot,
-            encoder: ReportEncoder::new(id),
+            dispatcher: Dispatcher::new(id),
             labels: LabelTable::default(),
             bias: get_bias_prior(),
             sync_deadline: Instant::NEVER,
@@ -118,10 +112,10 @@ impl Radar {
         self.list_count += 1;
         // A radar without a head names itself, and the sink finds a head or combines the tracks.
         let fallback_head = self.has_election_ended(context).then_some(context.id);
-        send_report(context, clustering, &mut self.encoder, report, &ended_tracks, fallback_head);
+        self.dispatcher.send_report(context, clustering, report, &ended_tracks, fallback_head);
         context.emit_stage(cycle, Stage::RadarReported);
         self.last_list = Some((cycle, list));
-        direct_report
+        self.dispatcher.send_overdue_tracks(context, clustering, direct_report?)
     }
 
     fn has_election_ended(&self, context: &Context) -> bool {
@@ -182,19 +176,9 @@ impl Radar {
             .collect()
     }
 
-    /// Returns the head of a message that could not be decoded, and its tracks without a base.
-    pub fn encode_in_full(
-        &mut self,
-        context: &Context,
-        request: ResendRequest,
-    ) -> Option<(NodeId, Vec<Vec<u8>>)> {
-        let (head, message) = self.encoder.take_for_resend(request.cycle, request.sequence)?;
-        Some((head?, self.encoder.encode(head, &message, get_max_report_bytes(context))))
-    }
-
     /// Call it in the idle half of each cycle.
     pub fn handle_cycle(&mut self, context: &mut Context) {
-        self.encoder.prepare_bases();
+        self.dispatcher.prepare_bases();
         if !self.lacks_many_labels() {
             self.send_sync_request(context);
         } else {
@@ -298,64 +282,6 @@ impl Radar {
             context.send_message(Destination::Sink, &Message::Samples(bytes));
         }
     }
-}
-
-/// Returns the position of each track of `report`.
-pub fn compute_positions(report: &RadarReport) -> Vec<Ecef> {
-    let plane = LocalPlane::new(report.origin.into());
-    report.tracks.iter().map(|track| plane.unproject(track.position_m)).collect()
-}
-
-fn send_report(
-    context: &mut Context,
-    clustering: &mut Clustering,
-    encoder: &mut ReportEncoder<RadarMessage>,
-    mut report: RadarReport,
-    ended_tracks: &[(TrackId, Ecef)],
-    fallback_head: Option<NodeId>,
-) {
-    let mut positions = compute_positions(&report);
-    positions.extend(ended_tracks.iter().map(|&(_, position)| position));
-    let heads = clustering.assign_heads(
-        context.now,
-        context.mesh,
-        report.cycle,
-        report.origin.into(),
-        &positions,
-    );
-    let mut heads = heads.into_iter().map(|head| head.or(fallback_head));
-    let mut shares = BTreeMap::<Option<NodeId>, Share>::new();
-    for (track, head) in std::mem::take(&mut report.tracks).into_iter().zip(heads.by_ref()) {
-        shares.entry(head).or_default().tracks.push(track);
-    }
-    for (&(label, _), head) in ended_tracks.iter().zip(heads) {
-        shares.entry(head).or_default().ended_labels.push(label);
-    }
-    if !clustering.is_head(report.cycle) {
-        // These tracks detour to a head that the root chooses.
-        encoder.suspend_bases(Some(context.id), report.cycle + 1);
-    }
-    let max_bytes = get_max_report_bytes(context);
-    let mut messages = Vec::new();
-    for (head, Share { tracks, ended_labels }) in shares {
-        let Some(head) = head else { continue };
-        let message =
-            RadarMessage { report: RadarReport { tracks, ..report.clone() }, ended_labels };
-        let parts = encoder.encode(Some(head), &message, max_bytes);
-        messages.extend(parts.into_iter().map(|bytes| (head, bytes)));
-    }
-    rotate_for_cycle(&mut messages, report.cycle);
-    for (head, bytes) in messages {
-        if head == context.id && !clustering.is_head(report.cycle) {
-            context.send_report(Destination::Sink, wrap_detoured(head, &bytes));
-        } else {
-            context.send_report(Destination::Node(head), bytes);
-        }
-    }
-}
-
-fn get_max_report_bytes(context: &Context) -> usize {
-    context.mesh.get_max_payload_bytes() - 2 * FORWARDING_OVERHEAD_BYTES
 }
 
 /// Starts each cycle with another message, so that tracks take turns if the last ones expire.

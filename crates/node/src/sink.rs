@@ -7,13 +7,13 @@ use trackmesh_mesh::{Destination, Priority, SinkOffer};
 use trackmesh_replication::{Replica, ReplicaEvent};
 use trackmesh_types::{Cycle, Instant, NodeId, Picture, Scope};
 use trackmesh_wire::{
-    CLUSTER_REPORT_TAG, ClusterMessage, DecodeError, ReportDecoder, read_message_id,
+    CLUSTER_REPORT_TAG, ClusterMessage, DecodeError, MessageId, ReportDecoder, read_message_id,
 };
 
 use crate::{
     Stage,
     context::{Context, REPORT_LIFETIME},
-    merge::Merge,
+    merge::{Merge, detours::Detour},
     message::{Message, Payload, is_report, wrap_forwarded, wrap_replication, wrap_returned},
     pictures::Pictures,
 };
@@ -132,12 +132,14 @@ impl Sink {
             origin,
             payload: payload.to_vec(),
         });
+        if let Some(merge) = &mut self.merge {
+            merge.detours.record_contact(now, context.get_cycle(), origin, entry);
+        }
         let reply = match Payload::parse(payload) {
             Some(Payload::ClusterReport) => self.take_report(context, payload),
-            Some(payload) => self
-                .merge
-                .as_mut()
-                .and_then(|merge| merge_payload(context, merge, entry, origin, payload)),
+            Some(payload) => {
+                self.merge.as_mut().and_then(|merge| merge_payload(context, merge, origin, payload))
+            }
             None => None,
         };
         let Some(reply) = reply else { return };
@@ -185,6 +187,7 @@ impl Sink {
         self.follow_scope(context);
         self.update_merge(context, pictures);
         let Some(merge) = &mut self.merge else { return };
+        send_detours(context, merge);
         let Some(picture) = merge.handle_timeout(context) else { return };
         context.emit_stage(picture.cycle, Stage::RootFused);
         match self.replica.as_mut().filter(|_| picture.scope == Scope::Global) {
@@ -300,7 +303,6 @@ impl Sink {
 fn merge_payload(
     context: &mut Context,
     merge: &mut Merge,
-    entry: NodeId,
     origin: NodeId,
     payload: Payload,
 ) -> Option<Message> {
@@ -309,25 +311,38 @@ fn merge_payload(
             return merge.handle_sync_request(context, origin, &request).map(Message::SyncReply);
         }
         Payload::Message(Message::HeadSummary(summary)) => {
-            merge.detours.record_head(origin, context.get_cycle(), entry);
+            merge.detours.record_head(origin);
             merge.handle_summary(context, origin, summary);
         }
         Payload::Message(Message::Samples(bytes)) => merge.handle_samples(context, &bytes),
-        Payload::Detoured { head, payload } => {
-            let own_route = (context.id, context.id);
-            let (head, entry) =
-                merge.detours.find_route(context.get_cycle(), head, payload).unwrap_or(own_route);
-            context.send_report(Destination::Node(entry), wrap_returned(head, payload));
+        Payload::Detoured { head, attempt, payload } => {
+            let id = read_message_id(payload).ok()?;
+            tracing::debug!(?id, %head, ?attempt, "a report takes a detour");
+            merge.detours.add_report(context.now.monotonic, id, head, attempt, payload);
+        }
+        Payload::Message(Message::DetourReceipt { radar, message, is_head }) => {
+            let id = MessageId { cycle: message.cycle, sender: radar, sequence: message.sequence };
+            merge.detours.handle_receipt(id, origin, is_head);
         }
         _ => {}
     }
     None
 }
 
+fn send_detours(context: &mut Context, merge: &mut Merge) {
+    for detour in merge.detours.take_detours(context.now.monotonic) {
+        let (destination, payload) = match detour {
+            Detour::Head { head, entry, report } => (entry, wrap_returned(head, &report)),
+            Detour::Local(report) => (context.id, report),
+        };
+        context.send_report(Destination::Node(destination), payload);
+    }
+}
+
 /// Sends a reply of the root merge along the reverse path of the message that it answers.
 pub fn return_payload(context: &mut Context, destination: NodeId, payload: Vec<u8>) {
     if is_report(&payload) {
-        context.send_report(Destination::Node(destination), payload);
+        context.send_report(Destination::Node(destination), wrap_returned(destination, &payload));
     } else if let Some(Payload::Message(reply)) = Payload::parse(&payload) {
         context.send_payload(Destination::Node(destination), reply.get_priority(), payload);
     }

@@ -22,6 +22,8 @@ const DEAD_CYCLES: u32 = 3;
 /// and of the network's.
 const ZONE_TOLERANCE: f64 = 1.05;
 const NETWORK_TOLERANCE: f64 = 1.18;
+/// Or this multiple of the first alone, because the totals follow a change of the network late.
+const MAX_ZONE_RATIO: f64 = 1.3;
 /// The advertised load is updated when the measured load differs from it by this factor.
 const LOAD_UPDATE_RATIO: f64 = 1.3;
 /// A zone with fewer nominal loads than this ends, if a heavier zone can take its area. A whole
@@ -57,6 +59,8 @@ pub(super) struct Coordinator {
     missed_cycles: BTreeMap<NodeId, u32>,
     /// The table under which the reports of the last cycle were made.
     reported_table: Option<RangeTable>,
+    /// The load as of the last revision.
+    profile: Option<LoadProfile>,
     resigned: BTreeSet<NodeId>,
     sizing: Sizing,
     light_cycles: u32,
@@ -70,6 +74,7 @@ impl Coordinator {
             reports: BTreeMap::new(),
             missed_cycles: predecessor.map(|id| (id, DEAD_CYCLES)).into_iter().collect(),
             reported_table: None,
+            profile: None,
             resigned: BTreeSet::new(),
             sizing: Sizing::default(),
             light_cycles: 0,
@@ -151,10 +156,8 @@ impl Coordinator {
     fn revise_table(&mut self, context: &Context, record: &mut ZoneRecord) {
         let mean_load = context.mean_load;
         let cycle = context.local.cycle;
-        let reports: Vec<_> = self.reports.values().collect();
         let is_first = record.phase == Phase::Founded || record.is_surveyed_in(cycle);
-        let kept_grid = (record.phase != Phase::Founded).then_some(record.table.grid);
-        let profile = LoadProfile::new(&reports, kept_grid);
+        let profile = self.build_profile(context);
         let load = profile.get_load();
         let is_urgent =
             is_first || needs_urgent_resize(load / mean_load, record.table.get_head_count());
@@ -181,8 +184,9 @@ impl Coordinator {
         let hop_length_m = context.local.estimate_hop_length_m();
         let heads = select_heads(&vacancies, &candidates, hop_length_m, mean_load);
 
-        let max_load =
-            (ZONE_TOLERANCE * load / head_count as f64).max(NETWORK_TOLERANCE * mean_load);
+        let zone_mean = load / head_count as f64;
+        let max_load = (NETWORK_TOLERANCE * mean_load)
+            .clamp(ZONE_TOLERANCE * zone_mean, MAX_ZONE_RATIO * zone_mean);
         let is_recut = profile.compute_peak_load(&record.table) > max_load
             || BTreeSet::from_iter(heads.iter().copied()) != record.table.get_heads().collect();
         if is_recut {
@@ -198,6 +202,25 @@ impl Coordinator {
         if is_recut || is_outdated || record.phase != Phase::Measured {
             (record.load, record.phase) = (load as u32, Phase::Measured);
         }
+    }
+
+    fn build_profile(&mut self, context: &Context) -> LoadProfile {
+        let (record, table) = (&context.zone.record, context.zone.get_table(context.local.cycle));
+        let reports: Vec<_> = self.reports.values().collect();
+        let kept_grid = (record.phase != Phase::Founded).then_some(record.table.grid);
+        let mut profile = LoadProfile::new(&reports, kept_grid);
+        // A head whose reports are lost may still take in its range, which no other head then
+        // reports. If most reports are lost, it is this node that has lost the zone.
+        let unreported: Vec<_> =
+            table.get_ranges().filter(|(head, _)| !self.reports.contains_key(head)).collect();
+        if let Some(last) = self.profile.take()
+            && 2 * unreported.len() <= table.get_head_count()
+        {
+            for (_, keys) in unreported {
+                profile.fill_range(&last, table.grid, keys);
+            }
+        }
+        self.profile.insert(profile).clone()
     }
 
     fn should_end(&mut self, context: &Context, load: f64, is_settling: bool) -> bool {
@@ -267,7 +290,8 @@ fn choose_coordinator(
 ) -> NodeId {
     let own_id = context.local.id;
     let get_rank = |head: &Candidate| {
-        (head.id != own_id, compute_distance(head.get_position(), table.grid.get_centre()) as u64)
+        let distance_m = compute_distance(head.get_position(), table.grid.get_centre()) as u64;
+        (head.beacon.is_impaired, head.id != own_id, distance_m)
     };
     let heads = candidates.iter().map(|(candidate, _)| candidate).filter(|c| table.has_head(c.id));
     heads.min_by_key(|head| get_rank(head)).map_or(own_id, |head| head.id)

@@ -50,7 +50,18 @@ pub(super) fn needs_zone(local: &LocalState, view: &View) -> bool {
             && (is_far() || is_beaten())
     };
     local.beacon.track_count > 0
+        && !prefers_detours(local)
         && view.get_zones().filter(|zone| !zone.record.is_ending()).all(leaves_room)
+}
+
+/// Returns whether the root has heads to pass this radar's tracks to, and this radar would be a
+/// poor head: it is impaired, or has so few neighbours that its zone could not fill half a head.
+fn prefers_detours(local: &LocalState) -> bool {
+    local.target.get_recent_totals(local.cycle).is_some_and(|totals| {
+        let is_light = |mean_load: u32| local.beacon.score < mean_load / 3;
+        let mean_load = totals.track_count.checked_div(totals.head_count);
+        mean_load.is_some_and(|mean_load| local.beacon.is_impaired || is_light(mean_load))
+    })
 }
 
 fn count_higher_scorers(local: &LocalState) -> usize {

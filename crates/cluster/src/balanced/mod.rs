@@ -27,6 +27,7 @@ use self::{
 };
 use crate::{
     Advertisement, Disc, Network,
+    beacon::{is_isolated, is_own_sink},
     codec::Payload,
     policy::{Arrival, LocalState, Policy},
     region::{RangeTable, Site, estimate_mean_load},
@@ -65,6 +66,9 @@ pub(crate) struct BalancedPolicy {
     tracks: Vec<Ecef>,
     /// The sites of the zones that this radar's tracks lie in.
     track_sites: BTreeSet<Site>,
+    /// The last cycle in which this radar was a partition root that reached no head. It is then the
+    /// head of last resort, without a zone.
+    fallback_cycle: Option<Cycle>,
     /// When to read beacons and advertisements between the two regular times of a cycle.
     poll_time: Option<Instant>,
     founding_time: Option<Instant>,
@@ -90,10 +94,15 @@ impl BalancedPolicy {
         };
         self.review_time = self.review_time.filter(|&time| local.now < time);
         self.review_published(local);
-        if self.coordinator.is_none() {
+        if is_isolated(network) {
+            // Its zone would take load from the others on its return.
+            (self.published, self.coordinator) = (None, None);
+            (self.founding_time, self.review_time) = (None, None);
+        } else if self.coordinator.is_none() {
             self.assume_coordination(local);
         }
         if self.published != previous {
+            tracing::debug!(record = ?self.published, "changed the advertised zone");
             self.view.refresh(local, network, self.published.as_ref());
         }
         self.advertise(local, network);
@@ -168,6 +177,9 @@ impl BalancedPolicy {
             mean_load: local.target.get_mean_load().unwrap_or_else(|| estimate_mean_load(local)),
             max_head_count: RangeTable::compute_capacity(network.get_max_advertisement_bytes()),
         }));
+        if self.published.as_ref() != Some(&zone.record) {
+            tracing::debug!(record = ?self.published, "revised the zone");
+        }
         self.synchronize(local, network);
     }
 
@@ -273,7 +285,12 @@ impl Policy for BalancedPolicy {
     ) -> Vec<Option<NodeId>> {
         self.synchronize(local, network);
         let zones = self.get_owning_zones(local);
-        let (heads, sites) = routing::route_tracks(local, &self.view, &zones, positions);
+        let (mut heads, sites) = routing::route_tracks(local, &self.view, &zones, positions);
+        let lacks_heads = || routing::list_usable_heads(local, &self.view, &zones).is_empty();
+        if local.is_isolated || (is_own_sink(network) && lacks_heads()) {
+            self.fallback_cycle = Some(local.cycle);
+            heads.fill(Some(local.id));
+        }
         self.track_sites = sites;
         positions.clone_into(&mut self.tracks);
         // A survey has two rounds. After the first, zones that turn out too light withdraw.
@@ -288,12 +305,21 @@ impl Policy for BalancedPolicy {
 
     fn is_head(&self, local: &LocalState, cycle: Cycle) -> bool {
         let zones = self.view.get_owning_zones(local, cycle);
-        zones.iter().any(|zone| zone.get_table(cycle).has_head(local.id))
+        self.fallback_cycle == Some(cycle)
+            || zones.iter().any(|zone| zone.get_table(cycle).has_head(local.id))
     }
 
-    fn list_heads(&self, local: &LocalState, _: &dyn Network) -> Vec<NodeId> {
-        let zones = self.get_owning_zones(local).into_iter();
-        zones.flat_map(|zone| zone.get_table(local.cycle).get_heads()).collect()
+    fn reassign_heads(
+        &self,
+        local: &LocalState,
+        _: &dyn Network,
+        positions: &[Ecef],
+    ) -> Vec<Option<NodeId>> {
+        routing::route_tracks(local, &self.view, &self.get_owning_zones(local), positions).0
+    }
+
+    fn has_route(&self, head: NodeId) -> bool {
+        self.view.is_reachable(head)
     }
 
     fn get_head_statuses(&self, local: &LocalState) -> Vec<HeadStatus> {

@@ -13,6 +13,8 @@ use crate::{policy::LocalState, region::Site};
 const SLICE_COUNT: u32 = 64;
 /// A slice is about 400 m wide at most, so that a dense corner of a wide range is divided too.
 const MAX_SLICE_KEYS: u32 = 1 << 12;
+/// Fewer heads would be overloaded by the range of another, which then takes a detour instead.
+const MIN_SUBSTITUTE_COUNT: usize = 5;
 
 /// Where one position lies.
 pub(super) struct Owner {
@@ -30,6 +32,17 @@ pub(super) fn find_owner(zones: &[&Zone], cycle: Cycle, position: Ecef) -> Optio
     Some(Owner { head, site: zone.record.site, keys, key })
 }
 
+/// Returns the heads of `zones` to which the radio has a working route, ascending.
+pub(super) fn list_usable_heads(local: &LocalState, view: &View, zones: &[&Zone]) -> Vec<NodeId> {
+    let mut usable: Vec<_> = zones
+        .iter()
+        .flat_map(|zone| zone.get_table(local.cycle).get_heads())
+        .filter(|&head| head == local.id || (view.is_reachable(head) && !local.is_suspect(head)))
+        .collect();
+    usable.sort_unstable();
+    usable
+}
+
 /// Returns the head of each position, and the sites of the zones that the positions lie in.
 pub(super) fn route_tracks(
     local: &LocalState,
@@ -37,22 +50,18 @@ pub(super) fn route_tracks(
     zones: &[&Zone],
     positions: &[Ecef],
 ) -> (Vec<Option<NodeId>>, BTreeSet<Site>) {
-    let mut usable: Vec<_> = zones
-        .iter()
-        .flat_map(|zone| zone.get_table(local.cycle).get_heads())
-        .filter(|&head| head == local.id || (view.is_reachable(head) && !local.is_suspect(head)))
-        .collect();
-    usable.sort_unstable();
+    let usable = list_usable_heads(local, view, zones);
     let mut sites = BTreeSet::new();
     let mut route_track = |position: Ecef| {
         let owner = find_owner(zones, local.cycle, position)?;
         sites.insert(owner.site);
-        match usable.binary_search(&owner.head) {
-            Ok(_) => Some(owner.head),
-            Err(_) => find_substitute(&usable, &owner),
+        if usable.len() < MIN_SUBSTITUTE_COUNT || usable.binary_search(&owner.head).is_ok() {
+            Some(owner.head)
+        } else {
+            find_substitute(&usable, &owner)
         }
     };
-    let heads = positions.iter().map(|&position| route_track(position)).collect();
+    let heads: Vec<_> = positions.iter().map(|&position| route_track(position)).collect();
     (heads, sites)
 }
 

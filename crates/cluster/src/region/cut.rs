@@ -19,6 +19,7 @@ struct Sample {
 }
 
 /// The samples of several heads, in key order.
+#[derive(Clone)]
 pub(crate) struct LoadProfile {
     grid: Grid,
     samples: Vec<Sample>,
@@ -39,21 +40,36 @@ impl LoadProfile {
                 && (load == 0.0 || grid.get_area_km2() <= MAX_AREA_RATIO * fitted.get_area_km2())
         };
         let grid = grid.filter(is_suitable).unwrap_or(fitted);
-        let mut samples: Vec<_> = samples
-            .map(|(position, load)| Sample {
-                key: grid.to_key(position),
-                position,
-                load,
-                cumulative_load: 0.0,
-            })
-            .collect();
-        samples.sort_by_key(|sample| sample.key);
-        let mut sum = 0.0;
-        for sample in &mut samples {
-            sample.cumulative_load = sum + sample.load / 2.0;
-            sum += sample.load;
+        let mut profile = Self { grid, samples: Vec::new(), load: 0.0 };
+        profile.add_samples(samples);
+        profile
+    }
+
+    /// Raises the load within `keys` of `grid` to that which `earlier` has there.
+    pub fn fill_range(&mut self, earlier: &Self, grid: Grid, keys: Range<u32>) {
+        let is_inside = |sample: &&Sample| keys.contains(&grid.to_key(sample.position));
+        let [load, earlier_load] = [&*self, earlier]
+            .map(|profile| profile.samples.iter().filter(is_inside).map(|s| s.load).sum::<f64>());
+        if load < earlier_load {
+            let share = 1.0 - load / earlier_load;
+            let samples = earlier.samples.iter().filter(is_inside);
+            self.add_samples(samples.map(|sample| (sample.position, share * sample.load)));
         }
-        Self { grid, samples, load }
+    }
+
+    fn add_samples(&mut self, samples: impl Iterator<Item = ([f64; 2], f64)>) {
+        self.samples.extend(samples.map(|(position, load)| Sample {
+            key: self.grid.to_key(position),
+            position,
+            load,
+            cumulative_load: 0.0,
+        }));
+        self.samples.sort_by_key(|sample| sample.key);
+        self.load = 0.0;
+        for sample in &mut self.samples {
+            sample.cumulative_load = self.load + sample.load / 2.0;
+            self.load += sample.load;
+        }
     }
 
     pub fn get_grid(&self) -> Grid {

@@ -17,6 +17,8 @@ const OWN_TRACKS_WEIGHT: f64 = 0.3;
 const SPEED_HORIZON_S: f64 = 150.0;
 /// The cost of one more hop from the head to the root.
 const SINK_HOP_WEIGHT: f64 = 0.1;
+/// Outweighs the preference for a working head.
+const IMPAIRMENT_COST: f64 = 6.0;
 /// Keeps a head with its range, for which it has accumulated association evidence.
 const SAME_RANGE_BONUS: f64 = 0.3;
 const COST_STEPS_PER_HOP: f64 = 1000.0;
@@ -50,6 +52,7 @@ pub(crate) fn select_heads(
             + SCORE_WEIGHT * (1.0 - f64::from(beacon.score) / f64::from(max_score))
             + OWN_TRACKS_WEIGHT * (f64::from(beacon.track_count) / target_load).min(1.5)
             + SINK_HOP_WEIGHT * f64::from(beacon.sink_hop_count)
+            + if beacon.is_impaired { IMPAIRMENT_COST } else { 0.0 }
             - if is_incumbent { SAME_RANGE_BONUS } else { 0.0 }
             + extra_cost;
         (cost.clamp(-MAX_COST, MAX_COST) * COST_STEPS_PER_HOP) as i64

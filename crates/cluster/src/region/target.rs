@@ -13,7 +13,7 @@ const MAX_RADARS_PER_HEAD: f64 = 17.0;
 const MIN_USEFUL_LOAD: f64 = 600.0;
 /// A network has two heads if each then carries this many tracks, so that its radars can turn to
 /// the second at once when the first fails.
-const MIN_DIVISIBLE_LOAD: f64 = 20.0;
+const MIN_DIVISIBLE_LOAD: f64 = 12.0;
 /// The target follows the measured mean head load between these multiples of the nominal load.
 const MIN_SCALE: f64 = 0.65;
 const MAX_SCALE: f64 = 1.15;
@@ -22,24 +22,38 @@ const MAX_SCALE: f64 = 1.15;
 const HISTORY_LENGTH: usize = 6;
 /// Totals that vary by more than this factor within the history describe a transient.
 const STABLE_RATIO: f64 = 1.15;
+/// A new root merge may have heard only a few radars. So totals that lack half of the radars are
+/// ignored for this many cycles.
+const DOUBT_CYCLES: u64 = 2;
+/// Older totals may be those of a network that this node has left.
+const MAX_AGE_CYCLES: u64 = 3;
 
 pub(crate) struct LoadTarget {
     history: VecDeque<NetworkTotals>,
     /// The cycle of the newest totals.
     cycle: Cycle,
+    /// The first cycle of the totals that have been ignored since.
+    doubted_cycle: Option<Cycle>,
     /// The mean head load over the nominal load, when the totals were last stable.
     scale: f64,
 }
 
 impl Default for LoadTarget {
     fn default() -> Self {
-        Self { history: VecDeque::new(), cycle: Cycle::default(), scale: 1.0 }
+        Self { history: VecDeque::new(), cycle: Cycle::default(), doubted_cycle: None, scale: 1.0 }
     }
 }
 
 impl LoadTarget {
     /// Takes the totals of `cycle`, which replace any earlier ones of that cycle.
     pub fn update(&mut self, cycle: Cycle, totals: NetworkTotals) {
+        let has_shrunk = |last: &NetworkTotals| totals.radar_count < last.radar_count / 2;
+        if self.history.back().is_some_and(has_shrunk)
+            && cycle < *self.doubted_cycle.get_or_insert(cycle) + DOUBT_CYCLES
+        {
+            return;
+        }
+        self.doubted_cycle = None;
         if std::mem::replace(&mut self.cycle, cycle) == cycle {
             self.history.pop_back();
         } else if self.history.len() == HISTORY_LENGTH {
@@ -61,6 +75,16 @@ impl LoadTarget {
     /// Returns the tracks of 12 average radars.
     pub fn get_nominal_load(&self) -> Option<f64> {
         self.history.back().copied().map(compute_nominal_load)
+    }
+
+    /// Returns the totals, unless they are too old to describe the network in `cycle`.
+    pub fn get_recent_totals(&self, cycle: Cycle) -> Option<NetworkTotals> {
+        self.history.back().copied().filter(|_| cycle <= self.cycle + MAX_AGE_CYCLES)
+    }
+
+    /// Returns the number of heads in the network, or 0 before the first totals.
+    pub fn get_head_count(&self) -> u32 {
+        self.history.back().map_or(0, |totals| totals.head_count)
     }
 
     /// Returns the mean head load of the network, as far as it is near the nominal load.

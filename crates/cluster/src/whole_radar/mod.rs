@@ -19,7 +19,7 @@ use self::{
 use crate::{
     Advertisement, Network,
     codec::Payload,
-    policy::{Arrival, LocalState, Policy, find_nearest_head},
+    policy::{Arrival, LocalState, Policy},
     region::{RangeTable, bound_points},
 };
 
@@ -187,6 +187,16 @@ fn read_advertisements(network: &dyn Network) -> Vec<(NodeId, HeadAdvertisement)
         .collect()
 }
 
+/// Returns the usable head with the fewest hops. Ties differ from radar to radar.
+fn find_nearest_head(local: &LocalState, network: &dyn Network) -> Option<NodeId> {
+    let is_head = |payload| HeadAdvertisement::decode(payload).is_some_and(|head| head.is_head);
+    (network.get_advertisements().into_iter())
+        .filter(|known| known.is_reachable && !local.is_suspect(known.origin))
+        .filter(|known| is_head(known.payload))
+        .min_by_key(|known| (known.hop_count, known.origin.0 ^ local.id.0))
+        .map(|known| known.origin)
+}
+
 impl Policy for WholeRadarPolicy {
     fn handle_cycle(
         &mut self,
@@ -264,9 +274,7 @@ impl Policy for WholeRadarPolicy {
         positions: &[Ecef],
     ) -> Vec<Option<NodeId>> {
         self.head = if self.is_head { Some(local.id) } else { self.choose_head(local, network) };
-        let head = self
-            .head
-            .or_else(|| find_nearest_head(local, network, &self.list_heads(local, network)));
+        let head = self.head.or_else(|| find_nearest_head(local, network));
         if self.policy != ClusteringPolicy::NuFtgSplit {
             return vec![head; positions.len()];
         }
@@ -294,9 +302,17 @@ impl Policy for WholeRadarPolicy {
         self.is_serving()
     }
 
-    fn list_heads(&self, _: &LocalState, network: &dyn Network) -> Vec<NodeId> {
-        let advertisements = read_advertisements(network).into_iter();
-        advertisements.filter(|(_, head)| head.is_head).map(|(id, _)| id).collect()
+    fn reassign_heads(
+        &self,
+        local: &LocalState,
+        network: &dyn Network,
+        positions: &[Ecef],
+    ) -> Vec<Option<NodeId>> {
+        vec![find_nearest_head(local, network); positions.len()]
+    }
+
+    fn has_route(&self, _: NodeId) -> bool {
+        true
     }
 
     fn get_head_statuses(&self, local: &LocalState) -> Vec<HeadStatus> {

@@ -4,9 +4,9 @@ mod network;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use rand::{Rng, SeedableRng};
+use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_pcg::Pcg64Mcg;
-use trackmesh_cluster::Clusterer;
+use trackmesh_cluster::{Clusterer, StuckReport};
 use trackmesh_types::{
     ClusteringPolicy, Cycle, Ecef, GeoPoint, Instant, LocalPlane, NetworkTotals, NodeId,
 };
@@ -69,6 +69,7 @@ pub struct Model {
     plane: LocalPlane,
     stations: Vec<Station>,
     messages: Vec<Message>,
+    last_heads: BTreeSet<usize>,
 }
 
 impl Model {
@@ -83,6 +84,7 @@ impl Model {
             plane: LocalPlane::new(GeoPoint { lat_deg: -55.0, lon_deg: 179.0 }),
             stations: Vec::new(),
             messages: Vec::new(),
+            last_heads: BTreeSet::new(),
         }
     }
 
@@ -116,6 +118,7 @@ impl Model {
         let cycle = FIRST_CYCLE + self.cycle_index;
         self.update_paths(start);
         let parts = self.deliver_tracks(start, cycle);
+        self.last_heads = collect_heads(&parts);
         for time_ms in (0..1000).step_by(TICK_MS as usize) {
             let now = Instant(start.0 + time_ms * 1000);
             self.deliver_messages(now);
@@ -196,9 +199,21 @@ impl Model {
                 self.radars[index].clusterer.assign_heads(now, network, cycle, radar, &positions);
             for ((head, position), target) in heads.into_iter().zip(positions).zip(seen) {
                 let Some(head) = head else { continue };
-                let head_index = usize::from(head.0);
-                if self.stations[index].hop_counts[head_index] == UNREACHABLE {
-                    self.radars[index].clusterer.mark_unreachable(now, head);
+                let hop_counts = &self.stations[index].hop_counts;
+                let is_joined = |other: usize| hop_counts[other] != UNREACHABLE;
+                let mut head_index = usize::from(head.0);
+                if !is_joined(head_index) && self.radars[index].clusterer.needs_detour(cycle, head)
+                {
+                    // The root tier passes the track to a substitute.
+                    let substitutes = self.last_heads.iter().copied().filter(|&i| is_joined(i));
+                    let Some(substitute) = substitutes.choose(&mut self.rng) else { continue };
+                    head_index = substitute;
+                } else if !is_joined(head_index) {
+                    let (stations, messages) = (&mut self.stations[..], &mut self.messages);
+                    let network = &StationNetwork { index, now, stations, messages };
+                    let report =
+                        StuckReport { cycle, head, may_have_arrived: true, positions: &[] };
+                    self.radars[index].clusterer.reassign_heads(now, network, report);
                     continue;
                 }
                 loads[head_index] += 1;

@@ -83,7 +83,8 @@ impl Network for StationNetwork<'_> {
     }
 
     fn get_sink_hop_count(&self) -> Option<u8> {
-        Some(1)
+        // A radar without neighbours is its own partition root.
+        Some(u8::from(!self.stations[self.index].neighbours.is_empty()))
     }
 
     fn set_beacon_payload(&mut self, payload: Vec<u8>) {

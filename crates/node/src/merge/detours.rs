@@ -1,59 +1,170 @@
-//! Passes a radar's report to a head through the root tier, when the radio has no route to one.
+//! Passes a radar's report to its head through the root tier, when the radio has no route there.
 //!
 //! Two groups of radars that each reach a root may be joined only by a link that comes and goes.
+//! The root also knows best whether a head is still connected. So a report waits here until its own
+//! head confirms it, and only the reports of the next cycle go to a substitute if it does not.
 
-use std::{collections::BTreeMap, hash::BuildHasher};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use rustc_hash::FxBuildHasher;
-use trackmesh_types::{Cycle, NodeId};
+use trackmesh_types::{Cycle, Instant, NodeId};
+use trackmesh_wire::MessageId;
+
+use crate::message::Attempt;
 
 /// The root radios carry no more detours than this in one cycle. The rest is combined at the root.
 const MAX_DETOUR_COUNT: usize = 96;
-/// A report that has failed to reach this many heads is combined at the root.
-const MAX_ATTEMPT_COUNT: usize = 3;
+/// A report is sent again if its head is heard this long after it, and has not confirmed it. An
+/// untried report waits this long for a head that has been silent for over a cycle.
+const RECEIPT_TIMEOUT: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Detour {
+    /// To `head`, through the replica `entry`.
+    Head { head: NodeId, entry: NodeId, report: Vec<u8> },
+    /// The node of the root merge combines the report.
+    Local(Vec<u8>),
+}
+
+#[derive(Clone, Copy)]
+struct Contact {
+    cycle: Cycle,
+    time: Instant,
+    /// The replica that heard the node, and so has a route to it.
+    entry: NodeId,
+}
+
+struct PendingReport {
+    id: MessageId,
+    head: NodeId,
+    attempt: Attempt,
+    bytes: Vec<u8>,
+    arrival_time: Instant,
+    send_time: Option<Instant>,
+}
 
 #[derive(Default)]
 pub struct Detours {
-    /// For each head: the last cycle that it reported, and the replica that received the report.
-    entries: BTreeMap<NodeId, (Cycle, NodeId)>,
     cycle: Cycle,
-    /// The hash of each report that took a detour in `cycle`, and the head that it was sent to.
-    attempts: Vec<(u64, NodeId)>,
+    /// The nodes that were heard in this cycle or the last.
+    contacts: BTreeMap<NodeId, Contact>,
+    /// The cycle of the last summary of each head.
+    heads: BTreeMap<NodeId, Cycle>,
+    /// The heads that left a report of the last cycle unconfirmed, or have been silent since.
+    failed_heads: BTreeSet<NodeId>,
+    pending_reports: Vec<PendingReport>,
+    /// The mesh can deliver a report at several replicas.
+    seen_reports: BTreeSet<MessageId>,
+    detour_count: usize,
+    substitution_count: usize,
 }
 
 impl Detours {
-    pub fn record_head(&mut self, head: NodeId, cycle: Cycle, entry: NodeId) {
-        self.entries.insert(head, (cycle, entry));
-        self.entries.retain(|_, (last_cycle, _)| *last_cycle + 2 >= cycle);
+    /// Call it first for each payload that `entry` has received from `node`.
+    pub fn record_contact(&mut self, now: Instant, cycle: Cycle, node: NodeId, entry: NodeId) {
+        if std::mem::replace(&mut self.cycle, cycle) != cycle {
+            self.begin_cycle(now);
+        }
+        self.contacts.insert(node, Contact { cycle, time: now, entry });
     }
 
-    /// Returns a head for `report`, and the replica with a route to it.
-    ///
-    /// Among the heads that were heard in the last cycle and that `report` has not been sent to,
-    /// this is `intended`, or else each of the others in turn.
-    pub fn find_route(
+    pub fn record_head(&mut self, head: NodeId) {
+        self.heads.insert(head, self.cycle);
+    }
+
+    /// Takes the report `id` for `head`. A radar that knows no head names itself.
+    pub fn add_report(
         &mut self,
-        cycle: Cycle,
-        intended: NodeId,
-        report: &[u8],
-    ) -> Option<(NodeId, NodeId)> {
-        if std::mem::replace(&mut self.cycle, cycle) != cycle {
-            self.attempts.clear();
+        now: Instant,
+        id: MessageId,
+        head: NodeId,
+        attempt: Attempt,
+        bytes: &[u8],
+    ) {
+        let attempt = if head == id.sender { Attempt::Refused } else { attempt };
+        if self.is_recent(id.cycle) && self.seen_reports.insert(id) {
+            let bytes = bytes.to_vec();
+            let report =
+                PendingReport { id, head, attempt, bytes, arrival_time: now, send_time: None };
+            self.pending_reports.push(report);
+            self.detour_count += 1;
         }
-        let hash = FxBuildHasher.hash_one(report);
-        let attempt_count = self.attempts.iter().filter(|(other, _)| *other == hash).count();
-        if attempt_count >= MAX_ATTEMPT_COUNT || self.attempts.len() >= MAX_DETOUR_COUNT {
-            return None;
+    }
+
+    /// Records that the report `id` has reached `node`, which has taken it in if `is_head`.
+    pub fn handle_receipt(&mut self, id: MessageId, node: NodeId, is_head: bool) {
+        let is_meant = |report: &PendingReport| report.id == id && report.head == node;
+        if is_head {
+            self.failed_heads.remove(&node);
+            self.pending_reports.retain(|report| !is_meant(report));
+        } else if let Some(report) = self.pending_reports.iter_mut().find(|report| is_meant(report))
+        {
+            self.heads.remove(&node);
+            report.attempt = Attempt::Refused;
         }
-        let routes: Vec<_> = (self.entries.iter())
-            .filter(|(_, (last_cycle, _))| *last_cycle >= cycle - 1)
-            .map(|(&head, &(_, entry))| (head, entry))
-            .filter(|&(head, _)| !self.attempts.contains(&(hash, head)))
-            .collect();
-        let next_in_turn = routes[self.attempts.len().checked_rem(routes.len())?];
-        let route = routes.into_iter().find(|&(head, _)| head == intended).unwrap_or(next_in_turn);
-        self.attempts.push((hash, route.0));
-        Some(route)
+    }
+
+    pub fn next_deadline(&self) -> Instant {
+        let untried = self.pending_reports.iter().filter(|report| report.attempt == Attempt::None);
+        untried.map(|report| report.arrival_time + RECEIPT_TIMEOUT).min().unwrap_or(Instant::NEVER)
+    }
+
+    /// Returns the reports to pass on now. Call it after each payload, and at `next_deadline`.
+    pub fn take_detours(&mut self, now: Instant) -> Vec<Detour> {
+        let mut detours = Vec::new();
+        for mut report in std::mem::take(&mut self.pending_reports) {
+            let has_failed = self.failed_heads.contains(&report.head)
+                || (now >= report.arrival_time + RECEIPT_TIMEOUT
+                    && !self.contacts.contains_key(&report.head));
+            let needs_substitute = report.attempt == Attempt::Refused
+                || (report.attempt == Attempt::None && has_failed);
+            let head = if needs_substitute { self.choose_substitute() } else { Some(report.head) };
+            let is_excess = self.detour_count > MAX_DETOUR_COUNT && report.arrival_time == now;
+            let Some(head) = head.filter(|_| !is_excess) else {
+                detours.push(Detour::Local(report.bytes));
+                continue;
+            };
+            if needs_substitute {
+                if report.attempt == Attempt::None {
+                    self.failed_heads.insert(report.head);
+                }
+                (report.head, report.attempt, report.send_time) = (head, Attempt::None, None);
+            }
+            let is_due = |contact: &&Contact| {
+                report.send_time.is_none_or(|time| contact.time >= time + RECEIPT_TIMEOUT)
+            };
+            if let Some(&Contact { entry, .. }) = self.contacts.get(&head).filter(is_due) {
+                (report.attempt, report.send_time) = (Attempt::Unconfirmed, Some(now));
+                detours.push(Detour::Head { head, entry, report: report.bytes.clone() });
+            }
+            self.pending_reports.push(report);
+        }
+        detours
+    }
+
+    /// Returns each working head in turn.
+    fn choose_substitute(&mut self) -> Option<NodeId> {
+        let heads = self.heads.keys().filter(|head| !self.failed_heads.contains(head));
+        self.substitution_count = self.substitution_count.wrapping_add(1);
+        heads.clone().nth(self.substitution_count.checked_rem(heads.count())?).copied()
+    }
+
+    fn is_recent(&self, cycle: Cycle) -> bool {
+        cycle.0.abs_diff(self.cycle.0) <= 1
+    }
+
+    fn begin_cycle(&mut self, now: Instant) {
+        let last_cycle = self.cycle - 1;
+        self.contacts.retain(|_, contact| contact.cycle == last_cycle);
+        self.heads.retain(|_, cycle| *cycle == last_cycle);
+        self.seen_reports.retain(|id| id.cycle == last_cycle || id.cycle == self.cycle);
+        self.failed_heads.retain(|head| !self.contacts.contains_key(head));
+        let is_overdue = |report: &mut PendingReport| now - report.arrival_time > RECEIPT_TIMEOUT;
+        let overdue_reports = self.pending_reports.extract_if(.., is_overdue);
+        self.failed_heads.extend(overdue_reports.map(|report| report.head));
+        self.detour_count = 0;
     }
 }
 
@@ -61,15 +172,92 @@ impl Detours {
 mod tests {
     use super::*;
 
+    const ENTRY: NodeId = NodeId(1);
+    const RADAR: NodeId = NodeId(9);
+    const HEADS: [NodeId; 2] = [NodeId(10), NodeId(11)];
+
+    /// Drives `Detours` as the sink does. Cycle N begins at N seconds.
+    #[derive(Default)]
+    struct Driver {
+        detours: Detours,
+    }
+
+    impl Driver {
+        /// Returns the head of each detour that follows, or `None` for the root merge itself.
+        fn receive(
+            &mut self,
+            time_ms: u64,
+            origin: NodeId,
+            handle: impl FnOnce(&mut Detours, Instant, Cycle),
+        ) -> Vec<Option<NodeId>> {
+            let (now, cycle) = (Instant(time_ms * 1000), Cycle(time_ms / 1000));
+            self.detours.record_contact(now, cycle, origin, ENTRY);
+            handle(&mut self.detours, now, cycle);
+            let get_head = |detour| match detour {
+                Detour::Head { head, .. } => Some(head),
+                Detour::Local(_) => None,
+            };
+            self.detours.take_detours(now).into_iter().map(get_head).collect()
+        }
+
+        fn receive_summary(&mut self, time_ms: u64, head: NodeId) -> Vec<Option<NodeId>> {
+            self.receive(time_ms, head, |detours, _, _| detours.record_head(head))
+        }
+
+        fn receive_report(&mut self, time_ms: u64, attempt: Attempt) -> Vec<Option<NodeId>> {
+            self.receive(time_ms, RADAR, |detours, now, cycle| {
+                detours.add_report(now, create_id(cycle), HEADS[0], attempt, &[]);
+            })
+        }
+
+        fn receive_receipt(&mut self, time_ms: u64, is_head: bool) -> Vec<Option<NodeId>> {
+            self.receive(time_ms, HEADS[0], |detours, _, cycle| {
+                detours.handle_receipt(create_id(cycle), HEADS[0], is_head);
+            })
+        }
+    }
+
+    fn create_id(cycle: Cycle) -> MessageId {
+        MessageId { cycle, sender: RADAR, sequence: 0 }
+    }
+
+    fn create_driver(heads: &[NodeId]) -> Driver {
+        let mut driver = Driver::default();
+        for &head in heads {
+            driver.receive_summary(4500, head);
+        }
+        driver
+    }
+
     #[test]
-    fn a_report_is_sent_to_each_live_head_at_most_once() {
-        let [entry, first, second, silent] = [1, 10, 11, 12].map(NodeId);
-        let mut detours = Detours::default();
-        detours.record_head(silent, Cycle(3), entry);
-        detours.record_head(first, Cycle(4), entry);
-        detours.record_head(second, Cycle(4), entry);
-        let routes = [(); 3].map(|()| detours.find_route(Cycle(5), second, b"report"));
-        assert_eq!(routes, [Some((second, entry)), Some((first, entry)), None]);
-        assert_eq!(detours.find_route(Cycle(5), second, b"other"), Some((second, entry)));
+    fn a_report_is_repeated_to_its_own_head_until_confirmed_and_a_copy_is_ignored() {
+        let mut driver = create_driver(&HEADS);
+        assert_eq!(driver.receive_report(5010, Attempt::Unconfirmed), [Some(HEADS[0])]);
+        assert_eq!(driver.receive_report(5020, Attempt::Unconfirmed), []);
+        assert_eq!(driver.receive_summary(5500, HEADS[0]), [Some(HEADS[0])]);
+        assert_eq!(driver.receive_receipt(5510, true), []);
+        assert_eq!(driver.receive_summary(5900, HEADS[0]), []);
+        assert_eq!(driver.receive_report(6010, Attempt::None), [Some(HEADS[0])]);
+    }
+
+    #[test]
+    fn after_a_cycle_without_a_receipt_only_untried_reports_go_to_a_substitute() {
+        for (attempt, expected) in [(Attempt::None, HEADS[1]), (Attempt::Unconfirmed, HEADS[0])] {
+            let mut driver = create_driver(&HEADS);
+            driver.receive_report(5010, Attempt::Unconfirmed);
+            for head in HEADS {
+                driver.receive_summary(5500, head);
+            }
+            assert_eq!(driver.receive_report(6010, attempt), [Some(expected)]);
+        }
+    }
+
+    #[test]
+    fn a_refused_report_goes_to_a_substitute_or_else_is_combined() {
+        for (heads, expected) in [(&HEADS[..], Some(HEADS[1])), (&HEADS[..1], None)] {
+            let mut driver = create_driver(heads);
+            driver.receive_report(5010, Attempt::None);
+            assert_eq!(driver.receive_receipt(5030, false), [expected]);
+        }
     }
 }

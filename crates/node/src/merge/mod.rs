@@ -1,7 +1,7 @@
 //! The root merge as a role: the pipeline that the root leader and a partition root share.
 
 mod closing;
-mod detours;
+pub mod detours;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -193,7 +193,10 @@ impl Merge {
     }
 
     pub fn next_deadline(&self, context: &Context) -> Instant {
-        self.get_closing_deadline(context).min(self.maintenance_deadline).min(self.review_deadline)
+        self.get_closing_deadline(context)
+            .min(self.maintenance_deadline)
+            .min(self.detours.next_deadline())
+            .min(self.review_deadline)
     }
 
     /// Returns the picture if a cycle closes. The next one waits for `release_picture`.

@@ -78,9 +78,8 @@ struct SentMessage {
     /// `None` is the sink.
     receiver: Option<NodeId>,
     bytes: Vec<u8>,
-    has_base: bool,
     is_decoded: bool,
-    /// The receiver could not decode the message, and has been sent its tracks again.
+    /// The receiver has not taken the message in, and its tracks have been sent again.
     is_replaced: bool,
 }
 
@@ -125,14 +124,13 @@ impl<M: Report> ReportEncoder<M> {
         let id = MessageId { cycle, sender: self.sender, sequence: sent.len() as u32 };
         let header = Header { id, origin: message.get_origin(), base_sequences };
         let messages = split_into_messages(header, message, &base, max_bytes);
-        sent.extend(messages.iter().map(|&(ref bytes, has_base)| SentMessage {
+        sent.extend(messages.iter().map(|bytes| SentMessage {
             receiver,
             bytes: bytes.clone(),
-            has_base,
             is_decoded: false,
             is_replaced: false,
         }));
-        messages.into_iter().map(|(bytes, _)| bytes).collect()
+        messages
     }
 
     /// Does the work that the next cycle's first `encode` would otherwise begin with.
@@ -150,11 +148,11 @@ impl<M: Report> ReportEncoder<M> {
         *until = cycle.max(*until);
     }
 
-    /// Returns the content of a message that its receiver could not decode, once, and that receiver.
+    /// Returns the content of a message that its receiver has not taken in, once, and that receiver.
     /// Encoding it again then gives full tracks.
     pub fn take_for_resend(&mut self, cycle: Cycle, sequence: u32) -> Option<(Option<NodeId>, M)> {
         let sent = self.cycles.get_mut(&cycle)?.get_mut(sequence as usize)?;
-        if !sent.has_base || std::mem::replace(&mut sent.is_replaced, true) {
+        if std::mem::replace(&mut sent.is_replaced, true) {
             return None;
         }
         let (receiver, message) = (sent.receiver, self.mirror.decode(&sent.bytes).ok()?);
@@ -218,13 +216,12 @@ fn order_tracks<'a, M: Report>(
     (tracks, base_indices, predictions)
 }
 
-/// Returns each message, and whether it needs the base.
 fn split_into_messages<M: Report>(
     mut header: Header,
     message: &M,
     base: &Base,
     max_bytes: usize,
-) -> Vec<(Vec<u8>, bool)> {
+) -> Vec<Vec<u8>> {
     let (tracks, base_indices, predictions) = order_tracks(message, base);
     let mut ended_labels = message.get_ended_labels().to_vec();
     ended_labels.sort_unstable();
@@ -257,7 +254,7 @@ fn split_into_messages<M: Report>(
         // The margin of 2% makes it likely that the next attempt fits.
         row_limit = (end - start) * max_bytes * 49 / (bytes.len() * 50);
         if bytes.len() <= max_bytes || end - start == 1 {
-            messages.push((bytes, !predicted.is_empty()));
+            messages.push(bytes);
             header.id.sequence += 1;
             start = end;
         }

@@ -1,0 +1,217 @@
+//! Takes a radar's tracks to their heads, and finds another way for those that do not arrive.
+//!
+//! Only the radar reassigns its tracks, and each message once. Any other node that is left with a
+//! message notifies the radar. So the copies that the mesh makes of a message never reach two heads.
+
+use std::collections::BTreeMap;
+
+use trackmesh_cluster::StuckReport;
+use trackmesh_mesh::Destination;
+use trackmesh_types::{Cycle, Ecef, LocalPlane, NodeId, RadarReport, ReportedTrack, TrackId};
+use trackmesh_wire::{RADAR_REPORT_TAG, RadarMessage, ReportEncoder, read_message_id};
+
+use crate::{
+    clustering::Clustering,
+    context::Context,
+    head::Head,
+    message::{Attempt, FORWARDING_OVERHEAD_BYTES, Message, ResendRequest, wrap_detoured},
+    radar::rotate_for_cycle,
+};
+
+/// The part of a report that goes to one head.
+#[derive(Default)]
+struct Share {
+    tracks: Vec<ReportedTrack>,
+    ended_labels: Vec<TrackId>,
+}
+
+pub struct Dispatcher {
+    encoder: ReportEncoder<RadarMessage>,
+    /// The last cycle in which this radar had overdue tracks.
+    overdue_cycle: Option<Cycle>,
+}
+
+impl Dispatcher {
+    pub fn new(id: NodeId) -> Self {
+        Self { encoder: ReportEncoder::new(id), overdue_cycle: None }
+    }
+
+    /// Call it in the idle half of each cycle.
+    pub fn prepare_bases(&mut self) {
+        self.encoder.prepare_bases();
+    }
+
+    /// Sends the report of a cycle. Tracks without a head go to `fallback_head`, or nowhere.
+    pub fn send_report(
+        &mut self,
+        context: &mut Context,
+        clustering: &mut Clustering,
+        report: RadarReport,
+        ended_tracks: &[(TrackId, Ecef)],
+        fallback_head: Option<NodeId>,
+    ) {
+        let mut positions = compute_positions(&report);
+        positions.extend(ended_tracks.iter().map(|&(_, position)| position));
+        let radar = report.origin.into();
+        let heads =
+            clustering.assign_heads(context.now, context.mesh, report.cycle, radar, &positions);
+        let heads = heads.into_iter().map(|head| head.or(fallback_head));
+        let ended_labels = ended_tracks.iter().map(|&(label, _)| label).collect();
+        let message = RadarMessage { report, ended_labels };
+        self.send_shares(context, clustering, message, heads, None);
+    }
+
+    /// Lets the root merge choose a head for tracks that it has been missing. Returns them instead
+    /// if that has failed in the last cycle, or if this radar is a head.
+    pub fn send_overdue_tracks(
+        &mut self,
+        context: &mut Context,
+        clustering: &Clustering,
+        report: RadarReport,
+    ) -> Option<RadarReport> {
+        let has_failed = self.overdue_cycle.replace(report.cycle) == Some(report.cycle - 1);
+        if has_failed || clustering.is_head(report.cycle) {
+            return Some(report);
+        }
+        let message = RadarMessage { report, ended_labels: Vec::new() };
+        self.send_shares(context, clustering, message, std::iter::repeat(Some(context.id)), None);
+        None
+    }
+
+    /// Sends the full tracks of a message whose base its head lacks.
+    pub fn resend_report(
+        &mut self,
+        context: &mut Context,
+        clustering: &Clustering,
+        request: ResendRequest,
+    ) {
+        if let Some((head, message)) = self.encoder.take_for_resend(request.cycle, request.sequence)
+        {
+            self.send_shares(context, clustering, message, std::iter::repeat(head), None);
+        }
+    }
+
+    /// Finds another way for the tracks of a message, so that a dead head costs a cycle at most.
+    pub fn redirect_report(
+        &mut self,
+        context: &mut Context,
+        clustering: &mut Clustering,
+        request: ResendRequest,
+        attempt: Attempt,
+    ) {
+        let Some((Some(head), message)) =
+            self.encoder.take_for_resend(request.cycle, request.sequence)
+        else {
+            return;
+        };
+        let report = StuckReport {
+            cycle: request.cycle,
+            head,
+            may_have_arrived: attempt != Attempt::Refused,
+            positions: &compute_positions(&message.report),
+        };
+        let heads = clustering.reassign_heads(context.now, context.mesh, report);
+        tracing::debug!(%head, ?request, ?attempt, is_dropped = heads.is_none(), "redirecting a report");
+        let Some(heads) = heads else { return };
+        // The ended labels follow the last track.
+        let last_head = heads.last().copied().unwrap_or(head);
+        let heads = heads.into_iter().chain(std::iter::repeat(last_head)).map(Some);
+        self.send_shares(context, clustering, message, heads, Some((head, attempt)));
+    }
+
+    /// `heads` holds the head of each track of `message`, and then of each ended label.
+    /// `last_attempt` is the head to which they have already been sent, with the outcome.
+    fn send_shares(
+        &mut self,
+        context: &mut Context,
+        clustering: &Clustering,
+        message: RadarMessage,
+        mut heads: impl Iterator<Item = Option<NodeId>>,
+        last_attempt: Option<(NodeId, Attempt)>,
+    ) {
+        let RadarMessage { mut report, ended_labels } = message;
+        let mut shares = BTreeMap::<Option<NodeId>, Share>::new();
+        for (track, head) in std::mem::take(&mut report.tracks).into_iter().zip(heads.by_ref()) {
+            shares.entry(head).or_default().tracks.push(track);
+        }
+        for (label, head) in ended_labels.into_iter().zip(heads) {
+            shares.entry(head).or_default().ended_labels.push(label);
+        }
+        let max_bytes = get_max_report_bytes(context);
+        let mut packets = Vec::new();
+        for (head, Share { tracks, ended_labels }) in shares {
+            let Some(head) = head else { continue };
+            let needs_detour = clustering.needs_detour(report.cycle, head);
+            if needs_detour {
+                // The root may choose another head, which has no base.
+                self.encoder.suspend_bases(Some(head), report.cycle + 1);
+            }
+            let message =
+                RadarMessage { report: RadarReport { tracks, ..report.clone() }, ended_labels };
+            let attempt = last_attempt.filter(|&(last_head, _)| last_head == head);
+            let attempt = attempt.map_or(Attempt::None, |(_, attempt)| attempt);
+            let parts = self.encoder.encode(Some(head), &message, max_bytes).into_iter();
+            packets.extend(parts.map(|bytes| match needs_detour {
+                true => (Destination::Sink, wrap_detoured(head, attempt, &bytes)),
+                false => (Destination::Node(head), bytes),
+            }));
+        }
+        rotate_for_cycle(&mut packets, report.cycle);
+        for (destination, bytes) in packets {
+            context.send_report(destination, bytes);
+        }
+    }
+}
+
+/// Gives a radar's report to `head`, unless the radar has an outdated table.
+pub fn receive_report(
+    context: &mut Context,
+    head: &mut Head,
+    clustering: &mut Clustering,
+    origin: NodeId,
+    bytes: &[u8],
+) {
+    let Ok(id) = read_message_id(bytes) else { return };
+    // The root merge sends its own node the reports for which it has found no head.
+    if origin != context.id && !clustering.is_head(id.cycle) {
+        notify_radar(context, bytes, Attempt::Refused);
+    } else if let Some(message) = head.decode_report(context, bytes) {
+        head.handle_report(context, clustering, message);
+    }
+}
+
+/// Like `receive_report`, for a report that has come through the root tier.
+pub fn receive_detour(
+    context: &mut Context,
+    head: &mut Head,
+    clustering: &mut Clustering,
+    bytes: &[u8],
+) {
+    let Ok(id) = read_message_id(bytes) else { return };
+    let is_head = clustering.is_head(id.cycle);
+    let receipt = Message::DetourReceipt { radar: id.sender, message: id.into(), is_head };
+    context.send_message(Destination::Sink, &receipt);
+    if is_head && let Some(message) = head.decode_report(context, bytes) {
+        head.handle_report(context, clustering, message);
+    }
+}
+
+/// If `payload` is a radar's report, tells that radar that this node is left with it.
+pub fn notify_radar(context: &mut Context, payload: &[u8], attempt: Attempt) {
+    if payload.first() == Some(&RADAR_REPORT_TAG)
+        && let Ok(id) = read_message_id(payload)
+    {
+        let message = Message::RedirectRadarReport(id.into(), attempt);
+        context.send_message(Destination::Node(id.sender), &message);
+    }
+}
+
+pub fn get_max_report_bytes(context: &Context) -> usize {
+    context.mesh.get_max_payload_bytes() - 2 * FORWARDING_OVERHEAD_BYTES
+}
+
+/// Returns the position of each track of `report`.
+pub fn compute_positions(report: &RadarReport) -> Vec<Ecef> {
+    let plane = LocalPlane::new(report.origin.into());
+    report.tracks.iter().map(|track| plane.unproject(track.position_m)).collect()
+}
