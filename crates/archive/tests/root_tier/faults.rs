@@ -98,6 +98,15 @@ fn a_leader_that_only_hears_is_deposed_and_confirms_no_read() {
 }
 
 #[test]
+fn followers_elect_a_successor_as_soon_as_a_deaf_leader_steps_down() {
+    let mut cluster = Cluster::new(5, BACKBONE, 1);
+    let leader = cluster.find_leader().unwrap();
+    cluster.cuts.extend(ALL.map(|other| (other, leader)));
+    assert!(cluster.run_until(millis(500), |c| !c.get_replica(leader).is_leader()).is_some());
+    assert!(cluster.run_until(millis(100), |c| c.find_leader().is_some()).is_some());
+}
+
+#[test]
 fn a_resumed_leader_confirms_a_read_only_after_it_has_caught_up() {
     let mut cluster = Cluster::new(5, BACKBONE, 1);
     let leader = cluster.find_leader().unwrap();

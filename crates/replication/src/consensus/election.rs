@@ -40,6 +40,11 @@ impl Consensus {
         self.node.tick();
     }
 
+    /// Skips the wait for the heartbeats of a leader that has stepped down.
+    pub fn end_lease(&mut self) {
+        self.node.raft.election_elapsed = LEASE_TICKS;
+    }
+
     pub fn step_down(&mut self) {
         let raft = &mut self.node.raft;
         raft.become_follower(raft.term, raft::INVALID_ID);

@@ -102,6 +102,12 @@ impl Replica {
         if self.peers.record_status(now, self.consensus.get_incarnation(), status) {
             self.send_status(now, node);
         }
+        if self.consensus.get_leader() == Some(sender)
+            && !standing.knows_leader
+            && standing.term >= self.get_term()
+        {
+            self.consensus.end_lease();
+        }
         if let Some(age) = majority_age.filter(|_| self.consensus.get_leader() == Some(sender)) {
             let age_us = u64::try_from(age.as_micros()).unwrap_or(u64::MAX);
             let leader_majority_at = Some(Instant(now.0.saturating_sub(age_us)));
