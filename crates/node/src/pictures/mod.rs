@@ -21,9 +21,9 @@ use crate::{
 const MAX_PICTURE_DELAY: Duration = Duration::from_millis(2800);
 /// Clients whose newest picture is older than this get one of this radar alone.
 const MAX_PICTURE_AGE_CYCLES: u64 = 3;
-/// How long new clients wait for a first picture of a partition, and for a first global one.
-const PARTIAL_TIMEOUT: Duration = Duration::from_secs(1);
-const GLOBAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long new clients wait for a first picture, and for a global one that is being transferred.
+const FIRST_PICTURE_TIMEOUT: Duration = Duration::from_secs(1);
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3);
 const READ_LIFETIME: Duration = Duration::from_secs(10);
 const CONFIRMATION_RETRY_PERIOD: Duration = Duration::from_millis(250);
 
@@ -114,7 +114,8 @@ impl Pictures {
     /// Returns whether the picture for clients is late, as in an election or a long first transfer.
     pub fn is_picture_overdue(&self, context: &Context) -> bool {
         let is_global = context.mesh.get_sink().is_some_and(|sink| sink.scope == Scope::Global);
-        let timeout = if is_global { GLOBAL_TIMEOUT } else { PARTIAL_TIMEOUT };
+        let is_under_way = is_global && context.mesh.is_receiving_long_message();
+        let timeout = if is_under_way { TRANSFER_TIMEOUT } else { FIRST_PICTURE_TIMEOUT };
         let age_cycles =
             self.published.map(|(_, cycle, _)| context.get_cycle().cycles_since(cycle));
         // Clients learn at once that the global picture is out of reach.

@@ -86,6 +86,7 @@ impl Subscriber {
             let is_for_other_sink = pending.scope != scope && pending.token != 0;
             is_for_other_sink || pending.request.area != area || can_confirm
         });
+        let is_new = self.pending.is_none();
         let pending = self.pending.get_or_insert_with(|| PendingRequest {
             request: PictureRequest {
                 // The time is unique across restarts, unlike a counter.
@@ -102,8 +103,11 @@ impl Subscriber {
             || context.is_due(pending.retry_time)
         {
             pending.retry_time = now + REQUEST_RETRY_PERIOD;
-            context
-                .send_message(Destination::Sink, &Message::PictureRequest(pending.request.clone()));
+            // A repeat may reach another replica, which would start a second transfer.
+            if is_new || !context.mesh.is_receiving_long_message() {
+                let request = Message::PictureRequest(pending.request.clone());
+                context.send_message(Destination::Sink, &request);
+            }
         }
     }
 
