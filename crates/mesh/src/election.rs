@@ -6,9 +6,10 @@
 //! at about the same moment.
 
 use smallvec::SmallVec;
-use trackmesh_types::{Cycle, NodeId};
+use trackmesh_types::{Cycle, Interface, NodeId};
 
 use crate::{
+    peer::{BEACON_INTERVAL, Peer},
     records::{Claim, ClaimRecord},
     time::{MILLISECOND, Micros, decode_age, encode_age},
 };
@@ -27,9 +28,10 @@ const AGE_PER_HOP: Micros = 35 * MILLISECOND;
 /// The ages above include this many hops.
 const INCLUDED_HOP_COUNT: u8 = 6;
 const MAX_CLAIMS: usize = 4;
-/// The least quality of a link over which a node joins a partition, and stays in it.
-const JOIN_QUALITY: f32 = 0.3;
-const KEEP_QUALITY: f32 = 0.2;
+/// The least share of frames that a link must deliver each way for a node to join a partition over
+/// it, and to stay in it.
+const JOIN_SHARE: f32 = 0.55;
+const KEEP_SHARE: f32 = 0.45;
 
 #[derive(Clone, Copy)]
 struct KnownClaim {
@@ -103,12 +105,22 @@ impl Election {
             .is_none_or(|known| now >= self.get_time(known, FRESH_AGE) || !known.is_settled(now))
     }
 
-    /// Returns whether to learn from a neighbour with `claim`, over a link of `quality`.
-    ///
-    /// Two parts of a partition that only poor links join each do better with a root of their own.
-    pub fn accepts_link(&self, claim: Claim, quality: f32) -> bool {
+    /// Returns whether to learn from `peer`, whose greatest claim is `claim`.
+    pub fn accepts_link(
+        &self,
+        now: Micros,
+        claim: Claim,
+        interface: Interface,
+        peer: &Peer,
+    ) -> bool {
         let is_known = self.claims.iter().any(|known| known.claim == claim);
-        claim == Claim::Global || quality >= if is_known { KEEP_QUALITY } else { JOIN_QUALITY }
+        // A link that has just become one-way would bring a claim that expires at once.
+        let is_two_way = now - peer.get_two_way_time() <= BEACON_INTERVAL;
+        // Two parts of a partition that only poor links join each do better with a root of their own.
+        let is_good = claim == Claim::Global
+            || interface == Interface::Backbone
+            || peer.get_worse_share() >= if is_known { KEEP_SHARE } else { JOIN_SHARE };
+        is_good && (is_known || is_two_way)
     }
 
     pub fn get_own_claim(&self) -> Option<Claim> {

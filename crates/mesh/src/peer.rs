@@ -222,6 +222,11 @@ impl Peer {
         self.inbound.get_share() * self.outbound_share
     }
 
+    /// Returns the share of the frames that arrive, in the worse direction.
+    pub fn get_worse_share(&self) -> f32 {
+        self.inbound.get_share().min(self.outbound_share)
+    }
+
     /// Returns the expected delay of the link. A retransmission takes about as long as two hops,
     /// and the square also counts the airtime that it takes from other packets.
     pub fn get_cost(&self) -> Cost {

@@ -11,7 +11,7 @@ use crate::{
     MAX_BEACON_PAYLOAD_BYTES,
     medium::QueueProfile,
     peer::{BEACON_INTERVAL, Peer, PeerKey},
-    records::{Hello, HelloKind, Record, RouteRecord, RouteRole},
+    records::{ClaimRecord, Hello, HelloKind, Record, RouteRecord, RouteRole},
     routes::Path,
     time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND, decode_age},
 };
@@ -73,13 +73,11 @@ impl Mesh {
             }
         }
         let needs_echo = peer.needs_echo;
-        let is_usable = peer.is_usable(self.now);
-        // The backbone has no beacons to measure its quality by.
-        let quality =
-            if arrival.peer.interface == Interface::Radio { peer.get_quality() } else { 1.0 };
         let claim = hello.state.as_ref().and_then(|state| state.claims.first());
-        if is_usable && claim.is_none_or(|record| self.election.accepts_link(record.claim, quality))
-        {
+        let accepts_link = |record: &ClaimRecord| {
+            self.election.accepts_link(self.now, record.claim, arrival.peer.interface, peer)
+        };
+        if peer.is_usable(self.now) && claim.is_none_or(accepts_link) {
             self.learn_from_hello(arrival, &hello);
         }
         let is_requested =
