@@ -44,7 +44,8 @@ pub struct LabelTable {
     entries: FxHashMap<TrackNumber, Entry>,
     ends: Vec<End>,
     /// Confirmed ends that the root merge of another scope may lack. Each upload repeats them.
-    past_ends: VecDeque<(TrackNumber, Cycle)>,
+    /// Here `confirmed` is the version of the first reply from the global scope.
+    past_ends: VecDeque<End>,
     list_cycle: Cycle,
     scope: Option<Scope>,
     cursor: Option<LabelCursor>,
@@ -82,6 +83,11 @@ impl LabelTable {
         label.map_or(TrackKey::Unlabelled(number), TrackKey::Labelled)
     }
 
+    /// Returns the first cycle of the track `number`, unless the root merge has bound it.
+    pub fn find_unbound_cycle(&self, number: TrackNumber) -> Option<Cycle> {
+        self.entries.get(&number)?.unbound_since
+    }
+
     /// Takes the tracks that are to bypass the heads out of `report`, if there are any.
     pub fn extract_direct_tracks(&self, report: &mut RadarReport) -> Option<RadarReport> {
         let entries = self.entries.iter().filter(|(_, entry)| entry.direct_cycle == report.cycle);
@@ -106,13 +112,13 @@ impl LabelTable {
     ) -> SyncRequest {
         self.ends.drain(..self.ends.len().saturating_sub(MAX_END_COUNT));
         self.past_ends.drain(..self.past_ends.len().saturating_sub(MAX_END_COUNT));
-        let to_ended_source = |(number, end_cycle)| EndedSource {
-            number,
-            cycles_ago: cycle.cycles_since(end_cycle) as u32,
+        let to_ended_source = |end: &End| EndedSource {
+            number: end.number,
+            cycles_ago: cycle.cycles_since(end.cycle) as u32,
         };
         let needs_upload = self.has_mismatch || self.scope != Some(sink_scope);
-        let past_ends = self.past_ends.iter().copied().filter(|_| needs_upload);
-        let ends = past_ends.chain(self.ends.iter().map(|end| (end.number, end.cycle)));
+        let past_ends = self.past_ends.iter().filter(|_| needs_upload);
+        let ends = past_ends.chain(&self.ends);
         // Most root merges start from a saved picture, and all labels of a sector are a megabyte.
         let cursor = if needs_upload {
             self.global_cursor.filter(|_| !self.has_mismatch)
@@ -190,9 +196,12 @@ impl LabelTable {
             let is_confirmed = end.first_sequence <= update.sequence;
             is_confirmed && update.version > *end.confirmed.get_or_insert(update.version)
         });
-        self.past_ends.extend(saved_ends.map(|end| (end.number, end.cycle)));
+        self.past_ends.extend(saved_ends.map(|end| End { confirmed: None, ..end }));
         if update.scope == Scope::Global {
-            self.past_ends.retain(|&(_, cycle)| cycle + SAVED_PICTURE_LAG_CYCLES > update.version);
+            self.past_ends.retain_mut(|end| {
+                *end.confirmed.get_or_insert(update.version) + SAVED_PICTURE_LAG_CYCLES
+                    > update.version
+            });
         }
     }
 

@@ -1,30 +1,35 @@
 //! The picture of a radar that gets none from a root merge.
 
 use trackmesh_types::{
-    LocalPlane, Picture, RadarCoverage, RadarReport, Reporter, Scope, Source, Track, TrackId,
-    TrackKey, TrackNumber,
+    Cycle, LocalPlane, Picture, RadarCoverage, RadarReport, Reporter, Scope, Source, Track,
+    TrackId, TrackKey,
 };
+
+use crate::LabelTable;
+
+/// A partition that this radar began so long ago would have served a picture by now, and there would
+/// be no need for this one. So the two never share a scope.
+const SCOPE_AGE_CYCLES: u64 = 3;
 
 /// Converts a report with unlabelled keys to a partial picture of this radar alone.
 ///
 /// Each such picture has a scope of its own, so it replaces the previous one and owes no ends.
-pub fn build_own_picture(
-    report: &RadarReport,
-    range_m: u32,
-    get_key: impl Fn(TrackNumber) -> TrackKey,
-) -> Picture {
+pub fn build_own_picture(report: &RadarReport, range_m: u32, labels: &LabelTable) -> Picture {
     let (Reporter { radar, boot, .. }, cycle) = (report.reporter, report.cycle);
-    // The upper end of the IDs that the cycle reserves, in case this node also serves a partition.
-    let next_track_id = TrackId::first_partial(radar, cycle + 1);
+    // The upper end of the IDs that a cycle reserves, in case this node also serves a partition.
+    let get_end_id = |cycle: Cycle| TrackId::first_partial(radar, cycle + 1);
     let plane = LocalPlane::new(report.origin.into());
     let tracks = report.tracks.iter().filter_map(|track| {
         let TrackKey::Unlabelled(number) = track.key else { return None };
         let point = plane.unproject(track.position_m);
         let velocity_mps = plane.map_axes_at(point).invert().apply(track.velocity_mps);
         Some(Track {
-            id: match get_key(number) {
+            id: match labels.get_key(number) {
                 TrackKey::Labelled(label) => label,
-                TrackKey::Unlabelled(_) => TrackId(next_track_id.0 - 1 - u64::from(number)),
+                TrackKey::Unlabelled(_) => {
+                    let first_cycle = labels.find_unbound_cycle(number).unwrap_or(cycle);
+                    TrackId(get_end_id(first_cycle).0 - 1 - u64::from(number))
+                }
             },
             domain: track.domain,
             position: point.to_geo_point().into(),
@@ -45,11 +50,11 @@ pub fn build_own_picture(
     Picture {
         cycle,
         previous_cycle: None,
-        scope: Scope::Partial { root: radar, since: cycle },
+        scope: Scope::Partial { root: radar, since: cycle - SCOPE_AGE_CYCLES },
         tracks,
         ended: Vec::new(),
         ending: Vec::new(),
         radars: vec![coverage],
-        next_track_id,
+        next_track_id: get_end_id(cycle),
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
-use trackmesh_fusion::{Combiner, LabelTable, Registry, SyncRequest};
+use trackmesh_fusion::{Combiner, LabelTable, Registry, SensorState, SyncRequest};
 use trackmesh_types::*;
 
 const FIRST_CYCLE: Cycle = Cycle(1_800_000_000);
@@ -74,8 +74,14 @@ impl Network {
             .enumerate()
             .filter(|(_, radar)| !radar.is_cut_off && !radar.loses_requests)
         {
+            let sensor = Some(SensorState {
+                position: ORIGIN,
+                range_m: 100_000,
+                track_count: radar.number_by_target.len() as u32,
+                health: RadarHealth { feed_ok: true, ..RadarHealth::default() },
+            });
             loop {
-                let request = radar.labels.create_request(cycle, radar.boot, None, scope);
+                let request = radar.labels.create_request(cycle, radar.boot, sensor, scope);
                 let is_delivered = !self.rng.random_bool(self.loss);
                 let update = is_delivered
                     .then(|| self.registry.handle_sync(NodeId(index as u16), &request, cycle));
@@ -319,4 +325,37 @@ fn new_tracks_whose_first_picture_is_long_delayed_leave_no_double() {
     network.registry.build_picture(network.cycle);
     network.radars[0].number_by_target.remove(&5);
     assert_eq!(network.run_cycles(3).tracks.len(), 2);
+}
+
+#[test]
+fn a_track_is_not_lost_while_its_radar_cannot_report_the_restart() {
+    let mut network = Network::new(1, 2);
+    let expected_ids = list_ids(&network.run_cycles(3));
+    network.radars[0].number_by_target.remove(&0);
+    network.run_cycle();
+    network.radars[0].is_cut_off = true;
+    network.radars[0].number_by_target.insert(0, 100);
+    network.run_cycles(10);
+    network.radars[0].is_cut_off = false;
+    assert_eq!(list_ids(&network.run_cycles(3)), expected_ids);
+}
+
+#[test]
+fn the_ends_of_a_partition_survive_a_failover_just_after_healing() {
+    let mut network = Network::new(1, 2);
+    let mut saved = network.run_cycles(3);
+    let scope = Scope::Partial { root: NodeId(0), since: network.cycle };
+    network.registry = Registry::new(scope, None, STALE_LIMIT_CYCLES);
+    network.run_cycles(3);
+    network.radars[0].number_by_target.remove(&0);
+    network.run_cycle();
+    network.radars[0].number_by_target.insert(0, 100);
+    network.run_cycles(15);
+    saved.cycle = network.cycle;
+    for _ in 0..2 {
+        // The first leader takes the upload, and fails before it has saved the effect.
+        network.registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
+        network.run_cycle();
+    }
+    assert_eq!(list_ids(&network.run_cycles(3)), list_ids(&saved));
 }

@@ -54,6 +54,8 @@ pub struct Radar {
     /// The network has more sources than its radios can introduce in one cycle.
     is_paced: bool,
     list_count: u64,
+    /// The network already had heads when this radar started.
+    has_found_heads: bool,
     last_list: Option<(Cycle, TrackList)>,
     /// The start of the cycle of `last_list`, on the clock of the sensor.
     cycle_start: UnixTime,
@@ -73,6 +75,7 @@ impl Radar {
             has_skipped_request: false,
             is_paced: false,
             list_count: 0,
+            has_found_heads: false,
             last_list: None,
             cycle_start: UnixTime(0),
             last_untrusted_list: None,
@@ -120,7 +123,7 @@ impl Radar {
 
     fn has_election_ended(&self, context: &Context) -> bool {
         let delay = if self.is_paced { context.mesh.count_discovery_cycles() } else { 0 };
-        self.list_count > ELECTION_LIST_COUNT + delay
+        self.has_found_heads || self.list_count > ELECTION_LIST_COUNT + delay
     }
 
     /// Returns the picture of this radar alone, if it has a list of the current cycle.
@@ -128,7 +131,7 @@ impl Radar {
         let (cycle, list) = self.last_list.as_ref().filter(|last| last.0 == context.get_cycle())?;
         let report = self.create_report(context, *cycle, list, TrackKey::Unlabelled);
         let range_m = list.sensor_range_m as u32;
-        Some(build_own_picture(&report, range_m, |number| self.labels.get_key(number)))
+        Some(build_own_picture(&report, range_m, &self.labels))
     }
 
     fn create_report(
@@ -256,6 +259,7 @@ impl Radar {
         self.reply_deadline = Instant(0);
         if let Some(totals) = reply.totals {
             self.is_paced = compute_share(totals, context.mesh.get_radio_rate_bit_s()) < 1.0;
+            self.has_found_heads |= self.list_count < ELECTION_LIST_COUNT && totals.head_count > 0;
         }
         let has_skipped_request = std::mem::take(&mut self.has_skipped_request);
         if self.labels.apply_update(&reply.labels) || has_skipped_request {

@@ -48,7 +48,7 @@ impl Registry {
     ) -> Option<Vec<TrackNumber>> {
         let (state, cycle) = (self.radars.get(&radar)?, request.cycle);
         let is_feed_silent = request.sensor.is_some_and(|sensor| !sensor.health.feed_ok);
-        if self.is_forming || is_feed_silent || state.synced_since >= cycle {
+        if self.is_forming || is_feed_silent {
             return None;
         }
         let overdue: Vec<_> = (state.stale_numbers.iter())

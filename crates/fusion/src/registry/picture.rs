@@ -84,9 +84,7 @@ impl Registry {
             .collect();
         let ends: Vec<_> = (self.index.overdue_ids.iter())
             .filter(|id| !merge_targets.contains(id))
-            .filter_map(|&id| {
-                Some((id, find_end_reason(self.tracks.get(&id)?, cycle, self.stale_limit_cycles)?))
-            })
+            .filter_map(|&id| Some((id, self.find_end_reason(self.tracks.get(&id)?, cycle)?)))
             .collect();
         for (id, reason) in ends {
             for source in self.tracks[&id].live_sources().to_vec() {
@@ -94,6 +92,24 @@ impl Registry {
             }
             self.remove_track(id, reason);
         }
+    }
+
+    fn find_end_reason(&self, track: &TrackState, cycle: Cycle) -> Option<EndReason> {
+        let Some((data, source)) = track.data.as_ref().zip(track.sources.first()) else {
+            // Clients have not seen this track, so the reason goes nowhere.
+            let last_cycle = track.data.map_or(track.created, |data| data.cycle);
+            return (cycle.cycles_since(last_cycle) > RESUMPTION_CYCLES).then_some(EndReason::Lost);
+        };
+        let age_cycles = cycle.cycles_since(data.cycle);
+        let radar = self.radars.get(&source.radar);
+        let has_failed_to_resume = |ended: Cycle| {
+            cycle >= ended + RESUMPTION_CYCLES
+                && radar.is_none_or(|radar| radar.was_heard_after(ended))
+        };
+        if age_cycles > RESUMPTION_CYCLES && track.sources_ended.is_some_and(has_failed_to_resume) {
+            return Some(EndReason::Lost);
+        }
+        (age_cycles > self.stale_limit_cycles).then_some(EndReason::Expired)
     }
 
     fn take_ended_tracks(&mut self) -> Vec<EndedTrack> {
@@ -145,6 +161,12 @@ impl Registry {
         bindings.for_each(|binding| binding.changed = earlier.cycle);
         for track in &saved.tracks {
             let known = earlier.find_track(track.id).map_or(&[][..], |known| &known.sources);
+            if let Some(state) =
+                self.tracks.get_mut(&track.id).filter(|t| t.is_published && known.is_empty())
+            {
+                // The search for its doubles has yet to run.
+                state.created = saved.cycle;
+            }
             for &source in track.sources.iter().filter(|source| !known.contains(source)) {
                 if let Some(binding) = self.find_binding_mut(source) {
                     binding.changed = saved.cycle;
@@ -185,21 +207,6 @@ impl Registry {
         }
         self.tracks.insert(track.id, state);
     }
-}
-
-fn find_end_reason(track: &TrackState, cycle: Cycle, stale_limit_cycles: u64) -> Option<EndReason> {
-    let Some(data) = track.data.as_ref().filter(|_| !track.sources.is_empty()) else {
-        // Clients have not seen this track, so the reason goes nowhere.
-        let last_cycle = track.data.map_or(track.created, |data| data.cycle);
-        return (cycle.cycles_since(last_cycle) > RESUMPTION_CYCLES).then_some(EndReason::Lost);
-    };
-    let age_cycles = cycle.cycles_since(data.cycle);
-    if age_cycles > RESUMPTION_CYCLES
-        && track.sources_ended.is_some_and(|ended| cycle >= ended + RESUMPTION_CYCLES)
-    {
-        return Some(EndReason::Lost);
-    }
-    (age_cycles > stale_limit_cycles).then_some(EndReason::Expired)
 }
 
 /// Returns whether a track that clients have not seen may enter the picture of `cycle`.
