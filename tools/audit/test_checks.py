@@ -206,6 +206,13 @@ class AuditTest(unittest.TestCase):
         tracks[-1] = tracks[-1]._replace(age_cycles=0, stale=False)
         self.assert_violation("no_silent_drop", "wrong_age")
 
+    def test_fresh_track_of_radar_with_minority_replica(self) -> None:
+        for step in range(CUT_STEP, STEP_COUNT):
+            state = self.truth.cycles[FIRST_CYCLE + step]
+            state.losses = {link: loss for link, loss in state.losses.items() if 3 not in link}
+            state.losses |= {(3, CUT_RADAR): 0.1, (CUT_RADAR, 3): 0.1}
+        self.test_fresh_track_of_cut_off_radar()
+
     def test_predicted_tracks(self) -> None:
         for picture in self.pictures:
             picture.tracks = [track._replace(lat=round(track.lat, 2)) for track in picture.tracks]

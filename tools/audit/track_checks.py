@@ -63,7 +63,7 @@ class TrackChecks:
         self.check_sources(due_sources)
         self.check_targets({self.source_targets[source] for source in due_sources})
         for track in picture.tracks:
-            self.check_age(track)
+            self.check_age(track, previous_tracks.get(track.id), elapsed_cycles)
             self.check_ghost(track)
         for track_id in previous_tracks.keys() - self.tracks.keys():
             if not (picture.reset and self.serving_node is not None):
@@ -199,7 +199,17 @@ class TrackChecks:
             detail = f"changed from {old_id} ({end.reason if end else 'not ended'}) to {track_id}"
             self.add_target_violation("stable_ids", "id_changed", target, detail)
 
-    def check_age(self, track: Track) -> None:
+    def list_receivers(self, cycle: int) -> list[int]:
+        """Returns the nodes through which data of `cycle` can have entered this picture."""
+        if self.serving_node is not None:
+            return [self.serving_node]
+        return [
+            root
+            for root in self.truth.roots
+            if not all(self.topology.is_cut_off(root, c) for c in range(cycle, self.cycle + 2))
+        ]
+
+    def check_age(self, track: Track, previous: Track | None, elapsed_cycles: int) -> None:
         self.count_checks("no_silent_drop")
         data_cycle = self.cycle - track.age_cycles
         holders = self.holders[data_cycle]
@@ -208,12 +218,16 @@ class TrackChecks:
         could_deliver = not radars.isdisjoint(self.established[data_cycle]) or any(
             not radars.isdisjoint(self.topology.audible[cycle][node])
             for cycle in range(data_cycle - 1, self.cycle + 2)
-            for node in (self.truth.roots if self.serving_node is None else [self.serving_node])
+            for node in self.list_receivers(cycle)
         )
         is_inherited = self.serving_node is not None and data_cycle < (
             self.first_picture_cycle or 0
         )
-        if track.stale != (track.age_cycles > 0) or not (could_deliver or is_inherited):
+        # The source that gave the data may have ended since, and then need not be listed.
+        is_coasting = previous and track.age_cycles == previous.age_cycles + elapsed_cycles
+        if track.stale != (track.age_cycles > 0) or not (
+            could_deliver or is_inherited or is_coasting
+        ):
             detail = f"track {track.id} has stale={track.stale}, age_cycles={track.age_cycles}"
             self.add_violation("no_silent_drop", "wrong_age", f"{detail}, sources {track.sources}")
 
