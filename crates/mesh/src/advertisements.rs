@@ -34,7 +34,7 @@ pub struct StoredAdvertisement {
     /// `None` once it is withdrawn.
     pub content: Option<AdvertisementContent>,
     /// The last confirmation of a route record that named this version.
-    confirmed_at: Micros,
+    pub confirmed_at: Micros,
     /// How many neighbours were heard to broadcast this version.
     copy_count: u8,
     needs_broadcast: bool,

@@ -9,7 +9,7 @@ use crate::{
     peer::PeerKey,
     records::{AdvertisementRecord, Record, RouteRecord, RouteRole, encode_into, get_encoded_size},
     routes::RouteKind,
-    time::{MILLISECOND, NEVER},
+    time::{MILLISECOND, NEVER, encode_age},
 };
 
 impl Mesh {
@@ -37,10 +37,11 @@ impl Mesh {
         if origin == self.id {
             return Some(self.make_own_route_record(role));
         }
-        Some(RouteRecord {
-            role,
-            ..self.routes.get((RouteKind::Advertiser, origin))?.make_record(self.now, origin)?
-        })
+        let record =
+            self.routes.get((RouteKind::Advertiser, origin))?.make_record(self.now, origin)?;
+        // A newer sign of the origin may have named another version, and does not confirm this one.
+        let age_ms = record.age_ms.max(encode_age(self.now - stored.confirmed_at));
+        Some(RouteRecord { role, age_ms, ..record })
     }
 
     fn make_advertisement(&self, origin: NodeId) -> Option<Record<'static>> {

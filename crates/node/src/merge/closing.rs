@@ -10,7 +10,7 @@ const INITIAL_ARRIVAL_TIME: Duration = Duration::from_millis(250);
 const MAX_CLOSING_TIME: Duration = Duration::from_millis(900);
 const MIN_QUIET_TIME: Duration = Duration::from_millis(70);
 /// So few missing tracks have mostly ended or changed their label, and are awaited only briefly.
-const NEGLIGIBLE_MISSING_SHARE: f64 = 0.0002;
+const NEGLIGIBLE_MISSING_SHARE: f64 = 0.0001;
 /// At most this share of the tracks is left to the next picture while reports are still arriving.
 const TOLERATED_MISSING_SHARE: f64 = 0.005;
 /// With more tracks missing than this share, routes are being repaired, which is worth a wait.
@@ -37,7 +37,7 @@ pub fn compute_closing_time(
     }
     let is_negligible = progress.missing_count as f64 <= NEGLIGIBLE_MISSING_SHARE * expected_count;
     let deadline = if is_predictable && is_negligible {
-        typical_time.mul_f64(1.25)
+        typical_time.mul_f64(1.35)
     } else {
         typical_time.mul_f64(1.4) + Duration::from_millis(30)
     };
