@@ -202,7 +202,7 @@ pub enum RouteRole {
     /// It is a replica that takes no messages for the sink now.
     Replica,
     /// It takes messages for the global sink, which keep its radio busy for `load_ms` a cycle.
-    GlobalGateway { load_ms: u16 },
+    GlobalGateway { load_ms: u16, has_backbone: bool },
     /// It takes messages for the partition root `root`.
     PartialGateway { root: NodeId, is_replica: bool, load_ms: u16 },
 }

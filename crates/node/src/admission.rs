@@ -7,8 +7,10 @@
 use rustc_hash::FxHashMap;
 use trackmesh_types::{Claim, ClusterReport, ClusterTrack, Cycle, NetworkTotals, NodeId, TrackKey};
 
-/// The new sources that the root tier takes in each cycle, for each bit/s of the radios.
-const SOURCES_PER_BIT_S: f64 = 0.024;
+/// The new sources that the root tier takes in each cycle, for each bit/s of its radios.
+const SOURCES_PER_BIT_S: f64 = 0.0048;
+/// Assumed until the first totals arrive.
+const INITIAL_SHARE: f64 = 1.0 / 3.0;
 /// A head may always send this many claims in a cycle.
 const MIN_CLAIM_BUDGET: usize = 400;
 /// The labels of an admitted track return within this many cycles. After that it is sent again.
@@ -17,12 +19,11 @@ const LABEL_DELAY_CYCLES: u64 = 3;
 const MEMORY_CYCLES: u64 = LABEL_DELAY_CYCLES + 2;
 
 /// Returns the share of the network's sources that one cycle can introduce.
-pub fn compute_share(totals: NetworkTotals, radio_rate_bit_s: f64) -> f64 {
-    SOURCES_PER_BIT_S * radio_rate_bit_s / f64::from(totals.track_count.max(1))
+pub fn compute_share(totals: NetworkTotals, sink_rate_bit_s: f64) -> f64 {
+    SOURCES_PER_BIT_S * sink_rate_bit_s / f64::from(totals.track_count.max(1))
 }
 
 pub struct Admission {
-    radio_rate_bit_s: f64,
     share: f64,
     /// When each source was last claimed.
     claimed_cycles: FxHashMap<(NodeId, TrackKey), Cycle>,
@@ -31,17 +32,12 @@ pub struct Admission {
 }
 
 impl Admission {
-    pub fn new(radio_rate_bit_s: f64) -> Self {
-        Self {
-            radio_rate_bit_s,
-            share: 1.0,
-            claimed_cycles: FxHashMap::default(),
-            spent: (Cycle(0), 0),
-        }
+    pub fn new() -> Self {
+        Self { share: INITIAL_SHARE, claimed_cycles: FxHashMap::default(), spent: (Cycle(0), 0) }
     }
 
-    pub fn set_totals(&mut self, totals: NetworkTotals) {
-        self.share = compute_share(totals, self.radio_rate_bit_s);
+    pub fn set_totals(&mut self, totals: NetworkTotals, sink_rate_bit_s: f64) {
+        self.share = compute_share(totals, sink_rate_bit_s);
     }
 
     /// Removes the unlabelled tracks beyond this cycle's budget from the report of a head that has
@@ -128,9 +124,9 @@ mod tests {
 
     #[test]
     fn a_slow_radio_admits_the_next_tracks_while_labels_are_under_way() {
-        let mut admission = Admission::new(1e6);
+        let mut admission = Admission::new();
         let track_count = (4e6 * SOURCES_PER_BIT_S) as u32;
-        admission.set_totals(NetworkTotals { track_count, ..NetworkTotals::default() });
+        admission.set_totals(NetworkTotals { track_count, ..NetworkTotals::default() }, 1e6);
         assert!(admit_tracks(&mut admission, Cycle(10)).into_iter().eq(0..250));
         assert!(admit_tracks(&mut admission, Cycle(11)).into_iter().eq(250..500));
         assert!(admit_tracks(&mut admission, Cycle(12)).into_iter().eq(500..750));
@@ -140,8 +136,9 @@ mod tests {
 
     #[test]
     fn a_fast_radio_admits_every_track() {
-        let mut admission = Admission::new(1e7);
-        admission.set_totals(NetworkTotals { track_count: 160_000, ..NetworkTotals::default() });
+        let mut admission = Admission::new();
+        admission
+            .set_totals(NetworkTotals { track_count: 160_000, ..NetworkTotals::default() }, 5e7);
         assert_eq!(admit_tracks(&mut admission, Cycle(10)).len(), 1000);
     }
 }

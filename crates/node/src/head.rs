@@ -108,7 +108,7 @@ impl Head {
                 + Duration::from_secs_f64(QUIET_BITS / radio_rate_bit_s),
             decoder: ReportDecoder::default(),
             combiner: Combiner::new(),
-            admission: Admission::new(radio_rate_bit_s),
+            admission: Admission::new(),
             encoder: ReportEncoder::new(id),
             cycles: BTreeMap::new(),
             arrival_times: ArrivalTimes::new(FIRST_REPORT_SHARE),
@@ -122,8 +122,8 @@ impl Head {
         self.last_load
     }
 
-    pub fn set_totals(&mut self, totals: NetworkTotals) {
-        self.admission.set_totals(totals);
+    pub fn set_totals(&mut self, context: &Context, totals: NetworkTotals) {
+        self.admission.set_totals(totals, context.mesh.get_sink_rate_bit_s());
     }
 
     pub fn next_deadline(&self) -> Instant {

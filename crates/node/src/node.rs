@@ -395,7 +395,7 @@ impl Roles {
             Payload::Message(Message::SyncReply(reply)) => {
                 if let Some(totals) = reply.totals {
                     self.clustering.set_totals(totals);
-                    self.head.set_totals(totals);
+                    self.head.set_totals(context, totals);
                 }
                 if let Some(radar) = &mut self.radar {
                     radar.handle_sync_reply(context, reply);

@@ -258,7 +258,7 @@ impl Radar {
         self.bias = reply.bias.unwrap_or(self.bias);
         self.reply_deadline = Instant(0);
         if let Some(totals) = reply.totals {
-            self.is_paced = compute_share(totals, context.mesh.get_radio_rate_bit_s()) < 1.0;
+            self.is_paced = compute_share(totals, context.mesh.get_sink_rate_bit_s()) < 1.0;
             self.has_found_heads |= self.list_count < ELECTION_LIST_COUNT && totals.head_count > 0;
         }
         let has_skipped_request = std::mem::take(&mut self.has_skipped_request);

@@ -101,7 +101,7 @@ impl Mesh {
         let scope = self.get_active_claim().map(Claim::to_scope);
         self.routes.iter(RouteKind::Anchor).filter_map(move |(id, route)| {
             let load_ms = match (route.role, scope?) {
-                (RouteRole::GlobalGateway { load_ms }, Scope::Global) => load_ms,
+                (RouteRole::GlobalGateway { load_ms, .. }, Scope::Global) => load_ms,
                 (
                     RouteRole::PartialGateway { root, load_ms, .. },
                     Scope::Partial { root: active_root, .. },
@@ -111,6 +111,16 @@ impl Mesh {
             let path = route.get_path(self.now)?;
             Some(Gateway { id, route, path, load: Micros::from(load_ms) * MILLISECOND })
         })
+    }
+
+    /// Returns the rate of the radios that share the traffic for the root merge. Without a
+    /// backbone, all of it passes through one.
+    pub fn get_sink_rate_bit_s(&self) -> f64 {
+        let has_backbone = |gateway: &Gateway| {
+            matches!(gateway.route.role, RouteRole::GlobalGateway { has_backbone: true, .. })
+        };
+        self.radio.config.rate_bit_s
+            * self.get_gateways().filter(has_backbone).count().max(1) as f64
     }
 
     fn find_nearest_gateway(&self) -> Option<Gateway<'_>> {
@@ -198,7 +208,9 @@ impl Mesh {
         let load_ms = (self.radio.load / MILLISECOND).min(u16::MAX.into()) as u16;
         let own_claim = self.election.get_own_claim().filter(|_| !self.offers_global());
         match own_claim.or_else(|| self.get_uplink().and(self.get_active_claim())) {
-            Some(Claim::Global) => Some(RouteRole::GlobalGateway { load_ms }),
+            Some(Claim::Global) => {
+                Some(RouteRole::GlobalGateway { load_ms, has_backbone: self.backbone.is_some() })
+            }
             Some(Claim::Partial { root, .. }) => {
                 Some(RouteRole::PartialGateway { root, is_replica: self.is_replica, load_ms })
             }

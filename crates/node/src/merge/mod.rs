@@ -156,6 +156,9 @@ impl Merge {
         }
         let labels = self.registry.handle_sync(radar, request, self.released_cycle)?;
         tracing::debug!(%radar, upload = ?request.upload.as_ref().map(Vec::len), end_count = request.ended.len(), change_count = labels.changes.len(), "sync");
+        if self.totals.is_none() {
+            self.update_totals(context, context.get_cycle());
+        }
         let packed_changes = encode_label_changes(&labels.changes);
         Some(SyncReply {
             labels,
@@ -261,6 +264,10 @@ impl Merge {
         self.arrival_times.finish_cycles_before(cycle);
         self.seen_reports.retain(|id| id.cycle + 2 >= cycle);
         self.heads.retain(|_, (head_cycle, _)| *head_cycle + HEAD_TIMEOUT_CYCLES >= cycle);
+        self.update_totals(context, cycle);
+    }
+
+    fn update_totals(&mut self, context: &Context, cycle: Cycle) {
         // Totals from before every radar could have been heard would make heads retire.
         let is_complete = context.now.monotonic - self.started >= Duration::from_millis(700);
         let totals = NetworkTotals {
