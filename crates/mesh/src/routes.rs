@@ -76,6 +76,12 @@ impl Offers {
         }
     }
 
+    pub fn raise_cost(&mut self, key: RouteKey, min_cost: Cost) {
+        if let Ok(index) = self.offers.binary_search_by_key(&key, |offer| offer.key) {
+            self.offers[index].cost = self.offers[index].cost.max(min_cost);
+        }
+    }
+
     pub fn get_cost(&self, key: RouteKey) -> Option<Cost> {
         let index = self.offers.binary_search_by_key(&key, |offer| offer.key).ok()?;
         Some(self.offers[index].cost)

@@ -15,7 +15,7 @@ use crate::{
     link::{PacketCopy, QueueEntry},
     packet::{Class, MAX_PACKET_LIFETIME, Packet, PacketId, SeenPacket, get_deviation},
     records::{MAX_PATH_LENGTH, PacketHeader, PacketName, PayloadKind, Target},
-    routes::MAX_HOP_COUNT,
+    routes::{MAX_HOP_COUNT, RouteKind},
     time::{MILLISECOND, Micros, decode_age},
 };
 
@@ -107,6 +107,7 @@ impl Mesh {
             return self.counters.messages_overflowed += 1;
         }
         self.counters.relayed_bytes += payload.len() as u64;
+        self.correct_offer(arrival.peer, header.target);
         header.hop_count += 1;
         if sender != name.origin {
             header.path.push(sender);
@@ -255,6 +256,8 @@ impl Mesh {
                 packet.start_detour_round(match (destination, packet.header.priority) {
                     (Destination::Sink, _) => 8,
                     (_, Priority::Tracks) => 1,
+                    // The repair of a fragment between replicas holds up a picture for far longer.
+                    (Destination::Node(node), _) if self.is_reachable_anchor(node) => 4,
                     _ => 2,
                 });
             }
@@ -265,6 +268,10 @@ impl Mesh {
         } else if header.kind == PayloadKind::Message {
             self.report_undeliverable(destination, packet.payload.into());
         }
+    }
+
+    fn is_reachable_anchor(&self, node: NodeId) -> bool {
+        self.routes.get((RouteKind::Anchor, node)).is_some_and(|route| route.is_reachable(self.now))
     }
 
     /// Returns `None` if the packet is to be given up.

@@ -119,6 +119,17 @@ impl Mesh {
         self.list_hops(self.find_way_to_node(node, false)).next().is_some()
     }
 
+    /// A neighbour that hands this node a packet is no nearer to its target, whatever its last
+    /// hello said. Until its next one, that keeps other packets out of a loop.
+    pub(super) fn correct_offer(&mut self, sender: PeerKey, target: Target) {
+        let (Target::Sink { gateway: id, .. } | Target::Node(id)) = target else { return };
+        let key = (RouteKind::Anchor, id);
+        let path = self.routes.get(key).and_then(|route| route.best_path);
+        if let Some((path, peer)) = path.zip(self.peers.get_mut(&sender)) {
+            peer.offers.raise_cost(key, path.cost.saturating_add(HOP_COST));
+        }
+    }
+
     fn find_way(&self, packet: &Packet) -> Way {
         let header = &packet.header;
         let fits_backbone = packet.payload.len() <= self.get_packet_capacity();
