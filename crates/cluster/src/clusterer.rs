@@ -225,6 +225,14 @@ impl Clusterer {
         self.local.is_suspect(head) || !self.policy.has_route(head)
     }
 
+    /// Makes this radar a head in `cycle`, because it is a partition root and has found no other.
+    pub fn become_fallback_head(&mut self, cycle: Cycle) {
+        let is_recent = cycle.0.abs_diff(self.local.cycle.0) <= HISTORY_CYCLES;
+        if !self.is_replica && is_recent && !self.head_cycles.contains(&cycle) {
+            self.head_cycles.push(cycle);
+        }
+    }
+
     pub fn is_head(&self, cycle: Cycle) -> bool {
         // The reports of other radars can arrive before this radar's own track list.
         self.head_cycles.contains(&cycle)

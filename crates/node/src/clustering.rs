@@ -76,6 +76,10 @@ impl Clustering {
         self.clusterer.needs_detour(cycle, head)
     }
 
+    pub fn become_fallback_head(&mut self, cycle: Cycle) {
+        self.clusterer.become_fallback_head(cycle);
+    }
+
     pub fn is_head(&self, cycle: Cycle) -> bool {
         self.clusterer.is_head(cycle)
     }

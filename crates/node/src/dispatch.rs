@@ -172,8 +172,12 @@ pub fn receive_report(
     bytes: &[u8],
 ) {
     let Ok(id) = read_message_id(bytes) else { return };
-    // The root merge sends its own node the reports for which it has found no head.
-    if origin != context.id && !clustering.is_head(id.cycle) {
+    let is_own = origin == context.id;
+    if is_own {
+        // The root merge sends its own node the reports for which it has found no head.
+        clustering.become_fallback_head(id.cycle);
+    }
+    if !is_own && !clustering.is_head(id.cycle) {
         notify_radar(context, bytes, Attempt::Refused);
     } else if let Some(message) = head.decode_report(context, bytes) {
         head.handle_report(context, clustering, message);

@@ -134,6 +134,9 @@ impl Sink {
         });
         if let Some(merge) = &mut self.merge {
             merge.detours.record_contact(now, context.get_cycle(), origin, entry);
+            if payload.first() == Some(&CLUSTER_REPORT_TAG) && origin != context.id {
+                merge.detours.record_head(origin);
+            }
         }
         let reply = match Payload::parse(payload) {
             Some(Payload::ClusterReport) => self.take_report(context, payload),

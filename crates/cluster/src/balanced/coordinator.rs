@@ -7,8 +7,9 @@ use trackmesh_types::{Cycle, NodeId};
 use super::{
     LEAD_CYCLES, MAX_SEARCH_HOPS, SETTLING_CYCLES,
     coverage::{Coverage, UNDERLOAD_THRESHOLD},
+    founding::prefers_detours,
     messages::{MessageBody, Phase, ZoneRecord},
-    sizing::{Sizing, compute_ideal_count, needs_urgent_resize},
+    sizing::{JumpFilter, Sizing, compute_ideal_count, needs_urgent_resize},
     view::{View, Zone},
 };
 use crate::{
@@ -63,6 +64,7 @@ pub(super) struct Coordinator {
     profile: Option<LoadProfile>,
     resigned: BTreeSet<NodeId>,
     sizing: Sizing,
+    jumps: JumpFilter,
     light_cycles: u32,
     coverage: Coverage,
 }
@@ -77,6 +79,7 @@ impl Coordinator {
             profile: None,
             resigned: BTreeSet::new(),
             sizing: Sizing::default(),
+            jumps: JumpFilter::default(),
             light_cycles: 0,
             coverage: Coverage::new(record.hop_limit),
         }
@@ -101,11 +104,13 @@ impl Coordinator {
     pub fn revise_record(&mut self, context: &Context) -> ZoneRecord {
         let mut record = context.zone.record.clone();
         let cycle = context.local.cycle;
-        let has_successor = context.view.get_other_zones(record.site).next().is_some();
+        let has_successor = context.view.get_other_zones(record.site).next().is_some()
+            || prefers_detours(context.local, record.load.into(), 1);
         if record.is_ending() && cycle + 1 < record.effective_cycle && !has_successor {
             // The successor has failed, or has ended too on a stale view of this zone.
             record.table = context.zone.get_table(cycle).clone();
             record.effective_cycle = cycle + 1;
+            return record;
         }
         if record.is_ending() || cycle + 1 < record.start_cycle {
             return record;
@@ -159,6 +164,9 @@ impl Coordinator {
         let is_first = record.phase == Phase::Founded || record.is_surveyed_in(cycle);
         let profile = self.build_profile(context);
         let load = profile.get_load();
+        if self.jumps.is_doubtful(load) && cycle >= record.settled_cycle && !is_first {
+            return;
+        }
         let is_urgent =
             is_first || needs_urgent_resize(load / mean_load, record.table.get_head_count());
         if is_urgent || context.nominal_load.is_none() {
@@ -166,6 +174,7 @@ impl Coordinator {
         }
         let is_settling = cycle < record.settled_cycle;
         if self.should_end(context, load, is_settling) {
+            record.load = load as u32;
             end_zone(record, cycle);
             return;
         }
@@ -237,12 +246,15 @@ impl Coordinator {
         let record = &context.zone.record;
         let rank = (record.load, record.site);
         let mut others = context.view.get_other_zones(record.site);
-        self.light_cycles >= if is_settling { 1 } else { LIGHT_CYCLES }
-            && others.any(|other| {
-                other.hop_count <= max_hop_count
-                    && !other.is_route_weak
-                    && (other.record.load, other.record.site) > rank
-            })
+        let has_successor = others.any(|other| {
+            other.hop_count <= max_hop_count
+                && !other.is_route_weak
+                && (other.record.load, other.record.site) > rank
+        });
+        let is_dispensable = self.light_cycles >= LIGHT_CYCLES
+            && prefers_detours(context.local, load, record.table.get_head_count());
+        is_dispensable
+            || (has_successor && self.light_cycles >= if is_settling { 1 } else { LIGHT_CYCLES })
     }
 
     /// Returns the nominated radars that are free to be heads here, each with a cost.
@@ -291,7 +303,7 @@ fn choose_coordinator(
     let own_id = context.local.id;
     let get_rank = |head: &Candidate| {
         let distance_m = compute_distance(head.get_position(), table.grid.get_centre()) as u64;
-        (head.beacon.is_impaired, head.id != own_id, distance_m)
+        (head.id != own_id, distance_m)
     };
     let heads = candidates.iter().map(|(candidate, _)| candidate).filter(|c| table.has_head(c.id));
     heads.min_by_key(|head| get_rank(head)).map_or(own_id, |head| head.id)

@@ -26,6 +26,8 @@ pub(super) const COLD_START_DELAY: Duration = Duration::from_millis(500);
 /// How long a zone is silent before its first head takes over. Later heads wait longer.
 const TAKEOVER_DELAY: Duration = Duration::from_millis(500);
 const TAKEOVER_RANK_DELAY: Duration = Duration::from_millis(150);
+/// Radars with less than this share of a head's load, and no route to a zone, keep none themselves.
+const MAX_DETOURED_SHARE: f64 = 0.5;
 const MAX_RANK: usize = 6;
 
 /// Returns whether this radar has listened for long enough to know that no zone is near.
@@ -50,18 +52,23 @@ pub(super) fn needs_zone(local: &LocalState, view: &View) -> bool {
             && (is_far() || is_beaten())
     };
     local.beacon.track_count > 0
-        && !prefers_detours(local)
+        && !prefers_detours(local, local.beacon.score.into(), 0)
         && view.get_zones().filter(|zone| !zone.record.is_ending()).all(leaves_room)
 }
 
-/// Returns whether the root has heads to pass this radar's tracks to, and this radar would be a
-/// poor head: it is impaired, or has so few neighbours that its zone could not fill half a head.
-fn prefers_detours(local: &LocalState) -> bool {
+/// Returns whether `load` is too little for a head, and the root has heads to pass it to.
+/// `head_count` heads of the network carry it now.
+pub(super) fn prefers_detours(local: &LocalState, load: f64, head_count: usize) -> bool {
     local.target.get_recent_totals(local.cycle).is_some_and(|totals| {
-        let is_light = |mean_load: u32| local.beacon.score < mean_load / 3;
-        let mean_load = totals.track_count.checked_div(totals.head_count);
-        mean_load.is_some_and(|mean_load| local.beacon.is_impaired || is_light(mean_load))
+        let other_count = f64::from(totals.head_count) - head_count as f64;
+        let other_load = f64::from(totals.track_count) - load;
+        other_count >= 1.0 && load < MAX_DETOURED_SHARE * other_load / other_count
     })
+}
+
+/// Returns whether this radar leaves zones to a neighbour, because it would miss their reports.
+pub(super) fn is_unfit(local: &LocalState) -> bool {
+    local.beacon.is_impaired && local.peers.iter().any(|peer| !peer.beacon.is_impaired)
 }
 
 fn count_higher_scorers(local: &LocalState) -> usize {

@@ -27,7 +27,7 @@ use self::{
 };
 use crate::{
     Advertisement, Disc, Network,
-    beacon::{is_isolated, is_own_sink},
+    beacon::is_isolated,
     codec::Payload,
     policy::{Arrival, LocalState, Policy},
     region::{RangeTable, Site, estimate_mean_load},
@@ -37,6 +37,8 @@ use crate::{
 const LEAD_CYCLES: u64 = 2;
 /// After its founding or a sudden change, a zone is sized and staffed freely for this long.
 const SETTLING_CYCLES: u64 = 4;
+/// A radar has the current tables this many cycles after the last in which it was isolated.
+const REJOINING_CYCLES: u64 = 3;
 /// The least hop limit of a zone record.
 const BASE_HOP_LIMIT: u8 = 6;
 /// No zone gives way to one that is farther away, whose tables would not arrive in time.
@@ -66,9 +68,8 @@ pub(crate) struct BalancedPolicy {
     tracks: Vec<Ecef>,
     /// The sites of the zones that this radar's tracks lie in.
     track_sites: BTreeSet<Site>,
-    /// The last cycle in which this radar was a partition root that reached no head. It is then the
-    /// head of last resort, without a zone.
-    fallback_cycle: Option<Cycle>,
+    /// Before this cycle the tables may be from before this radar's isolation, and make it no head.
+    rejoined_cycle: Cycle,
     /// When to read beacons and advertisements between the two regular times of a cycle.
     poll_time: Option<Instant>,
     founding_time: Option<Instant>,
@@ -94,8 +95,8 @@ impl BalancedPolicy {
         };
         self.review_time = self.review_time.filter(|&time| local.now < time);
         self.review_published(local);
-        if is_isolated(network) {
-            // Its zone would take load from the others on its return.
+        if is_isolated(network) || founding::is_unfit(local) {
+            // Its zone would be outdated, and would displace that of the others.
             (self.published, self.coordinator) = (None, None);
             (self.founding_time, self.review_time) = (None, None);
         } else if self.coordinator.is_none() {
@@ -284,13 +285,12 @@ impl Policy for BalancedPolicy {
         positions: &[Ecef],
     ) -> Vec<Option<NodeId>> {
         self.synchronize(local, network);
-        let zones = self.get_owning_zones(local);
-        let (mut heads, sites) = routing::route_tracks(local, &self.view, &zones, positions);
-        let lacks_heads = || routing::list_usable_heads(local, &self.view, &zones).is_empty();
-        if local.is_isolated || (is_own_sink(network) && lacks_heads()) {
-            self.fallback_cycle = Some(local.cycle);
-            heads.fill(Some(local.id));
+        if local.is_isolated {
+            self.rejoined_cycle = local.cycle + REJOINING_CYCLES;
+            return vec![None; positions.len()];
         }
+        let zones = self.get_owning_zones(local);
+        let (heads, sites) = routing::route_tracks(local, &self.view, &zones, positions);
         self.track_sites = sites;
         positions.clone_into(&mut self.tracks);
         // A survey has two rounds. After the first, zones that turn out too light withdraw.
@@ -305,8 +305,8 @@ impl Policy for BalancedPolicy {
 
     fn is_head(&self, local: &LocalState, cycle: Cycle) -> bool {
         let zones = self.view.get_owning_zones(local, cycle);
-        self.fallback_cycle == Some(cycle)
-            || zones.iter().any(|zone| zone.get_table(cycle).has_head(local.id))
+        cycle >= self.rejoined_cycle
+            && zones.iter().any(|zone| zone.get_table(cycle).has_head(local.id))
     }
 
     fn reassign_heads(

@@ -32,17 +32,6 @@ pub(super) fn find_owner(zones: &[&Zone], cycle: Cycle, position: Ecef) -> Optio
     Some(Owner { head, site: zone.record.site, keys, key })
 }
 
-/// Returns the heads of `zones` to which the radio has a working route, ascending.
-pub(super) fn list_usable_heads(local: &LocalState, view: &View, zones: &[&Zone]) -> Vec<NodeId> {
-    let mut usable: Vec<_> = zones
-        .iter()
-        .flat_map(|zone| zone.get_table(local.cycle).get_heads())
-        .filter(|&head| head == local.id || (view.is_reachable(head) && !local.is_suspect(head)))
-        .collect();
-    usable.sort_unstable();
-    usable
-}
-
 /// Returns the head of each position, and the sites of the zones that the positions lie in.
 pub(super) fn route_tracks(
     local: &LocalState,
@@ -50,7 +39,12 @@ pub(super) fn route_tracks(
     zones: &[&Zone],
     positions: &[Ecef],
 ) -> (Vec<Option<NodeId>>, BTreeSet<Site>) {
-    let usable = list_usable_heads(local, view, zones);
+    let mut usable: Vec<_> = zones
+        .iter()
+        .flat_map(|zone| zone.get_table(local.cycle).get_heads())
+        .filter(|&head| head == local.id || (view.is_reachable(head) && !local.is_suspect(head)))
+        .collect();
+    usable.sort_unstable();
     let mut sites = BTreeSet::new();
     let mut route_track = |position: Ecef| {
         let owner = find_owner(zones, local.cycle, position)?;

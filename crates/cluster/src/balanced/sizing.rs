@@ -11,6 +11,10 @@ const FULL_LOAD: f64 = 1.1;
 const RETIREMENT_LOAD: f64 = 0.88;
 /// Outside these loads the zone has met a sudden change, and is sized from scratch.
 const TOLERATED_LOADS: std::ops::Range<f64> = 0.6..1.5;
+/// A zone's load is doubted for one cycle if it has changed by a factor outside this range. Lost
+/// reports lower it for one cycle, and late ones then raise it, but never by `CERTAIN_RISE`.
+const STEADY_RATIOS: std::ops::Range<f64> = 0.87..1.15;
+const CERTAIN_RISE: f64 = 1.6;
 
 #[derive(Default)]
 pub(super) struct Sizing {
@@ -45,6 +49,28 @@ impl Sizing {
     }
 }
 
+/// Keeps a zone from being cut for a disturbance that is over when the table applies.
+#[derive(Default)]
+pub(super) struct JumpFilter {
+    accepted_load: Option<f64>,
+    /// Whether the load of the last cycle had risen, if it was doubted.
+    doubted_rise: Option<bool>,
+}
+
+impl JumpFilter {
+    /// Takes the load of each cycle, in any unit.
+    pub fn is_doubtful(&mut self, load: f64) -> bool {
+        let ratio = self.accepted_load.map_or(1.0, |accepted| (load + 1.0) / (accepted + 1.0));
+        let is_jump = !STEADY_RATIOS.contains(&ratio) && ratio < CERTAIN_RISE;
+        let is_doubtful = is_jump && self.doubted_rise != Some(ratio > 1.0);
+        self.doubted_rise = is_doubtful.then_some(ratio > 1.0);
+        if !is_doubtful {
+            self.accepted_load = Some(load);
+        }
+        is_doubtful
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -61,6 +87,14 @@ mod tests {
             counts.dedup();
             assert!(counts.len() <= 2, "zone_load {zone_load}: {counts:?}");
         }
+    }
+
+    #[test]
+    fn a_jump_of_the_load_counts_only_if_it_lasts_or_is_a_large_rise() {
+        let mut filter = JumpFilter::default();
+        let loads = [900.0, 650.0, 1130.0, 900.0, 500.0, 500.0, 2000.0];
+        let expected = [false, true, true, false, true, false, false];
+        assert_eq!(loads.map(|load| filter.is_doubtful(load)), expected);
     }
 
     #[test]

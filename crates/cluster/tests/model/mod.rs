@@ -198,7 +198,12 @@ impl Model {
             let heads =
                 self.radars[index].clusterer.assign_heads(now, network, cycle, radar, &positions);
             for ((head, position), target) in heads.into_iter().zip(positions).zip(seen) {
-                let Some(head) = head else { continue };
+                let own_id = NodeId(index as u16);
+                let is_alone = self.stations[index].neighbours.is_empty();
+                if is_alone {
+                    self.radars[index].clusterer.become_fallback_head(cycle);
+                }
+                let Some(head) = head.or(is_alone.then_some(own_id)) else { continue };
                 let hop_counts = &self.stations[index].hop_counts;
                 let is_joined = |other: usize| hop_counts[other] != UNREACHABLE;
                 let mut head_index = usize::from(head.0);

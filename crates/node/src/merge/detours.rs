@@ -6,6 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    hash::{DefaultHasher, Hash, Hasher},
     time::Duration,
 };
 
@@ -50,7 +51,7 @@ pub struct Detours {
     cycle: Cycle,
     /// The nodes that were heard in this cycle or the last.
     contacts: BTreeMap<NodeId, Contact>,
-    /// The cycle of the last summary of each head.
+    /// The cycle of the last report or summary of each head.
     heads: BTreeMap<NodeId, Cycle>,
     /// The heads that left a report of the last cycle unconfirmed, or have been silent since.
     failed_heads: BTreeSet<NodeId>,
@@ -58,7 +59,6 @@ pub struct Detours {
     /// The mesh can deliver a report at several replicas.
     seen_reports: BTreeSet<MessageId>,
     detour_count: usize,
-    substitution_count: usize,
 }
 
 impl Detours {
@@ -120,7 +120,11 @@ impl Detours {
                     && !self.contacts.contains_key(&report.head));
             let needs_substitute = report.attempt == Attempt::Refused
                 || (report.attempt == Attempt::None && has_failed);
-            let head = if needs_substitute { self.choose_substitute() } else { Some(report.head) };
+            let head = if needs_substitute {
+                self.choose_substitute(report.id)
+            } else {
+                Some(report.head)
+            };
             let is_excess = self.detour_count > MAX_DETOUR_COUNT && report.arrival_time == now;
             let Some(head) = head.filter(|_| !is_excess) else {
                 detours.push(Detour::Local(report.bytes));
@@ -144,11 +148,14 @@ impl Detours {
         detours
     }
 
-    /// Returns each working head in turn.
-    fn choose_substitute(&mut self) -> Option<NodeId> {
-        let heads = self.heads.keys().filter(|head| !self.failed_heads.contains(head));
-        self.substitution_count = self.substitution_count.wrapping_add(1);
-        heads.clone().nth(self.substitution_count.checked_rem(heads.count())?).copied()
+    /// Picks by a hash of `id`, so that the next leader sends a copy to the same head. A head that
+    /// has failed but is still heard is better than none.
+    fn choose_substitute(&self, id: MessageId) -> Option<NodeId> {
+        self.heads.keys().copied().max_by_key(|head| {
+            let mut hasher = DefaultHasher::new();
+            (id.sender, id.sequence, head).hash(&mut hasher);
+            (!self.failed_heads.contains(head), hasher.finish())
+        })
     }
 
     fn is_recent(&self, cycle: Cycle) -> bool {
