@@ -359,3 +359,20 @@ fn the_ends_of_a_partition_survive_a_failover_just_after_healing() {
     }
     assert_eq!(list_ids(&network.run_cycles(3)), list_ids(&saved));
 }
+
+#[test]
+fn late_reports_of_a_new_boot_resume_the_tracks_of_the_old_one() {
+    let mut network = Network::new(2, 1);
+    let expected_ids = list_ids(&network.run_cycles(3));
+    network.radars[0].is_cut_off = true;
+    network.run_cycles(5);
+    network.radars[0] = Radar { boot: 1, number_by_target: [(0, 7)].into(), ..Radar::default() };
+    // The root merge learns of the boot from a request, and then gets an older report from
+    // another head.
+    let request = network.radars[0].labels.create_request(network.cycle, 1, None, Scope::Global);
+    network.registry.handle_sync(NodeId(0), &request, network.cycle);
+    let mut combiner = Combiner::new();
+    combiner.add_report(create_report(NodeId(0), &network.radars[0], network.cycle - 1));
+    network.registry.add_report(&combiner.flush(network.cycle - 1).unwrap());
+    assert_eq!(list_ids(&network.run_cycle()), expected_ids);
+}

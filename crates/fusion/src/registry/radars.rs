@@ -277,7 +277,9 @@ impl Registry {
             .keys()
             .map(|&number| Source { radar, boot: state.boot, number })
             .collect();
-        sources.into_iter().for_each(|source| self.end_source(source, cycle));
+        // Reports of the new boot from before `cycle` may still arrive, and are no older targets.
+        let end_cycle = cycle.min(state.heard_cycle + 1);
+        sources.into_iter().for_each(|source| self.record_end(source, end_cycle, cycle));
         let state = self.radars.get_mut(&radar)?;
         (state.boot, state.heard_cycle, state.sync_sequence) = (boot, cycle, 0);
         state.recent_ends.clear();
@@ -330,15 +332,20 @@ impl Registry {
         for (number, end_cycle) in ends {
             let source = Source { radar, boot: request.boot, number };
             // A binding from `end_cycle` on is that of a new track with the same number.
-            let binding = self.find_binding(source).filter(|b| b.first_cycle < end_cycle);
-            let Some(id) = binding.map(|binding| binding.id) else { continue };
-            self.end_source(source, end_cycle);
-            // The time to resume the track counts from now. Its successor was out of reach too.
-            if let Some(ended) = self.tracks.get_mut(&id).and_then(|t| t.sources_ended.as_mut()) {
-                *ended = request.cycle;
+            if self.find_binding(source).is_some_and(|binding| binding.first_cycle < end_cycle) {
+                self.record_end(source, end_cycle, request.cycle);
             }
         }
         Some(())
+    }
+
+    /// The time to resume the track counts from `known_cycle`: its successor was out of reach too.
+    fn record_end(&mut self, source: Source, end_cycle: Cycle, known_cycle: Cycle) {
+        let Some(id) = self.find_binding(source).map(|binding| binding.id) else { return };
+        self.end_source(source, end_cycle);
+        if let Some(ended) = self.tracks.get_mut(&id).and_then(|t| t.sources_ended.as_mut()) {
+            *ended = known_cycle;
+        }
     }
 
     /// Binds the sources that the registry does not know. Labels from another scope are newer
