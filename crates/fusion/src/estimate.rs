@@ -14,7 +14,10 @@ pub(crate) const CROWD_GATE: f64 = 16.0;
 pub(crate) const SEPARATION_GATE: f64 = 60.0;
 
 /// The standard deviation of a target's turn rate, about half of a standard-rate turn.
-const TURN_RATE_SIGMA_RAD_S: f64 = 0.025;
+pub(crate) const TURN_RATE_SIGMA_RAD_S: f64 = 0.025;
+/// The same where a wrong guess costs more than a wide gate. A turn of 20°/s is four sigmas.
+const HARD_TURN_SIGMA_RAD_S: f64 = 0.087;
+const MAX_HARD_TURN_S: f64 = 6.0;
 /// The standard deviation of a target's acceleration in any direction, apart from turns.
 const ACCELERATION_SIGMA_MPS2: f64 = 0.2;
 /// The limit of the velocity change that `ACCELERATION_SIGMA_MPS2` accumulates.
@@ -211,32 +214,62 @@ pub fn predict_estimate(estimate: &Estimate, seconds: f64) -> Estimate {
 }
 
 /// Widens the covariance of `estimate` by the error of a straight prediction over `seconds`.
-///
-/// A turn displaces the target across its course in proportion to speed × seconds². Over long
-/// predictions every term saturates at speed × seconds, the distance that the target can cover.
 #[inline]
 pub fn add_prediction_error(estimate: &Estimate, seconds: f64) -> Estimate {
     let seconds = seconds.abs();
-    let saturate = |value: f64, limit: f64| value * limit / (value * value + limit * limit).sqrt();
-    let (speed, course) = split_vector(estimate.velocity_mps);
-    let turn_rad = saturate(TURN_RATE_SIGMA_RAD_S * seconds, 1.2);
-    let turn_mps = speed * turn_rad;
+    let (turn_covariance, turn_variance) =
+        compute_turn_error(estimate.velocity_mps, TURN_RATE_SIGMA_RAD_S, seconds);
     let acceleration_mps = saturate(ACCELERATION_SIGMA_MPS2 * seconds, SPEED_CHANGE_SIGMA_MPS);
-    let across_m = 0.5 * turn_mps * seconds;
-    let along_m = across_m * turn_rad;
     let drift_variance = estimate.velocity_variance + 0.25 * acceleration_mps * acceleration_mps;
     let climb_m = CLIMB_RATE_SIGMA_MPS * seconds;
     Estimate {
         position_covariance: estimate
             .position_covariance
-            .add(Covariance::from_axes(course, along_m * along_m, across_m * across_m))
+            .add(turn_covariance)
             .add_isotropic(drift_variance * seconds * seconds),
         velocity_variance: estimate.velocity_variance
-            + turn_mps * turn_mps
+            + turn_variance
             + acceleration_mps * acceleration_mps,
         altitude_variance: estimate.altitude_variance + climb_m * climb_m,
         ..*estimate
     }
+}
+
+/// Widens the covariance of `estimate` by a hard turn in the first part of a prediction over `seconds`.
+pub(crate) fn add_hard_turn_error(estimate: &Estimate, seconds: f64) -> Estimate {
+    let (covariance, velocity_variance) = compute_turn_error(
+        estimate.velocity_mps,
+        HARD_TURN_SIGMA_RAD_S,
+        seconds.min(MAX_HARD_TURN_S),
+    );
+    Estimate {
+        position_covariance: estimate.position_covariance.add(covariance),
+        velocity_variance: estimate.velocity_variance + velocity_variance,
+        ..*estimate
+    }
+}
+
+/// Returns the position covariance and the velocity variance that a turn adds in `seconds`.
+///
+/// A turn displaces the target across its course in proportion to speed × seconds². Over long
+/// predictions every term saturates at speed × seconds, the distance that the target can cover.
+#[inline]
+pub(crate) fn compute_turn_error(
+    velocity_mps: [f64; 2],
+    sigma_rad_s: f64,
+    seconds: f64,
+) -> (Covariance, f64) {
+    let (speed, course) = split_vector(velocity_mps);
+    let turn_rad = saturate(sigma_rad_s * seconds, 1.2);
+    let turn_mps = speed * turn_rad;
+    let across_m = 0.5 * turn_mps * seconds;
+    let along_m = across_m * turn_rad;
+    (Covariance::from_axes(course, along_m * along_m, across_m * across_m), turn_mps * turn_mps)
+}
+
+#[inline]
+fn saturate(value: f64, limit: f64) -> f64 {
+    value * limit / (value * value + limit * limit).sqrt()
 }
 
 /// Converts estimates from one plane to another. Build it once for each report.

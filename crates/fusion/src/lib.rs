@@ -16,6 +16,7 @@ mod own_picture;
 mod prepare;
 mod registry;
 mod sync;
+mod turns;
 
 pub use bias::{BiasSolver, BiasStatistics, get_bias_prior};
 pub use combiner::Combiner;
@@ -25,6 +26,7 @@ pub use own_picture::build_own_picture;
 pub use prepare::prepare_report;
 pub use registry::{Progress, Registry};
 pub use sync::{LabelUpdate, SensorState, SyncRequest};
+pub use turns::TurnMonitor;
 
 use self::{
     assignment::{Candidate, solve_assignment},

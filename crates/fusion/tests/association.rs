@@ -1,5 +1,6 @@
 //! Identity and bias estimation with noisy radars, from the track lists to the picture.
 
+#[allow(dead_code, reason = "each test file uses a part of the sector")]
 mod sector;
 
 use rand::{Rng, SeedableRng};

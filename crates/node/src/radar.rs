@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use trackmesh_fusion::{
-    LabelTable, SensorState, build_own_picture, get_bias_prior, prepare_report,
+    LabelTable, SensorState, TurnMonitor, build_own_picture, get_bias_prior, prepare_report,
 };
 use trackmesh_mesh::{Destination, Priority};
 use trackmesh_types::{
@@ -46,6 +46,7 @@ pub struct Radar {
     pub dispatcher: Dispatcher,
     labels: LabelTable,
     bias: BiasEstimate,
+    turns: TurnMonitor,
     sync_deadline: Instant,
     /// Until when the reply to an urgent request may still arrive.
     reply_deadline: Instant,
@@ -70,6 +71,7 @@ impl Radar {
             dispatcher: Dispatcher::new(id),
             labels: LabelTable::default(),
             bias: get_bias_prior(),
+            turns: TurnMonitor::default(),
             sync_deadline: Instant::NEVER,
             reply_deadline: Instant(0),
             has_skipped_request: false,
@@ -95,7 +97,7 @@ impl Radar {
         &mut self,
         context: &mut Context,
         clustering: &mut Clustering,
-        list: TrackList,
+        mut list: TrackList,
     ) -> Option<RadarReport> {
         if !list.sensor_position.is_valid() {
             return None;
@@ -107,6 +109,7 @@ impl Radar {
             return None;
         }
         context.mesh.set_position(list.sensor_position);
+        self.turns.widen_list(&mut list);
         let ended_tracks = self.update_labels(cycle, &list);
         self.cycle_start = list.time.add_seconds(cycle.start_time().seconds_since(list_time));
         let mut report =

@@ -11,15 +11,20 @@ use trackmesh_types::NodeId;
 
 pub use self::history::SampleHistory;
 use self::history::{Fit, GroupHistory};
-use crate::{Candidate, solve_assignment};
+use crate::{Candidate, estimate::SEPARATION_GATE, solve_assignment};
 
 const MAX_SWEEP_COUNT: usize = 4;
 /// The cost of a source without a group. It limits the chain of moves that gives it one.
 const UNGROUPED_COST: f64 = 60.0;
 /// The extra cost if that source has outlasted any clutter, so that clutter does not displace it.
 const LASTING_SOURCE_COST: f64 = 14.0;
-/// A source leaves its group beyond this distance, even if it fits no other.
-const SPLIT_GATE: f64 = 45.0;
+/// What a move must gain. A decided source may have no samples left of the time when its target
+/// was apart from the others.
+const UNDECIDED_HYSTERESIS: f64 = 2.0;
+const DECIDED_HYSTERESIS: f64 = 12.0;
+/// A source leaves its group beyond this distance, even if it fits no other. A decided source
+/// stays within `SEPARATION_GATE`.
+const UNDECIDED_SPLIT_GATE: f64 = 45.0;
 /// A source enters another group only within this distance.
 const ENTRY_GATE: f64 = 29.0;
 /// Divided by the size of a group, this is the cost of being in it. Of two parts of one target,
@@ -44,8 +49,8 @@ pub struct Member<'a> {
     pub history: &'a SampleHistory,
     /// The index of the group that holds the source now.
     pub home: u32,
-    /// What a move must gain.
-    pub hysteresis: f64,
+    /// Earlier evidence has shown that it belongs there.
+    pub is_decided: bool,
     /// The other groups that the source may enter.
     pub alternatives: SmallVec<[u32; 8]>,
     /// The source is so new that it may be clutter.
@@ -146,8 +151,12 @@ impl Solver<'_> {
             - GROUP_COST / (self.sizes[group as usize] + 1) as f64
             - if is_surplus { SURPLUS_COST } else { 0.0 };
         if group == member.home {
-            (fit.distance < SPLIT_GATE || !member.may_split)
-                .then_some((gain + member.hysteresis).max(0.01))
+            let (gate, hysteresis) = if member.is_decided {
+                (SEPARATION_GATE, DECIDED_HYSTERESIS)
+            } else {
+                (UNDECIDED_SPLIT_GATE, UNDECIDED_HYSTERESIS)
+            };
+            (fit.distance < gate || !member.may_split).then_some((gain + hysteresis).max(0.01))
         } else {
             (fit.distance < ENTRY_GATE).then_some(gain)
         }

@@ -7,7 +7,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use trackmesh_types::{Cycle, EndReason, Source, TrackId, TrackOrigin};
 
-use super::{Registry, claims::PendingClaim};
+use super::{Registry, claims::PendingClaim, doubles::MAX_CLUTTER_CYCLES};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Binding {
@@ -64,7 +64,11 @@ impl Registry {
     /// Unbinds a source that the list of `cycle` lacked. A track keeps listing its last source.
     pub(super) fn end_source(&mut self, source: Source, cycle: Cycle) {
         let Some(binding) = self.unbind_source(source) else { return };
-        self.breaks.insert((binding.id, source.radar), cycle);
+        // A source that may have been clutter may have kept the right one out of its track.
+        let has_others = self.tracks.get(&binding.id).is_some_and(|track| track.sources.len() >= 2);
+        if !has_others || binding.first_cycle + MAX_CLUTTER_CYCLES < cycle {
+            self.breaks.insert((binding.id, source.radar), cycle);
+        }
         if let Some(track) =
             self.tracks.get_mut(&binding.id).filter(|track| track.sources.is_empty())
         {

@@ -22,6 +22,8 @@ const NARROW_GATE: f64 = 29.0;
 /// The gate for two tracks of one radar each. They meet at the fringe of the coverage, where errors
 /// are largest, and are tested in every cycle, so noise would let neighbours pass a wider gate.
 const LONE_GATE: f64 = 18.0;
+/// The gate between a track that has ended like clutter, and one that several radars confirm.
+const CLUTTER_GATE: f64 = 12.0;
 /// A position is certainly in the range of a radar if it is this many sigmas inside.
 const COVERAGE_SIGMA_COUNT: f64 = 3.0;
 /// The gate while many tracks of a radar have not arrived. The right partner may be among them.
@@ -161,22 +163,26 @@ impl Registry {
         {
             return None;
         }
-        let mut chi_square = compute_distance_squared(&first.estimate, &second.estimate);
+        let is_resumption = is_coasting && is_new(newer.track, cycle);
+        let data = older.track.data?;
+        // Borrowed data is that of the track which a head had chosen for the source.
+        if is_coasting && !is_resumption && data.is_borrowed {
+            return None;
+        }
+        let estimate =
+            if is_resumption { data.predict_for_resumption(cycle) } else { older.estimate };
+        let mut chi_square = compute_distance_squared(&estimate, &newer.estimate);
         if is_coasting {
-            chi_square += compute_speed_chi_square(&older.estimate, &newer.estimate);
+            chi_square += compute_speed_chi_square(&estimate, &newer.estimate);
         }
         let gate = self.select_gate(older, newer, cycle);
         if chi_square > gate || !self.can_be_one_target(first.track, second.track) {
             return None;
         }
         // The normalizing terms of the likelihood keep a vague track from winning over a precise one.
-        let position_volume = first
-            .estimate
-            .position_covariance
-            .add(second.estimate.position_covariance)
-            .determinant();
-        let velocity_variance =
-            first.estimate.velocity_variance + second.estimate.velocity_variance;
+        let position_volume =
+            estimate.position_covariance.add(newer.estimate.position_covariance).determinant();
+        let velocity_variance = estimate.velocity_variance + newer.estimate.velocity_variance;
         let cost = chi_square + libm::log(position_volume * velocity_variance * velocity_variance);
         Some(Pair { ids: [first.id, second.id], cycle, distance: chi_square, cost })
     }
@@ -197,7 +203,10 @@ impl Registry {
                 && !(older.may_be_clutter(cycle) && newer.may_be_clutter(cycle))
         };
         let has_ended_beside = older.track.sources_ended.is_some() && !is_new(newer.track, cycle);
-        if has_ended_beside || (is_lone(older) && is_lone(newer) && !is_expected()) {
+        let is_ended_clutter = older.track.sources_ended.is_some() && older.may_be_clutter(cycle);
+        if is_ended_clutter && newer.track.sources.len() > 1 {
+            CLUTTER_GATE
+        } else if has_ended_beside || (is_lone(older) && is_lone(newer) && !is_expected()) {
             LONE_GATE
         } else if older.age_cycles > MAX_RECENT_AGE_CYCLES
             || older.may_be_clutter(cycle)
@@ -224,7 +233,8 @@ impl Registry {
         let resumes = |broken: &TrackState, source: Source| {
             let times = broken.data.zip(self.find_binding(source));
             broken.sources_ended.is_some()
-                && times.is_some_and(|(data, binding)| binding.first_cycle > data.cycle)
+                && (broken.sources[0].boot != source.boot
+                    || times.is_some_and(|(data, binding)| binding.first_cycle > data.cycle))
         };
         first.sources.iter().all(|&own| {
             let index = second.sources.binary_search_by_key(&own.radar, |source| source.radar);

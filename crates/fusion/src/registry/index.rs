@@ -124,9 +124,11 @@ impl Registry {
                 index.overdue_ids.push(id);
             }
             if let Some(data) = track.data.filter(|_| age_cycles <= MAX_REACQUISITION_AGE_CYCLES) {
-                let is_coasting = track.is_coasting(cycle);
-                let estimates = if is_coasting { &mut index.coasting } else { &mut index.recent };
-                estimates.insert(id, data.predict_to(cycle));
+                if track.is_coasting(cycle) {
+                    index.coasting.insert(id, data.predict_for_resumption(cycle));
+                } else {
+                    index.recent.insert(id, data.predict_to(cycle));
+                }
             }
         }
     }

@@ -74,6 +74,7 @@ impl Registry {
     }
 
     fn add_labelled_track(&mut self, label: TrackId, data: TrackData, members: &[Member]) {
+        let label = self.review.redirect_label(label, data.cycle);
         if members.is_empty() && self.defer_data(label, data.cycle) {
             return;
         }

@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use super::{Registry, doubles::Pair};
+use super::{Registry, doubles::Pair, review::SurplusSearch};
 
 /// A radar restarts a broken track within this time, and the root has bound it.
 const RESTART_CYCLES: u64 = 4;
@@ -17,6 +17,8 @@ pub enum Maintenance {
     MergeDoubles(Vec<Pair>),
     RemoveObsoleteState,
     UpdateIndex,
+    ExamineTracks,
+    DissolveSurplus(SurplusSearch),
     PlanReview,
     Done,
 }
@@ -26,6 +28,10 @@ impl Registry {
     /// remain. Call it after each picture has left, until it returns false.
     pub fn prepare_next_cycle(&mut self) -> bool {
         self.maintenance = match mem::take(&mut self.maintenance) {
+            Maintenance::FindDoubles if self.is_review_overdue() => {
+                self.review_next_crowds();
+                Maintenance::FindDoubles
+            }
             Maintenance::FindDoubles => Maintenance::MergeDoubles(self.find_doubles()),
             Maintenance::MergeDoubles(mut pairs) => {
                 let likeliest = pairs.split_off(pairs.len().saturating_sub(PAIRS_PER_STEP));
@@ -46,10 +52,23 @@ impl Registry {
             Maintenance::UpdateIndex => {
                 self.update_index(self.open_cycle);
                 self.index_stale_sources();
-                Maintenance::PlanReview
+                self.queue_examinations();
+                Maintenance::ExamineTracks
             }
-            Maintenance::PlanReview if self.plan_review() => Maintenance::PlanReview,
-            Maintenance::PlanReview | Maintenance::Done => Maintenance::Done,
+            Maintenance::ExamineTracks if self.examine_tracks() => Maintenance::ExamineTracks,
+            Maintenance::ExamineTracks => Maintenance::DissolveSurplus(self.start_surplus_search()),
+            Maintenance::DissolveSurplus(mut search) => {
+                if self.dissolve_surplus_tracks(&mut search) {
+                    Maintenance::DissolveSurplus(search)
+                } else {
+                    Maintenance::PlanReview
+                }
+            }
+            Maintenance::PlanReview => {
+                self.plan_review();
+                Maintenance::Done
+            }
+            Maintenance::Done => Maintenance::Done,
         };
         !matches!(self.maintenance, Maintenance::Done)
     }

@@ -44,7 +44,8 @@ impl Registry {
         if let Some(plane) = &self.plane {
             tracks.extend(self.tracks.iter_mut().filter_map(|(&id, track)| {
                 let is_fresh = track.data.is_some_and(|data| data.cycle >= cycle);
-                track.is_awaited = is_fresh || track.awaited_cycle > cycle;
+                track.is_awaited =
+                    (is_fresh || track.awaited_cycle > cycle) && !track.sources.is_empty();
                 expected_count += usize::from(track.is_awaited);
                 let has_unknown_ends = |radar, cycle| {
                     !self.is_forming

@@ -234,7 +234,12 @@ impl Registry {
 
     /// Returns whether a track at `position_m` that lacks `radar` should have a source of it.
     pub(super) fn is_source_expected(&self, radar: NodeId, position_m: [f64; 2]) -> bool {
-        self.is_complete(radar) && self.compute_range_margin_m(radar, position_m) >= -RANGE_MARGIN_M
+        self.is_complete(radar) && self.is_in_range(radar, position_m)
+    }
+
+    /// Returns whether `radar` may hold a target at `position_m`. An unknown range has no limit.
+    pub(super) fn is_in_range(&self, radar: NodeId, position_m: [f64; 2]) -> bool {
+        self.compute_range_margin_m(radar, position_m) >= -RANGE_MARGIN_M
     }
 
     /// Returns how far `position_m` is inside the range of `radar`. It is zero for an unknown range.

@@ -5,6 +5,7 @@
 
 use std::mem;
 
+use rustc_hash::FxHashSet;
 use trackmesh_types::TrackId;
 
 use super::{Registry, track::TrackData};
@@ -26,6 +27,7 @@ impl Registry {
             .map(|referral| (self.compute_misfit(referral.id, &referral.data), referral))
             .collect();
         referrals.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let mut unobserved_ids = FxHashSet::default();
         for (_, Referral { id, data, is_current }) in referrals {
             let Some(id) = self.resolve_label(id) else { continue };
             let misfit = self.compute_misfit(id, &data);
@@ -35,7 +37,11 @@ impl Registry {
             // Only other sources can show that a source is wrong. A prediction cannot.
             let is_sole_data = unobserved_cycles > 1
                 || (unobserved_cycles == 1 && track.referred_count >= track.live_sources().len());
-            if is_sole_data || misfit < ASSOCIATION_GATE {
+            // Of referrals that disagree, `add_data` keeps the more precise.
+            if is_sole_data && is_current {
+                unobserved_ids.insert(id);
+            }
+            if (is_current && unobserved_ids.contains(&id)) || misfit < ASSOCIATION_GATE {
                 track.add_data(data);
             }
             if is_current {

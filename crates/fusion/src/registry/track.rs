@@ -7,8 +7,9 @@ use trackmesh_types::{Cycle, Estimate, FixedPoint, LocalPlane, NodeId, Source, T
 
 use super::Progress;
 use crate::{
-    CovarianceExt, compute_distance_squared, estimate::SEPARATION_GATE, fuse_estimates,
-    predict_estimate,
+    CovarianceExt, compute_distance_squared,
+    estimate::{SEPARATION_GATE, add_hard_turn_error},
+    fuse_estimates, predict_estimate,
 };
 
 /// A track that is stale for longer than this is coasting.
@@ -41,6 +42,12 @@ impl TrackData {
             0.0 => self.estimate,
             seconds => predict_estimate(&self.estimate, seconds),
         }
+    }
+
+    /// Like `predict_to`, but allows for a hard turn in the first seconds. A new track that appears
+    /// beside one whose data has just stopped is far more likely that target than another.
+    pub fn predict_for_resumption(&self, cycle: Cycle) -> Estimate {
+        add_hard_turn_error(&self.predict_to(cycle), cycle.cycles_since(self.cycle) as f64)
     }
 }
 

@@ -26,6 +26,11 @@ impl Target {
         Self { position_m, velocity_mps, altitude_m: None }
     }
 
+    pub fn turn_by(&mut self, angle_deg: f64) {
+        let ((sin, cos), [x, y]) = (angle_deg.to_radians().sin_cos(), self.velocity_mps);
+        self.velocity_mps = [x * cos + y * sin, y * cos - x * sin];
+    }
+
     fn predict_position(&self, seconds: f64) -> [f64; 2] {
         [0, 1].map(|axis| self.position_m[axis] + seconds * self.velocity_mps[axis])
     }
@@ -235,12 +240,17 @@ impl Sector {
         list
     }
 
+    /// Returns the target of each source of `track`.
+    pub fn list_targets(&self, track: &Track) -> Vec<usize> {
+        track.sources.iter().map(|source| self.target_by_source[source]).collect()
+    }
+
     /// Returns the ID of each target, after asserting that its only track lists no other target.
     #[track_caller]
     pub fn get_pure_ids(&self, picture: &Picture) -> Vec<TrackId> {
         let mut ids = BTreeMap::new();
         for track in &picture.tracks {
-            let targets: Vec<_> = track.sources.iter().map(|s| self.target_by_source[s]).collect();
+            let targets = self.list_targets(track);
             assert!(
                 targets.iter().all(|&t| t == targets[0]),
                 "track {} mixes {targets:?}",

@@ -34,7 +34,9 @@ const MAINTENANCE_DELAY: Duration = Duration::from_millis(40);
 /// Lets the node serve its other roles between two steps of that work.
 const MAINTENANCE_PAUSE: Duration = Duration::from_millis(1);
 /// By this time in a cycle the samples for the review of associations have arrived.
-const REVIEW_TIME: Duration = Duration::from_millis(830);
+const REVIEW_TIME: Duration = Duration::from_millis(800);
+/// A review that has not finished by this time goes on after the next picture.
+const REVIEW_END_TIME: Duration = Duration::from_millis(990);
 /// Later in a cycle the network is overloaded, and a resend would only add to that.
 const MAX_RESEND_TIME: Duration = Duration::from_millis(600);
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(120);
@@ -174,7 +176,7 @@ impl Merge {
         let report = message.map(|message| message.report);
         if let Some(report) = report.filter(|r| context.get_valid_cycles().contains(&r.cycle)) {
             self.registry.add_samples(&report);
-            // Samples that are too late for their review count in the next one.
+            // Samples that are too late for their review are reviewed after the next picture.
             let review_time = context.get_cycle_start(context.get_cycle()) + REVIEW_TIME;
             if !context.is_due(review_time) {
                 self.review_deadline = review_time;
@@ -211,7 +213,9 @@ impl Merge {
         if context.is_due(self.review_deadline) {
             let has_more = self.registry.review_associations();
             let next_step = context.now.monotonic + MAINTENANCE_PAUSE;
-            self.review_deadline = if has_more { next_step } else { Instant::NEVER };
+            let elapsed = next_step - context.get_cycle_start(context.get_cycle());
+            let is_idle = (REVIEW_TIME..REVIEW_END_TIME).contains(&elapsed);
+            self.review_deadline = if has_more && is_idle { next_step } else { Instant::NEVER };
         }
         if !is_closing {
             return None;

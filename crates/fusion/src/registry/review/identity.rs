@@ -7,7 +7,7 @@ use trackmesh_types::{Cycle, Source, TrackId, TrackOrigin};
 use super::Registry;
 use crate::{
     Candidate,
-    registry::{claims::PendingClaim, track::TrackData},
+    registry::{bindings::find_most_frequent, claims::PendingClaim, track::TrackData},
     solve_assignment,
 };
 
@@ -44,7 +44,52 @@ impl Registry {
                 claims.push(PendingClaim { source, from: Some(from), to, cycle });
             }
         }
+        let old_data: Vec<_> = ids.iter().map(|id| self.tracks[id].data).collect();
         self.move_sources(&claims);
+        self.redirect_data(&ids, &old_data, &ballots);
+    }
+
+    /// Lets the data of each of `ids` follow most of its former sources, because the radars use the
+    /// old labels for one more cycle. A track that gets none that way takes that of its samples.
+    fn redirect_data(
+        &mut self,
+        ids: &[TrackId],
+        old_data: &[Option<TrackData>],
+        ballots: &[Ballot],
+    ) {
+        let mut holders = BTreeMap::<TrackId, Vec<TrackId>>::new();
+        for &(source, from, _) in ballots.iter().flatten() {
+            holders.entry(from).or_default().extend(self.find_binding(source).map(|b| b.id));
+        }
+        let mut inherited = BTreeMap::<TrackId, Vec<TrackData>>::new();
+        let mut redirects = BTreeMap::new();
+        for (&id, &data) in ids.iter().zip(old_data) {
+            let Some(holders) = holders.get(&id) else { continue };
+            let own_count = holders.iter().filter(|&&holder| holder == id).count();
+            let to = find_most_frequent(holders).filter(|_| 2 * own_count < holders.len());
+            let to = to.unwrap_or(id);
+            inherited.entry(to).or_default().extend(data);
+            redirects.extend((to != id).then_some((id, to)));
+        }
+        for id in holders.into_values().flatten().collect::<BTreeSet<_>>() {
+            let samples = (self.tracks[&id].live_sources().iter())
+                .filter_map(|source| self.review.histories.get(source)?.get_newest())
+                .map(|(cycle, estimate)| TrackData::new(cycle, *estimate));
+            let parts = inherited.get(&id).cloned().unwrap_or_else(|| samples.collect());
+            let Some(track) = self.tracks.get_mut(&id) else { continue };
+            let own_data = track.data.take();
+            parts.into_iter().for_each(|data| track.add_data(data));
+            // Clients have seen the age of the former data.
+            let get_cycle = |data: Option<TrackData>| data.map(|data| data.cycle);
+            if get_cycle(track.data) < get_cycle(own_data) {
+                track.data = own_data.map(|data| TrackData { is_borrowed: true, ..data });
+            }
+            if !inherited.contains_key(&id) {
+                track.stop_waiting(&mut self.progress);
+            }
+        }
+        let last_cycle = self.open_cycle.max(self.review.sample_cycle + 1);
+        self.review.add_redirects(redirects, last_cycle);
     }
 
     /// Returns the new groups of the sources of the tracks `ids`.
@@ -119,12 +164,7 @@ impl Registry {
         let id = self.create_track(created, Some(TrackOrigin::SplitFrom(from)));
         self.review.split_parents.insert(id, (from, self.open_cycle));
         let parent_data = self.tracks[&from].data;
-        let track = self.tracks.get_mut(&id)?;
-        let histories = ballot.iter().filter_map(|(source, ..)| self.review.histories.get(source));
-        for (cycle, estimate) in histories.filter_map(|history| history.get_newest()) {
-            track.add_data(TrackData::new(cycle, *estimate));
-        }
-        track.data = track.data.or(parent_data);
+        self.tracks.get_mut(&id)?.data = parent_data;
         Some(id)
     }
 }

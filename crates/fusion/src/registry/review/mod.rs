@@ -8,33 +8,40 @@ mod anchors;
 mod identity;
 mod plan;
 mod regroup;
+mod surplus;
+mod watch;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 use trackmesh_types::{
-    Cycle, Estimate, LocalPlane, NodeId, RadarReport, Source, TrackId, TrackKey, TrackNumber,
+    Cycle, Domain, Estimate, LocalPlane, NodeId, RadarReport, Source, TrackId, TrackKey,
+    TrackNumber,
 };
 
-use self::anchors::Anchor;
+pub use self::surplus::SurplusSearch;
+use self::{anchors::Anchor, watch::Watch};
 use super::Registry;
 use crate::{
     PlaneTransform,
     crowd::SampleHistory,
+    estimate::add_hard_turn_error,
     prepare::{BiasVariance, is_usable},
 };
 
 /// The samples that one review asks for on fast radios. It bounds the time of a review.
 const MAX_SAMPLE_COUNT: usize = 16_000;
-/// The samples of one review take about a tenth of a second at the radio that receives them all.
-const SAMPLES_PER_BIT_S: f64 = 0.0016;
+/// The samples of one review take up to a fifth of a second at the radio that receives them all.
+const SAMPLES_PER_BIT_S: f64 = 0.0032;
 
 #[derive(Debug)]
 pub struct Review {
     sample_limit: usize,
-    /// The tracks that have gained sources and have not been examined, each with that cycle.
-    changed_tracks: Vec<(TrackId, Cycle)>,
+    /// Each with the cycle in which it gained sources, if that is why it is to be examined.
+    unexamined_tracks: Vec<(TrackId, Option<Cycle>)>,
+    /// The same for tracks that had no recent data when it was their turn.
+    late_tracks: Vec<(TrackId, Option<Cycle>)>,
+    has_examined_all: bool,
     watches: BTreeMap<TrackId, Watch>,
     anchors: BTreeMap<TrackId, Anchor>,
     /// Tracks from this ID on have been in no picture.
@@ -43,36 +50,12 @@ pub struct Review {
     deferred_ids: Vec<TrackId>,
     /// The parent of each track that was split off lately, and the first picture that shows it.
     split_parents: FxHashMap<TrackId, (TrackId, Cycle)>,
+    /// The track that takes the data of a label, up to and including a cycle.
+    redirects: BTreeMap<TrackId, (TrackId, Cycle)>,
+    /// The cycle of the newest sample.
+    sample_cycle: Cycle,
     plan: Plan,
     histories: FxHashMap<Source, SampleHistory>,
-}
-
-/// A track that is reviewed until all of its sources are decided.
-#[derive(Debug)]
-struct Watch {
-    /// Sources that were bound before this cycle count as decided.
-    since: Cycle,
-    /// The newer sources that a review has decided.
-    decided_sources: SmallVec<[Source; 8]>,
-    review_count: u32,
-    last_review: Cycle,
-    /// The newest estimate that carried the label of the track and did not fit it.
-    misfit: Option<(Cycle, Estimate)>,
-    /// The track lacks radars that its neighbours have.
-    is_incomplete: bool,
-}
-
-impl Watch {
-    fn new(since: Cycle) -> Self {
-        Self {
-            since,
-            decided_sources: SmallVec::new(),
-            review_count: 0,
-            last_review: Cycle(0),
-            misfit: None,
-            is_incomplete: false,
-        }
-    }
 }
 
 /// Tracks that are regrouped together, each with whether all of its surroundings are among them.
@@ -86,27 +69,31 @@ struct Plan {
     crowds: VecDeque<Crowd>,
     /// The sources that each radar has not been asked for yet.
     requests: BTreeMap<NodeId, Vec<TrackNumber>>,
+    requested_count: usize,
+    received_count: usize,
 }
 
 impl Review {
     pub fn new(first_unpublished_id: TrackId) -> Self {
         Self {
             sample_limit: MAX_SAMPLE_COUNT,
-            changed_tracks: Vec::new(),
+            unexamined_tracks: Vec::new(),
+            late_tracks: Vec::new(),
+            has_examined_all: false,
             watches: BTreeMap::new(),
             anchors: BTreeMap::new(),
             deferred_ids: Vec::new(),
             first_unpublished_id,
             split_parents: FxHashMap::default(),
+            redirects: BTreeMap::new(),
+            sample_cycle: Cycle(0),
             plan: Plan::default(),
             histories: FxHashMap::default(),
         }
     }
 
     pub fn record_binding(&mut self, id: TrackId, cycle: Cycle) {
-        if self.changed_tracks.last() != Some(&(id, cycle)) {
-            self.changed_tracks.push((id, cycle));
-        }
+        self.unexamined_tracks.push((id, Some(cycle)));
     }
 
     /// Returns whether one of two tracks has just been split from the other. The data of the parent
@@ -114,6 +101,24 @@ impl Review {
     pub fn is_recent_split(&self, first: TrackId, second: TrackId) -> bool {
         let find_parent = |id| self.split_parents.get(&id).map(|&(parent, _)| parent);
         find_parent(first) == Some(second) || find_parent(second) == Some(first)
+    }
+
+    /// Returns the label that the radars will use for what they reported as `label` in `cycle`.
+    #[inline]
+    pub fn redirect_label(&self, label: TrackId, cycle: Cycle) -> TrackId {
+        let redirect = self.redirects.get(&label).filter(|(_, last_cycle)| cycle <= *last_cycle);
+        redirect.map_or(label, |&(to, _)| to)
+    }
+
+    /// Adds `redirects` after those of earlier crowds of the same review.
+    fn add_redirects(&mut self, redirects: BTreeMap<TrackId, TrackId>, last_cycle: Cycle) {
+        self.redirects.retain(|_, (_, cycle)| *cycle >= last_cycle);
+        for (to, _) in self.redirects.values_mut() {
+            *to = redirects.get(to).copied().unwrap_or(*to);
+        }
+        for (label, to) in redirects {
+            self.redirects.entry(label).or_insert((to, last_cycle));
+        }
     }
 
     /// Notes that `estimate` of `cycle` carried the label of the track `id`, but fits it poorly.
@@ -141,12 +146,18 @@ impl Registry {
         let Some(plane) = self.plane else { return };
         let transform = PlaneTransform::new(&LocalPlane::new(report.origin.into()), &plane);
         let bias_variance = BiasVariance::new(report.bias.sigma);
+        self.review.sample_cycle = self.review.sample_cycle.max(report.cycle);
         let (radar, boot) = (report.reporter.radar, report.reporter.boot);
         for track in report.tracks.iter().filter(|track| is_usable(track)) {
             let TrackKey::Unlabelled(number) = track.key else { continue };
             let source = Source { radar, boot, number };
             if self.find_binding(source).is_some() {
-                let estimate = transform.transform_estimate(&bias_variance.widen_track(track));
+                let mut estimate = bias_variance.widen_track(track);
+                if track.domain == Domain::Air {
+                    estimate = add_hard_turn_error(&estimate, track.prediction_s.abs());
+                }
+                let estimate = transform.transform_estimate(&estimate);
+                self.review.plan.received_count += 1;
                 self.review.histories.entry(source).or_default().add_sample(report.cycle, estimate);
             }
         }

@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 use trackmesh_types::{Cycle, Estimate, Source, TrackId};
 
-use super::{Crowd, Registry, identity::Regrouped};
+use super::{Crowd, Registry, Watch, identity::Regrouped};
 use crate::{
     CovarianceExt, Grid, compute_distance_squared,
     crowd::{Group, Member, regroup_sources},
@@ -14,12 +14,8 @@ use crate::{
     },
 };
 
-/// What a move must gain, in units of chi-square. A decided source may have no samples left of
-/// the time when its target was apart from the others.
-const UNDECIDED_HYSTERESIS: f64 = 2.0;
-const DECIDED_HYSTERESIS: f64 = 12.0;
-/// A source that was bound within this many cycles is undecided until a review decides it.
-const NEW_BINDING_CYCLES: u64 = 6;
+/// With fewer of its samples than this share, a review waits until after the next picture.
+const MIN_SAMPLE_SHARE: f64 = 0.6;
 const MAX_ALTERNATIVE_COUNT: usize = 8;
 const TRACKS_PER_STEP: usize = 150;
 const CELL_M: f64 = 600.0;
@@ -35,8 +31,15 @@ struct Subject<'a> {
 
 impl Registry {
     /// Does one step of repairing the planned associations, and returns whether more remain. Call it
-    /// when their samples have arrived, until it returns false.
+    /// late in the cycle, until it returns false.
     pub fn review_associations(&mut self) -> bool {
+        let plan = &self.review.plan;
+        plan.received_count as f64 >= MIN_SAMPLE_SHARE * plan.requested_count as f64
+            && self.review_next_crowds()
+    }
+
+    /// Returns whether more crowds remain.
+    pub(in crate::registry) fn review_next_crowds(&mut self) -> bool {
         self.update_index(self.open_cycle);
         let mut track_count = 0;
         while track_count < TRACKS_PER_STEP
@@ -48,13 +51,22 @@ impl Registry {
         !self.review.plan.crowds.is_empty()
     }
 
+    /// Returns whether samples of an earlier cycle than the last picture wait for their review.
+    pub(in crate::registry) fn is_review_overdue(&self) -> bool {
+        let plan = &self.review.plan;
+        !plan.crowds.is_empty()
+            && plan.received_count > 0
+            && Some(self.review.sample_cycle) < self.last_picture_cycle
+    }
+
     fn review_crowd(&mut self, crowd: &Crowd) {
         let cycle = self.last_picture_cycle.unwrap_or(self.open_cycle);
         let create_subject = |(&id, &has_surroundings): (&TrackId, &bool)| {
             let track = self.tracks.get(&id).filter(|track| !track.is_coasting(cycle))?;
+            let was_incomplete = self.review.watches.get(&id).is_some_and(Watch::is_incomplete);
+            let neighbours = was_incomplete.then(|| self.find_neighbours(id, ASSOCIATION_GATE));
             let is_incomplete =
-                self.review.watches.get(&id).is_some_and(|watch| watch.is_incomplete)
-                    && self.is_incomplete(id, &self.find_neighbours(id, ASSOCIATION_GATE));
+                neighbours.is_some_and(|n| self.compute_vacancy_share(id, &n) > 0.0);
             let estimate = track.data?.predict_to(cycle);
             Some(Subject { id, track, estimate, has_surroundings, is_incomplete })
         };
@@ -65,12 +77,11 @@ impl Registry {
         let regrouped: Vec<Regrouped> = (sources.into_iter().zip(&members).zip(placements))
             .map(|((source, member), placement)| {
                 let home = &subjects[member.home as usize];
-                let was_decided = member.hysteresis == DECIDED_HYSTERESIS;
                 Regrouped {
                     source,
                     from: home.id,
                     group: placement.group.map(|group| subjects[group as usize].id),
-                    was_decided,
+                    was_decided: member.is_decided,
                     is_decided: placement.is_decided && home.has_surroundings,
                 }
             })
@@ -104,17 +115,16 @@ impl Registry {
                     }
                 });
                 nearby.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
-                let is_decided = self.is_decided(subject.id, source);
                 let member = Member {
                     radar: source.radar,
                     history,
                     home: home as u32,
-                    hysteresis: if is_decided { DECIDED_HYSTERESIS } else { UNDECIDED_HYSTERESIS },
+                    is_decided: self.is_decided(subject.id, source),
                     alternatives: nearby.iter().take(MAX_ALTERNATIVE_COUNT).map(|n| n.1).collect(),
                     may_be_clutter: self
                         .find_binding(source)
                         .is_some_and(|binding| binding.first_cycle + MAX_CLUTTER_CYCLES >= cycle),
-                    may_split: subject.has_surroundings,
+                    may_split: subject.has_surroundings && sample_cycle + 1 >= cycle,
                 };
                 members.push((source, member));
             }
@@ -136,14 +146,6 @@ impl Registry {
         }
     }
 
-    fn is_decided(&self, id: TrackId, source: Source) -> bool {
-        let watch = self.review.watches.get(&id);
-        let since = watch.map_or(self.open_cycle, |watch| watch.since);
-        let since = since.min(self.open_cycle - NEW_BINDING_CYCLES);
-        watch.is_some_and(|watch| watch.decided_sources.contains(&source))
-            || self.find_binding(source).is_some_and(|binding| binding.changed < since)
-    }
-
     /// Records the result for each `reviewed` track, which comes with whether it is incomplete.
     fn update_watches(
         &mut self,
@@ -157,13 +159,24 @@ impl Registry {
                 watch.decided_sources.push(member.source);
             }
         }
-        for &(id, is_incomplete) in reviewed {
+        for &(id, was_incomplete) in reviewed {
+            let neighbours = was_incomplete.then(|| self.find_neighbours(id, ASSOCIATION_GATE));
+            let vacancy_share = neighbours.map_or(0.0, |n| self.compute_vacancy_share(id, &n));
             let sources = self.tracks.get(&id).map_or(&[][..], |track| track.live_sources());
-            if !is_incomplete && sources.iter().all(|&source| self.is_decided(id, source)) {
+            let decided_count =
+                sources.iter().filter(|&&source| self.is_decided(id, source)).count();
+            if 2 * decided_count > sources.len()
+                && sources.iter().any(|&s| self.review.is_anchor(id, s) && self.is_decided(id, s))
+            {
+                self.review.anchors.remove(&id);
+            }
+            if vacancy_share == 0.0 && decided_count == sources.len() {
                 self.review.watches.remove(&id);
             } else if let Some(watch) = self.review.watches.get_mut(&id) {
+                let is_sampled = |source| regrouped.iter().any(|member| member.source == source);
+                watch.is_confirmed_alone = matches!(sources, &[source] if is_sampled(source));
                 watch.decided_sources.retain(|source| sources.contains(source));
-                (watch.misfit, watch.is_incomplete) = (None, is_incomplete);
+                (watch.misfit, watch.vacancy_share) = (None, vacancy_share);
                 (watch.review_count, watch.last_review) = (watch.review_count + 1, cycle);
             }
         }

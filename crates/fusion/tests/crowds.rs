@@ -1,0 +1,118 @@
+//! Each ID follows one target in a crowd, while the root repairs the mixed sources.
+
+#[allow(dead_code, reason = "each test file uses a part of the sector")]
+mod sector;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64;
+use sector::{Sector, Target};
+use trackmesh_types::{EndReason, Picture, TrackId};
+
+const SEEDS: std::ops::Range<u64> = 0..20;
+
+/// Returns `count` boats within 40 m of the origin, whose velocities differ by up to `spread_mps`.
+fn draw_huddle(seed: u64, count: usize, spread_mps: f64) -> Vec<Target> {
+    let mut rng = Pcg64::seed_from_u64(seed);
+    let mut draw_vector = |limit: f64| [(); 2].map(|()| limit * rng.random_range(-1.0..1.0));
+    (0..count).map(|_| Target::new(draw_vector(40.0), draw_vector(spread_mps))).collect()
+}
+
+/// Returns the target of each track of the first picture, which names a single source of each.
+#[track_caller]
+fn find_first_targets(sector: &mut Sector) -> BTreeMap<TrackId, usize> {
+    let picture = sector.run_cycle();
+    assert!(picture.tracks.iter().all(|track| track.sources.len() == 1));
+    let targets: BTreeMap<_, _> =
+        picture.tracks.iter().map(|track| (track.id, sector.list_targets(track)[0])).collect();
+    assert_eq!(targets.values().collect::<BTreeSet<_>>().len(), sector.targets.len());
+    targets
+}
+
+#[track_caller]
+fn assert_targets_listed(sector: &Sector, picture: &Picture, expected: &BTreeMap<TrackId, usize>) {
+    for (&id, target) in expected {
+        let actual = picture.find_track(id).map(|track| sector.list_targets(track));
+        assert!(
+            actual.iter().flatten().any(|other| other == target),
+            "{id} lost {target}: {actual:?}"
+        );
+    }
+}
+
+/// Returns a sector whose first head takes every target within a kilometre of the boats.
+fn create_sector(seed: u64, radar_count: usize, mut boats: Vec<Target>) -> Sector {
+    boats.iter_mut().for_each(|boat| boat.position_m[0] -= 1000.0);
+    Sector::new(seed, radar_count, boats)
+}
+
+#[test]
+fn boats_that_start_within_their_errors_keep_their_ids_as_they_part() {
+    for seed in SEEDS {
+        let mut sector = create_sector(seed, 8, draw_huddle(seed, 5, 1.5));
+        let expected = find_first_targets(&mut sector);
+        for _ in 0..250 {
+            let picture = sector.run_cycle();
+            assert_targets_listed(&sector, &picture, &expected);
+        }
+    }
+}
+
+#[test]
+fn a_track_lists_its_broken_anchor_until_the_radar_restarts_it() {
+    for seed in SEEDS {
+        let mut sector = create_sector(seed, 2, draw_huddle(seed, 3, 0.0));
+        let expected = find_first_targets(&mut sector);
+        for (radar, cycle_index) in (0..2).flat_map(|radar| (0..10).map(move |i| (radar, i))) {
+            sector.radars[radar].hidden_targets =
+                (4..7).contains(&cycle_index).then_some(0).into_iter().collect();
+            let picture = sector.run_cycle();
+            assert_targets_listed(&sector, &picture, &expected);
+        }
+    }
+}
+
+#[test]
+fn averaged_samples_unmix_boats_that_one_cycle_cannot() {
+    for seed in SEEDS {
+        let boats = [0.0, 45.0, 90.0].map(|north| Target::new([0.0, north], [0.0; 2]));
+        let mut sector = create_sector(seed, 8, boats.into());
+        let picture = sector.run_cycles(100);
+        assert_eq!(sector.get_pure_ids(&picture).len(), 3, "seed {seed}");
+    }
+}
+
+#[test]
+fn clutter_does_not_displace_a_source_of_a_boat_beside_it() {
+    for seed in SEEDS {
+        let boats = [0.0, 30.0, 60.0].map(|north| Target::new([0.0, north], [0.0; 2]));
+        let mut sector = create_sector(seed, 6, boats.into());
+        sector.radars.iter_mut().for_each(|radar| _ = radar.hidden_targets.insert(2));
+        sector.run_cycles(20);
+        sector.radars[0].hidden_targets.clear();
+        for _ in 0..8 {
+            let picture = sector.run_cycle();
+            let mut lone_tracks = picture.tracks.iter().filter(|track| track.sources.len() == 1);
+            assert!(lone_tracks.all(|track| sector.list_targets(track) == [2]), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_target_that_turns_hard_during_a_break_resumes_its_id() {
+    for seed in SEEDS {
+        let aircraft = Target { altitude_m: Some(100.0), ..Target::new([0.0; 2], [30.0, 0.0]) };
+        let mut sector = create_sector(seed, 3, vec![aircraft]);
+        let before = sector.run_cycles(20);
+        sector.radars.iter_mut().for_each(|radar| _ = radar.hidden_targets.insert(0));
+        for _ in 0..3 {
+            sector.targets[0].turn_by(15.0);
+            sector.run_cycle();
+        }
+        sector.radars.iter_mut().for_each(|radar| radar.hidden_targets.clear());
+        let ends: Vec<_> = (0..8).flat_map(|_| sector.run_cycle().ended).collect();
+        assert!(ends.iter().all(|end| end.reason != EndReason::Lost), "seed {seed}");
+        assert_eq!(sector.run_cycle().tracks[0].id, before.tracks[0].id, "seed {seed}");
+    }
+}
