@@ -12,7 +12,7 @@ use crate::{
 };
 
 const DOUBLE_PICTURE_COUNT: u32 = 4;
-const GHOST_CYCLES: Step = 8;
+pub const GHOST_CYCLES: Step = 8;
 
 #[derive(Default)]
 pub struct ExactlyOnceChecker {

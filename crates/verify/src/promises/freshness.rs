@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use trackmesh_scenario::{Observation, TargetId};
-use trackmesh_types::{GeoPoint, LocalPlane, Track, TrackId};
+use trackmesh_types::{GeoPoint, LocalPlane, NodeId, Track, TrackId};
 
 use super::{Case, Example, Tally, ViolationKind};
 use crate::{
@@ -148,11 +148,11 @@ impl FreshnessChecker {
 fn list_contributions<'a>(
     matched: &'a MatchedPicture,
     track_index: usize,
+    can_deliver: impl Fn(NodeId) -> bool,
 ) -> SmallVec<[&'a Observation; 16]> {
     let (scene, truth) = (matched.scene, matched.scene.truth);
     let find_observation = |radar, observation_index| {
-        let can_deliver = scene.connectivity.can_exchange_frames(scene.vantage, radar, scene.step);
-        can_deliver.then(|| truth.get_observation(radar, observation_index))
+        can_deliver(radar).then(|| truth.get_observation(radar, observation_index))
     };
     let sources = matched.picture.tracks[track_index].sources.iter();
     let listed: SmallVec<_> = (sources.zip(&matched.matching.tracks[track_index].sources))
@@ -175,7 +175,15 @@ fn fuse_innovations(matched: &MatchedPicture, track_index: usize) -> Option<([f6
     let track = &matched.picture.tracks[track_index];
     let mut worst_variance_m2: f64 = 0.0;
     let ([mut xx, mut xy, mut yy], mut weighted) = ([0.0; 3], [0.0; 2]);
-    for observation in list_contributions(matched, track_index) {
+    let scene = matched.scene;
+    let mut contributions = list_contributions(matched, track_index, |radar| {
+        scene.connectivity.can_exchange_frames(scene.vantage, radar, scene.step)
+    });
+    // Data that came over one-way links must be as fresh as any other.
+    if contributions.is_empty() {
+        contributions = list_contributions(matched, track_index, |_| true);
+    }
+    for observation in contributions {
         let covariance = observation.covariance;
         let determinant = covariance.xx * covariance.yy - covariance.xy * covariance.xy;
         let inverse = [covariance.yy, -covariance.xy, covariance.xx].map(|v| v / determinant);

@@ -124,7 +124,15 @@ fn could_have_data(
         let mut steps = data_step.saturating_sub(1)..=delivery_step;
         let connectivity = scene.connectivity;
         let Vantage::Partition(server) = scene.vantage else {
-            return steps.any(|step| connectivity.can_reach_root(radar, step));
+            // A replica outside the majority can hold the data, and pass it on in a later step.
+            return steps.any(|step| {
+                connectivity.can_exchange_frames(Vantage::Global, radar, step)
+                    || scene.history.list_roots().any(|root| {
+                        connectivity.can_reach_node(radar, root, step)
+                            && (step..=delivery_step)
+                                .any(|later| connectivity.can_reach_majority(root, later))
+                    })
+            }) || delivery_step >= scene.history.step_count;
         };
         // A node that joined the partition since `data_step` may have brought the data along.
         steps.any(|step| connectivity.can_reach_node(radar, server, step))

@@ -4,10 +4,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_scenario::TargetId;
 use trackmesh_types::{EndReason, Source, TrackId};
 
-use super::{Case, Example, Tally, ViolationKind, ambiguity, ends};
+use super::{Case, Example, Tally, ViolationKind, ambiguity, ends, exactly_once::GHOST_CYCLES};
 use crate::{
     history::Step,
-    truth::GRACE_CYCLES,
+    truth::{GRACE_CYCLES, Vantage},
     view::{MatchedPicture, Scene},
 };
 
@@ -127,9 +127,16 @@ impl StableIdChecker {
         let (scene, Some(previous)) = (matched.scene, &matched.previous) else { return };
         let could_be_known = |&source: &Source| {
             let end_step = scene.truth.sources.find_end_step(source).unwrap_or(scene.step);
-            (end_step..=scene.step.saturating_sub(ends::RESUME_CYCLES as Step)).any(|step| {
+            let first_step = (end_step..scene.step).find(|&step| {
                 scene.connectivity.can_exchange_frames(scene.vantage, source.radar, step)
-            })
+            });
+            // Without a majority no source can resume a track, but the rule against ghosts applies.
+            let could_resume = |&step: &Step| {
+                scene.vantage != Vantage::Global || scene.connectivity.has_majority(step)
+            };
+            let steps = first_step.unwrap_or(scene.step)..scene.step;
+            steps.len() >= GHOST_CYCLES as usize
+                || steps.filter(could_resume).count() as u64 >= ends::RESUME_CYCLES
         };
         let premature = (matched.picture.ended.iter())
             .filter(|ended| ended.reason == EndReason::Lost)

@@ -36,6 +36,7 @@ struct NodeLinks {
     /// The nodes that can exchange any frame with this one, named by the smallest index.
     reachable: Component,
     can_reach_root: bool,
+    can_reach_majority: bool,
     is_cut_off: bool,
 }
 
@@ -101,6 +102,11 @@ impl Connectivity {
     /// Returns whether any frame of `node` can reach a replica, also over one-way links.
     pub fn can_reach_root(&self, node: NodeId, step: Step) -> bool {
         self.get_links(node, step).is_none_or(|links| links.can_reach_root)
+    }
+
+    /// Returns whether any frame of `node` can reach a node that is not cut off.
+    pub fn can_reach_majority(&self, node: NodeId, step: Step) -> bool {
+        self.get_links(node, step).is_none_or(|links| links.can_reach_majority)
     }
 
     /// Returns whether any frame of `sender` can reach `receiver`, also over one-way links.
@@ -191,6 +197,7 @@ fn compute_links(history: &History, network: &Network) -> StepLinks {
             usable: is_running[index].then(|| usable.find_mut(index) as Component),
             reachable: 0,
             can_reach_root: false,
+            can_reach_majority: false,
             is_cut_off: true,
         })
         .collect();
@@ -211,6 +218,11 @@ fn compute_links(history: &History, network: &Network) -> StepLinks {
     search.stack.extend(history.list_roots().map(|root| vertices[to_index(root)]));
     while let Some(vertex) = search.next(Reversed(&graph)) {
         nodes[vertex.index()].can_reach_root = true;
+    }
+    search.reset(Reversed(&graph));
+    search.stack.extend(writable_roots.iter().filter(|root| !nodes[root.index()].is_cut_off));
+    while let Some(vertex) = search.next(Reversed(&graph)) {
+        nodes[vertex.index()].can_reach_majority = true;
     }
     let one_way_links = (graph.raw_edges().iter())
         .map(|edge| {

@@ -167,3 +167,55 @@ fn nothing_is_due_until_restarted_replicas_count_again() {
     // The majority is back at 33 s, and the next picture arrives at 34.2 s.
     assert_eq!(report.longest_gap_ms, Some(1200.0));
 }
+
+#[test]
+fn a_minority_replica_does_not_deliver_the_data_of_its_partition() {
+    let partition = Partition { nodes: (3..34).map(NodeId).collect(), steps: 20..50 };
+    let mut run = Run::with_partition(BUSY_SECTOR, &partition);
+    let id = run.pictures[19].tracks[0].id;
+    run.edit_track(id, 30..31, |track| track.age_cycles = 0);
+    let kinds = run.verify().promises.no_silent_drop.kinds;
+    assert!(kinds[&WrongAge].by_step.contains_key(&30));
+}
+
+#[test]
+fn freshness_is_tested_for_radars_that_a_partition_hears_one_way() {
+    let partition = Partition { nodes: vec![NodeId(3)], steps: 20..78 };
+    let mut run = Run::with_partition(BUSY_SECTOR, &partition);
+    for (_, entry) in &mut run.events {
+        if let Entry::FaultStarted { action, .. } = entry {
+            *action = FaultAction::Partition { one_way: true };
+        }
+    }
+    for (partial, previous) in run.partial_pictures.iter_mut().zip(&run.pictures[19..]) {
+        partial.tracks = previous.tracks.clone();
+        partial.tracks.iter_mut().for_each(predict_track);
+    }
+    let kinds = run.verify().promises.partial_label.kinds;
+    assert!(kinds.contains_key(&NotFresh), "{:?}", kinds.keys());
+}
+
+#[test]
+fn cycles_without_a_majority_do_not_count_toward_a_lost_track() {
+    let mut run = Run::new(
+        "duration_s = 40
+        targets = [{ domain = 'air', count = 60, area_km = [0, 0, 8, 8], speed_mps = [0, 0] }]
+        [[radars]]
+        kind = 'truck'
+        count = 1
+        area_km = [0, 0, 1, 1]
+        speed_mps = [0, 0]
+        track_break_rate = 0.05
+        false_track_rate = 0",
+    );
+    for node in ROOTS {
+        run.events
+            .extend([(20.0, Entry::NodePaused { node }), (25.0, Entry::NodeResumed { node })]);
+    }
+    let id = run.pictures[19].tracks.iter().find(|track| track.age_cycles == 1).unwrap().id;
+    run.edit_track(id, 25..40, |track| track.id = TrackId(1_000_000));
+    add_end(&mut run.pictures[25], id, EndReason::Lost);
+    let mut recording = run.deliver();
+    (0..2).for_each(|client| recording.skip_pictures(client, 20..25));
+    assert_eq!(recording.verify().promises.stable_ids.violations, 1);
+}
