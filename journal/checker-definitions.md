@@ -45,6 +45,7 @@ Each was a departure of the checker from the definitions, found on fault-search 
 | `loads_unaccounted` | 16 of 120, a few of them true | It applied the limit of 1.1 to cycles in which a head was paused. Its tracks are then rerouted, and it takes them in again when it resumes. | The limit applies to the cycles in which `balance` does. |
 | `id_left_without_end` | 14 of 150 | The ends were in a saved picture that no client got, and the clients came back with a reset. | Not judged in exactly that case. |
 | `id_left_without_end` in a partition | seed 385 | The same with a partial picture: the clients left its node for another scope, and returned with the promised reset. | The same exception. |
+| a dead node counted as running | seed 14594 | One fault restarted it at the instant at which the next killed it, and the checker applied the death first. | The death of a dead node follows a start at the same instant. |
 | `wrong_age` in a partition | seed 2157 | A replica that was cut off one way still heard the leader, so its partition started from newer data than its own radars could deliver. | Any directed path from the radar to the serving node counts. |
 
 ## Evidence that it can fail

@@ -68,7 +68,13 @@ impl NodeTimeline {
     pub fn from_events(mut events: Vec<(f64, NodeEvent)>) -> Self {
         events.sort_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
         let mut timeline = Self::default();
+        // The death of a node that is already dead belongs to a start at the same instant.
+        let mut unmatched_death_s = None;
         for (time_s, event) in events {
+            let is_dead = timeline.boots.last().is_none_or(|(_, boot)| boot.end_s <= time_s);
+            if event == NodeEvent::Died && is_dead {
+                unmatched_death_s = Some(time_s);
+            }
             let close = |interval: &mut Interval| interval.end_s = interval.end_s.min(time_s);
             timeline.pauses.last_mut().map(close);
             if matches!(event, NodeEvent::Died | NodeEvent::Started(_)) {
@@ -76,6 +82,9 @@ impl NodeTimeline {
             }
             let interval = Interval::starting_at(time_s);
             match event {
+                NodeEvent::Started(boot) if unmatched_death_s == Some(time_s) => {
+                    timeline.boots.push((boot, Interval { end_s: time_s, ..interval }));
+                }
                 NodeEvent::Started(boot) => timeline.boots.push((boot, interval)),
                 NodeEvent::Paused => timeline.pauses.push(interval),
                 NodeEvent::Resumed | NodeEvent::Died => {}
@@ -116,5 +125,18 @@ impl NodeTimeline {
     pub fn list_change_steps(&self) -> impl Iterator<Item = Step> {
         let intervals = self.boots.iter().map(|(_, interval)| interval).chain(&self.pauses);
         intervals.flat_map(|interval| [interval.start_s, interval.end_s]).map(to_step)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{NodeEvent::*, *};
+
+    #[test]
+    fn a_simultaneous_start_and_death_leave_the_node_in_its_previous_state() {
+        let events = vec![(0.0, Started(1)), (5.0, Died), (5.0, Started(2))];
+        assert!(NodeTimeline::from_events(events).is_running(6));
+        let events = vec![(0.0, Started(1)), (3.0, Died), (5.0, Started(2)), (5.0, Died)];
+        assert!(!NodeTimeline::from_events(events).is_running(6));
     }
 }
