@@ -55,6 +55,8 @@ pub struct Detours {
     heads: BTreeMap<NodeId, Cycle>,
     /// The heads that left a report of the last cycle unconfirmed, or have been silent since.
     failed_heads: BTreeSet<NodeId>,
+    /// The last cycle in which a head confirmed a report.
+    receipt_cycle: Cycle,
     pending_reports: Vec<PendingReport>,
     /// The mesh can deliver a report at several replicas.
     seen_reports: BTreeSet<MessageId>,
@@ -74,7 +76,8 @@ impl Detours {
         self.heads.insert(head, self.cycle);
     }
 
-    /// Takes the report `id` for `head`. A radar that knows no head names itself.
+    /// Takes the report `id` for `head`. A radar names itself if it knows no head, or if the
+    /// tracks are overdue.
     pub fn add_report(
         &mut self,
         now: Instant,
@@ -97,6 +100,7 @@ impl Detours {
     pub fn handle_receipt(&mut self, id: MessageId, node: NodeId, is_head: bool) {
         let is_meant = |report: &PendingReport| report.id == id && report.head == node;
         if is_head {
+            self.receipt_cycle = self.cycle;
             self.failed_heads.remove(&node);
             self.pending_reports.retain(|report| !is_meant(report));
         } else if let Some(report) = self.pending_reports.iter_mut().find(|report| is_meant(report))
@@ -120,11 +124,8 @@ impl Detours {
                     && !self.contacts.contains_key(&report.head));
             let needs_substitute = report.attempt == Attempt::Refused
                 || (report.attempt == Attempt::None && has_failed);
-            let head = if needs_substitute {
-                self.choose_substitute(report.id)
-            } else {
-                Some(report.head)
-            };
+            let head =
+                if needs_substitute { self.choose_substitute(&report) } else { Some(report.head) };
             let is_excess = self.detour_count > MAX_DETOUR_COUNT && report.arrival_time == now;
             let Some(head) = head.filter(|_| !is_excess) else {
                 detours.push(Detour::Local(report.bytes));
@@ -148,13 +149,18 @@ impl Detours {
         detours
     }
 
-    /// Picks by a hash of `id`, so that the next leader sends a copy to the same head. A head that
-    /// has failed but is still heard is better than none.
-    fn choose_substitute(&self, id: MessageId) -> Option<NodeId> {
-        self.heads.keys().copied().max_by_key(|head| {
+    /// Picks by a hash of the ID, so that the next leader sends a copy to the same head.
+    fn choose_substitute(&self, report: &PendingReport) -> Option<NodeId> {
+        // Tracks that are overdue at the root have no cycle left to find out that all heads are deaf.
+        let is_doubtful = !self.failed_heads.is_empty() && !self.is_recent(self.receipt_cycle);
+        if is_doubtful && report.head == report.id.sender {
+            return None;
+        }
+        let heads = self.heads.keys().filter(|head| !self.failed_heads.contains(head));
+        heads.copied().max_by_key(|head| {
             let mut hasher = DefaultHasher::new();
-            (id.sender, id.sequence, head).hash(&mut hasher);
-            (!self.failed_heads.contains(head), hasher.finish())
+            (report.id.sender, report.id.sequence, head).hash(&mut hasher);
+            hasher.finish()
         })
     }
 
@@ -257,6 +263,14 @@ mod tests {
             }
             assert_eq!(driver.receive_report(6010, attempt), [Some(expected)]);
         }
+    }
+
+    #[test]
+    fn a_report_is_combined_if_the_only_head_is_heard_but_confirms_nothing() {
+        let mut driver = create_driver(&HEADS[..1]);
+        driver.receive_report(5010, Attempt::Unconfirmed);
+        driver.receive_summary(5500, HEADS[0]);
+        assert_eq!(driver.receive_report(6010, Attempt::None), [None]);
     }
 
     #[test]
