@@ -43,6 +43,7 @@ pub fn run_generator(
     scenario: &Scenario,
     first_cycle: Option<Cycle>,
 ) -> anyhow::Result<()> {
+    trackmesh_runtime::memory::retain_freed_memory();
     let mut world = World::with_radars(scenario, |id| plan.placement.is_local(id));
     let radars = scenario.list_nodes().into_iter();
     let mut handovers: Vec<_> = radars

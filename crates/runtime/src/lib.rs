@@ -11,6 +11,7 @@ pub mod feed;
 pub mod keys;
 pub mod link;
 mod log_limit;
+pub mod memory;
 mod request;
 pub mod sender;
 pub mod socket;

@@ -16,7 +16,7 @@ use trackmesh_runtime::clock;
 use trackmesh_types::{NodeId, Scope};
 use trackmesh_verify::recording::{BackgroundRecorder, ClientId, Entry, Receipt};
 
-use crate::{event_sink::EventSink, plan::Plan, priority::run_with_raised_priority};
+use crate::{event_sink::EventSink, plan::Plan, priority::run_with_lowered_priority};
 
 const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// Each launcher of a host takes its client IDs from a block of this size.
@@ -117,7 +117,7 @@ impl Clients {
         partition_radar: Option<NodeId>,
     ) -> anyhow::Result<Arc<AtomicBool>> {
         let config = self.plan.build_client_config(&servers);
-        let client = run_with_raised_priority(|| Client::connect(config))?;
+        let client = run_with_lowered_priority(|| Client::connect(config))?;
         let id = self.next_id as ClientId;
         self.next_id += self.plan.placement.hosts.len();
         let is_stopped = Arc::new(AtomicBool::new(false));

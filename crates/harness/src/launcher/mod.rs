@@ -83,6 +83,7 @@ struct Launcher {
 /// Call this on the main thread: the children die with the thread that started them. The first
 /// SIGINT or SIGTERM ends the scenario early, and the second exits at once.
 pub fn run_scenario(options: RunOptions) -> anyhow::Result<RunOutcome> {
+    trackmesh_runtime::memory::retain_freed_memory();
     let (mut launcher, _locks) = setup::start_run(options, Interrupt::register()?)?;
     launcher.run_until(|launcher, time_s| time_s >= launcher.end_s || launcher.is_interrupted())?;
     if launcher.plan.is_recorded {

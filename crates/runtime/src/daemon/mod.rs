@@ -80,6 +80,7 @@ impl Daemon {
             RoleSetup::Radar { .. } => (None, None),
             RoleSetup::Root { archive, data_directory, .. } => {
                 raise_file_limit();
+                crate::memory::retain_freed_memory();
                 let admin = AdminServer::start(data_directory, requests.create_sender());
                 let admin = admin.inspect_err(|error| tracing::warn!("{error:#}")).ok();
                 (Some(Arc::new(archive.create_reader()) as Arc<dyn History>), admin)

@@ -1,6 +1,7 @@
 //! Records what the clients receive.
 
 use std::{
+    hint::black_box,
     io,
     path::Path,
     sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc},
@@ -8,16 +9,17 @@ use std::{
     time::{Duration, Instant},
 };
 
-use trackmesh_types::{Changes, NodeId, Picture, UnixTime};
+use trackmesh_types::{Changes, NodeId, Picture, Track, UnixTime};
 
 use super::{ClientId, Entry, EventLog, PictureDigest, picture_log::PictureLog};
 
 /// How long `BackgroundRecorder` leaves the processors to the other clients of the same picture.
-const RECORDING_DELAY: Duration = Duration::from_millis(300);
+const RECORDING_DELAY: Duration = Duration::from_millis(150);
 const QUEUE_CAPACITY: usize = 1024;
-/// Comparing and freeing a picture of 100,000 tracks takes 3 ms, so 200 clients would keep a single
-/// thread busy for most of each cycle.
-const WORKER_COUNT: usize = 4;
+/// Comparing and freeing a picture of 100,000 tracks takes several milliseconds, and a client that
+/// gets its next picture before that has to copy the last one.
+const WORKER_COUNT: usize = 8;
+const TRACKS_PER_PREFETCH: usize = 128;
 
 type DigestedPicture = (Arc<Picture>, PictureDigest);
 
@@ -71,9 +73,38 @@ impl PictureRecorder {
 /// Most pictures equal the last one, and a comparison is cheaper than a digest.
 fn find_digest(picture: &Arc<Picture>, last_picture: Option<&DigestedPicture>) -> PictureDigest {
     match last_picture {
-        Some((last, digest)) if last == picture => *digest,
+        Some((last, digest)) if are_equal(last, picture) => *digest,
         _ => PictureDigest::compute(picture),
     }
+}
+
+/// Equals `first == second`. It loads the source lists of many tracks ahead of comparing them, so
+/// that their cache misses overlap.
+fn are_equal(first: &Picture, second: &Picture) -> bool {
+    let prefetch_sources = |track: &Track| {
+        let radars =
+            [track.sources.first(), track.sources.last()].map(|s| s.map_or(0, |s| s.radar.0));
+        radars[0] | radars[1]
+    };
+    let Picture { cycle, scope, previous_cycle, tracks, ended, ending, radars, next_track_id } =
+        first;
+    let mut chunks =
+        tracks.chunks(TRACKS_PER_PREFETCH).zip(second.tracks.chunks(TRACKS_PER_PREFETCH));
+    (*cycle, *scope, *previous_cycle, *next_track_id, tracks.len())
+        == (
+            second.cycle,
+            second.scope,
+            second.previous_cycle,
+            second.next_track_id,
+            second.tracks.len(),
+        )
+        && (ended, ending, radars) == (&second.ended, &second.ending, &second.radars)
+        && chunks.all(|(own, other)| {
+            black_box(
+                own.iter().chain(other).fold(0, |bits, track| bits | prefetch_sources(track)),
+            );
+            own == other
+        })
 }
 
 /// Runs a `PictureRecorder` on its own threads, after the burst in which the clients decode.
