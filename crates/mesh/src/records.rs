@@ -13,12 +13,17 @@ pub const MAX_PACKET_OVERHEAD_BYTES: usize = 46;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Record<'a> {
-    Packet(PacketHeader, &'a [u8]),
+    Packet(PacketHeader, #[serde(serialize_with = "serialize_bytes")] &'a [u8]),
     Ack(Ack),
     Hello(Hello<'a>),
     Advertisement(AdvertisementRecord),
     /// Asks the receiver for the advertisement of this origin.
     AdvertisementRequest(NodeId),
+}
+
+/// Serde would write a slice byte by byte, to the same result.
+fn serialize_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
 }
 
 pub fn encode_into(buffer: &mut Vec<u8>, value: &impl Serialize) {

@@ -8,6 +8,8 @@ use trackmesh_types::{
     Picture, TrackList,
 };
 
+use crate::Job;
+
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
     pub id: NodeId,
@@ -45,6 +47,8 @@ pub enum Input<'a> {
         area: Option<BoundingBox>,
     },
     SetKeys(KeyRing),
+    /// A job of `Output::Job` has run.
+    JobFinished(Job),
 }
 
 #[derive(Debug)]
@@ -63,6 +67,8 @@ pub enum Output {
         request_id: u64,
     },
     Event(Event),
+    /// The driver calls `Job::run` on another thread. Only after `Node::delegate_jobs`.
+    Job(Job),
 }
 
 /// A measurement for the event log.

@@ -19,4 +19,5 @@ mod radar;
 mod sink;
 
 pub use io::*;
+pub use merge::Job;
 pub use node::Node;

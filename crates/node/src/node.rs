@@ -102,6 +102,11 @@ impl Node {
         node
     }
 
+    /// Makes the root merge emit its work as `Output::Job` instead of doing it at once.
+    pub fn delegate_jobs(&mut self) {
+        self.roles.sink.has_worker = true;
+    }
+
     pub fn handle_input(&mut self, now: Now, input: Input) {
         self.now = now;
         let (mut context, roles) = self.split();
@@ -118,6 +123,9 @@ impl Node {
                 roles.pictures.begin_read(now.monotonic, request_id, area)
             }
             Input::SetKeys(keys) => context.mesh.set_keys(keys),
+            Input::JobFinished(job) => {
+                roles.sink.finish_job(&mut context, &mut roles.pictures, job)
+            }
         }
         if context.is_due(context.mesh.next_deadline()) {
             context.mesh.handle_timeout(now);

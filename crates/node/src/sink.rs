@@ -11,9 +11,9 @@ use trackmesh_wire::{
 };
 
 use crate::{
-    Stage,
+    Output, Stage,
     context::{Context, REPORT_LIFETIME},
-    merge::{Merge, detours::Detour},
+    merge::{Job, Merge, Requester, detours::Detour},
     message::{Message, Payload, is_report, wrap_forwarded, wrap_replication, wrap_returned},
     pictures::Pictures,
 };
@@ -41,6 +41,9 @@ pub struct Sink {
     members: Vec<NodeId>,
     decoder: ReportDecoder<ClusterMessage>,
     merge: Option<Merge>,
+    merge_count: u64,
+    /// The driver runs the jobs of the merge. Otherwise they run at once.
+    pub has_worker: bool,
     /// The merge of a partition that this node has stopped serving. An election can return to the
     /// same scope, which must then continue its pictures and must not issue its IDs again.
     suspended_merge: Option<Merge>,
@@ -64,6 +67,8 @@ impl Sink {
             members: Vec::new(),
             decoder: ReportDecoder::default(),
             merge: None,
+            merge_count: 0,
+            has_worker: false,
             suspended_merge: None,
             leadership: None,
             retained: VecDeque::new(),
@@ -138,19 +143,14 @@ impl Sink {
                 merge.detours.record_head(origin);
             }
         }
-        let reply = match Payload::parse(payload) {
-            Some(Payload::ClusterReport) => self.take_report(context, payload),
-            Some(payload) => {
-                self.merge.as_mut().and_then(|merge| merge_payload(context, merge, origin, payload))
+        match (Payload::parse(payload), &mut self.merge) {
+            (Some(Payload::ClusterReport), _) => {
+                if let Some(request) = self.take_report(context, payload) {
+                    send_reply(context, entry, origin, &request);
+                }
             }
-            None => None,
-        };
-        let Some(reply) = reply else { return };
-        if entry == context.id {
-            context.send_message(Destination::Node(origin), &reply);
-        } else {
-            let payload = wrap_returned(origin, &reply.encode());
-            context.send_payload(Destination::Node(entry), reply.get_priority(), payload);
+            (Some(payload), Some(merge)) => merge_payload(context, merge, entry, origin, payload),
+            _ => {}
         }
     }
 
@@ -163,7 +163,7 @@ impl Sink {
             return None;
         }
         match (self.decoder.decode(bytes), &mut self.merge) {
-            (Ok(message), Some(merge)) => merge.handle_report(context, id.sender, &message),
+            (Ok(message), Some(merge)) => merge.handle_report(context, id.sender, message),
             (Err(DecodeError::MissingBase), merge) => {
                 tracing::debug!(?id, "missing base");
                 let is_awaited =
@@ -191,8 +191,24 @@ impl Sink {
         self.update_merge(context, pictures);
         let Some(merge) = &mut self.merge else { return };
         send_detours(context, merge);
-        let Some(picture) = merge.handle_timeout(context) else { return };
-        context.emit_stage(picture.cycle, Stage::RootFused);
+        while let Some(mut job) = self.merge.as_mut().and_then(|merge| merge.start_job(context)) {
+            if self.has_worker {
+                return context.outputs.push_back(Output::Job(job));
+            }
+            job.run();
+            self.finish_job(context, pictures, job);
+        }
+    }
+
+    /// Sends the replies of `job`, and saves or serves its picture.
+    pub fn finish_job(&mut self, context: &mut Context, pictures: &mut Pictures, job: Job) {
+        let mut merges = self.merge.iter_mut().chain(&mut self.suspended_merge);
+        let Some(merge) = merges.find(|merge| merge.is_origin_of(&job)) else { return };
+        let results = merge.finish_job(context, job);
+        for (Requester { radar, entry }, reply) in results.replies {
+            send_reply(context, entry, radar, &Message::SyncReply(reply));
+        }
+        let Some(picture) = results.picture else { return };
         match self.replica.as_mut().filter(|_| picture.scope == Scope::Global) {
             Some(replica) => {
                 if replica.propose(context.now.monotonic, picture).is_err() {
@@ -203,7 +219,8 @@ impl Sink {
             }
             None => {
                 merge.release_picture(picture.cycle);
-                if picture.cycle >= self.first_served_cycle {
+                let is_serving = self.merge.as_ref().map(Merge::get_scope) == Some(picture.scope);
+                if is_serving && picture.cycle >= self.first_served_cycle {
                     pictures.add_local_picture(context, picture);
                 }
             }
@@ -213,6 +230,9 @@ impl Sink {
     fn drain_replica(&mut self, context: &mut Context, pictures: &mut Pictures) {
         let Some(replica) = &mut self.replica else { return };
         let now = context.now.monotonic;
+        replica.set_longest_step(
+            self.merge.as_ref().map_or(Duration::ZERO, Merge::estimate_longest_step),
+        );
         if context.is_due(replica.next_deadline()) {
             replica.handle_timeout(now);
         }
@@ -281,8 +301,9 @@ impl Sink {
             let saved = self.replica.as_ref().and_then(Replica::get_newest_saved);
             let resumed = self.suspended_merge.take().filter(|merge| merge.get_scope() == scope);
             let earlier = saved.as_ref().and_then(|saved| pictures.find_previous_picture(saved));
+            self.merge_count += 1;
             let create_merge =
-                || Merge::new(context, scope, saved.as_deref(), earlier, self.stale_limit);
+                || Merge::new(context, self.merge_count, scope, saved, earlier, self.stale_limit);
             self.merge = Some(resumed.unwrap_or_else(create_merge));
             // These pass through the node's backlog, because merging them at once would stall a
             // new leader past its first heartbeats.
@@ -302,16 +323,27 @@ impl Sink {
     }
 }
 
-/// Gives `merge` a payload other than a cluster report, and returns the reply to `origin`.
+/// Sends `reply` to `origin`, whose message reached the root tier at the node `entry`.
+fn send_reply(context: &mut Context, entry: NodeId, origin: NodeId, reply: &Message) {
+    if entry == context.id {
+        context.send_message(Destination::Node(origin), reply);
+    } else {
+        let payload = wrap_returned(origin, &reply.encode());
+        context.send_payload(Destination::Node(entry), reply.get_priority(), payload);
+    }
+}
+
+/// Gives `merge` a payload other than a cluster report.
 fn merge_payload(
     context: &mut Context,
     merge: &mut Merge,
+    entry: NodeId,
     origin: NodeId,
     payload: Payload,
-) -> Option<Message> {
+) {
     match payload {
         Payload::Message(Message::SyncRequest(request)) => {
-            return merge.handle_sync_request(context, origin, &request).map(Message::SyncReply);
+            merge.handle_sync_request(context, Requester { radar: origin, entry }, request);
         }
         Payload::Message(Message::HeadSummary(summary)) => {
             merge.detours.record_head(origin);
@@ -319,7 +351,7 @@ fn merge_payload(
         }
         Payload::Message(Message::Samples(bytes)) => merge.handle_samples(context, &bytes),
         Payload::Detoured { head, attempt, payload } => {
-            let id = read_message_id(payload).ok()?;
+            let Ok(id) = read_message_id(payload) else { return };
             tracing::debug!(?id, %head, ?attempt, "a report takes a detour");
             merge.detours.add_report(context.now.monotonic, id, head, attempt, payload);
         }
@@ -329,7 +361,6 @@ fn merge_payload(
         }
         _ => {}
     }
-    None
 }
 
 fn send_detours(context: &mut Context, merge: &mut Merge) {

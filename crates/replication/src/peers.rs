@@ -84,6 +84,8 @@ pub struct Peers {
     /// The largest that any reachable replica has measured, so that all use the same timers.
     pub round_trip: Duration,
     pub tick: Duration,
+    /// The lower bound of `measured_round_trip`.
+    pub longest_step: Duration,
 }
 
 impl Peers {
@@ -93,6 +95,7 @@ impl Peers {
             measured_round_trip: Duration::ZERO,
             round_trip: Duration::ZERO,
             tick: MIN_TICK,
+            longest_step: Duration::ZERO,
         }
     }
 
@@ -133,7 +136,7 @@ impl Peers {
     pub fn refresh(&mut self, now: Instant) {
         self.peers.retain(|_, peer| now - peer.received_at < PEER_EXPIRY);
         let round_trip = self.iterate_reachable(now).map(|peer| peer.round_trip).max();
-        self.measured_round_trip = round_trip.unwrap_or_default();
+        self.measured_round_trip = round_trip.unwrap_or_default().max(self.longest_step);
         let reported = self.iterate_reachable(now).map(|peer| peer.status.measured_round_trip);
         self.round_trip = reported.fold(self.measured_round_trip, Duration::max);
         self.tick = (self.round_trip / 5 * 2).clamp(MIN_TICK, MAX_TICK);

@@ -1,4 +1,4 @@
-//! The allocator's policy for a process that handles whole pictures.
+//! The allocator's policy for the two kinds of process: radars, and those that handle whole pictures.
 
 use std::ffi::c_long;
 
@@ -16,4 +16,28 @@ const PURGE_DELAY_MS: c_long = 30_000;
 pub fn retain_freed_memory() {
     // SAFETY: The option exists and takes any value, and no other thread reads it yet.
     unsafe { mi_option_set(PURGE_DELAY_OPTION, PURGE_DELAY_MS) }
+}
+
+/// Stops mimalloc's use of huge pages, which would double the memory of a radar. A root keeps them,
+/// because its lookups in a large registry would otherwise mostly miss the TLB.
+pub fn disable_huge_pages() {
+    // A failure costs memory only.
+    let _ = nix::sys::prctl::set_thp_disable(true);
+}
+
+/// Has the kernel back about `byte_count` bytes of the heap now, for `retain_freed_memory` to keep.
+/// In a virtual machine whose host backs memory on demand, a first access takes 3 to 10 s a GB.
+pub fn prefault_heap(byte_count: usize) {
+    const CHUNK_BYTES: usize = 32 << 20;
+    let thread_count = std::thread::available_parallelism().map_or(1, Into::into);
+    let chunk_count = byte_count / CHUNK_BYTES;
+    std::thread::scope(|scope| {
+        let fill_chunks = |first_index| {
+            let indexes = (first_index..chunk_count).step_by(thread_count);
+            scope.spawn(|| indexes.map(|_| vec![1u8; CHUNK_BYTES]).collect::<Vec<_>>())
+        };
+        let threads: Vec<_> = (0..thread_count.min(chunk_count)).map(fill_chunks).collect();
+        // No chunk is freed before the last is filled, or its memory would serve twice.
+        std::hint::black_box(threads.into_iter().map(|thread| thread.join()).collect::<Vec<_>>());
+    });
 }

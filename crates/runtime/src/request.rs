@@ -54,8 +54,12 @@ impl RequestSender {
     /// Drops `request` if the queue is full, which its sender sees as a closed reply or a timeout.
     pub fn send_request(&self, request: Request) {
         if self.sender.try_send(request).is_ok() {
-            // Fails only if the counter is saturated, which also wakes the loop.
-            let _ = self.wake_event.write(1);
+            self.wake_event_loop();
         }
+    }
+
+    pub fn wake_event_loop(&self) {
+        // Fails only if the counter is saturated, which also wakes the loop.
+        let _ = self.wake_event.write(1);
     }
 }

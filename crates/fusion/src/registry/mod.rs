@@ -130,6 +130,10 @@ impl Registry {
         self.scope
     }
 
+    pub fn count_tracks(&self) -> usize {
+        self.tracks.len()
+    }
+
     pub fn get_progress(&self) -> Progress {
         self.progress
     }

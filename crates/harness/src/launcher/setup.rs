@@ -30,6 +30,9 @@ const ENDLESS_DURATION_S: u32 = 315_360_000;
 const START_MARGIN_S: f64 = 0.5;
 /// The time that a launcher which starts during the run allows for starting its nodes.
 const LATE_START_MARGIN_S: f64 = 1.0;
+/// A client holds up to two pictures, which share most of their source lists.
+const CLIENT_BYTES_PER_TARGET: usize = 300;
+const MAX_PREFAULT_BYTES: usize = 8 << 30;
 
 /// Resolves `name[:port]` to an IPv4 address.
 pub fn parse_host(text: &str) -> anyhow::Result<SocketAddrV4> {
@@ -97,6 +100,7 @@ pub fn start_run(
     let (mut supervisor, reports) = Supervisor::new(&plan, events.clone())?;
     supervisor.start_processes(&schedule, start_s, &reports, &interrupt)?;
     if first_cycle.is_none() {
+        prefault_client_memory(&options.scenario);
         schedule.first_cycle = clock::read_wall_clock().add_seconds(START_MARGIN_S).to_cycle() + 1;
     }
     schedule.write(&plan.get_schedule_file())?;
@@ -120,6 +124,14 @@ pub fn start_run(
         interrupt,
     };
     Ok((launcher, locks))
+}
+
+/// Otherwise the page faults of hundreds of clients take the cores while the network forms.
+fn prefault_client_memory(scenario: &Scenario) {
+    let target_count: usize =
+        scenario.targets.iter().map(|group| group.count.unwrap_or(0) as usize).sum();
+    let byte_count = CLIENT_BYTES_PER_TARGET * target_count * scenario.clients as usize;
+    trackmesh_runtime::memory::prefault_heap(byte_count.min(MAX_PREFAULT_BYTES));
 }
 
 fn build_plan(options: &RunOptions) -> anyhow::Result<(Plan, UdpSocket)> {

@@ -7,7 +7,7 @@ use trackmesh_fusion::Progress;
 /// Assumed for the arrival of nearly all tracks until it has been measured.
 const INITIAL_ARRIVAL_TIME: Duration = Duration::from_millis(250);
 /// Leaves time to save the picture before the next cycle's reports arrive.
-const MAX_CLOSING_TIME: Duration = Duration::from_millis(900);
+pub const MAX_CLOSING_TIME: Duration = Duration::from_millis(900);
 const MIN_QUIET_TIME: Duration = Duration::from_millis(70);
 /// So few missing tracks have mostly ended or changed their label, and are awaited only briefly.
 const NEGLIGIBLE_MISSING_SHARE: f64 = 0.0001;

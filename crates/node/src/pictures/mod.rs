@@ -107,8 +107,8 @@ impl Pictures {
     }
 
     /// Returns the saved picture before `picture`, if this node has served it recently.
-    pub fn find_previous_picture(&self, picture: &Picture) -> Option<&Picture> {
-        self.server.find_global_picture(picture.previous_cycle?)
+    pub fn find_previous_picture(&self, picture: &Picture) -> Option<Arc<Picture>> {
+        self.server.find_global_picture(picture.previous_cycle?).cloned()
     }
 
     /// Returns whether the picture for clients is late, as in an election or a long first transfer.

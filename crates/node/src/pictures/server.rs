@@ -49,9 +49,8 @@ impl Server {
         self.recent.push_back(picture);
     }
 
-    pub fn find_global_picture(&self, cycle: Cycle) -> Option<&Picture> {
-        let mut pictures = self.recent.iter().map(|picture| &**picture);
-        pictures.find(|picture| (picture.scope, picture.cycle) == (Scope::Global, cycle))
+    pub fn find_global_picture(&self, cycle: Cycle) -> Option<&Arc<Picture>> {
+        self.recent.iter().find(|picture| (picture.scope, picture.cycle) == (Scope::Global, cycle))
     }
 
     /// Replaces the request of `origin`. A repeat is ignored while its reply may be under way.

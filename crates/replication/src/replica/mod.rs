@@ -207,6 +207,12 @@ impl Replica {
         leader.is_some_and(|leader| leader.status.is_backlogged)
     }
 
+    /// Lengthens the timeouts of all replicas as a round trip of `duration` would. A leader that
+    /// computes for that long on the thread of this replica is then not taken for dead.
+    pub fn set_longest_step(&mut self, duration: Duration) {
+        self.peers.longest_step = duration;
+    }
+
     pub fn get_term(&self) -> u64 {
         self.consensus.node.raft.term
     }

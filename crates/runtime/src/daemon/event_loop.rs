@@ -8,10 +8,10 @@ use nix::{
     poll::{PollFd, PollFlags, ppoll},
 };
 use trackmesh_api::NodeRequest;
-use trackmesh_node::{Input, Node, Output};
+use trackmesh_node::{Input, Job, Node, Output};
 use trackmesh_types::{Instant, Now, UnixTime};
 
-use super::{Platform, Services};
+use super::{Platform, Services, worker::Worker};
 use crate::{
     clock, feed::Feed, keys, link::ReceivedFrame, request::Request, status_log::StatusLog,
 };
@@ -29,6 +29,9 @@ pub(super) struct EventLoop<P> {
     platform: P,
     feed: Option<Box<dyn Feed>>,
     services: Services,
+    worker: Worker,
+    /// Jobs that start before the next sleep.
+    new_jobs: Vec<Job>,
     /// The newest time that the node has seen. A deferred frame must not turn it back.
     node_time: Instant,
     node_deadline: Instant,
@@ -47,17 +50,20 @@ struct Readiness {
 
 impl<P: Platform> EventLoop<P> {
     pub fn new(
-        node: Node,
+        mut node: Node,
         platform: P,
         feed: Option<Box<dyn Feed>>,
         services: Services,
         now: Instant,
     ) -> Self {
+        node.delegate_jobs();
         Self {
             node,
             platform,
             feed_deadline: feed.as_ref().map_or(Instant::NEVER, |feed| feed.next_deadline()),
             feed,
+            worker: Worker::new(services.requests.create_sender()),
+            new_jobs: Vec::new(),
             services,
             node_time: now,
             node_deadline: now,
@@ -72,6 +78,7 @@ impl<P: Platform> EventLoop<P> {
         let mut frames = Vec::new();
         self.drain_node();
         while !self.services.is_stop_requested.load(Ordering::Relaxed) {
+            self.new_jobs.drain(..).try_for_each(|job| self.worker.start_job(job))?;
             let readiness = self.wait_for_input()?;
             self.wake_count += 1;
             let wake_time = clock::read_monotonic_clock();
@@ -93,6 +100,9 @@ impl<P: Platform> EventLoop<P> {
                 if readiness.has_requests {
                     let requests = self.services.requests.take_requests();
                     requests.into_iter().for_each(|request| self.handle_request(request));
+                }
+                while let Some(job) = self.worker.take_finished_job()? {
+                    self.handle_input(Input::JobFinished(job));
                 }
                 if self.services.is_reload_requested.swap(false, Ordering::Relaxed) {
                     self.reload_keys();
@@ -211,6 +221,7 @@ impl<P: Platform> EventLoop<P> {
             }
             Output::SkippedPicture(picture) => self.services.api.record_skipped_picture(&picture),
             Output::ReadReady { request_id } => self.services.api.confirm_read(request_id),
+            Output::Job(job) => self.new_jobs.push(job),
             Output::Event(event) => self.platform.record_event(event),
         }
     }

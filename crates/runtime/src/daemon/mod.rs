@@ -1,6 +1,7 @@
-//! Opens the services of one [`Node`], and drives it on one thread.
+//! Opens the services of one [`Node`], and drives it on one thread. A second one runs the root merge.
 
 mod event_loop;
+mod worker;
 
 use std::{
     path::PathBuf,
@@ -21,6 +22,7 @@ use crate::{
     clock,
     feed::Feed,
     link::Link,
+    memory,
     request::{Request, RequestQueue},
 };
 
@@ -77,10 +79,13 @@ impl Daemon {
         signal_hook::flag::register(SIGHUP, Arc::clone(&is_reload_requested))?;
         let requests = RequestQueue::new()?;
         let (history, _admin) = match &role {
-            RoleSetup::Radar { .. } => (None, None),
+            RoleSetup::Radar { .. } => {
+                memory::disable_huge_pages();
+                (None, None)
+            }
             RoleSetup::Root { archive, data_directory, .. } => {
                 raise_file_limit();
-                crate::memory::retain_freed_memory();
+                memory::retain_freed_memory();
                 let admin = AdminServer::start(data_directory, requests.create_sender());
                 let admin = admin.inspect_err(|error| tracing::warn!("{error:#}")).ok();
                 (Some(Arc::new(archive.create_reader()) as Arc<dyn History>), admin)

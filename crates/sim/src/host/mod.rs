@@ -257,6 +257,7 @@ fn convert_output(spec: &NodeSpec, output: Output) -> Option<Notification> {
         }
         Output::SkippedPicture(picture) => Some(Notification::SkippedPicture(picture)),
         Output::ReadReady { request_id } => Some(Notification::ReadReady { request_id }),
+        Output::Job(_) => unreachable!("the simulator does not delegate jobs"),
         Output::Event(event) => Some(Notification::Entry(convert_event(spec.id, event))),
     }
 }

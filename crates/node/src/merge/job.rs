@@ -1,0 +1,180 @@
+//! The computing part of the root merge, in jobs that a driver can run on another thread.
+//!
+//! A job owns the registry while it runs, so nothing is shared. Meanwhile the node goes on
+//! acknowledging frames, decoding reports and replicating, and queues the tasks of the next job.
+
+use std::{fmt, sync::Arc, time::Duration};
+
+use trackmesh_fusion::{BiasSolver, BiasStatistics, Progress, Registry, SyncRequest};
+use trackmesh_types::{Cycle, NetworkTotals, NodeId, Picture, RadarReport, RadarStatus, Scope};
+use trackmesh_wire::{ClusterMessage, encode_label_changes, encode_track_numbers};
+
+use crate::message::SyncReply;
+
+/// The state that tasks work on.
+pub struct Fuser {
+    registry: Registry,
+    solver: BiasSolver,
+    scope: Scope,
+    stale_limit: Duration,
+    radio_rate_bit_s: f64,
+}
+
+/// The radar that made a request, and the node at which it reached the root tier.
+#[derive(Clone, Copy)]
+pub struct Requester {
+    pub radar: NodeId,
+    pub entry: NodeId,
+}
+
+pub enum Task {
+    /// Starts from a saved picture. `earlier` is the one before it.
+    Restore {
+        saved: Arc<Picture>,
+        earlier: Option<Arc<Picture>>,
+    },
+    Report {
+        message: ClusterMessage,
+        arrival_cycle: Cycle,
+    },
+    Sync {
+        requester: Requester,
+        request: SyncRequest,
+    },
+    Samples(RadarReport),
+    BiasStatistics(Vec<BiasStatistics>),
+    /// One step of the work that follows the picture of this cycle.
+    Maintain(Cycle),
+    /// One step of the review of associations.
+    Review,
+    Close(Cycle),
+}
+
+pub enum Outcome {
+    Reply(Requester, SyncReply),
+    /// The statuses of the radars are set after the last step.
+    Maintained {
+        cycle: Cycle,
+        radars: Option<Vec<RadarStatus>>,
+    },
+    Reviewed {
+        has_more: bool,
+    },
+    Picture(Arc<Picture>),
+}
+
+/// Work of the root merge. A driver calls `run`, and returns it in `Input::JobFinished`.
+pub struct Job {
+    /// Tells the merge that made this job from its successors.
+    pub(super) merge_id: u64,
+    pub(super) fuser: Box<Fuser>,
+    pub(super) tasks: Vec<Task>,
+    /// The newest picture whose IDs the replies may disclose.
+    pub(super) released_cycle: Cycle,
+    pub(super) outcomes: Vec<Outcome>,
+}
+
+impl fmt::Debug for Job {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Job with {} tasks", self.tasks.len())
+    }
+}
+
+impl Job {
+    pub fn run(&mut self) {
+        let outcomes =
+            self.tasks.drain(..).map(|task| self.fuser.run_task(task, self.released_cycle));
+        self.outcomes.extend(outcomes.flatten());
+    }
+}
+
+impl Fuser {
+    pub fn new(scope: Scope, stale_limit: Duration, radio_rate_bit_s: f64) -> Self {
+        let mut registry = Registry::new(scope, None, stale_limit.as_secs());
+        registry.set_radio_rate(radio_rate_bit_s);
+        Self { registry, solver: BiasSolver::new(), scope, stale_limit, radio_rate_bit_s }
+    }
+
+    pub fn get_progress(&self) -> Progress {
+        self.registry.get_progress()
+    }
+
+    pub fn count_tracks(&self) -> usize {
+        self.registry.count_tracks()
+    }
+
+    pub fn compute_totals(&self, cycle: Cycle) -> NetworkTotals {
+        self.registry.compute_totals(cycle)
+    }
+
+    pub fn list_radars(&self, cycle: Cycle) -> Vec<RadarStatus> {
+        let mut radars = self.registry.list_radar_statuses(cycle);
+        for radar in &mut radars {
+            radar.bias =
+                self.solver.get_estimate(radar.id).unwrap_or_else(trackmesh_fusion::get_bias_prior);
+            radar.residual_m = self.solver.get_residual_m(radar.id);
+        }
+        radars
+    }
+
+    fn run_task(&mut self, task: Task, released_cycle: Cycle) -> Option<Outcome> {
+        match task {
+            Task::Restore { saved, earlier } => self.restore_picture(&saved, earlier.as_deref()),
+            Task::Report { message, arrival_cycle } => self.add_report(&message, arrival_cycle),
+            Task::Sync { requester, request } => {
+                let reply = self.create_reply(requester.radar, &request, released_cycle)?;
+                return Some(Outcome::Reply(requester, reply));
+            }
+            Task::Samples(report) => self.registry.add_samples(&report),
+            Task::BiasStatistics(statistics) => self.solver.add_statistics(&statistics),
+            Task::Maintain(cycle) => {
+                let radars = (!self.registry.prepare_next_cycle()).then(|| {
+                    self.solver.solve(cycle);
+                    self.list_radars(cycle)
+                });
+                return Some(Outcome::Maintained { cycle, radars });
+            }
+            Task::Review => {
+                return Some(Outcome::Reviewed { has_more: self.registry.review_associations() });
+            }
+            Task::Close(cycle) => {
+                return Some(Outcome::Picture(Arc::new(self.registry.build_picture(cycle))));
+            }
+        }
+        None
+    }
+
+    fn restore_picture(&mut self, saved: &Picture, earlier: Option<&Picture>) {
+        self.registry = Registry::new(self.scope, Some(saved), self.stale_limit.as_secs());
+        self.registry.set_radio_rate(self.radio_rate_bit_s);
+        if let Some(earlier) = earlier {
+            self.registry.backdate_bindings(saved, earlier);
+        }
+    }
+
+    fn add_report(&mut self, message: &ClusterMessage, arrival_cycle: Cycle) {
+        self.registry.begin_cycle(arrival_cycle);
+        self.registry.add_report(&message.report);
+        for &label in &message.ended_labels {
+            self.registry.add_ended_label(label, message.report.cycle);
+        }
+    }
+
+    /// The merge adds the totals.
+    fn create_reply(
+        &mut self,
+        radar: NodeId,
+        request: &SyncRequest,
+        released_cycle: Cycle,
+    ) -> Option<SyncReply> {
+        let labels = self.registry.handle_sync(radar, request, released_cycle)?;
+        tracing::debug!(%radar, upload = ?request.upload.as_ref().map(Vec::len), end_count = request.ended.len(), change_count = labels.changes.len(), "sync");
+        Some(SyncReply {
+            packed_changes: encode_label_changes(&labels.changes),
+            labels,
+            bias: self.solver.get_estimate(radar),
+            totals: None,
+            sample_request: encode_track_numbers(&self.registry.take_sample_request(radar)),
+        })
+    }
+}

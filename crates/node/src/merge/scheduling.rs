@@ -1,0 +1,154 @@
+//! Chooses the tasks of each job of the root merge, and takes in their outcomes.
+
+use std::{sync::Arc, time::Duration};
+
+use trackmesh_types::{Cycle, Instant, NetworkTotals, Picture, Scope};
+
+use super::{
+    Merge, REVIEW_TIME, Requester,
+    closing::{MAX_CLOSING_TIME, compute_closing_time},
+    job::{Job, Outcome, Task},
+};
+use crate::{Event, Stage, context::Context, message::SyncReply};
+
+/// A new merge gives the other replicas this long to pass on the reports that they have kept.
+const START_DELAY: Duration = Duration::from_millis(30);
+/// The work between cycles starts this long after the picture, when most late reports have arrived.
+const MAINTENANCE_DELAY: Duration = Duration::from_millis(40);
+/// The time between two steps of that work, or of a review.
+const STEP_PAUSE: Duration = Duration::from_millis(1);
+/// For this long after a picture, such steps wait for the queued tasks. Then the two take turns.
+const MAX_STEP_POSTPONEMENT: Duration = Duration::from_millis(500);
+/// A review that has not finished by this time goes on after the next picture.
+const REVIEW_END_TIME: Duration = Duration::from_millis(990);
+const HEAD_TIMEOUT_CYCLES: u64 = 2;
+
+/// What a finished job has for other nodes.
+#[derive(Default)]
+pub struct JobResults {
+    pub replies: Vec<(Requester, SyncReply)>,
+    /// The next picture waits for `Merge::release_picture`.
+    pub picture: Option<Arc<Picture>>,
+}
+
+impl Merge {
+    pub fn next_deadline(&self, context: &Context) -> Instant {
+        let job_deadline = match self.fuser {
+            None => Instant::NEVER,
+            Some(_) => (self.get_closing_deadline(context))
+                .min(self.maintenance_deadline)
+                .min(self.review_deadline),
+        };
+        job_deadline.min(self.detours.next_deadline())
+    }
+
+    /// Returns the work that is due, unless a job is running.
+    pub fn start_job(&mut self, context: &mut Context) -> Option<Job> {
+        self.fuser.as_ref()?;
+        let tasks = self.select_tasks(context);
+        let fuser = self.fuser.take_if(|_| !tasks.is_empty())?;
+        let (merge_id, released_cycle) = (self.id, self.released_cycle);
+        Some(Job { merge_id, fuser, tasks, released_cycle, outcomes: Vec::new() })
+    }
+
+    pub fn is_origin_of(&self, job: &Job) -> bool {
+        self.id == job.merge_id
+    }
+
+    pub fn finish_job(&mut self, context: &mut Context, job: Job) -> JobResults {
+        (self.progress, self.track_count) = (job.fuser.get_progress(), job.fuser.count_tracks());
+        self.fuser = Some(job.fuser);
+        let now = context.now.monotonic;
+        let schedule_step = |has_more| if has_more { now + STEP_PAUSE } else { Instant::NEVER };
+        let mut results = JobResults::default();
+        for outcome in job.outcomes {
+            match outcome {
+                Outcome::Reply(requester, reply) => {
+                    if self.totals.is_none() {
+                        self.update_totals(context, context.get_cycle());
+                    }
+                    results.replies.push((requester, SyncReply { totals: self.totals, ..reply }));
+                }
+                Outcome::Maintained { cycle, radars } => {
+                    self.maintenance_deadline = schedule_step(radars.is_none());
+                    if let Some(radars) = radars {
+                        self.last_radars = radars;
+                        self.finish_cycle(context, cycle);
+                    }
+                }
+                Outcome::Reviewed { has_more } => {
+                    let elapsed = now + STEP_PAUSE - context.get_cycle_start(context.get_cycle());
+                    let is_idle = (REVIEW_TIME..REVIEW_END_TIME).contains(&elapsed);
+                    self.review_deadline = schedule_step(has_more && is_idle);
+                }
+                Outcome::Picture(picture) => {
+                    tracing::debug!(cycle = %picture.cycle, scope = ?picture.scope, track_count = picture.tracks.len(), "built a picture");
+                    context.emit_stage(picture.cycle, Stage::RootFused);
+                    (self.closed_at, self.maintenance_deadline) = (now, now + MAINTENANCE_DELAY);
+                    results.picture = Some(picture);
+                }
+            }
+        }
+        results
+    }
+
+    fn select_tasks(&mut self, context: &mut Context) -> Vec<Task> {
+        if let Some(task) = self.restoration.take() {
+            return vec![task];
+        }
+        let is_closing = context.is_due(self.get_closing_deadline(context));
+        let mut tasks = if is_closing { Vec::new() } else { self.queue.take_batch() };
+        if tasks.is_empty() || context.is_due(self.closed_at + MAX_STEP_POSTPONEMENT) {
+            let last_cycle = self.next_cycle - 1;
+            tasks.extend(
+                context.is_due(self.maintenance_deadline).then_some(Task::Maintain(last_cycle)),
+            );
+            tasks.extend(context.is_due(self.review_deadline).then_some(Task::Review));
+        }
+        if is_closing {
+            let cycle = context.get_cycle().max(self.next_cycle);
+            tracing::debug!(%cycle, progress = ?self.progress, "closing");
+            context.emit_stage(cycle, Stage::RootClosed);
+            (self.next_cycle, self.is_blocked) = (cycle + 1, true);
+            tasks.push(Task::Close(cycle));
+        }
+        tasks
+    }
+
+    fn get_closing_deadline(&self, context: &Context) -> Instant {
+        if self.is_blocked {
+            return Instant::NEVER;
+        }
+        let cycle_start = context.get_cycle_start(context.get_cycle().max(self.next_cycle));
+        // `progress` does not count the reports in the queue.
+        let closing_time = if self.queue.is_empty() {
+            let typical_time = self.arrival_times.get_typical_time();
+            compute_closing_time(self.progress, typical_time, self.last_arrival - cycle_start)
+        } else {
+            MAX_CLOSING_TIME
+        };
+        (cycle_start + closing_time).max(self.started + START_DELAY)
+    }
+
+    /// Follows the last step of the work after the picture of `cycle`.
+    fn finish_cycle(&mut self, context: &mut Context, cycle: Cycle) {
+        let track_count = self.arrival_times.count_tracks(cycle - 1) as u32;
+        if track_count > 0 {
+            let is_global = self.scope == Scope::Global;
+            context.emit_event(Event::RootInput { cycle: cycle - 1, is_global, track_count });
+        }
+        self.arrival_times.finish_cycles_before(cycle);
+        self.seen_reports.retain(|id| id.cycle + 2 >= cycle);
+        self.heads.retain(|_, (head_cycle, _)| *head_cycle + HEAD_TIMEOUT_CYCLES >= cycle);
+        self.update_totals(context, cycle);
+    }
+
+    fn update_totals(&mut self, context: &Context, cycle: Cycle) {
+        // Totals from before every radar could have been heard would make heads retire.
+        let is_complete = context.now.monotonic - self.started >= Duration::from_millis(700);
+        let fuser = self.fuser.as_ref().filter(|_| is_complete);
+        let head_count = self.heads.len() as u32;
+        let totals = fuser.map(|fuser| NetworkTotals { head_count, ..fuser.compute_totals(cycle) });
+        self.totals = totals.filter(|totals| totals.radar_count > 0);
+    }
+}
