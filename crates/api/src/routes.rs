@@ -14,6 +14,7 @@ use axum::{
     response::{IntoResponse, Response},
     routing::get,
 };
+use bytes::Bytes;
 use serde::Deserialize;
 use tokio::time::Instant;
 use trackmesh_types::{Changes, Cycle, NodeStatus, Scope, TrackId};
@@ -30,6 +31,9 @@ use crate::{
 };
 
 const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(30);
+/// A replica can learn that a picture is saved before its own archive has it.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(1);
+const ARCHIVE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const DEFAULT_TRACK_CYCLES: u64 = 3600;
 const MAX_TRACK_CYCLES: u64 = 86_400;
 
@@ -124,6 +128,31 @@ async fn read_complete_range(hub: &Hub) -> Result<Option<RangeInclusive<Cycle>>,
     run_job(move || Ok(history.read_summary().cycles)).await
 }
 
+/// Returns the saved cycles of this replica, once they include every saved one up to `cycle`.
+/// A replica that lags or is cut off would otherwise take the newest ones for absent.
+async fn read_range_up_to(
+    hub: &Hub,
+    cycle: Cycle,
+) -> Result<Option<RangeInclusive<Cycle>>, ApiError> {
+    let has_cycle = |range: &Option<RangeInclusive<Cycle>>, cycle| {
+        range.as_ref().is_some_and(|range| *range.end() >= cycle)
+    };
+    let range = read_complete_range(hub).await?;
+    if has_cycle(&range, cycle) {
+        return Ok(range);
+    }
+    let newest = hub.read_newest(None).await?;
+    let deadline = Instant::now() + ARCHIVE_TIMEOUT;
+    while newest.picture.scope == Scope::Global && Instant::now() < deadline {
+        let range = read_complete_range(hub).await?;
+        if has_cycle(&range, cycle.min(newest.picture.cycle)) {
+            return Ok(range);
+        }
+        tokio::time::sleep(ARCHIVE_POLL_INTERVAL).await;
+    }
+    Err(ApiError::from_unavailable(format!("this replica may lack saved cycles up to {cycle}")))
+}
+
 async fn get_picture(
     State(hub): State<Arc<Hub>>,
     query: Parameters<LiveQuery>,
@@ -187,7 +216,26 @@ async fn get_saved_picture(
 ) -> Result<Response, ApiError> {
     let (cycle, query) = (Cycle(cycle?.0), query?);
     let (format, area) = (query.format.unwrap_or(Format::Json), parse_area(query.bbox.as_deref())?);
-    let history = get_history(&hub)?;
+    let mut bytes = encode_saved_picture(&hub, cycle, format, area).await?;
+    if bytes.is_empty() {
+        // The archive may have gained the cycle since the first attempt.
+        read_range_up_to(&hub, cycle).await?;
+        bytes = encode_saved_picture(&hub, cycle, format, area).await?;
+    }
+    if bytes.is_empty() {
+        return Err(ApiError::from_not_found(format!("this replica has no saved cycle {cycle}")));
+    }
+    Ok(build_response(format, bytes))
+}
+
+/// Returns no bytes if this replica lacks `cycle`.
+async fn encode_saved_picture(
+    hub: &Hub,
+    cycle: Cycle,
+    format: Format,
+    area: Area,
+) -> Result<Bytes, ApiError> {
+    let history = get_history(hub)?;
     let mut picture = hub.find_recent_picture(cycle);
     let build = move || {
         if picture.is_none() {
@@ -196,13 +244,7 @@ async fn get_saved_picture(
         let Some(picture) = picture else { return Ok(Vec::new()) };
         View { format, area, changes: Changes::from_picture(&picture), base: None }.encode(&picture)
     };
-    match hub.build_text_body(build).await? {
-        bytes if bytes.is_empty() => {
-            read_complete_range(&hub).await?;
-            Err(ApiError::from_not_found(format!("this replica has no saved cycle {cycle}")))
-        }
-        bytes => Ok(build_response(format, bytes)),
-    }
+    hub.build_text_body(build).await
 }
 
 async fn get_track_history(
@@ -212,11 +254,14 @@ async fn get_track_history(
 ) -> Result<Response, ApiError> {
     let (id, query) = (id?.parse::<TrackId>().map_err(ApiError::from_bad_request)?, query?);
     let history = get_history(&hub)?;
-    let (first, last) =
-        read_complete_range(&hub).await?.map(|r| r.into_inner()).unwrap_or_default();
     if query.from.zip(query.to).is_some_and(|(from, to)| from > to) {
         return Err(ApiError::from_bad_request("from must not be greater than to"));
     }
+    let range = match query.to.or(query.from) {
+        Some(cycle) => read_range_up_to(&hub, Cycle(cycle)).await?,
+        None => read_complete_range(&hub).await?,
+    };
+    let (first, last) = range.map(RangeInclusive::into_inner).unwrap_or_default();
     let to = query.to.map_or(last, Cycle).min(last);
     let from = query.from.map_or(to - DEFAULT_TRACK_CYCLES, Cycle).max(first);
     if to.cycles_since(from) > MAX_TRACK_CYCLES {

@@ -28,7 +28,7 @@ pub fn disable_huge_pages() {
 /// Has the kernel back about `byte_count` bytes of the heap now, for `retain_freed_memory` to keep.
 /// In a virtual machine whose host backs memory on demand, a first access takes 3 to 10 s a GB.
 pub fn prefault_heap(byte_count: usize) {
-    const CHUNK_BYTES: usize = 32 << 20;
+    const CHUNK_BYTES: usize = 1 << 20;
     let thread_count = std::thread::available_parallelism().map_or(1, Into::into);
     let chunk_count = byte_count / CHUNK_BYTES;
     std::thread::scope(|scope| {

@@ -109,7 +109,11 @@ fn saved_cycles_read_back_exactly_from_the_first_replica_that_answers() {
     drop(dead);
     assert_eq!(client.fetch_saved_range().unwrap(), Some(Cycle(100)..=Cycle(103)));
     assert_eq!(client.fetch_picture(Cycle(102)).unwrap().as_ref(), Some(&pictures[2]));
-    assert_eq!(client.fetch_picture(Cycle(104)).unwrap(), None);
+    alive.publish_pictures(&pictures);
+    std::thread::scope(|scope| {
+        scope.spawn(|| alive.confirm_next_read());
+        assert_eq!(client.fetch_picture(Cycle(104)).unwrap(), None);
+    });
     let points = client.fetch_track(TrackId(1), Cycle(101)..=Cycle(102)).unwrap();
     let tracks: Vec<_> = points.iter().map(|picture| &picture.tracks[0]).collect();
     assert_eq!(tracks, [&pictures[1].tracks[0], &pictures[2].tracks[0]]);

@@ -151,7 +151,7 @@ fn saved_cycles_and_tracks_are_served_by_roots_only() {
     assert_eq!(node.fetch_json("/v1/pictures/102").1["cycle"], 102);
     let (_, collection) = node.fetch_json("/v1/pictures/102?format=geojson");
     assert_eq!(collection["features"].as_array().unwrap().len(), 50);
-    assert_eq!(node.fetch_json("/v1/pictures/105").0, 404);
+    assert_eq!(node.fetch_json("/v1/pictures/99").0, 404);
     let ended_id = pictures[3].ended[0].id;
     let (_, history) = node.fetch_json(&format!("/v1/tracks/{ended_id}?from=102&to=104"));
     assert_eq!(history["points"].as_array().unwrap().len(), 1);
@@ -196,6 +196,26 @@ fn an_incomplete_history_never_claims_that_data_is_absent() {
     assert_eq!(node.fetch_json("/v1/pictures/101").0, 200);
     for path in ["/v1/pictures/99", "/v1/pictures", "/v1/tracks/1"] {
         assert_eq!(node.fetch_json(path).0, 503, "{path}");
+    }
+}
+
+#[test]
+fn a_replica_confirms_its_newest_cycle_before_it_reports_later_ones_as_absent() {
+    let pictures = generate_pictures(4, 5);
+    let partial = convert_to_partial(&pictures[3]);
+    for (newest, expected) in
+        [(&pictures[1], [404, 200]), (&pictures[3], [503; 2]), (&partial, [503; 2])]
+    {
+        let node = TestNode::start_root(&pictures[..2]);
+        node.publish_pictures(std::slice::from_ref(newest));
+        let statuses = ["/v1/pictures/102", "/v1/tracks/1?to=102"].map(|path| {
+            thread::scope(|scope| {
+                let request = scope.spawn(|| node.fetch_json(path).0);
+                node.confirm_next_read();
+                request.join().unwrap()
+            })
+        });
+        assert_eq!(statuses, expected);
     }
 }
 

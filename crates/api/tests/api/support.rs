@@ -119,6 +119,13 @@ impl TestNode {
         std::iter::repeat_with(|| requests.recv_timeout(TIMEOUT).unwrap()).find_map(select).unwrap()
     }
 
+    pub fn confirm_next_read(&self) {
+        self.server.confirm_read(self.wait_for_request(|request| match request {
+            NodeRequest::Read { request_id, .. } => Some(request_id),
+            _ => None,
+        }));
+    }
+
     pub fn build_request(&self, path: &str) -> reqwest::blocking::RequestBuilder {
         let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
         http.get(self.build_url(path))

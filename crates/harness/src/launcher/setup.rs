@@ -31,7 +31,7 @@ const START_MARGIN_S: f64 = 0.5;
 /// The time that a launcher which starts during the run allows for starting its nodes.
 const LATE_START_MARGIN_S: f64 = 1.0;
 /// A client holds up to two pictures, which share most of their source lists.
-const CLIENT_BYTES_PER_TARGET: usize = 300;
+const CLIENT_BYTES_PER_TARGET: usize = 360;
 const MAX_PREFAULT_BYTES: usize = 8 << 30;
 
 /// Resolves `name[:port]` to an IPv4 address.
