@@ -19,6 +19,8 @@ use crate::CovarianceExt;
 
 /// A track stays for this many cycles after its last source has ended, so that it can resume.
 const RESUMPTION_CYCLES: u64 = 5;
+/// The limit while its radar is not heard. One cycle more would make the track a ghost.
+const MAX_RESUMPTION_CYCLES: u64 = 7;
 /// A partition leaves out the saved tracks that are older than this when it starts, until it has
 /// data of them. Their sources may have ended without its knowledge.
 const MAX_INHERITED_AGE_CYCLES: u64 = 4;
@@ -104,8 +106,8 @@ impl Registry {
         let age_cycles = cycle.cycles_since(data.cycle);
         let radar = self.radars.get(&source.radar);
         let has_failed_to_resume = |ended: Cycle| {
-            cycle >= ended + RESUMPTION_CYCLES
-                && radar.is_none_or(|radar| radar.was_heard_after(ended))
+            let was_heard = radar.is_none_or(|radar| radar.was_heard_after(ended));
+            cycle >= ended + if was_heard { RESUMPTION_CYCLES } else { MAX_RESUMPTION_CYCLES }
         };
         if age_cycles > RESUMPTION_CYCLES && track.sources_ended.is_some_and(has_failed_to_resume) {
             return Some(EndReason::Lost);

@@ -13,7 +13,7 @@ use crate::sync::{LabelCursor, LabelUpdate, SensorState, SyncRequest, compute_la
 const MAX_CHANGES_PER_UPDATE: usize = 2000;
 /// A radar that was heard within this many cycles counts toward the totals.
 const ACTIVE_CYCLES: u64 = 2;
-/// A track is not lost before its radar has been heard for this long after its end.
+/// A radar that has been heard for this long after an end has had the time to report a restart.
 const MIN_RESTART_CYCLES: u64 = 2;
 /// How long a sign of two nodes with one ID keeps the alarm raised.
 const DUPLICATE_ALARM_CYCLES: u64 = 30;
@@ -34,8 +34,6 @@ pub struct RadarState {
     pub sync_cycle: Cycle,
     /// The first cycle of the current unbroken sequence of requests.
     pub synced_since: Cycle,
-    /// The last cycle of the sequence before it.
-    previous_sync_cycle: Cycle,
     sync_sequence: u32,
     /// The sources whose tracks were stale in a recent picture.
     pub stale_numbers: Vec<TrackNumber>,
@@ -55,7 +53,6 @@ impl RadarState {
             heard_cycle,
             sync_cycle: Cycle(0),
             synced_since: Cycle(0),
-            previous_sync_cycle: Cycle(0),
             sync_sequence: 0,
             stale_numbers: Vec::new(),
             has_all_labels: false,
@@ -87,8 +84,7 @@ impl RadarState {
 
     /// Returns whether the radar could have reported the restart of a track that ended in `cycle`.
     pub fn was_heard_after(&self, cycle: Cycle) -> bool {
-        self.previous_sync_cycle >= cycle + MIN_RESTART_CYCLES
-            || self.sync_cycle >= cycle.max(self.synced_since) + MIN_RESTART_CYCLES
+        self.sync_cycle >= cycle.max(self.synced_since) + MIN_RESTART_CYCLES
     }
 
     /// Returns how many more tracks the radar has reported to hold than are bound.
@@ -327,7 +323,7 @@ impl Registry {
             return None;
         }
         if !state.is_active(request.cycle) {
-            (state.previous_sync_cycle, state.synced_since) = (state.sync_cycle, request.cycle);
+            state.synced_since = request.cycle;
         }
         (state.sync_cycle, state.sync_sequence) = (request.cycle, request.sequence);
         state.sensor = request.sensor.or(state.sensor);
