@@ -85,3 +85,19 @@ looser rule accepted.
 On 120 search seeds from 77000, the restored rules on IDs and ages raised no alarm. The restored
 limit on the sum failed up to 3 seeds that had passed. Those are true: connected radars delivered over
 10% of the local tracks to two heads.
+
+## Second review
+
+A third author read the four rules that the first review changed, and the two later corrections for
+partial pictures. Each doubt was tested with a defect in the ideal system's recording.
+
+| change | as strict as the promise allows? | action |
+|---|---|---|
+| `id_left_without_end` is not judged in a partition if every client came from another scope | Yes. Such a client is promised a reset and no ends, and a client that stayed in the scope is still owed them. | None. |
+| `wrong_age` in a partition accepts any directed path | Yes by itself: the data can arrive. But the freshness test did not follow; see below. | None. |
+| `wrong_age` needs a radar that can deliver | No. Reaching *any* replica counted, so a global track could claim age 0 for ever from a partition with a minority replica. The audit had the same gap. | That replica must reach the majority by the time of delivery. |
+| Freshness uses the sources that can exchange frames | No. A track whose radars are all heard one way passed `wrong_age` and gave no sample. A partition that served predictions as age 0 for 58 cycles raised no `not_fresh`. | Without such a source, it uses all of them. |
+| A new ID after `lost`, if the track stood for 5 cycles | No. Cycles without a majority counted, although no source can resume a track in them. This hid two real changes of ID (`arctic-slow-scans` 32002 on processes), which the audit found. | They count only once the rule against ghosts forces the end, after 8 cycles. |
+| The sum of the loads is limited in every cycle, less two exceptions | No. Within 10 cycles of a change, it leaves out every head in a partition, and lets each track of a radar that reaches any replica count at every head. With 10 of 30 radars and a replica cut off, 2.5 times the true loads passed, and 3 times failed. | Left open. The ratio is not judged in these cycles, and settled cycles have the stated limit. |
+
+The three changes raised no alarm on search seeds 33000 to 33399.

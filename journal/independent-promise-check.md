@@ -16,7 +16,13 @@ replica by changing to another. So an author who wrote neither listed the promis
 | A client that skipped cycles learns every end, also from a restarted replica | API | yes |
 | A partition serves its own picture, labelled partial | promise 4 | yes |
 | Head loads are within 1.5 times the mean | promise 5 | from self-reported loads, on the connected side |
-| Track history, `bbox`, the stream, tokens, limits, operator commands | docs | no |
+| A track's history follows merges; a replica never denies a saved cycle | API | since the second check, on random replicas during faults |
+| `bbox` gives the saved tracks in the box; the JSON stream gives the same pictures | API | since the second check, `bbox` also on a radar |
+| Ends and origins since `after` are the saved ones | API | since the second check |
+| Targets keep their IDs in a partition, and `replaces` names a partition's ID | design | since the second check |
+| `radars` tells unwatched sea from empty sea | API | since the second check |
+| The binary stream | API | no; the checker's clients use it |
+| Tokens, limits, operator commands | docs | no |
 
 The audit is not part of `.ci/run` on real processes, because its time limits would measure a
 two-core host. Only its tests are.
