@@ -176,6 +176,34 @@ fn cluster_reports_keep_labels_and_claims_with_and_without_a_base() {
     }
 }
 
+#[test]
+fn a_cluster_track_with_flickering_variances_takes_under_10_bits() {
+    let mut report = generate_cluster_report(1000);
+    report.tracks.retain(|track| track.claims.is_empty() && track.label.is_some());
+    let (mut encoder, mut decoder) = (ReportEncoder::new(SENDER), ReportDecoder::default());
+    let mut rng = Pcg64::seed_from_u64(3);
+    for index in 0..3 {
+        for ClusterTrack { estimate, .. } in &mut report.tracks {
+            let variance = rng.random_range(96.0..116.0);
+            estimate.position_covariance = Covariance { xx: variance, xy: 0.0, yy: variance };
+            estimate.velocity_variance = variance / 512.0;
+            for axis in 0..2 {
+                estimate.position_m[axis] +=
+                    estimate.velocity_mps[axis] + rng.random_range(-9.0..9.0);
+                estimate.velocity_mps[axis] += rng.random_range(-0.4..0.4);
+            }
+        }
+        let message = ClusterMessage { report: report.clone(), ended_labels: Vec::new() };
+        let messages = encoder.encode(None, &message, MAX_BYTES);
+        let byte_count: usize = messages.iter().map(Vec::len).sum();
+        assert!(index == 0 || 4 * byte_count < 5 * report.tracks.len(), "{byte_count} bytes");
+        let decoded: Vec<ClusterMessage> = decode_all(&mut decoder, &messages);
+        let mut tracks = decoded.iter().flat_map(|part| &part.report.tracks);
+        assert!(tracks.all(|track| (90.0..120.0).contains(&track.estimate.position_covariance.xx)));
+        report.cycle = report.cycle + 1;
+    }
+}
+
 /// Decodes `first`, and then `second` with `mutations` applied to its encoding.
 fn decode_mutated<M: Report>(first: &M, second: &M, mutations: &[(usize, u8)]) -> Option<M> {
     let (mut encoder, mut decoder) = (ReportEncoder::new(SENDER), ReportDecoder::default());

@@ -23,7 +23,12 @@ pub const CLUSTER_REPORT_TAG: u8 = 0xB0;
 
 /// The two shape terms of a covariance lie in the unit disc, and have this many steps per unit.
 const SHAPE_STEP_COUNT: f64 = 5.0;
+const MAX_ROUND_SHAPE_CODE: u16 = 2;
 const MAX_ECCENTRICITY: f64 = 0.9;
+
+/// Steps of velocity and altitude are up to a whole sigma, twice those of position. Rounding adds
+/// at most 8% to their variance.
+const COARSE_STEP_FACTOR: f64 = 2.0;
 
 const ALTITUDE_CODE_INDEX: usize = 4;
 
@@ -133,19 +138,38 @@ fn write_estimates(writer: &mut BitWriter, tracks: &[&ClusterTrack], predictions
             estimates().map(|estimate| compute_mean_variance(estimate.position_covariance)),
         )
         .sqrt(),
-        velocity_mps: find_min(estimates().map(|estimate| estimate.velocity_variance)).sqrt(),
-        altitude_m: find_min(altitude_variances).sqrt(),
+        velocity_mps: find_min(estimates().map(|estimate| estimate.velocity_variance)).sqrt()
+            * COARSE_STEP_FACTOR,
+        altitude_m: find_min(altitude_variances).sqrt() * COARSE_STEP_FACTOR,
     };
     let rows: Vec<_> = tracks.iter().map(|track| ClusterMessage::get_kinematics(track)).collect();
     write_kinematics(writer, &rows, predictions, &sigmas);
-    let codes: Vec<_> =
+    let mut codes: Vec<_> =
         tracks.iter().map(|track| ClusterMessage::get_variance_codes(track)).collect();
+    for (codes, row) in codes.iter_mut().zip(predictions) {
+        keep_similar_codes(codes, row.variance_codes);
+    }
     for (code_index, indices) in list_variance_columns(&rows, predictions.len()) {
         let compute_residual = |index: usize| {
             let predicted = predictions.get(index).map_or(0, |row| row.variance_codes[code_index]);
             i64::from(codes[index][code_index]) - i64::from(predicted)
         };
         write_column(writer, Distribution::Peaked, indices.into_iter().map(compute_residual));
+    }
+}
+
+/// Replaces each code that is one step from its prediction by the prediction. Variances flicker with
+/// the radars that arrive in time, and their changes would take a quarter of a report.
+fn keep_similar_codes(codes: &mut VarianceCodes, predicted: VarianceCodes) {
+    // One step of a shape term can double the minor axis of a flat ellipse.
+    let is_round = |codes: &VarianceCodes| {
+        codes[1].unsigned_abs().max(codes[2].unsigned_abs()) <= MAX_ROUND_SHAPE_CODE
+    };
+    let may_keep_shape = is_round(codes) && is_round(&predicted);
+    for (index, (code, predicted)) in codes.iter_mut().zip(predicted).enumerate() {
+        if code.abs_diff(predicted) <= 1 && (may_keep_shape || !matches!(index, 1 | 2)) {
+            *code = predicted;
+        }
     }
 }
 

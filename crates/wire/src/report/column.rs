@@ -1,10 +1,15 @@
 //! Columns of integers and of positive scale values, with parameters fitted to each column.
 
-use super::read_row_count;
+use super::MAX_ROW_COUNT;
 use crate::{
     DecodeError,
     bits::{BitReader, BitWriter, count_significant_bits, decode_zigzag, encode_zigzag},
 };
+
+/// A Rice code takes a bit a row. If at most one row in this many differs from the base, the column
+/// lists only those rows.
+const SPARSE_RATIO: usize = 5;
+const MIN_SPARSE_ROW_COUNT: usize = 24;
 
 /// The expected shape of a column, which selects its code.
 #[derive(Clone, Copy)]
@@ -36,10 +41,19 @@ pub fn write_column(
     if min == max {
         return;
     }
-    let offsets = values.iter().map(|value| match distribution {
-        Distribution::Uniform | Distribution::Geometric => value.wrapping_sub(base) as u64,
-        Distribution::Peaked => encode_zigzag(value.wrapping_sub(base)),
-    });
+    if !matches!(distribution, Distribution::Uniform) {
+        let exceptions = || (0..).zip(&values).filter(|&(_, &value)| value != base);
+        let is_sparse = values.len() >= MIN_SPARSE_ROW_COUNT
+            && exceptions().count() * SPARSE_RATIO <= values.len();
+        writer.write_bool(is_sparse);
+        if is_sparse {
+            let indices: Vec<u64> = exceptions().map(|(index, _)| index).collect();
+            write_sorted(writer, indices.into_iter());
+            let offsets = exceptions().map(|(_, &value)| encode_offset(distribution, value, base));
+            return offsets.for_each(|offset| writer.write_exp_golomb(offset - 1));
+        }
+    }
+    let offsets = values.iter().map(|&value| encode_offset(distribution, value, base));
     if let Distribution::Uniform = distribution {
         let width = count_significant_bits(max.wrapping_sub(min) as u64);
         writer.write_exp_golomb((width - 1).into());
@@ -53,6 +67,31 @@ pub fn write_column(
     }
 }
 
+fn encode_offset(distribution: Distribution, value: i64, base: i64) -> u64 {
+    match distribution {
+        Distribution::Uniform | Distribution::Geometric => value.wrapping_sub(base) as u64,
+        Distribution::Peaked => encode_zigzag(value.wrapping_sub(base)),
+    }
+}
+
+/// Adds the offsets of a sparse column to `values`.
+fn read_exceptions(
+    reader: &mut BitReader,
+    distribution: Distribution,
+    values: &mut [i64],
+) -> Result<(), DecodeError> {
+    // The limit also bounds the recursion, since the indices are a column again.
+    for index in read_sorted_up_to(reader, values.len() / SPARSE_RATIO)? {
+        let value = values.get_mut(index as usize).ok_or(DecodeError::InvalidField("row index"))?;
+        let offset = reader.read_exp_golomb()?.wrapping_add(1);
+        *value = value.wrapping_add(match distribution {
+            Distribution::Peaked => decode_zigzag(offset),
+            _ => offset as i64,
+        });
+    }
+    Ok(())
+}
+
 pub fn read_column(
     reader: &mut BitReader,
     distribution: Distribution,
@@ -63,6 +102,10 @@ pub fn read_column(
     }
     let mut values = vec![reader.read_signed()?; row_count];
     if reader.read_bool()? {
+        return Ok(values);
+    }
+    if !matches!(distribution, Distribution::Uniform) && reader.read_bool()? {
+        read_exceptions(reader, distribution, &mut values)?;
         return Ok(values);
     }
     let parameter = reader.read_exp_golomb()?.min(63) as u32;
@@ -88,7 +131,15 @@ pub fn write_sorted(writer: &mut BitWriter, values: impl Iterator<Item = u64>) {
 }
 
 pub fn read_sorted(reader: &mut BitReader) -> Result<Vec<u64>, DecodeError> {
-    let Some(gap_count) = read_row_count(reader)?.checked_sub(1) else { return Ok(Vec::new()) };
+    read_sorted_up_to(reader, MAX_ROW_COUNT)
+}
+
+fn read_sorted_up_to(reader: &mut BitReader, max_count: usize) -> Result<Vec<u64>, DecodeError> {
+    let count: usize = reader.read_integer("row count")?;
+    if count > max_count {
+        return Err(DecodeError::InvalidField("row count"));
+    }
+    let Some(gap_count) = count.checked_sub(1) else { return Ok(Vec::new()) };
     let mut value = reader.read_exp_golomb()?;
     let gaps = read_column(reader, Distribution::Geometric, gap_count)?;
     let values = std::iter::once(0).chain(gaps).map(|gap| {
@@ -126,5 +177,35 @@ impl<const MANTISSA_BITS: u32> Scale<MANTISSA_BITS> {
             .into_iter()
             .map(Self::decode)
             .collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn mostly_equal_columns_round_trip(
+            values in prop::collection::vec(
+                prop_oneof![40 => Just(0), 4 => -2..3i64, 1 => any::<i64>()], 0..300,
+            ),
+        ) {
+            for distribution in [Distribution::Uniform, Distribution::Geometric, Distribution::Peaked] {
+                let mut writer = BitWriter::default();
+                write_column(&mut writer, distribution, values.iter().copied());
+                let decoded = read_column(&mut BitReader::new(&writer.finish()), distribution, values.len());
+                prop_assert_eq!(decoded.as_ref(), Ok(&values));
+            }
+        }
+    }
+
+    #[test]
+    fn consecutive_indices_with_few_gaps_take_under_a_quarter_bit_each() {
+        let mut writer = BitWriter::default();
+        write_sorted(&mut writer, (0..1000).filter(|index| index % 50 != 7));
+        assert!(writer.finish().len() * 8 < 250);
     }
 }

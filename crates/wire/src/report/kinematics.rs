@@ -73,17 +73,17 @@ pub fn find_min(values: impl Iterator<Item = f64>) -> f64 {
     values.fold(f64::INFINITY, f64::min)
 }
 
-/// Writes the exponent of the largest power of two up to `sigma / 2`, and returns its inverse.
+/// Writes the largest step up to `sigma / 2` that has 2 mantissa bits, and returns its inverse.
 ///
 /// Rounding to that step adds at most 2% to the variance.
 fn write_step(writer: &mut BitWriter, sigma: f64) -> f64 {
-    let exponent = (Scale::<8>::encode(sigma / 2.0) >> 8).clamp(-6, 9);
-    writer.write_bits((exponent + 6) as u64, 4);
-    1.0 / Scale::<0>::decode(exponent)
+    let code = (Scale::<8>::encode(sigma / 2.0) >> 6).clamp(-24, 39);
+    writer.write_bits((code + 24) as u64, 6);
+    1.0 / Scale::<2>::decode(code)
 }
 
 fn read_step(reader: &mut BitReader) -> Result<f64, DecodeError> {
-    Ok(Scale::<0>::decode(reader.read_bits(4)? as i64 - 6))
+    Ok(Scale::<2>::decode(reader.read_bits(6)? as i64 - 24))
 }
 
 /// Returns the row indices that share a column: predicted or not, and surface or air, since the
