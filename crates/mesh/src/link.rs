@@ -47,6 +47,8 @@ pub struct Flight {
     /// When the radio started to send the frame, at the earliest.
     pub departed_at: Micros,
     pub airtime: Micros,
+    /// It carries tracks over the radio.
+    pub is_urgent: bool,
     pub copies: SmallVec<[PacketCopy; 2]>,
 }
 
@@ -244,14 +246,17 @@ impl Link {
         // The acknowledgement can find the peer's radio in the middle of a frame.
         let idle_deadline =
             flight.departed_at + flight.airtime + idle_timeout + medium.get_full_airtime();
+        // For tracks, a few needless retries cost less than waiting for the slowest round trip.
+        let round_trip = if flight.is_urgent { medium.get_round_trip() } else { 0 };
+        let idle_deadline = idle_deadline - round_trip / 4;
         // A frame that left later by more than the jitter has arrived, so no queue holds this one.
         if self.acked_departure > flight.departed_at + idle_timeout / 4 {
             return idle_deadline;
         }
-        let queue_delay = self
-            .excess_delay
-            .max(self.estimate_queue_delay(flight.departed_at, medium) * 3)
-            .max(medium.get_usual_stall());
+        // The frame and its acknowledgement both queue. A long queue also varies more.
+        let wait = self.estimate_queue_delay(flight.departed_at, medium);
+        let queue_delay =
+            self.excess_delay.max(wait * 3 - wait.min(round_trip)).max(medium.get_usual_stall());
         let is_lossless =
             medium.interface == Interface::Backbone && flight.stamp > self.lossy_until;
         let queue_delay = queue_delay.max(if is_lossless { LOSSLESS_BACKBONE_DELAY } else { 0 });

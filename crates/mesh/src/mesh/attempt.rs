@@ -48,28 +48,17 @@ impl Mesh {
         let has_idle_gateway = self.has_idle_gateway(header);
         let is_hedged = is_urgent
             && packet.count_tries(best.peer) >= if is_suspect || has_idle_gateway { 1 } else { 2 };
-        // The origin sends over two paths, so that no single outage delays the packet.
-        let is_forked = has_copy
-            && !is_retry
-            && best.remaining_cost > 0
-            && header.hop_count == 0
-            && has_idle_gateway;
         let is_alternative = |other: &&Candidate| {
-            let is_as_good =
-                !other.heading.is_detour && other.score < best.score + i64::from(HOP_COST);
-            other.peer != best.peer
-                && packet.count_tries(other.peer) == 0
-                && (is_hedged || (is_forked && is_as_good))
+            is_hedged && other.peer != best.peer && packet.count_tries(other.peer) == 0
         };
         let alternative = candidates.iter().filter(is_alternative).min_by_key(get_rank);
-        let copy_count = if has_copy && !(is_forked && alternative.is_some()) { 2 } else { 1 };
         let make_transmission = |hop: &Candidate, copy_count| Transmission {
             peer: hop.peer,
             heading: hop.heading,
             copy_count,
             has_spare_copies: !is_retry,
         };
-        plan.push(make_transmission(best, copy_count));
+        plan.push(make_transmission(best, 1 + u8::from(has_copy)));
         plan.extend(alternative.map(|other| make_transmission(other, 1)));
         plan
     }

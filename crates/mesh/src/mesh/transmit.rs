@@ -241,11 +241,12 @@ impl Mesh {
         if !copies.is_empty() {
             let airtime = self.get_medium(key.interface).get_airtime(body.len());
             let priority = self.packets.get(&copies[0].packet).map(|packet| packet.header.priority);
-            if key.interface == Interface::Radio && priority == Some(Priority::Tracks) {
+            let is_urgent = key.interface == Interface::Radio && priority == Some(Priority::Tracks);
+            if is_urgent {
                 self.radio.record_track_airtime(airtime);
             }
             let departed_at = self.get_medium(key.interface).get_departure_time(self.now);
-            let flight = Flight { stamp: self.last_stamp, departed_at, airtime, copies };
+            let flight = Flight { stamp: self.last_stamp, departed_at, airtime, is_urgent, copies };
             self.peers.get_mut(&key)?.link.add_flight(flight);
         }
         let frame = Frame {
