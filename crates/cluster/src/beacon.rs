@@ -16,7 +16,7 @@ const MAX_SAMPLED_AGE: Duration = Duration::from_secs(2);
 /// The weight of one cycle in the smoothed reception, with `FULL_WEIGHT_PEER_COUNT` neighbours.
 const RECEPTION_WEIGHT: f32 = 0.35;
 const FULL_WEIGHT_PEER_COUNT: f32 = 8.0;
-const MIN_RECEPTION: f32 = 0.7;
+const MIN_RECEPTION: f32 = 0.74;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Beacon {

@@ -133,6 +133,15 @@ fn a_radar_that_returns_from_isolation_unseats_no_head() {
 }
 
 #[test]
+fn the_tracks_of_a_stuck_report_spread_over_many_heads() {
+    let mut model = create_open_sea(ClusteringPolicy::Balanced, 1);
+    assert_balanced(&mut model, 1);
+    let counts = model.reassign_share([100e3, 50e3]);
+    let total: usize = counts.values().sum();
+    assert!(counts.values().all(|&count| 3 * count < total), "{counts:?}");
+}
+
+#[test]
 fn a_thin_line_with_one_hotspot_is_balanced() {
     for seed in get_seeds() {
         let mut model = Model::new(ClusteringPolicy::Balanced, seed);

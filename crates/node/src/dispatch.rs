@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 
 use trackmesh_cluster::StuckReport;
 use trackmesh_mesh::Destination;
-use trackmesh_types::{Cycle, Ecef, LocalPlane, NodeId, RadarReport, ReportedTrack, TrackId};
+use trackmesh_types::{
+    Cycle, Ecef, LocalPlane, NodeId, RadarReport, ReportedTrack, TrackId, TrackKey,
+};
 use trackmesh_wire::{RADAR_REPORT_TAG, RadarMessage, ReportEncoder, read_message_id};
 
 use crate::{
@@ -70,7 +72,10 @@ impl Dispatcher {
         report: RadarReport,
     ) -> Option<RadarReport> {
         let has_failed = self.overdue_cycle.replace(report.cycle) == Some(report.cycle - 1);
-        if has_failed || clustering.is_head(report.cycle) {
+        // A track that is overdue for its label has no second chance.
+        let lacks_label =
+            report.tracks.iter().any(|track| matches!(track.key, TrackKey::Unlabelled(_)));
+        if has_failed || lacks_label || clustering.is_head(report.cycle) {
             return Some(report);
         }
         let message = RadarMessage { report, ended_labels: Vec::new() };

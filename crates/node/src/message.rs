@@ -93,6 +93,10 @@ pub fn is_report(payload: &[u8]) -> bool {
     matches!(payload.first(), Some(&(RADAR_REPORT_TAG | CLUSTER_REPORT_TAG | DETOURED_TAG)))
 }
 
+pub fn is_detoured(payload: &[u8]) -> bool {
+    payload.first() == Some(&DETOURED_TAG)
+}
+
 /// Like [`is_report`], but also for a report that a replica has forwarded.
 pub fn holds_report(payload: &[u8]) -> bool {
     match payload {

@@ -14,7 +14,9 @@ use crate::{
     Output, Stage,
     context::{Context, REPORT_LIFETIME},
     merge::{Job, Merge, Requester, detours::Detour},
-    message::{Message, Payload, is_report, wrap_forwarded, wrap_replication, wrap_returned},
+    message::{
+        Message, Payload, is_detoured, is_report, wrap_forwarded, wrap_replication, wrap_returned,
+    },
     pictures::Pictures,
 };
 
@@ -131,12 +133,11 @@ impl Sink {
         {
             self.retained.pop_front();
         }
-        self.retained.push_back(Retained {
-            expiry: now + RETENTION_TIME,
-            entry,
-            origin,
-            payload: payload.to_vec(),
-        });
+        // A second merge could send a detoured report to a second head.
+        if !is_detoured(payload) || (self.merge.is_none() && self.leadership.is_none()) {
+            let expiry = now + RETENTION_TIME;
+            self.retained.push_back(Retained { expiry, entry, origin, payload: payload.to_vec() });
+        }
         if let Some(merge) = &mut self.merge {
             merge.detours.record_contact(now, context.get_cycle(), origin, entry);
             if payload.first() == Some(&CLUSTER_REPORT_TAG) && origin != context.id {

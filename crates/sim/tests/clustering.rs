@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use trackmesh_scenario::Scenario;
-use trackmesh_sim::{Options, simulate};
+use trackmesh_sim::{Options, search::list_broken_promises, simulate};
 use trackmesh_types::ClusteringPolicy;
 use trackmesh_verify::{Report, VerifyOptions, verify_run};
 
@@ -24,6 +24,41 @@ fn assert_balanced(name: &str, duration_s: u32) -> Report {
     assert_eq!(balance.violations, 0, "{name}: {balance:#?}");
     assert!(report.root_input_per_target.unwrap() <= 1.15, "{name}");
     report
+}
+
+/// Asserts every promise for 32 radars with two heads, under the `[[faults]]` keys in `fault`.
+#[track_caller]
+fn assert_fault_is_harmless(fault: &str) {
+    let text = format!(
+        "duration_s = 40\n[[roots]]\nposition_km = [20, 10]\n\
+        [[radars]]\nkind = 'boat'\ncount = 32\narea_km = [0, 0, 40, 30]\nspeed_mps = [5, 10]\n\
+        [[targets]]\ndomain = 'surface'\ncount = 130\narea_km = [0, 0, 40, 30]\nspeed_mps = [1, 9]\n\
+        [[faults]]\n{fault}"
+    );
+    let scenario = Scenario::parse(&text, Path::new("fault.toml")).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    simulate(&scenario, Options::default(), directory.path(), |_| {}).unwrap();
+    let report = verify_run(&[directory.path()], &VerifyOptions::default()).unwrap();
+    assert_eq!(list_broken_promises(&report), []);
+}
+
+#[test]
+fn a_head_that_hears_but_is_not_heard_causes_no_duplicates() {
+    assert_fault_is_harmless(
+        "at_s = 14.6\naction = 'partition'\nselect = 'head'\none_way = true\nduration_s = 6",
+    );
+}
+
+#[test]
+fn heads_that_lose_half_of_their_frames_are_replaced() {
+    assert_fault_is_harmless("at_s = 12.5\naction = 'jam'\nselect = 'head'\ncount = 2\nloss = 0.5");
+}
+
+#[test]
+fn a_radar_that_returns_just_before_a_cycle_is_no_idle_head() {
+    assert_fault_is_harmless(
+        "at_s = 11.9\naction = 'partition'\nselect = 'radar'\nduration_s = 4\nrepeat = 3\nevery_s = 7",
+    );
 }
 
 #[test]

@@ -200,12 +200,19 @@ impl Coordinator {
             || BTreeSet::from_iter(heads.iter().copied()) != record.table.get_heads().collect();
         if is_recut {
             record.table = RangeTable::new(profile.get_grid(), &heads, &boundaries);
+            // The load of an ending zone is already in the reports, but arrives only when it ends.
+            let is_early = context.view.get_zones().any(|zone| {
+                zone.record.is_ending() && zone.record.effective_cycle == cycle + LEAD_CYCLES
+            });
             // Radars that lack a route to a new head spread its range, which already relieves the old.
-            record.effective_cycle = cycle + if is_urgent { 1 } else { LEAD_CYCLES };
+            record.effective_cycle =
+                cycle + if is_urgent && (is_first || !is_early) { 1 } else { LEAD_CYCLES };
         }
         if cycle >= record.start_cycle {
             record.coordinator = choose_coordinator(context, &record.table, &candidates);
         }
+        // The zone of a lone radar gives way to any other that it meets.
+        let load = if context.local.peers.is_empty() { 0.0 } else { load };
         let load_ratio = (load + 1.0) / (f64::from(record.load) + 1.0);
         let is_outdated = load_ratio.max(1.0 / load_ratio) > LOAD_UPDATE_RATIO;
         if is_recut || is_outdated || record.phase != Phase::Measured {

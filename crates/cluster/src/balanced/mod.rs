@@ -39,6 +39,8 @@ const LEAD_CYCLES: u64 = 2;
 const SETTLING_CYCLES: u64 = 4;
 /// A radar has the current tables this many cycles after the last in which it was isolated.
 const REJOINING_CYCLES: u64 = 3;
+/// An unfit coordinator withdraws its record if it has named no successor within this many cycles.
+const HANDOVER_CYCLES: u64 = 2;
 /// The least hop limit of a zone record.
 const BASE_HOP_LIMIT: u8 = 6;
 /// No zone gives way to one that is farther away, whose tables would not arrive in time.
@@ -70,6 +72,8 @@ pub(crate) struct BalancedPolicy {
     track_sites: BTreeSet<Site>,
     /// Before this cycle the tables may be from before this radar's isolation, and make it no head.
     rejoined_cycle: Cycle,
+    /// Since when this radar has been unfit to coordinate.
+    unfit_cycle: Option<Cycle>,
     /// When to read beacons and advertisements between the two regular times of a cycle.
     poll_time: Option<Instant>,
     founding_time: Option<Instant>,
@@ -95,9 +99,15 @@ impl BalancedPolicy {
         };
         self.review_time = self.review_time.filter(|&time| local.now < time);
         self.review_published(local);
-        if is_isolated(network) || founding::is_unfit(local) {
+        let is_unfit = founding::is_unfit(local);
+        self.unfit_cycle = self.unfit_cycle.or(Some(local.cycle)).filter(|_| is_unfit);
+        let is_overdue =
+            self.unfit_cycle.is_some_and(|since| local.cycle >= since + HANDOVER_CYCLES);
+        if is_overdue || is_isolated(network) {
             // Its zone would be outdated, and would displace that of the others.
             (self.published, self.coordinator) = (None, None);
+        }
+        if is_unfit || is_isolated(network) {
             (self.founding_time, self.review_time) = (None, None);
         } else if self.coordinator.is_none() {
             self.assume_coordination(local);

@@ -147,6 +147,23 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_range_is_filled_only_with_the_load_that_no_other_head_reports() {
+        let mut positions: Vec<_> = (0..400).map(|index| [f64::from(index) * 50.0, 0.0]).collect();
+        let grid = Grid::fit(positions.iter().copied());
+        let mut create_profile = |count: usize| {
+            let report =
+                LoadReport::new(Cycle(1), &mut positions[..count], grid, 100.0, Vec::new());
+            LoadProfile::new(&[&report], Some(grid))
+        };
+        let earlier = create_profile(400);
+        for count in [100, 400] {
+            let mut profile = create_profile(count);
+            profile.fill_range(&earlier, grid, 0..grid.get_key_count());
+            assert_eq!(profile.get_load().round(), 400.0);
+        }
+    }
+
+    #[test]
     fn samples_cut_a_corridor_in_open_sea_into_equal_ranges() {
         let mut rng = Pcg64Mcg::seed_from_u64(1);
         let mut draw =

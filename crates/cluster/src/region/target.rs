@@ -126,3 +126,20 @@ fn compute_nominal_load(totals: NetworkTotals) -> f64 {
         if totals.radar_count >= 3 && track_count >= 2.0 * MIN_DIVISIBLE_LOAD { 2.0 } else { 1.0 };
     load.min(track_count / min_head_count).max(1.0)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn totals_that_lack_most_radars_count_only_if_they_last() {
+        let mut target = LoadTarget::default();
+        let head_counts = [(1, 40, 4), (2, 2, 1), (3, 2, 1), (4, 2, 1)].map(|entry| {
+            let (cycle, radar_count, head_count) = entry;
+            let totals = NetworkTotals { radar_count, track_count: 30 * radar_count, head_count };
+            target.update(Cycle(cycle), totals);
+            target.get_head_count()
+        });
+        assert_eq!(head_counts, [4, 4, 4, 1]);
+    }
+}

@@ -147,6 +147,34 @@ impl Model {
         parts
     }
 
+    /// Lets the radar nearest to `centre` reassign tracks all around it, as if one head had not
+    /// confirmed its share of them. Returns how many of those each head gets.
+    pub fn reassign_share(&mut self, centre: [f64; 2]) -> BTreeMap<NodeId, usize> {
+        let get_distance = |index: &usize| {
+            self.stations[*index].ecef.distance_m(self.plane.unproject(centre)) as u64
+        };
+        let index = (0..self.radars.len()).min_by_key(get_distance).unwrap();
+        let area = [-9e3, -9e3, 9e3, 9e3];
+        let area = std::array::from_fn(|i| (centre[i % 2] + area[i]) / 1000.0);
+        let bodies = self.draw_bodies(300, area, 0.0);
+        let all: Vec<_> = bodies.iter().map(|body| self.plane.unproject(body.position)).collect();
+        let (now, cycle) = (Instant(self.cycle_index * 1_000_000), FIRST_CYCLE + self.cycle_index);
+        let radar = self.stations[index].position;
+        let (stations, messages) = (&mut self.stations[..], &mut self.messages);
+        let network = &mut StationNetwork { index, now, stations, messages };
+        let clusterer = &mut self.radars[index].clusterer;
+        let heads = clusterer.assign_heads(now, network, cycle, radar, &all);
+        let head = heads[0].unwrap();
+        let share = all.iter().zip(&heads).filter(|(_, other)| **other == Some(head));
+        let positions: Vec<_> = share.map(|(&position, _)| position).collect();
+        let report = StuckReport { cycle, head, may_have_arrived: true, positions: &positions };
+        let mut counts = BTreeMap::new();
+        for substitute in clusterer.reassign_heads(now, network, report).unwrap() {
+            *counts.entry(substitute).or_default() += 1;
+        }
+        counts
+    }
+
     fn update_paths(&mut self, now: Instant) {
         let radars = &self.radars;
         let is_linked = |a: &Radar, b: &Radar| {

@@ -149,7 +149,7 @@ impl Detours {
         detours
     }
 
-    /// Picks by a hash of the ID, so that the next leader sends a copy to the same head.
+    /// Picks by a hash of the ID, so that the reports of one range spread over all heads.
     fn choose_substitute(&self, report: &PendingReport) -> Option<NodeId> {
         // Tracks that are overdue at the root have no cycle left to find out that all heads are deaf.
         let is_doubtful = !self.failed_heads.is_empty() && !self.is_recent(self.receipt_cycle);
