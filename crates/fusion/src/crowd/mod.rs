@@ -55,8 +55,8 @@ pub struct Member<'a> {
     pub alternatives: SmallVec<[u32; 8]>,
     /// The source is so new that it may be clutter.
     pub may_be_clutter: bool,
-    /// Every group that the source could fit is known, so it may start a group of its own.
-    pub may_split: bool,
+    /// No other group could fit the source. Only then may it be decided, or start a group of its own.
+    pub has_all_alternatives: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -125,9 +125,15 @@ impl Solver<'_> {
         let has_moved = placements.iter().zip(&columns).any(|(old, &new)| old.group != new);
         let decisions = find_decided(&fits, &columns);
         for (row, (group, is_decided)) in columns.into_iter().zip(decisions).enumerate() {
+            let member = &members[row];
+            let is_compared = member.alternatives.iter().all(|&other| {
+                self.groups[other as usize].source_count == 1
+                    || fits[row].iter().any(|&(group, _)| group == other)
+            });
+            let is_decided = is_decided && member.has_all_alternatives && is_compared;
             placements[row] = Placement { group, is_decided };
             if let Some(group) = group {
-                self.histories[group as usize].add_source(members[row].history);
+                self.histories[group as usize].add_source(member.history);
                 self.sizes[group as usize] += 1;
             }
         }
@@ -156,7 +162,8 @@ impl Solver<'_> {
             } else {
                 (UNDECIDED_SPLIT_GATE, UNDECIDED_HYSTERESIS)
             };
-            (fit.distance < gate || !member.may_split).then_some((gain + hysteresis).max(0.01))
+            (fit.distance < gate || !member.has_all_alternatives)
+                .then_some((gain + hysteresis).max(0.01))
         } else {
             (fit.distance < ENTRY_GATE).then_some(gain)
         }

@@ -7,7 +7,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use trackmesh_types::{Cycle, EndReason, Source, TrackId, TrackOrigin};
 
-use super::{Registry, claims::PendingClaim, doubles::MAX_CLUTTER_CYCLES};
+use super::{Registry, claims::PendingClaim, doubles::MAX_CLUTTER_CYCLES, track::TrackState};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Binding {
@@ -65,8 +65,12 @@ impl Registry {
     pub(super) fn end_source(&mut self, source: Source, cycle: Cycle) {
         let Some(binding) = self.unbind_source(source) else { return };
         // A source that may have been clutter may have kept the right one out of its track.
-        let has_others = self.tracks.get(&binding.id).is_some_and(|track| track.sources.len() >= 2);
-        if !has_others || binding.first_cycle + MAX_CLUTTER_CYCLES < cycle {
+        let is_late = |track: &TrackState| {
+            track.sources.len() >= 2 && binding.first_cycle > track.created + 1
+        };
+        if !self.tracks.get(&binding.id).is_some_and(is_late)
+            || binding.first_cycle + MAX_CLUTTER_CYCLES < cycle
+        {
             self.breaks.insert((binding.id, source.radar), cycle);
         }
         if let Some(track) =

@@ -8,7 +8,7 @@ use trackmesh_types::{Cycle, Domain, Estimate, Source, TrackId};
 use super::{
     Registry,
     index::EstimateIndex,
-    track::{MAX_RECENT_AGE_CYCLES, TrackState},
+    track::{MAX_RECENT_AGE_CYCLES, TrackData, TrackState},
 };
 use crate::{
     CovarianceExt, compute_distance_squared,
@@ -19,8 +19,8 @@ use crate::{
 /// The gate for a coasting track, whose covariance already allows for a manoeuvre, and for one that
 /// may be clutter. One target exceeds it with a probability of 10⁻⁵, and rarely for long.
 const NARROW_GATE: f64 = 29.0;
-/// The gate for two tracks of one radar each. They meet at the fringe of the coverage, where errors
-/// are largest, and are tested in every cycle, so noise would let neighbours pass a wider gate.
+/// The gate for a track of one radar at the fringe of the coverage, where errors are largest. It is
+/// tested in every cycle, so noise would let a neighbour pass a wider gate.
 const LONE_GATE: f64 = 18.0;
 /// The gate between a track that has ended like clutter, and one that several radars confirm.
 const CLUTTER_GATE: f64 = 12.0;
@@ -164,13 +164,13 @@ impl Registry {
             return None;
         }
         let is_resumption = is_coasting && is_new(newer.track, cycle);
-        let data = older.track.data?;
+        let data = self.find_last_data(older.track)?;
         // Borrowed data is that of the track which a head had chosen for the source.
         if is_coasting && !is_resumption && data.is_borrowed {
             return None;
         }
         let estimate =
-            if is_resumption { data.predict_for_resumption(cycle) } else { older.estimate };
+            if is_resumption { data.predict_for_resumption(cycle) } else { data.predict_to(cycle) };
         let mut chi_square = compute_distance_squared(&estimate, &newer.estimate);
         if is_coasting {
             chi_square += compute_speed_chi_square(&estimate, &newer.estimate);
@@ -187,26 +187,41 @@ impl Registry {
         Some(Pair { ids: [first.id, second.id], cycle, distance: chi_square, cost })
     }
 
+    /// If the only source of `track` has ended, prefers its last sample to the data of the label,
+    /// which a source that was moved away may have supplied.
+    fn find_last_data(&self, track: &TrackState) -> Option<TrackData> {
+        let data = track.data?;
+        let sample = track.sources_ended.and_then(|_| self.review.find_sample(track.sources[0]));
+        Some(sample.filter(|sample| sample.cycle + NEW_TRACK_CYCLES >= data.cycle).unwrap_or(data))
+    }
+
     /// Returns the widest gate that is unlikely to hide a target. `older` may be coasting.
     fn select_gate(&self, older: &Probe, newer: &Probe, cycle: Cycle) -> f64 {
         let is_lone = |probe: &Probe| {
             probe.track.live_sources().len() == 1 && probe.age_cycles <= MAX_RECENT_AGE_CYCLES
         };
-        // The radar of one track has no other track of a target that is well within its range.
+        // A radar of `other` has no second track of a target that is well within its range.
         let is_covered = |probe: &Probe, other: &Probe| {
-            let margin_m = self
-                .compute_range_margin_m(other.track.sources[0].radar, probe.estimate.position_m);
-            margin_m > COVERAGE_SIGMA_COUNT * probe.estimate.position_covariance.trace().sqrt()
+            let Estimate { position_m, position_covariance, .. } = probe.estimate;
+            let min_margin_m = COVERAGE_SIGMA_COUNT * position_covariance.trace().sqrt();
+            let mut radars = other.track.sources.iter().map(|source| source.radar);
+            radars.any(|radar| self.compute_range_margin_m(radar, position_m) > min_margin_m)
+        };
+        let is_restart = |probe: &Probe, other: &Probe| {
+            self.breaks.contains_key(&(other.id, probe.track.sources[0].radar))
         };
         let is_expected = || {
             (is_covered(older, newer) || is_covered(newer, older))
-                && !(older.may_be_clutter(cycle) && newer.may_be_clutter(cycle))
+                && (!(older.may_be_clutter(cycle) && newer.may_be_clutter(cycle))
+                    || is_restart(older, newer)
+                    || is_restart(newer, older))
         };
+        let has_lone = !older.track.is_coasting(cycle) && (is_lone(older) || is_lone(newer));
         let has_ended_beside = older.track.sources_ended.is_some() && !is_new(newer.track, cycle);
         let is_ended_clutter = older.track.sources_ended.is_some() && older.may_be_clutter(cycle);
         if is_ended_clutter && newer.track.sources.len() > 1 {
             CLUTTER_GATE
-        } else if has_ended_beside || (is_lone(older) && is_lone(newer) && !is_expected()) {
+        } else if has_ended_beside || (has_lone && !is_expected()) {
             LONE_GATE
         } else if older.age_cycles > MAX_RECENT_AGE_CYCLES
             || older.may_be_clutter(cycle)

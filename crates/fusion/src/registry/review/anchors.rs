@@ -8,13 +8,20 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 
 use trackmesh_types::{Cycle, NodeId, Source, Track, TrackId};
 
-use super::{Registry, Review};
+use super::{
+    Registry, Review,
+    watch::{Neighbours, SURPLUS_VACANCY_SHARE},
+};
 use crate::estimate::ASSOCIATION_GATE;
 
 /// An anchor lasts for this many cycles, and then for as long as its track is watched.
 const MIN_ANCHOR_CYCLES: u64 = 8;
 /// A track gets its anchor within this many cycles, or never.
 const NEW_TRACK_CYCLES: u64 = 2;
+/// More new tracks than this in one picture are a burst, as at a cold start.
+const MIN_BURST_TRACK_COUNT: usize = 1000;
+/// A probable double from a burst stays out of this many pictures.
+const HOLD_CYCLES: u64 = 3;
 /// An anchor that has ended stays for this many pictures, in which its radar may restart it.
 const RESTART_CYCLES: u64 = 5;
 
@@ -42,8 +49,17 @@ impl Review {
 impl Registry {
     /// Returns a key that is lower for a track that has followed one target for longer.
     pub(super) fn get_seniority(&self, id: TrackId) -> (Cycle, TrackId) {
-        let anchor_cycle = self.review.anchors.get(&id).map(|anchor| anchor.created);
-        (anchor_cycle.unwrap_or_else(|| self.tracks[&id].created + NEW_TRACK_CYCLES), id)
+        let track = &self.tracks[&id];
+        let is_decided = || {
+            let decided_count = track.sources.iter().filter(|&&s| self.is_decided(id, s)).count();
+            2 * decided_count > track.sources.len()
+        };
+        match self.review.anchors.get(&id) {
+            Some(anchor) if self.find_binding(anchor.source).is_some() => (anchor.created, id),
+            Some(_) if !is_decided() => (self.open_cycle, id),
+            _ if is_decided() => (track.created - 1, id),
+            _ => (track.created + NEW_TRACK_CYCLES, id),
+        }
     }
 
     /// Anchors the new ones of `tracks`, which are those of the picture of `cycle`, and shows there
@@ -56,36 +72,61 @@ impl Registry {
         let deferred_indexes: Vec<usize> = (mem::take(&mut self.review.deferred_ids).into_iter())
             .filter_map(|id| tracks.binary_search_by_key(&id, |track| track.id).ok())
             .collect();
-        for index in deferred_indexes.into_iter().chain(start..end) {
-            let track = &mut tracks[index];
-            let radar = self.choose_anchor_radar(track, first_id, cycle);
-            let Some((radar, state)) = radar.zip(self.tracks.get_mut(&track.id)) else { continue };
-            if let Some(source) = state.find_live_source(radar) {
-                let anchor = Anchor { source, created: cycle, last_live: cycle };
-                self.review.anchors.insert(track.id, anchor);
-                // The other sources are a guess until the first review, which precedes the next picture.
-                track.sources = Arc::from([source]);
-                state.published_sources = Some(track.sources.clone());
-            } else {
-                // That radar has accounted for the targets here, so the track is probably surplus.
-                state.is_published = false;
-                self.review.deferred_ids.push(track.id);
-            }
+        if self.is_forming || end - start > MIN_BURST_TRACK_COUNT {
+            self.review.last_burst = cycle;
+        }
+        let is_new = |&index: &usize| {
+            let track = &tracks[index];
+            track.origin.is_none() && self.tracks[&track.id].created + NEW_TRACK_CYCLES >= cycle
+        };
+        let indexes: Vec<usize> =
+            deferred_indexes.into_iter().chain((start..end).filter(is_new)).collect();
+        for index in indexes {
+            self.publish_new_track(&mut tracks[index], first_id, cycle);
         }
         if !self.review.deferred_ids.is_empty() {
             tracks.retain(|track| self.review.deferred_ids.binary_search(&track.id).is_err());
         }
     }
 
+    /// Anchors or defers `track` if it is in a crowd.
+    fn publish_new_track(&mut self, track: &mut Track, first_id: TrackId, cycle: Cycle) {
+        let mut neighbours = self.find_neighbours(track.id, ASSOCIATION_GATE);
+        neighbours.sort_unstable_by(|a, b| a.1.total_cmp(&b.1));
+        let Some(radar) = self.choose_anchor_radar(track.id, &neighbours, first_id) else { return };
+        let is_held = self.is_held(track.id, radar, &neighbours, cycle);
+        let Some(state) = self.tracks.get_mut(&track.id) else { return };
+        if let Some(source) = state.find_live_source(radar).filter(|_| !is_held) {
+            let anchor = Anchor { source, created: cycle, last_live: cycle };
+            self.review.anchors.insert(track.id, anchor);
+            // The other sources are a guess until the first review, which precedes the next picture.
+            track.sources = Arc::from([source]);
+            state.published_sources = Some(track.sources.clone());
+        } else {
+            // Another radar has accounted for the targets here, so the track is probably surplus.
+            state.is_published = false;
+            self.review.deferred_ids.push(track.id);
+        }
+    }
+
+    /// Returns whether the track `id` is a probable double from a burst of new tracks, which takes
+    /// several reviews to repair. It lacks many radars, and no neighbour is anchored by `radar`.
+    fn is_held(&self, id: TrackId, radar: NodeId, neighbours: &Neighbours, cycle: Cycle) -> bool {
+        let anchors = || neighbours.iter().filter_map(|(id, _)| self.review.anchors.get(id));
+        cycle < self.tracks[&id].created.min(self.review.last_burst) + HOLD_CYCLES
+            && anchors().next().is_some()
+            && anchors().all(|anchor| anchor.source.radar != radar)
+            && self.compute_vacancy_share(id, neighbours) >= SURPLUS_VACANCY_SHARE
+    }
+
     /// Follows the anchors through merges and restarts. An earlier track keeps its own, or none.
     fn update_anchors(&mut self, tracks: &mut [Track], cycle: Cycle) {
         let mut anchors = BTreeMap::<TrackId, Anchor>::new();
-        for (id, mut anchor) in mem::take(&mut self.review.anchors) {
-            let Some(id) = self.resolve_label(id) else { continue };
-            let latest_cycle = self.tracks[&id].created + NEW_TRACK_CYCLES;
-            if anchors
-                .get(&id)
-                .map_or(anchor.created <= latest_cycle, |other| anchor.created < other.created)
+        for (old_id, mut anchor) in mem::take(&mut self.review.anchors) {
+            let Some(id) = self.resolve_label(old_id) else { continue };
+            let is_peer =
+                id == old_id || anchor.created <= self.tracks[&id].created + NEW_TRACK_CYCLES;
+            if anchors.get(&id).map_or(is_peer, |other| anchor.created < other.created)
                 && let Ok(index) = tracks.binary_search_by_key(&id, |track| track.id)
                 && self.update_anchor(&mut anchor, &mut tracks[index], cycle)
             {
@@ -117,25 +158,19 @@ impl Registry {
         true
     }
 
-    /// Returns `None` unless `track` is new and in a crowd. The tracks from `first_id` on start in
+    /// Returns `None` for a track without `neighbours`. The tracks from `first_id` on start in
     /// this picture, and choose among all of their radars.
     ///
     /// Anchors of one radar are of different targets, so the radar of the nearest neighbour's anchor
     /// comes first. The nearest radar comes next, because it keeps the target in range the longest.
     fn choose_anchor_radar(
         &self,
-        track: &Track,
+        id: TrackId,
+        neighbours: &Neighbours,
         first_id: TrackId,
-        cycle: Cycle,
     ) -> Option<NodeId> {
-        let state =
-            self.tracks.get(&track.id).filter(|state| state.created + NEW_TRACK_CYCLES >= cycle)?;
-        let mut neighbours = self.find_neighbours(track.id, ASSOCIATION_GATE);
-        if neighbours.is_empty() || track.origin.is_some() {
-            return None;
-        }
-        neighbours.sort_unstable_by(|a, b| a.1.total_cmp(&b.1));
-        let peers = neighbours.iter().filter(|(id, _)| track.id.min(*id) >= first_id);
+        let state = self.tracks.get(&id).filter(|_| !neighbours.is_empty())?;
+        let peers = neighbours.iter().filter(|(other, _)| id.min(*other) >= first_id);
         let sources = peers.flat_map(|(id, _)| self.tracks[id].live_sources());
         let mut radars: Vec<NodeId> =
             sources.chain(state.live_sources()).map(|s| s.radar).collect();

@@ -7,6 +7,7 @@ use trackmesh_types::{Cycle, Source, TrackId, TrackOrigin};
 use super::Registry;
 use crate::{
     Candidate,
+    estimate::ASSOCIATION_GATE,
     registry::{bindings::find_most_frequent, claims::PendingClaim, track::TrackData},
     solve_assignment,
 };
@@ -73,8 +74,7 @@ impl Registry {
         }
         for id in holders.into_values().flatten().collect::<BTreeSet<_>>() {
             let samples = (self.tracks[&id].live_sources().iter())
-                .filter_map(|source| self.review.histories.get(source)?.get_newest())
-                .map(|(cycle, estimate)| TrackData::new(cycle, *estimate));
+                .filter_map(|&source| self.review.find_sample(source));
             let parts = inherited.get(&id).cloned().unwrap_or_else(|| samples.collect());
             let Some(track) = self.tracks.get_mut(&id) else { continue };
             let own_data = track.data.take();
@@ -136,10 +136,9 @@ impl Registry {
             }));
         }
         let get_id = |candidate: &Candidate| ids[candidate.column as usize];
-        candidates.sort_by(|a, b| {
-            let [first, second] = [a, b].map(|candidate| self.get_seniority(get_id(candidate)));
-            first.cmp(&second).then(b.gain.total_cmp(&a.gain))
-        });
+        let ranks: Vec<_> = ids.iter().map(|&id| self.get_seniority(id)).collect();
+        let get_rank = |candidate: &Candidate| ranks[candidate.column as usize];
+        candidates.sort_by(|a, b| get_rank(a).cmp(&get_rank(b)).then(b.gain.total_cmp(&a.gain)));
         let mut winners = vec![None; ballots.len()];
         for claim in candidates.chunk_by(|a, b| a.column == b.column).map(|claims| &claims[0]) {
             winners[claim.row as usize].get_or_insert(get_id(claim));
@@ -147,6 +146,20 @@ impl Registry {
         candidates.retain(|candidate| {
             winners[candidate.row as usize].is_none() && !winners.contains(&Some(get_id(candidate)))
         });
+        // A neighbouring group takes an ID that would otherwise end, rather than a new one.
+        for (row, ballot) in (0..).zip(ballots).filter(|(row, _)| winners[*row as usize].is_none())
+        {
+            let [(_, from, _), _, ..] = ballot[..] else { continue };
+            for (id, distance) in self.find_neighbours(from, ASSOCIATION_GATE) {
+                let column = ids.binary_search(&id).ok().filter(|_| !winners.contains(&Some(id)));
+                let gain = 1.0 / (2.0 + distance);
+                candidates.extend(column.map(|column| Candidate {
+                    row,
+                    column: column as u32,
+                    gain,
+                }));
+            }
+        }
         let columns = solve_assignment(ballots.len(), ids.len(), &candidates);
         let runners_up = columns.into_iter().map(|column| Some(ids[column? as usize]));
         winners

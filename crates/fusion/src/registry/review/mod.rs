@@ -21,7 +21,7 @@ use trackmesh_types::{
 
 pub use self::surplus::SurplusSearch;
 use self::{anchors::Anchor, watch::Watch};
-use super::Registry;
+use super::{Registry, track::TrackData};
 use crate::{
     PlaneTransform,
     crowd::SampleHistory,
@@ -30,7 +30,7 @@ use crate::{
 };
 
 /// The samples that one review asks for on fast radios. It bounds the time of a review.
-const MAX_SAMPLE_COUNT: usize = 16_000;
+const MAX_SAMPLE_COUNT: usize = 24_000;
 /// The samples of one review take up to a fifth of a second at the radio that receives them all.
 const SAMPLES_PER_BIT_S: f64 = 0.0032;
 
@@ -48,6 +48,8 @@ pub struct Review {
     first_unpublished_id: TrackId,
     /// The earlier tracks that the last picture left out, in order.
     deferred_ids: Vec<TrackId>,
+    /// The last picture with very many new tracks, or very many unbound sources.
+    last_burst: Cycle,
     /// The parent of each track that was split off lately, and the first picture that shows it.
     split_parents: FxHashMap<TrackId, (TrackId, Cycle)>,
     /// The track that takes the data of a label, up to and including a cycle.
@@ -83,6 +85,7 @@ impl Review {
             watches: BTreeMap::new(),
             anchors: BTreeMap::new(),
             deferred_ids: Vec::new(),
+            last_burst: Cycle(0),
             first_unpublished_id,
             split_parents: FxHashMap::default(),
             redirects: BTreeMap::new(),
@@ -119,6 +122,12 @@ impl Review {
         for (label, to) in redirects {
             self.redirects.entry(label).or_insert((to, last_cycle));
         }
+    }
+
+    /// Returns the newest sample of `source`.
+    pub fn find_sample(&self, source: Source) -> Option<TrackData> {
+        let (cycle, estimate) = self.histories.get(&source)?.get_newest()?;
+        Some(TrackData::new(cycle, *estimate))
     }
 
     /// Notes that `estimate` of `cycle` carried the label of the track `id`, but fits it poorly.

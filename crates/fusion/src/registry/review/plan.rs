@@ -10,7 +10,7 @@ use trackmesh_types::TrackId;
 
 use super::{
     Crowd, Plan, Registry, Watch,
-    watch::{MAX_REVIEW_PERIOD_CYCLES, is_only_late},
+    watch::{MAX_REVIEW_PERIOD_CYCLES, SURPLUS_VACANCY_SHARE, is_only_late},
 };
 use crate::{estimate::ASSOCIATION_GATE, registry::track::TrackData};
 
@@ -26,13 +26,12 @@ const MAX_CROWD_SIZE: usize = 150;
 const MAX_REQUEST_LENGTH: usize = 4000;
 
 impl Registry {
-    /// While many sources are unbound, their claims and labels need the radios, and no plan is made.
     pub(in crate::registry) fn plan_review(&mut self) {
         self.remove_obsolete_review_state();
         let plan = &self.review.plan;
         let is_pending =
             !plan.crowds.is_empty() && plan.cycle + PLAN_TIMEOUT_CYCLES > self.open_cycle;
-        if !is_pending && !self.is_forming {
+        if !is_pending {
             self.review.plan = self.create_plan();
         }
     }
@@ -53,15 +52,26 @@ impl Registry {
         let mut due: Vec<_> =
             self.review.watches.iter().filter(|(_, watch)| watch.is_due(cycle)).collect();
         due.retain(|(id, _)| !self.tracks[id].is_coasting(cycle));
+        // While many sources are unbound, their claims and labels need the radios.
+        due.retain(|(_, watch)| {
+            !self.is_forming
+                || (watch.vacancy_share >= SURPLUS_VACANCY_SHARE && watch.created + 1 < cycle)
+        });
         due.sort_by(|(_, a), (_, b)| {
-            let get_rank = |watch: &Watch| (!watch.is_urgent(), watch.last_review);
+            let get_rank = |watch: &Watch| {
+                (watch.vacancy_share < SURPLUS_VACANCY_SHARE, !watch.is_urgent(), watch.last_review)
+            };
             get_rank(a).cmp(&get_rank(b)).then(b.vacancy_share.total_cmp(&a.vacancy_share))
         });
         let mut unplanned_ids: FxHashSet<TrackId> = due.iter().map(|(id, _)| **id).collect();
         let mut sampled_ids = FxHashSet::default();
         let mut plan = Plan { cycle, ..Plan::default() };
-        for (&id, _) in due {
-            if plan.requested_count >= self.review.sample_limit || !unplanned_ids.remove(&id) {
+        for (&id, watch) in due {
+            // Half of the limit arrives sooner, and only probable doubles are worth the whole.
+            let divisor = if watch.vacancy_share >= SURPLUS_VACANCY_SHARE { 1 } else { 2 };
+            if plan.requested_count >= self.review.sample_limit / divisor
+                || !unplanned_ids.remove(&id)
+            {
                 continue;
             }
             let crowd = self.grow_crowd(id, &mut unplanned_ids);

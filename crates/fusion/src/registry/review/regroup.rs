@@ -82,7 +82,7 @@ impl Registry {
                     from: home.id,
                     group: placement.group.map(|group| subjects[group as usize].id),
                     was_decided: member.is_decided,
-                    is_decided: placement.is_decided && home.has_surroundings,
+                    is_decided: placement.is_decided,
                 }
             })
             .collect();
@@ -104,14 +104,21 @@ impl Registry {
                 let estimate = TrackData::new(sample_cycle, *sample).predict_to(cycle);
                 let radius_m =
                     (1.5 * ASSOCIATION_GATE * estimate.position_covariance.trace()).sqrt();
+                let mut has_all_alternatives =
+                    subject.has_surroundings && sample_cycle + 1 >= cycle;
                 let mut nearby = SmallVec::<[(f64, u32); 16]>::new();
                 grid.visit_within(estimate.position_m, radius_m, |index| {
                     let distance = compute_distance_squared(&estimate, &subjects[index].estimate);
-                    if index != home
-                        && distance < ASSOCIATION_GATE
-                        && self.may_enter(source, subject, &subjects[index])
-                    {
-                        nearby.push((distance, index as u32));
+                    if index != home && distance < ASSOCIATION_GATE {
+                        let occupant = subjects[index].track.find_live_source(source.radar);
+                        if occupant.is_some_and(|other| !self.review.histories.contains_key(&other))
+                        {
+                            has_all_alternatives = false;
+                        } else if occupant.is_some()
+                            || self.may_fill(source, subject, &subjects[index])
+                        {
+                            nearby.push((distance, index as u32));
+                        }
                     }
                 });
                 nearby.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
@@ -124,7 +131,7 @@ impl Registry {
                     may_be_clutter: self
                         .find_binding(source)
                         .is_some_and(|binding| binding.first_cycle + MAX_CLUTTER_CYCLES >= cycle),
-                    may_split: subject.has_surroundings && sample_cycle + 1 >= cycle,
+                    has_all_alternatives,
                 };
                 members.push((source, member));
             }
@@ -133,17 +140,12 @@ impl Registry {
         members.into_iter().unzip()
     }
 
-    /// Returns whether `source` may leave `home` for `other`.
-    fn may_enter(&self, source: Source, home: &Subject, other: &Subject) -> bool {
-        match other.track.find_live_source(source.radar) {
-            Some(occupant) => self.review.histories.contains_key(&occupant),
-            // The search for doubles has a narrower gate for two tracks of one radar each.
-            None => {
-                home.track.sources.len() + other.track.sources.len() > 2
-                    && self.is_source_expected(source.radar, other.estimate.position_m)
-                    && !self.is_awaiting_restart(other.id, source)
-            }
-        }
+    /// Returns whether `source` may leave `home` for `other`, which lacks its radar.
+    fn may_fill(&self, source: Source, home: &Subject, other: &Subject) -> bool {
+        // The search for doubles has a narrower gate for two tracks of one radar each.
+        home.track.sources.len() + other.track.sources.len() > 2
+            && self.is_in_range(source.radar, other.estimate.position_m)
+            && !self.is_awaiting_restart(other.id, source)
     }
 
     /// Records the result for each `reviewed` track, which comes with whether it is incomplete.

@@ -12,8 +12,9 @@ use trackmesh_types::{Estimate, Source, TrackId};
 use super::{Registry, identity::Regrouped, watch::Neighbours};
 use crate::{compute_distance_squared, estimate::ASSOCIATION_GATE, neighbours::to_member_scale};
 
-/// The limit of the chi-square distances along one chain, with `LINK_COST` for each link.
-const MAX_CHAIN_COST: f64 = 56.0;
+/// The limit of the chi-square distances along one chain, with `LINK_COST` for each link. A long
+/// chain may be the wrong one, so the limit grows with the time for which reviews have failed.
+const MAX_CHAIN_COSTS: [f64; 3] = [24.0, 40.0, 56.0];
 const LINK_COST: f64 = 5.0;
 /// The most tracks that the search for one chain visits.
 const MAX_VISIT_COUNT: usize = 64;
@@ -104,6 +105,9 @@ impl Registry {
         source: Source,
         estimate: &Estimate,
     ) -> Option<Vec<TrackId>> {
+        let wait_cycles =
+            self.open_cycle.cycles_since(self.review.watches.get(&start)?.created + 1);
+        let max_cost = MAX_CHAIN_COSTS[(wait_cycles as usize).min(MAX_CHAIN_COSTS.len() - 1)];
         let mut steps: SmallVec<[Step; MAX_VISIT_COUNT]> =
             smallvec![Step { id: start, cost: 0.0, previous: 0, is_expanded: false }];
         let find_estimate = |id| Some(self.tracks.get(&id)?.data?.predict_to(self.open_cycle));
@@ -144,9 +148,7 @@ impl Registry {
                 let next = Step { id, cost, previous: index, is_expanded: false };
                 match steps.iter().position(|other| other.id == id) {
                     Some(known) if cost < steps[known].cost => steps[known] = next,
-                    None if cost < MAX_CHAIN_COST && steps.len() < MAX_VISIT_COUNT => {
-                        steps.push(next)
-                    }
+                    None if cost < max_cost && steps.len() < MAX_VISIT_COUNT => steps.push(next),
                     _ => {}
                 }
             }

@@ -12,6 +12,8 @@ use crate::{
 /// A new source is reviewed if its track has a neighbour within this distance, measured with the
 /// errors of single sources. A source that belongs to a more distant one is a misfit at its head.
 const CONFUSION_GATE: f64 = 16.0;
+/// A track that lacks this share of its radars is probably a double.
+pub const SURPLUS_VACANCY_SHARE: f64 = 0.4;
 const TRACKS_PER_STEP: usize = 2000;
 /// Every track is examined once in this many cycles, because radars come into range of old ones.
 const EXAMINATION_PERIOD_CYCLES: u64 = 32;
