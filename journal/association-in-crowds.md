@@ -1,5 +1,8 @@
 # Association in crowds: who repairs what
 
+This is the first design, in which heads repaired pairs of groups.
+[reviews-and-anchors.md](reviews-and-anchors.md) has replaced it.
+
 ## Problem
 
 The corridor has 87 surface targets per km², 7 to 20 radars on each, and regions of 2 km². The first
@@ -70,7 +73,7 @@ tracks pure. It does the opposite. On the Solent replay (24 radars, 300 cycles, 
 
 The 4 sigma rule also cuts ambiguous ID changes in the corridor from 75 to 17, and raises its early
 impure share from 0.037 to 0.056. No setting reaches zero: a track also loses a source when the
-radar breaks it or sails away. This is a known miss of `exactly_once`.
+radar breaks it or sails away.
 
 ## Cold start
 
@@ -94,7 +97,7 @@ count that the radar reports. From `simulate narrowband`, 25 cycles:
 | **Also a merge gate of 10** | 79 | 18 | 7 |
 | Also a merge gate of 6 | 176 | 25 | 8 |
 
-## Where it stands
+## Where it stood
 
 From `simulate` with the real checker, on commits near the last one, with shortened runs:
 
