@@ -11,6 +11,8 @@ use crate::sync::{
 
 /// Older ends are dropped. The digest then reveals their bindings, and they are reported again.
 const MAX_END_COUNT: usize = 16_384;
+/// A track must be listed in the picture after this many cycles and one more.
+const MAX_UNBOUND_CYCLES: u64 = 2;
 /// A root merge may start from a saved picture that is this much older than the last global reply.
 const SAVED_PICTURE_LAG_CYCLES: u64 = 10;
 
@@ -137,6 +139,8 @@ impl LabelTable {
             scope: self.scope,
             cursor,
             ended: ends.map(to_ended_source).collect(),
+            has_overdue_track: (self.entries.values())
+                .any(|entry| entry.unbound_since == Some(self.list_cycle - MAX_UNBOUND_CYCLES)),
             upload: needs_upload.then(|| uploaded.collect()),
         }
     }
@@ -176,13 +180,18 @@ impl LabelTable {
         self.entries.iter().filter_map(|(&number, entry)| Some((number, entry.label?)))
     }
 
-    /// Marks `numbers`, and the tracks that three pictures up to `version` have left unbound.
+    /// Marks `numbers`, and the tracks that are overdue for a label although pictures up to
+    /// `version` could have bound them.
     fn mark_direct_tracks(&mut self, numbers: &[TrackNumber], version: Cycle) {
         let next_cycle = self.list_cycle + 1;
         for number in numbers {
             self.entries.entry(*number).and_modify(|entry| entry.direct_cycle = next_cycle);
         }
-        let is_overdue = |entry: &&mut Entry| entry.unbound_since.is_some_and(|c| c + 2 <= version);
+        let is_overdue = |entry: &&mut Entry| {
+            entry
+                .unbound_since
+                .is_some_and(|cycle| cycle < version && cycle + MAX_UNBOUND_CYCLES < next_cycle)
+        };
         self.entries.values_mut().filter(is_overdue).for_each(|e| e.direct_cycle = next_cycle);
     }
 

@@ -48,6 +48,8 @@ pub struct SyncRequest {
     pub scope: Option<Scope>,
     pub cursor: Option<LabelCursor>,
     pub ended: Vec<EndedSource>,
+    /// A track has no label yet, and the next picture is the last that may leave it out.
+    pub has_overdue_track: bool,
     /// Without a `cursor`, every label of the radar. With one, which is then that of the global
     /// scope, only the labels that partitions have changed.
     pub upload: Option<Vec<(TrackNumber, TrackId)>>,

@@ -381,3 +381,17 @@ fn late_reports_of_a_new_boot_resume_the_tracks_of_the_old_one() {
     network.registry.add_report(&combiner.flush(network.cycle - 1).unwrap());
     assert_eq!(list_ids(&network.run_cycle()), expected_ids);
 }
+
+#[test]
+fn the_picture_waits_for_a_source_in_the_last_cycle_that_may_lack_it() {
+    let mut network = Network::new(2, 1);
+    network.run_cycles(3);
+    network.radars[0].has_dead_head = true;
+    network.radars[0].number_by_target.insert(20, 20);
+    let missing_counts = [(); 3].map(|()| {
+        network.run_cycle();
+        network.registry.get_progress().missing_count
+    });
+    assert_eq!(missing_counts, [1, 1, 2]);
+    assert_eq!(network.run_cycle().tracks.len(), 2);
+}

@@ -83,6 +83,8 @@ pub struct Registry {
     maintenance: Maintenance,
     progress: Progress,
     direct_budget: DirectBudget,
+    /// The radars that were asked for an overdue claim, each with the cycle that waits for it.
+    awaited_radars: FxHashMap<NodeId, Cycle>,
     /// Many sources are unbound, as on a cold start. Their claims congest the radios, so late data
     /// and late syncs are no sign of a fault.
     is_forming: bool,
@@ -118,6 +120,7 @@ impl Registry {
             maintenance: Maintenance::Done,
             progress: Progress::default(),
             direct_budget: DirectBudget::default(),
+            awaited_radars: FxHashMap::default(),
             is_forming: false,
         };
         if let Some(picture) = saved {
@@ -135,7 +138,8 @@ impl Registry {
     }
 
     pub fn get_progress(&self) -> Progress {
-        self.progress
+        let missing_count = self.progress.missing_count + self.count_awaited_radars();
+        Progress { missing_count, ..self.progress }
     }
 
     /// Makes data before `cycle` count as late, also if the cycles before it had no picture.

@@ -30,6 +30,7 @@ impl Registry {
         let active_radars =
             self.radars.values().filter(|radar| radar.is_active(self.open_cycle - 1));
         let unbound_count: usize = active_radars.map(RadarState::count_unbound).sum();
+        self.awaited_radars.retain(|_, cycle| *cycle >= self.open_cycle);
         self.is_forming = unbound_count > MAX_DIRECT_TRACKS_PER_CYCLE;
         let tracks = self.index.overdue_ids.iter().filter_map(|id| self.tracks.get(id));
         for source in tracks.flat_map(|track| track.live_sources()) {
@@ -70,11 +71,18 @@ impl Registry {
             return None;
         }
         self.direct_budget.track_count = track_count;
+        if request.has_overdue_track && state.count_unbound() > 0 {
+            self.awaited_radars.insert(radar, cycle + 1);
+        }
         // A track that stays overdue, such as one that its feed no longer updates, delays no picture.
         for &(_, id, _) in overdue.iter().filter(|entry| entry.2 <= LAST_MISSED_COUNT) {
             self.await_track(id, cycle + 1);
         }
         Some(overdue.into_iter().map(|(number, ..)| number).collect())
+    }
+
+    pub(super) fn count_awaited_radars(&self) -> usize {
+        self.awaited_radars.values().filter(|&&cycle| cycle == self.open_cycle).count()
     }
 
     /// Makes the picture of `cycle` wait for the track `id`, although it is stale.

@@ -265,6 +265,9 @@ impl Registry {
 
     /// Notes that `boot` of `radar` ran in `cycle`. Returns `None` if another boot has replaced it.
     pub(super) fn observe_boot(&mut self, radar: NodeId, boot: Boot, cycle: Cycle) -> Option<()> {
+        if self.awaited_radars.get(&radar).is_some_and(|&awaited| awaited <= cycle) {
+            self.awaited_radars.remove(&radar);
+        }
         let state = self.radars.entry(radar).or_insert_with(|| RadarState::new(boot, cycle));
         if state.boot == boot {
             state.heard_cycle = state.heard_cycle.max(cycle);
