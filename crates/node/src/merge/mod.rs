@@ -33,6 +33,8 @@ const STEP_TIME_PER_TRACK: Duration = Duration::from_nanos(2400);
 const MAX_STEP_TIME: Duration = Duration::from_millis(150);
 /// By this time in a cycle the samples for the review of associations have arrived.
 const REVIEW_TIME: Duration = Duration::from_millis(800);
+/// Fewer arriving tracks than this share of the missing ones do not postpone the closing.
+const MIN_PROGRESS_SHARE: f64 = 0.03;
 /// Later in a cycle the network is overloaded, and a resend would only add to that.
 const MAX_RESEND_TIME: Duration = Duration::from_millis(600);
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(120);
@@ -58,6 +60,8 @@ pub struct Merge {
     is_blocked: bool,
     arrival_times: ArrivalTimes,
     last_arrival: Instant,
+    /// The tracks that have arrived since `last_arrival`.
+    unnoticed_count: usize,
     /// A report can reach the root tier through two replicas.
     seen_reports: BTreeSet<MessageId>,
     closed_at: Instant,
@@ -95,6 +99,7 @@ impl Merge {
             is_blocked: false,
             arrival_times: ArrivalTimes::new(ARRIVAL_SHARE),
             last_arrival: context.now.monotonic,
+            unnoticed_count: 0,
             seen_reports: BTreeSet::new(),
             closed_at: context.now.monotonic,
             maintenance_deadline: Instant::NEVER,
@@ -145,9 +150,17 @@ impl Merge {
         self.arrival_times.record_arrival(cycle, elapsed, track_count);
         tracing::trace!(%cycle, %head, track_count, self.progress.missing_count, ?elapsed, "report");
         if cycle >= arrival_cycle {
-            self.last_arrival = self.last_arrival.max(now);
+            self.record_progress(now, track_count);
         }
         self.queue.push_task(now, Task::Report { message, arrival_cycle });
+    }
+
+    /// Ignores a trickle, so that a cycle does not wait long for tracks that have been cut off.
+    fn record_progress(&mut self, now: Instant, track_count: usize) {
+        self.unnoticed_count += track_count;
+        if self.unnoticed_count as f64 >= MIN_PROGRESS_SHARE * self.progress.missing_count as f64 {
+            (self.last_arrival, self.unnoticed_count) = (self.last_arrival.max(now), 0);
+        }
     }
 
     pub fn handle_sync_request(
