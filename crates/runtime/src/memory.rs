@@ -6,7 +6,7 @@ use libmimalloc_sys::{mi_option_set, mi_option_t};
 
 /// `mi_option_purge_delay` in `mimalloc.h`. The bindings lack a name for it.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
-const PURGE_DELAY_MS: c_long = 30_000;
+const PURGE_DELAY_MS: c_long = 600_000;
 
 /// Makes mimalloc keep freed memory for `PURGE_DELAY_MS`. By default it returns it to the kernel
 /// after 1 s, so the buffers of each cycle cause page faults again in the next one.

@@ -27,6 +27,7 @@ impl Registry {
     pub fn add_report(&mut self, report: &ClusterReport) {
         let plane = self.get_or_create_plane(report.origin.into());
         let transform = PlaneTransform::new(&LocalPlane::new(report.origin.into()), &plane);
+        self.prefetch_report(report);
         for track in &report.tracks {
             let data = TrackData::new(report.cycle, transform.transform_estimate(&track.estimate));
             let members: Vec<Member> = track
@@ -43,6 +44,19 @@ impl Registry {
             }
             self.pending_source_count += members.iter().filter(|m| m.bound_id.is_none()).count();
             self.apply_excess_claims();
+        }
+    }
+
+    /// Loads the tracks and the bindings that `report` names into the cache.
+    fn prefetch_report(&self, report: &ClusterReport) {
+        let labels = report.tracks.iter().filter_map(|track| track.label);
+        labels.for_each(|label| self.tracks.prefetch_track(label));
+        for claim in report.tracks.iter().flat_map(|track| &track.claims) {
+            if let TrackKey::Unlabelled(number) = claim.key {
+                let source =
+                    Source { radar: claim.reporter.radar, boot: claim.reporter.boot, number };
+                std::hint::black_box(self.find_binding(source).map(|binding| binding.id));
+            }
         }
     }
 

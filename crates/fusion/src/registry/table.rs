@@ -1,6 +1,6 @@
 //! The tracks of the registry: stored contiguously in ID order, and found through a hash index.
 
-use std::ops::Index;
+use std::{hint::black_box, ops::Index, sync::Arc};
 
 use rustc_hash::FxHashMap;
 use trackmesh_types::TrackId;
@@ -9,6 +9,7 @@ use super::track::TrackState;
 
 /// The table is compacted once more than one slot in this many is vacant.
 const SLOTS_PER_VACANCY: usize = 8;
+const SLOTS_PER_PREFETCH: usize = 128;
 
 /// A map from IDs to tracks. New IDs ascend, so appending keeps the slots sorted.
 #[derive(Debug, Default)]
@@ -67,12 +68,28 @@ impl TrackTable {
         self.slots.iter().filter_map(|(id, track)| Some((id, track.as_ref()?)))
     }
 
-    /// Iterates by ID.
+    /// Loads the track `id` into the cache. The loads of successive calls overlap, which those of
+    /// code that branches on each track do not.
+    #[inline]
+    pub fn prefetch_track(&self, id: TrackId) {
+        let read_fields = |track: &TrackState| {
+            let data = track.data.map(|data| (data.cycle, data.estimate.position_m[0].to_bits()));
+            (data, track.geodetic.is_some(), track.conflict_cycle, track.is_awaited)
+        };
+        black_box(self.get(&id).map(read_fields));
+    }
+
+    /// Iterates by ID, and loads the reference counts of the source lists ahead of their use.
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (&TrackId, &mut TrackState)> {
         if self.is_unsorted {
             self.compact_slots();
         }
-        self.slots.iter_mut().filter_map(|(id, track)| Some((&*id, track.as_mut()?)))
+        let slots = self.slots.chunks_mut(SLOTS_PER_PREFETCH).flat_map(|slots| {
+            let tracks = slots.iter().filter_map(|(_, track)| track.as_ref());
+            black_box(tracks.fold(0, |bits, track| bits | Arc::strong_count(&track.sources)));
+            slots
+        });
+        slots.filter_map(|(id, track)| Some((&*id, track.as_mut()?)))
     }
 
     /// Sorts the slots and drops the vacant ones, unless they are sorted and few are vacant.
