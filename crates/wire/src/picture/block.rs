@@ -49,7 +49,8 @@ pub fn create_blank_track(id: TrackId) -> Track {
         altitude_m: None,
         accuracy_m: 0,
         age_cycles: 0,
-        sources: Arc::default(),
+        // All threads would contend for the one reference count of `Arc::default`.
+        sources: Arc::from([]),
         origin: None,
     }
 }

@@ -28,7 +28,7 @@ pub fn decode_picture(bytes: &[u8], base: Option<&Picture>) -> Result<Picture, D
                 }
                 base_tracks[index].clone()
             }
-            Provenance::Inserted(index) => create_blank_track(TrackId(edit.inserted_ids[index])),
+            Provenance::Inserted(index) => decoder.create_track(edit.inserted_ids[index]),
         };
         decoder.update_track(&mut track)?;
         picture.tracks.push(track);
@@ -59,7 +59,7 @@ pub fn decode_picture_in_place(bytes: &[u8], mut base: Picture) -> Result<Pictur
     for provenance in provenances {
         let mut track = match provenance {
             Provenance::Kept(index) => suffix[index - suffix_start].clone(),
-            Provenance::Inserted(index) => create_blank_track(TrackId(edit.inserted_ids[index])),
+            Provenance::Inserted(index) => decoder.create_track(edit.inserted_ids[index]),
         };
         decoder.update_track(&mut track)?;
         tracks.push(track);
@@ -77,6 +77,7 @@ fn prefetch_sources(tracks: &[Track]) {
 struct Decoder<'a> {
     sections: Sections<'a>,
     block: Block,
+    blank_track: Track,
     elapsed_cycles: u32,
     decoded_count: usize,
     track_count: usize,
@@ -109,8 +110,20 @@ impl<'a> Decoder<'a> {
         let picture =
             Picture { cycle, previous_cycle, scope, tracks, ended, ending, radars, next_track_id };
         let (block, track_count) = (Block::default(), track_edit.count_items());
-        let decoder = Self { sections, block, elapsed_cycles, decoded_count: 0, track_count };
+        let decoder = Self {
+            sections,
+            block,
+            blank_track: create_blank_track(TrackId(0)),
+            elapsed_cycles,
+            decoded_count: 0,
+            track_count,
+        };
         Ok((decoder, picture, track_edit))
+    }
+
+    /// Returns the base of a track that the base picture lacks.
+    fn create_track(&self, id: u64) -> Track {
+        Track { id: TrackId(id), ..self.blank_track.clone() }
     }
 
     /// Turns the base of the next track into that track.
