@@ -57,6 +57,10 @@ struct CycleState {
 }
 
 impl CycleState {
+    fn is_labelled(&self) -> bool {
+        f64::from(self.unlabelled_count) <= MAX_UNLABELLED_SHARE * f64::from(self.load)
+    }
+
     /// Returns when to flush unless another report arrives first.
     ///
     /// `expectation` is the last cycle's load, and the usual time until `FIRST_REPORT_SHARE` of it.
@@ -67,8 +71,7 @@ impl CycleState {
         expectation: Option<(u32, Duration)>,
         quiet_time: Duration,
     ) -> Instant {
-        let is_labelled =
-            f64::from(self.unlabelled_count) <= MAX_UNLABELLED_SHARE * f64::from(self.load);
+        let is_labelled = self.is_labelled();
         if self.has_flushed || !self.is_head {
             let delay = if is_labelled || !self.is_head { SUPPLEMENT_DELAY } else { quiet_time };
             return self.flush_deadline.min(now + delay);
@@ -189,8 +192,10 @@ impl Head {
         state.load += report.tracks.len() as u32;
         state.unlabelled_count += report.tracks.iter().filter(is_unlabelled).count() as u32;
         state.ended_labels.extend(ended_labels);
+        let stall =
+            if state.is_labelled() { Duration::ZERO } else { context.mesh.get_usual_stall() };
         state.flush_deadline =
-            state.compute_flush_deadline(now, cycle_start, expectation, self.quiet_time);
+            state.compute_flush_deadline(now, cycle_start, expectation, self.quiet_time + stall);
         if state.is_head {
             self.arrival_times.record_arrival(cycle, now - cycle_start, report.tracks.len());
             let velocities: Vec<_> = report

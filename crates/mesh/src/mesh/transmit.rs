@@ -165,6 +165,11 @@ impl Mesh {
         self.active_links.iter().filter_map(|&key| Some((key, &self.peers.get(&key)?.link)))
     }
 
+    /// Returns by how much neighbours often answer late because their processors are overloaded.
+    pub fn get_usual_stall(&self) -> std::time::Duration {
+        crate::time::to_duration(self.radio.get_usual_stall())
+    }
+
     /// Returns whether an acknowledgement could make this node send before its next deadline.
     /// If not, the driver may pass in a [`FrameKind::Ack`] late, with the time of its arrival.
     pub fn is_waiting_for_acks(&self) -> bool {

@@ -19,6 +19,13 @@ const MAJOR_OUTAGE_TIME: Duration = Duration::from_millis(420);
 /// More new tracks than this share mean that the last picture does not predict this cycle.
 const MAX_NEW_SHARE: f64 = 0.05;
 
+/// Returns whether the tracks that are still missing could be left to the next picture.
+pub fn is_nearly_complete(progress: Progress) -> bool {
+    let expected_count = progress.expected_count as f64;
+    progress.expected_count > 0
+        && progress.missing_count as f64 <= TOLERATED_MISSING_SHARE * expected_count
+}
+
 /// Returns the time from the start of the cycle at which to close it, unless more arrives first.
 ///
 /// `typical_time` is when nearly all tracks of recent cycles had arrived, and `last_arrival` is

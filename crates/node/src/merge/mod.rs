@@ -65,6 +65,10 @@ pub struct Merge {
     /// A report can reach the root tier through two replicas.
     seen_reports: BTreeSet<MessageId>,
     closed_at: Instant,
+    /// Since when nearly all tracks of the open cycle have arrived.
+    completed_at: Option<Instant>,
+    /// Set while sync requests wait for the release of the picture.
+    hold_deadline: Option<Instant>,
     maintenance_deadline: Instant,
     review_deadline: Instant,
     heads: BTreeMap<NodeId, (Cycle, HeadStatus)>,
@@ -101,6 +105,8 @@ impl Merge {
             last_arrival: context.now.monotonic,
             unnoticed_count: 0,
             seen_reports: BTreeSet::new(),
+            hold_deadline: None,
+            completed_at: None,
             closed_at: context.now.monotonic,
             maintenance_deadline: Instant::NEVER,
             review_deadline: Instant::NEVER,
@@ -208,5 +214,6 @@ impl Merge {
     pub fn release_picture(&mut self, cycle: Cycle) {
         self.released_cycle = cycle;
         self.is_blocked &= cycle + 1 < self.next_cycle;
+        self.hold_deadline.take_if(|_| !self.is_blocked);
     }
 }

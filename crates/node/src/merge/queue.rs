@@ -27,8 +27,9 @@ impl TaskQueue {
     }
 
     /// Returns the next tasks, the most urgent first.
-    pub fn take_batch(&mut self) -> Vec<Task> {
-        let pop_task = || Some(self.queues.iter_mut().find_map(VecDeque::pop_front)?.1);
+    pub fn take_batch(&mut self, is_holding_requests: bool) -> Vec<Task> {
+        let queues = &mut self.queues[usize::from(is_holding_requests)..];
+        let pop_task = || Some(queues.iter_mut().find_map(VecDeque::pop_front)?.1);
         std::iter::from_fn(pop_task).take(MAX_BATCH_LENGTH).collect()
     }
 

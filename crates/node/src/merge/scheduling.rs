@@ -6,7 +6,7 @@ use trackmesh_types::{Cycle, Instant, NetworkTotals, Picture, Scope};
 
 use super::{
     Merge, REVIEW_TIME, Requester,
-    closing::{MAX_CLOSING_TIME, compute_closing_time},
+    closing::{MAX_CLOSING_TIME, compute_closing_time, is_nearly_complete},
     job::{Job, Outcome, Task},
 };
 use crate::{Event, Stage, context::Context, message::SyncReply};
@@ -21,6 +21,11 @@ const STEP_PAUSE: Duration = Duration::from_millis(1);
 const MAX_STEP_POSTPONEMENT: Duration = Duration::from_millis(500);
 /// A review that has not finished by this time goes on after the next picture.
 const REVIEW_END_TIME: Duration = Duration::from_millis(990);
+/// Radars ask for labels just after the latest closing time. If the picture is not saved by then,
+/// their requests wait up to this long for it, or its labels would leave a whole cycle later.
+const MAX_REQUEST_HOLD: Duration = Duration::from_millis(450);
+/// The typical arrival time counts as at most this multiple of that of the open cycle.
+const MAX_TYPICAL_TIME_RATIO: f64 = 1.25;
 const HEAD_TIMEOUT_CYCLES: u64 = 2;
 
 /// What a finished job has for other nodes.
@@ -37,7 +42,8 @@ impl Merge {
             None => Instant::NEVER,
             Some(_) => (self.get_closing_deadline(context))
                 .min(self.maintenance_deadline)
-                .min(self.review_deadline),
+                .min(self.review_deadline)
+                .min(self.hold_deadline.unwrap_or(Instant::NEVER)),
         };
         job_deadline.min(self.detours.next_deadline())
     }
@@ -59,6 +65,8 @@ impl Merge {
         (self.progress, self.track_count) = (job.fuser.get_progress(), job.fuser.count_tracks());
         self.fuser = Some(job.fuser);
         let now = context.now.monotonic;
+        self.completed_at =
+            self.completed_at.or(Some(now)).filter(|_| is_nearly_complete(self.progress));
         let schedule_step = |has_more| if has_more { now + STEP_PAUSE } else { Instant::NEVER };
         let mut results = JobResults::default();
         for outcome in job.outcomes {
@@ -96,8 +104,13 @@ impl Merge {
         if let Some(task) = self.restoration.take() {
             return vec![task];
         }
+        self.hold_deadline.take_if(|deadline| context.is_due(*deadline));
         let is_closing = context.is_due(self.get_closing_deadline(context));
-        let mut tasks = if is_closing { Vec::new() } else { self.queue.take_batch() };
+        let mut tasks = if is_closing {
+            Vec::new()
+        } else {
+            self.queue.take_batch(self.hold_deadline.is_some())
+        };
         if tasks.is_empty() || context.is_due(self.closed_at + MAX_STEP_POSTPONEMENT) {
             let last_cycle = self.next_cycle - 1;
             tasks.extend(
@@ -110,6 +123,8 @@ impl Merge {
             tracing::debug!(%cycle, progress = ?self.progress, "closing");
             context.emit_stage(cycle, Stage::RootClosed);
             (self.next_cycle, self.is_blocked) = (cycle + 1, true);
+            let is_late = context.is_due(context.get_cycle_start(cycle) + MAX_CLOSING_TIME);
+            self.hold_deadline = is_late.then(|| context.now.monotonic + MAX_REQUEST_HOLD);
             tasks.push(Task::Close(cycle));
         }
         tasks
@@ -122,7 +137,11 @@ impl Merge {
         let cycle_start = context.get_cycle_start(context.get_cycle().max(self.next_cycle));
         // `progress` does not count the reports in the queue.
         let closing_time = if self.queue.is_empty() {
-            let typical_time = self.arrival_times.get_typical_time();
+            // After a disturbance, the open cycle is the first to show that tracks are early again.
+            let limit = self
+                .completed_at
+                .map_or(Duration::MAX, |time| (time - cycle_start).mul_f64(MAX_TYPICAL_TIME_RATIO));
+            let typical_time = self.arrival_times.get_typical_time().map(|time| time.min(limit));
             compute_closing_time(self.progress, typical_time, self.last_arrival - cycle_start)
         } else {
             MAX_CLOSING_TIME
