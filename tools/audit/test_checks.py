@@ -181,6 +181,22 @@ class AuditTest(unittest.TestCase):
         self.pictures[20].ended["100"] = End("merged", "7")
         self.assert_all_held()
 
+    def test_new_id_is_allowed_only_if_the_ghost_rule_forced_the_end(self) -> None:
+        for return_step, expected_count in ((20, 1), (21, 0)):
+            self.setUp()
+            for step in range(12, STEP_COUNT):
+                local_tracks = self.truth.cycles[FIRST_CYCLE + step].local_tracks
+                radar = CUT_RADAR if step < return_step else 5
+                local_tracks[radar, 1, 0] = local_tracks.pop((4, 1, 0))
+            self.edit_first_track(range(18, return_step), lambda track: [])
+            self.pictures[18].ended["100"] = End("lost")
+            self.edit_first_track(
+                range(return_step, STEP_COUNT),
+                lambda track: [track._replace(id="900", sources=((5, 1, 0),))],
+            )
+            findings = check_recording(self.recording, self.truth)
+            self.assertEqual(findings.violations["stable_ids", "id_changed"], expected_count)
+
     def test_reused_id(self) -> None:
         self.pictures[10].ended["100"] = End("lost")
         self.assert_violation("stable_ids", "id_reused")

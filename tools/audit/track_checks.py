@@ -195,9 +195,26 @@ class TrackChecks:
         self.count_checks("stable_ids")
         while (end := self.ends.get(survivor)) and end.into and is_older(end.into, survivor):
             survivor = end.into
-        if survivor != track_id and (end is None or end.reason != "expired"):
+        is_allowed = end is not None and (
+            end.reason == "expired"
+            or (end.reason == "lost" and self.is_loss_forced(target, survivor))
+        )
+        if survivor != track_id and not is_allowed:
             detail = f"changed from {old_id} ({end.reason if end else 'not ended'}) to {track_id}"
             self.add_target_violation("stable_ids", "id_changed", target, detail)
+
+    def is_loss_forced(self, target: int, track_id: str) -> bool:
+        """Whether no connected radar held `target` before its track would have become a ghost."""
+        sources = self.track_sources.get(track_id, ())
+        start = 1 + max((self.last_held_cycles.get(source, 0) for source in sources), default=0)
+        return (
+            self.serving_node is None
+            and all(self.has_ended_by(source, start) for source in sources)
+            and all(
+                self.topology.connected[cycle].isdisjoint(self.holders[cycle].get(target, ()))
+                for cycle in range(start, start + GHOST_CYCLES + 1)
+            )
+        )
 
     def list_receivers(self, cycle: int) -> list[int]:
         """Returns the nodes through which data of `cycle` can have entered this picture."""
