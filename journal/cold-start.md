@@ -43,4 +43,4 @@ Radars without a head first sent raw tracks to the root: 160,000 in each of two 
 
 ## With real processes
 
-`scale` forms in cycle 7 in simulation, but in cycle 14 on 26 machines and later on one. The leader's single thread takes about a core for the million new sources, sheds reports, and the heads repeat them. The budget follows the radio rate only. A profile shows no single hot spot: lookups in the track and binding maps, allocation, and the searches for neighbours.
+See [merge-thread.md](merge-thread.md).

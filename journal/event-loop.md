@@ -55,9 +55,28 @@ and fuses one at each timeout (`node/src/backlog.rs`). Three more causes showed 
 The last two went in together with raised priorities for the roots, so their gains are not separate.
 Together they took `scale` from an election every few seconds to one in 40 s.
 
-What is left on `scale` is the leader's one thread. With the host saturated it uses about 0.9 of a
-core on reports, maintenance and the picture. It sheds reports until about cycle 24, and pictures then
-take 1.2 s. The next step would be to move the registry's maintenance to a second thread.
+The leader's one thread still needed 24 cycles for the cold start. [merge-thread.md](merge-thread.md)
+continues from there.
+
+## The cost of a wake-up
+
+A radar of `reference` woke 48 times a cycle, for about 120 µs each. Its profile is flat, and even
+trivial functions take 0.7 µs: after a switch between 600 processes, caches, TLB and branch predictors
+are cold. The machine's load changed the cost by 15% from run to run, so each row is a pair of
+simultaneous runs of `reference`, in cores of all radars.
+
+| change | before | after | kept |
+|---|---|---|---|
+| Defer acknowledgements, and project fewer nodes in the emulator | 3.50; 30,600 wake-ups a second | 2.92; 21,800 | yes |
+| No address randomization | 3.71 | 3.29 | yes, in the harness on one host |
+| Fat LTO and one codegen unit; a first pair showed nothing, at 19% more context switches | 2.65, 2.64, 2.65 | 2.48, 2.36, 2.32 | yes |
+| glibc's allocator with huge pages | 3.92 | 3.61 | no; mimalloc now has huge pages until a radar starts |
+| Code on huge pages | 3.17 | 3.06 | no |
+| Each radar pinned to a core | 3.64 | 3.74 | no |
+
+Half of all frames are acknowledgements alone, and most only cancel a timeout. They now go to the
+socket of the beacons. The node watches that socket only while an acknowledgement could open a window
+or bring a timeout forward, so it sends the same frames at the same times.
 
 ## Mistakes
 

@@ -51,8 +51,7 @@ It computes a cycle 400 ms ahead, and sends from 16 threads, largest list first.
 
 On `scale`, radars waited 175 to 375 ms a cycle for a core of the shared machine, and so did the
 roots and the generator. The generator's last list left 32 ms late on average, and 5.5 ms with a
-raised priority. The roots, the generator and the clients now run at nice −15 where that is allowed.
-Clients had fallen up to 33 s behind, and starvation was the wrong guess, or not all of it: they
-still lagged by 14 s with the priority, and by under 2 s only with another allocator (`event-loop.md`).
+raised priority. The roots and the generator now run at nice −15 where that is allowed. The clients
+did too, which starved the radars; they now run at +5 (`merge-thread.md`).
 Lowering the radars would need no privilege, but would let any other
 program on a laptop starve them.

@@ -35,12 +35,8 @@ holds the same bytes. The server now streams those. Median time from publishing 
 The two binaries were built half an hour apart and may differ in the codec too. The gain that is
 certain is the encode column above. What remains is mostly the client's decode.
 
-With 200 clients in one process at 100,000 tracks, decoding takes about 3.7 s of CPU a cycle, so 32 idle
-cores need at least 115 ms. At a host load of over 100, from the 16th cycle on, two runs skipped no
-picture, with p50 273 and 208 ms and p99 516 and 402 ms. The start is worse, because all decode a
-keyframe at once: from the 6th to the 13th cycle, three runs skipped 376, 75 and 22 of 1,600 pictures,
-with p99 5.8, 3.6 and 2.7 s. Raising glibc's mmap and trim thresholds saved about a fifth of the system
-time, and no delay that stood out from the noise, so it is not used.
+With 200 clients in one process at 100,000 tracks, decoding into a new list took 3.7 to 7 s of CPU a
+cycle. Clients now decode in place, in 1.9 s (`merge-thread.md`).
 
 JSON is not on that path. It goes through serde at about 300 MB/s, once for all clients that ask the
 same, and on at most four threads, so that it cannot delay the streams.
@@ -52,3 +48,9 @@ would turn a slow client into a late one, so `TCP_NOTSENT_LOWAT` limits unsent d
 
 The server of a radar without clients has one thread and no timer: it made one context switch in the
 first 20 s of a run.
+
+## Absent, or not here yet
+
+The independent check found that a cut-off replica answered 404 for a cycle that others had saved, and
+truncated a history without saying so. Its own history was complete, which is all that it had tested.
+A request beyond the replica's newest cycle now confirms that cycle with the leader, as a plain read does.

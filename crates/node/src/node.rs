@@ -215,6 +215,9 @@ impl Node {
                 .mesh
                 .get_counters()
                 .chain([("messages_shed", self.roles.backlog.get_dropped_count())])
+                .chain(
+                    sink.get_merge().map(|merge| ("merge_tasks_shed", merge.get_dropped_count())),
+                )
                 .map(|(name, count)| (name.to_owned(), count))
                 .collect(),
         }

@@ -3,7 +3,7 @@
 use std::{
     io::IoSliceMut,
     net::{SocketAddr, SocketAddrV4, UdpSocket},
-    os::fd::AsRawFd,
+    os::fd::{AsRawFd, BorrowedFd},
 };
 
 use anyhow::Context;
@@ -11,6 +11,7 @@ use nix::sys::{
     socket::{ControlMessageOwned, MsgFlags, MultiHeaders, SockaddrIn, recvmmsg},
     time::TimeSpec,
 };
+use smallvec::SmallVec;
 use socket2::{Domain, Socket, Type};
 use trackmesh_types::UnixTime;
 
@@ -23,6 +24,9 @@ const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 const BATCH_SIZE: usize = 16;
 /// Bounds one call of [`BatchReceiver::receive`], so that a flood cannot starve the timers.
 const MAX_BATCH_COUNT: usize = 256;
+
+/// What ends one sleep of the event loop. It is listed before each, so it stays off the heap.
+pub type Descriptors<'a> = SmallVec<[BorrowedFd<'a>; 8]>;
 
 /// Binds a non-blocking socket that no other socket shares.
 pub fn bind_socket(address: SocketAddr) -> anyhow::Result<UdpSocket> {

@@ -1,11 +1,8 @@
 //! Joins the emulator, the faults and the event log beneath the daemon.
 
-use std::{
-    os::fd::BorrowedFd,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
 };
 
 use trackmesh_node::{Event, Node};
@@ -13,6 +10,7 @@ use trackmesh_runtime::{
     clock,
     daemon::Platform,
     link::{Link, ReceivedFrame},
+    socket::Descriptors,
 };
 use trackmesh_scenario::FaultAction;
 use trackmesh_types::{Frame, Instant, NodeId, NodeStatus, Now, ReplicaState};
@@ -160,7 +158,7 @@ impl Link for EmulatedPlatform {
         self.to_monotonic_time(self.emulator.next_deadline().min(self.get_report_deadline()))
     }
 
-    fn list_descriptors<'a>(&'a self, deadline: Instant, descriptors: &mut Vec<BorrowedFd<'a>>) {
+    fn list_descriptors<'a>(&'a self, deadline: Instant, descriptors: &mut Descriptors<'a>) {
         descriptors.extend(self.emulator.list_descriptors(self.to_scenario_time(deadline)));
     }
 }

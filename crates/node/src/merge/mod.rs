@@ -120,6 +120,10 @@ impl Merge {
         self.scope
     }
 
+    pub fn get_dropped_count(&self) -> u64 {
+        self.queue.get_dropped_count()
+    }
+
     pub fn list_heads(&self) -> Vec<HeadStatus> {
         self.heads.values().map(|(_, status)| status.clone()).collect()
     }

@@ -17,12 +17,15 @@ pub struct TaskQueue {
     /// Each task with its expiry. Reports are in the second queue and wait for the first, because
     /// the labels in the replies make later reports far cheaper to fuse.
     queues: [VecDeque<(Instant, Task)>; 2],
+    dropped_count: u64,
 }
 
 impl TaskQueue {
     pub fn push_task(&mut self, now: Instant, task: Task) {
         let queue = &mut self.queues[usize::from(!matches!(task, Task::Sync { .. }))];
-        while queue.pop_front_if(|(expiry, _)| *expiry <= now).is_some() {}
+        while queue.pop_front_if(|(expiry, _)| *expiry <= now).is_some() {
+            self.dropped_count += 1;
+        }
         queue.push_back((now + MAX_WAIT, task));
     }
 
@@ -33,7 +36,44 @@ impl TaskQueue {
         std::iter::from_fn(pop_task).take(MAX_BATCH_LENGTH).collect()
     }
 
+    pub fn get_dropped_count(&self) -> u64 {
+        self.dropped_count
+    }
+
     pub fn is_empty(&self) -> bool {
         self.queues.iter().all(VecDeque::is_empty)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_fusion::LabelTable;
+    use trackmesh_types::{Cycle, NodeId, Scope};
+
+    use super::*;
+    use crate::merge::Requester;
+
+    fn create_sync_task() -> Task {
+        let request = LabelTable::default().create_request(Cycle(1), 1, None, Scope::Global);
+        Task::Sync { requester: Requester { radar: NodeId(2), entry: NodeId(1) }, request }
+    }
+
+    #[test]
+    fn requests_leave_first_unless_they_are_held() {
+        let mut queue = TaskQueue::default();
+        for task in [Task::Review, create_sync_task()] {
+            queue.push_task(Instant(0), task);
+        }
+        assert!(matches!(queue.take_batch(true)[..], [Task::Review]));
+        queue.push_task(Instant(0), Task::Review);
+        assert!(matches!(queue.take_batch(false)[..], [Task::Sync { .. }, Task::Review]));
+    }
+
+    #[test]
+    fn expired_tasks_are_dropped_and_counted() {
+        let mut queue = TaskQueue::default();
+        queue.push_task(Instant(0), Task::Review);
+        queue.push_task(Instant(0) + MAX_WAIT, Task::Review);
+        assert_eq!((queue.take_batch(false).len(), queue.get_dropped_count()), (1, 1));
     }
 }

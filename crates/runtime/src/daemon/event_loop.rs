@@ -7,13 +7,15 @@ use nix::{
     errno::Errno,
     poll::{PollFd, PollFlags, ppoll},
 };
+use smallvec::SmallVec;
 use trackmesh_api::NodeRequest;
 use trackmesh_node::{Input, Job, Node, Output};
 use trackmesh_types::{Instant, Now, UnixTime};
 
 use super::{Platform, Services, worker::Worker};
 use crate::{
-    clock, feed::Feed, keys, link::ReceivedFrame, request::Request, status_log::StatusLog,
+    clock, feed::Feed, keys, link::ReceivedFrame, request::Request, socket::Descriptors,
+    status_log::StatusLog,
 };
 
 /// A signal that another thread handles does not end the sleep, so this bounds its latency.
@@ -123,14 +125,15 @@ impl<P: Platform> EventLoop<P> {
         let deadline = (self.node_deadline.min(self.feed_deadline))
             .min(self.platform.next_deadline())
             .min(now + MAX_SLEEP);
-        let mut descriptors = vec![self.services.requests.get_descriptor()];
+        let mut descriptors = Descriptors::new();
+        descriptors.push(self.services.requests.get_descriptor());
         if let Some(feed) = &self.feed {
             feed.list_descriptors(&mut descriptors);
         }
         let feed_indices = 1..descriptors.len();
         self.platform.list_descriptors(deadline, &mut descriptors);
         let to_entry = |descriptor| PollFd::new(descriptor, PollFlags::POLLIN);
-        let mut entries: Vec<_> = descriptors.into_iter().map(to_entry).collect();
+        let mut entries: SmallVec<[_; 8]> = descriptors.into_iter().map(to_entry).collect();
         match ppoll(&mut entries, Some((deadline - now).into()), None) {
             Err(Errno::EINTR) => return Ok(Readiness::default()),
             result => result.context("cannot wait for input")?,

@@ -4,7 +4,7 @@ mod native;
 mod port;
 mod sensor;
 
-use std::{net::SocketAddr, os::fd::BorrowedFd};
+use std::net::SocketAddr;
 
 use anyhow::ensure;
 use serde::Deserialize;
@@ -13,6 +13,7 @@ use trackmesh_types::{Instant, Now, TrackList};
 pub use self::sensor::SensorFeedConfig;
 use self::sensor::{Protocol, SensorFeed};
 use crate::endpoint::Endpoint;
+use crate::socket::Descriptors;
 
 /// The `[feed]` table of a radar.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -49,7 +50,7 @@ pub trait Feed {
     /// The daemon calls this when a descriptor is readable or the deadline has come.
     fn poll_list(&mut self, now: Now) -> Option<TrackList>;
 
-    fn list_descriptors<'a>(&'a self, descriptors: &mut Vec<BorrowedFd<'a>>);
+    fn list_descriptors<'a>(&'a self, descriptors: &mut Descriptors<'a>);
 
     /// A format that streams single tracks names here when it builds its next list.
     fn next_deadline(&self) -> Instant {

@@ -2,7 +2,7 @@
 
 use std::{
     net::{SocketAddr, UdpSocket},
-    os::fd::{AsFd, BorrowedFd},
+    os::fd::AsFd,
 };
 
 use anyhow::Context;
@@ -12,7 +12,7 @@ use trackmesh_types::{Now, TrackList};
 use super::Feed;
 use crate::{
     log_limit::LogLimit,
-    socket::{BatchReceiver, MAX_DATAGRAM_BYTES, bind_socket},
+    socket::{BatchReceiver, Descriptors, MAX_DATAGRAM_BYTES, bind_socket},
 };
 
 pub struct NativeFeed {
@@ -55,7 +55,7 @@ impl Feed for NativeFeed {
         newest_list
     }
 
-    fn list_descriptors<'a>(&'a self, descriptors: &mut Vec<BorrowedFd<'a>>) {
+    fn list_descriptors<'a>(&'a self, descriptors: &mut Descriptors<'a>) {
         descriptors.push(self.socket.as_fd());
     }
 }

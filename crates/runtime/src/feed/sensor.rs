@@ -1,6 +1,6 @@
 //! Receives single tracks as CAT062 or TTM, and builds a list at the start of each second.
 
-use std::{net::Ipv4Addr, os::fd::BorrowedFd, time::Duration};
+use std::{net::Ipv4Addr, time::Duration};
 
 use anyhow::Context;
 use serde::Deserialize;
@@ -11,7 +11,7 @@ use super::{
     Feed,
     port::{Port, is_line_end},
 };
-use crate::{endpoint::Endpoint, log_limit::LogLimit};
+use crate::{endpoint::Endpoint, log_limit::LogLimit, socket::Descriptors};
 
 /// If a poll is later than this, the process was paused. The input that waits is then of unknown
 /// age, and is discarded so that a TTM sentence without a time cannot pass as fresh.
@@ -99,7 +99,7 @@ impl Feed for SensorFeed {
         is_new_cycle.then(|| self.sensor.take_list(now.wall))?
     }
 
-    fn list_descriptors<'a>(&'a self, descriptors: &mut Vec<BorrowedFd<'a>>) {
+    fn list_descriptors<'a>(&'a self, descriptors: &mut Descriptors<'a>) {
         descriptors.extend(self.ports.iter().filter_map(|(_, port)| port.get_descriptor()));
     }
 

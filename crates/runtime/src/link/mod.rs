@@ -3,8 +3,7 @@
 mod pacer;
 mod udp;
 
-use std::os::fd::BorrowedFd;
-
+use crate::socket::Descriptors;
 use trackmesh_types::{Frame, Instant, Interface};
 pub use udp::UdpLink;
 
@@ -35,5 +34,5 @@ pub trait Link {
     fn next_deadline(&self) -> Instant;
 
     /// Appends the descriptors that must end a sleep that otherwise lasts until `deadline`.
-    fn list_descriptors<'a>(&'a self, deadline: Instant, descriptors: &mut Vec<BorrowedFd<'a>>);
+    fn list_descriptors<'a>(&'a self, deadline: Instant, descriptors: &mut Descriptors<'a>);
 }

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket},
-    os::fd::{AsFd, BorrowedFd},
+    os::fd::AsFd,
 };
 
 use anyhow::Context;
@@ -15,7 +15,7 @@ use crate::{
     clock,
     config::{BackboneConfig, RadioConfig},
     log_limit::LogLimit,
-    socket::{BatchReceiver, MAX_DATAGRAM_BYTES, bind_configured_socket, bind_socket},
+    socket::{BatchReceiver, Descriptors, MAX_DATAGRAM_BYTES, bind_configured_socket, bind_socket},
 };
 
 const RADIO_QUEUE_FRAMES: usize = 256;
@@ -147,7 +147,7 @@ impl Link for UdpLink {
         self.radio.pacer.next_deadline().min(backbone.unwrap_or(Instant::NEVER))
     }
 
-    fn list_descriptors<'a>(&'a self, _deadline: Instant, descriptors: &mut Vec<BorrowedFd<'a>>) {
+    fn list_descriptors<'a>(&'a self, _deadline: Instant, descriptors: &mut Descriptors<'a>) {
         let sockets = Self::list_urgent_sockets(&self.radio, self.backbone.as_ref());
         descriptors.extend(sockets.map(|(_, socket)| socket.as_fd()));
         descriptors.extend(self.is_deferrable_urgent.then(|| self.radio.ack_socket.as_fd()));
