@@ -11,6 +11,7 @@ mod context;
 mod dispatch;
 mod head;
 mod io;
+mod list_age;
 mod merge;
 mod message;
 mod node;

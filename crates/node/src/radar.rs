@@ -19,14 +19,10 @@ use crate::{
     clustering::Clustering,
     context::Context,
     dispatch::{Dispatcher, get_max_report_bytes},
+    list_age::ListAges,
     message::{Message, SyncReply},
 };
 
-/// A list whose time stamp has an age in this range is trusted, in seconds.
-const TRUSTED_LIST_AGES_S: std::ops::Range<f64> = -0.25..0.9;
-/// The time between two successive lists of a feed. Lists after two pauses are further apart.
-const STEADY_LIST_INTERVALS: std::ops::Range<Duration> =
-    Duration::from_millis(500)..Duration::from_millis(1500);
 /// With more unlabelled tracks than this, the request for their labels is urgent.
 const MANY_UNLABELLED_COUNT: usize = 100;
 /// So it is with more than this share of the tracks, unless they are only a few.
@@ -60,8 +56,7 @@ pub struct Radar {
     last_list: Option<(Cycle, TrackList)>,
     /// The start of the cycle of `last_list`, on the clock of the sensor.
     cycle_start: UnixTime,
-    /// When the last untrusted list arrived, and the age of its time stamp in seconds.
-    last_untrusted_list: Option<(Instant, f64)>,
+    list_ages: ListAges,
 }
 
 impl Radar {
@@ -80,7 +75,7 @@ impl Radar {
             has_found_heads: false,
             last_list: None,
             cycle_start: UnixTime(0),
-            last_untrusted_list: None,
+            list_ages: ListAges::default(),
         }
     }
 
@@ -102,7 +97,11 @@ impl Radar {
         if !list.sensor_position.is_valid() {
             return None;
         }
-        let list_age_s = self.find_list_age_s(context, &list)?;
+        let list_age_s = self.list_ages.find_age_s(
+            context.now,
+            context.mesh.get_network_time(context.now),
+            list.time,
+        )?;
         let list_time = context.mesh.get_network_time(context.now).add_seconds(-list_age_s);
         let cycle = list_time.add_seconds(0.5).to_cycle();
         if self.last_list.as_ref().is_some_and(|(last_cycle, _)| *last_cycle == cycle) {
@@ -150,25 +149,6 @@ impl Radar {
             label_version: self.labels.get_version(),
         };
         prepare_report(list, self.cycle_start, cycle, reporter, &self.bias, get_key)
-    }
-
-    /// Returns how long ago the sensor took `list`, or `None` if it may be old.
-    ///
-    /// The backlog after a pause has ages that differ from list to list. A sensor whose clock is
-    /// wrong has the same age each second, and its lists are taken to be of the current cycle.
-    fn find_list_age_s(&mut self, context: &Context, list: &TrackList) -> Option<f64> {
-        let age_s = context.now.wall.seconds_since(list.time);
-        if TRUSTED_LIST_AGES_S.contains(&age_s) {
-            return Some(age_s);
-        }
-        let (arrival, previous_age_s) =
-            self.last_untrusted_list.replace((context.now.monotonic, age_s))?;
-        let is_steady = STEADY_LIST_INTERVALS.contains(&(context.now.monotonic - arrival))
-            && (age_s - previous_age_s).abs() < 0.2;
-        let network_time = context.mesh.get_network_time(context.now);
-        is_steady.then(|| {
-            network_time.seconds_since(network_time.add_seconds(0.1).to_cycle().start_time())
-        })
     }
 
     /// Returns the label and the last position of each labelled track that has ended.
