@@ -8,6 +8,7 @@ mod clock;
 mod counters;
 mod density;
 mod election;
+mod jamming;
 mod link;
 mod medium;
 mod mesh;

@@ -32,6 +32,7 @@ use crate::{
     clock::NetworkClock,
     counters::Counters,
     election::Election,
+    jamming::JamDetector,
     medium::Medium,
     packet::{Class, Packet, PacketId, SeenPackets},
     peer::PeerKey,
@@ -78,6 +79,7 @@ pub struct Mesh {
     reverse_paths: ReversePaths,
     advertisements: Advertisements,
     election: Election,
+    jam_detector: JamDetector,
     sink: SinkState,
 
     next_sequence: u32,
@@ -127,6 +129,7 @@ impl Mesh {
             routes: RouteTable::default(),
             reverse_paths: ReversePaths::default(),
             advertisements: Advertisements::new(id, rng.random()),
+            jam_detector: JamDetector::default(),
             election: Election::new(time, id, is_replica, claim_delay),
             sink: SinkState::new(time),
             next_sequence: rng.random(),

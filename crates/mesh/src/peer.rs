@@ -23,6 +23,8 @@ const MAX_COUNTED_LOSS_RUN: u8 = 3;
 const RECEPTION_MEMORY: f32 = 40.0;
 /// Better links all cost the same. Their estimates differ by noise, which would lengthen routes.
 const GOOD_QUALITY: f32 = 0.72;
+/// Losses on a link with a lower share of arriving frames are no sign of jamming.
+const GOOD_SHARE: f32 = 0.6;
 const MAX_RETIRED_SESSIONS: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -166,8 +168,12 @@ impl Peer {
         has_returned
     }
 
-    pub fn record_broadcast(&mut self, sequence: u8) {
+    /// Returns how many broadcasts were lost since the last one, unless the link explains the loss.
+    pub fn record_broadcast(&mut self, sequence: u8) -> Option<u8> {
+        let (last_sequence, share) = (self.inbound.last_sequence, self.inbound.get_share());
         self.inbound.record_broadcast(sequence);
+        let lost_count = self.inbound.last_sequence?.wrapping_sub(last_sequence?).checked_sub(1)?;
+        (lost_count == 0 || share >= GOOD_SHARE).then_some(lost_count)
     }
 
     pub fn record_link_report(&mut self, sent_at: Micros, report: &LinkReport) {

@@ -234,6 +234,7 @@ impl Sink {
         replica.set_longest_step(
             self.merge.as_ref().map_or(Duration::ZERO, Merge::estimate_longest_step),
         );
+        replica.set_jammed(!self.has_backbone && context.mesh.is_jammed());
         if context.is_due(replica.next_deadline()) {
             replica.handle_timeout(now);
         }

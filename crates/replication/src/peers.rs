@@ -37,6 +37,8 @@ pub struct Status {
     pub majority_age: Option<Duration>,
     /// From a leader: see `Replica::is_leader_backlogged`.
     pub is_backlogged: bool,
+    /// See `Replica::set_jammed`.
+    pub is_jammed: bool,
     /// The recovery round for which the sender became this incarnation.
     pub promise: Option<RoundId>,
 }

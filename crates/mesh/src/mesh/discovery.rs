@@ -41,13 +41,20 @@ impl Witness {
 }
 
 impl Mesh {
+    /// Returns whether the radio loses most frames of all neighbours.
+    pub fn is_jammed(&self) -> bool {
+        self.jam_detector.is_jammed()
+    }
+
     pub(super) fn handle_hello(&mut self, arrival: Arrival, hello: Hello) {
         let Some(peer) = self.peers.get_mut(&arrival.peer) else { return };
         if hello.is_from_hub() {
             peer.hub_at = self.now;
         }
         if let HelloKind::Broadcast { sequence } = hello.kind {
-            peer.record_broadcast(sequence);
+            if let Some(lost_count) = peer.record_broadcast(sequence) {
+                self.jam_detector.record_broadcast(lost_count);
+            }
             peer.neighbour_ids.clear();
         }
         for report in &hello.links {

@@ -86,6 +86,7 @@ pub struct Replica {
     /// The commit index that this replica last announced as a leader.
     announced_commit: u64,
     was_ready_leader: bool,
+    is_jammed: bool,
     next_handover_at: Instant,
     deadlines: Deadlines,
     events: VecDeque<ReplicaEvent>,
@@ -140,6 +141,7 @@ impl Replica {
             waiting_since: never,
             announced_commit: 0,
             was_ready_leader: false,
+            is_jammed: false,
             next_handover_at: now,
             deadlines: Deadlines {
                 tick: now,
@@ -167,6 +169,11 @@ impl Replica {
     pub fn request_read(&mut self, now: Instant, request_id: u64) {
         self.reads.add_read(now, request_id);
         self.process_output(now);
+    }
+
+    /// A replica that loses most messages does not lead while a majority of others could.
+    pub fn set_jammed(&mut self, is_jammed: bool) {
+        self.is_jammed = is_jammed;
     }
 
     pub fn poll_event(&mut self) -> Option<ReplicaEvent> {

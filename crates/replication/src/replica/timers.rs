@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use raft::StateRole;
 use trackmesh_types::{Instant, NodeId};
 
 use super::{CHECKPOINT_INTERVAL, RETRY_TICKS, Replica};
@@ -66,7 +67,11 @@ impl Replica {
 
     fn run_tick(&mut self, now: Instant) {
         self.peers.refresh(now);
-        if self.is_running() && !self.consensus.has_writes() {
+        if self.is_yielding(now) {
+            if self.consensus.node.raft.state != StateRole::Follower {
+                self.consensus.step_down();
+            }
+        } else if self.is_running() && !self.consensus.has_writes() {
             let round_trip_ticks = self.peers.round_trip.div_duration_f32(self.peers.tick).ceil();
             let round_trip_ticks = (round_trip_ticks as usize).clamp(1, MAX_ROUND_TRIP_TICKS);
             self.consensus.tick_timers(round_trip_ticks);
@@ -79,6 +84,18 @@ impl Replica {
         self.update_recovery(now);
         self.hand_over_leadership(now);
         self.process_output(now);
+    }
+
+    /// Returns whether this replica is jammed, and a majority of the voters is not.
+    fn is_yielding(&self, now: Instant) -> bool {
+        let is_able = |peer: &&Peer| {
+            !peer.status.is_jammed
+                && peer.status.standing.is_voter
+                && peer.status.standing.can_write
+        };
+        self.is_jammed
+            && 2 * self.peers.iterate_reachable(now).filter(is_able).count()
+                > self.consensus.list_members().len()
     }
 
     pub(super) fn update_majority(&mut self, now: Instant) {
@@ -183,6 +200,7 @@ impl Replica {
             distances: self.peers.list_distances(now),
             majority_age: self.majority_at.filter(|_| self.is_leader()).map(|at| now - at),
             is_backlogged: self.is_backlogged(now),
+            is_jammed: self.is_jammed,
             promise: self.recovery.promise,
         };
         self.send_body(to, Body::Status(status));
