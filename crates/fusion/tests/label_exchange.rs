@@ -328,7 +328,7 @@ fn new_tracks_whose_first_picture_is_long_delayed_leave_no_double() {
 }
 
 #[test]
-fn a_track_waits_two_more_cycles_while_its_radar_cannot_report_the_restart() {
+fn a_track_waits_three_more_cycles_while_its_radar_cannot_report_the_restart() {
     let mut network = Network::new(1, 2);
     let expected_ids = list_ids(&network.run_cycles(3));
     network.radars[0].number_by_target.remove(&0);
@@ -342,7 +342,8 @@ fn a_track_waits_two_more_cycles_while_its_radar_cannot_report_the_restart() {
     network.radars[0].number_by_target.remove(&0);
     network.run_cycle();
     network.radars[0].is_cut_off = true;
-    assert_eq!(list_ids(&network.run_cycles(7)), expected_ids[1..]);
+    assert_eq!(list_ids(&network.run_cycles(7)), expected_ids);
+    assert_eq!(list_ids(&network.run_cycles(1)), expected_ids[1..]);
 }
 
 #[test]

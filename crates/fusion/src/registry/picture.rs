@@ -20,7 +20,7 @@ use crate::CovarianceExt;
 /// A track stays for this many cycles after its last source has ended, so that it can resume.
 const RESUMPTION_CYCLES: u64 = 5;
 /// The limit while its radar is not heard. One cycle more would make the track a ghost.
-const MAX_RESUMPTION_CYCLES: u64 = 7;
+const MAX_RESUMPTION_CYCLES: u64 = 8;
 /// A partition leaves out the saved tracks that are older than this when it starts, until it has
 /// data of them. Their sources may have ended without its knowledge.
 const MAX_INHERITED_AGE_CYCLES: u64 = 4;
