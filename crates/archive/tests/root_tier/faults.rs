@@ -237,3 +237,17 @@ fn a_full_disk_on_a_minority_does_not_block_the_comparison_of_logs() {
     cluster.stations[0].disk.set_full(false);
     cluster.expect_convergence(&ALL, seconds(3));
 }
+
+#[test]
+fn a_jammed_leader_steps_down_unless_the_majority_is_jammed_too() {
+    for (is_follower_jammed, expected_same_leader) in [(false, false), (true, true)] {
+        let mut cluster = Cluster::new(3, BACKBONE, 1);
+        let (leader, follower) = (cluster.find_leader().unwrap(), cluster.list_followers()[0]);
+        for (index, is_jammed) in [(follower, is_follower_jammed), (leader, true)] {
+            cluster.stations[index].replica.as_mut().unwrap().set_jammed(is_jammed);
+            cluster.run_for(seconds(1));
+        }
+        cluster.expect_progress(millis(1400));
+        assert_eq!(cluster.find_leader() == Some(leader), expected_same_leader);
+    }
+}
