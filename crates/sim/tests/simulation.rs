@@ -105,13 +105,9 @@ fn generated_faults_stay_within_the_budget() {
     }
 }
 
-/// Leaves out `balance`, which about 3% of the thin networks of the search are known to break
-/// (`journal/fault-search.md`). `small_keeps_every_promise` and `tests/clustering.rs` cover it.
 #[test]
-fn a_fixed_batch_keeps_the_promises_about_pictures_and_tracks() {
-    let mut failures = search_failures(1..=16);
-    failures.retain(|(_, kind)| !kind.starts_with("balance/"));
-    assert_eq!(failures, []);
+fn a_fixed_batch_keeps_every_promise() {
+    assert_eq!(search_failures(1..=32), []);
 }
 
 #[test]
