@@ -7,7 +7,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use trackmesh_types::{Cycle, EndReason, Source, TrackId, TrackOrigin};
 
-use super::{Registry, claims::PendingClaim, doubles::MAX_CLUTTER_CYCLES, track::TrackState};
+use super::{Registry, claims::PendingClaim, clutter::MAX_CLUTTER_CYCLES, track::TrackState};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Binding {

@@ -49,6 +49,7 @@ impl Registry {
     fn apply_with_pending_tracks(&mut self, mut claims: Vec<PendingClaim>) {
         self.update_index(self.open_cycle);
         self.pending_source_count = 0;
+        self.remove_clutter_claims(&mut claims);
         for PendingTrack { data, sources } in mem::take(&mut self.pending_tracks) {
             let to = self.create_track(data.cycle, None);
             self.tracks.entry(to).and_modify(|track| track.data = Some(data));

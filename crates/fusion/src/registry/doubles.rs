@@ -3,10 +3,11 @@
 //! A radar holds each target once. So two tracks of a common radar are two targets, and two nearby
 //! tracks of disjoint radars are most likely one.
 
-use trackmesh_types::{Cycle, Domain, Estimate, Source, TrackId};
+use trackmesh_types::{Cycle, Estimate, Source, TrackId};
 
 use super::{
     Registry,
+    clutter::{COVERAGE_SIGMA_COUNT, MAX_CLUTTER_CYCLES},
     index::EstimateIndex,
     track::{MAX_RECENT_AGE_CYCLES, TrackData, TrackState},
 };
@@ -24,12 +25,10 @@ const NARROW_GATE: f64 = 29.0;
 const LONE_GATE: f64 = 18.0;
 /// The gate between a track that has ended like clutter, and one that several radars confirm.
 const CLUTTER_GATE: f64 = 12.0;
-/// A position is certainly in the range of a radar if it is this many sigmas inside.
-const COVERAGE_SIGMA_COUNT: f64 = 3.0;
+/// The gate for two tracks that may be clutter, where a third radar sees nothing.
+const UNCONFIRMED_GATE: f64 = 6.0;
 /// The gate while many tracks of a radar have not arrived. The right partner may be among them.
 const INCOMPLETE_GATE: f64 = 10.0;
-/// A surface track of one radar may be clutter until it has lasted this long.
-pub const MAX_CLUTTER_CYCLES: u64 = 10;
 /// A track counts as new for this many cycles.
 const NEW_TRACK_CYCLES: u64 = 4;
 /// The most new tracks that are compared with the coasting ones again between two pictures.
@@ -60,12 +59,6 @@ impl<'a> Probe<'a> {
         let cycle_count = if self.track.sources_ended.is_some() { NEW_TRACK_CYCLES } else { 1 };
         self.track.data.is_some_and(|data| data.cycle <= self.track.created + cycle_count)
             && self.age_cycles <= MAX_CLUTTER_CYCLES
-    }
-
-    fn may_be_clutter(&self, cycle: Cycle) -> bool {
-        self.estimate.domain == Domain::Surface
-            && self.track.sources.len() == 1
-            && cycle.cycles_since(self.track.created) <= MAX_CLUTTER_CYCLES
     }
 }
 
@@ -175,8 +168,10 @@ impl Registry {
         if is_coasting {
             chi_square += compute_speed_chi_square(&estimate, &newer.estimate);
         }
-        let gate = self.select_gate(older, newer, cycle);
-        if chi_square > gate || !self.can_be_one_target(first.track, second.track) {
+        if chi_square > ASSOCIATION_GATE
+            || !self.can_be_one_target(first.track, second.track)
+            || chi_square > self.select_gate(older, newer, cycle)
+        {
             return None;
         }
         // The normalizing terms of the likelihood keep a vague track from winning over a precise one.
@@ -212,20 +207,26 @@ impl Registry {
         };
         let is_expected = || {
             (is_covered(older, newer) || is_covered(newer, older))
-                && (!(older.may_be_clutter(cycle) && newer.may_be_clutter(cycle))
+                && (!(older.track.may_be_clutter(cycle) && newer.track.may_be_clutter(cycle))
                     || is_restart(older, newer)
                     || is_restart(newer, older))
         };
         let has_lone = !older.track.is_coasting(cycle) && (is_lone(older) || is_lone(newer));
         let has_ended_beside = older.track.sources_ended.is_some() && !is_new(newer.track, cycle);
-        let is_ended_clutter = older.track.sources_ended.is_some() && older.may_be_clutter(cycle);
-        if is_ended_clutter && newer.track.sources.len() > 1 {
+        let is_ended_clutter =
+            older.track.sources_ended.is_some() && older.track.may_be_clutter(cycle);
+        let is_unconfirmed = older.track.sources[0].radar != newer.track.sources[0].radar
+            && newer.track.may_be_clutter(cycle)
+            && self.is_unconfirmed_clutter(older.track, newer.track.sources[0].radar);
+        if is_unconfirmed {
+            UNCONFIRMED_GATE
+        } else if is_ended_clutter && newer.track.sources.len() > 1 {
             CLUTTER_GATE
         } else if has_ended_beside || (has_lone && !is_expected()) {
             LONE_GATE
         } else if older.age_cycles > MAX_RECENT_AGE_CYCLES
-            || older.may_be_clutter(cycle)
-            || newer.may_be_clutter(cycle)
+            || older.track.may_be_clutter(cycle)
+            || newer.track.may_be_clutter(cycle)
         {
             NARROW_GATE
         } else {

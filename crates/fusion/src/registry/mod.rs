@@ -5,6 +5,7 @@
 
 mod bindings;
 mod claims;
+mod clutter;
 mod doubles;
 mod index;
 mod ingest;

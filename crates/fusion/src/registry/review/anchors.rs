@@ -35,6 +35,11 @@ pub struct Anchor {
 }
 
 impl Review {
+    /// Returns whether the tracks of a burst may still be in pieces in `cycle`.
+    pub fn is_after_burst(&self, cycle: Cycle) -> bool {
+        cycle < self.last_burst + HOLD_CYCLES
+    }
+
     pub(super) fn is_anchor(&self, id: TrackId, source: Source) -> bool {
         self.anchors.get(&id).is_some_and(|anchor| anchor.source == source)
     }
@@ -72,7 +77,7 @@ impl Registry {
         let deferred_indexes: Vec<usize> = (mem::take(&mut self.review.deferred_ids).into_iter())
             .filter_map(|id| tracks.binary_search_by_key(&id, |track| track.id).ok())
             .collect();
-        if self.is_forming || end - start > MIN_BURST_TRACK_COUNT {
+        if end - start > MIN_BURST_TRACK_COUNT {
             self.review.last_burst = cycle;
         }
         let is_new = |&index: &usize| {

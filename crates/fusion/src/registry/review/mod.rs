@@ -48,7 +48,7 @@ pub struct Review {
     first_unpublished_id: TrackId,
     /// The earlier tracks that the last picture left out, in order.
     deferred_ids: Vec<TrackId>,
-    /// The last picture with very many new tracks, or very many unbound sources.
+    /// The last picture with very many new tracks.
     last_burst: Cycle,
     /// The parent of each track that was split off lately, and the first picture that shows it.
     split_parents: FxHashMap<TrackId, (TrackId, Cycle)>,

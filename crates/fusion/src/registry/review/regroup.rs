@@ -9,7 +9,7 @@ use crate::{
     crowd::{Group, Member, regroup_sources},
     estimate::ASSOCIATION_GATE,
     registry::{
-        doubles::MAX_CLUTTER_CYCLES,
+        clutter::MAX_CLUTTER_CYCLES,
         track::{TrackData, TrackState},
     },
 };
