@@ -12,6 +12,8 @@ use crate::{
 
 /// The most groups that one track competes for. It bounds the time of an assignment.
 const MAX_CANDIDATE_COUNT: usize = 12;
+/// With more groups than this near a track, its own may be among those that the head lacks.
+const MAX_SPARSE_GROUP_COUNT: usize = 3;
 /// The dilution between two equally precise tracks.
 const TYPICAL_DILUTION: f64 = 3.0;
 /// How many pairs of a track and a nearby group are collected before they are gated.
@@ -81,7 +83,7 @@ fn gate_groups(
             }
         }
     }
-    if gated_count > 1 {
+    if gated_count > 1 || pairs.len() > MAX_SPARSE_GROUP_COUNT {
         let own_candidates = &mut candidates[first_candidate..];
         own_candidates.iter_mut().for_each(|pair| pair.gain -= ASSOCIATION_GATE - CROWD_GATE);
         own_candidates.sort_by(|a, b| b.gain.total_cmp(&a.gain));

@@ -95,7 +95,7 @@ impl Registry {
         if let Some(track) = self.tracks.get_mut(&label)
             && track.record_dispute(&data)
         {
-            self.review.record_misfit(label, data.cycle, data.estimate);
+            self.review.record_misfit(label, data);
         }
         let id = self.refresh_track(label, data);
         self.queue_claims(id, data, members);

@@ -45,7 +45,7 @@ impl Registry {
                 track.add_data(data);
             }
             if is_current {
-                self.review.record_misfit(id, data.cycle, data.estimate);
+                self.review.record_misfit(id, data);
             }
         }
     }

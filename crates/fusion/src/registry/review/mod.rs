@@ -15,8 +15,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rustc_hash::FxHashMap;
 use trackmesh_types::{
-    Cycle, Domain, Estimate, LocalPlane, NodeId, RadarReport, Source, TrackId, TrackKey,
-    TrackNumber,
+    Cycle, Domain, LocalPlane, NodeId, RadarReport, Source, TrackId, TrackKey, TrackNumber,
 };
 
 pub use self::surplus::SurplusSearch;
@@ -130,10 +129,9 @@ impl Review {
         Some(TrackData::new(cycle, *estimate))
     }
 
-    /// Notes that `estimate` of `cycle` carried the label of the track `id`, but fits it poorly.
-    pub fn record_misfit(&mut self, id: TrackId, cycle: Cycle, estimate: Estimate) {
-        self.watches.entry(id).or_insert_with(|| Watch::new(cycle)).misfit =
-            Some((cycle, estimate));
+    /// Notes that `data` carried the label of the track `id`, but fits it poorly.
+    pub fn record_misfit(&mut self, id: TrackId, data: TrackData) {
+        self.watches.entry(id).or_insert_with(|| Watch::new(data.cycle)).add_misfit(data);
     }
 }
 

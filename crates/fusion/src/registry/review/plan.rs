@@ -10,9 +10,9 @@ use trackmesh_types::TrackId;
 
 use super::{
     Crowd, Plan, Registry, Watch,
-    watch::{MAX_REVIEW_PERIOD_CYCLES, SURPLUS_VACANCY_SHARE, is_only_late},
+    watch::{MAX_REVIEW_PERIOD_CYCLES, is_only_late},
 };
-use crate::{estimate::ASSOCIATION_GATE, registry::track::TrackData};
+use crate::estimate::ASSOCIATION_GATE;
 
 /// A review includes the neighbours within this distance of a watched track.
 const NEIGHBOUR_GATE: f64 = 22.0;
@@ -49,26 +49,26 @@ impl Registry {
 
     fn create_plan(&self) -> Plan {
         let cycle = self.open_cycle;
-        let mut due: Vec<_> =
-            self.review.watches.iter().filter(|(_, watch)| watch.is_due(cycle)).collect();
-        due.retain(|(id, _)| !self.tracks[id].is_coasting(cycle));
+        let mut due: Vec<(TrackId, &Watch, bool)> = (self.review.watches.iter())
+            .filter(|(id, watch)| watch.is_due(cycle) && !self.tracks[id].is_coasting(cycle))
+            .map(|(&id, watch)| (id, watch, watch.is_probable_double(&self.tracks[&id])))
+            .collect();
         // While many sources are unbound, their claims and labels need the radios.
-        due.retain(|(_, watch)| {
-            !self.is_forming
-                || (watch.vacancy_share >= SURPLUS_VACANCY_SHARE && watch.created + 1 < cycle)
+        due.retain(|&(_, watch, is_double)| {
+            !self.is_forming || (is_double && watch.created + 1 < cycle)
         });
-        due.sort_by(|(_, a), (_, b)| {
-            let get_rank = |watch: &Watch| {
-                (watch.vacancy_share < SURPLUS_VACANCY_SHARE, !watch.is_urgent(), watch.last_review)
+        due.sort_by(|a, b| {
+            let get_rank = |&(_, watch, is_double): &(_, &Watch, bool)| {
+                (!is_double, !watch.is_urgent(), watch.last_review)
             };
-            get_rank(a).cmp(&get_rank(b)).then(b.vacancy_share.total_cmp(&a.vacancy_share))
+            get_rank(a).cmp(&get_rank(b)).then(b.1.vacancy_share.total_cmp(&a.1.vacancy_share))
         });
-        let mut unplanned_ids: FxHashSet<TrackId> = due.iter().map(|(id, _)| **id).collect();
+        let mut unplanned_ids: FxHashSet<TrackId> = due.iter().map(|&(id, ..)| id).collect();
         let mut sampled_ids = FxHashSet::default();
         let mut plan = Plan { cycle, ..Plan::default() };
-        for (&id, watch) in due {
+        for (id, _, is_double) in due {
             // Half of the limit arrives sooner, and only probable doubles are worth the whole.
-            let divisor = if watch.vacancy_share >= SURPLUS_VACANCY_SHARE { 1 } else { 2 };
+            let divisor = if is_double { 1 } else { 2 };
             if plan.requested_count >= self.review.sample_limit / divisor
                 || !unplanned_ids.remove(&id)
             {
@@ -112,8 +112,7 @@ impl Registry {
         let list_neighbours = |id, gate| self.find_neighbours(id, gate).into_iter().map(|n| n.0);
         let gate = if watch.is_urgent() { ASSOCIATION_GATE } else { NEIGHBOUR_GATE };
         let mut ids: Vec<TrackId> = list_neighbours(id, gate).collect();
-        if let Some((cycle, estimate)) = watch.misfit {
-            let data = TrackData::new(cycle, estimate);
+        for data in &watch.misfits {
             ids.extend(self.index.recent.find_nearby(&data.predict_to(self.open_cycle)));
         }
         if watch.is_incomplete() && watch.review_count > 0 {

@@ -178,7 +178,7 @@ impl Registry {
                 let is_sampled = |source| regrouped.iter().any(|member| member.source == source);
                 watch.is_confirmed_alone = matches!(sources, &[source] if is_sampled(source));
                 watch.decided_sources.retain(|source| sources.contains(source));
-                (watch.misfit, watch.vacancy_share) = (None, vacancy_share);
+                (watch.misfits, watch.vacancy_share) = (Vec::new(), vacancy_share);
                 (watch.review_count, watch.last_review) = (watch.review_count + 1, cycle);
             }
         }

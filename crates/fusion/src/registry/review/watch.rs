@@ -1,12 +1,14 @@
 //! Finds the tracks whose associations may be wrong, and watches them until they are decided.
 
 use smallvec::SmallVec;
-use trackmesh_types::{Cycle, Estimate, NodeId, Source, TrackId};
+use trackmesh_types::{Cycle, NodeId, Source, TrackId};
 
 use super::Registry;
 use crate::{
-    compute_distance_squared, estimate::ASSOCIATION_GATE, neighbours::to_member_scale,
-    registry::track::TrackState,
+    compute_distance_squared,
+    estimate::ASSOCIATION_GATE,
+    neighbours::to_member_scale,
+    registry::track::{TrackData, TrackState},
 };
 
 /// A new source is reviewed if its track has a neighbour within this distance, measured with the
@@ -14,6 +16,7 @@ use crate::{
 const CONFUSION_GATE: f64 = 16.0;
 /// A track that lacks this share of its radars is probably a double.
 pub const SURPLUS_VACANCY_SHARE: f64 = 0.4;
+const MAX_MISFIT_COUNT: usize = 4;
 const TRACKS_PER_STEP: usize = 2000;
 /// Every track is examined once in this many cycles, because radars come into range of old ones.
 const EXAMINATION_PERIOD_CYCLES: u64 = 32;
@@ -36,8 +39,8 @@ pub struct Watch {
     pub decided_sources: SmallVec<[Source; 8]>,
     pub review_count: u32,
     pub last_review: Cycle,
-    /// The newest estimate that carried the label of the track and did not fit it.
-    pub misfit: Option<(Cycle, Estimate)>,
+    /// The newest estimates that carried the label of the track and did not fit it.
+    pub misfits: Vec<TrackData>,
     /// The share of its radars that the track lacks, if it is incomplete, and else zero.
     pub vacancy_share: f64,
     /// The track has one source, whose sample in the last review fitted no other track.
@@ -52,7 +55,7 @@ impl Watch {
             decided_sources: SmallVec::new(),
             review_count: 0,
             last_review: Cycle(0),
-            misfit: None,
+            misfits: Vec::new(),
             vacancy_share: 0.0,
             is_confirmed_alone: false,
         }
@@ -63,7 +66,19 @@ impl Watch {
     }
 
     pub fn is_urgent(&self) -> bool {
-        self.misfit.is_some() || self.is_incomplete()
+        !self.misfits.is_empty() || self.is_incomplete()
+    }
+
+    /// A misfit in a track of few sources may mean that each belongs to another track.
+    pub fn is_probable_double(&self, track: &TrackState) -> bool {
+        self.vacancy_share >= SURPLUS_VACANCY_SHARE
+            || (!self.misfits.is_empty() && track.sources.len() <= MAX_MISFIT_COUNT)
+    }
+
+    pub fn add_misfit(&mut self, data: TrackData) {
+        self.misfits.retain(|misfit| misfit.cycle >= data.cycle);
+        self.misfits.truncate(MAX_MISFIT_COUNT - 1);
+        self.misfits.push(data);
     }
 
     /// The period doubles with the count of reviews. All tracks with one period share their cycles.
@@ -71,7 +86,7 @@ impl Watch {
         let quick_count = if self.is_incomplete() { QUICK_REVIEW_COUNT } else { 0 };
         let period = 1u64 << (self.review_count.saturating_sub(quick_count) / 2 + 1).ilog2();
         let period = period.min(MAX_REVIEW_PERIOD_CYCLES);
-        self.misfit.is_some() || cycle.0 / period > self.last_review.0 / period
+        !self.misfits.is_empty() || cycle.0 / period > self.last_review.0 / period
     }
 }
 
