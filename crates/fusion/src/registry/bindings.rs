@@ -89,6 +89,14 @@ impl Registry {
         })
     }
 
+    /// Returns whether the track `id` has one source only because a radar has just lost it, and
+    /// that radar held the track `other_id` at the same time.
+    pub(super) fn is_alone_beside(&self, id: TrackId, other_id: TrackId) -> bool {
+        let mut sources = self.tracks[&other_id].live_sources().iter();
+        self.tracks[&id].sources.len() == 1
+            && sources.any(|&source| self.is_awaiting_restart(id, source))
+    }
+
     /// Moves each source to its track at once, so that sources can swap tracks.
     ///
     /// No target may be left with two sources of one radar. A track that loses all its sources

@@ -135,7 +135,7 @@ impl Registry {
             if let [Some(first), Some(second)] = pair.ids.map(|id| self.resolve_label(id))
                 && first != second
                 && self.is_still_gated(&pair, [first, second])
-                && !self.review.is_recent_split(first, second)
+                && !self.review.is_recent_split(first, second, pair.cycle)
                 && !self.is_parted_by_break(first, second, pair.distance)
                 && (pair.distance < INCOMPLETE_GATE || self.are_radars_complete([first, second]))
             {
@@ -264,11 +264,19 @@ impl Registry {
     }
 
     /// Returns whether a radar of one track held the other too until a moment ago. That proves
-    /// nothing if the two fit closely and one has far more radars: those would see both targets,
-    /// so the ended source was a wrong one.
+    /// nothing if one has far more radars: those would see both targets, so the ended source was a
+    /// wrong one. If the other may be clutter, it must fit more closely.
     fn is_parted_by_break(&self, first: TrackId, second: TrackId, distance: f64) -> bool {
-        let [own, other] = [first, second].map(|id| self.tracks[&id].live_sources());
-        (distance > INCOMPLETE_GATE || own.len().max(other.len()) <= 2 * own.len().min(other.len()))
+        let tracks = [first, second].map(|id| &self.tracks[&id]);
+        let [own, other] = tracks.map(TrackState::live_sources);
+        let is_outnumbered = own.len().max(other.len()) > 2 * own.len().min(other.len());
+        let may_be_clutter = tracks.iter().any(|track| track.may_be_clutter(self.open_cycle));
+        let gate = if may_be_clutter || own.is_empty() || other.is_empty() {
+            INCOMPLETE_GATE
+        } else {
+            LONE_GATE
+        };
+        (distance > gate || !is_outnumbered)
             && (own.iter().any(|&source| self.is_awaiting_restart(second, source))
                 || other.iter().any(|&source| self.is_awaiting_restart(first, source)))
     }

@@ -98,10 +98,12 @@ impl Review {
         self.unexamined_tracks.push((id, Some(cycle)));
     }
 
-    /// Returns whether one of two tracks has just been split from the other. The data of the parent
+    /// Returns whether one of two tracks was split from the other in `cycle`. The data of the parent
     /// is of both until the radars have their new labels.
-    pub fn is_recent_split(&self, first: TrackId, second: TrackId) -> bool {
-        let find_parent = |id| self.split_parents.get(&id).map(|&(parent, _)| parent);
+    pub fn is_recent_split(&self, first: TrackId, second: TrackId, cycle: Cycle) -> bool {
+        let find_parent = |id| {
+            self.split_parents.get(&id).filter(|(_, split)| cycle <= *split).map(|entry| entry.0)
+        };
         find_parent(first) == Some(second) || find_parent(second) == Some(first)
     }
 

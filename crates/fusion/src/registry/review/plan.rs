@@ -42,7 +42,7 @@ impl Registry {
         review.histories.retain(|_, history| {
             history.get_newest().is_some_and(|(newest, _)| newest + HISTORY_TIMEOUT_CYCLES >= cycle)
         });
-        review.split_parents.retain(|_, (_, split)| *split + 1 >= cycle);
+        review.split_parents.retain(|_, (_, split)| *split >= cycle);
         review.redirects.retain(|_, (_, last_cycle)| *last_cycle + 1 >= cycle);
         review.remove_obsolete_anchors(cycle);
     }

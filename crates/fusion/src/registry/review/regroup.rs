@@ -104,12 +104,15 @@ impl Registry {
                 let estimate = TrackData::new(sample_cycle, *sample).predict_to(cycle);
                 let radius_m =
                     (1.5 * ASSOCIATION_GATE * estimate.position_covariance.trace()).sqrt();
-                let mut has_all_alternatives =
-                    subject.has_surroundings && sample_cycle + 1 >= cycle;
+                let mut has_all_alternatives = subject.has_surroundings
+                    && sample_cycle >= self.review.sample_cycle.max(cycle - 1);
                 let mut nearby = SmallVec::<[(f64, u32); 16]>::new();
                 grid.visit_within(estimate.position_m, radius_m, |index| {
                     let distance = compute_distance_squared(&estimate, &subjects[index].estimate);
-                    if index != home && distance < ASSOCIATION_GATE {
+                    if index != home
+                        && distance < ASSOCIATION_GATE
+                        && !self.is_alone_beside(subject.id, subjects[index].id)
+                    {
                         let occupant = subjects[index].track.find_live_source(source.radar);
                         if occupant.is_some_and(|other| !self.review.histories.contains_key(&other))
                         {

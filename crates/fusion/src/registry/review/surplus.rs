@@ -78,7 +78,9 @@ impl Registry {
         for &source in track.live_sources() {
             let chain = self.find_chain(search, id, source, &estimate)?;
             // The search for doubles has a narrower gate for two tracks of one radar each.
-            if track.sources.len() + self.tracks[&chain[1]].sources.len() <= 2 {
+            if track.sources.len() + self.tracks[&chain[1]].sources.len() <= 2
+                || self.is_alone_beside(id, chain[1])
+            {
                 return None;
             }
             for link in chain.windows(2) {
