@@ -116,3 +116,36 @@ fn a_target_that_turns_hard_during_a_break_resumes_its_id() {
         assert_eq!(sector.run_cycle().tracks[0].id, before.tracks[0].id, "seed {seed}");
     }
 }
+
+#[test]
+fn a_crowd_on_the_edge_between_heads_settles_without_samples() {
+    for seed in 0..5 {
+        let mut rng = Pcg64::seed_from_u64(seed);
+        let draw_boat = |_| {
+            let position_m = [300.0, 2000.0].map(|extent| extent * rng.random_range(-1.0..1.0));
+            Target::new(position_m, [rng.random_range(-2.0..2.0), rng.random_range(-20.0..20.0)])
+        };
+        let mut sector = Sector::new(seed, 8, (0..300).map(draw_boat).collect());
+        sector.loses_samples = true;
+        assert_eq!(sector.run_cycles(8).tracks.len(), 300, "seed {seed}");
+    }
+}
+
+#[test]
+fn clutter_of_two_radars_stays_apart_where_a_third_sees_nothing() {
+    let count_merges = |seed: u64| {
+        let clutter = [-2.5, 2.5].map(|east| Target::new([0.0; 2], [east, 0.0]));
+        let mut sector = create_sector(seed, 3, clutter.into());
+        sector.radars.iter_mut().for_each(|radar| radar.hidden_targets.extend([0, 1]));
+        sector.reports_ranges = true;
+        sector.run_cycles(5);
+        sector.targets.iter_mut().for_each(|target| target.position_m = [-1000.0, 0.0]);
+        for index in 0..2 {
+            sector.radars[index].hidden_targets.remove(&index);
+            sector.run_cycle();
+        }
+        usize::from(sector.run_cycles(3).tracks.len() < 2)
+    };
+    // Noise brings one pair in ten within the narrow gate, and most within the usual one.
+    assert!(SEEDS.map(count_merges).sum::<usize>() <= 4);
+}

@@ -139,6 +139,9 @@ pub struct Sector {
     pub targets: Vec<Target>,
     pub radars: Vec<Radar>,
     pub solver: BiasSolver,
+    pub loses_samples: bool,
+    /// The radars tell the root their positions and ranges.
+    pub reports_ranges: bool,
     heads: [Combiner; 2],
     registry: Registry,
     plane: LocalPlane,
@@ -168,6 +171,8 @@ impl Sector {
             targets,
             radars: (0..radar_count).map(create_radar).collect(),
             solver: BiasSolver::new(),
+            loses_samples: false,
+            reports_ranges: false,
             heads: Default::default(),
             registry: Registry::new(Scope::Global, None, 600),
             // On the equator the axes of the plane point east and north everywhere nearby.
@@ -200,12 +205,18 @@ impl Sector {
         self.solver.solve(cycle);
         for (index, radar) in self.radars.iter_mut().enumerate() {
             let id = NodeId(index as u16);
-            let request = radar.labels.create_request(cycle, radar.boot, None, Scope::Global);
+            let sensor = self.reports_ranges.then(|| SensorState {
+                position: lists[index].sensor_position.into(),
+                range_m: lists[index].sensor_range_m as u32,
+                track_count: lists[index].tracks.len() as u32,
+                health: RadarHealth { feed_ok: true, ..RadarHealth::default() },
+            });
+            let request = radar.labels.create_request(cycle, radar.boot, sensor, Scope::Global);
             radar.labels.apply_update(&self.registry.handle_sync(id, &request, cycle).unwrap());
             radar.bias = self.solver.get_estimate(id).unwrap_or(radar.bias);
             let numbers = self.registry.take_sample_request(id);
             let mut list = lists[index].clone();
-            list.tracks.retain(|track| numbers.contains(&track.number));
+            list.tracks.retain(|track| numbers.contains(&track.number) && !self.loses_samples);
             let reporter = Reporter { radar: id, boot: radar.boot, label_version: cycle };
             let get_key = TrackKey::Unlabelled;
             self.registry.add_samples(&prepare_report(
