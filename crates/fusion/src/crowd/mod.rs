@@ -44,6 +44,13 @@ pub struct Group {
     pub is_probably_surplus: bool,
 }
 
+/// A group that a source may enter, and what that costs besides the fit.
+#[derive(Clone, Copy)]
+pub struct Alternative {
+    pub group: u32,
+    pub cost: f64,
+}
+
 pub struct Member<'a> {
     pub radar: NodeId,
     pub history: &'a SampleHistory,
@@ -51,8 +58,7 @@ pub struct Member<'a> {
     pub home: u32,
     /// Earlier evidence has shown that it belongs there.
     pub is_decided: bool,
-    /// The other groups that the source may enter.
-    pub alternatives: SmallVec<[u32; 8]>,
+    pub alternatives: SmallVec<[Alternative; 8]>,
     /// The source is so new that it may be clutter.
     pub may_be_clutter: bool,
     /// No other group could fit the source. Only then may it be decided, or start a group of its own.
@@ -126,10 +132,11 @@ impl Solver<'_> {
         let decisions = find_decided(&fits, &columns);
         for (row, (group, is_decided)) in columns.into_iter().zip(decisions).enumerate() {
             let member = &members[row];
-            let is_compared = member.alternatives.iter().all(|&other| {
-                self.groups[other as usize].source_count == 1
-                    || fits[row].iter().any(|&(group, _)| group == other)
-            });
+            let is_compared =
+                member.alternatives.iter().all(|&Alternative { group: other, .. }| {
+                    self.groups[other as usize].source_count == 1
+                        || fits[row].iter().any(|&(group, _)| group == other)
+                });
             let is_decided = is_decided && member.has_all_alternatives && is_compared;
             placements[row] = Placement { group, is_decided };
             if let Some(group) = group {
@@ -141,7 +148,8 @@ impl Solver<'_> {
     }
 
     fn compute_fits(&self, member: &Member) -> Fits {
-        let groups = std::iter::once(member.home).chain(member.alternatives.iter().copied());
+        let groups =
+            std::iter::once(member.home).chain(member.alternatives.iter().map(|other| other.group));
         let compute_fit = |group: u32| {
             let is_inhabited_home = group == member.home && self.sizes[group as usize] > 0;
             let fit = self.histories[group as usize].compute_fit(member.history);
@@ -165,7 +173,8 @@ impl Solver<'_> {
             (fit.distance < gate || !member.has_all_alternatives)
                 .then_some((gain + hysteresis).max(0.01))
         } else {
-            (fit.distance < ENTRY_GATE).then_some(gain)
+            let alternative = member.alternatives.iter().find(|other| other.group == group)?;
+            (fit.distance < ENTRY_GATE).then_some(gain - alternative.cost)
         }
     }
 }

@@ -14,6 +14,8 @@ use crate::{
 
 /// The votes of a source for the ID that it has. An undecided source has one.
 const DECIDED_VOTES: f64 = 4.0;
+/// A source gains up to as many again while it stays in its track.
+const CYCLES_PER_VOTE: f64 = 8.0;
 /// An anchor outvotes all other sources of its track.
 const ANCHOR_VOTES: f64 = 1000.0;
 
@@ -103,7 +105,10 @@ impl Registry {
             for &source in self.tracks[&id].live_sources() {
                 let result = results.get(&source);
                 let is_decided = result.is_some_and(|member| member.was_decided);
-                let vote = (source, id, if is_decided { DECIDED_VOTES } else { 1.0 });
+                let changed = self.find_binding(source).map_or(self.open_cycle, |b| b.changed);
+                let tenure_votes = self.open_cycle.cycles_since(changed) as f64 / CYCLES_PER_VOTE;
+                let votes = if is_decided { DECIDED_VOTES } else { 1.0 };
+                let vote = (source, id, votes + tenure_votes.min(DECIDED_VOTES));
                 let group = result.map_or(Some(id), |member| member.group);
                 match group.and_then(|group| ids.binary_search(&group).ok()) {
                     Some(index) => ballots[index].push(vote),

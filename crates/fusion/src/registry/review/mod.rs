@@ -28,8 +28,8 @@ use crate::{
     prepare::{BiasVariance, is_usable},
 };
 
-/// The samples that one review asks for on fast radios. It bounds the time of a review.
-const MAX_SAMPLE_COUNT: usize = 24_000;
+/// Bounds the time and the memory of one review on the fastest radios.
+const MAX_SAMPLE_COUNT: usize = 200_000;
 /// The samples of one review take up to a fifth of a second at the radio that receives them all.
 const SAMPLES_PER_BIT_S: f64 = 0.0032;
 

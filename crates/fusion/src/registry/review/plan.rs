@@ -5,12 +5,12 @@ use std::{
     mem,
 };
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_types::TrackId;
 
 use super::{
     Crowd, Plan, Registry, Watch,
-    watch::{MAX_REVIEW_PERIOD_CYCLES, is_only_late},
+    watch::{MAX_REVIEW_PERIOD_CYCLES, Urgency, is_only_late},
 };
 use crate::estimate::ASSOCIATION_GATE;
 
@@ -49,32 +49,31 @@ impl Registry {
 
     fn create_plan(&self) -> Plan {
         let cycle = self.open_cycle;
-        let mut due: Vec<(TrackId, &Watch, bool)> = (self.review.watches.iter())
+        let mut due: Vec<(Urgency, TrackId, &Watch)> = (self.review.watches.iter())
             .filter(|(id, watch)| watch.is_due(cycle) && !self.tracks[id].is_coasting(cycle))
-            .map(|(&id, watch)| (id, watch, watch.is_probable_double(&self.tracks[&id])))
+            .map(|(&id, watch)| (watch.get_urgency(&self.tracks[&id]), id, watch))
             .collect();
         // While many sources are unbound, their claims and labels need the radios.
-        due.retain(|&(_, watch, is_double)| {
-            !self.is_forming || (is_double && watch.created + 1 < cycle)
+        due.retain(|&(urgency, _, watch)| {
+            !self.is_forming || (urgency == Urgency::ProbableDouble && watch.created + 1 < cycle)
         });
-        due.sort_by(|a, b| {
-            let get_rank = |&(_, watch, is_double): &(_, &Watch, bool)| {
-                (!is_double, !watch.is_urgent(), watch.last_review)
-            };
-            get_rank(a).cmp(&get_rank(b)).then(b.1.vacancy_share.total_cmp(&a.1.vacancy_share))
+        due.sort_by(|(first, _, a), (second, _, b)| {
+            let order = (first, a.last_review).cmp(&(second, b.last_review));
+            order.then(b.vacancy_share.total_cmp(&a.vacancy_share))
         });
-        let mut unplanned_ids: FxHashSet<TrackId> = due.iter().map(|&(id, ..)| id).collect();
+        let mut unplanned: FxHashMap<TrackId, Urgency> =
+            due.iter().map(|&(urgency, id, _)| (id, urgency)).collect();
         let mut sampled_ids = FxHashSet::default();
         let mut plan = Plan { cycle, ..Plan::default() };
-        for (id, _, is_double) in due {
+        for (urgency, id, _) in due {
             // Half of the limit arrives sooner, and only probable doubles are worth the whole.
-            let divisor = if is_double { 1 } else { 2 };
+            let divisor = if urgency == Urgency::ProbableDouble { 1 } else { 2 };
             if plan.requested_count >= self.review.sample_limit / divisor
-                || !unplanned_ids.remove(&id)
+                || !unplanned.contains_key(&id)
             {
                 continue;
             }
-            let crowd = self.grow_crowd(id, &mut unplanned_ids);
+            let crowd = self.grow_crowd(id, &mut unplanned);
             let new_tracks = (crowd.keys().filter(|&&id| sampled_ids.insert(id)))
                 .filter_map(|id| self.tracks.get(id));
             for source in new_tracks.flat_map(|track| track.live_sources()) {
@@ -88,18 +87,17 @@ impl Registry {
     }
 
     /// Returns the surroundings of the watched track `first_id`, and in turn those of the equally
-    /// urgent `unplanned_ids` among them, which it removes from that set.
-    fn grow_crowd(&self, first_id: TrackId, unplanned_ids: &mut FxHashSet<TrackId>) -> Crowd {
-        let watches = &self.review.watches;
+    /// urgent `unplanned` tracks among them, which it removes from that map.
+    fn grow_crowd(&self, first_id: TrackId, unplanned: &mut FxHashMap<TrackId, Urgency>) -> Crowd {
+        let (watches, urgency) = (&self.review.watches, unplanned[&first_id]);
         let (mut crowd, mut queue) = (Crowd::new(), VecDeque::from([first_id]));
         while let Some(id) = queue.pop_front().filter(|_| crowd.len() < MAX_CROWD_SIZE) {
-            unplanned_ids.remove(&id);
+            unplanned.remove(&id);
             crowd.insert(id, true);
             for other in self.list_surroundings(id, &watches[&id]) {
                 if let Entry::Vacant(entry) = crowd.entry(other) {
                     entry.insert(false);
-                    let is_next = unplanned_ids.contains(&other)
-                        && watches[&other].is_urgent() == watches[&first_id].is_urgent();
+                    let is_next = unplanned.get(&other) == Some(&urgency);
                     queue.extend(is_next.then_some(other));
                 }
             }

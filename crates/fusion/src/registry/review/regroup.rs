@@ -6,17 +6,16 @@ use trackmesh_types::{Cycle, Estimate, Source, TrackId};
 use super::{Crowd, Registry, Watch, identity::Regrouped};
 use crate::{
     CovarianceExt, Grid, compute_distance_squared,
-    crowd::{Group, Member, regroup_sources},
+    crowd::{Alternative, Group, Member, regroup_sources},
     estimate::ASSOCIATION_GATE,
-    registry::{
-        clutter::MAX_CLUTTER_CYCLES,
-        track::{TrackData, TrackState},
-    },
+    registry::{clutter::MAX_CLUTTER_CYCLES, track::TrackState},
 };
 
 /// With fewer of its samples than this share, a review waits until after the next picture.
 const MIN_SAMPLE_SHARE: f64 = 0.6;
 const MAX_ALTERNATIVE_COUNT: usize = 8;
+/// The cost of taking the place of a source that has just ended, which must then have been wrong.
+const BREAK_COST: f64 = 20.0;
 const TRACKS_PER_STEP: usize = 150;
 const CELL_M: f64 = 600.0;
 
@@ -98,57 +97,75 @@ impl Registry {
         let grid = Grid::new(CELL_M, subjects.iter().map(|subject| subject.estimate.position_m));
         let mut members = Vec::new();
         for (home, subject) in subjects.iter().enumerate() {
-            for &source in subject.track.live_sources() {
-                let Some(history) = self.review.histories.get(&source) else { continue };
-                let Some((sample_cycle, sample)) = history.get_newest() else { continue };
-                let estimate = TrackData::new(sample_cycle, *sample).predict_to(cycle);
-                let radius_m =
-                    (1.5 * ASSOCIATION_GATE * estimate.position_covariance.trace()).sqrt();
-                let mut has_all_alternatives = subject.has_surroundings
-                    && sample_cycle >= self.review.sample_cycle.max(cycle - 1);
-                let mut nearby = SmallVec::<[(f64, u32); 16]>::new();
-                grid.visit_within(estimate.position_m, radius_m, |index| {
-                    let distance = compute_distance_squared(&estimate, &subjects[index].estimate);
-                    if index != home
-                        && distance < ASSOCIATION_GATE
-                        && !self.is_alone_beside(subject.id, subjects[index].id)
-                    {
-                        let occupant = subjects[index].track.find_live_source(source.radar);
-                        if occupant.is_some_and(|other| !self.review.histories.contains_key(&other))
-                        {
-                            has_all_alternatives = false;
-                        } else if occupant.is_some()
-                            || self.may_fill(source, subject, &subjects[index])
-                        {
-                            nearby.push((distance, index as u32));
-                        }
-                    }
-                });
-                nearby.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
-                let member = Member {
-                    radar: source.radar,
-                    history,
-                    home: home as u32,
-                    is_decided: self.is_decided(subject.id, source),
-                    alternatives: nearby.iter().take(MAX_ALTERNATIVE_COUNT).map(|n| n.1).collect(),
-                    may_be_clutter: self
-                        .find_binding(source)
-                        .is_some_and(|binding| binding.first_cycle + MAX_CLUTTER_CYCLES >= cycle),
-                    has_all_alternatives,
-                };
-                members.push((source, member));
-            }
+            let create_member = |&source: &Source| {
+                Some((source, self.create_member(source, home, subjects, &grid, cycle)?))
+            };
+            members.extend(subject.track.live_sources().iter().filter_map(create_member));
         }
         members.sort_by_key(|(source, _)| source.radar);
         members.into_iter().unzip()
     }
 
-    /// Returns whether `source` may leave `home` for `other`, which lacks its radar.
-    fn may_fill(&self, source: Source, home: &Subject, other: &Subject) -> bool {
+    /// Returns `None` if `source`, which is in the subject `home`, has no samples.
+    fn create_member(
+        &self,
+        source: Source,
+        home: usize,
+        subjects: &[Subject],
+        grid: &Grid,
+        cycle: Cycle,
+    ) -> Option<Member<'_>> {
+        let (subject, history) = (&subjects[home], self.review.histories.get(&source)?);
+        let sample = self.review.find_sample(source)?;
+        let estimate = sample.predict_to(cycle);
+        let radius_m = (1.5 * ASSOCIATION_GATE * estimate.position_covariance.trace()).sqrt();
+        let mut has_all_alternatives =
+            subject.has_surroundings && sample.cycle >= self.review.sample_cycle.max(cycle - 1);
+        let mut nearby = SmallVec::<[(f64, Alternative); 16]>::new();
+        grid.visit_within(estimate.position_m, radius_m, |index| {
+            let other = &subjects[index];
+            let distance = compute_distance_squared(&estimate, &other.estimate);
+            if index == home
+                || distance >= ASSOCIATION_GATE
+                || self.is_alone_beside(subject.id, other.id)
+            {
+                return;
+            }
+            let cost = match other.track.find_live_source(source.radar) {
+                Some(occupant) if self.review.histories.contains_key(&occupant) => Some(0.0),
+                Some(_) => {
+                    has_all_alternatives = false;
+                    None
+                }
+                None => self.find_vacancy_cost(source, subject, other),
+            };
+            nearby.extend(cost.map(|cost| (distance, Alternative { group: index as u32, cost })));
+        });
+        nearby.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
+        Some(Member {
+            radar: source.radar,
+            history,
+            home: home as u32,
+            is_decided: self.is_decided(subject.id, source),
+            alternatives: nearby.iter().take(MAX_ALTERNATIVE_COUNT).map(|entry| entry.1).collect(),
+            may_be_clutter: self.find_binding(source)?.first_cycle + MAX_CLUTTER_CYCLES >= cycle,
+            has_all_alternatives,
+        })
+    }
+
+    /// Returns what it costs `source` to leave `home` for `other`, which lacks its radar, if it may.
+    fn find_vacancy_cost(&self, source: Source, home: &Subject, other: &Subject) -> Option<f64> {
+        let [own_count, other_count] = [home, other].map(|subject| subject.track.sources.len());
         // The search for doubles has a narrower gate for two tracks of one radar each.
-        home.track.sources.len() + other.track.sources.len() > 2
-            && self.is_in_range(source.radar, other.estimate.position_m)
-            && !self.is_awaiting_restart(other.id, source)
+        if own_count + other_count <= 2
+            || !self.is_in_range(source.radar, other.estimate.position_m)
+        {
+            None
+        } else if self.is_awaiting_restart(other.id, source) {
+            (own_count > 2 && !self.review.is_anchor(home.id, source)).then_some(BREAK_COST)
+        } else {
+            Some(0.0)
+        }
     }
 
     /// Records the result for each `reviewed` track, which comes with whether it is incomplete.
@@ -197,7 +214,8 @@ fn list_groups(subjects: &[Subject], members: &[Member]) -> Vec<Group> {
     let mut groups: Vec<Group> = subjects.iter().map(create_group).collect();
     let get_rank = |index: u32| (subjects[index as usize].track.sources.len(), !index);
     for member in members.iter().filter(|member| subjects[member.home as usize].is_incomplete) {
-        for &other in member.alternatives.iter().filter(|&&i| subjects[i as usize].is_incomplete) {
+        let others = member.alternatives.iter().map(|alternative| alternative.group);
+        for other in others.filter(|&index| subjects[index as usize].is_incomplete) {
             let larger = std::cmp::max_by_key(member.home, other, |&index| get_rank(index));
             groups[larger as usize].is_probably_surplus = false;
         }

@@ -20,7 +20,7 @@ const LINK_COST: f64 = 5.0;
 const MAX_VISIT_COUNT: usize = 64;
 /// The tracks that one step tries to dissolve, and the most that one cycle tries.
 const SUSPECTS_PER_STEP: usize = 50;
-const MAX_SUSPECT_COUNT: usize = 4000;
+const MAX_SUSPECT_COUNT: usize = 16_000;
 
 #[derive(Debug)]
 pub struct SurplusSearch {

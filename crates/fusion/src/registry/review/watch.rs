@@ -30,6 +30,15 @@ const NEW_BINDING_CYCLES: u64 = 6;
 /// Tracks, each with its distance.
 pub type Neighbours = SmallVec<[(TrackId, f64); 8]>;
 
+/// The most urgent comes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    ProbableDouble,
+    /// The track has a misfit, or is incomplete.
+    Suspect,
+    Undecided,
+}
+
 #[derive(Debug)]
 pub struct Watch {
     pub created: Cycle,
@@ -69,10 +78,16 @@ impl Watch {
         !self.misfits.is_empty() || self.is_incomplete()
     }
 
-    /// A misfit in a track of few sources may mean that each belongs to another track.
-    pub fn is_probable_double(&self, track: &TrackState) -> bool {
-        self.vacancy_share >= SURPLUS_VACANCY_SHARE
-            || (!self.misfits.is_empty() && track.sources.len() <= MAX_MISFIT_COUNT)
+    pub fn get_urgency(&self, track: &TrackState) -> Urgency {
+        // A misfit in a track of few sources may mean that each belongs to another track.
+        let is_fragment = !self.misfits.is_empty() && track.sources.len() <= MAX_MISFIT_COUNT;
+        if is_fragment || self.vacancy_share >= SURPLUS_VACANCY_SHARE {
+            Urgency::ProbableDouble
+        } else if self.is_urgent() {
+            Urgency::Suspect
+        } else {
+            Urgency::Undecided
+        }
     }
 
     pub fn add_misfit(&mut self, data: TrackData) {
