@@ -55,7 +55,7 @@ missing and too old targets.
    held a vessel and a clutter track 9 m apart, and then lost the vessel. Two cycles later the root
    merged the two, because `is_parted_by_break` ignores that evidence when one track has over twice the
    radars of the other. Their velocities differed by over 5 sigma, so it is not ambiguous.
-3. **Open: a track can end as `lost` in the first picture after an outage of the majority**
+3. **Fixed with finding 8: a track could end as `lost` in the first picture after an outage of the majority**
    (`fleet-churn` 9602, 1 of 65,350 checks). The only replica was down from step 66 to 72, and the
    radar's track broke from 67 to 69. The picture of step 72 ended the old ID, and that of 73 gave
    the new source a new one. The 5 cycles for resuming appear to count from the source's end, and not
@@ -72,3 +72,67 @@ missing and too old targets.
    large matchings, which the promise leaves open. The checker's verdict stands.
 
 The review of the checker's definitions is in [checker-definitions.md](checker-definitions.md#independent-review).
+
+## Second check
+
+Another author who had written none of the system added the checks of the row `api`, and five
+scenarios. Those were written before their first run and never changed. The system changed
+throughout, so each column names its commit.
+
+Simulated, with the built-in checker. Seeds that passed, of 20:
+
+| scenario | 6e8ce41, seeds 31001 to 31020 | 1d9546c, the same seeds | f81f76d, new seeds 31101 to 31120 |
+|---|---|---|---|
+| `air-formations` | 0 | 18 | 19 |
+| `arctic-slow-scans` | 7 | 5 | 4 |
+| `convoy-rendezvous` | 5 | 14 | 14 |
+| `harbour-restarts` | 2 | 11 | 8 |
+| `river-chain` | 19 | 19 | 19 |
+
+On real processes, five runs at a time on one 8-core virtual machine. Runs that passed, of 5:
+
+| scenarios | seed | code | checker | audit | findings |
+|---|---|---|---|---|---|
+| the new five | 32001 | 78817fa | 2 | 0 | 6, 7, 10, 12 |
+| | 32002 | c98ef68 | 1 | 0 | 6, 7, 8, 10 to 12 |
+| | 32003 | 068d759 | 3 | 1 | 6, 9, 10 |
+| | 32004 | 1d9546c | 4 | 3 | 11, and a false alarm of the audit |
+| | 32005 | f81f76d | 3 | 3 | 11 |
+| the first five, on a saturated host | 32011 | 068d759 | 5 | 0 | 6, 9 |
+| | 32012 | 1d9546c | 5 | 4 | 13 |
+
+No run lost or changed a saved cycle, answered a plain read with an older picture, or gave a false
+global label. No answer with a `bbox`, line of the stream, end or origin differed from the archive.
+Only the audit saw findings 6 to 9, and 13's ghost. It has not run at the `reference` load since these changes.
+
+6. **Fixed: a lagging or cut-off replica gave wrong answers about the past.** It answered 404 for a
+   cycle that the majority had saved, and 200 with a truncated track history (8 of 16 points). It now
+   answers 503.
+7. **Fixed: tracks vanished without an end or a reset.** A radar's own picture had the same scope as
+   the partition whose root that radar became in the same cycle.
+8. **Fixed: new IDs after a pause of the majority.** The first picture after the pause ended tracks
+   as `lost` before their radars were heard. The checker
+   [wrongly excused it](checker-definitions.md#second-review).
+9. **Fixed: the first fix of 8 made ghosts**, 145 cases in one run, because a track waited for its radar
+   without a limit. The checker saw none, since it asks for 3 more established cycles. A limit of 7
+   cycles was a wrong guess, and cost IDs on 4 of 20 seeds; 8 is right.
+10. **Mostly fixed: doubles and new IDs for targets that turn hard**, when slow scans or a restart of
+    all radars leave data of different ages. `harbour-restarts` still has a `double` on 5 of 20 seeds,
+    and `track_too_old` on 2.
+11. **Open: `head_overloaded` for 1 to 3 cycles**, on 6 of 20 seeds of `convoy-rendezvous` and 1 of
+    `river-chain`. Most cases are while a flotilla and its crowd drift out of reach.
+12. **Open: false merges of clutter hide a target.** `missing_target` breaks on 16 of 20 seeds of
+    `arctic-slow-scans`, and 9 of `harbour-restarts`. In the cases that were read, a young single-radar
+    track was joined to another target's, 17 to 250 m away, with a different velocity. Such merges also
+    give an untrue `merged` (4 seeds), and probably the `wrong_age` of 3 seeds.
+13. **Open: an end just before an outage of the majority.** The ID changes on 2 of 20 seeds of
+    `arctic-slow-scans`. In `disk-faults` 32012, a track stood 2 cycles too long after a kill of all replicas.
+
+The audit itself raised four false alarms, which are corrected:
+
+| alarm | cause |
+|---|---|
+| `picture_gap` | It counted a replica with a full disk as part of the majority. |
+| `wrong_radar_age` | Frames wait in a paused replica's socket, and the age counts whole seconds. |
+| `wrong_age` | A coasting track need not list the ended source of its last data. |
+| `id_changed` | The rule against ghosts [forced the end](checker-definitions.md#one-pair-of-rules-cannot-both-hold). The audit now excuses that only if no connected radar held the target for all 8 cycles. |
