@@ -31,6 +31,8 @@ pub(crate) struct Beacon {
     pub is_established: bool,
     /// The radar has begun to lose many more frames than its links used to, as when it is jammed.
     pub is_impaired: bool,
+    /// The radar is a head, and much of its load has lately found no radio route to it.
+    pub is_misplaced: bool,
 }
 
 impl Beacon {

@@ -32,6 +32,11 @@ const MAX_REDIRECT_COUNT: u32 = 10;
 const MIN_DUPLICATING_HEAD_COUNT: u32 = 12;
 /// The first beacons of a cycle have been exchanged by this time. The root merge waits longer.
 const REJOINING_DELAY: Duration = Duration::from_millis(380);
+/// A head is misplaced if more of its load takes detours, smoothed with `DETOUR_WEIGHT`. A single
+/// cycle counts with `MAX_CYCLE_DETOURED_SHARE` at most, so that one outage is not enough.
+const MAX_DETOURED_SHARE: f64 = 0.05;
+const MAX_CYCLE_DETOURED_SHARE: f64 = 0.1;
+const DETOUR_WEIGHT: f64 = 0.25;
 /// A smaller rise of the track count congests no radio.
 const MIN_SURGE_TRACK_COUNT: f64 = 300.0;
 /// Arrivals beyond this count in one cycle are left out of the load samples.
@@ -71,6 +76,9 @@ pub struct Clusterer {
     head_cycles: Vec<Cycle>,
     /// The local tracks that arrived since the last `handle_cycle`.
     arrivals: Vec<Arrival>,
+    /// How many of `arrivals` came through the root tier, and the smoothed share of such tracks.
+    detoured_count: usize,
+    detoured_share: f64,
 }
 
 impl Clusterer {
@@ -104,6 +112,8 @@ impl Clusterer {
             redirect_count: 0,
             head_cycles: Vec::new(),
             arrivals: Vec::new(),
+            detoured_count: 0,
+            detoured_share: 0.0,
         }
     }
 
@@ -151,6 +161,11 @@ impl Clusterer {
         );
     }
 
+    /// Records that `track_count` of the tracks of `record_load` came through the root tier.
+    pub fn record_detour(&mut self, track_count: usize) {
+        self.detoured_count = self.detoured_count.saturating_add(track_count);
+    }
+
     /// Takes the totals that the root passes down once a cycle.
     pub fn set_totals(&mut self, totals: NetworkTotals) {
         if totals.radar_count > 0 {
@@ -166,6 +181,11 @@ impl Clusterer {
         if self.position_cycle != cycle {
             self.record_role();
         }
+        let share =
+            std::mem::take(&mut self.detoured_count) as f64 / self.arrivals.len().max(1) as f64;
+        self.detoured_share +=
+            DETOUR_WEIGHT * (share.min(MAX_CYCLE_DETOURED_SHARE) - self.detoured_share);
+        self.local.beacon.is_misplaced = self.detoured_share > MAX_DETOURED_SHARE;
         self.local.beacon.head_load = self.is_head(cycle).then_some(self.arrivals.len() as u32);
         self.update_beacon(network);
         self.policy.handle_cycle(&mut self.local, network, &std::mem::take(&mut self.arrivals));

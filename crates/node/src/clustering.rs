@@ -63,6 +63,10 @@ impl Clustering {
         self.clusterer.record_load(cycle, positions, velocities);
     }
 
+    pub fn record_detour(&mut self, track_count: usize) {
+        self.clusterer.record_detour(track_count);
+    }
+
     pub fn reassign_heads(
         &mut self,
         now: Now,

@@ -201,6 +201,7 @@ pub fn receive_detour(
     let receipt = Message::DetourReceipt { radar: id.sender, message: id.into(), is_head };
     context.send_message(Destination::Sink, &receipt);
     if is_head && let Some(message) = head.decode_report(context, bytes) {
+        clustering.record_detour(message.report.tracks.len());
         head.handle_report(context, clustering, message);
     }
 }

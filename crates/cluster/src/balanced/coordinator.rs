@@ -164,7 +164,9 @@ impl Coordinator {
         let is_first = record.phase == Phase::Founded || record.is_surveyed_in(cycle);
         let profile = self.build_profile(context);
         let load = profile.get_load();
-        if self.jumps.is_doubtful(load) && cycle >= record.settled_cycle && !is_first {
+        let expects_jump =
+            is_first || cycle < record.settled_cycle || context.view.has_border_change(cycle);
+        if self.jumps.is_doubtful(load, expects_jump) {
             return;
         }
         let is_urgent =
@@ -200,13 +202,11 @@ impl Coordinator {
             || BTreeSet::from_iter(heads.iter().copied()) != record.table.get_heads().collect();
         if is_recut {
             record.table = RangeTable::new(profile.get_grid(), &heads, &boundaries);
-            // The load of an ending zone is already in the reports, but arrives only when it ends.
-            let is_early = context.view.get_zones().any(|zone| {
-                zone.record.is_ending() && zone.record.effective_cycle == cycle + LEAD_CYCLES
-            });
             // Radars that lack a route to a new head spread its range, which already relieves the old.
-            record.effective_cycle =
-                cycle + if is_urgent && (is_first || !is_early) { 1 } else { LEAD_CYCLES };
+            // The load of a border change is in the reports, but arrives only after `LEAD_CYCLES`.
+            let is_immediate =
+                is_first || (is_urgent && !context.view.has_border_change(cycle + 1));
+            record.effective_cycle = cycle + if is_immediate { 1 } else { LEAD_CYCLES };
         }
         if cycle >= record.start_cycle {
             record.coordinator = choose_coordinator(context, &record.table, &candidates);
@@ -225,14 +225,16 @@ impl Coordinator {
         let reports: Vec<_> = self.reports.values().collect();
         let kept_grid = (record.phase != Phase::Founded).then_some(record.table.grid);
         let mut profile = LoadProfile::new(&reports, kept_grid);
-        // A head whose reports are lost may still take in its range, which no other head then
+        // A reachable head whose reports are lost may still take in its range, which no other head then
         // reports. If most reports are lost, it is this node that has lost the zone.
         let unreported: Vec<_> =
             table.get_ranges().filter(|(head, _)| !self.reports.contains_key(head)).collect();
         if let Some(last) = self.profile.take()
             && 2 * unreported.len() <= table.get_head_count()
         {
-            for (_, keys) in unreported {
+            for (_, keys) in
+                unreported.into_iter().filter(|(head, _)| context.view.is_reachable(*head))
+            {
                 profile.fill_range(&last, table.grid, keys);
             }
         }
@@ -282,6 +284,7 @@ impl Coordinator {
             let is_foreign = others.clone().any(|other| get_distance(other) < get_distance(zone));
             match (is_incumbent, is_foreign) {
                 _ if self.is_dead(id) || self.resigned.contains(&id) => None,
+                (true, _) if candidate.beacon.is_misplaced => Some(0.0),
                 (true, _) => Some(-incumbency),
                 _ if is_taken => None,
                 (false, true) => Some(FOREIGN_COST),

@@ -51,7 +51,9 @@ pub(super) fn needs_zone(local: &LocalState, view: &View) -> bool {
             && count_higher_scorers(local) == 0
             && (is_far() || is_beaten())
     };
+    let totals = local.target.get_recent_totals(local.cycle);
     local.beacon.track_count > 0
+        && !(local.beacon.is_impaired && totals.is_some_and(|totals| totals.head_count > 0))
         && !prefers_detours(local, local.beacon.score.into(), 0)
         && view.get_zones().filter(|zone| !zone.record.is_ending()).all(leaves_room)
 }

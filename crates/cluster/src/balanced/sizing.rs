@@ -59,10 +59,10 @@ pub(super) struct JumpFilter {
 
 impl JumpFilter {
     /// Takes the load of each cycle, in any unit.
-    pub fn is_doubtful(&mut self, load: f64) -> bool {
+    pub fn is_doubtful(&mut self, load: f64, expects_jump: bool) -> bool {
         let ratio = self.accepted_load.map_or(1.0, |accepted| (load + 1.0) / (accepted + 1.0));
         let is_jump = !STEADY_RATIOS.contains(&ratio) && ratio < CERTAIN_RISE;
-        let is_doubtful = is_jump && self.doubted_rise != Some(ratio > 1.0);
+        let is_doubtful = is_jump && !expects_jump && self.doubted_rise != Some(ratio > 1.0);
         self.doubted_rise = is_doubtful.then_some(ratio > 1.0);
         if !is_doubtful {
             self.accepted_load = Some(load);
@@ -94,7 +94,8 @@ mod tests {
         let mut filter = JumpFilter::default();
         let loads = [900.0, 650.0, 1130.0, 900.0, 500.0, 500.0, 2000.0];
         let expected = [false, true, true, false, true, false, false];
-        assert_eq!(loads.map(|load| filter.is_doubtful(load)), expected);
+        assert_eq!(loads.map(|load| filter.is_doubtful(load, false)), expected);
+        assert!(!filter.is_doubtful(2600.0, true));
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::{
 use trackmesh_types::{Cycle, Ecef, Instant, LocalPlane, NodeId};
 
 use super::{
-    MAX_SEARCH_HOPS,
+    LEAD_CYCLES, MAX_SEARCH_HOPS,
     messages::{HeadAdvertisement, ZoneRecord},
 };
 use crate::{
@@ -38,6 +38,8 @@ pub(super) struct Zone {
     pub is_route_weak: bool,
     /// Since when no running node has advertised the zone.
     pub silent_since: Option<Instant>,
+    /// The first cycle in which the zone may take area from the zones that were known before it.
+    entry_cycle: Cycle,
     /// Tables by effective cycle, ascending. Never empty.
     schedule: Vec<(Cycle, RangeTable)>,
 }
@@ -60,8 +62,8 @@ impl Zone {
     }
 
     fn adopt(&mut self, claim: Claim, cycle: Cycle) {
-        let Claim { record, hop_count, cost, .. } = claim;
-        self.is_route_weak = cost > HOP_COST * f32::from(hop_count) + WEAK_LINK_COST;
+        self.is_route_weak = claim.is_route_weak();
+        let Claim { record, hop_count, .. } = claim;
         self.schedule.retain(|(effective, _)| *effective < record.effective_cycle);
         self.schedule.push((record.effective_cycle, record.table.clone()));
         while self.schedule.len() > MAX_SCHEDULE_LENGTH
@@ -79,6 +81,12 @@ struct Claim {
     hop_count: u8,
     cost: f32,
     record: ZoneRecord,
+}
+
+impl Claim {
+    fn is_route_weak(&self) -> bool {
+        self.cost > HOP_COST * f32::from(self.hop_count) + WEAK_LINK_COST
+    }
 }
 
 #[derive(Default)]
@@ -118,8 +126,12 @@ impl View {
         for zone in self.zones.values_mut() {
             zone.silent_since.get_or_insert(local.now);
         }
+        let has_zones = !self.zones.is_empty();
         for claim in self.select_claims(claims) {
             let site = claim.record.site;
+            // A running zone that comes into reach waits until both sides have cut for it.
+            let is_running = claim.record.start_cycle <= local.cycle && claim.origin != local.id;
+            let delay = if is_running && has_zones { LEAD_CYCLES + 1 } else { 0 };
             let zone = self.zones.entry(site).or_insert_with(|| Zone {
                 record: claim.record.clone(),
                 plane: site.to_plane(),
@@ -127,6 +139,7 @@ impl View {
                 hop_count: 0,
                 is_route_weak: false,
                 silent_since: None,
+                entry_cycle: local.cycle + delay,
                 schedule: Vec::new(),
             });
             zone.adopt(claim, local.cycle);
@@ -136,13 +149,16 @@ impl View {
     }
 
     /// Returns the best claim for each site. After a partition heals, that of the heavier side.
+    /// Two sides that only a weak link joins each keep their own.
     fn select_claims(&self, mut claims: Vec<Claim>) -> Vec<Claim> {
-        claims.sort_by_key(|Claim { origin, record, .. }| {
+        claims.sort_by_key(|claim| {
+            let Claim { origin, record, .. } = claim;
             let is_superseded = *origin != record.coordinator
                 && self.is_advertiser(record.coordinator, record.site);
             let rank = (
                 !is_superseded,
                 !record.is_ending(),
+                !claim.is_route_weak(),
                 record.phase,
                 record.load,
                 record.coordinator,
@@ -173,9 +189,23 @@ impl View {
             zone.record.start_cycle <= cycle && zone.get_table(cycle).get_head_count() > 0
         });
         let is_significant = |zone: &&Zone| f64::from(zone.record.load) >= min_load;
-        let has_significant =
-            zones.clone().filter(is_significant).any(|zone| zone.hop_count <= MAX_SEARCH_HOPS);
-        zones.filter(|zone| !has_significant || is_significant(zone)).collect()
+        let mut significant =
+            zones.clone().filter(is_significant).filter(|zone| zone.hop_count <= MAX_SEARCH_HOPS);
+        let has_significant = significant.clone().next().is_some();
+        let has_entered = significant.any(|zone| zone.entry_cycle <= cycle);
+        zones
+            .filter(|zone| !has_significant || is_significant(zone))
+            .filter(|zone| !has_entered || zone.entry_cycle <= cycle)
+            .collect()
+    }
+
+    /// Returns whether a zone will take area or give it up after `cycle`.
+    pub fn has_border_change(&self, cycle: Cycle) -> bool {
+        self.get_zones().any(|zone| {
+            let record = &zone.record;
+            (record.is_ending() && record.effective_cycle > cycle)
+                || zone.entry_cycle.max(record.start_cycle) > cycle
+        })
     }
 
     pub fn has_survey(&self, cycle: Cycle) -> bool {

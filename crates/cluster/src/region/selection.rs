@@ -7,6 +7,10 @@ use super::{Candidate, compute_distance};
 
 // Every cost is in radio hops between a head and the centroid of its range.
 
+/// Beyond `FAR_HOP_COUNT`, each hop costs this much more. Heads nominate only their neighbours, so
+/// a far head moves to its range only if a single hop outweighs the preference for a working head.
+const FAR_WEIGHT: f64 = 4.0;
+const FAR_HOP_COUNT: f64 = 1.5;
 /// The cost of the lowest score, against the highest.
 const SCORE_WEIGHT: f64 = 0.4;
 /// The cost of holding one target load of local tracks, which the head's radio must also send.
@@ -15,6 +19,8 @@ const SCORE_WEIGHT: f64 = 0.4;
 const OWN_TRACKS_WEIGHT: f64 = 0.3;
 /// A moving radar is charged the distance that it covers in this time.
 const SPEED_HORIZON_S: f64 = 150.0;
+/// A faster radar is charged no more, since it may be escorting the targets of its range.
+const MAX_CHARGED_SPEED_MPS: u8 = 70;
 /// The cost of one more hop from the head to the root.
 const SINK_HOP_WEIGHT: f64 = 0.1;
 /// Outweighs the preference for a working head.
@@ -45,10 +51,11 @@ pub(crate) fn select_heads(
     let costs = Matrix::from_fn(vacancies.len(), candidates.len(), |(row, column)| {
         let (vacancy, (candidate, extra_cost)) = (&vacancies[row], &candidates[column]);
         let beacon = candidate.beacon;
-        let distance_m = compute_distance(candidate.get_position(), vacancy.centroid)
-            + f64::from(beacon.speed_mps) * SPEED_HORIZON_S;
+        let distance_m = compute_distance(candidate.get_position(), vacancy.centroid);
+        let drift_m = f64::from(beacon.speed_mps.min(MAX_CHARGED_SPEED_MPS)) * SPEED_HORIZON_S;
         let is_incumbent = vacancy.incumbent == Some(candidate.id);
-        let cost = distance_m / hop_length_m
+        let cost = (distance_m + drift_m) / hop_length_m
+            + FAR_WEIGHT * (distance_m / hop_length_m - FAR_HOP_COUNT).max(0.0)
             + SCORE_WEIGHT * (1.0 - f64::from(beacon.score) / f64::from(max_score))
             + OWN_TRACKS_WEIGHT * (f64::from(beacon.track_count) / target_load).min(1.5)
             + SINK_HOP_WEIGHT * f64::from(beacon.sink_hop_count)

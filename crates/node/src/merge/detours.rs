@@ -20,6 +20,9 @@ const MAX_DETOUR_COUNT: usize = 96;
 /// A report is sent again if its head is heard this long after it, and has not confirmed it. An
 /// untried report waits this long for a head that has been silent for over a cycle.
 const RECEIPT_TIMEOUT: Duration = Duration::from_millis(200);
+/// The unconfirmed reports of the last cycle probe whether a failed head has recovered. New reports
+/// wait this long for the answer.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(90);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Detour {
@@ -57,6 +60,8 @@ pub struct Detours {
     failed_heads: BTreeSet<NodeId>,
     /// The last cycle in which a head confirmed a report.
     receipt_cycle: Cycle,
+    /// The last cycle that began with an overdue report.
+    failure_cycle: Cycle,
     pending_reports: Vec<PendingReport>,
     /// The mesh can deliver a report at several replicas.
     seen_reports: BTreeSet<MessageId>,
@@ -111,19 +116,18 @@ impl Detours {
     }
 
     pub fn next_deadline(&self) -> Instant {
-        let untried = self.pending_reports.iter().filter(|report| report.attempt == Attempt::None);
-        untried.map(|report| report.arrival_time + RECEIPT_TIMEOUT).min().unwrap_or(Instant::NEVER)
+        let reports = self.pending_reports.iter();
+        let times = reports.filter_map(|report| self.compute_substitution_time(report));
+        times.min().unwrap_or(Instant::NEVER)
     }
 
     /// Returns the reports to pass on now. Call it after each payload, and at `next_deadline`.
     pub fn take_detours(&mut self, now: Instant) -> Vec<Detour> {
         let mut detours = Vec::new();
         for mut report in std::mem::take(&mut self.pending_reports) {
-            let has_failed = self.failed_heads.contains(&report.head)
-                || (now >= report.arrival_time + RECEIPT_TIMEOUT
-                    && !self.contacts.contains_key(&report.head));
+            let substitution_time = self.compute_substitution_time(&report);
             let needs_substitute = report.attempt == Attempt::Refused
-                || (report.attempt == Attempt::None && has_failed);
+                || substitution_time.is_some_and(|time| now >= time);
             let head =
                 if needs_substitute { self.choose_substitute(&report) } else { Some(report.head) };
             let is_excess = self.detour_count > MAX_DETOUR_COUNT && report.arrival_time == now;
@@ -137,8 +141,10 @@ impl Detours {
                 }
                 (report.head, report.attempt, report.send_time) = (head, Attempt::None, None);
             }
+            let is_held = !needs_substitute && substitution_time.is_some();
             let is_due = |contact: &&Contact| {
-                report.send_time.is_none_or(|time| contact.time >= time + RECEIPT_TIMEOUT)
+                !is_held
+                    && report.send_time.is_none_or(|time| contact.time >= time + RECEIPT_TIMEOUT)
             };
             if let Some(&Contact { entry, .. }) = self.contacts.get(&head).filter(is_due) {
                 (report.attempt, report.send_time) = (Attempt::Unconfirmed, Some(now));
@@ -149,10 +155,22 @@ impl Detours {
         detours
     }
 
+    /// Returns until when `report` waits for a sign of its head, if it is untried and needs one.
+    fn compute_substitution_time(&self, report: &PendingReport) -> Option<Instant> {
+        let is_heard = self.contacts.contains_key(&report.head);
+        let delay = match (self.failed_heads.contains(&report.head), is_heard) {
+            (false, true) => return None,
+            (false, false) => RECEIPT_TIMEOUT,
+            (true, true) => PROBE_TIMEOUT,
+            (true, false) => Duration::ZERO,
+        };
+        (report.attempt == Attempt::None).then(|| report.arrival_time + delay)
+    }
+
     /// Picks by a hash of the ID, so that the reports of one range spread over all heads.
     fn choose_substitute(&self, report: &PendingReport) -> Option<NodeId> {
         // Tracks that are overdue at the root have no cycle left to find out that all heads are deaf.
-        let is_doubtful = !self.failed_heads.is_empty() && !self.is_recent(self.receipt_cycle);
+        let is_doubtful = self.is_recent(self.failure_cycle) && !self.is_recent(self.receipt_cycle);
         if is_doubtful && report.head == report.id.sender {
             return None;
         }
@@ -174,9 +192,12 @@ impl Detours {
         self.heads.retain(|_, cycle| *cycle == last_cycle);
         self.seen_reports.retain(|id| id.cycle == last_cycle || id.cycle == self.cycle);
         self.failed_heads.retain(|head| !self.contacts.contains_key(head));
-        let is_overdue = |report: &mut PendingReport| now - report.arrival_time > RECEIPT_TIMEOUT;
-        let overdue_reports = self.pending_reports.extract_if(.., is_overdue);
-        self.failed_heads.extend(overdue_reports.map(|report| report.head));
+        let reports = self.pending_reports.iter();
+        for report in reports.filter(|report| now - report.arrival_time > RECEIPT_TIMEOUT) {
+            self.failed_heads.insert(report.head);
+            self.failure_cycle = self.cycle;
+        }
+        self.pending_reports.retain(|report| report.id.cycle >= last_cycle);
         self.detour_count = 0;
     }
 }
@@ -261,7 +282,9 @@ mod tests {
             for head in HEADS {
                 driver.receive_summary(5500, head);
             }
-            assert_eq!(driver.receive_report(6010, attempt), [Some(expected)]);
+            let mut heads = driver.receive_report(6010, attempt);
+            heads.extend(driver.receive_summary(6110, HEADS[1]));
+            assert_eq!(heads, [Some(expected)]);
         }
     }
 
@@ -270,7 +293,21 @@ mod tests {
         let mut driver = create_driver(&HEADS[..1]);
         driver.receive_report(5010, Attempt::Unconfirmed);
         driver.receive_summary(5500, HEADS[0]);
-        assert_eq!(driver.receive_report(6010, Attempt::None), [None]);
+        assert_eq!(driver.receive_report(6010, Attempt::None), []);
+        assert_eq!(driver.receive(6100, RADAR, |_, _, _| {}), [None]);
+    }
+
+    #[test]
+    fn a_failed_head_that_confirms_an_old_report_in_time_keeps_its_range() {
+        let mut driver = create_driver(&HEADS);
+        driver.receive_report(5010, Attempt::Unconfirmed);
+        driver.receive_summary(5100, HEADS[0]);
+        assert_eq!(driver.receive_report(6010, Attempt::None), []);
+        assert_eq!(driver.receive_summary(6030, HEADS[0]), [Some(HEADS[0])]);
+        let heads = driver.receive(6050, HEADS[0], |detours, _, _| {
+            detours.handle_receipt(create_id(Cycle(5)), HEADS[0], true);
+        });
+        assert_eq!(heads, [Some(HEADS[0])]);
     }
 
     #[test]
