@@ -309,6 +309,38 @@ fn a_restart_whose_end_never_arrives_leaves_no_double() {
 }
 
 #[test]
+fn a_restart_that_waited_for_its_end_never_appears_under_a_new_id() {
+    let mut network = Network::new(1, 2);
+    let expected_ids = list_ids(&network.run_cycles(3));
+    (network.radars[0].is_cut_off, network.radars[0].loses_requests) = (true, true);
+    network.radars[0].number_by_target.insert(0, 100);
+    network.run_cycles(5);
+    network.radars[0].is_cut_off = false;
+    assert_eq!(list_ids(&network.run_cycle()), expected_ids);
+    network.radars[0].loses_requests = false;
+    for _ in 0..4 {
+        assert_eq!(list_ids(&network.run_cycle()), expected_ids);
+    }
+}
+
+#[test]
+fn a_new_leader_merges_a_restart_that_its_predecessor_had_just_published() {
+    let mut network = Network::new(1, 2);
+    let expected_ids = list_ids(&network.run_cycles(3));
+    (network.radars[0].is_cut_off, network.radars[0].loses_requests) = (true, true);
+    network.radars[0].number_by_target.insert(0, 100);
+    network.run_cycles(5);
+    network.radars[0].is_cut_off = false;
+    let earlier = network.run_cycles(3);
+    let saved = network.run_cycle();
+    assert_eq!((earlier.tracks.len(), saved.tracks.len()), (2, 3));
+    network.registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
+    network.registry.backdate_bindings(&saved, &earlier);
+    network.radars[0].loses_requests = false;
+    assert_eq!(list_ids(&network.run_cycles(3)), expected_ids);
+}
+
+#[test]
 fn new_tracks_whose_first_picture_is_long_delayed_leave_no_double() {
     let mut network = Network::new(2, 1);
     network.run_cycles(3);

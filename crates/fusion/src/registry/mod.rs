@@ -80,6 +80,8 @@ pub struct Registry {
     breaks: FxHashMap<(TrackId, NodeId), Cycle>,
     /// The tracks that have not been searched for a double yet.
     new_ids: Vec<TrackId>,
+    /// The new tracks that the last picture left out. They are compared again before the next.
+    held_ids: Vec<TrackId>,
     index: TrackIndex,
     maintenance: Maintenance,
     progress: Progress,
@@ -117,6 +119,7 @@ impl Registry {
             review: Review::new(next_track_id),
             breaks: FxHashMap::default(),
             new_ids: Vec::new(),
+            held_ids: Vec::new(),
             index: TrackIndex::default(),
             maintenance: Maintenance::Done,
             progress: Progress::default(),

@@ -38,6 +38,7 @@ impl Registry {
         self.open_cycle = cycle;
         self.apply_pending_claims();
         self.resolve_referrals();
+        self.new_ids.append(&mut self.held_ids);
         self.merge_new_tracks(cycle);
         self.end_tracks(cycle);
         let mut tracks = Vec::with_capacity(self.tracks.len());
@@ -54,6 +55,8 @@ impl Registry {
                         && self.radars.get(&radar).is_some_and(|r| r.has_unknown_ends(cycle))
                 };
                 if !track.is_published && !is_publishable(track, cycle, has_unknown_ends) {
+                    let is_new = track.created != INHERITED_CREATION_CYCLE;
+                    self.held_ids.extend((is_new && is_fresh).then_some(id));
                     return None;
                 }
                 let published = publish_track(plane, id, track, cycle)?;
@@ -170,9 +173,14 @@ impl Registry {
                 // The search for its doubles has yet to run.
                 state.created = saved.cycle;
             }
+            // A new track may be the restart of an ended one, which its date must allow.
+            let is_new = known.is_empty() && track.origin.is_none();
             for &source in track.sources.iter().filter(|source| !known.contains(source)) {
                 if let Some(binding) = self.find_binding_mut(source) {
                     binding.changed = saved.cycle;
+                    if is_new {
+                        binding.first_cycle = earlier.cycle;
+                    }
                 }
             }
         }
