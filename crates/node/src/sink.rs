@@ -101,15 +101,23 @@ impl Sink {
 
     /// Handles a payload that `origin` sent to the sink, and that reached this node by radio.
     pub fn handle_payload(&mut self, context: &mut Context, origin: NodeId, payload: &[u8]) {
-        let leader = self.leadership.map(|(leader, _)| leader).filter(|_| self.merge.is_none());
-        if let Some(leader) = leader {
-            forward_payload(context, leader, origin, payload);
+        let scope = context.mesh.get_sink().map(|sink| sink.scope);
+        // A message of several fragments ends at its gateway, even if that is not the sink.
+        let merge_node = match scope {
+            _ if self.merge.is_some() => None,
+            Some(Scope::Partial { root, .. }) if self.has_backbone => Some(root),
+            _ => self.leadership.map(|(leader, _)| leader),
+        };
+        if let Some(merge_node) = merge_node {
+            forward_payload(context, merge_node, origin, payload);
         }
-        let is_global = context.mesh.get_sink().is_some_and(|sink| sink.scope == Scope::Global);
+        let is_global = scope == Some(Scope::Global);
         if self.has_backbone && is_global && payload.first() == Some(&CLUSTER_REPORT_TAG) {
             let own_id = context.id;
-            for &member in
-                self.members.iter().filter(|&&member| member != own_id && Some(member) != leader)
+            for &member in self
+                .members
+                .iter()
+                .filter(|&&member| member != own_id && Some(member) != merge_node)
             {
                 let forwarded = wrap_forwarded(own_id, origin, payload);
                 context.send_payload(Destination::Node(member), Priority::Background, forwarded);
@@ -384,14 +392,14 @@ pub fn return_payload(context: &mut Context, destination: NodeId, payload: Vec<u
     }
 }
 
-fn forward_payload(context: &mut Context, leader: NodeId, origin: NodeId, payload: &[u8]) {
-    if leader == context.id {
+fn forward_payload(context: &mut Context, receiver: NodeId, origin: NodeId, payload: &[u8]) {
+    if receiver == context.id {
         return;
     }
     let priority = if is_report(payload) { Priority::Tracks } else { Priority::Background };
     context.mesh.send(
         context.now,
-        Destination::Node(leader),
+        Destination::Node(receiver),
         priority,
         REPORT_LIFETIME,
         wrap_forwarded(context.id, origin, payload),

@@ -116,3 +116,21 @@ fn failures_that_the_search_found_do_not_return() {
         assert!(!REGRESSION_SEEDS.contains(&(seed, &kind)), "seed {seed} shows {kind} again");
     }
 }
+
+#[test]
+fn long_messages_reach_a_partition_root_through_another_replica() {
+    // The radars restart while they are cut off, so their uploads of labels need several frames.
+    let roots = [0, 20, 40].map(|x_km| format!("[[roots]]\nposition_km = [{x_km}, 0]\n")).concat();
+    let text = format!(
+        "duration_s = 45\n{roots}\
+        [[radars]]\nkind = 'boat'\ncount = 12\narea_km = [0, 0, 40, 10]\nspeed_mps = [5, 5]\n\
+        [[targets]]\ndomain = 'surface'\ncount = 600\narea_km = [0, 0, 40, 20]\nspeed_mps = [1, 9]\n\
+        [[faults]]\nat_s = 8\naction = 'partition'\nselect = 'radar'\ncount = 12\nduration_s = 12\n\
+        [[faults]]\nat_s = 12\naction = 'kill'\nselect = 'radar'\ncount = 12\nduration_s = 1\n\
+        [[faults]]\nat_s = 14\naction = 'disk_full'\nselect = 'root'\ncount = 2\nduration_s = 20"
+    );
+    let scenario = Scenario::parse(&text, Path::new("partial-gateway.toml")).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let report = run_scenario(&scenario, Options::default(), directory.path());
+    assert_eq!(list_broken_promises(&report), []);
+}
