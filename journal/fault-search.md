@@ -22,6 +22,8 @@ as a failure (3 of 300 seeds). Passing such seeds would loosen the rule. They ar
 | ends dated at the last list | 946 of 1,000 |
 | dead heads forgotten by the root; inherited tracks limited | 957 of 1,000 |
 | at the commit "Test the fixes of the fault search, and record them" | 961 of 1,000 |
+| before the second round of fixes, seeds 7000 to 7999 | 947 of 1,000 |
+| after it, seeds 40001 to 40700, 41001 to 41700 and 42001 to 42700 | 2,068 of 2,100 |
 
 Other changes went in between these rows, so the differences are not those of one change alone.
 No seed has broken `saved_cycles`, given an out-of-date read, or left a replica behind.
@@ -60,20 +62,66 @@ On healing, the radars uploaded 7,200 labels instead of 220,000. A leader killed
 next sync made its successor send 146,588 labels. With the bindings dated from the previous picture it
 sends 1,307, and the next picture comes after 306 ms instead of 350 ms.
 
+## The second round
+
+Seeds that break a promise other than `balance`. Changes to association, clustering and the mesh went
+in at the same time.
+
+| state | seeds |
+|---|---|
+| start | 31 of 1,500 |
+| overdue tracks bypass the heads, from the first cycle on | 22 of the same 1,500 |
+| the same, but not while the network forms | 8 of the same 1,500 |
+| three later builds, each on fresh seeds | 16 of 2,400, 20 of 2,400, 22 of 3,000 |
+| end, on the 2,100 seeds above | 23 |
+
+Only the first three rows compare like with like, and the fixes were made on those seeds. On fresh
+seeds the rate has stayed between 0.7% and 1.1%, because each later fix removes a kind that is rare.
+
+| symptom | cause | fix |
+|---|---|---|
+| A radar delivers nothing for four cycles after its heads pause or die. | Reports are acknowledged hop by hop, so they can expire without the radar noticing. | [Overdue tracks](overdue-tracks.md) |
+| a new ID after an outage of the majority | The 5 cycles for resuming counted from the end, not from when the root learned of it. | They count from then, and are 8 while the radar is not heard. |
+| A stale track never merges with a fresh one. | A restart was published before its radar had reported the old end, and then its data stopped. | A new track waits up to 3 cycles for the ends, and is compared again before its first picture. One that is already coasting is not published. |
+| a double after a failover | The new leader dated every source at cycle 0, so a restart seemed concurrent with the track that it resumed. | The sources of a track that is new in the last saved picture are dated at the picture before. |
+| doubles after a failover just after healing | Radars dropped a partition's ends before the global scope had saved them. | They keep them until then. |
+| A client on a radar gets a reset in place of ends. | A late picture was not served, which broke the chain of changes. | The node passes on the ends of each picture that it skips. |
+| an old list taken as fresh | Two pauses of equal length looked like a steady clock error, and a step of the clock hid a pause. | `crates/node/src/list_age.rs` |
+| a gap after a one-way cut of the leader | Followers waited a whole lease for a leader that had stepped down. | Its status ends the lease. |
+| late pictures after a failover at full size | Each late track postponed the closing of the cycle. | Under 3% of the missing tracks do not. In short runs at the reference load, the longest gap fell from 1,403-1,788 ms to 1,338-1,519 ms. |
+| incomplete pictures for as long as the leader is jammed | It heard enough followers to keep its lease, but few tracks. | [It steps down.](partition-roots.md#a-jammed-leader) |
+| missing targets in a partition | several | [Partition roots](partition-roots.md) |
+
+At full size, simulated shortly before the last two fixes:
+
+| scenario | seeds | runs without a violation | longest gap, ms | p99 track age, ms |
+|---|---|---|---|---|
+| `failures` | its own, 401 to 403, 405, 406 | 6 of 6 | 1,353 to 1,478 | 230 to 314 |
+| `blackout` | the same | 5 of 6; seed 403 misses one target of the corridor once | 1,258 to 1,652 | 264 to 449 |
+
+Two more wrong guesses:
+
+- Waiting without a limit for a radar that is not heard kept the IDs, and left ghosts. 7 cycles was one too few.
+- After a head dies, an aircraft's only data can be that of a slow radar, 400 m off. Fusing such data
+  with the last precise estimate removed both known cases. But `air-formations` then failed on 11 of 48
+  seeds instead of 7, so it was taken out.
+
 ## Still open
 
-The goal of 1,000 passing seeds is missed. Of the 39 that fail, 25 break only `balance`.
+The goal that several thousand fresh seeds pass is missed. Most failing seeds break one promise for a cycle or two.
 
-- `balance` in thin networks: a radar or a group whose route to every head is out for a cycle, two or
-  three heads that cannot be evened, and a redirected report that two heads count (seeds 9, 107, 170, 410).
-- A stale track of a radar that has just gone silent never merges with an older fresh track (319).
-- Two targets that each have one source at the edge of its range are merged, or a stale track resumes on a neighbour (131).
-- A partition whose parts are joined only by links that come and go changes its root, and misses targets for a cycle
-  (305; the cause is inferred from the geometry).
-- A client on a radar gets a reset in place of the ends of a picture that was saved over 2.8 s late,
-  because such a picture is not sent over the radio (890).
-- After all heads have paused, a radar can deliver nothing for four cycles. Seed 4, which is in the fixed
-  batch, showed this at the commit "Record the open failures of the fault search". It passed again one
-  commit later because the timing changed, not because of a fix.
-- Not traced: a few tracks that are too old or unlisted for a cycle or two after a fault (80, 196, 205,
-  470, 517, 701), and seeds 544, 722, 932 and 963.
+- Association among close targets: a false merge or split in a formation, or a resumption on a neighbour
+  (40043, 42484). `arctic-slow-scans`, `harbour-restarts`, `air-formations` and `travelling-crowd` show the same.
+- A radar restarts its tracks and is cut off before its data arrives. The old tracks must end after
+  8 cycles or be ghosts, so the targets get new IDs (40456, 41418).
+- A track breaks while a partition changes its root, and gets a partition's ID (40168, 41256).
+- A partition root or a gateway is behind a link that loses 90% of its frames, or a one-way cut
+  changes the root. The partial picture then lacks targets for a cycle (42396).
+- A failover without a backbone can take over 3 s when several faults overlap (42187).
+- After a late global picture, a client on a radar waits up to 2 s before it accepts a partial one.
+- A radar joins a partition for a second between two global pictures. A client that skips the partial
+  pictures gets a reset in place of the ends (41330).
+- `balance`, in 9 of the 2,100 seeds.
+- Not traced: 41132, 41169, 41304, 41385, 41395 and 42020.
+
+A seed shows its failure only with the build that found it, because any change of timing changes the run.
