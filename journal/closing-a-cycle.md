@@ -25,3 +25,16 @@ In a trace of simulated `reference`, 23 of 24 steady cycles closed by that rule,
 A head flushes at 88% of its last load, and sends later tracks only if they bring a new target or claim. That costs accuracy (a ratio of 0.47 to 0.48 against 0.43 with every radar), and takes the slowest radar's retries off the critical path.
 
 Its deadline was first a multiple of its usual time alone. On a loaded host the ratio rose to 0.53, presumably because that cut off radars that were still arriving. The deadline now also waits for a gap in the arrivals. On a quiet host the ratio is 0.46; the change was not measured alone.
+
+## The last few tracks
+
+In 1 of 40 cycles of `reference`, one awaited track got neither data nor an end. Those cycles closed at the deadline, 138 to 161 ms, and alone set the p99. The cause was not traced. Rules replayed on the arrivals of 512 cycles from 16 seeds, where T is the usual time at which under 400 tracks are missing:
+
+| rule | closing time, mean / p97 / p99, ms | deferred tracks in a million |
+|---|---|---|
+| the deadline for any number | 99 / 138 / 146 | 0 |
+| 1 missing: T + 30 ms | 98 / 121 / 127 | 0.4 |
+| up to 3: T + 20 ms | 97 / 120 / 127 | 2.0 |
+| up to 10: T + 10 ms | 97 / 120 / 126 | 23 |
+
+All of the gain comes from tracks that never arrive, so the mildest rule was taken: with at most 1 in 10,000 missing, the deadline is 1.35 times the usual time. A first version (2 in 10,000, 1.25 times) broke the p99 of one small region in 1 of 45 runs.

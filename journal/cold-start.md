@@ -31,11 +31,44 @@ Sources a cycle for each Mbit/s, 18 cycles of `narrowband` and 13 of `scale`:
 | **24,000** | 129 | 168 | 7 |
 | 34,000 | 167 | 180 | not run |
 
-No value keeps the promises on `narrowband`, and the seed matters more than the value. 24,000 leaves `reference` unpaced and forms `scale` well within the warm-up. Closing cycles at 730 ms so that labels leave sooner (146 doubles), and waiting three cycles for labels (99), changed nothing beyond the noise.
+In that build no value kept the promises on `narrowband`, and the seed mattered more than the value. 24,000 leaves `reference` unpaced and forms `scale` well within the warm-up. Closing cycles at 730 ms so that labels leave sooner (146 doubles), and waiting three cycles for labels (99), changed nothing beyond the noise.
 
-## What bounds it
+## What the start must cost
 
-At 2 Mbit/s a corridor radar needs over 180 ms to send its 5,100 unlabelled tracks, is often a head too, and relays. The pacing acts after that hop. Pacing at the radars, by strips that all radars share, would relieve it, but distorts the loads that heads are sized by. It was not tried.
+`narrowband` has 135,000 to 160,000 sources. Claims and labels take 6 bytes a source and a first track 9, about 1.1 MB in all. The two root radios below the corridor carry 70% of that. With 30% for headers, acknowledgements and loss, each needs 2 s of airtime, beside 0.35 s a cycle of steady traffic. So three cycles are the least, and the warm-up has seven.
+
+## Where the rest went
+
+I expected the corridor's radars to be the limit, and planned to pace at the radars by strips. A count of bytes by node, cycle and kind of message showed that they were not, so that was never built. Seed 6:
+
+| waste | measured | change |
+|---|---|---|
+| Radars founded zones before their scores had been exchanged | 277 founders. Their advertisements filled the radios for two cycles, and one head had 14,000 tracks in cycle 4 | Below 4 Mbit/s the first election starts a cycle later: 13 founders on seed 306 |
+| Radars asked for labels at 520 and 930 ms, before the last reply had come | About twice as many labels as sources | One request a cycle while paced, and none while a reply is under way |
+| Short label replies waited behind tracks and expired | 1,800 of a head's 2,600 tracks stayed unlabelled for five cycles | Replies over 40 bytes go first, as do the requests of radars that lack a fifth of their labels |
+| Heads repeated claims while labels were under way | 300,000 claims for 135,000 sources | A claim is repeated after 3 cycles, outside the budget |
+
+Violations of all promises in 14 cycles, on seeds from 301. The last three changes above landed together.
+
+| build | violations by seed |
+|---|---|
+| before (seed 6, 18 cycles) | 343 |
+| labels and claims, with a 150 ms window for relaying advertisements | 102, 10, 64, 81, 281 |
+| the same, asking for labels twice a cycle | 51, 16, 4, 330 |
+| the same, repeating claims after 2 cycles | 85, 20, 13, 74 |
+| the same, with residuals during the burst | 402, 7, 210, 60 |
+| the later election, and the 150 ms window | 4, 1, 55, 15, 6, 43 |
+| **the later election, and the usual 30 ms window** | 0, 0, 2, 0 |
+
+- **A longer window for advertisements** cut the storm of founders by two thirds, and looked like the fix. But routes to new heads then spread too slowly for the first table, and reports went 5 to 9 hops to substitutes. Only the rule that a burst does not redraw the delay was kept.
+- **Predicting a queue before the first tracks**, so that timeouts start long. Advertised in the queue profile, 10 airtimes gave 151, 85, 6 and 1,350 violations against 1, 2, 5 and 18. Applied by the sender alone, 3 airtimes gave 2, 2, 7 and 4 against 0, 0, 2 and 0. Removed.
+- **Budgets** of 18,000 and 32,000 for each Mbit/s, and other weights on a gateway's load, were no better.
+
+## Without a backbone
+
+There every claim, label and log entry passes the leader's one radio, so the budget now counts the root radios that share the traffic: 4,800 sources for each Mbit/s of each. The leader also had no totals until its third picture, so 89 heads started unpaced. It now computes them on request, and heads without totals admit a third. On seed 1 the two changes together took the violations from 1,178 to 104, the first entry from 411 to 172 KB, and the picture formed in cycle 7 instead of 9. The rest were mostly doubles, which later changes to [association](association-in-crowds.md) address.
+
+RESULTS
 
 ## Earlier, on `reference`
 

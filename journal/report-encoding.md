@@ -47,3 +47,19 @@ Measured in simulation on `reference`, steady state. The two builds also differ 
 
 - **Failover.** A new leader lacked every base, so each head needed a round trip. The first guess for the 13,000 stale tracks in a failover cycle was that these requests got lost. Counting them showed that they worked, and that two thirds of the reports never reached the new leader: followers forwarded them on its first heartbeat, before it had a root merge. Now every replica keeps and decodes every report. The failover cycle went from 625 to 742 ms with 13,000 stale tracks, to 267 to 298 ms with 1.
 - **Overload.** A message with residuals is lost with any message of its base, and is then sent twice. `scale` logged 3,115 missing bases in its first 13 cycles. A head now uses no base after a cycle with many claims, and the root asks for no resend after 600 ms.
+
+## A quarter less from the heads
+
+Simulating `reference` at 13 Mbit/s closed cycles 8 ms sooner than at 10, which [no form of redundancy](mesh-delivery.md#more-redundancy-does-not-pay) had achieved. So bytes were still the lever. A fused track took 30.4 bits: 17 for kinematics, 8.6 for changes of its variances, 2.3 for claims, and 0.9 for its index in the base.
+
+Closing time in ms over 6 seeds of 35 cycles. Each row adds to the one above; the noise is about 1 ms in the mean and 3 ms in the second figure.
+
+| change | mean | mean of the slowest tenth | accuracy ratio |
+|---|---|---|---|
+| none | 93.2 | 113.0 | 0.480 |
+| sparse columns, since a Rice code costs a bit even for "unchanged" | 91.6 | 108.0 | 0.480 |
+| a deadband of one step on variances | 90.0 | 108.6 | 0.481 |
+| steps of a whole sigma for fused velocity and altitude | 88.9 | 106.7 | 0.481 |
+| four steps an octave instead of powers of two | 86.9 | 101.8 | 0.482 |
+
+On `narrowband` the heads now originate 60 KB a cycle instead of 80, and the radars 313 instead of 347 (different seeds with the same number of sources).
