@@ -51,6 +51,54 @@ throwaway, since `trackmesh simulate` now gives the same stages from the real tr
 - **Shrinking the window after two lost frames** showed no gain by itself (145/159/176 without it). It
   stays as a bound on what a wrong timeout can cost.
 
+## More redundancy does not pay
+
+These use `trackmesh simulate reference` itself: the closing time in ms, as the mean and the mean of
+the slowest tenth, over 5 or 6 seeds of 35 to 45 cycles. The noise is about 1 and 3 ms. Compare rows
+only within a group, since the build moved between them.
+
+The busiest radio is used 10% of the cycle, which looked like room for copies. But the root radios are
+offered 60% to 95% of their rate from 20 to 60 ms, and so are heads while their reports arrive. Their
+queues set the timeouts there, 25 to 70 ms against 16 on an idle link. Links in an unnoticed outage carry
+only 0.5% to 0.9% of first attempts, so probing before the cycle was not built.
+
+| change | closing time | kept |
+|---|---|---|
+| **first group** | 97.4 / 119 | |
+| a short queue counts twice in the timeout, not three times | 95.5 / 111 | yes |
+| it counts once | 97.5 / 128 | |
+| no copy on the last hop of short paths | 98.0 / 118 | |
+| copies although the sender's own radio is busy | 97.6 / 118 | |
+| twice the weight on a gateway's load | 97.1 / 114 | |
+| **second group**, with that timeout, and forks on long paths only | 94.9 / 116 | |
+| the idle timeout 2 ms shorter | 92.4 / 113 | yes |
+| no fork at the origin, and 5% fewer bytes on air | 95.3 / 115 | yes |
+| three copies on long paths, and copies from far radars | 99.4 / 117 | |
+| **third group**, with [smaller reports](report-encoding.md#a-quarter-less-from-the-heads) | 87.0 / 104 | |
+| far heads send each report to two gateways, for 6% more bytes | 84.7 / 101 | |
+| three copies of short supplements | 85.5 / 103 | |
+| far radars send copies, near ones none | 88.9 / 106 | |
+| every first retry on a long path takes two neighbours | 86.7 / 106 | |
+| those four together, and no copies from near heads | 88.0 / 111 | |
+| longer links (quality 0.6 counts as good) | 88.2 / 106 | |
+| heads nearer to the root (four times the weight) | 86.0 / 104 | |
+| far heads flush at 80%, near ones at 97%; accuracy ratio 0.491 against 0.483 | 86.5 / 106 | |
+
+Two gateways gained 2 ms in the mean and 1 ms in the p99, too little for a second way to send. At
+40 Mbit/s, two gateways, three copies and hedged retries together gave 58.6 / 70 against 70.3 / 86; at
+13 Mbit/s, 85.1 / 103 against 84.0 / 99. So they are worth building for faster radios.
+
+With real processes on 32 cores, the two timeouts, the removed fork and the smaller reports took the
+p99 from 166, 163 and 154 ms to 148, 160 and 147, in alternate runs of 50 cycles (commits `65fdf60`
+and `fa7cd62`). Both used 2.9 to 3.1 cores.
+
+## Stale offers
+
+Between replicas without a backbone, 100 KB usually took 330 ms but once 960. After an outage a relay
+used the offer of a neighbour that routed through it, and fragments circled until they were given up.
+With four rounds of detours for replicas instead of two, the slowest three of 199 seeds took 437, 518
+and 631 ms. Raising the offer of a neighbour that hands over a packet made them 396, 409 and 409.
+
 ## 2 Mbit/s
 
 | change | after |

@@ -283,6 +283,12 @@ impl Clusterer {
         self.start_delay = delay;
     }
 
+    /// Reads the advertisements now, and not at the next regular time.
+    pub fn handle_advertisements(&mut self, now: Instant, network: &mut dyn Network) {
+        self.local.now = now;
+        self.policy.handle_timeout(&mut self.local, network);
+    }
+
     fn record_role(&mut self) {
         let cycle = self.local.cycle;
         if self.policy.is_head(&self.local, cycle) && !self.head_cycles.contains(&cycle) {

@@ -70,11 +70,19 @@ pub struct Advertisements {
     request_times: BTreeMap<NodeId, Micros>,
     /// Includes the advertisement of this node.
     stored: FxHashMap<NodeId, StoredAdvertisement>,
+    /// A new version of another node has been stored since this flag was cleared.
+    pub has_changed: bool,
 }
 
 impl Advertisements {
     pub fn new(own_id: NodeId, first_version: u16) -> Self {
-        Self { own_id, first_version, request_times: BTreeMap::new(), stored: FxHashMap::default() }
+        Self {
+            own_id,
+            first_version,
+            request_times: BTreeMap::new(),
+            stored: FxHashMap::default(),
+            has_changed: false,
+        }
     }
 
     pub fn get(&self, origin: NodeId) -> Option<&StoredAdvertisement> {
@@ -131,6 +139,7 @@ impl Advertisements {
         confirmed_at: Micros,
     ) -> &mut StoredAdvertisement {
         let is_relayed = self.stored.get(&origin).is_some_and(|old| old.is_relayed);
+        self.has_changed |= origin != self.own_id;
         let new = StoredAdvertisement {
             version,
             content,

@@ -8,7 +8,7 @@ use trackmesh_types::{Interface, LinkConfig};
 use crate::{
     peer::PeerKey,
     seal::SEAL_OVERHEAD_BYTES,
-    time::{MILLISECOND, Micros, SECOND},
+    time::{LONG_AGO, MILLISECOND, Micros, SECOND},
 };
 
 /// What the layers below add to each frame.
@@ -17,6 +17,8 @@ const LINK_OVERHEAD_BYTES: usize = 40;
 const MAX_QUEUED_AIRTIME: Micros = 3 * MILLISECOND;
 const MAX_USUAL_STALL: Micros = 50 * MILLISECOND;
 const MAX_STALL: Micros = 400 * MILLISECOND;
+/// The least queue that is expected at any radio during a burst, in full frames.
+const BURST_QUEUE_FRAMES: Micros = 4;
 const MAX_TRACKED_FRAMES: usize = 1024;
 
 /// Short slots cover the tracks at the start of a cycle, and long ones cover the rest.
@@ -74,6 +76,8 @@ pub struct Medium {
     track_airtime: Micros,
     /// The usual `track_airtime` of a cycle.
     pub load: Micros,
+    /// Until then every radio is expected to have a queue, whatever its profile says.
+    pub burst_until: Micros,
     /// The wait of the frame that left last, and when it left.
     last_departure: (Micros, Micros),
 }
@@ -95,6 +99,7 @@ impl Medium {
             full_airtime: 0,
             track_airtime: 0,
             load: 0,
+            burst_until: LONG_AGO,
             last_departure: (0, 0),
         };
         medium.full_airtime = medium.get_airtime(medium.get_body_capacity());
@@ -223,7 +228,9 @@ impl Medium {
     /// Returns how long a frame that is sent at `time` is expected to queue for a radio.
     pub fn get_queue_delay(&self, profile: &QueueProfile, time: Micros) -> Micros {
         let slot = self.find_slot(time + self.get_round_trip() / 2);
-        profile.delays.get(slot).map_or(0, |&delay| Micros::from(delay) * self.get_profile_unit())
+        let delay = profile.delays.get(slot).map_or(0, |&delay| Micros::from(delay));
+        let min_frame_count = if time < self.burst_until { BURST_QUEUE_FRAMES } else { 0 };
+        (delay * self.get_profile_unit()).max(min_frame_count * self.full_airtime)
     }
 
     /// Returns how long a frame that is sent now is expected to queue for this radio.

@@ -225,6 +225,12 @@ impl Mesh {
         self.radio.get_body_capacity().saturating_sub(MAX_PACKET_OVERHEAD_BYTES)
     }
 
+    /// Assumes queues at all radios for `duration`, in which traffic will not repeat that of the
+    /// last cycle. Timeouts are then longer, and no copies are sent.
+    pub fn expect_burst(&mut self, duration: Duration) {
+        self.radio.burst_until = self.now + duration.as_micros() as Micros;
+    }
+
     pub fn get_radio_rate_bit_s(&self) -> f64 {
         self.radio.config.rate_bit_s
     }

@@ -8,9 +8,12 @@ use rustc_hash::FxHashMap;
 use trackmesh_types::{Claim, ClusterReport, ClusterTrack, Cycle, NetworkTotals, NodeId, TrackKey};
 
 /// The new sources that the root tier takes in each cycle, for each bit/s of its radios.
-const SOURCES_PER_BIT_S: f64 = 0.0048;
+const SOURCES_PER_BIT_S: f64 = 0.0058;
 /// Assumed until the first totals arrive.
 const INITIAL_SHARE: f64 = 1.0 / 3.0;
+const MAX_REMAINDER_CYCLES: f64 = 0.5;
+/// Covers the tracks that appear while the others are introduced.
+const COMPLETION_MARGIN: f64 = 1.0625;
 /// A head may always send this many claims in a cycle.
 const MIN_CLAIM_BUDGET: usize = 400;
 /// The labels of an admitted track return within this many cycles. After that it is sent again.
@@ -37,7 +40,11 @@ impl Admission {
     }
 
     pub fn set_totals(&mut self, totals: NetworkTotals, sink_rate_bit_s: f64) {
-        self.share = compute_share(totals, sink_rate_bit_s);
+        let share = compute_share(totals, sink_rate_bit_s);
+        // A small remainder would get its IDs a whole cycle later, so the other cycles take it.
+        let cycle_count =
+            (1.0 / share - MAX_REMAINDER_CYCLES).ceil().max(LABEL_DELAY_CYCLES as f64);
+        self.share = share.max(COMPLETION_MARGIN / cycle_count);
     }
 
     /// Removes the unlabelled tracks beyond this cycle's budget from the report of a head that has
@@ -127,11 +134,20 @@ mod tests {
         let mut admission = Admission::new();
         let track_count = (4e6 * SOURCES_PER_BIT_S) as u32;
         admission.set_totals(NetworkTotals { track_count, ..NetworkTotals::default() }, 1e6);
-        assert!(admit_tracks(&mut admission, Cycle(10)).into_iter().eq(0..250));
-        assert!(admit_tracks(&mut admission, Cycle(11)).into_iter().eq(250..500));
-        assert!(admit_tracks(&mut admission, Cycle(12)).into_iter().eq(500..750));
+        assert!(admit_tracks(&mut admission, Cycle(10)).into_iter().eq(0..266));
+        assert!(admit_tracks(&mut admission, Cycle(11)).into_iter().eq(266..532));
+        assert!(admit_tracks(&mut admission, Cycle(12)).into_iter().eq(532..798));
         // Tracks whose labels are overdue are repeated, and take no budget from the last new ones.
-        assert!(admit_tracks(&mut admission, Cycle(13)).into_iter().eq((0..250).chain(750..1000)));
+        assert!(admit_tracks(&mut admission, Cycle(13)).into_iter().eq((0..266).chain(798..1000)));
+    }
+
+    #[test]
+    fn a_small_remainder_takes_no_further_cycle() {
+        let mut admission = Admission::new();
+        let track_count = (3.3e6 * SOURCES_PER_BIT_S) as u32;
+        admission.set_totals(NetworkTotals { track_count, ..NetworkTotals::default() }, 1e6);
+        let counts = (10..13).map(|cycle| admit_tracks(&mut admission, Cycle(cycle)).len());
+        assert_eq!(counts.sum::<usize>(), 1000);
     }
 
     #[test]

@@ -34,6 +34,10 @@ impl Clustering {
         self.clusterer.handle_timeout(now.monotonic, &mut MeshNetwork { now, mesh });
     }
 
+    pub fn handle_advertisements(&mut self, now: Now, mesh: &mut Mesh) {
+        self.clusterer.handle_advertisements(now.monotonic, &mut MeshNetwork { now, mesh });
+    }
+
     pub fn handle_message(&mut self, now: Now, origin: NodeId, message: &[u8]) {
         self.clusterer.handle_message(now.monotonic, origin, message);
     }

@@ -287,6 +287,13 @@ impl Roles {
         if let Some((_, list)) = self.deferred_list.take_if(|(time, _)| context.is_due(*time)) {
             self.handle_list(context, list);
         }
+        // On busy radios a table arrives after the regular time to read it, and a new head must
+        // advertise its route before the next cycle.
+        if context.mesh.take_advertisement_change()
+            && self.radar.as_ref().is_some_and(Radar::is_paced)
+        {
+            self.clustering.handle_advertisements(context.now, context.mesh);
+        }
         if context.is_due(self.clustering.next_deadline()) {
             self.clustering.handle_timeout(context.now, context.mesh);
         }

@@ -32,6 +32,8 @@ const FEW_UNLABELLED_COUNT: usize = 10;
 const URGENT_REPLY_TIMEOUT: Duration = Duration::from_millis(1300);
 /// An urgent request is repeated at this time, when even the slowest cycle has been saved.
 const SECOND_SYNC_TIME: Duration = Duration::from_millis(930);
+/// While a paced network lacks labels, radios are congested for this long after each list.
+const BURST_DURATION: Duration = Duration::from_secs(1);
 const FEED_TIMEOUT_CYCLES: u64 = 2;
 /// For this many lists a radar sends nothing that has no head. When a whole network starts at
 /// once, its raw tracks would congest the root radios and delay the first election.
@@ -115,12 +117,19 @@ impl Radar {
             self.create_report(context, cycle, &list, |number| self.labels.get_key(number));
         let direct_report = self.labels.extract_direct_tracks(&mut report);
         self.list_count += 1;
+        if self.is_paced && self.has_election_ended(context) && self.lacks_many_labels() {
+            context.mesh.expect_burst(BURST_DURATION);
+        }
         // A radar without a head names itself, and the sink finds a head or combines the tracks.
         let fallback_head = self.has_election_ended(context).then_some(context.id);
         self.dispatcher.send_report(context, clustering, report, &ended_tracks, fallback_head);
         context.emit_stage(cycle, Stage::RadarReported);
         self.last_list = Some((cycle, list));
         self.dispatcher.send_overdue_tracks(context, clustering, direct_report?)
+    }
+
+    pub fn is_paced(&self) -> bool {
+        self.is_paced
     }
 
     fn has_election_ended(&self, context: &Context) -> bool {

@@ -13,6 +13,11 @@ use crate::{
 };
 
 impl Mesh {
+    /// Returns whether the advertisement of another node has changed since the last call.
+    pub fn take_advertisement_change(&mut self) -> bool {
+        std::mem::take(&mut self.advertisements.has_changed)
+    }
+
     pub(super) fn refresh_advertisements(&mut self) {
         self.advertisements.refresh(self.position.map(GeoPoint::to_ecef), |origin| {
             let route = self.routes.get((RouteKind::Advertiser, origin))?;

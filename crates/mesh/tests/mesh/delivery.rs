@@ -248,3 +248,16 @@ fn overload_keeps_the_root_radios_busy_with_new_tracks_and_ends_at_once() {
     take_sink_deliveries(&mut network);
     assert!(run_cycle(&mut network) < 800 * MILLISECOND);
 }
+
+#[test]
+fn an_expected_burst_on_slow_radios_causes_fewer_retransmissions() {
+    let [unexpected_count, expected_count] = [false, true].map(|is_expected| {
+        let mut network = start_grid(Conditions { rate_bit_s: 2e6, ..Conditions::default() });
+        for index in (0..63).filter(|_| is_expected) {
+            network.call(index, |mesh, _| mesh.expect_burst(Duration::from_secs(1)));
+        }
+        run_cycle(&mut network);
+        (0..63).map(|index| network.get_counter(index, "retransmissions")).sum::<u64>()
+    });
+    assert!(3 * expected_count < 2 * unexpected_count, "{expected_count} of {unexpected_count}");
+}
