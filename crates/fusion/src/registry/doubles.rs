@@ -220,6 +220,8 @@ impl Registry {
             && self.is_unconfirmed_clutter(older.track, newer.track.sources[0].radar);
         if is_unconfirmed {
             UNCONFIRMED_GATE
+        } else if self.has_ended_in_vacancy(older, newer) {
+            NARROW_GATE
         } else if is_ended_clutter && newer.track.sources.len() > 1 {
             CLUTTER_GATE
         } else if has_ended_beside || (has_lone && !is_expected()) {
@@ -232,6 +234,18 @@ impl Registry {
         } else {
             ASSOCIATION_GATE
         }
+    }
+
+    /// Returns whether the source of `ended` was of a radar that `other` lacked all the while,
+    /// although several others held it. Noise had then kept the source out of `other`.
+    fn has_ended_in_vacancy(&self, ended: &Probe, other: &Probe) -> bool {
+        let radar = ended.track.sources[0].radar;
+        ended.track.sources_ended.is_some_and(|end_cycle| other.track.created < end_cycle)
+            && ended.is_untested()
+            && other.track.sources.len() > 2
+            && other.track.find_live_source(radar).is_none()
+            && !self.breaks.contains_key(&(other.id, radar))
+            && self.is_in_range(radar, other.estimate.position_m)
     }
 
     /// Tests `pair` again, whose tracks have the `ids` now.
