@@ -12,12 +12,17 @@ use super::{
     Registry, Review,
     watch::{Neighbours, SURPLUS_VACANCY_SHARE},
 };
-use crate::estimate::ASSOCIATION_GATE;
+use crate::{
+    CovarianceExt,
+    estimate::{ASSOCIATION_GATE, dot, subtract},
+};
 
 /// An anchor lasts for this many cycles, and then for as long as its track is watched.
 const MIN_ANCHOR_CYCLES: u64 = 8;
 /// A track gets its anchor within this many cycles, or never.
 const NEW_TRACK_CYCLES: u64 = 2;
+/// An anchor is distant beyond this many sigmas of the least accurate source of its track.
+const MAX_ANCHOR_SIGMA_COUNT: f64 = 6.0;
 /// More new tracks than this in one picture are a burst, as at a cold start.
 const MIN_BURST_TRACK_COUNT: usize = 1000;
 /// A probable double from a burst stays out of this many pictures.
@@ -64,6 +69,21 @@ impl Registry {
             Some(_) if !is_decided() => (self.open_cycle, id),
             _ if is_decided() => (track.created - 1, id),
             _ => (track.created + NEW_TRACK_CYCLES, id),
+        }
+    }
+
+    /// Releases the anchor of the track `id` if the track has been shown too far from it for any of
+    /// its radars to confuse the two. Clients then know the ID as that of another target.
+    pub(super) fn release_distant_anchor(&mut self, id: TrackId) {
+        let (track, review) = (&self.tracks[&id], &self.review);
+        let sample = review.anchors.get(&id).and_then(|anchor| review.find_sample(anchor.source));
+        let Some((sample, data)) = sample.zip(track.data) else { return };
+        let samples = track.sources.iter().filter_map(|&source| review.find_sample(source));
+        let max_variance =
+            samples.map(|other| other.estimate.position_covariance.trace()).fold(0.0, f64::max);
+        let offset_m = subtract(sample.predict_to(data.cycle).position_m, data.estimate.position_m);
+        if dot(offset_m, offset_m) > MAX_ANCHOR_SIGMA_COUNT.powi(2) * max_variance {
+            self.review.anchors.remove(&id);
         }
     }
 

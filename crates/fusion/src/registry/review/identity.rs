@@ -38,6 +38,7 @@ impl Registry {
         let ids: BTreeSet<TrackId> =
             moved.flat_map(|member| [Some(member.from), member.group]).flatten().collect();
         let ids: Vec<TrackId> = ids.into_iter().collect();
+        ids.iter().for_each(|&id| self.release_distant_anchor(id));
         let ballots = self.list_ballots(&ids, regrouped);
         let winners = self.elect_ids(&ids, &ballots);
         let mut claims = Vec::new();

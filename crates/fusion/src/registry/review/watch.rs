@@ -155,6 +155,15 @@ impl Registry {
             watch.since = watch.since.min(binding_cycle.unwrap_or(cycle));
             watch.vacancy_share = vacancy_share;
         }
+        // The new sources may show that a much smaller neighbour is incomplete.
+        let source_count = self.tracks[&id].sources.len();
+        for (other, _) in neighbours.into_iter().filter(|_| binding_cycle.is_some()) {
+            if 2 * self.tracks[&other].sources.len() <= source_count
+                && !self.review.watches.get(&other).is_some_and(Watch::is_incomplete)
+            {
+                self.examine_track(other, None);
+            }
+        }
     }
 
     /// Returns the tracks within `gate` of the track `id`, measured with the errors of single sources.
