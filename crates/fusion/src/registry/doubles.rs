@@ -245,7 +245,6 @@ impl Registry {
             && other.track.sources.len() > 2
             && other.track.find_live_source(radar).is_none()
             && !self.breaks.contains_key(&(other.id, radar))
-            && self.is_in_range(radar, other.estimate.position_m)
     }
 
     /// Tests `pair` again, whose tracks have the `ids` now.
