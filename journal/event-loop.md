@@ -70,13 +70,30 @@ simultaneous runs of `reference`, in cores of all radars.
 | Defer acknowledgements, and project fewer nodes in the emulator | 3.50; 30,600 wake-ups a second | 2.92; 21,800 | yes |
 | No address randomization | 3.71 | 3.29 | yes, in the harness on one host |
 | Fat LTO and one codegen unit; a first pair showed nothing, at 19% more context switches | 2.65, 2.64, 2.65 | 2.48, 2.36, 2.32 | yes |
-| glibc's allocator with huge pages | 3.92 | 3.61 | no; mimalloc now has huge pages until a radar starts |
+| glibc's allocator with huge pages | 3.92 | 3.61 | no |
+| Huge pages for a radar's first megabytes | 2.90, 2.66, 2.71; largest radar 24 to 25 MB | 2.94, 2.50, 2.59; 30 to 31 MB, and 36 MB after 120 s | no: the limit is 40 MB |
 | Code on huge pages | 3.17 | 3.06 | no |
 | Each radar pinned to a core | 3.64 | 3.74 | no |
 
 Half of all frames are acknowledgements alone, and most only cancel a timeout. They now go to the
 socket of the beacons. The node watches that socket only while an acknowledgement could open a window
 or bring a timeout forward, so it sends the same frames at the same times.
+
+On a quiet machine, three alternating runs of 35 s each. The second row also has the changes of the
+radio path, and was built with LTO:
+
+| commit | p50 / p99, ms | cores | median stages: radar, head, closed, saved, client |
+|---|---|---|---|
+| `0af0703` | 171 / 230, 136 / 168, 146 / 244 | 4.10, 3.40, 3.68 | 8, 44, 135, 142, 146 |
+| `6022653` | 116 / 131, 116 / 140, 119 / 145 | 2.70, 2.71, 2.65 | 7, 34, 100, 114, 116 |
+
+The first of these runs waited long for the host's processors. What computing still adds is the burst
+at the start of a cycle, about 1 core-second on 32 cores, and about 9 ms from closing to the client.
+
+Commit `65d33a3` had seemed faster than `0af0703` (135 / 188 ms at 3.35 cores, against 145 / 214 at 3.7).
+In three pairs of simultaneous runs their radars used 3.20, 3.05 and 3.14 cores against 3.31, 3.04 and
+3.17, with no consistent difference in age. One commit varies more than that from run to run. The
+memory did grow, from 20 to 24 MB for the largest radar, which is what mimalloc costs.
 
 ## Mistakes
 

@@ -67,7 +67,18 @@ because mimalloc left gaps between them; pieces of 1 MB cut the faults to 1.3 s 
 Raising the clients' priority had been wrong. They then took every core for 300 ms, and the radars
 took that for broken links.
 
+## The budget of the cold start
+
+With the thread, the leader can take a third of the sources in a cycle instead of a quarter. In
+alternating runs of 14 cycles, a share of 0.34 formed in cycle 6 three times, with 7, 11 and 16
+violations. A share of 0.24 formed in cycles 8 and 7, with 86 and 8.
+
 ## What is left
+
+Three runs of 20 cycles at commit `6022653` with LTO, on a machine of their own, had a p99 of 10,000,
+498 and 527 ms, with 1.3 million, 15 and 14 violations. The first run collapsed as at the outset. Its
+virtual processors waited 190 s for the host's, against 9 to 11 s, and it was the first to use most of
+that machine's memory. So the margin on one 32-core machine is small.
 
 The host is saturated for the first 150 ms of each cycle, and for most of cycle 1, in which the heads
 are elected. So 77 to 81 heads exist in cycle 2 instead of 83, and they build 116,000 to 139,000 tracks

@@ -18,11 +18,11 @@ pub fn retain_freed_memory() {
     unsafe { mi_option_set(PURGE_DELAY_OPTION, PURGE_DELAY_MS) }
 }
 
-/// Stops mimalloc's use of huge pages, which would double the memory of a radar. A root keeps them,
-/// because its lookups in a large registry would otherwise mostly miss the TLB.
-pub fn disable_huge_pages() {
-    // A failure costs memory only.
-    let _ = nix::sys::prctl::set_thp_disable(true);
+/// Sets whether this process and its future children use huge pages. They would double the memory
+/// of a radar. Without them, the lookups of a root in a large registry mostly miss the TLB.
+pub fn allow_huge_pages(is_allowed: bool) {
+    // A failure costs memory or time only.
+    let _ = nix::sys::prctl::set_thp_disable(!is_allowed);
 }
 
 /// Has the kernel back about `byte_count` bytes of the heap now, for `retain_freed_memory` to keep.

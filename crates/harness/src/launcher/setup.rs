@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use hmac::Mac;
-use trackmesh_runtime::{clock, daemon::raise_file_limit, keys};
+use trackmesh_runtime::{clock, daemon::raise_file_limit, keys, memory};
 use trackmesh_scenario::Scenario;
 use trackmesh_types::{NetworkKey, UnixTime};
 use trackmesh_verify::recording::{self, Entry, Manifest, Mode};
@@ -98,7 +98,10 @@ pub fn start_run(
     let mut faults = FaultDriver::new(&options.scenario, &schedule, start_s);
     faults.choose_nodes(&mut schedule, start_s as u32, end_s, &[]);
     let (mut supervisor, reports) = Supervisor::new(&plan, events.clone())?;
+    // A radar would otherwise take several huge pages before it can turn them off.
+    memory::allow_huge_pages(false);
     supervisor.start_processes(&schedule, start_s, &reports, &interrupt)?;
+    memory::allow_huge_pages(true);
     if first_cycle.is_none() {
         prefault_client_memory(&options.scenario);
         schedule.first_cycle = clock::read_wall_clock().add_seconds(START_MARGIN_S).to_cycle() + 1;
@@ -131,7 +134,7 @@ fn prefault_client_memory(scenario: &Scenario) {
     let target_count: usize =
         scenario.targets.iter().map(|group| group.count.unwrap_or(0) as usize).sum();
     let byte_count = CLIENT_BYTES_PER_TARGET * target_count * scenario.clients as usize;
-    trackmesh_runtime::memory::prefault_heap(byte_count.min(MAX_PREFAULT_BYTES));
+    memory::prefault_heap(byte_count.min(MAX_PREFAULT_BYTES));
 }
 
 fn build_plan(options: &RunOptions) -> anyhow::Result<(Plan, UdpSocket)> {

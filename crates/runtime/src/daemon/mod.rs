@@ -80,11 +80,12 @@ impl Daemon {
         let requests = RequestQueue::new()?;
         let (history, _admin) = match &role {
             RoleSetup::Radar { .. } => {
-                memory::disable_huge_pages();
+                memory::allow_huge_pages(false);
                 (None, None)
             }
             RoleSetup::Root { archive, data_directory, .. } => {
                 raise_file_limit();
+                memory::allow_huge_pages(true);
                 memory::retain_freed_memory();
                 let admin = AdminServer::start(data_directory, requests.create_sender());
                 let admin = admin.inspect_err(|error| tracing::warn!("{error:#}")).ok();
