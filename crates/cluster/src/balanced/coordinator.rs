@@ -104,7 +104,10 @@ impl Coordinator {
     pub fn revise_record(&mut self, context: &Context) -> ZoneRecord {
         let mut record = context.zone.record.clone();
         let cycle = context.local.cycle;
-        let has_successor = context.view.get_other_zones(record.site).next().is_some()
+        // A successor that is only silent may already have cut for this zone's load.
+        let is_successor =
+            |zone: &Zone| zone.record.site != record.site && !zone.record.is_ending();
+        let has_successor = context.view.get_zones().any(is_successor)
             || prefers_detours(context.local, record.load.into(), 1);
         if record.is_ending() && cycle + 1 < record.effective_cycle && !has_successor {
             // The successor has failed, or has ended too on a stale view of this zone.
