@@ -130,7 +130,8 @@ pub(super) fn is_outranked(record: &ZoneRecord, view: &View) -> bool {
     survivors.iter().all(|zone| zone.record.site != record.site)
 }
 
-/// Returns a silent zone in which this node is a head, and when this node takes it over.
+/// Returns a zone in which this node is a head, and when this node takes it over. The zone is silent,
+/// or its coordinator is no head and cannot hand it over across a weak link.
 pub(super) fn find_takeover<'a>(
     local: &LocalState,
     view: &'a View,
@@ -139,6 +140,11 @@ pub(super) fn find_takeover<'a>(
         let record = &zone.record;
         let mut successors = record.table.get_heads().filter(|&head| head != record.coordinator);
         let rank = successors.position(|head| head == local.id)?.min(MAX_RANK);
+        let is_overdue = !record.table.has_head(record.coordinator)
+            && local.cycle >= record.effective_cycle + LEAD_CYCLES;
+        if is_overdue && zone.is_route_weak && rank == 0 {
+            return Some((record, local.now));
+        }
         Some((record, zone.silent_since? + TAKEOVER_DELAY + TAKEOVER_RANK_DELAY * rank as u32))
     })
 }

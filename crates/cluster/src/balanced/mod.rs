@@ -244,6 +244,9 @@ impl Policy for BalancedPolicy {
         arrivals: &[Arrival],
     ) {
         self.synchronize(local, network);
+        if self.view.get_zones().any(|zone| zone.record.is_ending()) {
+            local.target.discount_ending_zone(local.cycle);
+        }
         let mut messages = reporting::build_surveys(local, &self.view, &self.tracks);
         messages.extend(reporting::build_coverage_requests(local, &self.view, &self.track_sites));
         self.send_messages(local, network, address_messages(messages), false);

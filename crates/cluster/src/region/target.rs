@@ -36,11 +36,19 @@ pub(crate) struct LoadTarget {
     doubted_cycle: Option<Cycle>,
     /// The mean head load over the nominal load, when the totals were last stable.
     scale: f64,
+    /// Before this cycle, the history counts the heads of a zone that has ended.
+    outdated_until: Cycle,
 }
 
 impl Default for LoadTarget {
     fn default() -> Self {
-        Self { history: VecDeque::new(), cycle: Cycle::default(), doubted_cycle: None, scale: 1.0 }
+        Self {
+            history: VecDeque::new(),
+            cycle: Cycle::default(),
+            doubted_cycle: None,
+            scale: 1.0,
+            outdated_until: Cycle::default(),
+        }
     }
 }
 
@@ -69,7 +77,15 @@ impl LoadTarget {
         let [high, low] = self
             .find_extremes(|totals| totals.head_count)
             .map(|count| (nominal_count / count.max(1.0)).clamp(MIN_SCALE, MAX_SCALE));
-        self.scale = self.scale.clamp(low, high);
+        let min_scale = if cycle < self.outdated_until { self.scale.min(1.0) } else { 0.0 };
+        self.scale = self.scale.clamp(low, high).max(min_scale);
+    }
+
+    /// Keeps the light heads of a zone that is ending in `cycle` from lowering the mean load. Its
+    /// successor would recruit as many again.
+    pub fn discount_ending_zone(&mut self, cycle: Cycle) {
+        self.scale = self.scale.max(1.0);
+        self.outdated_until = cycle + HISTORY_LENGTH as u64;
     }
 
     /// Returns the tracks of 12 average radars.
