@@ -37,4 +37,4 @@ In 1 of 40 cycles of `reference`, one awaited track got neither data nor an end.
 | up to 3: T + 20 ms | 97 / 120 / 127 | 2.0 |
 | up to 10: T + 10 ms | 97 / 120 / 126 | 23 |
 
-All of the gain comes from tracks that never arrive, so the mildest rule was taken: with at most 1 in 10,000 missing, the deadline is 1.35 times the usual time. A first version (2 in 10,000, 1.25 times) broke the p99 of one small region in 1 of 45 runs.
+All of the gain comes from tracks that never arrive, so the mildest rule was taken: with at most 1 in 10,000 missing, the deadline is 1.35 times the usual time. A first version (2 in 10,000, 1.25 times) was made milder after 1 of about 45 runs broke the p99 of a region. That case was not traced.

@@ -66,9 +66,33 @@ Violations of all promises in 14 cycles, on seeds from 301. The last three chang
 
 ## Without a backbone
 
-There every claim, label and log entry passes the leader's one radio, so the budget now counts the root radios that share the traffic: 4,800 sources for each Mbit/s of each. The leader also had no totals until its third picture, so 89 heads started unpaced. It now computes them on request, and heads without totals admit a third. On seed 1 the two changes together took the violations from 1,178 to 104, the first entry from 411 to 172 KB, and the picture formed in cycle 7 instead of 9. The rest were mostly doubles, which later changes to [association](association-in-crowds.md) address.
+There every claim, label and log entry passes the leader's one radio, so the budget now counts the root radios that share the traffic: at first 4,800 sources for each Mbit/s of each. The leader also had no totals until its third picture, so 89 heads started unpaced. It now computes them on request, and heads without totals admit a third. On seed 1 the two changes together took the violations from 1,178 to 104, the first entry from 411 to 172 KB, and the picture formed in cycle 7 instead of 9. The rest were mostly doubles.
 
-RESULTS
+## Late tables and needless retries
+
+After other changes to association and clustering, nine seeds of `narrowband` again had 2 to 999 violations. Two more causes showed:
+
+- On seed 307 the coordinator's radio was full of surveys, so its table arrived after the radars' regular time to read it. 26 radars changed their advertisements only when the tracks were due, and 4,200 messages instead of 2,100 went to distant substitutes. Paced radars now read each changed advertisement at once.
+- Retransmissions added 55% to 90% to the reports into a root radio in cycles 3 to 6. The queue profile describes the last cycle, and no two cycles of a start are alike. While they lack labels, paced radars now assume a queue of 4 frames everywhere. The same assumption for the first cycle alone had failed above.
+
+| build, 13 cycles | violations on seeds 301 to 309 |
+|---|---|
+| before | 27, 12, 8, 17, 10, 220, 880, 2, 12 |
+| the first list waits 200 ms for routes (**removed**) | 220, 14, 29, 11, 12, 198, 3,351, 19, 20 |
+| advertisements read at once | 9, 18, 9, 54, 1, 171, 170, 15, 5 |
+| and a queue of 4 frames, a budget of 5,600, and other changes to association | 0, 7, 0, 1, 5, 9, 8, 3, 15 |
+| the same with 8 frames | 2, 4, 11, 3, 1, 30, 10, 0, 2 |
+
+Without a backbone, 16 frames gave up to 2,452 violations against 147 with 4. The budget is now 5,800, rounded up so that a small remainder takes no further cycle. That gives `scale` three cycles, which real processes handled better than four.
+
+## Still open
+
+| scenario, commit `d104964` | seeds with every promise | violations, median / most | formed in cycle, mean |
+|---|---|---|---|
+| `narrowband`, seeds 301 to 320, 16 cycles | 2 of 20 | 6 / 44 | 7.1 |
+| `reference` without a backbone, seeds 301 to 309, 14 cycles | 0 of 9 | 14 / 134 | 7.0 |
+
+Most are doubles that the reviews have not yet removed when the warm-up ends. On 2 and 3 of these seeds, tracks also grow too old in cycles 7 to 9. A track is sent again only 3 cycles after its first claim, so one lost repeat or a change of head is enough. A short refresh that names one source, and cannot create a track, would close that gap, and was not built.
 
 ## Earlier, on `reference`
 
