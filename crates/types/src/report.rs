@@ -84,7 +84,7 @@ pub struct Estimate {
 
 /// A head's proposal to bind a local track to the cluster track that holds the claim.
 ///
-/// With a labelled `key` it proposes to move the track away from that label.
+/// With a labelled `key` it names a track that fits its label poorly, for the root to review.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Claim {
     pub reporter: Reporter,

@@ -37,7 +37,7 @@ impl Registry {
     }
 
     /// Binds new sources before the cycle closes if there are many, as in a cold start, so that
-    /// closing it takes a bounded time. Moves wait, because the two halves of a swap may arrive apart.
+    /// closing it takes a bounded time.
     pub(super) fn apply_excess_claims(&mut self) {
         if self.pending_source_count > MAX_PENDING_SOURCE_COUNT {
             let claims = self.pending_claims.extract_if(.., |claim| claim.from.is_none()).collect();
