@@ -196,7 +196,7 @@ impl Sink {
     /// Follows the state of the replica and the mesh, and closes the cycle when it is due.
     pub fn advance(&mut self, context: &mut Context, pictures: &mut Pictures) {
         self.drain_replica(context, pictures);
-        self.follow_scope(context);
+        self.follow_scope(context, pictures);
         self.update_merge(context, pictures);
         let Some(merge) = &mut self.merge else { return };
         send_detours(context, merge);
@@ -281,9 +281,11 @@ impl Sink {
 
     /// When a partition changes its root, clients keep the last picture of the old one until the
     /// new one has had a whole cycle. After a global picture, any partial one is better than none.
-    fn follow_scope(&mut self, context: &Context) {
+    fn follow_scope(&mut self, context: &Context, pictures: &Pictures) {
         let Some(scope) = context.mesh.get_sink().map(|sink| sink.scope) else { return };
-        if self.scope.replace(scope).is_some_and(|old| old != scope && old != Scope::Global) {
+        let is_change =
+            self.scope.replace(scope).is_some_and(|old| old != scope && old != Scope::Global);
+        if is_change && !pictures.is_last_picture_global() {
             let time = context.mesh.get_network_time(context.now);
             self.first_served_cycle = time.add_seconds(SYNC_TIME_S).to_cycle() + 1;
         }

@@ -37,6 +37,8 @@ const REVIEW_TIME: Duration = Duration::from_millis(800);
 const MIN_PROGRESS_SHARE: f64 = 0.03;
 /// Later in a cycle the network is overloaded, and a resend would only add to that.
 const MAX_RESEND_TIME: Duration = Duration::from_millis(600);
+/// The tracks of an older saved picture are not shown without new data.
+const MAX_URGENT_GAP_CYCLES: u64 = 4;
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(120);
 
 pub struct Merge {
@@ -52,6 +54,8 @@ pub struct Merge {
     restoration: Option<Task>,
     queue: TaskQueue,
     started: Instant,
+    /// The cycle of the first picture, if that must not wait for the reports.
+    urgent_cycle: Option<Cycle>,
     /// The earliest cycle that the next picture can have.
     next_cycle: Cycle,
     /// The newest picture that clients may see. Later IDs are not disclosed to radars either.
@@ -88,6 +92,10 @@ impl Merge {
     ) -> Self {
         let saved_cycle = saved.as_ref().map_or(Cycle(0), |picture| picture.cycle);
         let fuser = Fuser::new(scope, stale_limit, context.mesh.get_radio_rate_bit_s());
+        // A partition root that takes over from the global scope has clients without a picture.
+        let cycle = context.get_cycle();
+        let is_urgent = scope != Scope::Global
+            && (1..=MAX_URGENT_GAP_CYCLES).contains(&cycle.cycles_since(saved_cycle));
         Self {
             id,
             scope,
@@ -98,6 +106,7 @@ impl Merge {
             restoration: saved.map(|saved| Task::Restore { saved, earlier }),
             queue: TaskQueue::default(),
             started: context.now.monotonic,
+            urgent_cycle: is_urgent.then_some(cycle),
             next_cycle: saved_cycle + 1,
             released_cycle: saved_cycle,
             is_blocked: false,

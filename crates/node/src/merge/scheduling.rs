@@ -13,6 +13,8 @@ use crate::{Event, Stage, context::Context, message::SyncReply};
 
 /// A new merge gives the other replicas this long to pass on the reports that they have kept.
 const START_DELAY: Duration = Duration::from_millis(30);
+/// An urgent first picture closes this long after the start of the merge, at the latest.
+const URGENT_CLOSING_TIME: Duration = Duration::from_millis(150);
 /// The work between cycles starts this long after the picture, when most late reports have arrived.
 const MAINTENANCE_DELAY: Duration = Duration::from_millis(40);
 /// The time between two steps of that work, or of a review.
@@ -119,7 +121,9 @@ impl Merge {
             tasks.extend(context.is_due(self.review_deadline).then_some(Task::Review));
         }
         if is_closing {
-            let cycle = context.get_cycle().max(self.next_cycle);
+            // The restoration may have lasted into the next cycle, whose reports are still to come.
+            let cycle =
+                self.urgent_cycle.take().unwrap_or(context.get_cycle()).max(self.next_cycle);
             tracing::debug!(%cycle, progress = ?self.progress, "closing");
             context.emit_stage(cycle, Stage::RootClosed);
             (self.next_cycle, self.is_blocked) = (cycle + 1, true);
@@ -146,7 +150,9 @@ impl Merge {
         } else {
             MAX_CLOSING_TIME
         };
-        (cycle_start + closing_time).max(self.started + START_DELAY)
+        let limit =
+            self.urgent_cycle.map_or(Instant::NEVER, |_| self.started + URGENT_CLOSING_TIME);
+        (cycle_start + closing_time).max(self.started + START_DELAY).min(limit)
     }
 
     /// Follows the last step of the work after the picture of `cycle`.

@@ -111,6 +111,10 @@ impl Pictures {
         self.server.find_global_picture(picture.previous_cycle?).cloned()
     }
 
+    pub fn is_last_picture_global(&self) -> bool {
+        self.published.is_some_and(|(scope, ..)| scope == Scope::Global)
+    }
+
     /// Returns whether the picture for clients is late, as in an election or a long first transfer.
     pub fn is_picture_overdue(&self, context: &Context) -> bool {
         let is_global = context.mesh.get_sink().is_some_and(|sink| sink.scope == Scope::Global);
@@ -119,8 +123,7 @@ impl Pictures {
         let age_cycles =
             self.published.map(|(_, cycle, _)| context.get_cycle().cycles_since(cycle));
         // Clients learn at once that the global picture is out of reach.
-        let has_left_global =
-            !is_global && self.published.is_some_and(|last| last.0 == Scope::Global);
+        let has_left_global = !is_global && self.is_last_picture_global();
         let max_age_cycles = if has_left_global { 1 } else { MAX_PICTURE_AGE_CYCLES };
         self.subscriber.get_subscription_age(context.now.monotonic) >= Some(timeout)
             && age_cycles.is_none_or(|age_cycles| age_cycles > max_age_cycles)
