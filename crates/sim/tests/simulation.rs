@@ -29,6 +29,8 @@ const REGRESSION_SEEDS: &[(u64, &str)] = &[
     (104, "exactly_once/track_too_old"),
     // A partition showed a saved track whose end it could not learn.
     (931, "partial_label/ghost"),
+    // A replica served an old picture under a confirmation that another replica had given it.
+    (52467, "simulator"),
 ];
 
 fn run_scenario(scenario: &Scenario, options: Options, run_directory: &Path) -> Report {

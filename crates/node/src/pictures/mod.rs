@@ -169,6 +169,7 @@ impl Pictures {
             tracing::debug!(cycle = %picture.cycle, "received a picture");
             // A one-way link can still bring a picture of a scope that this node has left.
             if scope.is_some_and(|scope| scope != picture.scope) {
+                self.is_behind |= picture.scope == Scope::Global;
                 self.skip_picture(picture);
             } else {
                 self.is_behind = !self.publish(context, picture, reply.request.area);
@@ -206,7 +207,9 @@ impl Pictures {
         while let Some(read) = self.reads.pop_front_if(|read| read.token <= confirmed_token) {
             context.outputs.push_back(Output::ReadReady { request_id: read.request_id });
         }
-        if sink.is_local {
+        // Another sink may have confirmed the token, for a picture that this replica still lacks.
+        let is_server_current = self.server.get_newest_cycle() >= self.published.map(|last| last.1);
+        if sink.is_local && is_server_current {
             self.server.send_replies(context, confirmed_token);
         }
     }

@@ -49,6 +49,10 @@ impl Server {
         self.recent.push_back(picture);
     }
 
+    pub fn get_newest_cycle(&self) -> Option<Cycle> {
+        self.recent.back().map(|picture| picture.cycle)
+    }
+
     pub fn find_global_picture(&self, cycle: Cycle) -> Option<&Arc<Picture>> {
         self.recent.iter().find(|picture| (picture.scope, picture.cycle) == (Scope::Global, cycle))
     }
