@@ -26,7 +26,7 @@ as a failure (3 of 300 seeds). Passing such seeds would loosen the rule. They ar
 | after it, seeds 40001 to 40700, 41001 to 41700 and 42001 to 42700 | 2,068 of 2,100 |
 
 Other changes went in between these rows, so the differences are not those of one change alone.
-No seed has broken `saved_cycles`, given an out-of-date read, or left a replica behind.
+No seed has broken `saved_cycles` or left a replica behind. One, 52467, gave an out-of-date read (see below).
 
 ## Causes found
 
@@ -86,18 +86,21 @@ seeds the rate has stayed between 0.7% and 1.1%, because each later fix removes 
 | a double after a failover | The new leader dated every source at cycle 0, so a restart seemed concurrent with the track that it resumed. | The sources of a track that is new in the last saved picture are dated at the picture before. |
 | doubles after a failover just after healing | Radars dropped a partition's ends before the global scope had saved them. | They keep them until then. |
 | A client on a radar gets a reset in place of ends. | A late picture was not served, which broke the chain of changes. | The node passes on the ends of each picture that it skips. |
+| an out-of-date read, once in over 15,000 seeds | A replica that had just rejoined got a confirmation from another one, and then answered a remote client from its own older pictures. | It answers only if its own newest picture is the one that it has published. |
 | an old list taken as fresh | Two pauses of equal length looked like a steady clock error, and a step of the clock hid a pause. | `crates/node/src/list_age.rs` |
 | a gap after a one-way cut of the leader | Followers waited a whole lease for a leader that had stepped down. | Its status ends the lease. |
 | late pictures after a failover at full size | Each late track postponed the closing of the cycle. | Under 3% of the missing tracks do not. In short runs at the reference load, the longest gap fell from 1,403-1,788 ms to 1,338-1,519 ms. |
 | incomplete pictures for as long as the leader is jammed | It heard enough followers to keep its lease, but few tracks. | [It steps down.](partition-roots.md#a-jammed-leader) |
 | missing targets in a partition | several | [Partition roots](partition-roots.md) |
 
-At full size, simulated shortly before the last two fixes:
+At full size, simulated shortly before the last few fixes:
 
 | scenario | seeds | runs without a violation | longest gap, ms | p99 track age, ms |
 |---|---|---|---|---|
 | `failures` | its own, 401 to 403, 405, 406 | 6 of 6 | 1,353 to 1,478 | 230 to 314 |
 | `blackout` | the same | 5 of 6; seed 403 misses one target of the corridor once | 1,258 to 1,652 | 264 to 449 |
+
+A later build passed both with their own seed, 411 and 412.
 
 Two more wrong guesses:
 

@@ -23,6 +23,15 @@ parted the replicas.
 In the simulated `reference-faults` the first partial picture comes 2.1 s after the cut, both before and
 after these changes. The 4.1 s that the audit saw on real processes was not measured again.
 
+On real processes and a saturated host, the clients of the replicas got their first partial picture
+too late when three disks filled up. The new root's restoration lasted into the next cycle, whose
+reports it then awaited. It now closes its first picture within 150 ms, from the saved tracks. At the
+reference load on 8 cores, that picture came 4.02 s after the fault in one run before the change, and
+3.59 and 3.61 s in two runs after it. The limit is 4 s for a fault at the start of a cycle.
+
+Still open: a client that starts on a radar during such a fault needs a whole picture. On that host the
+transfer took 4.6 s, so the radar's own picture was still the newest when the promises applied again.
+
 ## A jammed leader
 
 Without a backbone, a leader that loses 90% of its frames keeps its lease, because replication retries.
