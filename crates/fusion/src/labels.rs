@@ -214,7 +214,8 @@ impl LabelTable {
         }
     }
 
-    fn set_label(&mut self, number: TrackNumber, label: Option<TrackId>, scope: Scope) {
+    fn set_label(&mut self, number: TrackNumber, label: TrackId, scope: Scope) {
+        let label = Some(label);
         // If the root does not know of an end yet, the label belongs to the ended track.
         let mut ends = self.ends.iter_mut().rev().take_while(|end| end.confirmed.is_none());
         if let Some(end) = ends.find(|end| end.number == number) {

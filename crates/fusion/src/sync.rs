@@ -62,9 +62,9 @@ pub struct LabelUpdate {
     pub scope: Scope,
     /// The newest picture whose IDs may be disclosed.
     pub version: Cycle,
-    /// `None` makes the radar report the track without a label. The sender packs it separately.
+    /// The sender packs these separately.
     #[serde(skip)]
-    pub changes: Vec<(TrackNumber, Option<TrackId>)>,
+    pub changes: Vec<(TrackNumber, TrackId)>,
     /// Set if more changes follow the last one in `changes`.
     pub continuation: Option<LabelCursor>,
     /// The digest of all labels after `changes`, unless a later change is pending.

@@ -262,7 +262,7 @@ fn a_new_leader_sends_only_the_labels_of_the_last_saved_picture() {
     registry.backdate_bindings(&saved, &earlier);
     let request = SyncRequest { cycle: saved.cycle, ..request };
     let update = registry.handle_sync(NodeId(0), &request, saved.cycle).unwrap();
-    assert_eq!(update.changes, [(60, Some(saved.tracks[50].id))]);
+    assert_eq!(update.changes, [(60, saved.tracks[50].id)]);
 }
 
 #[test]

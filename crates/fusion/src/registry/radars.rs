@@ -111,19 +111,15 @@ impl RadarState {
     }
 
     /// Returns the bindings that the picture of `version` shows and the radar lacks, oldest first.
-    fn list_changes(
-        &self,
-        request: &SyncRequest,
-        version: Cycle,
-    ) -> Vec<(LabelCursor, Option<TrackId>)> {
+    fn list_changes(&self, request: &SyncRequest, version: Cycle) -> Vec<(LabelCursor, TrackId)> {
         let uploaded: FxHashMap<_, _> = request.upload.iter().flatten().copied().collect();
         let is_missing = |position: LabelCursor, label| match uploaded.get(&position.number) {
-            Some(&uploaded_label) => Some(uploaded_label) != label,
+            Some(&uploaded_label) => uploaded_label != label,
             None => Some(position) > request.cursor,
         };
         let mut changes: Vec<_> = (self.bindings.iter())
             .map(|(&number, binding)| {
-                (LabelCursor { changed: binding.changed, number }, Some(binding.id))
+                (LabelCursor { changed: binding.changed, number }, binding.id)
             })
             .filter(|&(position, label)| position.changed <= version && is_missing(position, label))
             .collect();

@@ -8,21 +8,21 @@ use crate::{
     bits::{BitReader, BitWriter},
 };
 
-/// A track number with its new label, or with `None` if it has none now.
-pub type LabelChange = (TrackNumber, Option<TrackId>);
+/// A track number with its new label.
+pub type LabelChange = (TrackNumber, TrackId);
 
-/// Whether the labels of each group are partial. The last group has no labels.
-const GROUPS: [Option<bool>; 3] = [Some(false), Some(true), None];
+/// Whether the labels of each group are partial.
+const GROUPS: [bool; 2] = [false, true];
 
 /// Encodes up to 4,096 changes, without their order.
 pub fn encode_label_changes(changes: &[LabelChange]) -> Vec<u8> {
     let mut writer = BitWriter::default();
     for group in GROUPS {
-        let is_member = |(_, label): &LabelChange| label.map(TrackId::is_partial) == group;
+        let is_member = |(_, label): &LabelChange| label.is_partial() == group;
         let mut members: Vec<LabelChange> = changes.iter().copied().filter(is_member).collect();
         members.sort_unstable();
         write_sorted(&mut writer, members.iter().map(|&(number, _)| number.into()));
-        let labels = members.iter().filter_map(|&(_, label)| Some(label?.0 as i64));
+        let labels = members.iter().map(|&(_, label)| label.0 as i64);
         write_column(&mut writer, Distribution::Uniform, labels);
     }
     writer.finish()
@@ -31,12 +31,11 @@ pub fn encode_label_changes(changes: &[LabelChange]) -> Vec<u8> {
 pub fn decode_label_changes(bytes: &[u8]) -> Result<Vec<LabelChange>, DecodeError> {
     let reader = &mut BitReader::new(bytes);
     let mut changes = Vec::new();
-    for group in GROUPS {
+    for _ in GROUPS {
         let numbers = read_sorted(reader)?;
-        let label_count = if group.is_some() { numbers.len() } else { 0 };
-        let labels = read_column(reader, Distribution::Uniform, label_count)?;
-        let mut labels = labels.into_iter().map(|label| TrackId(label as u64));
-        changes.extend(numbers.into_iter().map(|number| (number as TrackNumber, labels.next())));
+        let labels = read_column(reader, Distribution::Uniform, numbers.len())?;
+        let labels = labels.into_iter().map(|label| TrackId(label as u64));
+        changes.extend(numbers.into_iter().map(|number| number as TrackNumber).zip(labels));
     }
     Ok(changes)
 }
@@ -64,10 +63,9 @@ mod tests {
 
     #[test]
     fn changes_round_trip_in_under_3_bytes_each() {
-        let create_change =
-            |index: u16| (index * 31, Some(TrackId(u64::from(index) * 7919 % 20_000)));
+        let create_change = |index: u16| (index * 31, TrackId(u64::from(index) * 7919 % 20_000));
         let mut expected: Vec<LabelChange> = (0..2000).map(create_change).collect();
-        expected.extend([(1, Some(TrackId::first_partial(NodeId(9), Cycle(77)))), (2, None)]);
+        expected.push((1, TrackId::first_partial(NodeId(9), Cycle(77))));
         let bytes = encode_label_changes(&expected);
         assert!(bytes.len() < 3 * expected.len());
         assert_eq!(decode_label_changes(&bytes), Ok(expected));
