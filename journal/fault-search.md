@@ -23,7 +23,8 @@ as a failure (3 of 300 seeds). Passing such seeds would loosen the rule. They ar
 | dead heads forgotten by the root; inherited tracks limited | 957 of 1,000 |
 | at the commit "Test the fixes of the fault search, and record them" | 961 of 1,000 |
 | before the second round of fixes, seeds 7000 to 7999 | 947 of 1,000 |
-| after it, seeds 40001 to 40700, 41001 to 41700 and 42001 to 42700 | 2,068 of 2,100 |
+| near its end, 700 seeds each from 40001, 41001 and 42001 | 2,068 of 2,100 |
+| at its end, 700 fresh seeds each from 60001, 61001 and 62001 | 2,073 of 2,100 |
 
 Other changes went in between these rows, so the differences are not those of one change alone.
 No seed has broken `saved_cycles` or left a replica behind. One, 52467, gave an out-of-date read (see below).
@@ -73,10 +74,11 @@ in at the same time.
 | overdue tracks bypass the heads, from the first cycle on | 22 of the same 1,500 |
 | the same, but not while the network forms | 8 of the same 1,500 |
 | three later builds, each on fresh seeds | 16 of 2,400, 20 of 2,400, 22 of 3,000 |
-| end, on the 2,100 seeds above | 23 |
+| near the end, seeds from 40001 | 23 of 2,100 |
+| end, seeds from 60001 | 13 of 2,100 |
 
 Only the first three rows compare like with like, and the fixes were made on those seeds. On fresh
-seeds the rate has stayed between 0.7% and 1.1%, because each later fix removes a kind that is rare.
+seeds the rate has stayed between 0.6% and 1.1%, because each later fix removes a kind that is rare.
 
 | symptom | cause | fix |
 |---|---|---|
@@ -124,7 +126,8 @@ The goal that several thousand fresh seeds pass is missed. Most failing seeds br
 - After a late global picture, a client on a radar waits up to 2 s before it accepts a partial one.
 - A radar joins a partition for a second between two global pictures. A client that skips the partial
   pictures gets a reset in place of the ends (41330).
-- `balance`, in 9 of the 2,100 seeds.
-- Not traced: 41132, 41169, 41304, 41385, 41395 and 42020.
+- `balance`, in 16 of the last 2,100 seeds.
+- Not traced: 41132, 41169, 41304, 41385, 41395, 42020, and the 13 seeds of the last run. In one of those,
+  62662, the checker found nothing to check.
 
 A seed shows its failure only with the build that found it, because any change of timing changes the run.
