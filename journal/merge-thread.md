@@ -78,9 +78,13 @@ violations. A share of 0.24 formed in cycles 8 and 7, with 86 and 8.
 Three runs of 20 cycles at commit `6022653` with LTO, on a machine of their own, had a p99 of 10,000,
 498 and 527 ms, with 1.3 million, 15 and 14 violations. The first run collapsed as at the outset. Its
 virtual processors waited 190 s for the host's, against 9 to 11 s, and it was the first to use most of
-that machine's memory. So the margin on one 32-core machine is small.
+that machine's memory. So the margin on one 32-core machine is small. A later run beside several
+compilers also formed only in cycle 11, with 16,000 violations.
+
+A whole run of 120 cycles at commit `518cd22` with LTO, on the shared machine, formed in cycle 6. It had
+a p50 / p99 of 405 / 649 ms at 9.0 cores, and 43 violations, all in cycles 10 to 13.
 
 The host is saturated for the first 150 ms of each cycle, and for most of cycle 1, in which the heads
-are elected. So 77 to 81 heads exist in cycle 2 instead of 83, and they build 116,000 to 139,000 tracks
+are elected. So 76 to 81 heads exist in cycle 2 instead of 83, and they build 116,000 to 139,000 tracks
 instead of 101,000. The root merges nearly all of those fragments in time. Some doubles last beyond
 the warm-up.
