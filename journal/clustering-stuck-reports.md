@@ -7,7 +7,7 @@ way, but those tracks pass no head, and `balance` allows 1% of them. One frame i
 `small`, and far more in a network of ten radars. `travelling-crowd` broke the promise in one cycle,
 and 52 of the first 300 fault-search seeds did.
 
-## Steps
+## First design: the node that is left with a report redirects it
 
 | step | fault-search seeds that break `balance` |
 |---|---|
@@ -33,14 +33,97 @@ messages a cycle.
 - **Every stuck radar as its own head** was rejected on paper: the loads of single radars differ by
   more than 1.5, so it only trades one violation for another.
 
-## Left
-
-The seeds that still fail have a few dozen radars at most, and mostly fail in a single cycle: all heads
-are cut off or jammed at once without a change of membership, or a radar returns from isolation and is
-a nearly idle head for one more cycle.
-
 ## A budget for each relay (no gain where it was needed)
 
 Simulated `reference` (seed 1, cycle 61) and `storm` (seed 202, cycle 54) each break `balance` for one cycle, at 1.51 and 1.50. In both, one head loses half of its load and one other head gains it. The guess was a relay that is itself a head and combines all that it cannot pass on.
 
-So each node was allowed to substitute a tenth of a head's load in a cycle, and sent the rest through the root tier. Both cases stayed exactly as they were. The next two worst `storm` seeds went from 1.38 and 1.37 to 1.32 and 1.31, and the fault search from 947 to 942 of 1,000. It was removed. The next suspect is `route_tracks`: a radar that finds a head unreachable spreads its range only over the heads that it can reach, which may be one.
+So each node was allowed to substitute a tenth of a head's load in a cycle, and sent the rest through the root tier. Both cases stayed exactly as they were. The next two worst `storm` seeds went from 1.38 and 1.37 to 1.32 and 1.31, and the fault search from 947 to 942 of 1,000. It was removed. The next suspect was `route_tracks`, and that guess was wrong too.
+
+## Second design: only the radar reassigns, and the root tier confirms
+
+A log of every stuck message showed the cause in `reference` (seed 1, cycle 61). Three relays gave up
+on one head within 60 ms. Each of about 20 radars then sent its share to its *nearest* other head, and
+that was the same head for all but three messages. `route_tracks` was not involved.
+
+About 40 traced seeds of the fault search showed four more kinds of fault in the same path:
+
+| symptom | cause |
+|---|---|
+| `loads_unaccounted` | A lost acknowledgement, or a one-way cut, sent a report that had arrived to a second head. Copies at two relays or two replicas went to different heads. |
+| `head_overloaded` | With two or three heads, radars that suspected a connected head gave its range to the others. |
+| `headless_tracks` | A relay combined a late report itself. An isolated radar combined its tracks in the cycle in which its link returned. |
+| `too_few_heads` | Heads that lost half of their frames were not connected, but worked well enough never to be replaced. |
+
+No protocol can tell a lost report from a lost acknowledgement. With two heads, a second delivery
+breaks the limit of 1.1, and combining without a head breaks that of 1%. So one cycle of age is the
+only outcome that keeps every promise, and networks of under 12 heads now accept it.
+
+Seeds that break `balance`, of 2,000. Other parts of the system changed between the rows, and any
+change redraws which seeds fail, so differences of under about 5 mean little.
+
+| step | seeds | `balance` | cost |
+|---|---|---|---|
+| first design | 1 to 2,000 | 64 | |
+| Only the radar reassigns. Among few heads the report goes to the same head through the root tier. A second failure is dropped in the first cycle, and substituted in the next | the same | 25 | About 8 more seeds with tracks too old: reports expire on the way without any notice |
+| The head sends a receipt, and the root merge repeats until then. Impaired heads are replaced. A cut keeps the load of an unreported range | the same | 12 | |
+| An isolated radar waits 380 ms, and holds no zone. A jump of the load is doubted. Light zones end in favour of detours | the same | 12 | Overdue tracks now bypassed the heads, a change from outside this work that adds cases |
+| the same, and a partition root without a head becomes one | 2,001 to 4,000 | 16 | |
+| A new merge gets no detoured reports of the last. Relayed advertisements carry their own age (in the mesh) | 4,001 to 6,000 | 15 | |
+| A failed head is probed before it is substituted. A zone that comes into reach waits three cycles | the same | 7 | Substituted tracks wait 90 ms |
+| Misplaced heads lose their preference. Two sides of a weak link keep their tables | the same | 9 | |
+| Far heads move towards their ranges | 3,000 from 40,001 | 15 of 3,000 | |
+| An ending zone does not lower the mean load. A head takes over from a founder behind a weak link | 60,001 to 62,000 | 15 | |
+
+`reference` seed 1 went from a worst ratio of 1.51 to 1.19, and `storm` seed 202 from 1.50 to 1.20, in
+70 cycles each. The p99 of `reference` on seeds 301 to 308 was 129 to 203 ms before the first step, and
+129 to 157 ms after it.
+
+### What failed in the second design
+
+- **A failed head as a better substitute than none.** It removed two seeds in which the root combined
+  tracks, and broke `no_silent_drop` or `exactly_once` in four where all heads were deaf but heard. The
+  age of a track comes first, so it was taken out.
+- **An impaired coordinator that withdraws at once** left the zone without heads for two cycles on 1
+  of 10 seeds. With two cycles to name a successor, none of 56 runs did (losses of 0.5 to 1).
+- **Keeping the load of every unreported range** kept alive the zone of a coordinator that had lost
+  all of its heads. It now applies only to reachable heads, and only if at least half have reported.
+- **Doubting every jump of the load** also doubted the load of a neighbouring zone that was ending.
+- **Taking back the end of a zone** had never worked, because the zone ended again in the same call.
+  Once it did, a zone on a long river alternated whenever its successor was briefly silent.
+- **A stale table for 20 cycles** looked like a fault of the coordinator. It was in the mesh: two nodes
+  that had missed a restart kept confirming each other's old version of an advertisement.
+
+### Rejected on paper
+
+| option | why not |
+|---|---|
+| Count a replica that combines reports as a head | It would remove about half of the remaining cases by renaming them. |
+| Drop a report that no head can take | It trades `balance` for the age of tracks, for as long as the fault lasts. |
+| One head in networks of under 50 radars | Its failure then leaves no head for several cycles. |
+| Interleave the ranges, so that any local change of load hits all heads alike | Half of all tracks would cross the very link that is weak. |
+
+## A flotilla that drifts out of reach
+
+In `convoy-rendezvous` (under `tools/audit/scenarios`), radars with about 70% of the tracks pass 80% of
+the reach. That is the change of membership, but the links deliver for over 10 more cycles. When they fail,
+the heads ashore that served the flotilla lose their load at once. The first 47 cycles:
+
+| state | seeds that break `balance` |
+|---|---|
+| second design, with probes | 8 of 40 |
+| A head with over 5% of its load on detours loses its preference, and speed is charged up to 70 m/s | 3 of 40 |
+| Two sides of a weak link keep their tables | 6 of 80 |
+| Far heads move towards their ranges. The load of an ending zone is not doubted | 3 of 80, half of them before the second change |
+
+## Still open
+
+The goal of no failing seed is missed: about 7 in 1,000 still break `balance`, most of them for one or
+two cycles. None of the kinds below is proved impossible. The 15 of the last row were not traced; the
+kinds come from the seeds of earlier rows.
+
+- Every head lies behind a marginal link, so the root's part has none, and a replica combines its tracks.
+  This can last for over 10 cycles, as on 1 of the last 20 seeds of `convoy-rendezvous`. Choosing one
+  head by the quality of its route to the sink is untried.
+- The load of a group behind a marginal link comes or goes at once, or two tables of one zone merge.
+- A network of a few radars loses its only head. A new zone takes about four cycles.
+- Tracks that are overdue at the root bypass the heads, and are over 1% of a small network.

@@ -58,3 +58,8 @@ only the figures about heads are comparable from row to row.
 5,000 radars and 160,000 targets at the density of `reference`, 50 Mbit/s, 22 cycles simulated: 41
 zones, 413 heads, worst ratio 1.17, no head change after cycle 6. Control traffic was 835 bytes a node
 and cycle, against 720 in `reference`.
+
+## Later changes
+
+Zones that meet, jammed coordinators, and cuts on incomplete reports are in
+[clustering-stuck-reports.md](clustering-stuck-reports.md), with the fault-search figures that led to them.
