@@ -94,6 +94,8 @@ Without a backbone, 16 frames gave up to 2,452 violations against 147 with 4. Th
 
 Most are doubles that the reviews have not yet removed when the warm-up ends. On 2 and 3 of these seeds, tracks also grow too old in cycles 7 to 9. A track is sent again only 3 cycles after its first claim, so one lost repeat or a change of head is enough. A short refresh that names one source, and cannot create a track, would close that gap, and was not built.
 
+Four further seeds of `narrowband` (201 to 204, 80 cycles, commit `e00a1c7`) had 2, 0, 13,757 and 40 violations. Seed 203 formed only in cycle 16. In a slightly earlier build, which formed in cycle 10, one relay's radio was over 90% busy from cycle 3 to 10 on that seed. The budget follows the root radios alone, so it does not protect such a relay.
+
 ## Earlier, on `reference`
 
 Radars without a head first sent raw tracks to the root: 160,000 in each of two cycles, 41 MB on air, and 25 s of CPU in one call of the root merge. They now send nothing without a head for their first two lists.

@@ -92,6 +92,10 @@ With real processes on 32 cores, the two timeouts, the removed fork and the smal
 p99 from 166, 163 and 154 ms to 148, 160 and 147, in alternate runs of 50 cycles (commits `65fdf60`
 and `fa7cd62`). Both used 2.9 to 3.1 cores.
 
+Simulated at commit `e00a1c7`, which includes other work, `reference` has a p99 of 113 to 142 ms on seeds
+201 to 209. Seeds 201 to 204 over 80 cycles give 156 to 296 ms on `storm` and 209 to 328 ms on `surge`.
+Their worst values exceed those of earlier full runs (199 and 269 ms), and the cause was not isolated.
+
 ## Stale offers
 
 Between replicas without a backbone, 100 KB usually took 330 ms but once 960. After an outage a relay
