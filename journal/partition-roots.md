@@ -29,8 +29,18 @@ reports it then awaited. It now closes its first picture within 150 ms, from the
 reference load on 8 cores, that picture came 4.02 s after the fault in one run before the change, and
 3.59 and 3.61 s in two runs after it. The limit is 4 s for a fault at the start of a cycle.
 
-Still open: a client that starts on a radar during such a fault needs a whole picture. On that host the
-transfer took 4.6 s, so the radar's own picture was still the newest when the promises applied again.
+## A client that starts on a radar during the fault
+
+It needs a keyframe of 660 kB, which takes 3 s over several half-duplex hops and is too old on arrival.
+The four deltas after it took another 1.2 s. Meanwhile the radar had published its own picture, which
+hid them, in the first cycle in which a partition is judged. That broke `partial_label` in all 3 real
+runs of `blackout`, also on a quiet host, and on simulated seed 901.
+
+No client has seen such a keyframe, so one delta to the newest picture now follows it: 87 kB instead
+of 271 kB. On seed 901 the first whole picture came at 29.86 s instead of 30.65 s. A radar that is
+receiving a long message also holds its own picture back from 520 to 900 ms. With both changes, 4 of 4
+real runs kept the promise. Neither was measured alone on real processes. The keyframe itself is near
+the radio's limit, so a client that is many more hops away can still miss.
 
 ## A jammed leader
 

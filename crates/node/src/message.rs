@@ -207,6 +207,8 @@ pub struct PictureRequest {
     pub area: Option<BoundingBox>,
     /// The last picture of `area` that the requester has.
     pub base: Option<(Scope, Cycle)>,
+    /// No client has seen `base`, so none needs the pictures between it and the newest.
+    pub skips_to_newest: bool,
     /// The reply must bring the requester up to the newest picture that any client has.
     pub needs_confirmation: bool,
 }

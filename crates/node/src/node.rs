@@ -26,6 +26,8 @@ use crate::{
 const IDLE_PHASE_START: Duration = Duration::from_millis(520);
 /// Each further hop starts this much earlier, so that relays can pass on many requests at once.
 const IDLE_PHASE_HOP_LEAD: Duration = Duration::from_millis(10);
+/// A radar's own picture hides the one that is arriving, so it then waits until this time of the cycle.
+const LATE_OWN_PICTURE_TIME: Duration = Duration::from_millis(900);
 const MAX_LEAD_HOP_COUNT: u8 = 12;
 /// A radar with clients outranks the others as a partition root. Their pictures then cross no radio,
 /// and hold every radar that good links join to them.
@@ -56,6 +58,7 @@ struct Roles {
     /// A track list, and when to handle it.
     deferred_list: Option<(Instant, TrackList)>,
     idle_phase_deadline: Instant,
+    own_picture_deadline: Instant,
     scope: Option<Scope>,
 }
 
@@ -87,6 +90,7 @@ impl Node {
             backlog: Backlog::default(),
             deferred_list: None,
             idle_phase_deadline: Instant::NEVER,
+            own_picture_deadline: Instant::NEVER,
             scope: None,
         };
         let mut node = Self {
@@ -260,6 +264,7 @@ impl Roles {
             self.head.next_deadline(),
             self.sink.next_deadline(context),
             self.pictures.next_deadline(),
+            self.own_picture_deadline,
             self.backlog.next_deadline(),
             self.deferred_list.as_ref().map_or(Instant::NEVER, |(time, _)| *time),
         ];
@@ -320,6 +325,15 @@ impl Roles {
         if context.is_due(self.idle_phase_deadline) {
             self.run_idle_phase(context);
         }
+        if context.is_due(self.own_picture_deadline) {
+            self.own_picture_deadline = Instant::NEVER;
+            if let Some(radar) = &self.radar
+                && self.pictures.is_picture_overdue(context)
+                && let Some(picture) = radar.build_own_picture(context)
+            {
+                self.pictures.publish_own_picture(context, picture);
+            }
+        }
     }
 
     fn run_idle_phase(&mut self, context: &mut Context) {
@@ -329,12 +343,12 @@ impl Roles {
         self.clustering.handle_cycle(context.now, context.mesh, cycle);
         if let Some(radar) = &mut self.radar {
             radar.handle_cycle(context);
-            if self.pictures.is_picture_overdue(context)
-                && let Some(picture) = radar.build_own_picture(context)
-            {
-                self.pictures.publish_own_picture(context, picture);
-            }
         }
+        self.own_picture_deadline = if context.mesh.is_receiving_long_message() {
+            context.get_cycle_start(cycle) + LATE_OWN_PICTURE_TIME
+        } else {
+            context.now.monotonic
+        };
         let hop_count =
             context.mesh.get_sink().map_or(0, |sink| sink.hop_count.min(MAX_LEAD_HOP_COUNT));
         self.idle_phase_deadline = context.get_cycle_start(cycle + 1)

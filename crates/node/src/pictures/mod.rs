@@ -173,6 +173,7 @@ impl Pictures {
                 self.skip_picture(picture);
             } else {
                 self.is_behind = !self.publish(context, picture, reply.request.area);
+                self.subscriber.is_base_unpublished &= self.is_behind;
             }
         }
         self.confirm_reads(confirmed_token);

@@ -116,14 +116,19 @@ impl Server {
 }
 
 /// Encodes every picture of the current scope after the base of `request`, or only the newest if
-/// the base is unknown.
+/// the base is unknown or the request skips to the newest.
 fn encode_pictures(recent: &VecDeque<Arc<Picture>>, request: &PictureRequest) -> Vec<Vec<u8>> {
     let base_index =
         recent.iter().position(|picture| Some((picture.scope, picture.cycle)) == request.base);
     let newest_scope = recent.back().map(|picture| picture.scope);
+    let newest_cycle = recent.back().map(|picture| picture.cycle);
+    let is_needed = |picture: &Picture| {
+        Some(picture.scope) == newest_scope
+            && (!request.skips_to_newest || Some(picture.cycle) == newest_cycle)
+    };
     let pictures: Vec<Cow<Picture>> = (recent.range(base_index.unwrap_or(recent.len() - 1)..))
         .enumerate()
-        .filter(|&(index, picture)| index == 0 || Some(picture.scope) == newest_scope)
+        .filter(|&(index, picture)| index == 0 || is_needed(picture))
         .map(|(_, picture)| {
             request
                 .area
@@ -135,5 +140,46 @@ fn encode_pictures(recent: &VecDeque<Arc<Picture>>, request: &PictureRequest) ->
             pictures.windows(2).map(|pair| encode_picture(&pair[1], Some(&pair[0]))).collect()
         }
         None => vec![encode_picture(&pictures[0], None)],
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_types::TrackId;
+    use trackmesh_wire::read_picture_header;
+
+    use super::*;
+
+    fn build_picture(cycle: u64) -> Arc<Picture> {
+        Arc::new(Picture {
+            cycle: Cycle(cycle),
+            scope: Scope::Global,
+            previous_cycle: Some(Cycle(cycle - 1)),
+            tracks: Vec::new(),
+            ended: Vec::new(),
+            ending: Vec::new(),
+            radars: Vec::new(),
+            next_track_id: TrackId(1),
+        })
+    }
+
+    #[test]
+    fn a_request_that_skips_to_the_newest_picture_gets_one_delta() {
+        let recent = (10..14).map(build_picture).collect();
+        for (skips_to_newest, expected_bases) in [(false, &[10, 11, 12][..]), (true, &[10])] {
+            let request = PictureRequest {
+                sequence: 1,
+                area: None,
+                base: Some((Scope::Global, Cycle(10))),
+                skips_to_newest,
+                needs_confirmation: false,
+            };
+            let headers: Vec<_> = (encode_pictures(&recent, &request).iter())
+                .map(|bytes| read_picture_header(bytes).unwrap())
+                .collect();
+            let bases: Vec<_> = headers.iter().map(|header| header.base_cycle.unwrap().0).collect();
+            assert_eq!(bases, expected_bases);
+            assert_eq!(headers.last().unwrap().cycle, Cycle(13));
+        }
     }
 }

@@ -30,6 +30,8 @@ pub struct Subscriber {
     subscribed_at: Instant,
     /// The last picture, with the area that it covers.
     base: Option<(Arc<Picture>, Option<BoundingBox>)>,
+    /// `base` is a keyframe that came too late for the clients.
+    pub is_base_unpublished: bool,
     pending: Option<PendingRequest>,
 }
 
@@ -93,6 +95,7 @@ impl Subscriber {
                 sequence: context.mesh.get_network_time(context.now).0 as u64,
                 area,
                 base: self.base.as_ref().map(|(picture, _)| (picture.scope, picture.cycle)),
+                skips_to_newest: self.is_base_unpublished,
                 needs_confirmation: unconfirmed_token.is_some(),
             },
             scope,
@@ -122,6 +125,7 @@ impl Subscriber {
             let picture =
                 Arc::new(decode_picture(bytes, base.as_deref().filter(|_| is_delta)).ok()?);
             self.base = Some((picture.clone(), pending.request.area));
+            self.is_base_unpublished = !is_delta;
             pictures.push(picture);
         }
         Some((pictures, pending.token))
