@@ -69,7 +69,7 @@ simultaneous runs of `reference`, in cores of all radars.
 |---|---|---|---|
 | Defer acknowledgements, and project fewer nodes in the emulator | 3.50; 30,600 wake-ups a second | 2.92; 21,800 | yes |
 | No address randomization | 3.71 | 3.29 | yes, in the harness on one host |
-| Fat LTO and one codegen unit; a first pair showed nothing, at 19% more context switches | 2.65, 2.64, 2.65 | 2.48, 2.36, 2.32 | yes |
+| Fat LTO and one codegen unit; a first pair showed nothing, at 19% more context switches | 2.65, 2.64, 2.65 | 2.48, 2.36, 2.32 | no: [it changed results](link-time-optimization.md) |
 | glibc's allocator with huge pages | 3.92 | 3.61 | no |
 | Huge pages for a radar's first megabytes | 2.90, 2.66, 2.71; largest radar 24 to 25 MB | 2.94, 2.50, 2.59; 30 to 31 MB, and 36 MB after 120 s | no: the limit is 40 MB |
 | Code on huge pages | 3.17 | 3.06 | no |
