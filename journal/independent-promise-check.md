@@ -136,3 +136,15 @@ The audit itself raised four false alarms, which are corrected:
 | `wrong_radar_age` | Frames wait in a paused replica's socket, and the age counts whole seconds. |
 | `wrong_age` | A coasting track need not list the ended source of its last data. |
 | `id_changed` | The rule against ghosts [forced the end](checker-definitions.md#one-pair-of-rules-cannot-both-hold). The audit now excuses that only if no connected radar held the target for all 8 cycles. |
+
+## On ten machines
+
+The audit also recorded `reference` on ten machines (commit `ce3d511`), while one root's machine was cut
+off, one was paused, and three lost power. `exactly_once`, `stable_ids`, `balance` and the API checks held.
+
+| cases | kind | cause |
+|---|---|---|
+| 226 | `not_read_back` | The audit's read-back ran out of its 14 s after 371 pictures. The checker's complete read-back passed. |
+| 9 | `no_partial` | The audit's client was on the other side of the real cut. |
+| 210 | `wrong_age` | The faults fell on cycle boundaries, where their recorded time probably cannot tell whether a radar still sent. This was not shown. |
+| 1 | `end_not_delivered` | Real: a client that skipped a replica's partial pictures got a reset in place of the ends. |
