@@ -55,3 +55,15 @@ raised priority. The roots and the generator now run at nice −15 where that is
 did too, which starved the radars; they now run at +5 (`merge-thread.md`).
 Lowering the radars would need no privilege, but would let any other
 program on a laptop starve them.
+
+## The time of a power loss
+
+On ten machines, `reference` broke `no_silent_drop` with about 90 cases of `wrong_age` at each power
+loss. I first blamed the uncertain times in the fault file. With those measured to 10 ms by a heartbeat,
+278 cases remained, and a ghost whose source the checker did not know.
+
+The power failed 74 to 94 ms after a boundary, when the radars had sent but no process had flushed its
+log. A lost host counts as dead from its newest record, so the recording had it die in the cycle before.
+The generator now flushes a record before it feeds a cycle. No rule of the checker changed.
+
+Clock offsets between fresh machines were up to 235 ms, and are now removed before a run.

@@ -6,7 +6,10 @@
 use std::{
     cmp::Reverse,
     net::{SocketAddrV4, UdpSocket},
-    sync::atomic::{AtomicUsize, Ordering},
+    sync::{
+        Once,
+        atomic::{AtomicUsize, Ordering},
+    },
     thread,
 };
 
@@ -15,9 +18,11 @@ use trackmesh_formats::native_feed::encode_track_list;
 use trackmesh_runtime::{clock, socket::MAX_DATAGRAM_BYTES};
 use trackmesh_scenario::{NodeSpec, Scenario, World};
 use trackmesh_types::{Boot, Cycle, Role, UnixTime};
+use trackmesh_verify::recording::Entry;
 
 use crate::{
     child::{ChildMessage, send_message, wait_for_schedule},
+    event_sink::EventSink,
     plan::{Plan, Port},
     schedule::Schedule,
 };
@@ -56,6 +61,7 @@ pub fn run_generator(
     let sender_count = thread::available_parallelism()?.get().min(MAX_SENDER_COUNT);
     let bind = |_| UdpSocket::bind("127.0.0.1:0");
     let sockets = (0..sender_count).map(bind).collect::<Result<Vec<_>, _>>()?;
+    let events = EventSink::create(plan, "generator")?;
     world.advance();
     // The nodes start only after this, or they would run without the lists that the checker expects.
     while first_cycle
@@ -75,7 +81,9 @@ pub fn run_generator(
             clock::sleep_until(boundary.add_seconds(-SCHEDULE_LEAD_S));
             reader.reload_schedule()?;
             update_handovers(&mut handovers, &world, reader.get_schedule());
-            let delay_ms = 1e3 * send_lists(&handovers, &sockets, boundary).seconds_since(boundary);
+            let send_time = send_lists(&handovers, &sockets, boundary, &events);
+            let delay_ms = 1e3 * send_time.seconds_since(boundary);
+            events.flush_events()?;
             clock::sleep_until(boundary.add_seconds(1.0 - COMPUTE_LEAD_S));
             send_message(&ChildMessage::Handover { delay_ms })?;
         }
@@ -110,10 +118,17 @@ fn update_handovers(handovers: &mut [Handover], world: &World, schedule: &Schedu
 }
 
 /// Sends the lists in order from `boundary` on, and returns when the last one had left.
-fn send_lists(handovers: &[Handover], sockets: &[UdpSocket], boundary: UnixTime) -> UnixTime {
+fn send_lists(
+    handovers: &[Handover],
+    sockets: &[UdpSocket],
+    boundary: UnixTime,
+    events: &EventSink,
+) -> UnixTime {
+    let log_once = Once::new();
     let next_index = AtomicUsize::new(0);
     let send_share = |socket: &UdpSocket| {
         clock::sleep_until(boundary);
+        log_once.call_once(|| events.append_and_flush(Entry::FeedStarted));
         let mut send_time = boundary;
         while let Some(handover) = handovers.get(next_index.fetch_add(1, Ordering::Relaxed)) {
             // The receiver may preempt this thread once it has its list, so read the clock first.

@@ -10,6 +10,7 @@ use nix::sys::signal::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
 use trackmesh_runtime::clock;
+use trackmesh_types::UnixTime;
 use trackmesh_verify::recording::{Entry, read_records};
 
 const SCENARIO: &str = r#"
@@ -55,6 +56,15 @@ fn list_entries(run_directory: &Path) -> Vec<Entry> {
     // The directory does not exist before the launcher has started.
     let _ = read_records(run_directory, |record| entries.push(record.entry));
     entries
+}
+
+fn find_newest_time(run_directory: &Path, is_match: impl Fn(&Entry) -> bool) -> Option<UnixTime> {
+    let mut newest_time = None;
+    read_records(run_directory, |record| {
+        newest_time = newest_time.max(is_match(&record.entry).then_some(record.time));
+    })
+    .unwrap();
+    newest_time
 }
 
 fn count_entries(entries: &[Entry], is_match: impl Fn(&Entry) -> bool) -> usize {
@@ -125,6 +135,9 @@ fn three_launchers_share_a_run_and_one_resumes_after_its_death() {
     let has_synced = || list_entries(&path.join("host1")).iter().any(is_sync).then_some(());
     wait_until("replica 2 has synced a picture", has_synced);
     let pids = list_pids(&path.join("host1"));
+    let find_feed_time = || find_newest_time(&path.join("host1"), |e| *e == Entry::FeedStarted);
+    let now = clock::read_wall_clock();
+    let feed_time = wait_until("a cycle is fed", || find_feed_time().filter(|&time| time > now));
     drop(second);
     wait_until("its nodes have ended", || pids.iter().copied().all(has_ended).then_some(()));
     for launcher in [start_launcher(1), first, third] {
@@ -134,6 +147,8 @@ fn three_launchers_share_a_run_and_one_resumes_after_its_death() {
     let entries = ["host0", "host1", "host2"].map(|name| list_entries(&path.join(name))).concat();
     assert_eq!(count_entries(&entries, |e| matches!(e, Entry::NodeDied { .. })), 3);
     assert_eq!(count_entries(&entries, |e| matches!(e, Entry::NodeStarted { boot: 2, .. })), 3);
+    let death_time = find_newest_time(&path.join("host1"), |e| matches!(e, Entry::NodeDied { .. }));
+    assert!(death_time > Some(feed_time), "death at {death_time:?}, feed at {feed_time:?}");
     assert_read_back(&entries);
     let checker = Program::start(path, "verify host0 host1 host2");
     assert!(matches!(checker.wait_for_exit_code(), Some(0 | 1)));

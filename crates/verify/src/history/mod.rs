@@ -274,6 +274,7 @@ impl Loader {
                 let delivery = Delivery { time_s, server, cycle, scope, digest, reset, ended };
                 history.clients.entry(client).or_default().deliveries.push(delivery);
             }
+            Entry::FeedStarted => {}
             Entry::Stage { .. }
             | Entry::RadioUsage { .. }
             | Entry::ProcessUsage { .. }

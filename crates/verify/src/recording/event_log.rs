@@ -136,6 +136,9 @@ pub enum Entry {
         radar: NodeId,
         estimate: BiasEstimate,
     },
+    /// Flushed before any radar of the host gets its list for the cycle that begins. A host that
+    /// loses power counts as dead from its newest record, which must not precede data that it sent.
+    FeedStarted,
 }
 
 /// One occurrence of a fault of the scenario.
