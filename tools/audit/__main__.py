@@ -34,24 +34,30 @@ def parse_arguments() -> argparse.Namespace:
         default=3,
         help="how many random radars serve the whole picture throughout the run (default: 3)",
     )
+    parser.add_argument(
+        "--read-back-s",
+        type=int,
+        default=14,
+        help="how long before the end the read-back of all cycles starts (default: 14)",
+    )
     return parser.parse_args()
 
 
-def record_run(run_directory: Path, radar_client_count: int) -> None:
+def record_run(run_directory: Path, radar_client_count: int, read_back_duration_s: int) -> None:
     deadline = time.monotonic() + START_TIMEOUT_S
     while not (run_directory / "nodes.json").exists() and time.monotonic() < deadline:
         time.sleep(0.1)
     recorder = Recorder(run_directory)
     if not recorder.is_running():
         raise ValueError(f"the run in {run_directory} ended at cycle {recorder.end_cycle}")
-    recorder.record_run(radar_client_count)
+    recorder.record_run(radar_client_count, read_back_duration_s)
 
 
 def main() -> int:
     arguments = parse_arguments()
     try:
         if arguments.command == "record":
-            record_run(arguments.run_directory, arguments.radar_clients)
+            record_run(arguments.run_directory, arguments.radar_clients, arguments.read_back_s)
             return 0
         # The tables hold millions of tuples and no reference cycles, so collection only costs time.
         gc.disable()

@@ -23,7 +23,6 @@ READ_TIMEOUT_S = 2.0
 STATUS_TIMEOUT_S = 0.3
 STATUS_PHASE_S = 0.7
 RETRY_DELAY_S = 0.1
-READ_BACK_DURATION_S = 14
 ARCHIVE_INTERVAL_S = 0.5
 POLLS_PER_AREA = 7
 # Pictures are parsed after the run, so that a large one does not delay the other clients.
@@ -72,12 +71,12 @@ class Recorder:
         self.newest_body = b""
         """The newest global picture that `rotating` received."""
 
-    def record_run(self, radar_client_count: int) -> None:
+    def record_run(self, radar_client_count: int, read_back_duration_s: int) -> None:
         self.wait_until(self.first_cycle)
         for root in self.roots:
             self.start_client(partial(self.follow_node, root))
             self.start_client(partial(self.read_newest, root, 0.1))
-            self.start_client(partial(self.read_back_cycles, root))
+            self.start_client(partial(self.read_back_cycles, root, read_back_duration_s))
         for radar in self.random.sample(self.radars, min(radar_client_count, len(self.radars))):
             self.start_client(partial(self.follow_node, radar))
             self.start_client(partial(self.read_newest, radar, 0.7))
@@ -221,8 +220,8 @@ class Recorder:
             self.fetch_answer(f"reader-{node}", "read", node, f"/v1/picture?bbox={EMPTY_BBOX}")
             time.sleep(interval_s)
 
-    def read_back_cycles(self, root: int) -> None:
-        self.wait_until(self.end_cycle - READ_BACK_DURATION_S)
+    def read_back_cycles(self, root: int, duration_s: int) -> None:
+        self.wait_until(self.end_cycle - duration_s)
         pending = list(range(self.first_cycle, self.end_cycle))
         while pending and self.is_running():
             cycle = min(pending) if pending[0] + 1.5 > time.time() else pending[0]
