@@ -1,21 +1,35 @@
 //! The allocator's policy for the two kinds of process: radars, and those that handle whole pictures.
 
-use std::ffi::c_long;
+use std::{ffi::c_long, time::Duration};
 
 use libmimalloc_sys::{mi_option_set, mi_option_t};
 
 /// `mi_option_purge_delay` in `mimalloc.h`. The bindings lack a name for it.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
-const PURGE_DELAY_MS: c_long = 600_000;
+/// `mi_option_minimal_purge_size`, in KiB.
+const MINIMAL_PURGE_SIZE_OPTION: mi_option_t = 44;
+const HUGE_PAGE_KIB: c_long = 2048;
 
-/// Makes mimalloc keep freed memory for `PURGE_DELAY_MS`. By default it returns it to the kernel
-/// after 1 s, so the buffers of each cycle cause page faults again in the next one.
+/// The resident size is the peak since the last purge, so a longer period lets each burst add to it
+/// (journal/root-memory.md).
+pub(crate) const ROOT_PURGE_PERIOD: Duration = Duration::from_secs(60);
+
+/// Keeps the memory of `prefault_heap` for longer than most runs of the test bed.
+pub fn retain_freed_memory() {
+    set_purge_period(Duration::from_secs(600));
+}
+
+/// Makes mimalloc return freed huge pages to the kernel once in `period`. By default it returns all
+/// freed memory after 1 s, so the buffers of each cycle cause page faults again in the next one.
 ///
 /// Call it before the process starts a thread. Radars do not, because it raises their peak memory.
 #[allow(unsafe_code)]
-pub fn retain_freed_memory() {
-    // SAFETY: The option exists and takes any value, and no other thread reads it yet.
-    unsafe { mi_option_set(PURGE_DELAY_OPTION, PURGE_DELAY_MS) }
+pub(crate) fn set_purge_period(period: Duration) {
+    // SAFETY: The options exist and take any value, and no other thread reads them yet.
+    unsafe {
+        mi_option_set(PURGE_DELAY_OPTION, period.as_millis() as c_long);
+        mi_option_set(MINIMAL_PURGE_SIZE_OPTION, HUGE_PAGE_KIB);
+    }
 }
 
 /// Sets whether this process and its future children use huge pages. They would double the memory

@@ -2,11 +2,12 @@
 
 use std::mem;
 
-use super::{Registry, doubles::Pair, review::SurplusSearch};
+use super::{Registry, doubles::Pair, radars::RadarState, review::SurplusSearch};
 
 /// A radar restarts a broken track within this time, and the root has bound it.
 const RESTART_CYCLES: u64 = 4;
 const PAIRS_PER_STEP: usize = 2000;
+const MAX_CAPACITY_FACTOR: usize = 2;
 
 /// The next step.
 #[derive(Debug, Default)]
@@ -47,6 +48,10 @@ impl Registry {
                 self.breaks.retain(|_, end_cycle| *end_cycle + RESTART_CYCLES >= self.open_cycle);
                 let oldest_cycle = self.open_cycle - self.stale_limit_cycles;
                 self.aliases.retain(|_, alias| alias.created >= oldest_cycle);
+                // Otherwise each radar keeps the capacity for the largest crowd that it ever passed.
+                for RadarState { bindings, .. } in self.radars.values_mut() {
+                    bindings.shrink_to(MAX_CAPACITY_FACTOR * bindings.len());
+                }
                 Maintenance::UpdateIndex
             }
             Maintenance::UpdateIndex => {

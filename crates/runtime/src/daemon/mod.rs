@@ -86,7 +86,7 @@ impl Daemon {
             RoleSetup::Root { archive, data_directory, .. } => {
                 raise_file_limit();
                 memory::allow_huge_pages(true);
-                memory::retain_freed_memory();
+                memory::set_purge_period(memory::ROOT_PURGE_PERIOD);
                 let admin = AdminServer::start(data_directory, requests.create_sender());
                 let admin = admin.inspect_err(|error| tracing::warn!("{error:#}")).ok();
                 (Some(Arc::new(archive.create_reader()) as Arc<dyn History>), admin)
