@@ -17,6 +17,7 @@ paths:
         older than one that any client already had.
       parameters:
         - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/after_scope"
         - $ref: "#/components/parameters/bbox"
         - $ref: "#/components/parameters/scope"
         - $ref: "#/components/parameters/format"
@@ -29,6 +30,7 @@ paths:
       summary: Every picture as it comes. A slow client skips cycles
       parameters:
         - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/after_scope"
         - $ref: "#/components/parameters/bbox"
         - $ref: "#/components/parameters/scope"
         - name: format
@@ -156,10 +158,15 @@ components:
       description: West, south, east and north in degrees. West > east crosses the antimeridian.
       explode: false
       schema: { type: array, items: { type: number }, minItems: 4, maxItems: 4 }
+    after_scope:
+      name: after_scope
+      in: query
+      description: The scope of the picture that `after` names, as `global` or a partition's `ROOT-SINCE`.
+      schema: { type: string, pattern: "^(global|[0-9]+-[0-9]+)$" }
     scope:
       name: scope
       in: query
-      description: With `global`, partial pictures are left out and `after` names a global one.
+      description: With `global`, partial pictures are left out and `after_scope` defaults to `global`.
       schema: { type: string, enum: [any, global], default: any }
     format:
       name: format

@@ -15,7 +15,7 @@ use std::{
 use trackmesh_api::{ApiConfig, ApiServer};
 use trackmesh_client::{Client, ClientConfig};
 use trackmesh_formats::json;
-use trackmesh_types::{Changes, Cycle, Picture};
+use trackmesh_types::{ChangeLog, Changes, Cycle, Picture, Publication};
 use trackmesh_wire::{decode_picture, encode_picture, generate_sample_picture};
 
 /// The first pictures are keyframes, and reach clients that are still connecting.
@@ -35,6 +35,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let clients = (0..client_count).map(|_| Client::connect(config.clone()));
     let clients = clients.collect::<Result<Vec<_>, _>>()?;
     let mut previous: Option<Arc<Picture>> = None;
+    let mut change_log = ChangeLog::default();
     let (mut delays, mut publish_times) = (Vec::new(), BTreeMap::new());
     for index in 0..cycle_count {
         let cycle = Cycle(SystemTime::UNIX_EPOCH.elapsed()?.as_secs() + 1);
@@ -51,9 +52,12 @@ fn main() -> Result<(), Box<dyn Error>> {
         if index >= WARMUP_CYCLE_COUNT {
             publish_times.insert(cycle, Instant::now());
         }
-        server.publish_encoded_picture(picture.clone(), None, Some(encoding));
+        change_log.record_picture(&picture);
+        previous = Some(picture.clone());
+        let publication =
+            Publication { picture, area: None, change_log: change_log.clone(), pulled_after: None };
+        server.publish_picture(publication, Some(encoding));
         thread::sleep(DELIVERY_TIME);
-        previous = Some(picture);
     }
     thread::sleep(Duration::from_secs(1));
     delays.extend(collect_delays(&clients, &publish_times));

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     io,
+    ops::RangeInclusive,
     sync::{
         Arc, Mutex, MutexGuard, PoisonError,
         atomic::{AtomicU64, Ordering},
@@ -54,22 +55,31 @@ pub struct Hub {
 
 #[derive(Default)]
 struct Past {
-    change_log: ChangeLog,
     recent_pictures: VecDeque<Arc<Picture>>,
-    /// The last cycle that this node served before its last change of scope.
-    last_cycle_of_old_scope: Option<Cycle>,
+    /// The scope and the cycles of each recent sequence of pictures, the newest first.
+    served_scopes: VecDeque<(Scope, RangeInclusive<Cycle>)>,
+}
+
+impl Past {
+    fn record_scope(&mut self, picture: &Picture) {
+        let current = self.served_scopes.pop_front_if(|(scope, _)| *scope == picture.scope);
+        let first_cycle = current.map_or(picture.cycle, |(_, cycles)| *cycles.start());
+        self.served_scopes.push_front((picture.scope, first_cycle..=picture.cycle));
+        self.served_scopes.truncate(MAX_SKIPPED_CYCLES as usize);
+    }
 }
 
 #[derive(Default)]
 struct Subscriptions {
-    areas: BTreeMap<u64, Area>,
-    last_request: Option<(Instant, Area)>,
+    /// The area of each client, and the cycle since which it needs the changes.
+    clients: BTreeMap<u64, (Area, Option<Cycle>)>,
+    last_request: Option<(Instant, Area, Option<Cycle>)>,
 }
 
 impl Subscriptions {
     /// A node pulls one area at a time, so each request covers the areas of all clients.
     fn unite_with(&self, area: Area) -> Area {
-        self.areas.values().copied().fold(area, unite_areas)
+        self.clients.values().map(|&(area, _)| area).fold(area, unite_areas)
     }
 }
 
@@ -99,13 +109,9 @@ impl Hub {
     }
 
     pub fn publish_snapshot(&self, snapshot: Snapshot) {
-        let Snapshot { picture, area, .. } = &snapshot;
-        let previous = self.get_newest();
+        let (picture, area) = (&snapshot.picture, snapshot.area);
         let mut past = lock_mutex(&self.past);
-        if let Some(previous) = previous.filter(|old| old.picture.scope != picture.scope) {
-            past.last_cycle_of_old_scope = Some(previous.picture.cycle);
-        }
-        past.change_log.record_picture(picture);
+        past.record_scope(picture);
         if picture.scope == Scope::Global && area.is_none() && self.history.is_some() {
             past.recent_pictures.push_front(picture.clone());
         }
@@ -117,8 +123,10 @@ impl Hub {
         drop(evicted);
     }
 
-    pub fn record_changes(&self, picture: &Picture) {
-        lock_mutex(&self.past).change_log.record_picture(picture);
+    /// Returns whether this node served another scope than `scope` in `cycle`.
+    pub fn has_served_other_scope(&self, scope: Scope, cycle: Cycle) -> bool {
+        let past = lock_mutex(&self.past);
+        past.served_scopes.iter().any(|(other, cycles)| *other != scope && cycles.contains(&cycle))
     }
 
     pub fn confirm_read(&self, request_id: u64) {
@@ -141,7 +149,7 @@ impl Hub {
     }
 
     pub fn count_subscriptions(&self) -> usize {
-        lock_mutex(&self.subscriptions).areas.len()
+        lock_mutex(&self.subscriptions).clients.len()
     }
 
     pub async fn fetch_status(&self) -> Result<NodeStatus, ApiError> {
@@ -174,26 +182,18 @@ impl Hub {
         )))
     }
 
-    /// Returns the changes from cycle `after` to `picture`, or a reset if they are unknown.
-    ///
-    /// Unless `is_same_scope`, `after` may name a picture that this node served in another scope.
+    /// Returns the changes from cycle `after` of its scope to `snapshot`, or a reset if unknown.
     pub async fn collect_changes(
         &self,
-        picture: &Arc<Picture>,
-        after: Option<Cycle>,
-        is_same_scope: bool,
+        snapshot: &Snapshot,
+        after: Cycle,
     ) -> Result<Changes, ApiError> {
-        let Some(after) = after else { return Ok(Changes::from_picture(picture)) };
-        {
-            let past = lock_mutex(&self.past);
-            if picture.cycle.cycles_since(after) > MAX_SKIPPED_CYCLES
-                || (!is_same_scope && Some(after) <= past.last_cycle_of_old_scope)
-            {
-                return Ok(Changes::from_reset(picture));
-            }
-            if let Some(changes) = past.change_log.collect_changes(after, picture) {
-                return Ok(changes);
-            }
+        let picture = &snapshot.picture;
+        if picture.cycle.cycles_since(after) > MAX_SKIPPED_CYCLES {
+            return Ok(Changes::from_reset(picture));
+        }
+        if let Some(changes) = snapshot.change_log.collect_changes(after, picture) {
+            return Ok(changes);
         }
         let Some(history) = self.history.as_ref().filter(|_| picture.scope == Scope::Global) else {
             return Ok(Changes::from_reset(picture));
@@ -327,27 +327,34 @@ pub struct Subscription {
 impl Subscription {
     pub fn new(hub: Arc<Hub>, area: Area) -> Self {
         let id = hub.next_request_id.fetch_add(1, Ordering::Relaxed);
-        lock_mutex(&hub.subscriptions).areas.insert(id, area);
         Self { hub, id, area }
     }
 
-    /// Asks the node for the areas of all clients, unless a recent request covers this one.
-    pub fn renew(&self) {
+    /// Asks the node for what all clients need, unless a recent request covers this one, which
+    /// needs the changes since cycle `after`.
+    pub fn renew(&self, after: Option<Cycle>) {
+        // A client that will get a reset must not hide the `after` of the others.
+        let newest_cycle = self.hub.get_newest().map_or(Cycle(0), |newest| newest.picture.cycle);
+        let after = after.filter(|&after| newest_cycle.cycles_since(after) < MAX_SKIPPED_CYCLES);
         let mut subscriptions = lock_mutex(&self.hub.subscriptions);
-        if subscriptions.last_request.is_some_and(|(sent_at, area)| {
-            sent_at.elapsed() < SUBSCRIBE_INTERVAL && covers_area(area, self.area)
+        subscriptions.clients.insert(self.id, (self.area, after));
+        if subscriptions.last_request.is_some_and(|(sent_at, sent_area, sent_after)| {
+            sent_at.elapsed() < SUBSCRIBE_INTERVAL
+                && covers_area(sent_area, self.area)
+                && after.is_none_or(|after| sent_after.is_some_and(|sent| sent <= after))
         }) {
             return;
         }
         let area = subscriptions.unite_with(self.area);
-        subscriptions.last_request = Some((Instant::now(), area));
+        let after = subscriptions.clients.values().filter_map(|&(_, after)| after).min();
+        subscriptions.last_request = Some((Instant::now(), area, after));
         drop(subscriptions);
-        (self.hub.send_request)(NodeRequest::Subscribe { area });
+        (self.hub.send_request)(NodeRequest::Subscribe { area, after });
     }
 }
 
 impl Drop for Subscription {
     fn drop(&mut self) {
-        lock_mutex(&self.hub.subscriptions).areas.remove(&self.id);
+        lock_mutex(&self.hub.subscriptions).clients.remove(&self.id);
     }
 }

@@ -68,6 +68,7 @@ enum ScopeFilter {
 #[serde(deny_unknown_fields)]
 struct LiveQuery {
     after: Option<u64>,
+    after_scope: Option<String>,
     bbox: Option<String>,
     format: Option<Format>,
     #[serde(default)]
@@ -77,11 +78,16 @@ struct LiveQuery {
 
 impl LiveQuery {
     fn to_selection(&self, default_format: Format) -> Result<Selection, ApiError> {
+        let is_global_only = self.scope == ScopeFilter::Global;
+        let after_scope = (self.after_scope.as_deref().map(str::parse).transpose())
+            .map_err(|error| ApiError::from_bad_request(format!("after_scope {error}")))?;
+        let implied_scope = (is_global_only || self.base.is_some()).then_some(Scope::Global);
         Ok(Selection {
             format: self.format.unwrap_or(default_format),
             area: parse_area(self.bbox.as_deref())?,
             after: self.after.map(Cycle),
-            is_global_only: self.scope == ScopeFilter::Global,
+            after_scope: after_scope.or(implied_scope),
+            is_global_only,
         })
     }
 }

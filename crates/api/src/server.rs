@@ -5,7 +5,7 @@ use std::{net::TcpListener, sync::Arc, thread};
 use bytes::Bytes;
 use socket2::{Domain, Socket, Type};
 use tokio::{runtime, sync::oneshot};
-use trackmesh_types::{BoundingBox, NodeStatus, Picture};
+use trackmesh_types::{BoundingBox, Cycle, NodeStatus, Publication};
 
 use crate::{ApiConfig, History, StartError, connection, hub::Hub, routes, snapshot::Snapshot};
 
@@ -18,6 +18,8 @@ pub enum NodeRequest {
     /// Clients want pictures of `area`, which covers all their areas. Repeated while they do.
     Subscribe {
         area: Option<BoundingBox>,
+        /// The oldest cycle since which a client needs the ends and origins.
+        after: Option<Cycle>,
     },
     /// Answer with [`ApiServer::confirm_read`]. Repeated with the same ID until then.
     Read {
@@ -98,25 +100,10 @@ impl ApiServer {
         &self.base_url
     }
 
-    /// Offers `picture` to clients; `area` is set if it holds only that area. Encodes nothing.
-    pub fn publish_picture(&self, picture: Arc<Picture>, area: Option<BoundingBox>) {
-        self.publish_encoded_picture(picture, area, None);
-    }
-
-    /// Notes the ends of a picture that directly precedes the next one, without offering it.
-    pub fn record_skipped_picture(&self, picture: &Picture) {
-        self.hub.record_changes(picture);
-    }
-
-    /// Like [`Self::publish_picture`], with an output of `encode_picture` that streams can reuse.
-    /// It is ignored unless it has the cycle and the scope of `picture`.
-    pub fn publish_encoded_picture(
-        &self,
-        picture: Arc<Picture>,
-        area: Option<BoundingBox>,
-        encoding: Option<Bytes>,
-    ) {
-        self.hub.publish_snapshot(Snapshot::new(picture, area, encoding));
+    /// Offers a picture to clients, and encodes nothing. `encoding` is an output of `encode_picture`
+    /// that streams can reuse. It is ignored unless it has the cycle and the scope of the picture.
+    pub fn publish_picture(&self, publication: Publication, encoding: Option<Bytes>) {
+        self.hub.publish_snapshot(Snapshot::new(publication, encoding));
     }
 
     /// Answers [`NodeRequest::Read`] with the last published picture.

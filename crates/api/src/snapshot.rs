@@ -2,6 +2,7 @@
 
 use std::{
     io,
+    ops::Deref,
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -9,7 +10,7 @@ use std::{
 use bytes::Bytes;
 use tokio::{sync::OnceCell, time::Instant};
 use trackmesh_formats::{geojson, json};
-use trackmesh_types::{Changes, Cycle, Picture};
+use trackmesh_types::{Changes, Cycle, Picture, Publication};
 use trackmesh_wire::{
     encode_picture, read_picture_header,
     stream::{Announcement, StreamFrame, StreamHeader},
@@ -75,17 +76,23 @@ struct CacheEntry {
 }
 
 pub struct Snapshot {
-    pub picture: Arc<Picture>,
-    /// Set if the picture holds only the tracks of this area.
-    pub area: Area,
+    publication: Publication,
     encoding: Option<Bytes>,
     published_at: Instant,
     cache: Mutex<Vec<CacheEntry>>,
 }
 
+impl Deref for Snapshot {
+    type Target = Publication;
+
+    fn deref(&self) -> &Publication {
+        &self.publication
+    }
+}
+
 impl Snapshot {
-    pub fn new(picture: Arc<Picture>, area: Area, encoding: Option<Bytes>) -> Self {
-        Self { picture, area, encoding, published_at: Instant::now(), cache: Mutex::default() }
+    pub fn new(publication: Publication, encoding: Option<Bytes>) -> Self {
+        Self { publication, encoding, published_at: Instant::now(), cache: Mutex::default() }
     }
 
     pub fn get_age(&self) -> Duration {

@@ -29,7 +29,8 @@ pub struct Selection {
     pub format: Format,
     pub area: Area,
     pub after: Option<Cycle>,
-    /// The client takes only global pictures, and `after` names a global one.
+    /// The scope of the picture that `after` names, if it is known.
+    pub after_scope: Option<Scope>,
     pub is_global_only: bool,
 }
 
@@ -64,7 +65,7 @@ impl Cursor {
 
     /// Returns the next picture, or `None` after one heartbeat interval without one.
     pub async fn wait_for_picture(&mut self) -> Result<Option<Bytes>, ApiError> {
-        self.subscription.renew();
+        self.subscription.renew(self.selection.after);
         let deadline = Instant::now() + HEARTBEAT_INTERVAL;
         loop {
             let newest = self.pictures.borrow_and_update().clone();
@@ -82,20 +83,31 @@ impl Cursor {
             && (snapshot.picture.scope == Scope::Global || !self.selection.is_global_only)
             && covers_area(snapshot.area, self.selection.area)
             && snapshot.get_age() <= self.max_age
+            && (self.selection.after).is_none_or(|after| {
+                !snapshot.needs_pull(after) || self.is_scope_change(after, snapshot)
+            })
+    }
+
+    /// Returns whether the client's picture of cycle `after` may have another scope than `snapshot`.
+    fn is_scope_change(&self, after: Cycle, snapshot: &Snapshot) -> bool {
+        match self.selection.after_scope {
+            Some(scope) => scope != snapshot.picture.scope,
+            None => self.hub.has_served_other_scope(snapshot.picture.scope, after),
+        }
     }
 
     async fn advance_to(&mut self, snapshot: &Snapshot) -> Result<Bytes, ApiError> {
-        let Selection { format, area, after, is_global_only } = self.selection;
+        let Selection { format, area, after, .. } = self.selection;
         let picture = &snapshot.picture;
-        let (changes, base) = match self.last_picture.replace(picture.clone()) {
-            Some(last) if last.scope != picture.scope => (Changes::from_reset(picture), None),
-            last => {
-                let is_same_scope = is_global_only || last.is_some();
-                let changes = self.hub.collect_changes(picture, after, is_same_scope).await?;
-                (changes, last.filter(|_| format == Format::Binary))
-            }
+        let changes = match after {
+            None => Changes::from_picture(picture),
+            Some(after) if self.is_scope_change(after, snapshot) => Changes::from_reset(picture),
+            Some(after) => self.hub.collect_changes(snapshot, after).await?,
         };
+        let base = (self.last_picture.replace(picture.clone()))
+            .filter(|last| format == Format::Binary && last.scope == picture.scope);
         self.selection.after = Some(picture.cycle);
+        self.selection.after_scope = Some(picture.scope);
         // From now on, every picture that is selected was published while the client was waiting.
         self.accept_any_age();
         self.hub.encode_view(snapshot, View { format, area, changes, base }).await

@@ -3,7 +3,11 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use tokio::{sync::mpsc, task::JoinHandle, time::sleep};
+use tokio::{
+    sync::mpsc,
+    task::{self, JoinHandle},
+    time::sleep,
+};
 use trackmesh_types::{BoundingBox, Changes, Cycle, Instant, Picture, Scope};
 
 use crate::{
@@ -20,8 +24,7 @@ const CLOCK_OFFSET: Duration = Duration::from_secs(1 << 23);
 enum Event {
     Heartbeat { endpoint_index: usize, newest: Option<Announcement> },
     HeartbeatError { endpoint_index: usize, error: ClientError },
-    Chunk { route: Route, bytes: Bytes },
-    StreamError { route: Route, error: ClientError },
+    Chunk { task_id: task::Id, result: Result<Bytes, ClientError> },
 }
 
 /// The open picture stream. Dropping it closes the connection.
@@ -95,20 +98,22 @@ impl Driver {
 
     fn handle_event(&mut self, event: Event) {
         let now = self.read_clock();
-        let current_route = self.stream.as_ref().map(|stream| stream.route);
         let (endpoint_index, result) = match event {
             Event::Heartbeat { endpoint_index, newest } => {
                 self.failover.handle_heartbeat(now, endpoint_index, newest);
                 (endpoint_index, Ok(()))
             }
             Event::HeartbeatError { endpoint_index, error } => (endpoint_index, Err(error)),
-            Event::Chunk { route, .. } | Event::StreamError { route, .. }
-                if Some(route) != current_route =>
-            {
-                return;
+            Event::Chunk { task_id, result } => {
+                // The queue can still hold chunks of a closed stream.
+                let Some(stream) = self.stream.take_if(|stream| stream.task.id() == task_id) else {
+                    return;
+                };
+                (
+                    stream.route.endpoint_index,
+                    result.and_then(|bytes| self.handle_chunk(stream, &bytes)),
+                )
             }
-            Event::Chunk { route, bytes } => (route.endpoint_index, self.handle_chunk(&bytes)),
-            Event::StreamError { route, error } => (route.endpoint_index, Err(error)),
         };
         if result.is_err() {
             self.failover.handle_disconnect(now, endpoint_index);
@@ -117,13 +122,20 @@ impl Driver {
         self.mailbox.set_error(endpoint_index, result.err().as_ref());
     }
 
-    fn handle_chunk(&mut self, bytes: &[u8]) -> Result<(), ClientError> {
-        let Some(mut stream) = self.stream.take() else { return Ok(()) };
+    /// Keeps `stream` open only if it is still usable.
+    fn handle_chunk(&mut self, mut stream: Stream, bytes: &[u8]) -> Result<(), ClientError> {
         stream.decoder.push_bytes(bytes);
         while let Some(message) = stream.decoder.decode_message(&mut self.last_picture)? {
             if let Message::Picture(picture, changes) = message {
                 let after = stream.after.replace(picture.cycle);
-                self.offer_picture(stream.route, picture, after, changes);
+                // `changes` follow a picture that was not accepted. A new stream has the right ones.
+                if self
+                    .last_offered
+                    .is_some_and(|(cycle, scope)| scope == picture.scope && Some(cycle) != after)
+                {
+                    return Ok(());
+                }
+                self.offer_picture(stream.route, picture, changes);
             }
         }
         self.failover.handle_progress(self.read_clock());
@@ -131,22 +143,15 @@ impl Driver {
         Ok(())
     }
 
-    /// Passes `picture` to the application if it is acceptable. `changes` are those since `after`.
-    fn offer_picture(
-        &mut self,
-        route: Route,
-        picture: Arc<Picture>,
-        after: Option<Cycle>,
-        changes: Changes,
-    ) {
+    /// Passes `picture` to the application if it is acceptable.
+    fn offer_picture(&mut self, route: Route, picture: Arc<Picture>, changes: Changes) {
         let decoded_at = std::time::Instant::now();
         if !self.failover.accept_picture(self.read_clock(), picture.cycle, picture.scope) {
             return;
         }
         let previous = self.last_offered.replace((picture.cycle, picture.scope));
-        let is_continuous =
-            previous.is_none_or(|(cycle, scope)| (Some(cycle), scope) == (after, picture.scope));
-        let changes = if is_continuous { changes } else { Changes::from_reset(&picture) };
+        let is_same_scope = previous.is_none_or(|(_, scope)| scope == picture.scope);
+        let changes = if is_same_scope { changes } else { Changes::from_reset(&picture) };
         let endpoint_index = route.endpoint_index;
         self.mailbox.push_update(Update { picture, changes, endpoint_index, decoded_at });
     }
@@ -166,6 +171,7 @@ impl Driver {
         });
         let parameters = [
             ("after", after.map(|cycle| cycle.to_string())),
+            ("after_scope", self.last_offered.map(|(_, scope)| scope.to_string())),
             ("base", base.map(|picture| picture.cycle.to_string())),
             ("bbox", self.area.map(|area| area.to_string())),
             ("scope", (!route.accepts_partial).then(|| "global".into())),
@@ -173,15 +179,16 @@ impl Driver {
         let (endpoint, events) =
             (self.endpoints[route.endpoint_index].clone(), self.events.clone());
         let task = tokio::spawn(async move {
+            let task_id = task::id();
             let Err(error) = async {
                 let mut response = endpoint.send_request("/v1/stream", &parameters).await?;
                 while let Some(bytes) = response.chunk().await? {
-                    let _ = events.send(Event::Chunk { route, bytes }).await;
+                    let _ = events.send(Event::Chunk { task_id, result: Ok(bytes) }).await;
                 }
                 Err::<Infallible, _>(ClientError::Closed)
             }
             .await;
-            let _ = events.send(Event::StreamError { route, error }).await;
+            let _ = events.send(Event::Chunk { task_id, result: Err(error) }).await;
         });
         Stream { route, task, decoder: FrameDecoder::default(), after }
     }

@@ -1,11 +1,11 @@
 //! The configuration, inputs and outputs through which a driver runs a node.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{
     Boot, BoundingBox, ClusteringPolicy, Cycle, GeoPoint, Interface, KeyRing, LinkConfig, NodeId,
-    Picture, TrackList,
+    Publication, TrackList,
 };
 
 use crate::Job;
@@ -40,6 +40,8 @@ pub enum Input<'a> {
     /// Clients of this node want pictures of `area` (`None`: all). Holds for 3 s, so repeat it.
     Subscribe {
         area: Option<BoundingBox>,
+        /// The oldest cycle since which one of them needs the ends and origins.
+        after: Option<Cycle>,
     },
     /// A client wants the newest picture of `area`. The node answers with `Output::ReadReady`.
     Read {
@@ -54,13 +56,7 @@ pub enum Input<'a> {
 #[derive(Debug)]
 pub enum Output {
     /// A picture for clients. A global one is saved. Within one scope, cycles increase.
-    Picture {
-        picture: Arc<Picture>,
-        /// Set if the picture holds only the tracks of this area.
-        area: Option<BoundingBox>,
-    },
-    /// A picture that was not served, and precedes the next `Picture`. Clients are owed its ends.
-    SkippedPicture(Arc<Picture>),
+    Picture(Publication),
     /// The last `Picture` is partial, or no older than any global picture that a client had when
     /// the read began. A read that cannot be confirmed gets no answer.
     ReadReady {

@@ -1,9 +1,13 @@
 //! The messages between nodes. The first byte names the kind; the frame names the format version.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use trackmesh_fusion::{BiasStatistics, LabelUpdate, SyncRequest};
 use trackmesh_mesh::Priority;
-use trackmesh_types::{BiasEstimate, BoundingBox, Cycle, NetworkTotals, NodeId, Scope};
+use trackmesh_types::{
+    BiasEstimate, BoundingBox, ChangeLogEntry, Cycle, NetworkTotals, NodeId, Scope,
+};
 use trackmesh_wire::{CLUSTER_MESSAGE_TAG, CLUSTER_REPORT_TAG, MessageId, RADAR_REPORT_TAG};
 
 const BULK_LABEL_BYTES: usize = 40;
@@ -200,15 +204,17 @@ pub struct HeadSummary {
     pub bias_statistics: Vec<BiasStatistics>,
 }
 
-/// Asks the sink for the pictures after `base`. The sink replies as soon as it has one.
+/// Asks the sink for its newest picture. The sink replies as soon as it has one after `base`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PictureRequest {
     pub sequence: u64,
     pub area: Option<BoundingBox>,
     /// The last picture of `area` that the requester has.
     pub base: Option<(Scope, Cycle)>,
-    /// No client has seen `base`, so none needs the pictures between it and the newest.
-    pub skips_to_newest: bool,
+    /// The clients of the requester need the changes after this cycle.
+    pub after: Option<Cycle>,
+    /// In the scope of `base`, the requester lacks only the changes after `base`.
+    pub has_changes_to_base: bool,
     /// The reply must bring the requester up to the newest picture that any client has.
     pub needs_confirmation: bool,
 }
@@ -216,6 +222,8 @@ pub struct PictureRequest {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PictureReply {
     pub request: PictureRequest,
-    /// Each is encoded against the one before it, and the first against the base or nothing.
-    pub pictures: Vec<Vec<u8>>,
+    /// A delta against the base, or a keyframe. `None` if the base is the newest picture.
+    pub picture: Option<Vec<u8>>,
+    /// The requested changes that the sink has and `picture` lacks.
+    pub changes: Vec<Arc<ChangeLogEntry>>,
 }

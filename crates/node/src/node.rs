@@ -122,7 +122,9 @@ impl Node {
                     roles.handle_payload(&mut context, origin, payload);
                 }
             }
-            Input::Subscribe { area } => roles.pictures.subscribe(now.monotonic, area),
+            Input::Subscribe { area, after } => {
+                roles.pictures.subscribe(now.monotonic, area, after)
+            }
             Input::Read { request_id, area } => {
                 roles.pictures.begin_read(now.monotonic, request_id, area)
             }

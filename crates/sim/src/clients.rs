@@ -4,12 +4,11 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     path::Path,
-    sync::Arc,
     time::Duration,
 };
 
 use trackmesh_client::Failover;
-use trackmesh_types::{ChangeLog, Changes, Cycle, Instant, NodeId, Picture, Scope};
+use trackmesh_types::{ChangeLog, Changes, Cycle, Instant, NodeId, Picture, Publication, Scope};
 use trackmesh_verify::recording::{ClientId, Entry, PictureRecorder, Receipt};
 use trackmesh_wire::stream::Announcement;
 
@@ -27,8 +26,7 @@ const SUBSCRIBE_INTERVAL: Duration = Duration::from_millis(700);
 #[derive(Default)]
 struct Server {
     /// The newest picture, and when the node published it.
-    newest: Option<(Arc<Picture>, Instant)>,
-    change_log: ChangeLog,
+    newest: Option<(Publication, Instant)>,
     subscribe_at: Instant,
 }
 
@@ -94,18 +92,12 @@ impl Clients {
     }
 
     pub fn get_newest_picture(&self, node: NodeId) -> Option<&Picture> {
-        self.servers.get(&node)?.newest.as_ref().map(|(picture, _)| &**picture)
+        self.servers.get(&node)?.newest.as_ref().map(|(newest, _)| &*newest.picture)
     }
 
     /// Call [`Self::poll`] afterwards.
-    pub fn publish_picture(&mut self, now: Instant, node: NodeId, picture: Arc<Picture>) {
-        let server = self.servers.entry(node).or_default();
-        server.change_log.record_picture(&picture);
-        server.newest = Some((picture, now));
-    }
-
-    pub fn record_changes(&mut self, node: NodeId, picture: &Picture) {
-        self.servers.entry(node).or_default().change_log.record_picture(picture);
+    pub fn publish_picture(&mut self, now: Instant, node: NodeId, publication: Publication) {
+        self.servers.entry(node).or_default().newest = Some((publication, now));
     }
 
     pub fn disconnect_server(&mut self, now: Instant, node: NodeId) {
@@ -137,7 +129,8 @@ impl Clients {
                 let server = self.servers.entry(node).or_default();
                 if now >= server.subscribe_at {
                     server.subscribe_at = now + SUBSCRIBE_INTERVAL;
-                    let event = HostEvent::Input(HostInput::Subscribe);
+                    let after = client.failover.get_last_cycle();
+                    let event = HostEvent::Input(HostInput::Subscribe { after });
                     scheduler.update_host(node, |host| host.schedule_event(barrier, event));
                 }
                 if let Some(receipt) = client.take_picture(now, node, server, scheduler) {
@@ -163,11 +156,12 @@ impl Client {
         for (index, node) in self.endpoints.iter().enumerate() {
             if scheduler.get_host(*node).is_running() {
                 let newest = servers.get(node).and_then(|server| server.newest.as_ref());
-                let announcement = newest.map(|(picture, published_at)| Announcement {
-                    cycle: picture.cycle,
-                    scope: picture.scope,
-                    age_ms: (now - *published_at).as_millis() as u32,
-                });
+                let announcement =
+                    newest.map(|(Publication { picture, .. }, published_at)| Announcement {
+                        cycle: picture.cycle,
+                        scope: picture.scope,
+                        age_ms: (now - *published_at).as_millis() as u32,
+                    });
                 self.failover.handle_heartbeat(now, index, announcement);
             }
         }
@@ -181,9 +175,12 @@ impl Client {
         server: &Server,
         scheduler: &Scheduler,
     ) -> Option<Receipt> {
-        let (picture, published_at) = server.newest.as_ref()?;
+        let (publication, published_at) = server.newest.as_ref()?;
+        let picture = &publication.picture;
+        let needs_pull = |(after, scope)| scope == picture.scope && publication.needs_pull(after);
         if now - *published_at > MAX_LIVE_AGE
             || Some(picture.cycle) <= self.failover.get_last_cycle()
+            || self.last_picture.is_some_and(needs_pull)
             || !self.failover.accept_picture(now, picture.cycle, picture.scope)
         {
             return None;
@@ -192,7 +189,7 @@ impl Client {
         let changes = match self.last_picture.replace((picture.cycle, picture.scope)) {
             None => Some(Changes::from_picture(picture)),
             Some((_, scope)) if scope != picture.scope => None,
-            Some((after, _)) => (server.change_log.collect_changes(after, picture))
+            Some((after, _)) => (publication.change_log.collect_changes(after, picture))
                 .or_else(|| read_archived_changes(scheduler, node, after, picture)),
         };
         Some(Receipt {

@@ -251,12 +251,9 @@ impl Simulation {
                     }
                     self.event_log.append(to_unix_time(time), entry)?;
                 }
-                Notification::Picture(picture) => {
-                    self.clients.publish_picture(time, node, picture);
+                Notification::Picture(publication) => {
+                    self.clients.publish_picture(time, node, *publication);
                     self.clients.poll(time, self.now, &mut self.scheduler)?;
-                }
-                Notification::SkippedPicture(picture) => {
-                    self.clients.record_changes(node, &picture)
                 }
                 Notification::ReadReady { request_id } => {
                     let answer = self.clients.get_newest_picture(node);

@@ -1,13 +1,15 @@
 //! The ends and origins that a client must learn when it skips pictures.
 
-use std::collections::VecDeque;
+use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cycle, EndedTrack, Picture, Scope, TrackId, TrackOrigin};
+use crate::{BoundingBox, Cycle, EndedTrack, Picture, Scope, TrackId, TrackOrigin};
 
 /// A client that is more cycles behind than this gets a reset.
 pub const MAX_SKIPPED_CYCLES: u64 = 600;
+/// Leaves room for the global scope and a partial one in each cycle.
+const MAX_ENTRY_COUNT: usize = 2 * MAX_SKIPPED_CYCLES as usize;
 
 /// What happened between the last picture of a client and its next one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,50 +51,63 @@ impl Changes {
     }
 }
 
-/// The changes of the newest unbroken sequence of pictures, for up to [`MAX_SKIPPED_CYCLES`].
-#[derive(Debug, Default)]
+/// The changes of the pictures of any scope in the last [`MAX_SKIPPED_CYCLES`]. It may have gaps.
+#[derive(Clone, Debug, Default)]
 pub struct ChangeLog {
-    scope: Option<Scope>,
-    entries: VecDeque<ChangeLogEntry>,
+    entries: BTreeMap<(Cycle, Scope), Arc<ChangeLogEntry>>,
 }
 
-#[derive(Debug)]
-struct ChangeLogEntry {
-    cycle: Cycle,
-    previous_cycle: Option<Cycle>,
-    changes: Changes,
+/// The changes of one picture.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ChangeLogEntry {
+    pub cycle: Cycle,
+    pub previous_cycle: Option<Cycle>,
+    pub changes: Changes,
 }
 
 impl ChangeLog {
     pub fn record_picture(&mut self, picture: &Picture) {
-        // A radar gets a cycle twice when the area that it pulls changes.
-        self.entries.pop_back_if(|entry| entry.cycle == picture.cycle);
-        let newest_cycle = self.entries.back().map(|entry| entry.cycle);
-        if self.scope != Some(picture.scope) || newest_cycle != picture.previous_cycle {
-            self.entries.clear();
+        let Picture { cycle, scope, previous_cycle, .. } = *picture;
+        let changes = Changes::from_picture(picture);
+        self.insert_entry(scope, Arc::new(ChangeLogEntry { cycle, previous_cycle, changes }));
+    }
+
+    pub fn insert_entry(&mut self, scope: Scope, entry: Arc<ChangeLogEntry>) {
+        let newest_cycle = entry.cycle;
+        self.entries.insert((entry.cycle, scope), entry);
+        while let Some(&(cycle, _)) = self.entries.keys().next()
+            && (newest_cycle.cycles_since(cycle) >= MAX_SKIPPED_CYCLES
+                || self.entries.len() > MAX_ENTRY_COUNT)
+        {
+            self.entries.pop_first();
         }
-        self.scope = Some(picture.scope);
-        while self.entries.len() >= MAX_SKIPPED_CYCLES as usize {
-            self.entries.pop_front();
-        }
-        self.entries.push_back(ChangeLogEntry {
-            cycle: picture.cycle,
-            previous_cycle: picture.previous_cycle,
-            changes: Changes::from_picture(picture),
-        });
+    }
+
+    /// Iterates from the entry of `picture` back through its scope, until cycle `after` or a gap.
+    pub fn iterate_entries(
+        &self,
+        after: Cycle,
+        picture: &Picture,
+    ) -> impl Iterator<Item = &Arc<ChangeLogEntry>> {
+        let find_entry = |cycle| self.entries.get(&(cycle, picture.scope));
+        std::iter::successors(find_entry(picture.cycle), move |entry| {
+            find_entry(entry.previous_cycle.filter(|&previous| previous < entry.cycle)?)
+        })
+        .take_while(move |entry| entry.cycle > after)
+    }
+
+    /// Returns whether the log holds all changes from cycle `after` to the later `picture`.
+    fn has_changes(&self, after: Cycle, picture: &Picture) -> bool {
+        let oldest = self.iterate_entries(after, picture).last();
+        picture.cycle.cycles_since(after) <= MAX_SKIPPED_CYCLES
+            && oldest.and_then(|entry| entry.previous_cycle).is_some_and(|cycle| cycle <= after)
     }
 
     /// Returns the changes from cycle `after` to `picture`, or `None` if some are not in the log.
     pub fn collect_changes(&self, after: Cycle, picture: &Picture) -> Option<Changes> {
-        let oldest = self.entries.front()?;
-        let is_covered = self.scope == Some(picture.scope)
-            && picture.cycle.cycles_since(after) <= MAX_SKIPPED_CYCLES
-            && oldest.previous_cycle.unwrap_or(oldest.cycle) <= after
-            && self.entries.back()?.cycle >= picture.cycle;
-        let entries = self.entries.iter().filter(|e| e.cycle > after && e.cycle <= picture.cycle);
-        is_covered.then(|| {
+        self.has_changes(after, picture).then(|| {
             let mut changes = Changes::default();
-            for entry in entries {
+            for entry in self.iterate_entries(after, picture) {
                 changes.ended.extend_from_slice(&entry.changes.ended);
                 changes.origins.extend_from_slice(&entry.changes.origins);
             }
@@ -100,6 +115,27 @@ impl ChangeLog {
             changes.origins.sort_by_key(|(id, _)| *id);
             changes
         })
+    }
+}
+
+/// A picture that a node offers to its clients, with the changes that lead to it.
+#[derive(Clone, Debug)]
+pub struct Publication {
+    pub picture: Arc<Picture>,
+    /// Set if the picture holds only the tracks of this area.
+    pub area: Option<BoundingBox>,
+    pub change_log: ChangeLog,
+    /// Set if the node pulled the picture from its sink, with the changes after this cycle.
+    pub pulled_after: Option<Cycle>,
+}
+
+impl Publication {
+    /// Returns whether changes since cycle `after` are missing that the sink was not asked for.
+    pub fn needs_pull(&self, after: Cycle) -> bool {
+        self.pulled_after.is_some_and(|pulled_after| after < pulled_after)
+            && (1..=MAX_SKIPPED_CYCLES).contains(&self.picture.cycle.cycles_since(after))
+            && !matches!(self.picture.scope, Scope::Partial { since, .. } if after < since)
+            && !self.change_log.has_changes(after, &self.picture)
     }
 }
 
@@ -138,13 +174,21 @@ mod tests {
     }
 
     #[test]
-    fn a_missed_picture_or_another_scope_breaks_the_log() {
+    fn a_picture_of_another_scope_does_not_fill_a_gap() {
         let pictures = [build_picture(9, 10), build_picture(12, 13)];
         assert_eq!(collect_ended_ids(&pictures, 10), None);
         assert_eq!(collect_ended_ids(&pictures, 12), Some(vec![13]));
         let scope = Scope::Partial { root: NodeId(1), since: Cycle(5) };
         let pictures = [Picture { scope, ..build_picture(9, 10) }, build_picture(10, 11)];
         assert_eq!(collect_ended_ids(&pictures, 9), None);
+    }
+
+    #[test]
+    fn ends_accumulate_across_pictures_of_another_scope() {
+        let scope = Scope::Partial { root: NodeId(1), since: Cycle(5) };
+        let partial = Picture { scope, ..build_picture(10, 11) };
+        let pictures = [build_picture(9, 10), partial, build_picture(10, 12)];
+        assert_eq!(collect_ended_ids(&pictures, 9), Some(vec![10, 12]));
     }
 
     #[test]

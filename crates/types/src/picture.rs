@@ -1,6 +1,6 @@
 //! The fused picture. Values are quantized, so that every copy of a picture is identical.
 
-use std::sync::Arc;
+use std::{fmt, str::FromStr, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,32 @@ pub enum Scope {
     Global,
     /// Unsaved, from the partition that `root` has served from cycle `since`.
     Partial { root: NodeId, since: Cycle },
+}
+
+/// Writes `global`, or `ROOT-SINCE` for a partition.
+impl fmt::Display for Scope {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Global => formatter.write_str("global"),
+            Self::Partial { root, since } => write!(formatter, "{root}-{since}"),
+        }
+    }
+}
+
+impl FromStr for Scope {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parse_partition = || {
+            let (root, since) = text.split_once('-')?;
+            Some(Self::Partial {
+                root: NodeId(root.parse().ok()?),
+                since: Cycle(since.parse().ok()?),
+            })
+        };
+        let scope = (text == "global").then_some(Self::Global).or_else(parse_partition);
+        scope.ok_or_else(|| format!("{text:?} is neither global nor ROOT-SINCE"))
+    }
 }
 
 /// A position in units of 10⁻⁵ degrees, which is at most 1.1 m.

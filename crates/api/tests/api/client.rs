@@ -18,7 +18,7 @@ fn publish_until_update(
     pictures: &mut impl Iterator<Item = Arc<Picture>>,
 ) -> Update {
     let update = pictures.find_map(|picture| {
-        nodes.iter().for_each(|node| node.server.publish_picture(picture.clone(), None));
+        nodes.iter().for_each(|node| node.publish_picture(&picture));
         client.receive_update(Duration::from_secs(1))
     });
     update.expect("the client delivers no picture")
@@ -72,6 +72,24 @@ fn each_change_of_scope_reaches_the_application_as_a_reset() {
 }
 
 #[test]
+fn a_partial_picture_that_the_client_refuses_costs_no_end() {
+    let pictures = generate_pictures(60, 50);
+    let node = TestNode::start_radar();
+    let client = Client::connect(build_config(&[&node])).unwrap();
+    let first = publish_until_update(&client, &[&node], &mut pictures.iter().cloned());
+    let later = &pictures[(first.picture.cycle.0 - FIRST_CYCLE) as usize + 1..];
+    // The client changes to a stream of any scope, and then refuses a cycle this far ahead.
+    assert!(client.receive_update(Duration::from_millis(2500)).is_none());
+    node.publish_picture(&convert_to_partial(&pictures[58]));
+    assert!(client.receive_update(Duration::from_millis(500)).is_none());
+    later.iter().for_each(|picture| drop(node.record_picture(picture)));
+    node.publish_picture(&pictures[59]);
+    let changes = client.receive_update(TIMEOUT).unwrap().changes;
+    let ended_ids: Vec<_> = changes.ended.iter().map(|ended| ended.id).collect();
+    assert_eq!((changes.reset, ended_ids), (false, list_ended_ids(later)));
+}
+
+#[test]
 fn deltas_of_an_area_decode_to_the_cropped_pictures() {
     let pictures = generate_pictures(30, 2000);
     let position = trackmesh_types::GeoPoint::from(pictures[0].tracks[0].position);
@@ -96,7 +114,7 @@ fn the_encoding_of_the_log_is_used_only_where_it_fits() {
         let (encoded_lag, base_lag) = [(0, 1), (0, 2), (1, 2)][index % 3];
         let encoding =
             encode_picture(&pictures[index - encoded_lag], Some(&pictures[index - base_lag]));
-        node.server.publish_encoded_picture(picture.clone(), None, Some(encoding.into()));
+        node.server.publish_picture(node.record_picture(picture), Some(encoding.into()));
         assert_eq!(&client.receive_update(TIMEOUT).unwrap().picture, picture);
     }
 }

@@ -6,7 +6,7 @@ use std::{
 
 use serde_json::{Value, json};
 use trackmesh_api::NodeRequest;
-use trackmesh_types::{BoundingBox, GeoPoint, NodeStatus, TrackId};
+use trackmesh_types::{BoundingBox, Cycle, GeoPoint, NodeStatus, Publication, TrackId};
 
 use crate::support::*;
 
@@ -91,6 +91,62 @@ fn a_change_of_scope_gives_a_reset() {
 }
 
 #[test]
+fn a_client_that_skipped_the_partial_pictures_gets_every_end() {
+    let pictures = generate_pictures(6, 50);
+    for node in [TestNode::start_radar(), TestNode::start_root(&pictures)] {
+        node.publish_pictures(&pictures[..3]);
+        node.publish_pictures(&[2, 3].map(|index| convert_to_partial(&pictures[index])));
+        pictures.iter().for_each(|picture| drop(node.record_picture(picture)));
+        // The node served cycle 102 in both scopes. A reset lists the ends of its own cycle.
+        for (query, expected_reset, first_index) in [
+            ("after=100", false, 1),
+            ("after=101", false, 2),
+            ("after=102", true, 5),
+            ("after=102&after_scope=global", false, 3),
+            ("after=101&after_scope=9-100&scope=global", true, 5),
+        ] {
+            for path in ["/v1/picture", "/v1/stream"] {
+                node.publish_picture(&pictures[5]);
+                let response = node.build_request(&format!("{path}?format=json&{query}")).send();
+                let line = BufReader::new(response.unwrap()).lines().next().unwrap().unwrap();
+                let body: Value = serde_json::from_str(&line).unwrap();
+                assert_eq!(body["reset"], expected_reset, "{path}?{query}");
+                assert_eq!(parse_ids(&body["ended"]), list_ended_ids(&pictures[first_index..]));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_radar_pulls_the_ends_that_it_lacks_before_it_answers() {
+    let pictures = generate_pictures(6, 50);
+    for (first_index, expected_reset) in [(1, false), (5, true)] {
+        let node = TestNode::start_radar();
+        let publish_pulled = |picture, after| {
+            let pulled_after = Some(Cycle(after));
+            node.server.publish_picture(
+                Publication { pulled_after, ..node.record_picture(picture) },
+                None,
+            );
+        };
+        publish_pulled(&pictures[4], 103);
+        let (_, body) = thread::scope(|scope| {
+            let client = scope.spawn(|| node.fetch_json("/v1/picture?after=100"));
+            node.wait_for_request(|request| {
+                matches!(request, NodeRequest::Subscribe { after: Some(Cycle(100)), .. })
+                    .then_some(())
+            });
+            // The sink has the changes from `first_index` on.
+            pictures[first_index..].iter().for_each(|picture| drop(node.record_picture(picture)));
+            publish_pulled(&pictures[5], 100);
+            client.join().unwrap()
+        });
+        assert_eq!((&body["cycle"], &body["reset"]), (&json!(105), &json!(expected_reset)));
+        assert_eq!(parse_ids(&body["ended"]), list_ended_ids(&pictures[first_index..]));
+    }
+}
+
+#[test]
 fn a_radar_pulls_the_area_and_skips_pictures_that_do_not_cover_it() {
     let (node, pictures) = (TestNode::start_radar(), generate_pictures(2, 500));
     let center = GeoPoint::from(pictures[0].tracks[0].position);
@@ -100,11 +156,13 @@ fn a_radar_pulls_the_area_and_skips_pictures_that_do_not_cover_it() {
         east_deg: center.lon_deg + 0.5,
         north_deg: 90.0,
     };
-    node.server.publish_picture(pictures[0].clone(), Some("0,0,1,1".parse().unwrap()));
+    let other_area =
+        Publication { area: "0,0,1,1".parse().ok(), ..node.record_picture(&pictures[0]) };
+    node.server.publish_picture(other_area, None);
     let (_, body) = thread::scope(|scope| {
         let client = scope.spawn(|| node.fetch_json(&format!("/v1/picture?after=99&bbox={area}")));
         let subscribed_area = node.wait_for_request(|request| match request {
-            NodeRequest::Subscribe { area } => Some(area),
+            NodeRequest::Subscribe { area, .. } => Some(area),
             _ => None,
         });
         assert_eq!(subscribed_area, Some(area));
@@ -126,7 +184,7 @@ fn a_slow_client_skips_cycles_and_misses_no_end() {
     };
     let (mut slow, mut fast) = (open_stream(), open_stream());
     for picture in &pictures {
-        node.server.publish_picture(picture.clone(), None);
+        node.publish_picture(picture);
         assert_eq!(fast.next().unwrap()["cycle"], picture.cycle.0);
     }
     let (mut ended_ids, mut received_count) = (Vec::new(), 0);
@@ -164,6 +222,7 @@ fn bad_parameters_are_refused_by_name() {
     let node = TestNode::start_root(&generate_pictures(1, 5));
     for (path, expected) in [
         ("/v1/picture?after=-1", "after"),
+        ("/v1/picture?after=1&after_scope=partial", "after_scope"),
         ("/v1/picture?aftr=1", "aftr"),
         ("/v1/picture?bbox=1,2,3", "bbox"),
         ("/v1/stream?bbox=1,5,3,2", "bbox"),

@@ -7,7 +7,9 @@ use std::{
 
 use serde_json::{Value, json};
 use trackmesh_api::{ApiConfig, ApiServer, History, HistorySummary, NodeRequest, TrackHistory};
-use trackmesh_types::{Cycle, NodeId, NodeStatus, Picture, Scope, TrackId, TrackOrigin};
+use trackmesh_types::{
+    ChangeLog, Cycle, NodeId, NodeStatus, Picture, Publication, Scope, TrackId, TrackOrigin,
+};
 use trackmesh_wire::generate_sample_picture;
 
 /// Only a failing test waits this long.
@@ -81,6 +83,7 @@ impl History for MemoryHistory {
 pub struct TestNode {
     pub server: ApiServer,
     pub status: Arc<Mutex<NodeStatus>>,
+    change_log: Mutex<ChangeLog>,
     requests: Mutex<mpsc::Receiver<NodeRequest>>,
 }
 
@@ -94,7 +97,12 @@ impl TestNode {
             NodeRequest::Status(reply) => reply.send_status(current_status.lock().unwrap().clone()),
             request => drop(sender.send(request)),
         });
-        Self { server: server.unwrap(), status, requests: receiver.into() }
+        Self {
+            server: server.unwrap(),
+            status,
+            change_log: Mutex::default(),
+            requests: receiver.into(),
+        }
     }
 
     pub fn start_root(saved: &[Arc<Picture>]) -> Self {
@@ -109,8 +117,24 @@ impl TestNode {
         format!("{}{path}", self.server.get_base_url())
     }
 
+    /// Adds `picture` to the change log, without publishing it.
+    pub fn record_picture(&self, picture: &Arc<Picture>) -> Publication {
+        let mut log = self.change_log.lock().unwrap();
+        log.record_picture(picture);
+        Publication {
+            picture: picture.clone(),
+            area: None,
+            change_log: log.clone(),
+            pulled_after: None,
+        }
+    }
+
+    pub fn publish_picture(&self, picture: &Arc<Picture>) {
+        self.server.publish_picture(self.record_picture(picture), None);
+    }
+
     pub fn publish_pictures(&self, pictures: &[Arc<Picture>]) {
-        pictures.iter().for_each(|picture| self.server.publish_picture(picture.clone(), None));
+        pictures.iter().for_each(|picture| self.publish_picture(picture));
     }
 
     /// Skips requests until `select` returns a value.

@@ -5,12 +5,11 @@ mod subscriber;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use trackmesh_types::{BoundingBox, Cycle, Instant, NodeId, Picture, Scope};
-
-use self::{
-    server::{RECENT_PICTURE_COUNT, Server},
-    subscriber::Subscriber,
+use trackmesh_types::{
+    BoundingBox, ChangeLog, Cycle, Instant, NodeId, Picture, Publication, Scope,
 };
+
+use self::{server::Server, subscriber::Subscriber};
 use crate::{
     Output,
     context::Context,
@@ -57,8 +56,8 @@ pub struct Pictures {
     published: Option<(Scope, Cycle, Option<BoundingBox>)>,
     /// The newest local picture was too old to publish, so what is published is not the newest.
     is_behind: bool,
-    /// The pictures since the last published one that were too old, or of another scope.
-    skipped: VecDeque<Arc<Picture>>,
+    /// Also covers the pictures that were not published.
+    change_log: ChangeLog,
 }
 
 impl Pictures {
@@ -70,7 +69,7 @@ impl Pictures {
             reads: VecDeque::new(),
             published: None,
             is_behind: true,
-            skipped: VecDeque::new(),
+            change_log: ChangeLog::default(),
         }
     }
 
@@ -83,8 +82,9 @@ impl Pictures {
         self.subscriber.next_deadline().min(retry_time)
     }
 
-    pub fn subscribe(&mut self, now: Instant, area: Option<BoundingBox>) {
+    pub fn subscribe(&mut self, now: Instant, area: Option<BoundingBox>, after: Option<Cycle>) {
         self.subscriber.subscribe(now, area);
+        self.subscriber.after = after;
     }
 
     pub fn has_clients(&self, now: Instant) -> bool {
@@ -92,7 +92,7 @@ impl Pictures {
     }
 
     pub fn begin_read(&mut self, now: Instant, request_id: u64, area: Option<BoundingBox>) {
-        self.subscribe(now, area);
+        self.subscriber.subscribe(now, area);
         self.reads.push_back(Read {
             request_id,
             token: self.tokens.issue_token(),
@@ -102,7 +102,7 @@ impl Pictures {
 
     /// Takes a picture that this node has saved, or built as a partition root.
     pub fn add_local_picture(&mut self, context: &mut Context, picture: Arc<Picture>) {
-        self.is_behind = !self.publish(context, picture.clone(), None);
+        self.is_behind = !self.publish_local_picture(context, picture.clone());
         self.server.add_picture(picture);
     }
 
@@ -132,7 +132,7 @@ impl Pictures {
     /// Cycles only increase, so such a picture hides any picture that is under way. It is
     /// therefore published only once in four cycles.
     pub fn publish_own_picture(&mut self, context: &mut Context, picture: Picture) {
-        self.publish(context, Arc::new(picture), None);
+        self.publish_local_picture(context, Arc::new(picture));
         let answers =
             self.reads.drain(..).map(|read| Output::ReadReady { request_id: read.request_id });
         context.outputs.extend(answers);
@@ -163,17 +163,19 @@ impl Pictures {
     }
 
     pub fn handle_reply(&mut self, context: &mut Context, reply: &PictureReply) {
-        let Some((pictures, confirmed_token)) = self.subscriber.handle_reply(reply) else { return };
-        let scope = context.mesh.get_sink().map(|sink| sink.scope);
-        for picture in pictures {
-            tracing::debug!(cycle = %picture.cycle, "received a picture");
+        let Some((publication, confirmed_token)) =
+            self.subscriber.handle_reply(reply, &mut self.change_log)
+        else {
+            return;
+        };
+        if let Some(publication) = publication {
+            let Picture { cycle, scope, .. } = *publication.picture;
+            tracing::debug!(%cycle, "received a picture");
             // A one-way link can still bring a picture of a scope that this node has left.
-            if scope.is_some_and(|scope| scope != picture.scope) {
-                self.is_behind |= picture.scope == Scope::Global;
-                self.skip_picture(picture);
+            if context.mesh.get_sink().is_some_and(|sink| sink.scope != scope) {
+                self.is_behind |= scope == Scope::Global;
             } else {
-                self.is_behind = !self.publish(context, picture, reply.request.area);
-                self.subscriber.is_base_unpublished &= self.is_behind;
+                self.is_behind = !self.publish_picture(context, publication);
             }
         }
         self.confirm_reads(confirmed_token);
@@ -211,7 +213,7 @@ impl Pictures {
         // Another sink may have confirmed the token, for a picture that this replica still lacks.
         let is_server_current = self.server.get_newest_cycle() >= self.published.map(|last| last.1);
         if sink.is_local && is_server_current {
-            self.server.send_replies(context, confirmed_token);
+            self.server.send_replies(context, &self.change_log, confirmed_token);
         }
     }
 
@@ -221,24 +223,19 @@ impl Pictures {
             || self.server.iterate_tokens().any(is_unconfirmed)
     }
 
-    fn skip_picture(&mut self, picture: Arc<Picture>) {
-        if self.skipped.len() == RECENT_PICTURE_COUNT {
-            self.skipped.pop_front();
-        }
-        self.skipped.push_back(picture);
+    fn publish_local_picture(&mut self, context: &mut Context, picture: Arc<Picture>) -> bool {
+        self.change_log.record_picture(&picture);
+        let change_log = self.change_log.clone();
+        let publication = Publication { picture, area: None, change_log, pulled_after: None };
+        self.publish_picture(context, publication)
     }
 
-    /// Hands `picture` to the clients unless they have it. Returns false if it is too old.
-    fn publish(
-        &mut self,
-        context: &mut Context,
-        picture: Arc<Picture>,
-        area: Option<BoundingBox>,
-    ) -> bool {
+    /// Hands `publication` to the clients unless they have it. Returns false if it is too old.
+    fn publish_picture(&mut self, context: &mut Context, publication: Publication) -> bool {
+        let Publication { ref picture, area, .. } = publication;
         let delay_s =
             context.mesh.get_network_time(context.now).seconds_since(picture.cycle.start_time());
         if delay_s > MAX_PICTURE_DELAY.as_secs_f64() {
-            self.skip_picture(picture);
             return false;
         }
         let is_known = self.published.is_some_and(|(scope, cycle, published_area)| {
@@ -247,9 +244,7 @@ impl Pictures {
         });
         if !is_known {
             self.published = Some((picture.scope, picture.cycle, area));
-            let skipped = self.skipped.drain(..).filter(|skipped| skipped.scope == picture.scope);
-            context.outputs.extend(skipped.map(Output::SkippedPicture));
-            context.outputs.push_back(Output::Picture { picture, area });
+            context.outputs.push_back(Output::Picture(publication));
         }
         true
     }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use trackmesh_mesh::{Destination, Priority};
-use trackmesh_types::{Cycle, Instant, NodeId, Picture, Scope};
+use trackmesh_types::{BoundingBox, ChangeLog, Cycle, Instant, NodeId, Picture, Scope};
 use trackmesh_wire::encode_picture;
 
 use crate::{
@@ -16,8 +16,8 @@ use crate::{
     message::{Message, PictureReply, PictureRequest},
 };
 
-/// A requester that is further behind gets a whole picture instead of deltas.
-pub const RECENT_PICTURE_COUNT: usize = 8;
+/// A requester that is further behind gets a keyframe instead of a delta.
+const RECENT_PICTURE_COUNT: usize = 8;
 const REQUEST_LIFETIME: Duration = Duration::from_secs(3);
 /// A transfer may take this many times its airtime on one link before it is repeated.
 const TRANSFER_TIME_FACTOR: f64 = 6.0;
@@ -82,7 +82,12 @@ impl Server {
         self.requests.values().filter(|request| !request.is_answered).map(|request| request.token)
     }
 
-    pub fn send_replies(&mut self, context: &mut Context, confirmed_token: u64) {
+    pub fn send_replies(
+        &mut self,
+        context: &mut Context,
+        change_log: &ChangeLog,
+        confirmed_token: u64,
+    ) {
         let Some(newest) = self.recent.back() else { return };
         for (&origin, state) in &mut self.requests {
             let has_newest = state
@@ -95,11 +100,15 @@ impl Server {
             {
                 continue;
             }
-            let pictures =
-                if has_newest { Vec::new() } else { encode_pictures(&self.recent, &state.request) };
-            let reply =
-                Message::PictureReply(PictureReply { request: state.request.clone(), pictures })
-                    .encode();
+            let request = state.request.clone();
+            let reply = if has_newest {
+                PictureReply { request, picture: None, changes: Vec::new() }
+            } else {
+                let base = (self.recent.iter())
+                    .find(|base| Some((base.scope, base.cycle)) == request.base);
+                build_reply(request, newest, base.map(Arc::as_ref), change_log)
+            };
+            let reply = Message::PictureReply(reply).encode();
             tracing::debug!(%origin, byte_count = reply.len(), cycle = %newest.cycle, "sending pictures");
             let airtime_s = reply.len() as f64 * 8.0 / self.radio_rate_bit_s;
             let lifetime = Duration::from_secs_f64(0.7 + TRANSFER_TIME_FACTOR * airtime_s);
@@ -115,32 +124,27 @@ impl Server {
     }
 }
 
-/// Encodes every picture of the current scope after the base of `request`, or only the newest if
-/// the base is unknown or the request skips to the newest.
-fn encode_pictures(recent: &VecDeque<Arc<Picture>>, request: &PictureRequest) -> Vec<Vec<u8>> {
-    let base_index =
-        recent.iter().position(|picture| Some((picture.scope, picture.cycle)) == request.base);
-    let newest_scope = recent.back().map(|picture| picture.scope);
-    let newest_cycle = recent.back().map(|picture| picture.cycle);
-    let is_needed = |picture: &Picture| {
-        Some(picture.scope) == newest_scope
-            && (!request.skips_to_newest || Some(picture.cycle) == newest_cycle)
+fn build_reply(
+    request: PictureRequest,
+    newest: &Picture,
+    base: Option<&Picture>,
+    change_log: &ChangeLog,
+) -> PictureReply {
+    let after = match request.base {
+        Some((scope, cycle)) if request.has_changes_to_base && scope == newest.scope => cycle,
+        _ => request.after.unwrap_or(newest.cycle - 1),
     };
-    let pictures: Vec<Cow<Picture>> = (recent.range(base_index.unwrap_or(recent.len() - 1)..))
-        .enumerate()
-        .filter(|&(index, picture)| index == 0 || is_needed(picture))
-        .map(|(_, picture)| {
-            request
-                .area
-                .map_or(Cow::Borrowed(&**picture), |area| Cow::Owned(picture.crop_to(&area)))
-        })
-        .collect();
-    match base_index {
-        Some(_) => {
-            pictures.windows(2).map(|pair| encode_picture(&pair[1], Some(&pair[0]))).collect()
-        }
-        None => vec![encode_picture(&pictures[0], None)],
-    }
+    // `newest` holds its own changes, except for the origins outside the area.
+    let entries = change_log.iterate_entries(after, newest).filter(|entry| {
+        entry.cycle < newest.cycle || (request.area.is_some() && !entry.changes.origins.is_empty())
+    });
+    let base = base.map(|base| crop_picture(base, request.area));
+    let picture = Some(encode_picture(&crop_picture(newest, request.area), base.as_deref()));
+    PictureReply { changes: entries.cloned().collect(), picture, request }
+}
+
+fn crop_picture(picture: &Picture, area: Option<BoundingBox>) -> Cow<'_, Picture> {
+    area.map_or(Cow::Borrowed(picture), |area| Cow::Owned(picture.crop_to(&area)))
 }
 
 #[cfg(test)]
@@ -150,8 +154,8 @@ mod tests {
 
     use super::*;
 
-    fn build_picture(cycle: u64) -> Arc<Picture> {
-        Arc::new(Picture {
+    fn build_picture(cycle: u64) -> Picture {
+        Picture {
             cycle: Cycle(cycle),
             scope: Scope::Global,
             previous_cycle: Some(Cycle(cycle - 1)),
@@ -160,26 +164,33 @@ mod tests {
             ending: Vec::new(),
             radars: Vec::new(),
             next_track_id: TrackId(1),
-        })
+        }
     }
 
     #[test]
-    fn a_request_that_skips_to_the_newest_picture_gets_one_delta() {
-        let recent = (10..14).map(build_picture).collect();
-        for (skips_to_newest, expected_bases) in [(false, &[10, 11, 12][..]), (true, &[10])] {
+    fn a_reply_holds_the_newest_picture_and_the_changes_that_the_requester_lacks() {
+        let mut change_log = ChangeLog::default();
+        (1..=13).for_each(|cycle| change_log.record_picture(&build_picture(cycle)));
+        let partition = Scope::Partial { root: NodeId(7), since: Cycle(9) };
+        for (scope, has_changes_to_base, expected_cycles) in [
+            (Scope::Global, true, &[12, 11][..]),
+            (Scope::Global, false, &[12, 11, 10, 9]),
+            (partition, true, &[12, 11, 10, 9]),
+        ] {
+            let base = Picture { scope, ..build_picture(10) };
             let request = PictureRequest {
                 sequence: 1,
                 area: None,
-                base: Some((Scope::Global, Cycle(10))),
-                skips_to_newest,
+                base: Some((scope, base.cycle)),
+                after: Some(Cycle(8)),
+                has_changes_to_base,
                 needs_confirmation: false,
             };
-            let headers: Vec<_> = (encode_pictures(&recent, &request).iter())
-                .map(|bytes| read_picture_header(bytes).unwrap())
-                .collect();
-            let bases: Vec<_> = headers.iter().map(|header| header.base_cycle.unwrap().0).collect();
-            assert_eq!(bases, expected_bases);
-            assert_eq!(headers.last().unwrap().cycle, Cycle(13));
+            let reply = build_reply(request, &build_picture(13), Some(&base), &change_log);
+            let header = read_picture_header(&reply.picture.unwrap()).unwrap();
+            assert_eq!((header.base_cycle, header.cycle), (Some(base.cycle), Cycle(13)));
+            let cycles: Vec<_> = reply.changes.iter().map(|entry| entry.cycle.0).collect();
+            assert_eq!(cycles, expected_cycles);
         }
     }
 }

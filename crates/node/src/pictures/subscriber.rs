@@ -3,7 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use trackmesh_mesh::Destination;
-use trackmesh_types::{BoundingBox, Instant, Picture, Scope};
+use trackmesh_types::{
+    BoundingBox, ChangeLog, Cycle, Instant, MAX_SKIPPED_CYCLES, Publication, Scope,
+};
 use trackmesh_wire::{decode_picture, read_picture_header};
 
 use crate::{
@@ -28,10 +30,10 @@ pub struct Subscriber {
     area: Option<BoundingBox>,
     area_until: Instant,
     subscribed_at: Instant,
-    /// The last picture, with the area that it covers.
-    base: Option<(Arc<Picture>, Option<BoundingBox>)>,
-    /// `base` is a keyframe that came too late for the clients.
-    pub is_base_unpublished: bool,
+    /// The oldest cycle since which a client needs the changes.
+    pub after: Option<Cycle>,
+    /// The last picture that was pulled.
+    base: Option<Publication>,
     pending: Option<PendingRequest>,
 }
 
@@ -67,7 +69,7 @@ impl Subscriber {
         let now = context.now.monotonic;
         let is_subscribed = self.get_subscription_age(now).is_some() || unconfirmed_token.is_some();
         if !is_subscribed {
-            (self.pending, self.base) = (None, None);
+            (self.pending, self.base, self.after) = (None, None, None);
             return;
         }
         // A request outlasts an election. A new one would start a second transfer beside the first.
@@ -80,7 +82,7 @@ impl Subscriber {
         let area = self.area.filter(|_| {
             now >= self.whole_picture_until && self.area_until > self.whole_picture_until
         });
-        self.base.take_if(|(_, base_area)| *base_area != area);
+        self.base.take_if(|base| base.area != area);
         // A read does not interrupt a transfer, nor the confirmation of an earlier read.
         self.pending.take_if(|pending| {
             let can_confirm =
@@ -88,14 +90,23 @@ impl Subscriber {
             let is_for_other_sink = pending.scope != scope && pending.token != 0;
             is_for_other_sink || pending.request.area != area || can_confirm
         });
+        let base = self.base.as_ref();
+        let after = self
+            .after
+            .filter(|&after| context.get_cycle().cycles_since(after) <= MAX_SKIPPED_CYCLES);
+        // A client may have taken `base` since its last subscription.
+        let after = after.into_iter().chain(base.map(|base| base.picture.cycle)).min();
         let is_new = self.pending.is_none();
         let pending = self.pending.get_or_insert_with(|| PendingRequest {
             request: PictureRequest {
                 // The time is unique across restarts, unlike a counter.
                 sequence: context.mesh.get_network_time(context.now).0 as u64,
                 area,
-                base: self.base.as_ref().map(|(picture, _)| (picture.scope, picture.cycle)),
-                skips_to_newest: self.is_base_unpublished,
+                base: base.map(|base| (base.picture.scope, base.picture.cycle)),
+                after,
+                has_changes_to_base: base
+                    .zip(after)
+                    .is_some_and(|(base, after)| !base.needs_pull(after)),
                 needs_confirmation: unconfirmed_token.is_some(),
             },
             scope,
@@ -114,20 +125,28 @@ impl Subscriber {
         }
     }
 
-    /// Returns the new pictures and the token that the reply confirms, if it answers the request.
-    pub fn handle_reply(&mut self, reply: &PictureReply) -> Option<(Vec<Arc<Picture>>, u64)> {
-        let pending =
+    /// Returns the new picture and the token that `reply` confirms, if it answers the request.
+    pub fn handle_reply(
+        &mut self,
+        reply: &PictureReply,
+        change_log: &mut ChangeLog,
+    ) -> Option<(Option<Publication>, u64)> {
+        let PendingRequest { request, token, .. } =
             self.pending.take_if(|pending| pending.request.sequence == reply.request.sequence)?;
-        let mut pictures = Vec::new();
-        for bytes in &reply.pictures {
-            let base = self.base.take().map(|(picture, _)| picture);
-            let is_delta = read_picture_header(bytes).ok()?.base_cycle.is_some();
-            let picture =
-                Arc::new(decode_picture(bytes, base.as_deref().filter(|_| is_delta)).ok()?);
-            self.base = Some((picture.clone(), pending.request.area));
-            self.is_base_unpublished = !is_delta;
-            pictures.push(picture);
+        let Some(bytes) = &reply.picture else { return Some((None, token)) };
+        let base = self.base.take().map(|base| base.picture);
+        let is_delta = read_picture_header(bytes).ok()?.base_cycle.is_some();
+        let picture = Arc::new(decode_picture(bytes, base.as_deref().filter(|_| is_delta)).ok()?);
+        change_log.record_picture(&picture);
+        for entry in &reply.changes {
+            change_log.insert_entry(picture.scope, entry.clone());
         }
-        Some((pictures, pending.token))
+        self.base = Some(Publication {
+            pulled_after: request.after.or(Some(picture.cycle)),
+            picture,
+            area: request.area,
+            change_log: change_log.clone(),
+        });
+        Some((self.base.clone(), token))
     }
 }

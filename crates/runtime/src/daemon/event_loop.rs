@@ -218,11 +218,10 @@ impl<P: Platform> EventLoop<P> {
 
     fn handle_output(&mut self, output: Output) {
         match output {
-            Output::Picture { picture, area } => {
+            Output::Picture(publication) => {
                 let encoding = self.node.replica_mut().and_then(|r| r.get_newest_encoding());
-                self.services.api.publish_encoded_picture(picture, area, encoding);
+                self.services.api.publish_picture(publication, encoding);
             }
-            Output::SkippedPicture(picture) => self.services.api.record_skipped_picture(&picture),
             Output::ReadReady { request_id } => self.services.api.confirm_read(request_id),
             Output::Job(job) => self.new_jobs.push(job),
             Output::Event(event) => self.platform.record_event(event),
@@ -244,8 +243,8 @@ impl<P: Platform> EventLoop<P> {
     fn handle_request(&mut self, request: Request) {
         let now = self.read_clocks();
         match request {
-            Request::Api(NodeRequest::Subscribe { area }) => {
-                self.handle_input(Input::Subscribe { area });
+            Request::Api(NodeRequest::Subscribe { area, after }) => {
+                self.handle_input(Input::Subscribe { area, after });
             }
             Request::Api(NodeRequest::Read { request_id, area }) => {
                 self.handle_input(Input::Read { request_id, area });

@@ -8,7 +8,6 @@ mod stopwatch;
 
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::Arc,
     time::Duration,
 };
 
@@ -17,7 +16,7 @@ use rand_pcg::Pcg64Mcg;
 use tracing::{Level, level_filters::LevelFilter};
 use trackmesh_node::{Input, Node, Output};
 use trackmesh_scenario::{LinkFaults, Network, NodeSpec, Scenario, World};
-use trackmesh_types::{Boot, Instant, NodeStatus, Now, Picture, Role, TrackList};
+use trackmesh_types::{Boot, Cycle, Instant, NodeStatus, Now, Publication, Role, TrackList};
 use trackmesh_verify::recording::Entry;
 
 pub(crate) use self::links::Datagram;
@@ -59,14 +58,13 @@ pub(crate) enum HostEvent {
 pub(crate) enum HostInput {
     Datagram(Datagram),
     TrackList(Box<TrackList>),
-    Subscribe,
+    Subscribe { after: Option<Cycle> },
     Read { request_id: u64 },
 }
 
 pub(crate) enum Notification {
     Entry(Entry),
-    Picture(Arc<Picture>),
-    SkippedPicture(Arc<Picture>),
+    Picture(Box<Publication>),
     ReadReady {
         request_id: u64,
     },
@@ -194,7 +192,7 @@ impl Host {
                 Input::Frame { interface, bytes }
             }
             HostInput::TrackList(list) => Input::TrackList(*list),
-            HostInput::Subscribe => Input::Subscribe { area: None },
+            HostInput::Subscribe { after } => Input::Subscribe { area: None, after },
             HostInput::Read { request_id } => Input::Read { request_id, area: None },
         };
         self.drive_node(now, Some(input), environment);
@@ -252,10 +250,9 @@ impl Host {
 
 fn convert_output(spec: &NodeSpec, output: Output) -> Option<Notification> {
     match output {
-        Output::Picture { picture, area } => {
-            area.is_none().then_some(Notification::Picture(picture))
+        Output::Picture(publication) => {
+            publication.area.is_none().then(|| Notification::Picture(Box::new(publication)))
         }
-        Output::SkippedPicture(picture) => Some(Notification::SkippedPicture(picture)),
         Output::ReadReady { request_id } => Some(Notification::ReadReady { request_id }),
         Output::Job(_) => unreachable!("the simulator does not delegate jobs"),
         Output::Event(event) => Some(Notification::Entry(convert_event(spec.id, event))),
