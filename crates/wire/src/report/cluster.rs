@@ -2,7 +2,7 @@
 
 use trackmesh_types::{
     Claim, ClusterReport, ClusterTrack, Covariance, Cycle, Estimate, FixedPoint, NodeId, Reporter,
-    TrackId, TrackKey,
+    TrackId, TrackKey, TrackNumber,
 };
 
 use super::{
@@ -10,13 +10,12 @@ use super::{
     base::{BaseRow, VarianceCodes},
     codec::{Codec, Preamble},
     column::{Distribution, Scale, read_column, read_sorted, write_column, write_sorted},
-    get_key_value,
     kinematics::{Kinematics, MinSigmas, find_min, read_kinematics, write_kinematics},
     read_labels, read_row_count, write_labels,
 };
 use crate::{
     DecodeError,
-    bits::{BitReader, BitWriter},
+    bits::{BitReader, BitWriter, count_significant_bits},
 };
 
 pub const CLUSTER_REPORT_TAG: u8 = 0xB0;
@@ -213,6 +212,8 @@ fn build_estimate(row: Kinematics, codes: VarianceCodes) -> Estimate {
 }
 
 /// Writes a table of the distinct reporters, then each claim as an index into it and a key.
+///
+/// An index is the cyclic gap from the previous one. The track numbers of a reporter share a width.
 fn write_claims(writer: &mut BitWriter, cycle: Cycle, tracks: &[&ClusterTrack]) {
     let claims = || tracks.iter().flat_map(|track| &track.claims);
     let mut reporters: Vec<Reporter> = claims().map(|claim| claim.reporter).collect();
@@ -232,16 +233,26 @@ fn write_claims(writer: &mut BitWriter, cycle: Cycle, tracks: &[&ClusterTrack]) 
         Distribution::Geometric,
         tracks.iter().map(|track| track.claims.len() as i64),
     );
-    let indices =
-        claims().map(|claim| reporters.partition_point(|other| *other < claim.reporter) as i64);
-    write_column(writer, Distribution::Uniform, indices);
-    for claim in claims() {
-        let is_labelled = matches!(claim.key, TrackKey::Labelled(_));
-        writer.write_bool(is_labelled);
-        if is_labelled {
-            writer.write_exp_golomb(get_key_value(claim.key));
-        } else {
-            writer.write_bits(get_key_value(claim.key), 16);
+    let indices: Vec<usize> =
+        claims().map(|claim| reporters.partition_point(|other| *other < claim.reporter)).collect();
+    let previous_indices = std::iter::once(&0).chain(&indices);
+    let gaps = (indices.iter().zip(previous_indices)).map(|(index, previous)| {
+        ((index + reporters.len() - previous - 1) % reporters.len()) as i64
+    });
+    write_column(writer, Distribution::Geometric, gaps);
+    let mut widths = vec![0; reporters.len()];
+    for (claim, &index) in claims().zip(&indices) {
+        if let TrackKey::Unlabelled(number) = claim.key {
+            widths[index] = count_significant_bits(number.into()).max(widths[index]);
+        }
+    }
+    write_column(writer, Distribution::Peaked, widths.iter().map(|&width| width.into()));
+    let kinds = claims().map(|claim| matches!(claim.key, TrackKey::Labelled(_)).into());
+    write_column(writer, Distribution::Geometric, kinds);
+    for (claim, &index) in claims().zip(&indices) {
+        match claim.key {
+            TrackKey::Labelled(label) => writer.write_exp_golomb(label.0),
+            TrackKey::Unlabelled(number) => writer.write_bits(number.into(), widths[index]),
         }
     }
 }
@@ -260,24 +271,33 @@ fn read_claims(
     if total_count > MAX_ROW_COUNT {
         return Err(DecodeError::InvalidField("claim count"));
     }
-    let mut indices = read_column(reader, Distribution::Uniform, total_count)?.into_iter();
-    let mut read_claim = |index: i64| {
-        let index = index as usize;
-        let radar =
-            NodeId(*radars.get(index).ok_or(DecodeError::InvalidField("reporter index"))? as u16);
+    let gaps = read_column(reader, Distribution::Geometric, total_count)?;
+    let widths = read_column(reader, Distribution::Peaked, radars.len())?;
+    let kinds = read_column(reader, Distribution::Geometric, total_count)?;
+    if gaps.iter().any(|&gap| gap as u64 >= radars.len() as u64) {
+        return Err(DecodeError::InvalidField("reporter index"));
+    }
+    if widths.iter().any(|&width| width as u64 > TrackNumber::BITS.into()) {
+        return Err(DecodeError::InvalidField("track number width"));
+    }
+    let mut rows = gaps.into_iter().zip(kinds);
+    let mut index = 0;
+    let mut read_claim = |(gap, kind): (i64, i64)| {
+        index = (index + gap as usize + 1) % radars.len();
+        let radar = NodeId(radars[index] as u16);
         let reporter = Reporter {
             radar,
             boot: boots[index] as u32,
             label_version: cycle - version_lags[index] as u64,
         };
-        let key = if reader.read_bool()? {
+        let key = if kind != 0 {
             TrackKey::Labelled(TrackId(reader.read_exp_golomb()?))
         } else {
-            TrackKey::Unlabelled(reader.read_bits(16)? as u16)
+            TrackKey::Unlabelled(reader.read_bits(widths[index] as u32)? as TrackNumber)
         };
         Ok(Claim { reporter, key })
     };
     (claim_counts.into_iter())
-        .map(|count| indices.by_ref().take(count as usize).map(&mut read_claim).collect())
+        .map(|count| rows.by_ref().take(count as usize).map(&mut read_claim).collect())
         .collect()
 }
