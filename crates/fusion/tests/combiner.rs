@@ -2,7 +2,9 @@
 
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_pcg::Pcg64;
-use trackmesh_fusion::{BiasSolver, BiasStatistics, Combiner, LabelTable, Registry};
+use trackmesh_fusion::{
+    BiasSolver, BiasStatistics, Combiner, LabelTable, Registry, get_bias_prior,
+};
 use trackmesh_types::*;
 
 const CYCLE: Cycle = Cycle(100);
@@ -55,6 +57,37 @@ fn two_tracks_of_one_radar_at_one_point_stay_two() {
     let boats = [1, 2].map(|number| (TrackKey::Unlabelled(number), 1e3));
     let tracks = combine_reports(&[1, 2, 3].map(|radar| create_report(radar, &boats)));
     assert_eq!(tracks.iter().map(|track| track.claims.len()).collect::<Vec<_>>(), [3, 3]);
+}
+
+#[test]
+fn aligned_radars_associate_a_crowd_despite_their_offsets() {
+    // Of every ten boats, two are as far apart as the offsets of the first and the last radar.
+    let get_east_m = |number: u16| match number % 10 {
+        1 => 400.0 * f64::from(number - 1) + 60.0,
+        _ => 400.0 * f64::from(number),
+    };
+    // The first radar lacks the eastern boat of each pair, and the last radar the western one.
+    let reports = [(1, 30.0, Some(1)), (2, -10.0, None), (3, -30.0, Some(0))].map(
+        |(radar, offset_m, missing_index)| {
+            let boats: Vec<_> = (0..100)
+                .filter(|number| Some(number % 10) != missing_index)
+                .map(|number| (TrackKey::Unlabelled(number), 1e3 + get_east_m(number) + offset_m))
+                .collect();
+            RadarReport { bias: get_bias_prior(), ..create_report(radar, &boats) }
+        },
+    );
+    let count_mixed = |tracks: Vec<ClusterTrack>| {
+        let is_mixed = |track: &&ClusterTrack| {
+            track.claims.iter().any(|claim| claim.key != track.claims[0].key)
+        };
+        tracks.iter().filter(is_mixed).count()
+    };
+    assert!(count_mixed(combine_reports(&reports)) >= 10);
+    let mut combiner = Combiner::new();
+    reports.into_iter().for_each(|report| combiner.add_report(report));
+    combiner.align_radars(CYCLE);
+    let tracks = combiner.flush(CYCLE).unwrap().tracks;
+    assert_eq!((tracks.len(), count_mixed(tracks)), (100, 0));
 }
 
 #[test]

@@ -3,13 +3,15 @@
 //! Heads sum the normal equations of each radar's tracks against their fused groups. The root
 //! solves them jointly, and each radar applies its estimate to its next report.
 
+mod alignment;
 mod solver;
 mod statistics;
 
-use nalgebra::Vector4;
-use trackmesh_types::{Bias, BiasEstimate};
+use nalgebra::{Matrix2x4, Vector2, Vector4};
+use trackmesh_types::{Bias, BiasEstimate, Estimate};
 
 pub use self::{solver::BiasSolver, statistics::BiasStatistics};
+pub(crate) use alignment::{Alignment, is_uncalibrated};
 pub(crate) use statistics::{BiasAccumulator, are_statistics_due};
 
 /// The errors of an uncalibrated radar: a gyro compass, a satellite receiver and a feed's latency.
@@ -40,6 +42,17 @@ fn to_vector(bias: Bias) -> BiasVector {
         f64::from(bias.position_m[1]) / PRIOR_POSITION_SIGMA_M,
         f64::from(bias.clock_s) / PRIOR_CLOCK_SIGMA_S,
     )
+}
+
+/// Returns the derivative of the position of `target` by the bias of a radar.
+fn compute_jacobian(radar_position_m: [f64; 2], target: &Estimate) -> Matrix2x4<f64> {
+    let lever_arm_m = crate::estimate::subtract(target.position_m, radar_position_m);
+    Matrix2x4::from_columns(&[
+        Vector2::from(compute_heading_displacement(lever_arm_m)),
+        Vector2::x() * PRIOR_POSITION_SIGMA_M,
+        Vector2::y() * PRIOR_POSITION_SIGMA_M,
+        Vector2::from(target.velocity_mps) * -PRIOR_CLOCK_SIGMA_S,
+    ])
 }
 
 /// Returns the displacement in metres that one prior sigma of heading causes at `offset_m`.

@@ -1,13 +1,10 @@
 //! The normal equations of one radar's bias at one head, and their compact form for the radio.
 
-use nalgebra::{Matrix2, Matrix2x4, Matrix4, Vector2};
+use nalgebra::{Matrix2, Matrix4, Vector2};
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{BiasEstimate, Cycle, Estimate, NodeId};
 
-use super::{
-    BiasVector, PRIOR_CLOCK_SIGMA_S, PRIOR_POSITION_SIGMA_M, compute_heading_displacement,
-    to_vector,
-};
+use super::{BiasVector, compute_jacobian, to_vector};
 use crate::{
     CovarianceExt,
     estimate::{dot, subtract},
@@ -119,13 +116,7 @@ impl BiasAccumulator {
     pub fn add_track(&mut self, track: &Estimate, group: &Estimate, weight: f64) {
         let sums = &mut self.sums;
         // The state of the group, not of the track, so that noise in J is independent of e.
-        let lever_arm_m = subtract(group.position_m, sums.radar_position_m);
-        let jacobian = Matrix2x4::from_columns(&[
-            Vector2::from(compute_heading_displacement(lever_arm_m)),
-            Vector2::x() * PRIOR_POSITION_SIGMA_M,
-            Vector2::y() * PRIOR_POSITION_SIGMA_M,
-            Vector2::from(group.velocity_mps) * -PRIOR_CLOCK_SIGMA_S,
-        ]);
+        let jacobian = compute_jacobian(sums.radar_position_m, group);
         let inverse = track.position_covariance.invert().scale(weight);
         let weighted =
             jacobian.transpose() * Matrix2::new(inverse.xx, inverse.xy, inverse.xy, inverse.yy);

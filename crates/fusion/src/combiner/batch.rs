@@ -56,6 +56,7 @@ impl Radar {
 }
 
 /// The members that the head takes for one target, at most one from each radar.
+#[derive(Clone)]
 pub struct Group {
     /// Fused from all members.
     pub estimate: Estimate,

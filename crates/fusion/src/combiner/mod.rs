@@ -4,6 +4,7 @@
 //! fit, and assigns the tracks without a group. An assignment is only a `Claim`, because a head may
 //! see just a part of a group. The root decides, and it alone repairs wrong associations.
 
+mod align;
 mod associate;
 mod batch;
 mod outliers;
@@ -50,6 +51,15 @@ impl Combiner {
             self.batches.retain(|&key, _| Some(key) != farthest);
         }
         self.batches.entry(cycle).or_insert_with(|| Batch::new(report.origin)).add_report(report);
+    }
+
+    /// Associates the tracks of `cycle` so far, and in a crowd first aligns uncalibrated radars with
+    /// each other, which takes about four times as long. Call it only before the first `flush`.
+    pub fn align_radars(&mut self, cycle: Cycle) {
+        if let Some(batch) = self.batches.get_mut(&cycle) {
+            outliers::evict_outliers(batch);
+            align::assign_aligned_tracks(batch);
+        }
     }
 
     /// Returns what the root still needs of `cycle`, or `None` if that is nothing.
