@@ -2,20 +2,26 @@
 //!
 //! At a cold start the claims and the labels are ten times the size of a steady cycle. If frames
 //! expire at random, each cycle repeats the whole burst and the root associates on partial data.
+//!
+//! The surface is divided into tiles, which take turns. All heads use the same tiles, so the parts
+//! of a target at the edge between two regions reach the root in one cycle.
 //! See journal/cold-start.md.
 
 use rustc_hash::FxHashMap;
-use trackmesh_types::{Claim, ClusterReport, ClusterTrack, Cycle, NetworkTotals, NodeId, TrackKey};
+use trackmesh_types::{
+    Claim, ClusterReport, ClusterTrack, Cycle, GeoPoint, LocalPlane, NetworkTotals, NodeId,
+    TrackKey,
+};
 
 /// The new sources that the root tier takes in each cycle, for each bit/s of its radios.
 const SOURCES_PER_BIT_S: f64 = 0.0058;
 /// Assumed until the first totals arrive.
-const INITIAL_SHARE: f64 = 1.0 / 3.0;
-const MAX_REMAINDER_CYCLES: f64 = 0.5;
-/// Covers the tracks that appear while the others are introduced.
-const COMPLETION_MARGIN: f64 = 1.0625;
-/// A head may always send this many claims in a cycle.
-const MIN_CLAIM_BUDGET: usize = 400;
+const INITIAL_PHASE_COUNT: u64 = 3;
+/// Wide enough that few crowds span two tiles, and narrow enough to divide a hotspot.
+const TILE_SIZE_M: f64 = 3000.0;
+const METRES_PER_DEGREE: f64 = 111_200.0;
+/// A head with at most this many unlabelled local tracks sends them all.
+const MAX_UNPACED_COUNT: u32 = 400;
 /// The labels of an admitted track return within this many cycles. After that it is sent again.
 const LABEL_DELAY_CYCLES: u64 = 3;
 /// A track that is sent again within this many cycles does not wait for the budget.
@@ -27,45 +33,56 @@ pub fn compute_share(totals: NetworkTotals, sink_rate_bit_s: f64) -> f64 {
 }
 
 pub struct Admission {
-    share: f64,
+    /// The number of cycles in which every tile has one turn.
+    phase_count: u64,
     /// When each source was last claimed.
     claimed_cycles: FxHashMap<(NodeId, TrackKey), Cycle>,
-    /// The current cycle, and the claims admitted in it.
-    spent: (Cycle, usize),
+    cycle: Cycle,
 }
 
 impl Admission {
     pub fn new() -> Self {
-        Self { share: INITIAL_SHARE, claimed_cycles: FxHashMap::default(), spent: (Cycle(0), 0) }
+        Self {
+            phase_count: INITIAL_PHASE_COUNT,
+            claimed_cycles: FxHashMap::default(),
+            cycle: Cycle(0),
+        }
     }
 
     pub fn set_totals(&mut self, totals: NetworkTotals, sink_rate_bit_s: f64) {
-        let share = compute_share(totals, sink_rate_bit_s);
-        // A small remainder would get its IDs a whole cycle later, so the other cycles take it.
-        let cycle_count =
-            (1.0 / share - MAX_REMAINDER_CYCLES).ceil().max(LABEL_DELAY_CYCLES as f64);
-        self.share = share.max(COMPLETION_MARGIN / cycle_count);
+        let cycle_count = 1.0 / compute_share(totals, sink_rate_bit_s);
+        // In a long start, a small remainder takes no further cycle.
+        self.phase_count =
+            (cycle_count.ceil() as u64).min(INITIAL_PHASE_COUNT.max(cycle_count.round() as u64));
     }
 
-    /// Removes the unlabelled tracks beyond this cycle's budget from the report of a head that has
-    /// taken in `load` local tracks, `unlabelled_count` of them without a label.
-    pub fn limit_report(&mut self, report: &mut ClusterReport, load: u32, unlabelled_count: u32) {
+    pub fn is_paced(&self) -> bool {
+        self.phase_count > 1
+    }
+
+    /// Removes the unlabelled tracks outside this cycle's tiles from the report of a head that has
+    /// taken in `unlabelled_count` local tracks without a label.
+    pub fn limit_report(&mut self, report: &mut ClusterReport, unlabelled_count: u32) {
         let cycle = report.cycle;
-        if self.spent.0 != cycle {
-            self.spent = (cycle, 0);
+        if std::mem::replace(&mut self.cycle, cycle) != cycle {
             self.claimed_cycles.retain(|_, claimed| *claimed + MEMORY_CYCLES > cycle);
         }
-        if self.share >= 1.0 || unlabelled_count as usize <= MIN_CLAIM_BUDGET {
+        if !self.is_paced() || unlabelled_count <= MAX_UNPACED_COUNT {
             return;
         }
-        let budget = MIN_CLAIM_BUDGET.max((self.share * f64::from(load)) as usize);
-        // Neighbouring targets are admitted together, so that the root sees them side by side.
-        report.tracks.sort_by(|a, b| a.estimate.position_m[0].total_cmp(&b.estimate.position_m[0]));
-        report.tracks.retain_mut(|track| self.admit_track(track, cycle, budget));
+        let plane = LocalPlane::new(report.origin.into());
+        report.tracks.retain_mut(|track| {
+            track.claims.is_empty() || {
+                let position = plane.unproject(track.estimate.position_m).to_geo_point();
+                let is_due =
+                    compute_phase(position, self.phase_count) == cycle.0 % self.phase_count;
+                self.admit_track(track, cycle, is_due)
+            }
+        });
     }
 
     /// Returns whether to send `track`, and removes the claims whose labels are under way.
-    fn admit_track(&mut self, track: &mut ClusterTrack, cycle: Cycle, budget: usize) -> bool {
+    fn admit_track(&mut self, track: &mut ClusterTrack, cycle: Cycle, is_due: bool) -> bool {
         let find_cycle = |claim: &Claim| self.claimed_cycles.get(&get_source_name(claim)).copied();
         let is_awaited = |claim: &Claim| {
             find_cycle(claim).is_some_and(|claimed| claimed + LABEL_DELAY_CYCLES > cycle)
@@ -82,17 +99,23 @@ impl Admission {
             // The root may have this track already, which would then grow too old.
             let is_repeated = is_majority(track.claims.iter().filter_map(find_cycle).count());
             if is_majority(track.claims.iter().filter(|claim| is_awaited(claim)).count())
-                || (!is_repeated && self.spent.1 >= budget)
+                || !(is_repeated || is_due)
             {
                 return false;
             }
         }
-        let new_claims = track.claims.iter().filter(|claim| find_cycle(claim).is_none());
-        self.spent.1 += new_claims.count();
         self.claimed_cycles
             .extend(track.claims.iter().map(|claim| (get_source_name(claim), cycle)));
         true
     }
+}
+
+/// Returns the phase of the tile of `position`. Adjacent tiles have successive phases.
+fn compute_phase(position: GeoPoint, phase_count: u64) -> u64 {
+    let tile_deg = TILE_SIZE_M / METRES_PER_DEGREE;
+    let row = (position.lat_deg / tile_deg).floor();
+    let column = (position.lon_deg * libm::cos((row * tile_deg).to_radians()) / tile_deg).floor();
+    ((row + column) as i64).rem_euclid(phase_count as i64) as u64
 }
 
 fn get_source_name(claim: &Claim) -> (NodeId, TrackKey) {
@@ -101,17 +124,20 @@ fn get_source_name(claim: &Claim) -> (NodeId, TrackKey) {
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use trackmesh_types::*;
 
     use super::*;
 
-    /// Returns the east positions of the tracks that pass, out of 1,000 with two claims each.
-    fn admit_tracks(admission: &mut Admission, cycle: Cycle) -> Vec<u16> {
+    /// Returns the numbers of the tracks that pass, out of a row of tracks 90 m apart with two
+    /// claims each.
+    fn admit_tracks(admission: &mut Admission, cycle: u64, numbers: Range<u16>) -> Vec<u16> {
         let create_track = |number: u16| ClusterTrack {
             label: None,
             estimate: Estimate {
                 domain: Domain::Surface,
-                position_m: [number.into(), 0.0],
+                position_m: [90.0 * f64::from(number), 100.0],
                 velocity_mps: [0.0; 2],
                 altitude_m: None,
                 position_covariance: Covariance::default(),
@@ -123,38 +149,48 @@ mod tests {
                 key: TrackKey::Unlabelled(number),
             })),
         };
-        let tracks = (0..1000).rev().map(create_track).collect();
-        let mut report = ClusterReport { cycle, origin: FixedPoint::default(), tracks };
-        admission.limit_report(&mut report, 2000, 2000);
-        report.tracks.iter().map(|track| track.estimate.position_m[0] as u16).collect()
+        let tracks = numbers.map(create_track).collect();
+        let mut report =
+            ClusterReport { cycle: Cycle(cycle), origin: FixedPoint::default(), tracks };
+        admission.limit_report(&mut report, 2000);
+        report.tracks.iter().map(|track| (track.estimate.position_m[0] / 90.0) as u16).collect()
+    }
+
+    /// The radios need `cycle_count` cycles for the sources of the network.
+    fn create_admission(cycle_count: f64) -> Admission {
+        let mut admission = Admission::new();
+        let track_count = (cycle_count * 1e6 * SOURCES_PER_BIT_S) as u32;
+        admission.set_totals(NetworkTotals { track_count, ..NetworkTotals::default() }, 1e6);
+        admission
     }
 
     #[test]
-    fn a_slow_radio_admits_the_next_tracks_while_labels_are_under_way() {
-        let mut admission = Admission::new();
-        let track_count = (4e6 * SOURCES_PER_BIT_S) as u32;
-        admission.set_totals(NetworkTotals { track_count, ..NetworkTotals::default() }, 1e6);
-        assert!(admit_tracks(&mut admission, Cycle(10)).into_iter().eq(0..266));
-        assert!(admit_tracks(&mut admission, Cycle(11)).into_iter().eq(266..532));
-        assert!(admit_tracks(&mut admission, Cycle(12)).into_iter().eq(532..798));
-        // Tracks whose labels are overdue are repeated, and take no budget from the last new ones.
-        assert!(admit_tracks(&mut admission, Cycle(13)).into_iter().eq((0..266).chain(798..1000)));
+    fn a_slow_radio_admits_each_track_once_while_labels_are_under_way() {
+        let mut admission = create_admission(3.3);
+        let turns = [10, 11, 12, 13].map(|cycle| admit_tracks(&mut admission, cycle, 0..1000));
+        assert!(turns.iter().all(|turn| (300..370).contains(&turn.len())));
+        let mut numbers = turns[..3].concat();
+        numbers.sort_unstable();
+        assert!(numbers.into_iter().eq(0..1000));
+        assert_eq!(turns[3], turns[0], "tracks whose labels are overdue are repeated");
     }
 
     #[test]
-    fn a_small_remainder_takes_no_further_cycle() {
-        let mut admission = Admission::new();
-        let track_count = (3.3e6 * SOURCES_PER_BIT_S) as u32;
-        admission.set_totals(NetworkTotals { track_count, ..NetworkTotals::default() }, 1e6);
-        let counts = (10..13).map(|cycle| admit_tracks(&mut admission, Cycle(cycle)).len());
-        assert_eq!(counts.sum::<usize>(), 1000);
+    fn two_heads_admit_the_targets_that_they_share_in_the_same_cycle() {
+        let mut heads = [0..600, 400..1000].map(|numbers| (create_admission(3.0), numbers));
+        for cycle in 10..13 {
+            let [west, east] = heads.each_mut().map(|(admission, numbers)| {
+                let mut admitted = admit_tracks(admission, cycle, numbers.clone());
+                admitted.retain(|number| (400..600).contains(number));
+                admitted
+            });
+            assert!(!west.is_empty());
+            assert_eq!(west, east);
+        }
     }
 
     #[test]
     fn a_fast_radio_admits_every_track() {
-        let mut admission = Admission::new();
-        admission
-            .set_totals(NetworkTotals { track_count: 160_000, ..NetworkTotals::default() }, 5e7);
-        assert_eq!(admit_tracks(&mut admission, Cycle(10)).len(), 1000);
+        assert_eq!(admit_tracks(&mut create_admission(0.9), 10, 0..1000).len(), 1000);
     }
 }

@@ -211,10 +211,13 @@ impl Head {
     pub fn handle_timeout(&mut self, context: &mut Context) {
         for (&cycle, state) in &mut self.cycles {
             if context.is_due(state.flush_deadline) {
+                if self.admission.is_paced() && !state.has_flushed && !state.is_labelled() {
+                    self.combiner.align_radars(cycle);
+                }
                 let empty_report =
                     || ClusterReport { cycle, origin: state.origin, tracks: Vec::new() };
                 let mut report = self.combiner.flush(cycle).unwrap_or_else(empty_report);
-                self.admission.limit_report(&mut report, state.load, state.unlabelled_count);
+                self.admission.limit_report(&mut report, state.unlabelled_count);
                 send_report(context, &mut self.encoder, state, report);
             }
         }
@@ -274,8 +277,12 @@ fn send_report(
     context: &mut Context,
     encoder: &mut ReportEncoder<ClusterMessage>,
     state: &mut CycleState,
-    report: ClusterReport,
+    mut report: ClusterReport,
 ) {
+    // Sorted claims take fewer bits.
+    for track in &mut report.tracks {
+        track.claims.sort_unstable_by_key(|claim| claim.reporter.radar);
+    }
     let cycle = report.cycle;
     let claim_count: usize = report.tracks.iter().map(|track| track.claims.len()).sum();
     if claim_count > MIN_BURST_CLAIM_COUNT.max(state.load as usize / 20) {

@@ -50,8 +50,9 @@ pub struct Radar {
     reply_deadline: Instant,
     /// An urgent request was left out because the reply to the last one was under way.
     has_skipped_request: bool,
-    /// The network has more sources than its radios can introduce in one cycle.
-    is_paced: bool,
+    /// The network has more sources than its radios can introduce in one cycle. `None` until the
+    /// first totals arrive.
+    is_paced: Option<bool>,
     list_count: u64,
     /// The network already had heads when this radar started.
     has_found_heads: bool,
@@ -72,7 +73,7 @@ impl Radar {
             sync_deadline: Instant::NEVER,
             reply_deadline: Instant(0),
             has_skipped_request: false,
-            is_paced: false,
+            is_paced: None,
             list_count: 0,
             has_found_heads: false,
             last_list: None,
@@ -117,7 +118,7 @@ impl Radar {
             self.create_report(context, cycle, &list, |number| self.labels.get_key(number));
         let direct_report = self.labels.extract_direct_tracks(&mut report);
         self.list_count += 1;
-        if self.is_paced && self.has_election_ended(context) && self.lacks_many_labels() {
+        if self.is_paced() && self.has_election_ended(context) && self.lacks_many_labels() {
             context.mesh.expect_burst(BURST_DURATION);
         }
         // A radar without a head names itself, and the sink finds a head or combines the tracks.
@@ -129,11 +130,12 @@ impl Radar {
     }
 
     pub fn is_paced(&self) -> bool {
-        self.is_paced
+        self.is_paced == Some(true)
     }
 
     fn has_election_ended(&self, context: &Context) -> bool {
-        let delay = if self.is_paced { context.mesh.count_discovery_cycles() } else { 0 };
+        let delay =
+            if self.is_paced != Some(false) { context.mesh.count_discovery_cycles() } else { 0 };
         self.has_found_heads || self.list_count > ELECTION_LIST_COUNT + delay
     }
 
@@ -178,7 +180,7 @@ impl Radar {
             self.send_sync_request(context);
         } else {
             // A paced cycle closes late, so no new labels exist yet.
-            if !self.is_paced {
+            if !self.is_paced() {
                 self.send_urgent_request(context);
             }
             self.sync_deadline = context.get_cycle_start(context.get_cycle()) + SECOND_SYNC_TIME;
@@ -250,7 +252,7 @@ impl Radar {
         self.bias = reply.bias.unwrap_or(self.bias);
         self.reply_deadline = Instant(0);
         if let Some(totals) = reply.totals {
-            self.is_paced = compute_share(totals, context.mesh.get_sink_rate_bit_s()) < 1.0;
+            self.is_paced = Some(compute_share(totals, context.mesh.get_sink_rate_bit_s()) < 1.0);
             self.has_found_heads |= self.list_count < ELECTION_LIST_COUNT && totals.head_count > 0;
         }
         let has_skipped_request = std::mem::take(&mut self.has_skipped_request);
