@@ -57,8 +57,8 @@ pub struct HostShare {
 }
 
 pub struct RunOutcome {
-    /// One line that says whether the host was saturated.
-    pub host_notice: String,
+    /// Whether the host was saturated, and a warning if the clocks of the hosts differed.
+    pub host_notices: Vec<String>,
 }
 
 struct Launcher {
@@ -68,6 +68,7 @@ struct Launcher {
     supervisor: Supervisor,
     reports: ReportBoard,
     peers: PeerExchange,
+    has_reported_clock_offset: bool,
     faults: FaultDriver,
     clients: Clients,
     progress: Progress,
@@ -90,7 +91,9 @@ pub fn run_scenario(options: RunOptions) -> anyhow::Result<RunOutcome> {
         launcher.finish_recording()?;
     }
     launcher.progress.print_line("Stopping the nodes.");
-    Ok(RunOutcome { host_notice: launcher.reports.describe_host_load() })
+    let mut host_notices = vec![launcher.reports.describe_host_load()];
+    host_notices.extend(launcher.peers.describe_clock_offset());
+    Ok(RunOutcome { host_notices })
 }
 
 impl Launcher {
@@ -107,6 +110,12 @@ impl Launcher {
                 self.progress.narrate_fault(&fault, time_s);
             }
             self.peers.exchange_status();
+            if !self.has_reported_clock_offset
+                && let Some(warning) = self.peers.describe_clock_offset()
+            {
+                self.has_reported_clock_offset = true;
+                self.progress.print_line(&warning);
+            }
             if time_s >= f64::from(self.planning_step) + PLANNING_PHASE_S {
                 let step = (time_s - PLANNING_PHASE_S).floor() as u32;
                 self.planning_step = step + 1;

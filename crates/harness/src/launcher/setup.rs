@@ -113,7 +113,8 @@ pub fn start_run(
     progress.announce_start(&schedule);
 
     let launcher = Launcher {
-        peers: PeerExchange::new(socket, &plan.placement, &key, schedule.first_cycle),
+        peers: PeerExchange::new(socket, &plan.placement, &key, schedule.first_cycle)?,
+        has_reported_clock_offset: false,
         clients: Clients::start(&plan, events.clone(), schedule.resume_times_s.len())?,
         planning_step: start_s as u32,
         plan,

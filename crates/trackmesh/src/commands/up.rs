@@ -60,7 +60,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
                 HostShare { hosts, host_index, first_cycle: Cycle(start_time.into()), key_file }
             }),
         })?;
-    println!("{}", outcome.host_notice);
+    println!("{}", outcome.host_notices.join("\n"));
     if forever {
         return Ok(Outcome::Success);
     }
