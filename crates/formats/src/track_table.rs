@@ -44,26 +44,16 @@ impl<W: Write> TableWriter<W> {
             let sources: Vec<_> = (row.sources.iter())
                 .map(|source| format!("{}/{}/{}", source.radar, source.boot, source.number))
                 .collect();
-            self.0
-                .serialize((
-                    (picture.cycle, &time, get_scope_name(picture.scope), row.id, row.domain),
-                    (row.lat, row.lon, row.alt_m, row.speed_mps, row.course_deg, row.accuracy_m),
-                    (row.stale, row.age_cycles, sources.join(" "), row.split_from, row.replaces),
-                ))
-                .map_err(unwrap_io_error)?;
+            self.0.serialize((
+                (picture.cycle, &time, get_scope_name(picture.scope), row.id, row.domain),
+                (row.lat, row.lon, row.alt_m, row.speed_mps, row.course_deg, row.accuracy_m),
+                (row.stale, row.age_cycles, sources.join(" "), row.split_from, row.replaces),
+            ))?;
         }
         Ok(())
     }
 
     pub fn finish(mut self) -> io::Result<()> {
         self.0.flush()
-    }
-}
-
-/// Keeps the kind of an I/O error, such as a broken pipe, which `csv` would turn into `Other`.
-fn unwrap_io_error(error: csv::Error) -> io::Error {
-    match error.kind() {
-        csv::ErrorKind::Io(cause) => io::Error::new(cause.kind(), error),
-        _ => error.into(),
     }
 }

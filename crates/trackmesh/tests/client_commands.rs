@@ -1,8 +1,14 @@
-//! `watch`, `status` and `export` against a running `up`.
+//! `watch`, `status`, `export` and plain requests against a running `up`.
 
 mod common;
 
-use std::{fs, path::Path, process::Command};
+use std::{
+    fs,
+    io::{self, Write},
+    net::TcpStream,
+    path::Path,
+    process::Command,
+};
 
 use common::{Program, wait_until};
 use nix::sys::signal::Signal;
@@ -53,9 +59,46 @@ fn watch_status_and_export_agree_about_a_running_network() {
     assert_eq!(features[0]["geometry"]["coordinates"][1], tracks[0]["lat"]);
     let (code, message) = run("export run --to 2001-01-01").unwrap_err();
     assert!(code == Some(2) && message.contains("the saved cycles are"), "{message}");
+    for arguments in [["watch", "run"], ["export", "run"]] {
+        let (_, closed_pipe) = io::pipe().unwrap();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_trackmesh"));
+        let status = command.current_dir(&directory).args(arguments).stdout(closed_pipe).status();
+        assert!(status.unwrap().success(), "{arguments:?}");
+    }
 
     launcher.send_signal(Signal::SIGINT);
     launcher.wait_for_exit_code();
     let (code, message) = run("status nowhere").unwrap_err();
     assert!(code == Some(2) && message.contains("is not a URL"), "{message}");
+}
+
+/// Returns `None` unless the node answers with a global picture.
+fn fetch_picture(node: &Value, after: u64) -> Option<Value> {
+    let address = node["api"].as_str()?.strip_prefix("http://")?;
+    let mut socket = TcpStream::connect(address).ok()?;
+    let path = format!("/v1/picture?scope=global&after={after}");
+    write!(socket, "GET {path} HTTP/1.0\r\nHost: {address}\r\n\r\n").ok()?;
+    let response = io::read_to_string(socket).ok()?;
+    let picture: Value = serde_json::from_str(response.split_once("\r\n\r\n")?.1).ok()?;
+    (picture["scope"] == "global").then_some(picture)
+}
+
+#[test]
+fn a_radar_knows_the_changes_of_pictures_that_it_never_pulled() {
+    let directory = tempfile::tempdir().unwrap();
+    // A lone replica never skips to a checkpoint, however busy the host is.
+    let scenario = SCENARIO.replace("{ position_km = [0, 0] }, { position_km = [5, 0] }, ", "");
+    fs::write(directory.path().join("tiny.toml"), scenario).unwrap();
+    let _launcher = Program::start(directory.path(), "up tiny.toml --forever --out run");
+    let list: Value = wait_until("nodes.json exists", || {
+        serde_json::from_slice(&fs::read(directory.path().join("run/nodes.json")).ok()?).ok()
+    });
+    let poll_node = |index: usize, after| {
+        wait_until("the node has a picture", || fetch_picture(&list["nodes"][index], after))
+    };
+    let first_cycle = poll_node(0, 0)["cycle"].as_u64().unwrap();
+    poll_node(1, first_cycle + 10);
+    for radar_index in [1, 2] {
+        assert_eq!(poll_node(radar_index, first_cycle)["reset"], false);
+    }
 }

@@ -57,11 +57,3 @@ fn resolve_urls(node: &str) -> anyhow::Result<Vec<String>> {
     let list = read().with_context(|| format!("cannot read {}", path.display()))?;
     Ok(list.nodes.into_iter().filter(|node| node.role == Role::Root).map(|node| node.api).collect())
 }
-
-/// Treats a closed standard output, as in `trackmesh watch … | head`, as a normal end.
-pub fn ignore_broken_pipe(result: std::io::Result<()>) -> std::io::Result<()> {
-    result.or_else(|error| match error.kind() {
-        std::io::ErrorKind::BrokenPipe => Ok(()),
-        _ => Err(error),
-    })
-}

@@ -15,7 +15,7 @@ use trackmesh_client::NodeClient;
 use trackmesh_formats::{geojson::CollectionWriter, track_table::TableWriter};
 use trackmesh_types::{BoundingBox, Cycle, EndReason, Picture, TrackId};
 
-use super::{Outcome, connection::ConnectionArguments};
+use super::{Outcome, connection::ConnectionArguments, output::write_stdout};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const TRACK_CYCLES_PER_REQUEST: u64 = 3600;
@@ -72,30 +72,25 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
         !cycles.is_empty(),
         "no cycle from {from} to {to} is saved; the saved cycles are {oldest} to {newest}"
     );
-    match write_export(&arguments, &mut client, cycles) {
-        Ok(row_count) => eprintln!("exported {row_count} track positions"),
-        Err(error) if is_broken_pipe(&error) => {}
-        Err(error) => return Err(error),
+    let mut write =
+        |output: &mut dyn Write| write_export(output, &arguments, &mut client, cycles.clone());
+    match &arguments.out {
+        Some(path) => {
+            let file = File::create_new(path)
+                .with_context(|| format!("cannot create {}", path.display()))?;
+            write(&mut BufWriter::new(file))?;
+        }
+        None => write_stdout(write)?,
     }
     Ok(Outcome::Success)
 }
 
-fn is_broken_pipe(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<io::Error>().is_some_and(|e| e.kind() == io::ErrorKind::BrokenPipe)
-}
-
-/// Returns the number of track positions written.
 fn write_export(
+    output: &mut dyn Write,
     arguments: &Arguments,
     client: &mut NodeClient,
     cycles: RangeInclusive<Cycle>,
-) -> anyhow::Result<usize> {
-    let output: BufWriter<Box<dyn Write>> = BufWriter::new(match &arguments.out {
-        Some(path) => Box::new(
-            File::create_new(path).with_context(|| format!("cannot create {}", path.display()))?,
-        ),
-        None => Box::new(io::stdout().lock()),
-    });
+) -> anyhow::Result<()> {
     let extension = arguments.out.as_ref().and_then(|path| path.extension());
     let is_json =
         extension.is_some_and(|e| ["geojson", "json"].iter().any(|n| e.eq_ignore_ascii_case(n)));
@@ -112,7 +107,8 @@ fn write_export(
             writer.finish()?;
         }
     }
-    Ok(row_count)
+    eprintln!("exported {row_count} track positions");
+    Ok(())
 }
 
 /// Calls `write` with the selected tracks of each cycle, and returns their total count.

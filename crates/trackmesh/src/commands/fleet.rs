@@ -5,7 +5,7 @@ use std::{fs, path::PathBuf};
 use anyhow::{Context, ensure};
 use trackmesh_runtime::config::{Fleet, FleetSettings};
 
-use super::Outcome;
+use super::{Outcome, output::print_line};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -39,7 +39,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
         eprintln!("warning: ignoring the unknown column {column:?}");
     }
     let Some(directory) = arguments.out else {
-        fleet.files.iter().for_each(|(name, text)| println!("### {name}\n{text}"));
+        fleet
+            .files
+            .iter()
+            .try_for_each(|(name, text)| print_line(format!("### {name}\n{text}")))?;
         return Ok(Outcome::Success);
     };
     for (name, text) in &fleet.files {

@@ -5,6 +5,7 @@ mod connection;
 mod export;
 mod fleet;
 mod keygen;
+mod output;
 mod publish;
 mod radar;
 mod root;

@@ -11,10 +11,7 @@ use trackmesh_client::{ClientConfig, ClientError, NodeClient};
 use trackmesh_formats::json::get_scope_name;
 use trackmesh_types::{NodeStatus, RadarStatus, ReplicaState, Scope};
 
-use super::{
-    Outcome,
-    connection::{ConnectionArguments, ignore_broken_pipe},
-};
+use super::{Outcome, connection::ConnectionArguments, output::write_stdout};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// A radar that misses a cycle or two is normal on a lossy radio.
@@ -51,10 +48,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
         answers.extend(others.into_iter().filter(is_new_leader));
     }
     let alarms = list_alarms(&answers);
-    let output = io::stdout().lock();
-    ignore_broken_pipe(match arguments.json {
-        true => write_json(output, &answers),
-        false => write_report(output, &answers, &alarms),
+    write_stdout(|output| match arguments.json {
+        true => Ok(write_json(output, &answers)?),
+        false => Ok(write_report(output, &answers, &alarms)?),
     })?;
     Ok(if alarms.is_empty() { Outcome::Success } else { Outcome::CheckFailed })
 }

@@ -1,16 +1,12 @@
 //! `trackmesh truth`.
 
-use std::{
-    io::{self, BufWriter},
-    ops::RangeInclusive,
-    path::PathBuf,
-};
+use std::{ops::RangeInclusive, path::PathBuf};
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use trackmesh_types::Cycle;
-use trackmesh_verify::{Table, VerifyError, write_table};
+use trackmesh_verify::{Table, write_table};
 
-use super::Outcome;
+use super::{Outcome, output::write_stdout};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -42,10 +38,8 @@ fn parse_cycles(text: &str) -> anyhow::Result<RangeInclusive<Cycle>> {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     let Arguments { directories, table, cycles, faults } = arguments;
-    let mut output = BufWriter::new(io::stdout().lock());
-    match write_table(&directories, faults.as_deref(), table, cycles, &mut output) {
-        Err(VerifyError::Output(error)) if error.kind() == io::ErrorKind::BrokenPipe => {}
-        result => result?,
-    }
+    write_stdout(|mut output| {
+        Ok(write_table(&directories, faults.as_deref(), table, cycles, &mut output)?)
+    })?;
     Ok(Outcome::Success)
 }

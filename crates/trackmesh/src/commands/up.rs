@@ -6,7 +6,7 @@ use trackmesh_harness::{HostShare, RunOptions, build_tour, parse_host, run_scena
 use trackmesh_scenario::Scenario;
 use trackmesh_types::Cycle;
 
-use super::{Outcome, run_arguments::RunArguments};
+use super::{Outcome, output::print_line, run_arguments::RunArguments};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -60,12 +60,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
                 HostShare { hosts, host_index, first_cycle: Cycle(start_time.into()), key_file }
             }),
         })?;
-    println!("{}", outcome.host_notices.join("\n"));
+    outcome.host_notices.iter().try_for_each(print_line)?;
     if forever {
         return Ok(Outcome::Success);
     }
     if !is_whole_run {
-        println!("Pass the output directories of all hosts to `trackmesh verify`.");
+        print_line("Pass the output directories of all hosts to `trackmesh verify`.")?;
         return Ok(Outcome::Success);
     }
     super::verify::verify_and_print(&[run_directory], &Default::default())

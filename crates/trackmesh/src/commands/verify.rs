@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use trackmesh_verify::{VerifyOptions, verify_run};
 
-use super::Outcome;
+use super::{Outcome, output::print_line};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -36,6 +36,6 @@ pub fn verify_and_print(
     options: &VerifyOptions,
 ) -> anyhow::Result<Outcome> {
     let report = verify_run(directories, options)?;
-    print!("{}", report.format_summary());
+    print_line(report.format_summary().trim_end())?;
     Ok(if report.has_passed() { Outcome::Success } else { Outcome::CheckFailed })
 }

@@ -1,7 +1,7 @@
 //! `trackmesh watch`.
 
 use std::{
-    io::{self, BufWriter, Write},
+    io::{self, Write},
     time::{Duration, Instant},
 };
 
@@ -11,10 +11,7 @@ use trackmesh_client::{Client, Update};
 use trackmesh_formats::{geojson, json};
 use trackmesh_types::BoundingBox;
 
-use super::{
-    Outcome,
-    connection::{ConnectionArguments, ignore_broken_pipe},
-};
+use super::{Outcome, connection::ConnectionArguments, output::write_stdout};
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(3);
 
@@ -47,15 +44,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     let config = arguments.connection.build_config(arguments.bbox)?;
     let client = Client::connect(config.clone())?;
     let timeout = arguments.timeout_s.map_or(Duration::MAX, Duration::from_secs);
-    let mut output = BufWriter::new(io::stdout().lock());
-    for _ in 0..arguments.count.unwrap_or(u64::MAX) {
-        let update = wait_for_update(&client, &config.base_urls, timeout)?;
-        let url = &config.base_urls[update.endpoint_index];
-        if let error @ Err(_) = write_update(&mut output, arguments.format, &update, url) {
-            ignore_broken_pipe(error)?;
-            break;
+    write_stdout(|output| {
+        for _ in 0..arguments.count.unwrap_or(u64::MAX) {
+            let update = wait_for_update(&client, &config.base_urls, timeout)?;
+            let url = &config.base_urls[update.endpoint_index];
+            write_update(output, arguments.format, &update, url)?;
         }
-    }
+        Ok(())
+    })?;
     Ok(Outcome::Success)
 }
 
@@ -76,7 +72,7 @@ fn wait_for_update(client: &Client, urls: &[String], timeout: Duration) -> anyho
 }
 
 fn write_update(
-    output: &mut impl Write,
+    output: &mut dyn Write,
     format: Format,
     update: &Update,
     url: &str,
