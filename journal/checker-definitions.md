@@ -101,3 +101,11 @@ partial pictures. Each doubt was tested with a defect in the ideal system's reco
 | The sum of the loads is limited in every cycle, less two exceptions | No. Within 10 cycles of a change, it leaves out every head in a partition, and lets each track of a radar that reaches any replica count at every head. With 10 of 30 radars and a replica cut off, 2.5 times the true loads passed, and 3 times failed. | Left open. The ratio is not judged in these cycles, and settled cycles have the stated limit. |
 
 The three changes raised no alarm on search seeds 33000 to 33399.
+
+## A restart and a kill at one instant
+
+Another author compared this rule with the stated promises, which speak of nodes that are running. It is
+as strict. The rule could excuse a running node only if a death were logged for a dead node at the instant
+of a start that survives. The simulator and the launcher log a death only for a live process, and the death
+that the checker infers for a lost host ends all of its nodes. A kill and then a restart of a running node
+still count as running. The boot of no length counts as a change of membership, as any start or death does.

@@ -197,7 +197,7 @@ fn validate_fault(table: &Table, fault: &FaultConfig) -> Result<u32, InvalidKey>
     table.require("count", has_selector || fault.count.is_none(), "count requires select")?;
     table.require("every_s", repeat <= 1 || fault.every_s.is_some(), "repeat requires every_s")?;
     table.check_values("at_s", [fault.at_s], TIME_S)?;
-    table.check_values("duration_s", fault.duration_s, TIME_S)?;
+    table.check_values("duration_s", fault.duration_s, 0.001..=*TIME_S.end())?;
     table.check_values("repeat", [f64::from(repeat)], 1.0..=MAX_FAULT_COUNT)?;
     table.check_values("every_s", fault.every_s, 0.001..=*TIME_S.end())?;
     table.check_values("count", fault.count.map(f64::from), 1.0..=f64::from(u32::MAX))?;
