@@ -11,6 +11,26 @@ The first version gave a reset for the first ten minutes of every scope, because
 picture has no previous cycle. Two tests caught it. I first blamed their fixture and changed that,
 which made them pass; the fixture had been right.
 
+### Across another scope
+
+A client that had a global picture, skipped a few partial ones and got the next global one received a
+reset. There were four causes:
+
+| cause | now |
+|---|---|
+| A picture of another scope cleared the change log. A replica hid that by reading its archive. | The log is keyed by cycle and scope, and is walked back through `previous_cycle`. |
+| A radar learned ends only from whole pictures, of which its sink keeps eight. | A request names the oldest `after` of the radar's clients. The reply has one delta to the newest picture, and the changes since. |
+| The server gave a reset for any `after` before its last change of scope. | Only for a cycle that it served in another scope, and `after_scope` removes that doubt. |
+| A stream related the changes to a partial picture that the Rust client had refused. | The client opens a new stream. |
+
+Keeping the log across scopes would have fixed an absence of under eight cycles only. Pulling all changes since
+the radar's last picture was also rejected: it spends airtime on up to ten minutes of ends that no client may want,
+and does not help a client that comes from another node. The pull on demand replaced the queue of skipped
+pictures and the special request after a late keyframe.
+
+Still open: a sink answers a radar from memory. After its own restart it lacks the earlier changes, and the
+radar's client gets a reset. Reading the archive there would block the event loop for up to 100 ms a segment.
+
 ## The critical path
 
 The floor for a client is one decode plus the copy over its socket. Measured with

@@ -83,7 +83,9 @@ class Recorder:
         area_radars = self.random.sample(self.radars, min(radar_client_count, 1))
         for index, node in enumerate([self.random.choice(self.roots), *area_radars * 2]):
             self.start_client(partial(self.follow_areas, f"area-{node}-{index}", node))
-        self.start_client(self.rotate_between_roots)
+        self.start_client(partial(self.rotate_between_nodes, "rotating", self.roots, 4.0))
+        if radar_client_count:
+            self.start_client(partial(self.rotate_between_nodes, "roaming", self.radars, 10.0))
         self.start_client(self.follow_streams)
         self.start_client(self.query_archives)
         self.poll_statuses()
@@ -149,16 +151,16 @@ class Recorder:
         while self.is_running() and radar in self.followed_radars:
             after = self.poll_picture(client, radar, after)
 
-    def rotate_between_roots(self) -> None:
-        """Changes the replica for each poll, and skips cycles at random."""
+    def rotate_between_nodes(self, client: str, nodes: list[int], max_pause_s: float) -> None:
+        """Changes the node for each poll, and skips cycles at random."""
         after = 0
         while self.is_running():
-            root = self.random.choice(self.roots)
+            node = self.random.choice(nodes)
             path = f"/v1/picture?after={after}&scope=global"
-            status, body = self.fetch_answer("rotating", "poll", root, path, after)
+            status, body = self.fetch_answer(client, "poll", node, path, after)
             if status == 200:
                 after, self.newest_body = parse_cycle(body), body
-            time.sleep(self.random.choice([0, 0, 1.5, 4.0]))
+            time.sleep(self.random.choice([0, 0, 1.5, max_pause_s]))
 
     def follow_streams(self) -> None:
         """Reads the global JSON stream of a random replica, and changes it every few seconds."""
