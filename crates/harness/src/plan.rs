@@ -33,6 +33,8 @@ pub struct Plan {
     /// The token of every client API of the run, or `None` if all listen on loopback.
     pub api_token: Option<String>,
     pub placement: Placement,
+    /// The memory that each root touches before the first cycle.
+    pub root_heap_bytes: usize,
     /// The scenario without its targets, which spares each node from loading replay files.
     pub network: Scenario,
 }

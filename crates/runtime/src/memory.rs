@@ -3,6 +3,7 @@
 use std::{ffi::c_long, time::Duration};
 
 use libmimalloc_sys::{mi_option_set, mi_option_t};
+use memmap2::MmapOptions;
 
 /// `mi_option_purge_delay` in `mimalloc.h`. The bindings lack a name for it.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
@@ -53,5 +54,17 @@ pub fn prefault_heap(byte_count: usize) {
         let threads: Vec<_> = (0..thread_count.min(chunk_count)).map(fill_chunks).collect();
         // No chunk is freed before the last is filled, or its memory would serve twice.
         std::hint::black_box(threads.into_iter().map(|thread| thread.join()).collect::<Vec<_>>());
+    });
+}
+
+/// Like `prefault_heap`, but returns the pages to the kernel, which gives them to other processes
+/// before any that were never accessed.
+pub fn prefault_free_pages(byte_count: usize) {
+    let thread_count = std::thread::available_parallelism().map_or(1, Into::into);
+    let map_share = || MmapOptions::new().len(byte_count / thread_count).populate().map_anon();
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..thread_count).map(|_| scope.spawn(map_share)).collect();
+        let mappings: Vec<_> = threads.into_iter().map(|thread| thread.join()).collect();
+        mappings.into_iter().for_each(|mapping| drop(scope.spawn(|| drop(mapping))));
     });
 }

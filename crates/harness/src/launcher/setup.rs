@@ -32,7 +32,12 @@ const START_MARGIN_S: f64 = 0.5;
 const LATE_START_MARGIN_S: f64 = 1.0;
 /// A client holds up to two pictures, which share most of their source lists.
 const CLIENT_BYTES_PER_TARGET: usize = 360;
-const MAX_PREFAULT_BYTES: usize = 8 << 30;
+/// What a node allocates after its start, apart from tracks.
+const NODE_BYTES: usize = 4 << 20;
+/// The sum over all radars and heads that hold a target.
+const RADAR_BYTES_PER_TARGET: usize = 40_000;
+const ROOT_BYTES_PER_TARGET: usize = 6000;
+const MAX_PREFAULT_BYTES: usize = 12 << 30;
 
 /// Resolves `name[:port]` to an IPv4 address.
 pub fn parse_host(text: &str) -> anyhow::Result<SocketAddrV4> {
@@ -103,7 +108,7 @@ pub fn start_run(
     supervisor.start_processes(&schedule, start_s, &reports, &interrupt)?;
     memory::allow_huge_pages(true);
     if first_cycle.is_none() {
-        prefault_client_memory(&options.scenario);
+        prefault_memory(&options.scenario);
         schedule.first_cycle = clock::read_wall_clock().add_seconds(START_MARGIN_S).to_cycle() + 1;
     }
     schedule.write(&plan.get_schedule_file())?;
@@ -130,12 +135,18 @@ pub fn start_run(
     Ok((launcher, locks))
 }
 
-/// Otherwise the page faults of hundreds of clients take the cores while the network forms.
-fn prefault_client_memory(scenario: &Scenario) {
-    let target_count: usize =
-        scenario.targets.iter().map(|group| group.count.unwrap_or(0) as usize).sum();
+/// Otherwise the page faults of the clients and the nodes take the cores while the network forms.
+fn prefault_memory(scenario: &Scenario) {
+    let target_count = count_targets(scenario);
     let byte_count = CLIENT_BYTES_PER_TARGET * target_count * scenario.clients as usize;
     memory::prefault_heap(byte_count.min(MAX_PREFAULT_BYTES));
+    let byte_count =
+        NODE_BYTES * scenario.list_nodes().len() + RADAR_BYTES_PER_TARGET * target_count;
+    memory::prefault_free_pages(byte_count.min(MAX_PREFAULT_BYTES));
+}
+
+fn count_targets(scenario: &Scenario) -> usize {
+    scenario.targets.iter().map(|group| group.count.unwrap_or(0) as usize).sum()
 }
 
 fn build_plan(options: &RunOptions) -> anyhow::Result<(Plan, UdpSocket)> {
@@ -163,6 +174,7 @@ fn build_plan(options: &RunOptions) -> anyhow::Result<(Plan, UdpSocket)> {
         clustering: options.clustering,
         is_recorded: !options.is_endless,
         api_token: None,
+        root_heap_bytes: ROOT_BYTES_PER_TARGET * count_targets(&options.scenario),
         placement,
         network: Scenario { targets: Vec::new(), faults: Vec::new(), ..options.scenario.clone() },
     };

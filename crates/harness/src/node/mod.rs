@@ -16,7 +16,7 @@ use trackmesh_runtime::{
     daemon::{Daemon, DaemonSetup, RoleSetup},
     deployment::get_api_thread_count,
     feed::{FeedConfig, open_feed},
-    keys,
+    keys, memory,
 };
 use trackmesh_types::{Boot, Instant, NodeId, Role};
 use trackmesh_verify::recording::Entry;
@@ -75,6 +75,9 @@ pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Re
     };
     let key_file = plan.key_file.clone();
     let daemon = Daemon::open(DaemonSetup { node, role: role_setup, api, key_file })?;
+    if is_root && start_s == 0.0 {
+        memory::prefault_heap(plan.root_heap_bytes);
+    }
 
     let schedule = wait_for_schedule(plan)?;
     let start_time = schedule.get_schedule().to_unix_time(start_s).max(clock::read_wall_clock());
