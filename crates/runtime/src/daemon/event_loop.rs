@@ -9,7 +9,7 @@ use nix::{
 };
 use smallvec::SmallVec;
 use trackmesh_api::NodeRequest;
-use trackmesh_node::{Input, Job, Node, Output};
+use trackmesh_node::{Input, Node, Output};
 use trackmesh_types::{Instant, Now, UnixTime};
 
 use super::{Platform, Services, worker::Worker};
@@ -32,8 +32,6 @@ pub(super) struct EventLoop<P> {
     feed: Option<Box<dyn Feed>>,
     services: Services,
     worker: Worker,
-    /// Jobs that start before the next sleep.
-    new_jobs: Vec<Job>,
     /// The newest time that the node has seen. A deferred frame must not turn it back.
     node_time: Instant,
     node_deadline: Instant,
@@ -65,7 +63,6 @@ impl<P: Platform> EventLoop<P> {
             feed_deadline: feed.as_ref().map_or(Instant::NEVER, |feed| feed.next_deadline()),
             feed,
             worker: Worker::new(services.requests.create_sender()),
-            new_jobs: Vec::new(),
             services,
             node_time: now,
             node_deadline: now,
@@ -80,7 +77,6 @@ impl<P: Platform> EventLoop<P> {
         let mut frames = Vec::new();
         self.drain_node();
         while !self.services.is_stop_requested.load(Ordering::Relaxed) {
-            self.new_jobs.drain(..).try_for_each(|job| self.worker.start_job(job))?;
             let readiness = self.wait_for_input()?;
             self.wake_count += 1;
             let wake_time = clock::read_monotonic_clock();
@@ -223,7 +219,7 @@ impl<P: Platform> EventLoop<P> {
                 self.services.api.publish_picture(publication, encoding);
             }
             Output::ReadReady { request_id } => self.services.api.confirm_read(request_id),
-            Output::Job(job) => self.new_jobs.push(job),
+            Output::Job(job) => self.worker.start_job(job),
             Output::Event(event) => self.platform.record_event(event),
         }
     }

@@ -5,7 +5,7 @@ use std::{
     thread::{self, JoinHandle},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use trackmesh_node::Job;
 
 use crate::request::RequestSender;
@@ -13,7 +13,7 @@ use crate::request::RequestSender;
 /// Its thread starts with the first job, because most radars never run a root merge.
 pub struct Worker {
     waker: RequestSender,
-    thread: Option<WorkerThread>,
+    thread: Option<anyhow::Result<WorkerThread>>,
     running_count: usize,
 }
 
@@ -28,22 +28,19 @@ impl Worker {
         Self { waker, thread: None, running_count: 0 }
     }
 
-    /// The event loop wakes when `job` has run.
-    pub fn start_job(&mut self, job: Job) -> anyhow::Result<()> {
-        let thread = match &mut self.thread {
-            Some(thread) => thread,
-            empty => empty.insert(spawn_thread(self.waker.clone())?),
-        };
+    /// The event loop wakes when `job` has run. `take_finished_job` reports any failure.
+    pub fn start_job(&mut self, job: Job) {
         self.running_count += 1;
-        // `take_finished_job` reports a thread that has ended.
-        let _ = thread.jobs.send(job);
-        Ok(())
+        if let Ok(thread) = self.thread.get_or_insert_with(|| spawn_thread(self.waker.clone())) {
+            let _ = thread.jobs.send(job);
+        }
     }
 
     pub fn take_finished_job(&mut self) -> anyhow::Result<Option<Job>> {
         let Some(thread) = self.thread.as_ref().filter(|_| self.running_count > 0) else {
             return Ok(None);
         };
+        let thread = thread.as_ref().map_err(|error| anyhow!("{error:#}"))?;
         ensure!(!thread.handle.is_finished(), "the root merge panicked");
         Ok(thread.finished_jobs.try_recv().ok().inspect(|_| self.running_count -= 1))
     }
