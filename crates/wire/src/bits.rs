@@ -36,6 +36,13 @@ fn mask_low_bits(value: u64, width: u32) -> u64 {
     value & ((1 << width) - 1)
 }
 
+/// Reads fewer than 8 bytes. It is out of line, so that the readers are small enough to inline.
+#[cold]
+#[inline(never)]
+fn read_short_word(bytes: &[u8]) -> u64 {
+    bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
+}
+
 #[derive(Debug, Default)]
 pub struct BitWriter {
     bytes: Vec<u8>,
@@ -161,12 +168,9 @@ impl<'a> BitReader<'a> {
     #[inline]
     fn peek_word(&self) -> u64 {
         let tail = &self.bytes[self.bit_offset / 8..];
-        let word = tail.first_chunk().copied().unwrap_or_else(|| {
-            let mut padded = [0; 8];
-            padded[..tail.len()].copy_from_slice(tail);
-            padded
-        });
-        u64::from_le_bytes(word) >> (self.bit_offset % 8)
+        let word =
+            tail.first_chunk().map_or_else(|| read_short_word(tail), |&b| u64::from_le_bytes(b));
+        word >> (self.bit_offset % 8)
     }
 
     #[inline]
@@ -229,6 +233,17 @@ impl<'a> BitReader<'a> {
     /// `parameter` is below 64.
     #[inline]
     pub fn read_rice(&mut self, parameter: u32) -> Result<u64, DecodeError> {
+        let word = self.peek_word();
+        let quotient = word.trailing_zeros();
+        if quotient >= RICE_ESCAPE_QUOTIENT || RICE_ESCAPE_QUOTIENT + parameter > 56 {
+            return self.read_long_rice(parameter);
+        }
+        self.skip_bits(quotient + 1 + parameter)?;
+        Ok(u64::from(quotient) << parameter | mask_low_bits(word >> (quotient + 1), parameter))
+    }
+
+    #[inline(never)]
+    fn read_long_rice(&mut self, parameter: u32) -> Result<u64, DecodeError> {
         let zero_count = self.peek_word().trailing_zeros();
         let quotient = if zero_count < RICE_ESCAPE_QUOTIENT {
             self.skip_bits(zero_count + 1)?;
