@@ -95,25 +95,28 @@ impl Registry {
     /// Searches all tracks of the last picture. Returns the doubles, the likeliest last.
     pub(super) fn find_doubles(&self) -> Vec<Pair> {
         let cycle = self.last_picture_cycle.unwrap_or(self.open_cycle);
-        let recent: Vec<Probe> = (self.tracks.iter())
-            .filter(|(_, track)| !track.is_coasting(cycle))
-            .filter_map(|(&id, track)| Probe::new(id, track, cycle))
-            .collect();
-        let estimates: Vec<Estimate> = (recent.iter())
-            .map(|probe| to_member_scale(&probe.estimate, probe.track.sources.len()))
-            .collect();
+        let mut recent = Vec::with_capacity(self.tracks.len());
+        let mut estimates = Vec::with_capacity(self.tracks.len());
+        let tracks = self.tracks.iter().filter(|(_, track)| !track.is_coasting(cycle));
+        for probe in tracks.filter_map(|(&id, track)| Probe::new(id, track, cycle)) {
+            recent.push((probe.id, probe.track));
+            estimates.push(to_member_scale(&probe.estimate, probe.track.sources.len()));
+        }
         let neighbours = find_neighbours(&estimates, ASSOCIATION_GATE);
         let mut pairs: Vec<Pair> = (neighbours.iter())
             .filter_map(|pair| {
-                self.gate_pair(&recent[pair.indexes[0]], &recent[pair.indexes[1]], cycle)
+                let [first, second] =
+                    pair.indexes.map(|i| Probe::new(recent[i].0, recent[i].1, cycle));
+                self.gate_pair(&first?, &second?, cycle)
             })
             .collect();
         if !self.index.coasting.is_empty() {
-            let new_probes = recent.iter().rev().filter(|probe| is_new(probe.track, cycle));
+            let new_probes = (recent.iter().rev().filter(|(_, track)| is_new(track, cycle)))
+                .filter_map(|&(id, track)| Probe::new(id, track, cycle));
             for probe in new_probes.take(MAX_REACQUISITION_COUNT) {
                 let ids = self.index.coasting.find_nearby(&probe.estimate);
                 let others = ids.filter_map(|id| Probe::new(id, self.tracks.get(&id)?, cycle));
-                pairs.extend(others.filter_map(|other| self.gate_pair(probe, &other, cycle)));
+                pairs.extend(others.filter_map(|other| self.gate_pair(&probe, &other, cycle)));
             }
         }
         let untested = self.index.overdue_ids.iter().rev().filter_map(|&id| {
