@@ -14,7 +14,7 @@ use crate::message::holds_report;
 /// With the rate of the links, this also bounds the memory.
 const MAX_WAIT: Duration = Duration::from_millis(300);
 /// Keeps the deadline of the node in the future.
-const STEP_INTERVAL: Duration = Duration::from_micros(1);
+pub const STEP_INTERVAL: Duration = Duration::from_micros(1);
 
 #[derive(Default)]
 pub struct Backlog {
@@ -50,6 +50,11 @@ impl Backlog {
 
     pub fn next_deadline(&self) -> Instant {
         if self.is_empty() { Instant::NEVER } else { self.deadline }
+    }
+
+    /// Makes work that is due at `deadline` wait for the queued messages, for up to `MAX_WAIT`.
+    pub fn postpone_deadline(&self, deadline: Instant) -> Instant {
+        if self.is_empty() { deadline } else { deadline + MAX_WAIT }
     }
 
     pub fn get_dropped_count(&self) -> u64 {

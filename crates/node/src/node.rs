@@ -11,7 +11,7 @@ use trackmesh_wire::RadarMessage;
 
 use crate::{
     Input, NodeConfig, Output,
-    backlog::Backlog,
+    backlog::{Backlog, STEP_INTERVAL},
     clustering::Clustering,
     context::Context,
     dispatch::{notify_radar, receive_detour, receive_report},
@@ -120,6 +120,11 @@ impl Node {
             Input::Timeout => {
                 if let Some((origin, payload)) = roles.backlog.pop_message(now.monotonic) {
                     roles.handle_payload(&mut context, origin, payload);
+                }
+                // After a stall, frames with reports can follow a flush deadline. So no frame
+                // causes a flush, and the deadline is tested when they have all been handled.
+                if context.is_due(roles.get_flush_deadline()) {
+                    roles.head.handle_timeout(&mut context);
                 }
             }
             Input::Subscribe { area, after } => {
@@ -263,7 +268,7 @@ impl Roles {
         let deadlines = [
             self.clustering.next_deadline(),
             self.radar.as_ref().map_or(Instant::NEVER, Radar::next_deadline),
-            self.head.next_deadline(),
+            self.get_flush_deadline().max(context.now.monotonic + STEP_INTERVAL),
             self.sink.next_deadline(context),
             self.pictures.next_deadline(),
             self.own_picture_deadline,
@@ -271,6 +276,10 @@ impl Roles {
             self.deferred_list.as_ref().map_or(Instant::NEVER, |(time, _)| *time),
         ];
         deadlines.into_iter().fold(self.idle_phase_deadline, Instant::min)
+    }
+
+    fn get_flush_deadline(&self) -> Instant {
+        self.backlog.postpone_deadline(self.head.next_deadline())
     }
 
     fn receive_list(&mut self, context: &mut Context, list: TrackList) {
@@ -310,7 +319,6 @@ impl Roles {
             let rank = radar.count_tracks() | if has_clients { CLIENT_RANK } else { 0 };
             context.mesh.set_sink_offer(SinkOffer::Candidate { rank });
         }
-        self.head.handle_timeout(context);
         self.sink.advance(context, &mut self.pictures);
         self.pictures.advance(context);
         let scope = context.mesh.get_sink().map(|sink| sink.scope);

@@ -77,4 +77,10 @@ impl Registry {
         };
         !matches!(self.maintenance, Maintenance::Done)
     }
+
+    /// Makes the next call of `prepare_next_cycle` the last, so that a root merge that has no time
+    /// for all steps still plans its reviews.
+    pub fn skip_to_last_step(&mut self) {
+        self.maintenance = Maintenance::PlanReview;
+    }
 }

@@ -6,7 +6,9 @@
 use std::{fmt, sync::Arc, time::Duration};
 
 use trackmesh_fusion::{BiasSolver, BiasStatistics, Progress, Registry, SyncRequest};
-use trackmesh_types::{Cycle, NetworkTotals, NodeId, Picture, RadarReport, RadarStatus, Scope};
+use trackmesh_types::{
+    Cycle, Instant, NetworkTotals, NodeId, Picture, RadarReport, RadarStatus, Scope,
+};
 use trackmesh_wire::{ClusterMessage, encode_label_changes, encode_track_numbers};
 
 use crate::message::SyncReply;
@@ -43,8 +45,12 @@ pub enum Task {
     },
     Samples(RadarReport),
     BiasStatistics(Vec<BiasStatistics>),
-    /// One step of the work that follows the picture of this cycle.
-    Maintain(Cycle),
+    /// One step of the work that follows the picture of `cycle`.
+    Maintain {
+        cycle: Cycle,
+        /// The next cycle closes after this step.
+        is_last_step: bool,
+    },
     /// One step of the review of associations.
     Review,
     Close(Cycle),
@@ -67,6 +73,7 @@ pub enum Outcome {
 pub struct Job {
     /// Tells the merge that made this job from its successors.
     pub(super) merge_id: u64,
+    pub(super) start_time: Instant,
     pub(super) fuser: Box<Fuser>,
     pub(super) tasks: Vec<Task>,
     /// The newest picture whose IDs the replies may disclose.
@@ -127,7 +134,10 @@ impl Fuser {
             }
             Task::Samples(report) => self.registry.add_samples(&report),
             Task::BiasStatistics(statistics) => self.solver.add_statistics(&statistics),
-            Task::Maintain(cycle) => {
+            Task::Maintain { cycle, is_last_step } => {
+                if is_last_step {
+                    self.registry.skip_to_last_step();
+                }
                 let radars = (!self.registry.prepare_next_cycle()).then(|| {
                     self.solver.solve(cycle);
                     self.list_radars(cycle)

@@ -15,9 +15,9 @@ use crate::{Event, Stage, context::Context, message::SyncReply};
 const START_DELAY: Duration = Duration::from_millis(30);
 /// An urgent first picture closes this long after the start of the merge, at the latest.
 const URGENT_CLOSING_TIME: Duration = Duration::from_millis(150);
-/// The work between cycles starts this long after the picture, when most late reports have arrived.
+/// The work between cycles starts this long after the closing, when most late reports have arrived.
 const MAINTENANCE_DELAY: Duration = Duration::from_millis(40);
-/// The time between two steps of that work, or of a review.
+/// The time between the starts of two steps of that work, or of a review.
 const STEP_PAUSE: Duration = Duration::from_millis(1);
 /// For this long after a picture, such steps wait for the queued tasks. Then the two take turns.
 const MAX_STEP_POSTPONEMENT: Duration = Duration::from_millis(500);
@@ -56,7 +56,8 @@ impl Merge {
         let tasks = self.select_tasks(context);
         let fuser = self.fuser.take_if(|_| !tasks.is_empty())?;
         let (merge_id, released_cycle) = (self.id, self.released_cycle);
-        Some(Job { merge_id, fuser, tasks, released_cycle, outcomes: Vec::new() })
+        let start_time = context.now.monotonic;
+        Some(Job { merge_id, start_time, fuser, tasks, released_cycle, outcomes: Vec::new() })
     }
 
     pub fn is_origin_of(&self, job: &Job) -> bool {
@@ -69,7 +70,8 @@ impl Merge {
         let now = context.now.monotonic;
         self.completed_at =
             self.completed_at.or(Some(now)).filter(|_| is_nearly_complete(self.progress));
-        let schedule_step = |has_more| if has_more { now + STEP_PAUSE } else { Instant::NEVER };
+        let schedule_step =
+            |has_more| if has_more { job.start_time + STEP_PAUSE } else { Instant::NEVER };
         let mut results = JobResults::default();
         for outcome in job.outcomes {
             match outcome {
@@ -94,7 +96,8 @@ impl Merge {
                 Outcome::Picture(picture) => {
                     tracing::debug!(cycle = %picture.cycle, scope = ?picture.scope, track_count = picture.tracks.len(), "built a picture");
                     context.emit_stage(picture.cycle, Stage::RootFused);
-                    (self.closed_at, self.maintenance_deadline) = (now, now + MAINTENANCE_DELAY);
+                    self.closed_at = job.start_time;
+                    self.maintenance_deadline = job.start_time + MAINTENANCE_DELAY;
                     results.picture = Some(picture);
                 }
             }
@@ -114,10 +117,8 @@ impl Merge {
             self.queue.take_batch(self.hold_deadline.is_some())
         };
         if tasks.is_empty() || context.is_due(self.closed_at + MAX_STEP_POSTPONEMENT) {
-            let last_cycle = self.next_cycle - 1;
-            tasks.extend(
-                context.is_due(self.maintenance_deadline).then_some(Task::Maintain(last_cycle)),
-            );
+            let task = Task::Maintain { cycle: self.next_cycle - 1, is_last_step: is_closing };
+            tasks.extend(context.is_due(self.maintenance_deadline).then_some(task));
             tasks.extend(context.is_due(self.review_deadline).then_some(Task::Review));
         }
         if is_closing {

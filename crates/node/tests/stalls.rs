@@ -1,0 +1,132 @@
+//! A lone radar whose processor stalls. The simulator charges nothing for computing.
+
+use std::time::Duration;
+
+use trackmesh_node::{Event, Input, Job, Node, NodeConfig, Output, Stage};
+use trackmesh_types::*;
+
+const FIRST_CYCLE: Cycle = Cycle(1_800_000_000);
+const TRACK_COUNT: u16 = 3000;
+/// By then the radar is its own head and its own partition root.
+const START_STEP: u64 = 10;
+
+struct Driver {
+    node: Node,
+    time: Instant,
+    events: Vec<Event>,
+    job_duration: Duration,
+    /// With the time at which it finishes.
+    running_job: Option<(Instant, Job)>,
+}
+
+fn to_now(time: Instant) -> Now {
+    Now { monotonic: time, wall: UnixTime(FIRST_CYCLE.start_time().0 + time.0 as i64) }
+}
+
+impl Driver {
+    fn start_radar() -> Self {
+        let config = NodeConfig {
+            id: NodeId(1),
+            boot: 1,
+            seed: [1; 32],
+            keys: KeyRing { primary: NetworkKey([2; 32]), secondary: None },
+            radio: LinkConfig { rate_bit_s: 2e7, mtu_bytes: 1200 },
+            backbone: None,
+            position: None,
+            clustering: ClusteringPolicy::Balanced,
+            stale_limit: Duration::from_secs(600),
+        };
+        let mut node = Node::new_radar(config, to_now(Instant(0)));
+        node.delegate_jobs();
+        let (time, job_duration) = (Instant(0), Duration::ZERO);
+        let mut driver = Self { node, time, events: Vec::new(), job_duration, running_job: None };
+        (0..START_STEP).for_each(|_| driver.run_cycle());
+        driver.events.clear();
+        driver
+    }
+
+    fn send_input(&mut self, input: Input) {
+        self.node.handle_input(to_now(self.time), input);
+        while self.node.poll_transmit(to_now(self.time), 0).is_some() {}
+        while let Some(output) = self.node.poll_output() {
+            match output {
+                Output::Event(event) => self.events.push(event),
+                Output::Job(job) => self.running_job = Some((self.time + self.job_duration, job)),
+                _ => {}
+            }
+        }
+    }
+
+    fn send_list(&mut self) {
+        let time = to_now(self.time).wall;
+        let create_track = |number| LocalTrack {
+            number,
+            time,
+            domain: Domain::Surface,
+            position: GeoPoint {
+                lat_deg: f64::from(number / 50) * 0.003,
+                lon_deg: f64::from(number % 50) * 0.003,
+            },
+            velocity_mps: [0.0; 2],
+            altitude_m: None,
+            position_covariance: Covariance { xx: 100.0, xy: 0.0, yy: 100.0 },
+            velocity_sigma_mps: 1.0,
+            altitude_sigma_m: 60.0,
+        };
+        let tracks = (0..TRACK_COUNT).map(create_track).collect();
+        let (sensor_position, sensor_range_m) = (GeoPoint::default(), 3e4);
+        self.send_input(Input::TrackList(TrackList {
+            time,
+            sensor_position,
+            sensor_range_m,
+            tracks,
+        }));
+    }
+
+    fn advance_time(&mut self, duration: Duration) {
+        let end = self.time + duration;
+        while self.time < end {
+            let job_end = self.running_job.as_ref().map_or(end, |(time, _)| *time);
+            self.time = self.time.max(self.node.next_deadline().min(job_end).min(end));
+            if let Some((_, mut job)) = self.running_job.take_if(|(time, _)| *time <= self.time) {
+                job.run();
+                self.send_input(Input::JobFinished(job));
+            } else {
+                self.send_input(Input::Timeout);
+            }
+        }
+    }
+
+    fn run_cycle(&mut self) {
+        self.send_list();
+        self.advance_time(Duration::from_secs(1));
+    }
+}
+
+#[test]
+fn a_stalled_head_combines_its_queued_reports_before_it_flushes() {
+    let flush = Event::Stage { cycle: FIRST_CYCLE + START_STEP, stage: Stage::HeadReported };
+    let [mut reference, mut driver] = [(); 2].map(|()| Driver::start_radar());
+    reference.send_list();
+    while !reference.events.contains(&flush) {
+        reference.advance_time(reference.node.next_deadline() - reference.time);
+    }
+    // A node handles one queued message in a microsecond, so the last two are left.
+    driver.send_list();
+    driver.advance_time(reference.time - driver.time - Duration::from_micros(2));
+    driver.time = driver.time + Duration::from_millis(150);
+    driver.send_input(Input::Frame { interface: Interface::Radio, bytes: &[] });
+    assert!(!driver.events.contains(&flush));
+    driver.advance_time(Duration::from_millis(50));
+    assert!(driver.events.contains(&flush));
+}
+
+#[test]
+fn a_root_merge_without_time_for_its_maintenance_finishes_each_cycle() {
+    let mut driver = Driver::start_radar();
+    driver.job_duration = Duration::from_millis(150);
+    (0..6).for_each(|_| driver.run_cycle());
+    // The last step of the maintenance emits this event.
+    let is_root_input = |event: &&Event| matches!(event, Event::RootInput { .. });
+    assert_eq!(driver.events.iter().filter(is_root_input).count(), 5);
+}
