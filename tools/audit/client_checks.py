@@ -9,7 +9,7 @@ from .recording import Exchange, Picture, Recording
 from .topology import Topology
 
 MAX_WAIT_S = 3
-GLOBAL_ONLY_CLIENTS = ("rotating", "stream")
+GLOBAL_ONLY_CLIENTS = ("rotating", "roaming", "stream")
 UNREAD_FINAL_CYCLES = 3
 """The run ends before these cycles can be read back."""
 

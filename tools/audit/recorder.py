@@ -69,7 +69,7 @@ class Recorder:
         self.threads: list[threading.Thread] = []
         self.followed_radars: set[int] = set()
         self.newest_body = b""
-        """The newest global picture that `rotating` received."""
+        """The last global picture that `rotating` or `roaming` received."""
 
     def record_run(self, radar_client_count: int, read_back_duration_s: int) -> None:
         self.wait_until(self.first_cycle)
