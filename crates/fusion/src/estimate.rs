@@ -214,7 +214,7 @@ pub fn predict_estimate(estimate: &Estimate, seconds: f64) -> Estimate {
 }
 
 /// Widens the covariance of `estimate` by the error of a straight prediction over `seconds`.
-#[inline]
+#[inline(always)]
 pub fn add_prediction_error(estimate: &Estimate, seconds: f64) -> Estimate {
     let seconds = seconds.abs();
     let (turn_covariance, turn_variance) =

@@ -35,10 +35,11 @@ pub fn assign_aligned_tracks(batch: &mut Batch) {
             .iter()
             .map(|radar| Alignment::new(&radar.bias, radar.position_m))
             .collect();
-        for group in batch.groups.iter().filter(|group| group.members.len() >= 2) {
+        let groups = batch.groups.iter().zip(&batch.group_estimates);
+        for (group, fused) in groups.filter(|(group, _)| group.members.len() >= 2) {
             for index in &group.members {
                 let (radar, track) = (usize::from(index.radar), usize::from(index.track));
-                alignments[radar].add_track(&reported[radar][track], &group.estimate);
+                alignments[radar].add_track(&reported[radar][track], fused);
             }
         }
         for (index, radar) in batch.radars.iter_mut().enumerate() {
@@ -46,6 +47,7 @@ pub fn assign_aligned_tracks(batch: &mut Batch) {
             radar.free_tracks.clone_from(&free_tracks[index]);
         }
         batch.groups.clone_from(&labelled_groups);
+        batch.group_estimates.truncate(labelled_groups.len());
         update_estimates(batch);
         assign_free_tracks(batch);
     }

@@ -4,11 +4,13 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::{SmallVec, smallvec};
 use trackmesh_types::{
     BiasEstimate, Claim, Estimate, FixedPoint, LocalPlane, NodeId, RadarReport, Reporter, TrackId,
-    TrackKey, TrackNumber,
+    TrackKey,
 };
 
+use super::convert::Conversion;
 use crate::{
-    Grid, PlaneTransform, fuse_estimates,
+    PlaneTransform, fuse_estimates,
+    grid::sort_by_position,
     prepare::{BiasVariance, is_usable},
 };
 
@@ -43,23 +45,28 @@ pub struct Radar {
 }
 
 impl Radar {
-    /// Returns whether `number` is new.
-    fn insert_number(&mut self, number: TrackNumber) -> bool {
-        let (word, mask) = (usize::from(number / 64), 1 << (number % 64));
-        if word >= self.received_numbers.len() {
-            self.received_numbers.resize(word + 1, 0);
+    /// Adds the unlabelled members from `first_track` on to `free_tracks`, except duplicates.
+    /// Returns how many it has added.
+    fn insert_free_tracks(&mut self, first_track: usize) -> usize {
+        let previous_count = self.free_tracks.len();
+        for (track, &key) in (first_track..).zip(&self.keys[first_track..]) {
+            let TrackKey::Unlabelled(number) = key else { continue };
+            let (word, mask) = (usize::from(number / 64), 1 << (number % 64));
+            if word >= self.received_numbers.len() {
+                self.received_numbers.resize(word + 1, 0);
+            }
+            if self.received_numbers[word] & mask == 0 {
+                self.received_numbers[word] |= mask;
+                self.free_tracks.push(track as u16);
+            }
         }
-        let is_new = self.received_numbers[word] & mask == 0;
-        self.received_numbers[word] |= mask;
-        is_new
+        self.free_tracks.len() - previous_count
     }
 }
 
 /// The members that the head takes for one target, at most one from each radar.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Group {
-    /// Fused from all members.
-    pub estimate: Estimate,
     pub label: Option<TrackId>,
     pub members: MemberList,
     /// The first `sent_count` members were covered by an earlier flush, and never move.
@@ -67,10 +74,6 @@ pub struct Group {
 }
 
 impl Group {
-    pub fn new(label: Option<TrackId>, index: MemberIndex, estimate: Estimate) -> Self {
-        Self { estimate, label, members: smallvec![index], sent_count: 0 }
-    }
-
     pub fn find_member(&self, radar: u16) -> Option<MemberIndex> {
         self.members.iter().copied().find(|index| index.radar == radar)
     }
@@ -78,18 +81,14 @@ impl Group {
     pub fn get_unsent_members(&self) -> &[MemberIndex] {
         &self.members[self.sent_count..]
     }
-
-    #[inline]
-    pub fn add_member(&mut self, index: MemberIndex, estimate: &Estimate) {
-        self.estimate = fuse_estimates(&self.estimate, estimate);
-        self.members.push(index);
-    }
 }
 
 pub struct Batch {
     pub origin: FixedPoint,
     pub radars: Vec<Radar>,
     pub groups: Vec<Group>,
+    /// For each group, fused from all of its members. The association reads only these.
+    pub group_estimates: Vec<Estimate>,
     /// The labelled members that fit no group, and go to the root alone.
     pub outliers: Vec<MemberIndex>,
     pub has_unsent_tracks: bool,
@@ -107,6 +106,7 @@ impl Batch {
             origin,
             radars: Vec::new(),
             groups: Vec::new(),
+            group_estimates: Vec::new(),
             outliers: Vec::new(),
             has_unsent_tracks: false,
             plane: LocalPlane::new(origin.into()),
@@ -129,20 +129,26 @@ impl Batch {
         report.tracks.retain(is_usable);
         report.tracks.truncate((1 << u16::BITS) - first_track);
         self.track_count += report.tracks.len();
-        let transform = PlaneTransform::new(&plane, &self.plane);
-        let bias_variance = BiasVariance::new(report.bias.sigma);
-        let order: Vec<usize> = if report.tracks.len() >= MIN_SORTED_COUNT {
-            let grid = Grid::new(SORT_CELL_M, report.tracks.iter().map(|track| track.position_m));
-            grid.iterate_by_cell().collect()
+        let order = if report.tracks.len() >= MIN_SORTED_COUNT {
+            sort_by_position(SORT_CELL_M, report.tracks.iter().map(|track| track.position_m))
         } else {
-            (0..report.tracks.len()).collect()
+            (0..report.tracks.len() as u32).collect()
         };
-        let tracks = order.iter().map(|&index| &report.tracks[index]);
-        radar.keys.extend(tracks.clone().map(|track| track.key));
-        let convert = |track| transform.transform_estimate(&bias_variance.widen_track(track));
-        radar.estimates.extend(tracks.map(convert));
-        for track in first_track..radar.keys.len() {
-            self.insert_member(MemberIndex { radar: radar_index, track: track as u16 });
+        radar.keys.extend(order.iter().map(|&index| report.tracks[index as usize].key));
+        let conversion = Conversion {
+            bias_variance: BiasVariance::new(report.bias.sigma),
+            transform: PlaneTransform::new(&plane, &self.plane),
+        };
+        conversion.convert_tracks(&report.tracks, &order, &mut radar.estimates);
+        let free_count = radar.insert_free_tracks(first_track);
+        self.has_unsent_tracks |= free_count > 0;
+        if free_count < order.len() {
+            for track in first_track..radar.keys.len() {
+                self.insert_labelled_member(MemberIndex {
+                    radar: radar_index,
+                    track: track as u16,
+                });
+            }
         }
     }
 
@@ -161,32 +167,30 @@ impl Batch {
         })
     }
 
-    /// Adds a member to the group of its label, or to the free tracks, unless it is a duplicate.
-    fn insert_member(&mut self, index: MemberIndex) {
-        let radar = &mut self.radars[usize::from(index.radar)];
+    /// Adds a member to the group of its label, unless it has no label or is a duplicate.
+    fn insert_labelled_member(&mut self, index: MemberIndex) {
+        let radar = &self.radars[usize::from(index.radar)];
         let key = radar.keys[usize::from(index.track)];
-        let label = match key {
-            TrackKey::Labelled(label) => label,
-            TrackKey::Unlabelled(number) => {
-                if radar.insert_number(number) {
-                    radar.free_tracks.push(index.track);
-                    self.has_unsent_tracks = true;
-                }
-                return;
-            }
-        };
+        let TrackKey::Labelled(label) = key else { return };
         let estimate = &radar.estimates[usize::from(index.track)];
         let group_index = *self.group_indexes.entry(label).or_insert(self.groups.len() as u32);
         let Some(group) = self.groups.get_mut(group_index as usize) else {
-            self.groups.push(Group::new(Some(label), index, *estimate));
+            self.groups.push(Group {
+                label: Some(label),
+                members: smallvec![index],
+                sent_count: 0,
+            });
+            self.group_estimates.push(*estimate);
             self.has_unsent_tracks = true;
             return;
         };
         if group.find_member(index.radar).is_none()
             && !self.departed_members.contains(&(index.radar, key))
         {
-            if group.estimate.domain == estimate.domain {
-                group.add_member(index, estimate);
+            let fused = &mut self.group_estimates[group_index as usize];
+            if fused.domain == estimate.domain {
+                *fused = fuse_estimates(fused, estimate);
+                group.members.push(index);
             } else {
                 self.departed_members.insert((index.radar, key));
                 self.outliers.push(index);
@@ -226,6 +230,6 @@ impl Batch {
 
     /// Fuses the estimate of a group again after its members have changed.
     pub fn update_estimate(&mut self, group_index: usize) {
-        self.groups[group_index].estimate = self.fuse_members(&self.groups[group_index].members);
+        self.group_estimates[group_index] = self.fuse_members(&self.groups[group_index].members);
     }
 }

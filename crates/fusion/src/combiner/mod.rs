@@ -7,6 +7,8 @@
 mod align;
 mod associate;
 mod batch;
+mod convert;
+mod index;
 mod outliers;
 mod output;
 
@@ -88,11 +90,12 @@ impl Combiner {
             .iter()
             .map(|radar| BiasAccumulator::new(radar.reporter.radar, radar.bias, radar.position_m))
             .collect();
-        let groups = batch.groups.iter().zip(compute_bias_weights(&batch));
-        for (group, weight) in groups.filter(|(group, _)| group.members.len() >= 2) {
+        let groups =
+            batch.groups.iter().zip(&batch.group_estimates).zip(compute_bias_weights(&batch));
+        for ((group, fused), weight) in groups.filter(|((group, _), _)| group.members.len() >= 2) {
             for &index in &group.members {
                 let member = batch.get_estimate(index);
-                accumulators[usize::from(index.radar)].add_track(member, &group.estimate, weight);
+                accumulators[usize::from(index.radar)].add_track(member, fused, weight);
             }
         }
         if !are_statistics_due(cycle, &accumulators) {
@@ -104,8 +107,8 @@ impl Combiner {
 
 /// Returns the weight of each group of `batch` in the bias statistics.
 fn compute_bias_weights(batch: &Batch) -> Vec<f64> {
-    let estimates: Vec<_> = (batch.groups.iter())
-        .map(|group| to_member_scale(&group.estimate, group.members.len()))
+    let estimates: Vec<_> = (batch.groups.iter().zip(&batch.group_estimates))
+        .map(|(group, fused)| to_member_scale(fused, group.members.len()))
         .collect();
     let mut weights = vec![1.0; estimates.len()];
     for index in find_neighbours(&estimates, CONTEST_GATE).into_iter().flat_map(|pair| pair.indexes)

@@ -3,7 +3,9 @@
 //! A referred member is a cluster track without a label, with its own estimate and one claim.
 
 use rustc_hash::FxHashMap;
-use trackmesh_types::{Claim, ClusterReport, ClusterTrack, Cycle, NodeId, TrackId, TrackKey};
+use trackmesh_types::{
+    Claim, ClusterReport, ClusterTrack, Cycle, Estimate, NodeId, TrackId, TrackKey,
+};
 
 use super::batch::{Batch, Group, MemberIndex, MemberList};
 use crate::estimate::{CROWD_GATE, compute_residual};
@@ -33,7 +35,9 @@ pub fn write_report(batch: &mut Batch, history: &mut ClaimHistory, cycle: Cycle)
     let outliers = std::mem::take(&mut batch.outliers);
     let tracks = Vec::with_capacity(batch.groups.len() + outliers.len());
     let mut writer = ReportWriter { batch, history, cycle, tracks };
-    batch.groups.iter().for_each(|group| writer.write_group(group));
+    for (group, fused) in batch.groups.iter().zip(&batch.group_estimates) {
+        writer.write_group(group, fused);
+    }
     outliers.into_iter().for_each(|index| writer.refer_member(index));
     let tracks = writer.tracks;
     for group in &mut batch.groups {
@@ -50,9 +54,9 @@ struct ReportWriter<'a> {
 }
 
 impl ReportWriter<'_> {
-    fn write_group(&mut self, group: &Group) {
+    fn write_group(&mut self, group: &Group, fused: &Estimate) {
         if group.label.is_none() {
-            return self.write_members(group, None, group.get_unsent_members());
+            return self.write_members(group, fused, None, group.get_unsent_members());
         }
         let own_key = group.label.map(TrackKey::Labelled);
         let batch = self.batch;
@@ -62,7 +66,7 @@ impl ReportWriter<'_> {
             let is_refused = own_key.is_some()
                 && !is_own(&index)
                 && self.history.record_claim(batch.build_claim(index), self.cycle);
-            if is_refused || self.is_doubtful(group, index, is_own(&index)) {
+            if is_refused || self.is_doubtful(group, fused, index, is_own(&index)) {
                 self.refer_member(index);
             } else {
                 members.push(index);
@@ -76,17 +80,22 @@ impl ReportWriter<'_> {
             let mut new_members = members.clone();
             new_members.retain(is_new);
             members.retain(|index| !is_new(index));
-            self.write_members(group, None, &new_members);
+            self.write_members(group, fused, None, &new_members);
         }
         if group.sent_count == 0 || !members.iter().all(is_own) {
-            self.write_members(group, group.label, &members);
+            self.write_members(group, fused, group.label, &members);
         }
     }
 
-    fn is_doubtful(&self, group: &Group, index: MemberIndex, is_own: bool) -> bool {
+    fn is_doubtful(
+        &self,
+        group: &Group,
+        fused: &Estimate,
+        index: MemberIndex,
+        is_own: bool,
+    ) -> bool {
         let gate = if is_own { REFERRAL_GATE } else { CROWD_GATE };
-        group.members.len() >= 2
-            && compute_residual(self.batch.get_estimate(index), &group.estimate) > gate
+        group.members.len() >= 2 && compute_residual(self.batch.get_estimate(index), fused) > gate
     }
 
     fn refer_member(&mut self, index: MemberIndex) {
@@ -96,7 +105,13 @@ impl ReportWriter<'_> {
     }
 
     #[inline]
-    fn write_members(&mut self, group: &Group, label: Option<TrackId>, members: &[MemberIndex]) {
+    fn write_members(
+        &mut self,
+        group: &Group,
+        fused: &Estimate,
+        label: Option<TrackId>,
+        members: &[MemberIndex],
+    ) {
         if members.is_empty() {
             return;
         }
@@ -106,7 +121,7 @@ impl ReportWriter<'_> {
             Some(label) => claims.filter(|claim| claim.key != TrackKey::Labelled(label)).collect(),
         };
         let is_whole = members.len() == group.members.len();
-        let estimate = if is_whole { group.estimate } else { self.batch.fuse_members(members) };
+        let estimate = if is_whole { *fused } else { self.batch.fuse_members(members) };
         self.tracks.push(ClusterTrack { label, estimate, claims });
     }
 }

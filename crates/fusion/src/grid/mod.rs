@@ -1,5 +1,10 @@
 //! A uniform grid for radius queries over a fixed set of points.
 
+mod block;
+
+use block::LANE_COUNT;
+pub use block::{BLOCK_SIZE, QueryBlock};
+
 /// The most points that one query examines. It bounds the time of a query in any crowd.
 const MAX_EXAMINED_COUNT: usize = 4096;
 
@@ -10,15 +15,13 @@ const MAX_EXAMINED_COUNT: usize = 4096;
 pub struct Grid {
     columns: Axis,
     rows: Axis,
-    /// The index in `points` at which each cell starts, and the total at the end.
+    /// The first point of each cell, and the number of points at the end.
     cell_starts: Vec<u32>,
-    points: Vec<Point>,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-struct Point {
-    position_m: [f32; 2],
-    index: u32,
+    /// The index of each point in the positions given to `new`.
+    indexes: Vec<u32>,
+    /// The coordinates of the points, followed by `LANE_COUNT` values of padding.
+    east_m: Vec<f32>,
+    north_m: Vec<f32>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -50,35 +53,62 @@ impl Axis {
     }
 }
 
+/// Returns the columns and the rows of a grid for `point_count` points.
+fn build_axes(cell_size_m: f64, point_count: usize) -> [Axis; 2] {
+    let side = 1 << ((point_count.max(4).ilog2() + 2) / 2);
+    [
+        Axis { cells_per_metre: 2.0 / cell_size_m, cell_count: 2 * side },
+        Axis { cells_per_metre: 0.5 / cell_size_m, cell_count: side / 2 },
+    ]
+}
+
+/// A stable counting sort. Returns `Grid::cell_starts` and `Grid::indexes`.
+fn sort_by_cell(
+    [columns, rows]: [Axis; 2],
+    positions: impl Iterator<Item = [f64; 2]>,
+) -> (Vec<u32>, Vec<u32>) {
+    let find_cell = |[x, y]: [f64; 2]| {
+        (rows.wrap_cell(rows.find_cell(y)) * columns.cell_count
+            + columns.wrap_cell(columns.find_cell(x))) as u32
+    };
+    let cells: Vec<u32> = positions.map(find_cell).collect();
+    let mut cell_starts = vec![0; columns.cell_count * rows.cell_count + 1];
+    cells.iter().for_each(|&cell| cell_starts[cell as usize] += 1);
+    let mut total = 0;
+    for start in &mut cell_starts {
+        total += *start;
+        *start = total;
+    }
+    let mut indexes = vec![0; cells.len()];
+    for (index, &cell) in cells.iter().enumerate().rev() {
+        let start = &mut cell_starts[cell as usize];
+        *start -= 1;
+        indexes[*start as usize] = index as u32;
+    }
+    (cell_starts, indexes)
+}
+
+/// Returns the indexes of `positions`, in an order that keeps neighbours together.
+pub fn sort_by_position(
+    cell_size_m: f64,
+    positions: impl ExactSizeIterator<Item = [f64; 2]>,
+) -> Vec<u32> {
+    sort_by_cell(build_axes(cell_size_m, positions.len()), positions).1
+}
+
 impl Grid {
     /// Indexes `positions`. Queries are fastest if their radius is about half of `cell_size_m`.
     pub fn new(cell_size_m: f64, positions: impl IntoIterator<Item = [f64; 2]>) -> Self {
-        let to_point = |(index, [x, y]): (usize, [f64; 2])| Point {
-            position_m: [x as f32, y as f32],
-            index: index as u32,
-        };
-        let unsorted: Vec<Point> = positions.into_iter().enumerate().map(to_point).collect();
-        let side = 1 << ((unsorted.len().max(4).ilog2() + 2) / 2);
-        let columns = Axis { cells_per_metre: 2.0 / cell_size_m, cell_count: 2 * side };
-        let rows = Axis { cells_per_metre: 0.5 / cell_size_m, cell_count: side / 2 };
-        let find_cell = |&Point { position_m: [x, y], .. }: &Point| {
-            rows.wrap_cell(rows.find_cell(y.into())) * columns.cell_count
-                + columns.wrap_cell(columns.find_cell(x.into()))
-        };
-        let mut cell_starts = vec![0; side * side + 1];
-        unsorted.iter().for_each(|point| cell_starts[find_cell(point)] += 1);
-        let mut total = 0;
-        for start in &mut cell_starts {
-            total += *start;
-            *start = total;
-        }
-        let mut points = vec![Point::default(); unsorted.len()];
-        for point in unsorted.iter().rev() {
-            let start = &mut cell_starts[find_cell(point)];
-            *start -= 1;
-            points[*start as usize] = *point;
-        }
-        Self { columns, rows, cell_starts, points }
+        let points: Vec<[f32; 2]> =
+            positions.into_iter().map(|[x, y]| [x as f32, y as f32]).collect();
+        let [columns, rows] = build_axes(cell_size_m, points.len());
+        let (cell_starts, indexes) =
+            sort_by_cell([columns, rows], points.iter().map(|&[x, y]| [x.into(), y.into()]));
+        let [east_m, north_m] = [0, 1].map(|axis| {
+            let coordinates = indexes.iter().map(|&index| points[index as usize][axis]);
+            coordinates.chain([0.0; LANE_COUNT]).collect()
+        });
+        Self { columns, rows, cell_starts, indexes, east_m, north_m }
     }
 
     /// Calls `visit` once with the index of each position within `radius_m` of `centre_m`.
@@ -91,10 +121,10 @@ impl Grid {
         self.visit_rows(centre_m, radius_m, |start, end| {
             let count = (end - start).min(remaining_count);
             remaining_count -= count;
-            for point in &self.points[start..start + count] {
-                let [dx, dy] = [point.position_m[0] - x, point.position_m[1] - y];
+            for point in start..start + count {
+                let [dx, dy] = [self.east_m[point] - x, self.north_m[point] - y];
                 if dx * dx + dy * dy <= radius_squared {
-                    visit(point.index as usize);
+                    visit(self.indexes[point] as usize);
                 }
             }
         });
@@ -118,12 +148,7 @@ impl Grid {
         radius_m
     }
 
-    /// Returns the indexes of all positions, cell by cell.
-    pub fn iterate_by_cell(&self) -> impl Iterator<Item = usize> {
-        self.points.iter().map(|point| point.index as usize)
-    }
-
-    /// Calls `visit` with the start and end of the runs of `points` that cover the circle.
+    /// Calls `visit` with the start and end of the runs of points that cover the circle.
     #[inline(always)]
     fn visit_rows(&self, centre_m: [f64; 2], radius_m: f64, mut visit: impl FnMut(usize, usize)) {
         let (mut first_column, mut column_count) = self.columns.find_cells(centre_m[0], radius_m);
