@@ -48,9 +48,10 @@ fn main() -> ExitCode {
         _ => LevelFilter::INFO,
     });
     let filter = arguments.log_filter.unwrap_or_default().with_default(level);
+    let max_level = filter.iter().map(|(_, level)| level).fold(level, LevelFilter::max);
     let log = tracing_subscriber::fmt()
         .with_writer(std::io::stderr)
-        .with_max_level(LevelFilter::TRACE)
+        .with_max_level(max_level)
         .with_target(false)
         .log_internal_errors(false);
     match arguments.log_format {
