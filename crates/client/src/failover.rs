@@ -173,7 +173,23 @@ impl Failover {
     fn accepts_partial(&self, now: Instant) -> bool {
         let is_informed = now - self.started_at >= GLOBAL_TIMEOUT
             || self.endpoints.iter().all(|endpoint| endpoint.has_answered);
-        is_informed && self.newest_global.is_none_or(|global| now - global.time >= GLOBAL_TIMEOUT)
+        let is_outdated = |global: KnownPicture| {
+            now - global.time >= GLOBAL_TIMEOUT
+                || self.are_all_partial(now, global.cycle + GLOBAL_TIMEOUT.as_secs())
+        };
+        is_informed && self.newest_global.is_none_or(is_outdated)
+    }
+
+    /// Returns whether every reachable node has had a partial picture of `min_cycle` or later for
+    /// `POLL_INTERVAL`. A global picture that arrived late must not postpone the partial ones.
+    fn are_all_partial(&self, now: Instant, min_cycle: Cycle) -> bool {
+        let is_partial = |own: KnownPicture| {
+            own.scope != Scope::Global && own.cycle >= min_cycle && now - own.time >= POLL_INTERVAL
+        };
+        let mut reachable =
+            (0..self.endpoints.len()).filter(|&index| self.is_reachable(now, index));
+        reachable.clone().next().is_some()
+            && reachable.all(|index| self.endpoints[index].newest.is_some_and(is_partial))
     }
 
     fn is_acceptable(&self, now: Instant, cycle: Cycle, scope: Scope) -> bool {

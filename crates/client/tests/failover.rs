@@ -184,3 +184,12 @@ fn a_partial_picture_that_was_not_requested_is_no_sign_of_a_stall() {
     failover.handle_heartbeat(Instant(1_300_000), 0, announce(1, PARTIAL));
     assert!(failover.update_route(Instant(2_000_000)).is_some_and(|route| route.accepts_partial));
 }
+
+#[test]
+fn a_late_global_picture_does_not_postpone_the_partial_ones() {
+    let mut failover = Failover::new(Instant(0), 1);
+    assert!(failover.accept_picture(Instant(5_300_000), Cycle(4), Scope::Global));
+    let (now, cycle) = (Instant(6_500_000), Cycle(6));
+    failover.handle_heartbeat(now, 0, Some(Announcement { cycle, scope: PARTIAL, age_ms: 0 }));
+    assert!(failover.accept_picture(Instant(6_700_000), cycle, PARTIAL));
+}
