@@ -27,6 +27,8 @@ const ESTABLISH_TIME: Micros = 1000 * MILLISECOND;
 const AGE_PER_HOP: Micros = 35 * MILLISECOND;
 /// The ages above include this many hops.
 const INCLUDED_HOP_COUNT: u8 = 6;
+/// The rank of a jammed node. Every other claim has a higher one.
+const JAMMED_RANK: u32 = 0;
 const MAX_CLAIMS: usize = 4;
 /// The least share of frames that a link must deliver each way for a node to join a partition over
 /// it, and to stay in it.
@@ -180,12 +182,18 @@ impl Election {
     }
 
     /// Makes or renews the claim of this node, if it is the best candidate that it knows of.
-    pub fn renew_own_claim(&mut self, now: Micros, cycle: Cycle, rank: u32) {
+    /// `rank` is `None` if this node is jammed. It would then miss most reports, so it lets its
+    /// claim expire and makes the lowest one.
+    pub fn renew_own_claim(&mut self, now: Micros, cycle: Cycle, rank: Option<u32>) {
+        if let Some(claim) = self.own_claim.take_if(|own| rank.is_none() && !is_jammed(*own)) {
+            self.claims.retain(|known| known.claim != claim);
+        }
         self.remove_beaten_claims(now);
         if self.own_claim.is_none() && now >= self.listen_until {
             let since = cycle.max(self.last_since + 1);
-            let claim =
-                Claim::Partial { is_replica: self.is_replica, rank, root: self.own_id, since };
+            let is_replica = self.is_replica && rank.is_some();
+            let rank = rank.map_or(JAMMED_RANK, |rank| rank.saturating_add(1));
+            let claim = Claim::Partial { is_replica, rank, root: self.own_id, since };
             if self.claims.iter().all(|known| self.may_challenge(now, claim, known)) {
                 self.own_claim = Some(claim);
                 self.last_since = since;
@@ -210,10 +218,11 @@ impl Election {
     }
 
     fn may_challenge(&self, now: Micros, claim: Claim, known: &KnownClaim) -> bool {
-        let outranks_radar =
-            self.is_replica && matches!(known.claim, Claim::Partial { is_replica: false, .. });
+        let get_class =
+            |claim| (matches!(claim, Claim::Partial { is_replica: true, .. }), !is_jammed(claim));
+        let has_higher_class = get_class(claim) > get_class(known.claim);
         now >= self.get_time(known, ELECTION_AGE + self.claim_delay)
-            || (claim > known.claim && (!known.is_settled(now) || outranks_radar))
+            || (claim > known.claim && (!known.is_settled(now) || has_higher_class))
     }
 
     fn remove_beaten_claims(&mut self, now: Micros) {
@@ -235,4 +244,8 @@ impl Election {
     fn get_time(&self, known: &KnownClaim, age: Micros) -> Micros {
         known.confirmed_at + age + self.age_allowance
     }
+}
+
+fn is_jammed(claim: Claim) -> bool {
+    matches!(claim, Claim::Partial { rank: JAMMED_RANK, .. })
 }

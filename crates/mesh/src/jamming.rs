@@ -3,30 +3,44 @@
 //! The estimate of one link takes 20 s to follow a change, and ignores long runs of losses. Across
 //! all links, a few such runs in a row are enough evidence.
 
+use crate::time::{MILLISECOND, Micros};
+
 /// A broadcast that follows this many lost ones counts as evidence.
-const MIN_LOST_COUNT: u8 = 2;
+pub const MIN_LOST_COUNT: u8 = 2;
 const JAMMED_LEVEL: u8 = 3;
 const MAX_LEVEL: u8 = 4;
+/// The first broadcasts after a pause or a cut also follow runs of losses. That verdict ends sooner.
+const MIN_SUSTAINED_TIME: Micros = 1200 * MILLISECOND;
 
 #[derive(Default)]
 pub struct JamDetector {
     level: u8,
-    is_jammed: bool,
+    jammed_since: Option<Micros>,
+    /// The time of the last broadcast that counted as evidence.
+    evidence_at: Micros,
 }
 
 impl JamDetector {
     pub fn is_jammed(&self) -> bool {
-        self.is_jammed
+        self.jammed_since.is_some()
+    }
+
+    pub fn is_sustained(&self) -> bool {
+        self.jammed_since.is_some_and(|since| self.evidence_at - since >= MIN_SUSTAINED_TIME)
     }
 
     /// Takes the number of broadcasts of one neighbour that were lost before the one that arrived.
-    pub fn record_broadcast(&mut self, lost_count: u8) {
+    pub fn record_broadcast(&mut self, now: Micros, lost_count: u8) {
+        if lost_count >= MIN_LOST_COUNT {
+            self.evidence_at = now;
+        }
         self.level = match lost_count {
             0 => self.level.saturating_sub(1),
             MIN_LOST_COUNT.. => MAX_LEVEL.min(self.level + 1),
             _ => self.level,
         };
-        self.is_jammed = self.level >= JAMMED_LEVEL || (self.is_jammed && self.level > 0);
+        let is_jammed = self.level >= JAMMED_LEVEL || (self.is_jammed() && self.level > 0);
+        self.jammed_since = is_jammed.then(|| self.jammed_since.unwrap_or(now));
     }
 }
 
@@ -37,7 +51,7 @@ mod tests {
     fn list_verdicts<const N: usize>(lost_counts: [u8; N]) -> [bool; N] {
         let mut detector = JamDetector::default();
         lost_counts.map(|lost_count| {
-            detector.record_broadcast(lost_count);
+            detector.record_broadcast(0, lost_count);
             detector.is_jammed()
         })
     }

@@ -4,6 +4,7 @@ use smallvec::SmallVec;
 use trackmesh_types::{GeoPoint, Interface, NodeId};
 
 use crate::{
+    jamming::MIN_LOST_COUNT,
     link::Link,
     records::{Claim, Cost, Echo, LinkReport},
     routes::Offers,
@@ -25,6 +26,8 @@ const RECEPTION_MEMORY: f32 = 40.0;
 const GOOD_QUALITY: f32 = 0.72;
 /// Losses on a link with a lower share of arriving frames are no sign of jamming.
 const GOOD_SHARE: f32 = 0.6;
+/// A beacon can leave this much later than one interval after the last.
+const MAX_BEACON_SHIFT: Micros = 150 * MILLISECOND;
 const MAX_RETIRED_SESSIONS: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -98,6 +101,8 @@ pub struct Peer {
     /// When this node last sent the peer a unicast hello.
     pub greeted_at: Micros,
     inbound: ReceptionEstimate,
+    /// When the last broadcast arrived, unless those after it have been counted as lost.
+    broadcast_at: Option<Micros>,
     outbound_share: f32,
     pub position: Option<GeoPoint>,
     pub payload: Vec<u8>,
@@ -127,6 +132,7 @@ impl Default for Peer {
 
             greeted_at: LONG_AGO,
             inbound: ReceptionEstimate::default(),
+            broadcast_at: None,
             outbound_share: 0.5,
             position: None,
             payload: Vec::new(),
@@ -169,11 +175,23 @@ impl Peer {
     }
 
     /// Returns how many broadcasts were lost since the last one, unless the link explains the loss.
-    pub fn record_broadcast(&mut self, sequence: u8) -> Option<u8> {
+    pub fn record_broadcast(&mut self, now: Micros, sequence: u8) -> Option<u8> {
+        let is_counted = self.broadcast_at.replace(now).is_none();
         let (last_sequence, share) = (self.inbound.last_sequence, self.inbound.get_share());
         self.inbound.record_broadcast(sequence);
         let lost_count = self.inbound.last_sequence?.wrapping_sub(last_sequence?).checked_sub(1)?;
-        (lost_count == 0 || share >= GOOD_SHARE).then_some(lost_count)
+        (lost_count == 0 || (share >= GOOD_SHARE && !is_counted)).then_some(lost_count)
+    }
+
+    /// Like `record_broadcast`, for a unicast frame that was sent at `sent_at`. It shows a run of
+    /// lost beacons before the next one arrives. Each run is returned once.
+    pub fn take_lost_beacon_count(&mut self, sent_at: Micros) -> Option<u8> {
+        let is_good = self.inbound.get_share() >= GOOD_SHARE;
+        let count_lost = |time: Micros| (sent_at - time - MAX_BEACON_SHIFT) / BEACON_INTERVAL;
+        let time = self
+            .broadcast_at
+            .take_if(|time| is_good && count_lost(*time) >= MIN_LOST_COUNT.into())?;
+        Some(count_lost(time).min(u8::MAX.into()) as u8)
     }
 
     pub fn record_link_report(&mut self, sent_at: Micros, report: &LinkReport) {

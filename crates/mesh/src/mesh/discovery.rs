@@ -11,7 +11,7 @@ use crate::{
     MAX_BEACON_PAYLOAD_BYTES,
     medium::QueueProfile,
     peer::{BEACON_INTERVAL, Peer, PeerKey},
-    records::{ClaimRecord, Hello, HelloKind, Record, RouteRecord, RouteRole},
+    records::{Claim, ClaimRecord, Hello, HelloKind, Record, RouteRecord, RouteRole},
     routes::Path,
     time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND, decode_age},
 };
@@ -46,14 +46,19 @@ impl Mesh {
         self.jam_detector.is_jammed()
     }
 
+    /// Like `is_jammed`, but false for the short verdict that follows a pause or a cut.
+    pub fn is_jamming_sustained(&self) -> bool {
+        self.jam_detector.is_sustained()
+    }
+
     pub(super) fn handle_hello(&mut self, arrival: Arrival, hello: Hello) {
         let Some(peer) = self.peers.get_mut(&arrival.peer) else { return };
         if hello.is_from_hub() {
             peer.hub_at = self.now;
         }
         if let HelloKind::Broadcast { sequence } = hello.kind {
-            if let Some(lost_count) = peer.record_broadcast(sequence) {
-                self.jam_detector.record_broadcast(lost_count);
+            if let Some(lost_count) = peer.record_broadcast(self.now, sequence) {
+                self.jam_detector.record_broadcast(self.now, lost_count);
             }
             peer.neighbour_ids.clear();
         }
@@ -81,8 +86,13 @@ impl Mesh {
         }
         let needs_echo = peer.needs_echo;
         let claim = hello.state.as_ref().and_then(|state| state.claims.first());
+        // A jammed replica would get no pictures from another root, and has none of its own.
+        let refuses_partitions = self.is_replica
+            && arrival.peer.interface == Interface::Radio
+            && self.jam_detector.is_sustained();
         let accepts_link = |record: &ClaimRecord| {
-            self.election.accepts_link(self.now, record.claim, arrival.peer.interface, peer)
+            (record.claim == Claim::Global || !refuses_partitions)
+                && self.election.accepts_link(self.now, record.claim, arrival.peer.interface, peer)
         };
         if peer.is_usable(self.now) && claim.is_none_or(accepts_link) {
             self.learn_from_hello(arrival, &hello);

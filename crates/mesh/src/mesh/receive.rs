@@ -114,10 +114,13 @@ impl Mesh {
             None => {}
         }
         peer.heard_at = peer.heard_at.max(sent_at);
+        let is_broadcast = header.receiver.is_none();
+        if !is_broadcast && let Some(lost_count) = peer.take_lost_beacon_count(sent_at) {
+            self.jam_detector.record_broadcast(now, lost_count);
+        }
         if is_duplicate_id {
             self.record_duplicate_id(header.sender);
         }
-        let is_broadcast = header.receiver.is_none();
         (header.sender != self.id).then_some(Arrival {
             peer: key,
             is_broadcast,

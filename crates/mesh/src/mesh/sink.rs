@@ -57,6 +57,10 @@ pub struct Gateway<'a> {
 }
 
 impl Mesh {
+    pub fn is_replica(&self) -> bool {
+        self.is_replica
+    }
+
     fn offers_global(&self) -> bool {
         self.sink.offer == SinkOffer::Global && self.clock.is_confirmed
     }
@@ -166,6 +170,10 @@ impl Mesh {
             self.election.confirm(now, Claim::Global, confirmed_at, true);
         } else {
             let rank = if let SinkOffer::Candidate { rank } = self.sink.offer { rank } else { 0 };
+            // Other replicas take the reports off the radio for a jammed one.
+            let is_jammed = self.is_jamming_sustained()
+                && self.replicas.keys().all(|&id| self.get_backbone_peer(id).is_none());
+            let rank = (!is_jammed).then_some(rank);
             self.election.renew_own_claim(now, Cycle(self.get_cycle().max(0) as u64), rank);
         }
         let (fresh_claim, role) = (self.election.get_fresh_claim(now), self.choose_role());

@@ -243,3 +243,19 @@ fn a_crowd_on_slow_radios_forms_and_leaves_airtime_for_tracks() {
     assert_global_throughout(&mut network, 5 * SECOND);
     assert!(network.stations[50].airtime - previous_airtime < 2 * SECOND);
 }
+
+#[test]
+fn a_jammed_partition_root_is_replaced() {
+    let positions: Vec<_> = (0..9).map(|index| [f64::from(index), 0.0]).collect();
+    let indices: Vec<_> = (0..9).collect();
+    for seed in 0..5 {
+        let mut network = Network::new(Conditions { seed, ..Conditions::default() }, 0, &positions);
+        network.call(0, |mesh, _| mesh.set_sink_offer(SinkOffer::Candidate { rank: 1000 }));
+        network.run_for(10 * SECOND);
+        assert_eq!(find_common_root(&network, &indices), Some(NodeId(0)));
+        network.stations[0].is_jammed = true;
+        network.run_until(7 * SECOND, |network| {
+            find_common_root(network, &indices[1..]).is_some_and(|root| root != NodeId(0))
+        });
+    }
+}

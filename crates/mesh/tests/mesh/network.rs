@@ -66,6 +66,8 @@ pub struct Station {
     paused_inputs: Option<Vec<(Interface, Vec<u8>)>>,
     /// Frames pass only between equal groups, or to a higher group if the cut is one-way.
     pub group: u8,
+    /// The station loses 90% of the radio frames that it would receive.
+    pub is_jammed: bool,
     /// With the time of each.
     pub events: Vec<(u64, MeshEvent)>,
     pub sent_bytes: u64,
@@ -109,6 +111,7 @@ impl Network {
             wall_error: 0,
             paused_inputs: None,
             group: 0,
+            is_jammed: false,
             events: Vec::new(),
             sent_bytes: 0,
             airtime: 0,
@@ -379,7 +382,8 @@ impl Network {
         if reach_share >= 1.0 || self.broken_links.contains(&link) || self.is_in_outage(link) {
             return 1.0;
         }
-        self.conditions.loss + (1.0 - self.conditions.loss) * ((reach_share - 0.8) * 5.0).max(0.0)
+        let loss = if to.is_jammed { 0.9 } else { self.conditions.loss };
+        loss + (1.0 - loss) * ((reach_share - 0.8) * 5.0).max(0.0)
     }
 
     fn is_in_outage(&self, (low, high): (usize, usize)) -> bool {
