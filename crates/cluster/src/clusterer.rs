@@ -245,7 +245,7 @@ impl Clusterer {
         self.local.is_suspect(head) || !self.policy.has_route(head)
     }
 
-    /// Makes this radar a head in `cycle`, because it is a partition root and has found no other.
+    /// Makes this radar a head in `cycle`, because the root merge has found no other.
     pub fn become_fallback_head(&mut self, cycle: Cycle) {
         let is_recent = cycle.0.abs_diff(self.local.cycle.0) <= HISTORY_CYCLES;
         if !self.is_replica && is_recent && !self.head_cycles.contains(&cycle) {
@@ -324,7 +324,7 @@ impl Clusterer {
             local.beacon.score =
                 compute_score(local.beacon.track_count, &local.peers).max(min_score);
             local.beacon.is_established = local.get_uptime() >= LISTENING_DURATION;
-            local.beacon.is_impaired = self.reception.is_impaired();
+            local.beacon.is_impaired = self.reception.is_impaired() || network.is_jammed();
             local.beacon.sink_hop_count = network.get_sink_hop_count().unwrap_or(0);
             network.set_beacon_payload(local.beacon.encode());
         }

@@ -12,6 +12,10 @@ pub trait Network {
     fn get_max_advertisement_bytes(&self) -> usize;
     /// Returns the number of hops to the root merge, if this node reaches one.
     fn get_sink_hop_count(&self) -> Option<u8>;
+    /// Returns whether this radio has been losing most frames of all its neighbours.
+    fn is_jammed(&self) -> bool {
+        false
+    }
     fn set_beacon_payload(&mut self, payload: Vec<u8>);
     fn set_advertisement(&mut self, advertisement: Option<Advertisement>);
     /// Sends to a neighbour or an advertiser. The message may be lost.

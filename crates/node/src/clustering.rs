@@ -141,6 +141,10 @@ impl Network for MeshNetwork<'_> {
         self.mesh.get_sink().map(|sink| sink.hop_count)
     }
 
+    fn is_jammed(&self) -> bool {
+        self.mesh.is_jamming_sustained()
+    }
+
     fn set_beacon_payload(&mut self, payload: Vec<u8>) {
         self.mesh.set_beacon_payload(payload);
     }

@@ -167,8 +167,12 @@ impl Coordinator {
         let is_first = record.phase == Phase::Founded || record.is_surveyed_in(cycle);
         let profile = self.build_profile(context);
         let load = profile.get_load();
-        let expects_jump =
-            is_first || cycle < record.settled_cycle || context.view.has_border_change(cycle);
+        // The load of a dead head returns when its radars turn to substitutes.
+        let has_dead_head = self.missed_cycles.keys().any(|&head| self.is_dead(head));
+        let expects_jump = is_first
+            || has_dead_head
+            || cycle < record.settled_cycle
+            || context.view.has_border_change(cycle);
         if self.jumps.is_doubtful(load, expects_jump) {
             return;
         }

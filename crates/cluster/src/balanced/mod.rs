@@ -22,7 +22,7 @@ use trackmesh_types::{BoundingBox, Cycle, Ecef, HeadStatus, Instant, NodeId};
 
 use self::{
     coordinator::{Context, Coordinator},
-    messages::{HeadAdvertisement, Phase, ZoneMessage, ZoneRecord},
+    messages::{HeadAdvertisement, MessageBody, Phase, ZoneMessage, ZoneRecord},
     view::{View, Zone},
 };
 use crate::{
@@ -101,8 +101,10 @@ impl BalancedPolicy {
         self.review_published(local);
         let is_unfit = founding::is_unfit(local);
         self.unfit_cycle = self.unfit_cycle.or(Some(local.cycle)).filter(|_| is_unfit);
-        let is_overdue =
-            self.unfit_cycle.is_some_and(|since| local.cycle >= since + HANDOVER_CYCLES);
+        // A jammed coordinator gets too few reports to name a successor.
+        let is_overdue = self
+            .unfit_cycle
+            .is_some_and(|since| local.cycle >= since + HANDOVER_CYCLES || network.is_jammed());
         if is_overdue || is_isolated(network) {
             // Its zone would be outdated, and would displace that of the others.
             (self.published, self.coordinator) = (None, None);
@@ -228,12 +230,19 @@ impl BalancedPolicy {
     }
 }
 
-/// Addresses each message to the coordinator of its zone, unless the zone is silent.
+/// Addresses each message to the coordinator of its zone, unless the zone is silent. A rival that
+/// is about to take the zone gets the load reports too.
 fn address_messages(messages: Vec<reporting::Outgoing>) -> Vec<(NodeId, ZoneMessage)> {
     let messages = messages.into_iter().filter(|(zone, _)| zone.silent_since.is_none());
-    messages
-        .map(|(zone, body)| (zone.record.coordinator, ZoneMessage { site: zone.record.site, body }))
-        .collect()
+    let mut addressed = Vec::new();
+    for (zone, body) in messages {
+        let site = zone.record.site;
+        if let (Some((rival, _)), MessageBody::Load(report)) = (zone.rival, &body) {
+            addressed.push((rival, ZoneMessage { site, body: MessageBody::Load(report.clone()) }));
+        }
+        addressed.push((zone.record.coordinator, ZoneMessage { site, body }));
+    }
+    addressed
 }
 
 impl Policy for BalancedPolicy {

@@ -9,7 +9,7 @@ use trackmesh_types::{Cycle, Ecef, Instant, LocalPlane, NodeId};
 
 use super::{
     LEAD_CYCLES, MAX_SEARCH_HOPS,
-    messages::{HeadAdvertisement, ZoneRecord},
+    messages::{HeadAdvertisement, Phase, ZoneRecord},
 };
 use crate::{
     KnownAdvertisement, Network,
@@ -26,6 +26,10 @@ const NEGLIGIBLE_LOAD_SHARE: f64 = 0.4;
 /// The cost of a hop that loses a fifth of its frames, and the excess that marks a weak link.
 const HOP_COST: f32 = 2.1;
 const WEAK_LINK_COST: f32 = 1.0;
+/// When two sides of a zone meet, the lighter one keeps its table for at most this many cycles,
+/// unless it has less than `MIN_SIDE_SHARE` of the load of the other.
+const MAX_JOINING_CYCLES: u64 = 5;
+const MIN_SIDE_SHARE: f64 = 0.25;
 const MAX_SCHEDULE_LENGTH: usize = 5;
 
 pub(super) struct Zone {
@@ -38,6 +42,8 @@ pub(super) struct Zone {
     pub is_route_weak: bool,
     /// Since when no running node has advertised the zone.
     pub silent_since: Option<Instant>,
+    /// The coordinator whose table will replace that of this side, and since when it is known.
+    pub rival: Option<(NodeId, Cycle)>,
     /// The first cycle in which the zone may take area from the zones that were known before it.
     entry_cycle: Cycle,
     /// Tables by effective cycle, ascending. Never empty.
@@ -59,6 +65,22 @@ impl Zone {
     /// Returns whether the zone is advertised and not about to end.
     pub fn is_live(&self) -> bool {
         self.silent_since.is_none() && !self.record.is_ending()
+    }
+
+    /// Returns the index of this side's claim while the first of `claims`, that of a heavier side,
+    /// has no table for the load of both. Sets `rival` accordingly.
+    fn find_kept_claim(&mut self, claims: &[Claim], cycle: Cycle) -> Option<usize> {
+        let since = self.rival.take().map_or(cycle, |(_, since)| since);
+        let index = claims.iter().position(|claim| claim.origin == self.record.coordinator)?;
+        let (own, rival) = (&claims[index].record, &claims[0].record);
+        let is_other_side = own.phase == Phase::Measured
+            && !own.is_ending()
+            && f64::from(own.load) >= MIN_SIDE_SHARE * f64::from(rival.load)
+            && own.table.get_heads().all(|head| !rival.table.has_head(head));
+        let is_due = (since + 1..=cycle).contains(&rival.effective_cycle)
+            || cycle >= since + MAX_JOINING_CYCLES;
+        self.rival = (is_other_side && !is_due).then_some((rival.coordinator, since));
+        self.rival.map(|_| index)
     }
 
     fn adopt(&mut self, claim: Claim, cycle: Cycle) {
@@ -127,7 +149,7 @@ impl View {
             zone.silent_since.get_or_insert(local.now);
         }
         let has_zones = !self.zones.is_empty();
-        for claim in self.select_claims(claims) {
+        for claim in self.select_claims(claims, local.cycle) {
             let site = claim.record.site;
             // A running zone that comes into reach waits until both sides have cut for it.
             let is_running = claim.record.start_cycle <= local.cycle && claim.origin != local.id;
@@ -139,6 +161,7 @@ impl View {
                 hop_count: 0,
                 is_route_weak: false,
                 silent_since: None,
+                rival: None,
                 entry_cycle: local.cycle + delay,
                 schedule: Vec::new(),
             });
@@ -150,7 +173,7 @@ impl View {
 
     /// Returns the best claim for each site. After a partition heals, that of the heavier side.
     /// Two sides that only a weak link joins each keep their own.
-    fn select_claims(&self, mut claims: Vec<Claim>) -> Vec<Claim> {
+    fn select_claims(&mut self, mut claims: Vec<Claim>, cycle: Cycle) -> Vec<Claim> {
         claims.sort_by_key(|claim| {
             let Claim { origin, record, .. } = claim;
             let is_superseded = *origin != record.coordinator
@@ -165,6 +188,12 @@ impl View {
             );
             (record.site, std::cmp::Reverse(rank))
         });
+        for claims in claims.chunk_by_mut(|a, b| a.record.site == b.record.site) {
+            if let Some(zone) = self.zones.get_mut(&claims[0].record.site) {
+                let index = zone.find_kept_claim(claims, cycle).unwrap_or(0);
+                claims.swap(0, index);
+            }
+        }
         claims.dedup_by_key(|claim| claim.record.site);
         claims
     }
