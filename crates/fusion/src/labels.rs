@@ -13,6 +13,8 @@ use crate::sync::{
 const MAX_END_COUNT: usize = 16_384;
 /// A track must be listed in the picture after this many cycles and one more.
 const MAX_UNBOUND_CYCLES: u64 = 2;
+/// A new root merge has data of nearly every track after this many cycles.
+const JOINING_CYCLES: u64 = 3;
 /// A root merge may start from a saved picture that is this much older than the last global reply.
 const SAVED_PICTURE_LAG_CYCLES: u64 = 10;
 
@@ -25,6 +27,8 @@ struct Entry {
     unbound_since: Option<Cycle>,
     /// The cycle in which the track bypasses the heads.
     direct_cycle: Cycle,
+    /// No later cycle is left for the data of the track.
+    is_last_attempt: bool,
     /// A partition has set the label since the last update from the global scope.
     is_from_partition: bool,
 }
@@ -50,6 +54,8 @@ pub struct LabelTable {
     past_ends: VecDeque<End>,
     list_cycle: Cycle,
     scope: Option<Scope>,
+    /// The value of `list_cycle` at the first update from `scope`.
+    scope_cycle: Cycle,
     cursor: Option<LabelCursor>,
     /// The cursor after the last update from the global scope.
     global_cursor: Option<LabelCursor>,
@@ -97,6 +103,17 @@ impl LabelTable {
         let tracks: Vec<_> =
             report.tracks.extract_if(.., |track| keys.contains(&track.key)).collect();
         (!tracks.is_empty()).then_some(RadarReport { tracks, ..*report })
+    }
+
+    /// Returns whether a direct track of `cycle` has no time left for a detour to a head.
+    pub fn is_last_attempt(&self, cycle: Cycle) -> bool {
+        self.entries.values().any(|entry| entry.direct_cycle == cycle && entry.is_last_attempt)
+    }
+
+    /// Returns whether the radar has joined a partition just before `cycle`.
+    pub fn is_new_to_partition(&self, cycle: Cycle) -> bool {
+        matches!(self.scope, Some(Scope::Partial { .. }))
+            && cycle <= self.scope_cycle + JOINING_CYCLES
     }
 
     /// The labels include every binding up to the picture of this cycle.
@@ -155,13 +172,15 @@ impl LabelTable {
             return !std::mem::replace(&mut self.has_mismatch, true);
         }
         self.confirm_ends(update);
+        if self.scope.replace(update.scope) != Some(update.scope) {
+            self.scope_cycle = self.list_cycle;
+        }
         for &(number, label) in &update.changes {
             self.set_label(number, label, update.scope);
         }
         if let Some(numbers) = &update.direct_numbers {
             self.mark_direct_tracks(numbers, update.version);
         }
-        self.scope = Some(update.scope);
         self.cursor = update.continuation.or(Some(LabelCursor::after_cycle(update.version)));
         self.version = update.continuation.map_or(update.version, |cursor| cursor.changed - 1);
         if update.scope == Scope::Global {
@@ -185,14 +204,23 @@ impl LabelTable {
     fn mark_direct_tracks(&mut self, numbers: &[TrackNumber], version: Cycle) {
         let next_cycle = self.list_cycle + 1;
         for number in numbers {
-            self.entries.entry(*number).and_modify(|entry| entry.direct_cycle = next_cycle);
+            if let Some(entry) =
+                self.entries.get_mut(number).filter(|e| e.direct_cycle < next_cycle)
+            {
+                entry.is_last_attempt = entry.direct_cycle == self.list_cycle;
+                entry.direct_cycle = next_cycle;
+            }
         }
-        let is_overdue = |entry: &&mut Entry| {
-            entry
-                .unbound_since
-                .is_some_and(|cycle| cycle < version && cycle + MAX_UNBOUND_CYCLES < next_cycle)
-        };
-        self.entries.values_mut().filter(is_overdue).for_each(|e| e.direct_cycle = next_cycle);
+        for entry in self.entries.values_mut() {
+            let Some(cycle) = entry.unbound_since.filter(|&cycle| cycle < version) else {
+                continue;
+            };
+            let is_last_attempt = cycle + MAX_UNBOUND_CYCLES < next_cycle;
+            // While a network forms, a late label is no sign of a lost report.
+            if is_last_attempt || cycle > self.scope_cycle + JOINING_CYCLES {
+                (entry.direct_cycle, entry.is_last_attempt) = (next_cycle, is_last_attempt);
+            }
+        }
     }
 
     fn add_end(&mut self, number: TrackNumber, label: Option<TrackId>, cycle: Cycle) {

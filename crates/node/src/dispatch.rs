@@ -7,16 +7,14 @@ use std::collections::BTreeMap;
 
 use trackmesh_cluster::StuckReport;
 use trackmesh_mesh::Destination;
-use trackmesh_types::{
-    Cycle, Ecef, LocalPlane, NodeId, RadarReport, ReportedTrack, TrackId, TrackKey,
-};
+use trackmesh_types::{Ecef, LocalPlane, NodeId, RadarReport, ReportedTrack, TrackId};
 use trackmesh_wire::{RADAR_REPORT_TAG, RadarMessage, ReportEncoder, read_message_id};
 
 use crate::{
     clustering::Clustering,
     context::Context,
     head::Head,
-    message::{Attempt, FORWARDING_OVERHEAD_BYTES, Message, ResendRequest, wrap_detoured},
+    message::{Attempt, FORWARDING_OVERHEAD_BYTES, Message, Payload, ResendRequest, wrap_detoured},
     radar::rotate_for_cycle,
 };
 
@@ -29,13 +27,11 @@ struct Share {
 
 pub struct Dispatcher {
     encoder: ReportEncoder<RadarMessage>,
-    /// The last cycle in which this radar had overdue tracks.
-    overdue_cycle: Option<Cycle>,
 }
 
 impl Dispatcher {
     pub fn new(id: NodeId) -> Self {
-        Self { encoder: ReportEncoder::new(id), overdue_cycle: None }
+        Self { encoder: ReportEncoder::new(id) }
     }
 
     /// Call it in the idle half of each cycle.
@@ -64,22 +60,21 @@ impl Dispatcher {
     }
 
     /// Lets the root merge choose a head for tracks that it has been missing. Returns them instead
-    /// if that has failed in the last cycle, or if this radar is a head.
+    /// if `is_last_attempt`, or if this radar is a head.
     pub fn send_overdue_tracks(
         &mut self,
         context: &mut Context,
         clustering: &Clustering,
         report: RadarReport,
+        is_last_attempt: bool,
     ) -> Option<RadarReport> {
-        let has_failed = self.overdue_cycle.replace(report.cycle) == Some(report.cycle - 1);
-        // A track that is overdue for its label has no second chance.
-        let lacks_label =
-            report.tracks.iter().any(|track| matches!(track.key, TrackKey::Unlabelled(_)));
-        if has_failed || lacks_label || clustering.is_head(report.cycle) {
+        if is_last_attempt || clustering.is_head(report.cycle) {
             return Some(report);
         }
         let message = RadarMessage { report, ended_labels: Vec::new() };
-        self.send_shares(context, clustering, message, std::iter::repeat(Some(context.id)), None);
+        let (heads, attempt) =
+            (std::iter::repeat(Some(context.id)), (context.id, Attempt::Unconfirmed));
+        self.send_shares(context, clustering, message, heads, Some(attempt));
         None
     }
 
@@ -189,14 +184,22 @@ pub fn receive_report(
     }
 }
 
-/// Like `receive_report`, for a report that has come through the root tier.
+/// Like `receive_report`, for a report that has come through the root tier. If it is still wrapped
+/// as a detour, the root merge has found no head, and makes this radar the fallback head.
 pub fn receive_detour(
     context: &mut Context,
     head: &mut Head,
     clustering: &mut Clustering,
     bytes: &[u8],
 ) {
+    let (bytes, is_fallback) = match Payload::parse(bytes) {
+        Some(Payload::Detoured { payload, .. }) => (payload, true),
+        _ => (bytes, false),
+    };
     let Ok(id) = read_message_id(bytes) else { return };
+    if is_fallback {
+        clustering.become_fallback_head(id.cycle);
+    }
     let is_head = clustering.is_head(id.cycle);
     let receipt = Message::DetourReceipt { radar: id.sender, message: id.into(), is_head };
     context.send_message(Destination::Sink, &receipt);

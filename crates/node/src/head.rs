@@ -43,7 +43,7 @@ const MIN_BURST_CLAIM_COUNT: usize = 200;
 const REGION_PERIOD_CYCLES: u64 = 4;
 
 struct CycleState {
-    /// The node was a head when the first report of the cycle arrived.
+    /// The node was a head when a report of the cycle arrived.
     is_head: bool,
     load: u32,
     unlabelled_count: u32,
@@ -186,6 +186,8 @@ impl Head {
             ended_labels: Vec::new(),
             origin: report.origin,
         });
+        // A fallback head may have combined overdue tracks of its own earlier in the cycle.
+        state.is_head = state.is_head || clustering.is_head(cycle);
         let radar = report.reporter.radar;
         report.tracks.retain(|track| state.seen_tracks.insert((radar, track.key)));
         let is_unlabelled = |track: &&ReportedTrack| matches!(track.key, TrackKey::Unlabelled(_));

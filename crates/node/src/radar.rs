@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_fusion::{
     LabelTable, SensorState, TurnMonitor, build_own_picture, get_bias_prior, prepare_report,
 };
@@ -112,6 +112,7 @@ impl Radar {
         }
         context.mesh.set_position(list.sensor_position);
         self.turns.widen_list(&mut list);
+        self.send_last_samples(context, cycle, &list);
         let ended_tracks = self.update_labels(cycle, &list);
         self.cycle_start = list.time.add_seconds(cycle.start_time().seconds_since(list_time));
         let mut report =
@@ -126,7 +127,8 @@ impl Radar {
         self.dispatcher.send_report(context, clustering, report, &ended_tracks, fallback_head);
         context.emit_stage(cycle, Stage::RadarReported);
         self.last_list = Some((cycle, list));
-        self.dispatcher.send_overdue_tracks(context, clustering, direct_report?)
+        let (report, is_last_attempt) = (direct_report?, self.labels.is_last_attempt(cycle));
+        self.dispatcher.send_overdue_tracks(context, clustering, report, is_last_attempt)
     }
 
     pub fn is_paced(&self) -> bool {
@@ -263,6 +265,19 @@ impl Radar {
             context,
             &decode_track_numbers(&reply.sample_request).unwrap_or_default(),
         );
+    }
+
+    /// A new partition root may have only the labels of the tracks that `list` has ended. Without
+    /// their last data, no restarted track could resume their IDs.
+    fn send_last_samples(&self, context: &mut Context, cycle: Cycle, list: &TrackList) {
+        let Some((_, last_list)) = &self.last_list else { return };
+        if self.labels.is_new_to_partition(cycle) {
+            let numbers: FxHashSet<_> = list.tracks.iter().map(|track| track.number).collect();
+            let last_numbers = last_list.tracks.iter().map(|track| track.number);
+            let mut ended: Vec<_> = last_numbers.filter(|n| !numbers.contains(n)).collect();
+            ended.sort_unstable();
+            self.send_samples(context, &ended);
+        }
     }
 
     /// Sends the root merge the tracks of the last list that have one of the sorted `numbers`.

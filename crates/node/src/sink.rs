@@ -15,7 +15,8 @@ use crate::{
     context::{Context, REPORT_LIFETIME},
     merge::{Job, Merge, Requester, detours::Detour},
     message::{
-        Message, Payload, is_detoured, is_report, wrap_forwarded, wrap_replication, wrap_returned,
+        Attempt, Message, Payload, is_detoured, is_report, wrap_detoured, wrap_forwarded,
+        wrap_replication, wrap_returned,
     },
     pictures::Pictures,
 };
@@ -26,6 +27,11 @@ const MAX_RETAINED_COUNT: usize = 16_384;
 const RETENTION_TIME: Duration = Duration::from_millis(900);
 /// The radars of a partition need this long to follow a new root and to upload their labels.
 const SYNC_TIME_S: f64 = 0.2;
+/// A global claim that is confirmed only once expires within this many cycles.
+const MAX_CLAIM_CYCLES: u64 = 2;
+/// A radar is isolated if it has heard no neighbour of `MIN_LINK_QUALITY` for this long.
+const ISOLATION_AGE: Duration = Duration::from_secs(1);
+const MIN_LINK_QUALITY: f32 = 0.2;
 
 /// A payload for the root merge, kept in case the leader fails before it has saved its effect.
 struct Retained {
@@ -58,6 +64,10 @@ pub struct Sink {
     scope: Option<Scope>,
     /// Earlier partial pictures may be incomplete, and are not served.
     first_served_cycle: Cycle,
+    /// Detoured reports of earlier cycles are dropped.
+    first_detour_cycle: Cycle,
+    /// The cycle in which this node last left a partial scope.
+    last_partial_cycle: Cycle,
 }
 
 impl Sink {
@@ -77,6 +87,8 @@ impl Sink {
             members_cycle: Cycle(0),
             scope: None,
             first_served_cycle: Cycle(0),
+            first_detour_cycle: Cycle(0),
+            last_partial_cycle: Cycle(0),
         }
     }
 
@@ -158,6 +170,8 @@ impl Sink {
                     send_reply(context, entry, origin, &request);
                 }
             }
+            (Some(Payload::Detoured { payload, .. }), _)
+                if read_message_id(payload).is_ok_and(|id| id.cycle < self.first_detour_cycle) => {}
             (Some(payload), Some(merge)) => merge_payload(context, merge, entry, origin, payload),
             _ => {}
         }
@@ -283,9 +297,23 @@ impl Sink {
     /// new one has had a whole cycle. After a global picture, any partial one is better than none.
     fn follow_scope(&mut self, context: &Context, pictures: &Pictures) {
         let Some(scope) = context.mesh.get_sink().map(|sink| sink.scope) else { return };
-        let is_change =
-            self.scope.replace(scope).is_some_and(|old| old != scope && old != Scope::Global);
-        if is_change && !pictures.is_last_picture_global() {
+        let Some(old_scope) = self.scope.replace(scope).filter(|&old| old != scope) else { return };
+        let cycle = context.get_cycle();
+        if old_scope != Scope::Global {
+            self.last_partial_cycle = cycle;
+        }
+        // A radar that hears nobody may still be heard, so heads may have the reports that it has
+        // sent. Its clients get its own picture instead.
+        if self.replica.is_none()
+            && scope != Scope::Global
+            && context.mesh.get_neighbours().all(|neighbour| {
+                neighbour.age > ISOLATION_AGE || neighbour.quality < MIN_LINK_QUALITY
+            })
+        {
+            (self.first_detour_cycle, self.first_served_cycle) = (cycle + 1, cycle + 1);
+        }
+        let was_partial = cycle <= self.last_partial_cycle + MAX_CLAIM_CYCLES;
+        if was_partial && !pictures.is_last_picture_global() {
             let time = context.mesh.get_network_time(context.now);
             self.first_served_cycle = time.add_seconds(SYNC_TIME_S).to_cycle() + 1;
         }
@@ -379,6 +407,9 @@ fn send_detours(context: &mut Context, merge: &mut Merge) {
     for detour in merge.detours.take_detours(context.now.monotonic) {
         let (destination, payload) = match detour {
             Detour::Head { head, entry, report } => (entry, wrap_returned(head, &report)),
+            Detour::Fallback { head, entry, report } => {
+                (entry, wrap_returned(head, &wrap_detoured(head, Attempt::Refused, &report)))
+            }
             Detour::Local(report) => (context.id, report),
         };
         context.send_report(Destination::Node(destination), payload);

@@ -93,3 +93,8 @@ fn regions_cure_the_hotspot_that_whole_radars_leave() {
     assert!(get_ratio(assert_balanced("small", 20)) <= 1.35);
     assert!(get_ratio(run_scenario("small", 15, ClusteringPolicy::NuFtg)) > 2.0);
 }
+
+#[test]
+fn a_radar_becomes_the_fallback_head_when_all_heads_are_jammed() {
+    assert_fault_is_harmless("at_s = 12.5\naction = 'jam'\nselect = 'head'\ncount = 2\nloss = 0.9");
+}

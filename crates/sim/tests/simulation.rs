@@ -31,6 +31,25 @@ const REGRESSION_SEEDS: &[(u64, &str)] = &[
     (931, "partial_label/ghost"),
     // A replica served an old picture under a confirmation that another replica had given it.
     (52467, "simulator"),
+    // Every head was behind a marginal link or jammed, so the replica combined the reports.
+    (22382, "balance/headless_tracks"),
+    (22620, "balance/headless_tracks"),
+    // A jammed radar combined its own reports, which its heads had received too.
+    (22322, "balance/loads_unaccounted"),
+    (22540, "balance/loads_unaccounted"),
+    // A late global picture made the client refuse the partial ones.
+    (21829, "partial_label/no_partial_picture"),
+    // A track ended while its radar was cut off with the restart.
+    (22688, "stable_ids/id_changed"),
+    // After a second in the global scope, a partition served an incomplete first picture.
+    (42396, "partial_label/missing_target"),
+    // A track broke before the partition root had data of it.
+    (41256, "partial_label/id_changed"),
+    (100447, "partial_label/id_changed"),
+    // Overdue tracks took a detour to a jammed head, and then bypassed the heads.
+    (100893, "balance/headless_tracks"),
+    // Two sides of a zone met, and one table took the load of both.
+    (100793, "balance/head_overloaded"),
 ];
 
 fn run_scenario(scenario: &Scenario, options: Options, run_directory: &Path) -> Report {

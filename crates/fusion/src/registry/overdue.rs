@@ -3,9 +3,9 @@
 //! Reports are acknowledged hop by hop, so a radar cannot tell that they expire on the way to a
 //! dead head, or that its head has lost the sink. The label exchange passes no head, and tells it.
 
-use trackmesh_types::{Cycle, NodeId, TrackId, TrackNumber};
+use trackmesh_types::{Cycle, Estimate, NodeId, Scope, Source, TrackId, TrackNumber};
 
-use super::{Registry, radars::RadarState};
+use super::{Registry, radars::RadarState, track::TrackData};
 use crate::sync::SyncRequest;
 
 /// One radar of a track is asked when this many cycles lack its data, although the radar has synced.
@@ -83,6 +83,24 @@ impl Registry {
 
     pub(super) fn count_awaited_radars(&self) -> usize {
         self.awaited_radars.values().filter(|&&cycle| cycle == self.open_cycle).count()
+    }
+
+    /// Gives a sample of `source` to its track, if only an upload of labels has named that track.
+    pub(super) fn fill_missing_data(&mut self, source: Source, cycle: Cycle, estimate: Estimate) {
+        if self.scope != Scope::Global
+            && let Some(id) = self.find_binding(source).map(|binding| binding.id)
+            && let Some(track) = self.tracks.get_mut(&id).filter(|track| track.data.is_none())
+        {
+            track.add_data(TrackData::new(cycle, estimate));
+        }
+    }
+
+    /// Makes the picture of `cycle` wait for the stale tracks of `radar`, which has just joined.
+    pub(super) fn await_stale_tracks(&mut self, radar: NodeId, cycle: Cycle) {
+        let Some(state) = self.radars.get(&radar) else { return };
+        let bindings = state.stale_numbers.iter().filter_map(|number| state.bindings.get(number));
+        let ids: Vec<_> = bindings.map(|binding| binding.id).collect();
+        ids.into_iter().for_each(|id| self.await_track(id, cycle));
     }
 
     /// Makes the picture of `cycle` wait for the track `id`, although it is stale.

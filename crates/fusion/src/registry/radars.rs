@@ -3,7 +3,7 @@
 use rustc_hash::FxHashMap;
 use trackmesh_types::{
     BiasEstimate, Boot, Cycle, GeoPoint, NetworkTotals, NodeId, RadarCoverage, RadarHealth,
-    RadarStatus, Source, TrackId, TrackNumber,
+    RadarStatus, Scope, Source, TrackId, TrackNumber,
 };
 
 use super::{Registry, bindings::Binding, claims::PendingClaim};
@@ -85,6 +85,12 @@ impl RadarState {
     /// Returns whether the radar could have reported the restart of a track that ended in `cycle`.
     pub fn was_heard_after(&self, cycle: Cycle) -> bool {
         self.sync_cycle >= cycle.max(self.synced_since) + MIN_RESTART_CYCLES
+    }
+
+    /// Returns whether the radar is silent in `cycle`, and has been since before it could report the
+    /// restart of a track that ended in `end_cycle`.
+    pub fn was_cut_off_after(&self, end_cycle: Cycle, cycle: Cycle) -> bool {
+        !self.is_active(cycle) && self.sync_cycle < end_cycle + MIN_RESTART_CYCLES
     }
 
     /// Returns how many more tracks the radar has reported to hold than are bound.
@@ -369,6 +375,9 @@ impl Registry {
             }
         }
         self.apply_claims(claims);
+        if self.scope != Scope::Global && is_foreign {
+            self.await_stale_tracks(radar, request.cycle + 1);
+        }
         let open_cycle = self.open_cycle;
         for &(number, label) in labels {
             let binding = self.find_binding_mut(Source { radar, boot: request.boot, number });

@@ -3,6 +3,7 @@
 //! Two groups of radars that each reach a root may be joined only by a link that comes and goes.
 //! The root also knows best whether a head is still connected. So a report waits here until its own
 //! head confirms it, and only the reports of the next cycle go to a substitute if it does not.
+//! If no head works, a replica makes one radar the fallback head of the cycle.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -23,11 +24,17 @@ const RECEIPT_TIMEOUT: Duration = Duration::from_millis(200);
 /// The unconfirmed reports of the last cycle probe whether a failed head has recovered. New reports
 /// wait this long for the answer.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(90);
+/// The replica combines a report that the fallback head has not confirmed within this time.
+const FALLBACK_TIMEOUT: Duration = Duration::from_millis(150);
+/// The fallback head gets reports of at most this airtime in one cycle. More would congest it.
+const MAX_FALLBACK_AIRTIME_S: f64 = 0.04;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Detour {
     /// To `head`, through the replica `entry`.
     Head { head: NodeId, entry: NodeId, report: Vec<u8> },
+    /// Like `Head`, but makes the radar `head` a head in the cycle of the report.
+    Fallback { head: NodeId, entry: NodeId, report: Vec<u8> },
     /// The node of the root merge combines the report.
     Local(Vec<u8>),
 }
@@ -44,6 +51,8 @@ struct PendingReport {
     id: MessageId,
     head: NodeId,
     attempt: Attempt,
+    /// The tracks would bypass the heads in the next cycle, so a second head may get them.
+    is_overdue: bool,
     bytes: Vec<u8>,
     arrival_time: Instant,
     send_time: Option<Instant>,
@@ -51,6 +60,9 @@ struct PendingReport {
 
 #[derive(Default)]
 pub struct Detours {
+    /// The bytes that the fallback head may get in one cycle, and has got in this one.
+    max_fallback_bytes: usize,
+    fallback_bytes: usize,
     cycle: Cycle,
     /// The nodes that were heard in this cycle or the last.
     contacts: BTreeMap<NodeId, Contact>,
@@ -63,12 +75,22 @@ pub struct Detours {
     /// The last cycle that began with an overdue report.
     failure_cycle: Cycle,
     pending_reports: Vec<PendingReport>,
+    /// The fallback head, and the last cycle in which it was sent a report.
+    fallback_head: Option<(NodeId, Cycle)>,
+    /// The reports that a fallback head has yet to confirm, each with its deadline.
+    fallback_reports: Vec<(Instant, PendingReport)>,
     /// The mesh can deliver a report at several replicas.
     seen_reports: BTreeSet<MessageId>,
     detour_count: usize,
 }
 
 impl Detours {
+    /// A root merge on a radar uses `default`, because that radar is its own fallback head.
+    pub fn new_on_replica(radio_rate_bit_s: f64) -> Self {
+        let max_fallback_bytes = (MAX_FALLBACK_AIRTIME_S * radio_rate_bit_s / 8.0) as usize;
+        Self { max_fallback_bytes, ..Self::default() }
+    }
+
     /// Call it first for each payload that `entry` has received from `node`.
     pub fn record_contact(&mut self, now: Instant, cycle: Cycle, node: NodeId, entry: NodeId) {
         if std::mem::replace(&mut self.cycle, cycle) != cycle {
@@ -81,8 +103,8 @@ impl Detours {
         self.heads.insert(head, self.cycle);
     }
 
-    /// Takes the report `id` for `head`. A radar names itself if it knows no head, or if the
-    /// tracks are overdue.
+    /// Takes the report `id` for `head`. A radar names itself if it knows no head, and does so with
+    /// `Attempt::Unconfirmed` if the tracks are overdue.
     pub fn add_report(
         &mut self,
         now: Instant,
@@ -91,11 +113,19 @@ impl Detours {
         attempt: Attempt,
         bytes: &[u8],
     ) {
+        let is_overdue = head == id.sender && attempt == Attempt::Unconfirmed;
         let attempt = if head == id.sender { Attempt::Refused } else { attempt };
         if self.is_recent(id.cycle) && self.seen_reports.insert(id) {
             let bytes = bytes.to_vec();
-            let report =
-                PendingReport { id, head, attempt, bytes, arrival_time: now, send_time: None };
+            let report = PendingReport {
+                id,
+                head,
+                attempt,
+                is_overdue,
+                bytes,
+                arrival_time: now,
+                send_time: None,
+            };
             self.pending_reports.push(report);
             self.detour_count += 1;
         }
@@ -105,6 +135,7 @@ impl Detours {
     pub fn handle_receipt(&mut self, id: MessageId, node: NodeId, is_head: bool) {
         let is_meant = |report: &PendingReport| report.id == id && report.head == node;
         if is_head {
+            self.fallback_reports.retain(|(_, report)| !is_meant(report));
             self.receipt_cycle = self.cycle;
             self.failed_heads.remove(&node);
             self.pending_reports.retain(|report| !is_meant(report));
@@ -118,12 +149,18 @@ impl Detours {
     pub fn next_deadline(&self) -> Instant {
         let reports = self.pending_reports.iter();
         let times = reports.filter_map(|report| self.compute_substitution_time(report));
-        times.min().unwrap_or(Instant::NEVER)
+        let fallback_deadline = self.fallback_reports.first().map(|&(deadline, _)| deadline);
+        times.chain(fallback_deadline).min().unwrap_or(Instant::NEVER)
     }
 
     /// Returns the reports to pass on now. Call it after each payload, and at `next_deadline`.
     pub fn take_detours(&mut self, now: Instant) -> Vec<Detour> {
         let mut detours = Vec::new();
+        for (_, report) in self.fallback_reports.extract_if(.., |entry| now >= entry.0) {
+            self.failed_heads.insert(report.head);
+            self.fallback_bytes = self.max_fallback_bytes;
+            detours.push(Detour::Local(report.bytes));
+        }
         for mut report in std::mem::take(&mut self.pending_reports) {
             let substitution_time = self.compute_substitution_time(&report);
             let needs_substitute = report.attempt == Attempt::Refused
@@ -132,12 +169,16 @@ impl Detours {
                 if needs_substitute { self.choose_substitute(&report) } else { Some(report.head) };
             let is_excess = self.detour_count > MAX_DETOUR_COUNT && report.arrival_time == now;
             let Some(head) = head.filter(|_| !is_excess) else {
-                detours.push(Detour::Local(report.bytes));
+                detours.push(match self.fallback_bytes < self.max_fallback_bytes && !is_excess {
+                    true => self.assign_fallback_head(now, report),
+                    false => Detour::Local(report.bytes),
+                });
                 continue;
             };
             if needs_substitute {
-                if report.attempt == Attempt::None {
+                if report.attempt != Attempt::Refused {
                     self.failed_heads.insert(report.head);
+                    report.is_overdue = false;
                 }
                 (report.head, report.attempt, report.send_time) = (head, Attempt::None, None);
             }
@@ -155,8 +196,26 @@ impl Detours {
         detours
     }
 
-    /// Returns until when `report` waits for a sign of its head, if it is untried and needs one.
+    /// The first radar whose report needs a fallback head becomes it. Its report has just arrived,
+    /// and earlier than those of radars with worse routes.
+    fn assign_fallback_head(&mut self, now: Instant, report: PendingReport) -> Detour {
+        let candidates = self.fallback_head.map(|(head, _)| head).into_iter();
+        let choice = (candidates.chain([report.id.sender]))
+            .filter(|head| !self.failed_heads.contains(head))
+            .find_map(|head| Some((head, self.contacts.get(&head)?.entry)));
+        let Some((head, entry)) = choice else { return Detour::Local(report.bytes) };
+        self.fallback_head = Some((head, self.cycle));
+        self.fallback_bytes += report.bytes.len();
+        let detour = Detour::Fallback { head, entry, report: report.bytes.clone() };
+        self.fallback_reports.push((now + FALLBACK_TIMEOUT, PendingReport { head, ..report }));
+        detour
+    }
+
+    /// Returns until when `report` waits for a sign of its head, if it may go to a substitute.
     fn compute_substitution_time(&self, report: &PendingReport) -> Option<Instant> {
+        if report.is_overdue {
+            return Some(report.send_time? + RECEIPT_TIMEOUT);
+        }
         let is_heard = self.contacts.contains_key(&report.head);
         let delay = match (self.failed_heads.contains(&report.head), is_heard) {
             (false, true) => return None,
@@ -175,7 +234,8 @@ impl Detours {
             return None;
         }
         let heads = self.heads.keys().filter(|head| !self.failed_heads.contains(head));
-        heads.copied().max_by_key(|head| {
+        let fallback_head = self.fallback_head.map(|(head, _)| head);
+        heads.copied().filter(|&head| Some(head) != fallback_head).max_by_key(|head| {
             let mut hasher = DefaultHasher::new();
             (report.id.sender, report.id.sequence, head).hash(&mut hasher);
             hasher.finish()
@@ -190,6 +250,7 @@ impl Detours {
         let last_cycle = self.cycle - 1;
         self.contacts.retain(|_, contact| contact.cycle == last_cycle);
         self.heads.retain(|_, cycle| *cycle == last_cycle);
+        self.fallback_head.take_if(|(_, cycle)| *cycle != last_cycle);
         self.seen_reports.retain(|id| id.cycle == last_cycle || id.cycle == self.cycle);
         self.failed_heads.retain(|head| !self.contacts.contains_key(head));
         let reports = self.pending_reports.iter();
@@ -198,7 +259,7 @@ impl Detours {
             self.failure_cycle = self.cycle;
         }
         self.pending_reports.retain(|report| report.id.cycle >= last_cycle);
-        self.detour_count = 0;
+        (self.detour_count, self.fallback_bytes) = (0, 0);
     }
 }
 
@@ -228,7 +289,7 @@ mod tests {
             self.detours.record_contact(now, cycle, origin, ENTRY);
             handle(&mut self.detours, now, cycle);
             let get_head = |detour| match detour {
-                Detour::Head { head, .. } => Some(head),
+                Detour::Head { head, .. } | Detour::Fallback { head, .. } => Some(head),
                 Detour::Local(_) => None,
             };
             self.detours.take_detours(now).into_iter().map(get_head).collect()
@@ -308,6 +369,31 @@ mod tests {
             detours.handle_receipt(create_id(Cycle(5)), HEADS[0], true);
         });
         assert_eq!(heads, [Some(HEADS[0])]);
+    }
+
+    #[test]
+    fn a_replica_without_heads_combines_a_report_only_if_the_fallback_head_times_out() {
+        for (is_confirmed, expected) in [(true, vec![]), (false, vec![None])] {
+            let mut driver = Driver { detours: Detours::new_on_replica(2e6) };
+            assert_eq!(driver.receive_report(5010, Attempt::Refused), [Some(RADAR)]);
+            driver.receive(5030, RADAR, |detours, _, cycle| {
+                detours.handle_receipt(create_id(cycle), RADAR, is_confirmed);
+            });
+            assert_eq!(driver.receive(5160, RADAR, |_, _, _| {}), expected);
+        }
+    }
+
+    #[test]
+    fn overdue_tracks_go_to_a_second_head_if_the_first_does_not_confirm_them() {
+        let mut driver = create_driver(&HEADS);
+        let mut heads = driver.receive(5010, RADAR, |detours, now, cycle| {
+            detours.add_report(now, create_id(cycle), RADAR, Attempt::Unconfirmed, &[]);
+        });
+        for time_ms in [5210, 5900] {
+            heads.extend(driver.receive(time_ms, RADAR, |_, _, _| {}));
+        }
+        heads.sort();
+        assert_eq!(heads, HEADS.map(Some));
     }
 
     #[test]

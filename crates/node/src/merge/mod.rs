@@ -120,7 +120,10 @@ impl Merge {
             maintenance_deadline: Instant::NEVER,
             review_deadline: Instant::NEVER,
             heads: BTreeMap::new(),
-            detours: detours::Detours::default(),
+            detours: match context.mesh.is_replica() {
+                true => detours::Detours::new_on_replica(context.mesh.get_radio_rate_bit_s()),
+                false => detours::Detours::default(),
+            },
             totals: None,
         }
     }
