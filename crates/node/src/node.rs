@@ -315,6 +315,7 @@ impl Roles {
         }
         if let Some(radar) = &mut self.radar {
             radar.handle_timeout(context);
+            self.pictures.own_track_count = radar.count_tracks();
             let has_clients = self.pictures.has_clients(context.now.monotonic);
             let rank = radar.count_tracks() | if has_clients { CLIENT_RANK } else { 0 };
             context.mesh.set_sink_offer(SinkOffer::Candidate { rank });

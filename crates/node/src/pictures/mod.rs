@@ -23,6 +23,8 @@ const MAX_PICTURE_AGE_CYCLES: u64 = 3;
 /// How long new clients wait for a first picture, and for a global one that is being transferred.
 const FIRST_PICTURE_TIMEOUT: Duration = Duration::from_secs(1);
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3);
+/// The first picture of another partition must have recent data of this share of the local tracks.
+const MIN_OWN_TRACK_SHARE: f64 = 0.8;
 const READ_LIFETIME: Duration = Duration::from_secs(10);
 const CONFIRMATION_RETRY_PERIOD: Duration = Duration::from_millis(250);
 
@@ -38,6 +40,8 @@ struct Tokens {
     issued: u64,
     requested: u64,
     confirmed: u64,
+    /// The answer of a partition root says nothing about the newest global picture.
+    confirmed_by_partition: u64,
     retry_time: Instant,
 }
 
@@ -45,6 +49,20 @@ impl Tokens {
     fn issue_token(&mut self) -> u64 {
         self.issued += 1;
         self.issued
+    }
+
+    fn confirm_token(&mut self, token: u64, is_global: bool) {
+        let confirmed =
+            if is_global { &mut self.confirmed } else { &mut self.confirmed_by_partition };
+        *confirmed = token.max(*confirmed);
+    }
+
+    /// Returns the last token whose reads a picture of `scope` may answer.
+    fn get_confirmed_token(&self, scope: Scope) -> u64 {
+        match scope {
+            Scope::Global => self.confirmed,
+            Scope::Partial { .. } => self.confirmed.max(self.confirmed_by_partition),
+        }
     }
 }
 
@@ -56,6 +74,8 @@ pub struct Pictures {
     published: Option<(Scope, Cycle, Option<BoundingBox>)>,
     /// The newest local picture was too old to publish, so what is published is not the newest.
     is_behind: bool,
+    /// The local tracks of this node.
+    pub own_track_count: u32,
     /// Also covers the pictures that were not published.
     change_log: ChangeLog,
 }
@@ -69,6 +89,7 @@ impl Pictures {
             reads: VecDeque::new(),
             published: None,
             is_behind: true,
+            own_track_count: 0,
             change_log: ChangeLog::default(),
         }
     }
@@ -154,7 +175,7 @@ impl Pictures {
     }
 
     pub fn confirm_reads(&mut self, token: u64) {
-        self.tokens.confirmed = self.tokens.confirmed.max(token);
+        self.tokens.confirm_token(token, true);
     }
 
     pub fn handle_request(&mut self, now: Instant, origin: NodeId, request: PictureRequest) {
@@ -168,6 +189,8 @@ impl Pictures {
         else {
             return;
         };
+        let base_scope = reply.request.base.map(|(scope, _)| scope);
+        let reply_scope = publication.as_ref().map(|new| new.picture.scope).or(base_scope);
         if let Some(publication) = publication {
             let Picture { cycle, scope, .. } = *publication.picture;
             tracing::debug!(%cycle, "received a picture");
@@ -178,7 +201,7 @@ impl Pictures {
                 self.is_behind = !self.publish_picture(context, publication);
             }
         }
-        self.confirm_reads(confirmed_token);
+        self.tokens.confirm_token(confirmed_token, reply_scope == Some(Scope::Global));
     }
 
     pub fn advance(&mut self, context: &mut Context) {
@@ -190,8 +213,10 @@ impl Pictures {
             self.tokens.retry_time = now + CONFIRMATION_RETRY_PERIOD;
         }
         let sink = context.mesh.get_sink();
+        let confirmed_token =
+            self.tokens.get_confirmed_token(sink.map_or(Scope::Global, |sink| sink.scope));
         let unconfirmed_token =
-            self.reads.back().map(|read| read.token).filter(|&token| token > self.tokens.confirmed);
+            self.reads.back().map(|read| read.token).filter(|&token| token > confirmed_token);
         self.subscriber.advance(
             context,
             sink.filter(|sink| !sink.is_local).map(|sink| sink.scope),
@@ -202,11 +227,8 @@ impl Pictures {
             return;
         }
         // A partial picture claims nothing about other clients, so it needs no confirmation.
-        let confirmed_token = if sink.is_local && sink.scope != Scope::Global {
-            u64::MAX
-        } else {
-            self.tokens.confirmed
-        };
+        let confirmed_token =
+            if sink.is_local && sink.scope != Scope::Global { u64::MAX } else { confirmed_token };
         while let Some(read) = self.reads.pop_front_if(|read| read.token <= confirmed_token) {
             context.outputs.push_back(Output::ReadReady { request_id: read.request_id });
         }
@@ -230,12 +252,31 @@ impl Pictures {
         self.publish_picture(context, publication)
     }
 
-    /// Hands `publication` to the clients unless they have it. Returns false if it is too old.
+    /// Returns whether `picture` is of a partition whose root has yet to get the reports of this
+    /// radar, while the clients have a recent picture of the previous partition.
+    fn is_premature(&self, radar: NodeId, picture: &Picture) -> bool {
+        let is_change = self.published.is_some_and(|(scope, cycle, _)| {
+            scope != picture.scope
+                && ![scope, picture.scope].contains(&Scope::Global)
+                && picture.cycle < cycle + MAX_PICTURE_AGE_CYCLES
+        });
+        let own_tracks = picture.tracks.iter().filter(|track| {
+            u64::from(track.age_cycles) <= MAX_PICTURE_AGE_CYCLES
+                && track.sources.iter().any(|source| source.radar == radar)
+        });
+        is_change
+            && (own_tracks.count() as f64) < MIN_OWN_TRACK_SHARE * f64::from(self.own_track_count)
+    }
+
+    /// Hands `publication` to the clients unless they have it. Returns false if it is too old or
+    /// premature.
     fn publish_picture(&mut self, context: &mut Context, publication: Publication) -> bool {
         let Publication { ref picture, area, .. } = publication;
         let delay_s =
             context.mesh.get_network_time(context.now).seconds_since(picture.cycle.start_time());
-        if delay_s > MAX_PICTURE_DELAY.as_secs_f64() {
+        if delay_s > MAX_PICTURE_DELAY.as_secs_f64()
+            || (area.is_none() && self.is_premature(context.id, picture))
+        {
             return false;
         }
         let is_known = self.published.is_some_and(|(scope, cycle, published_area)| {
@@ -247,5 +288,19 @@ impl Pictures {
             context.outputs.push_back(Output::Picture(publication));
         }
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_answer_of_a_partition_root_confirms_no_global_picture() {
+        let mut tokens = Tokens::default();
+        tokens.confirm_token(1, true);
+        tokens.confirm_token(2, false);
+        let scopes = [Scope::Global, Scope::Partial { root: NodeId(1), since: Cycle(0) }];
+        assert_eq!(scopes.map(|scope| tokens.get_confirmed_token(scope)), [1, 2]);
     }
 }
