@@ -302,14 +302,9 @@ impl Sink {
         if old_scope != Scope::Global {
             self.last_partial_cycle = cycle;
         }
-        // A radar that hears nobody may still be heard, so heads may have the reports that it has
+        // An isolated radar may still be heard, so heads may have the reports that it has
         // sent. Its clients get its own picture instead.
-        if self.replica.is_none()
-            && scope != Scope::Global
-            && context.mesh.get_neighbours().all(|neighbour| {
-                neighbour.age > ISOLATION_AGE || neighbour.quality < MIN_LINK_QUALITY
-            })
-        {
+        if self.replica.is_none() && scope != Scope::Global && is_isolated(context) {
             (self.first_detour_cycle, self.first_served_cycle) = (cycle + 1, cycle + 1);
         }
         let was_partial = cycle <= self.last_partial_cycle + MAX_CLAIM_CYCLES;
@@ -361,6 +356,15 @@ impl Sink {
             }
         }
     }
+}
+
+/// Returns whether this node is jammed, or hears no neighbour.
+fn is_isolated(context: &Context) -> bool {
+    context.mesh.is_jamming_sustained()
+        || context
+            .mesh
+            .get_neighbours()
+            .all(|neighbour| neighbour.age > ISOLATION_AGE || neighbour.quality < MIN_LINK_QUALITY)
 }
 
 /// Sends `reply` to `origin`, whose message reached the root tier at the node `entry`.

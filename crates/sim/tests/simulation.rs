@@ -50,6 +50,10 @@ const REGRESSION_SEEDS: &[(u64, &str)] = &[
     (100893, "balance/headless_tracks"),
     // Two sides of a zone met, and one table took the load of both.
     (100793, "balance/head_overloaded"),
+    // A partition root had confirmed a read, which an old global picture then answered.
+    (110075, "simulator"),
+    // A cycle closed while the reports of two dead heads waited for a substitute.
+    (110121, "exactly_once/track_too_old"),
 ];
 
 fn run_scenario(scenario: &Scenario, options: Options, run_directory: &Path) -> Report {

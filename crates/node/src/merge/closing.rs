@@ -15,7 +15,7 @@ const NEGLIGIBLE_MISSING_SHARE: f64 = 0.0001;
 const TOLERATED_MISSING_SHARE: f64 = 0.005;
 /// With more tracks missing than this share, routes are being repaired, which is worth a wait.
 const MAJOR_MISSING_SHARE: f64 = 0.1;
-const MAJOR_OUTAGE_TIME: Duration = Duration::from_millis(420);
+pub const MAJOR_OUTAGE_TIME: Duration = Duration::from_millis(420);
 /// More new tracks than this share mean that the last picture does not predict this cycle.
 const MAX_NEW_SHARE: f64 = 0.05;
 

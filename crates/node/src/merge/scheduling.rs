@@ -6,7 +6,7 @@ use trackmesh_types::{Cycle, Instant, NetworkTotals, Picture, Scope};
 
 use super::{
     Merge, REVIEW_TIME, Requester,
-    closing::{MAX_CLOSING_TIME, compute_closing_time, is_nearly_complete},
+    closing::{MAJOR_OUTAGE_TIME, MAX_CLOSING_TIME, compute_closing_time, is_nearly_complete},
     job::{Job, Outcome, Task},
 };
 use crate::{Event, Stage, context::Context, message::SyncReply};
@@ -151,6 +151,9 @@ impl Merge {
         } else {
             MAX_CLOSING_TIME
         };
+        // The tracks of a failed head are stale, so `progress` does not count them either.
+        let repair_time = self.detours.estimate_completion_time().map(|time| time - cycle_start);
+        let closing_time = closing_time.max(repair_time.unwrap_or_default().min(MAJOR_OUTAGE_TIME));
         let limit =
             self.urgent_cycle.map_or(Instant::NEVER, |_| self.started + URGENT_CLOSING_TIME);
         (cycle_start + closing_time).max(self.started + START_DELAY).min(limit)
