@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use trackmesh_types::{Cycle, Interface, NodeId};
 
 use crate::{
-    peer::{BEACON_INTERVAL, Peer},
+    peer::Peer,
     records::{Claim, ClaimRecord},
     time::{MILLISECOND, Micros, decode_age, encode_age},
 };
@@ -117,7 +117,7 @@ impl Election {
     ) -> bool {
         let is_known = self.claims.iter().any(|known| known.claim == claim);
         // A link that has just become one-way would bring a claim that expires at once.
-        let is_two_way = now - peer.get_two_way_time() <= BEACON_INTERVAL;
+        let is_two_way = peer.is_two_way(now);
         // Two parts of a partition that only poor links join each do better with a root of their own.
         let is_good = claim == Claim::Global
             || interface == Interface::Backbone

@@ -20,6 +20,8 @@ pub const HOP_COST: Cost = 16;
 const LINK_TIMEOUT: Micros = 3 * SECOND;
 /// A longer run of lost beacons is an outage, which says nothing about the loss of the link.
 const MAX_COUNTED_LOSS_RUN: u8 = 3;
+/// On a lossy link such runs are normal, and a gap counts up to this multiple of the mean gap.
+const MAX_COUNTED_GAP_RATIO: f32 = 2.5;
 /// The reception estimate forgets with this time constant, in beacons.
 const RECEPTION_MEMORY: f32 = 40.0;
 /// Better links all cost the same. Their estimates differ by noise, which would lengthen routes.
@@ -71,7 +73,8 @@ impl ReceptionEstimate {
             return;
         }
         self.last_sequence = Some(sequence);
-        let sent_count = f32::from(gap.min(MAX_COUNTED_LOSS_RUN + 1));
+        let max_gap = (MAX_COUNTED_GAP_RATIO / self.get_share()).min(RECEPTION_MEMORY / 2.0) as u8;
+        let sent_count = f32::from(gap.min(max_gap.max(MAX_COUNTED_LOSS_RUN + 1)));
         let decay = 1.0 - sent_count / RECEPTION_MEMORY;
         self.received_weight = self.received_weight * decay + 1.0;
         self.sent_weight = self.sent_weight * decay + sent_count;
@@ -237,6 +240,11 @@ impl Peer {
         self.heard_at.min(self.reached_at + BEACON_INTERVAL)
     }
 
+    /// Returns whether the last beacons, or later frames, have arrived in both directions.
+    pub fn is_two_way(&self, now: Micros) -> bool {
+        now - self.heard_at.min(self.reached_at) <= BEACON_INTERVAL + 2 * LinkReport::AGE_UNIT
+    }
+
     pub fn is_usable(&self, now: Micros) -> bool {
         now - self.get_two_way_time() < LINK_TIMEOUT
     }
@@ -262,5 +270,22 @@ impl Peer {
     pub fn count_missed_beacons(&self, now: Micros) -> Cost {
         let silence = now - self.get_two_way_time() - 60 * MILLISECOND;
         (silence / BEACON_INTERVAL).clamp(0, 10) as Cost
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn estimate_share(sequences: impl Iterator<Item = u8>) -> f32 {
+        let mut estimate = ReceptionEstimate::default();
+        sequences.for_each(|sequence| estimate.record_broadcast(sequence));
+        estimate.get_share()
+    }
+
+    #[test]
+    fn long_runs_of_losses_count_on_a_lossy_link_but_not_on_a_good_one() {
+        assert!(estimate_share((0..250).step_by(8)) < 0.16);
+        assert!(estimate_share((0..100).chain([120])) > 0.88);
     }
 }

@@ -192,9 +192,7 @@ impl Mesh {
         let their_claim = self.election.find_fresh_record(&state.claims);
         if their_claim > self.election.get_fresh_claim(self.now) {
             // The claim was not taken over because the link is not known to work both ways.
-            let two_way_time =
-                self.peers.get(&key).map_or(LONG_AGO, |peer| peer.get_two_way_time());
-            if self.now - two_way_time > BEACON_INTERVAL {
+            if self.peers.get(&key).is_none_or(|peer| !peer.is_two_way(self.now)) {
                 self.offer_greeting(key, HelloKind::Request);
             }
         } else if their_claim < self.election.get_fresh_claim(self.now + 150 * MILLISECOND)
