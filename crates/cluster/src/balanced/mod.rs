@@ -129,9 +129,11 @@ impl BalancedPolicy {
             is_handed_over && self.view.is_advertiser(record.coordinator, record.site);
         let is_expired =
             (is_handed_over || record.is_ending()) && local.cycle > record.effective_cycle;
-        if !is_best || has_successor || is_expired {
+        // An end stays advertised, because the better record may be an outdated one. Once that is
+        // gone, the zone would seem silent, and one of its heads would take it over.
+        if !(is_best || record.is_ending()) || has_successor || is_expired {
             (self.published, self.coordinator) = (None, None);
-        } else if is_handed_over {
+        } else if is_handed_over || !is_best {
             self.coordinator = None;
         } else if founding::is_outranked(record, &self.view) {
             record.end(local.cycle);
