@@ -16,8 +16,8 @@ pub(crate) const SEPARATION_GATE: f64 = 60.0;
 /// The standard deviation of a target's turn rate, about half of a standard-rate turn.
 pub(crate) const TURN_RATE_SIGMA_RAD_S: f64 = 0.025;
 /// The same where a wrong guess costs more than a wide gate. A turn of 20°/s is four sigmas.
-const HARD_TURN_SIGMA_RAD_S: f64 = 0.087;
-const MAX_HARD_TURN_S: f64 = 6.0;
+pub(crate) const HARD_TURN_SIGMA_RAD_S: f64 = 0.087;
+pub(crate) const MAX_HARD_TURN_S: f64 = 6.0;
 /// The standard deviation of a target's acceleration in any direction, apart from turns.
 const ACCELERATION_SIGMA_MPS2: f64 = 0.2;
 /// The limit of the velocity change that `ACCELERATION_SIGMA_MPS2` accumulates.

@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 use trackmesh_types::{Cycle, Estimate};
 
 use crate::{
-    CovarianceExt,
+    CovarianceExt, compute_distance_squared,
     estimate::subtract,
     information::{Information, compute_dilution},
 };
@@ -46,6 +46,8 @@ impl SampleHistory {
 pub struct Fit {
     /// The chi-square of their mean difference.
     pub distance: f64,
+    /// The chi-square of their newest difference, which assumes nothing about correlation.
+    pub newest_distance: f64,
     pub dilution: f64,
 }
 
@@ -101,6 +103,7 @@ impl GroupHistory {
         }
         Some(Fit {
             distance: sum.compute_chi_square(),
+            newest_distance: compute_distance_squared(newest, newest_group),
             dilution: compute_dilution(newest, newest_group),
         })
     }

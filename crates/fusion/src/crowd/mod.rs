@@ -25,6 +25,8 @@ const DECIDED_HYSTERESIS: f64 = 12.0;
 /// A source leaves its group beyond this distance, even if it fits no other. A decided source
 /// stays within `SEPARATION_GATE`.
 const UNDECIDED_SPLIT_GATE: f64 = 45.0;
+/// This many other radars would also see a second target beside their group.
+const MIN_CONFIRMING_COUNT: usize = 3;
 /// A source enters another group only within this distance.
 const ENTRY_GATE: f64 = 29.0;
 /// Divided by the size of a group, this is the cost of being in it. Of two parts of one target,
@@ -34,7 +36,7 @@ const GROUP_COST: f64 = 24.0;
 /// radar has a vacancy nearby, which it lacks if the group is a real target.
 const SURPLUS_COST: f64 = 30.0;
 /// The distance of a source from a group of which no other source has samples.
-const TYPICAL_FIT: Fit = Fit { distance: 4.0, dilution: 0.0 };
+const TYPICAL_FIT: Fit = Fit { distance: 4.0, newest_distance: 4.0, dilution: 0.0 };
 /// A source is decided if it fits within this distance, and any other assignment costs this much more.
 const DECISION_MARGIN: f64 = 18.0;
 
@@ -170,11 +172,16 @@ impl Solver<'_> {
             } else {
                 (UNDECIDED_SPLIT_GATE, UNDECIDED_HYSTERESIS)
             };
-            (fit.distance < gate || !member.has_all_alternatives)
+            // A lasting target that several radars miss is less likely than slowly changing errors.
+            let is_plausible = !member.may_be_clutter
+                && self.sizes[group as usize] >= MIN_CONFIRMING_COUNT
+                && fit.newest_distance < UNDECIDED_SPLIT_GATE;
+            (fit.distance < gate || is_plausible || !member.has_all_alternatives)
                 .then_some((gain + hysteresis).max(0.01))
         } else {
             let alternative = member.alternatives.iter().find(|other| other.group == group)?;
-            (fit.distance < ENTRY_GATE).then_some(gain - alternative.cost)
+            (fit.distance < ENTRY_GATE && gain > alternative.cost)
+                .then_some(gain - alternative.cost)
         }
     }
 }

@@ -7,7 +7,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use trackmesh_types::{Cycle, EndReason, Source, TrackId, TrackOrigin};
 
-use super::{Registry, claims::PendingClaim, clutter::MAX_CLUTTER_CYCLES, track::TrackState};
+use super::{Registry, claims::PendingClaim};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Binding {
@@ -64,37 +64,14 @@ impl Registry {
     /// Unbinds a source that the list of `cycle` lacked. A track keeps listing its last source.
     pub(super) fn end_source(&mut self, source: Source, cycle: Cycle) {
         let Some(binding) = self.unbind_source(source) else { return };
-        // A source that may have been clutter may have kept the right one out of its track.
-        let is_late = |track: &TrackState| {
-            track.sources.len() >= 2 && binding.first_cycle > track.created + 1
-        };
-        if !self.tracks.get(&binding.id).is_some_and(is_late)
-            || binding.first_cycle + MAX_CLUTTER_CYCLES < cycle
-        {
-            self.breaks.insert((binding.id, source.radar), cycle);
-        }
+        self.record_break(source, binding, cycle);
+        self.record_mixed_end(binding.id, source, cycle);
         if let Some(track) =
             self.tracks.get_mut(&binding.id).filter(|track| track.sources.is_empty())
         {
             track.sources = [source].into();
             track.sources_ended = Some(cycle);
         }
-    }
-
-    /// Returns whether the track `id` lacks the radar of `source` only because that radar lost the
-    /// target a moment ago. If `source` is older than that, it is another target.
-    pub(super) fn is_awaiting_restart(&self, id: TrackId, source: Source) -> bool {
-        self.breaks.get(&(id, source.radar)).is_some_and(|&end_cycle| {
-            self.find_binding(source).is_some_and(|binding| binding.first_cycle < end_cycle)
-        })
-    }
-
-    /// Returns whether the track `id` has one source only because a radar has just lost it, and
-    /// that radar held the track `other_id` at the same time.
-    pub(super) fn is_alone_beside(&self, id: TrackId, other_id: TrackId) -> bool {
-        let mut sources = self.tracks[&other_id].live_sources().iter();
-        self.tracks[&id].sources.len() == 1
-            && sources.any(|&source| self.is_awaiting_restart(id, source))
     }
 
     /// Moves each source to its track at once, so that sources can swap tracks.

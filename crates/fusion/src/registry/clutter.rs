@@ -5,19 +5,32 @@
 
 use trackmesh_types::{Cycle, Domain, NodeId, TrackId};
 
-use super::{Registry, claims::PendingClaim, track::TrackState};
-use crate::CovarianceExt;
+use super::{
+    Registry,
+    claims::PendingClaim,
+    doubles::is_new,
+    track::{TrackData, TrackState},
+};
+use crate::{CovarianceExt, estimate::ASSOCIATION_GATE};
 
 /// A surface track of one radar may be clutter until it has lasted this long.
 pub const MAX_CLUTTER_CYCLES: u64 = 10;
 /// A position is certainly in the range of a radar if it is this many sigmas inside.
 pub const COVERAGE_SIGMA_COUNT: f64 = 3.0;
+/// The most tracks that are tested for paired clutter while a cycle closes.
+const MAX_SPLIT_CANDIDATE_COUNT: usize = 1000;
 
 impl TrackState {
     pub fn may_be_clutter(&self, cycle: Cycle) -> bool {
         self.sources.len() == 1
-            && cycle.cycles_since(self.created) <= MAX_CLUTTER_CYCLES
+            && cycle.cycles_since(self.created.max(self.restored)) <= MAX_CLUTTER_CYCLES
             && self.data.is_some_and(|data| data.estimate.domain == Domain::Surface)
+    }
+
+    pub fn may_be_ended_clutter(&self) -> bool {
+        self.sources_ended.is_some()
+            && !self.was_confirmed
+            && self.data.is_some_and(|data| self.may_be_clutter(data.cycle))
     }
 }
 
@@ -26,15 +39,69 @@ impl Registry {
     /// has it well within range. After a burst, that radar's source may be in another track.
     pub(super) fn is_unconfirmed_clutter(&self, track: &TrackState, partner: NodeId) -> bool {
         let cycle = self.open_cycle;
-        let is_candidate = track.may_be_clutter(cycle) && !self.review.is_after_burst(cycle);
-        let Some(data) = track.data.filter(|_| is_candidate) else { return false };
-        let min_margin_m = COVERAGE_SIGMA_COUNT * data.estimate.position_covariance.trace().sqrt();
-        self.radars.iter().any(|(&radar, state)| {
-            radar != partner
-                && radar != track.sources[0].radar
+        let is_candidate = track.may_be_clutter(cycle)
+            && !(track.was_confirmed && track.is_coasting(cycle))
+            && !self.review.is_after_burst(cycle);
+        is_candidate && self.is_covered_by_others(track, &[track.sources[0].radar, partner], 1)
+    }
+
+    /// Returns whether `successor` began after the end of `ended`, a track that two other radars should
+    /// have held and did not. Only a lone source of the same radar is likely to continue it.
+    pub(super) fn is_unrelated_successor(
+        &self,
+        ended: &TrackState,
+        successor: &TrackState,
+    ) -> bool {
+        let radar = ended.sources[0].radar;
+        ended.data.is_some_and(|data| data.cycle < successor.created)
+            && successor.sources.iter().any(|source| source.radar != radar)
+            && self.is_covered_by_others(ended, &[radar], 2)
+    }
+
+    /// Returns whether `min_count` active radars other than `radars` have `track` well within range.
+    fn is_covered_by_others(
+        &self,
+        track: &TrackState,
+        radars: &[NodeId],
+        min_count: usize,
+    ) -> bool {
+        let Some(TrackData { estimate, cycle, .. }) = track.data else { return false };
+        let min_margin_m = COVERAGE_SIGMA_COUNT * estimate.position_covariance.trace().sqrt();
+        let covering = self.radars.iter().filter(|&(&radar, state)| {
+            !radars.contains(&radar)
                 && state.is_active(cycle)
-                && self.compute_range_margin_m(radar, data.estimate.position_m) > min_margin_m
-        })
+                && self.compute_range_margin_m(radar, estimate.position_m) > min_margin_m
+        });
+        covering.take(min_count).count() == min_count
+    }
+
+    /// Splits each unpublished surface track of two sources that a third radar does not confirm. A
+    /// head lacks the radars' ranges, and has paired the sources with its wide gate. The search for
+    /// doubles tests the two tracks once each has data of its own.
+    pub(super) fn split_clutter_pairs(&mut self, cycle: Cycle) {
+        if self.is_forming || self.review.is_after_burst(cycle) {
+            return;
+        }
+        let find_split = |(&id, track): (&TrackId, &TrackState)| {
+            let &[first, second] = track.live_sources() else { return None };
+            let data = track.data.filter(|data| data.estimate.domain == Domain::Surface)?;
+            let is_unconfirmed = !track.is_published
+                && track.origin.is_none()
+                && is_new(track, cycle)
+                && self.find_neighbours(id, ASSOCIATION_GATE).is_empty()
+                && self.is_covered_by_others(track, &[first.radar, second.radar], 1);
+            is_unconfirmed.then_some((id, second, TrackData { is_borrowed: true, ..data }))
+        };
+        let newest_tracks = self.tracks.iter().rev().take(MAX_SPLIT_CANDIDATE_COUNT);
+        for (id, source, data) in newest_tracks.filter_map(find_split).collect::<Vec<_>>() {
+            let to = self.create_track(data.cycle, None);
+            self.move_sources(&[PendingClaim { source, from: Some(id), to, cycle }]);
+            for id in [id, to] {
+                self.tracks
+                    .entry(id)
+                    .and_modify(|track| (track.data, track.was_confirmed) = (Some(data), false));
+            }
+        }
     }
 
     /// Drops each new source that alone claims such a track. Its head then refers it with its own

@@ -7,13 +7,15 @@ use trackmesh_types::{Cycle, Estimate, Source, TrackId};
 
 use super::{
     Registry,
+    breaks::MAX_RESTART_CYCLES,
     clutter::{COVERAGE_SIGMA_COUNT, MAX_CLUTTER_CYCLES},
     index::EstimateIndex,
+    resumption::{assign_resumptions, compute_arc_distance, compute_speed_chi_square},
     track::{MAX_RECENT_AGE_CYCLES, TrackData, TrackState},
 };
 use crate::{
     CovarianceExt, compute_distance_squared,
-    estimate::ASSOCIATION_GATE,
+    estimate::{ASSOCIATION_GATE, add_scaled},
     neighbours::{find_neighbours, to_member_scale},
 };
 
@@ -64,14 +66,19 @@ impl<'a> Probe<'a> {
 
 #[derive(Debug)]
 pub struct Pair {
-    ids: [TrackId; 2],
+    /// A coasting track comes first.
+    pub ids: [TrackId; 2],
     cycle: Cycle,
-    distance: f64,
-    cost: f64,
+    pub distance: f64,
+    pub gate: f64,
+    pub cost: f64,
+    /// The second track is new, and may resume the first.
+    pub is_resumption: bool,
 }
 
 impl Registry {
     /// Merges the tracks that were created since the last call with each other and with older ones.
+    /// Resumptions are left to `resume_tracks`.
     pub(super) fn merge_new_tracks(&mut self, cycle: Cycle) {
         let (mut pairs, mut new_tracks) = (Vec::new(), EstimateIndex::default());
         for id in std::mem::take(&mut self.new_ids) {
@@ -84,6 +91,7 @@ impl Registry {
             pairs.extend(others.filter_map(|other| self.gate_pair(&probe, &other, cycle)));
             new_tracks.insert(id, probe.estimate);
         }
+        self.defer_resumptions(&mut pairs, cycle);
         self.merge_pairs(pairs);
         for id in new_tracks.iterate_ids() {
             if let Some(data) = self.tracks.get(&id).and_then(|track| track.data) {
@@ -127,6 +135,7 @@ impl Registry {
             let others = ids.filter_map(|id| Probe::new(id, self.tracks.get(&id)?, cycle));
             pairs.extend(others.filter_map(|other| self.gate_pair(&probe, &other, cycle)));
         }
+        assign_resumptions(&mut pairs);
         pairs.sort_by(|a, b| b.cost.total_cmp(&a.cost));
         pairs
     }
@@ -140,7 +149,9 @@ impl Registry {
                 && self.is_still_gated(&pair, [first, second])
                 && !self.review.is_recent_split(first, second, pair.cycle)
                 && !self.is_parted_by_break(first, second, pair.distance)
-                && (pair.distance < INCOMPLETE_GATE || self.are_radars_complete([first, second]))
+                && (pair.distance < INCOMPLETE_GATE
+                    || self.are_radars_complete([first, second], pair.is_resumption))
+                && !self.postpone_merge(&pair, [first, second])
             {
                 self.merge_tracks(first, second);
             }
@@ -165,24 +176,49 @@ impl Registry {
         if is_coasting && !is_resumption && data.is_borrowed {
             return None;
         }
-        let estimate =
-            if is_resumption { data.predict_for_resumption(cycle) } else { data.predict_to(cycle) };
+        let estimate = if is_resumption {
+            data.predict_for_resumption(cycle)
+        } else if older.track.may_be_ended_clutter() {
+            // With a growing covariance, ended clutter would soon fit any neighbour. This keeps the
+            // offset that the two tracks had in `data.cycle`.
+            let age_s = cycle.cycles_since(data.cycle) as f64;
+            let position_m =
+                add_scaled(data.estimate.position_m, age_s, newer.estimate.velocity_mps);
+            Estimate { position_m, ..data.estimate }
+        } else {
+            data.predict_to(cycle)
+        };
         let mut chi_square = compute_distance_squared(&estimate, &newer.estimate);
+        if is_resumption {
+            let arc_distance = compute_arc_distance(&estimate, older.age_cycles, &newer.estimate);
+            chi_square = chi_square.min(arc_distance);
+        }
         if is_coasting {
             chi_square += compute_speed_chi_square(&estimate, &newer.estimate);
         }
-        if chi_square > ASSOCIATION_GATE
-            || !self.can_be_one_target(first.track, second.track)
-            || chi_square > self.select_gate(older, newer, cycle)
-        {
+        if chi_square > ASSOCIATION_GATE || !self.can_be_one_target(first.track, second.track) {
+            return None;
+        }
+        let gate = self.select_gate(older, newer, cycle);
+        if chi_square > gate {
             return None;
         }
         // The normalizing terms of the likelihood keep a vague track from winning over a precise one.
         let position_volume =
             estimate.position_covariance.add(newer.estimate.position_covariance).determinant();
         let velocity_variance = estimate.velocity_variance + newer.estimate.velocity_variance;
-        let cost = chi_square + libm::log(position_volume * velocity_variance * velocity_variance);
-        Some(Pair { ids: [first.id, second.id], cycle, distance: chi_square, cost })
+        let prior_cost = if gate <= UNCONFIRMED_GATE { NARROW_GATE - gate } else { 0.0 };
+        let cost = chi_square
+            + prior_cost
+            + libm::log(position_volume * velocity_variance * velocity_variance);
+        Some(Pair {
+            ids: [older.id, newer.id],
+            cycle,
+            distance: chi_square,
+            gate,
+            cost,
+            is_resumption,
+        })
     }
 
     /// If the only source of `track` has ended, prefers its last sample to the data of the label,
@@ -214,20 +250,37 @@ impl Registry {
                     || is_restart(older, newer)
                     || is_restart(newer, older))
         };
+        let are_both_old =
+            [older, newer].iter().all(|probe| probe.track.created + MAX_CLUTTER_CYCLES < cycle);
         let has_lone = !older.track.is_coasting(cycle) && (is_lone(older) || is_lone(newer));
-        let has_ended_beside = older.track.sources_ended.is_some() && !is_new(newer.track, cycle);
-        let is_ended_clutter =
-            older.track.sources_ended.is_some() && older.track.may_be_clutter(cycle);
+        let has_ended_beside = older.track.sources_ended.is_some()
+            && (!is_new(newer.track, cycle) || newer.track.created + older.age_cycles < cycle);
+        let is_ended_clutter = older.track.may_be_ended_clutter();
         let is_unconfirmed = older.track.sources[0].radar != newer.track.sources[0].radar
             && newer.track.may_be_clutter(cycle)
             && self.is_unconfirmed_clutter(older.track, newer.track.sources[0].radar);
-        if is_unconfirmed {
-            UNCONFIRMED_GATE
+        // A saved picture holds no breaks, which would rule out most merges with clutter.
+        let lacks_breaks = [(older, newer), (newer, older)].iter().any(|(probe, other)| {
+            probe.track.may_be_clutter(cycle)
+                && other.track.sources.len() > 2
+                && cycle < probe.track.restored + MAX_RESTART_CYCLES
+        });
+        if is_ended_clutter && self.is_unrelated_successor(older.track, newer.track) {
+            // The sources of the other radars may not have arrived in time.
+            INCOMPLETE_GATE
+        } else if is_unconfirmed {
+            // Borrowed data is fused from both sources, so its distance is no evidence.
+            if older.track.has_borrowed_data() || newer.track.has_borrowed_data() {
+                f64::NEG_INFINITY
+            } else {
+                UNCONFIRMED_GATE
+            }
         } else if self.has_ended_in_vacancy(older, newer) {
             NARROW_GATE
-        } else if is_ended_clutter && newer.track.sources.len() > 1 {
+        } else if (is_ended_clutter && newer.track.sources.len() > 1) || (has_lone && lacks_breaks)
+        {
             CLUTTER_GATE
-        } else if has_ended_beside || (has_lone && !is_expected()) {
+        } else if has_ended_beside || (has_lone && (are_both_old || !is_expected())) {
             LONE_GATE
         } else if older.age_cycles > MAX_RECENT_AGE_CYCLES
             || older.track.may_be_clutter(cycle)
@@ -256,8 +309,16 @@ impl Registry {
         if ids == pair.ids {
             return self.can_be_one_target(tracks[0], tracks[1]);
         }
-        let [first, second] = [0, 1].map(|side| Probe::new(ids[side], tracks[side], pair.cycle));
-        first.zip(second).is_some_and(|(a, b)| self.gate_pair(&a, &b, pair.cycle).is_some())
+        self.update_pair(pair).is_some()
+    }
+
+    /// Gates the tracks of `pair` again, after merges that may have changed their IDs and data.
+    pub(super) fn update_pair(&self, pair: &Pair) -> Option<Pair> {
+        let [first, second] = pair.ids.map(|label| {
+            let id = self.resolve_label(label)?;
+            Probe::new(id, &self.tracks[&id], pair.cycle)
+        });
+        self.gate_pair(&first?, &second?, pair.cycle)
     }
 
     /// A radar may restart a broken track, but what it held at the same time is another target.
@@ -274,38 +335,52 @@ impl Registry {
         })
     }
 
-    fn are_radars_complete(&self, ids: [TrackId; 2]) -> bool {
+    /// Returns whether no better partner can be among the unbound sources. For a resumption, one
+    /// complete radar accounts for all targets nearby.
+    fn are_radars_complete(&self, ids: [TrackId; 2], is_resumption: bool) -> bool {
         let mut sources = ids.iter().flat_map(|id| self.tracks[id].live_sources());
-        sources.all(|source| self.is_complete(source.radar))
+        let is_complete = |source: &Source| self.is_complete(source.radar);
+        sources.all(is_complete)
+            || (is_resumption && self.tracks[&ids[1]].live_sources().iter().any(is_complete))
     }
 
-    /// Returns whether a radar of one track held the other too until a moment ago. That proves
-    /// nothing if one has far more radars: those would see both targets, so the ended source was a
-    /// wrong one. If the other may be clutter, it must fit more closely.
+    /// Returns whether `pair` must wait for a restart, and then has it tested again after the claims
+    /// of the next cycle. Its tracks have the `ids` now.
+    fn postpone_merge(&mut self, pair: &Pair, [first, second]: [TrackId; 2]) -> bool {
+        let must_wait = |&(id, other_id): &(TrackId, TrackId)| {
+            self.may_precede_restart(id, other_id, pair.cycle)
+                && (pair.distance > UNCONFIRMED_GATE || self.tracks[&id].has_borrowed_data())
+        };
+        let waiting = [(first, second), (second, first)].into_iter().find(must_wait);
+        self.held_ids.extend(waiting.map(|(id, _)| id));
+        waiting.is_some()
+    }
+
+    /// Returns whether a radar of one track held the other too until a moment ago. If one has far
+    /// more radars, those would see both targets, so the ended source was a wrong one. If the other
+    /// may be clutter, the first cycles of the two sources must also allow that.
     fn is_parted_by_break(&self, first: TrackId, second: TrackId, distance: f64) -> bool {
         let tracks = [first, second].map(|id| &self.tracks[&id]);
         let [own, other] = tracks.map(TrackState::live_sources);
         let is_outnumbered = own.len().max(other.len()) > 2 * own.len().min(other.len());
-        let may_be_clutter = tracks.iter().any(|track| track.may_be_clutter(self.open_cycle));
-        let gate = if may_be_clutter || own.is_empty() || other.is_empty() {
-            INCOMPLETE_GATE
-        } else {
-            LONE_GATE
+        let has_ended = own.is_empty() || other.is_empty();
+        let is_excluded = |track: &TrackState, broken_id: TrackId| {
+            let may_be_clutter = track.may_be_clutter(self.open_cycle);
+            let gate = if has_ended || may_be_clutter { INCOMPLETE_GATE } else { LONE_GATE };
+            track.live_sources().iter().any(|&source| {
+                self.is_awaiting_restart(broken_id, source)
+                    && (distance > gate
+                        || !is_outnumbered
+                        || (may_be_clutter && !self.may_be_excluded_restart(broken_id, source)))
+            })
         };
-        (distance > gate || !is_outnumbered)
-            && (own.iter().any(|&source| self.is_awaiting_restart(second, source))
-                || other.iter().any(|&source| self.is_awaiting_restart(first, source)))
+        let tolerated_count = usize::from(is_outnumbered && distance <= INCOMPLETE_GATE);
+        self.count_common_breaks([first, second]) > tolerated_count
+            || is_excluded(tracks[0], second)
+            || is_excluded(tracks[1], first)
     }
 }
 
-fn is_new(track: &TrackState, cycle: Cycle) -> bool {
+pub fn is_new(track: &TrackState, cycle: Cycle) -> bool {
     cycle.cycles_since(track.created) <= NEW_TRACK_CYCLES
-}
-
-/// A turn makes the course of a coasting track uncertain, but changes its speed little.
-fn compute_speed_chi_square(coasting: &Estimate, new: &Estimate) -> f64 {
-    let [old_speed, new_speed] = [coasting, new]
-        .map(|estimate| libm::hypot(estimate.velocity_mps[0], estimate.velocity_mps[1]));
-    let sigma_mps = 1.0 + 0.1 * old_speed;
-    (new_speed - old_speed).powi(2) / (sigma_mps * sigma_mps + new.velocity_variance)
 }

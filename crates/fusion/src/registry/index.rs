@@ -5,7 +5,10 @@ use smallvec::SmallVec;
 use trackmesh_types::{Cycle, Estimate, TrackId};
 
 use super::{Registry, doubles::MAX_REACQUISITION_AGE_CYCLES};
-use crate::{CovarianceExt, compute_distance_squared, estimate::ASSOCIATION_GATE};
+use crate::{
+    CovarianceExt, compute_distance_squared,
+    estimate::{ASSOCIATION_GATE, add_hard_turn_error},
+};
 
 /// Level `n` holds position variances up to `BASE_VARIANCE_M2 * 4^n`, in cells of
 /// `BASE_CELL_M * 2^n`. So a vague track does not widen the search among the precise ones.
@@ -125,7 +128,9 @@ impl Registry {
             }
             if let Some(data) = track.data.filter(|_| age_cycles <= MAX_REACQUISITION_AGE_CYCLES) {
                 if track.is_coasting(cycle) {
-                    index.coasting.insert(id, data.predict_for_resumption(cycle));
+                    // The second hard turn makes the search as wide as `compute_arc_distance`.
+                    let estimate = data.predict_for_resumption(cycle);
+                    index.coasting.insert(id, add_hard_turn_error(&estimate, age_cycles as f64));
                 } else {
                     index.recent.insert(id, data.predict_to(cycle));
                 }

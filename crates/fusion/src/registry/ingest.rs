@@ -89,7 +89,9 @@ impl Registry {
 
     fn add_labelled_track(&mut self, label: TrackId, data: TrackData, members: &[Member]) {
         let label = self.review.redirect_label(label, data.cycle);
-        if members.is_empty() && self.defer_data(label, data.cycle) {
+        if members.is_empty()
+            && (self.review.is_data_mixed(label, data.cycle) || self.defer_data(label, data.cycle))
+        {
             return;
         }
         if let Some(track) = self.tracks.get_mut(&label)

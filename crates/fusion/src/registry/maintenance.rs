@@ -4,8 +4,6 @@ use std::mem;
 
 use super::{Registry, doubles::Pair, radars::RadarState, review::SurplusSearch};
 
-/// A radar restarts a broken track within this time, and the root has bound it.
-const RESTART_CYCLES: u64 = 4;
 const PAIRS_PER_STEP: usize = 2000;
 const MAX_CAPACITY_FACTOR: usize = 2;
 
@@ -45,7 +43,7 @@ impl Registry {
             }
             Maintenance::RemoveObsoleteState => {
                 self.remove_silent_radars();
-                self.breaks.retain(|_, end_cycle| *end_cycle + RESTART_CYCLES >= self.open_cycle);
+                self.remove_expired_breaks();
                 let oldest_cycle = self.open_cycle - self.stale_limit_cycles;
                 self.aliases.retain(|_, alias| alias.created >= oldest_cycle);
                 // Otherwise each radar keeps the capacity for the largest crowd that it ever passed.

@@ -4,6 +4,7 @@
 //! bindings change when a cycle closes, and the search for doubles runs between cycles.
 
 mod bindings;
+mod breaks;
 mod claims;
 mod clutter;
 mod doubles;
@@ -14,6 +15,7 @@ mod overdue;
 mod picture;
 mod radars;
 mod referrals;
+mod resumption;
 mod review;
 mod table;
 mod track;
@@ -27,7 +29,9 @@ use trackmesh_types::{
 };
 
 use self::{
+    breaks::Break,
     claims::{PendingClaim, PendingTrack},
+    doubles::Pair,
     index::TrackIndex,
     maintenance::Maintenance,
     overdue::DirectBudget,
@@ -77,11 +81,13 @@ pub struct Registry {
     referrals: Vec<Referral>,
     review: Review,
     /// When each track last lost a source of each radar, while that radar may still restart it.
-    breaks: FxHashMap<(TrackId, NodeId), Cycle>,
+    breaks: FxHashMap<(TrackId, NodeId), Break>,
     /// The tracks that have not been searched for a double yet.
     new_ids: Vec<TrackId>,
     /// The new tracks that the last picture left out. They are compared again before the next.
     held_ids: Vec<TrackId>,
+    /// The pairs of new tracks that may resume a coasting one. They are decided when the cycle closes.
+    deferred_pairs: Vec<Pair>,
     index: TrackIndex,
     maintenance: Maintenance,
     progress: Progress,
@@ -120,6 +126,7 @@ impl Registry {
             breaks: FxHashMap::default(),
             new_ids: Vec::new(),
             held_ids: Vec::new(),
+            deferred_pairs: Vec::new(),
             index: TrackIndex::default(),
             maintenance: Maintenance::Done,
             progress: Progress::default(),

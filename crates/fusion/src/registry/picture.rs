@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_types::{
     Covariance, Cycle, EndReason, EndedTrack, Estimate, GeoPoint, LocalPlane, NodeId, Picture,
     Scope, Source, Track, TrackId, TrackOrigin,
@@ -11,6 +11,7 @@ use trackmesh_types::{
 use super::{
     Alias, Progress, Registry,
     bindings::{Binding, find_most_frequent},
+    breaks::MAX_RESTART_CYCLES,
     maintenance::Maintenance,
     radars::RadarState,
     track::{GeodeticState, TrackData, TrackState},
@@ -42,6 +43,8 @@ impl Registry {
         self.resolve_referrals();
         self.new_ids.append(&mut self.held_ids);
         self.merge_new_tracks(cycle);
+        self.resume_tracks(cycle);
+        self.split_clutter_pairs(cycle);
         self.end_tracks(cycle);
         let mut tracks = Vec::with_capacity(self.tracks.len());
         let mut ending = Vec::new();
@@ -126,7 +129,9 @@ impl Registry {
         let age_cycles = cycle.cycles_since(data.cycle);
         let radar = self.radars.get(&source.radar);
         let has_failed_to_resume = |ended: Cycle| {
-            let was_heard = radar.is_none_or(|radar| radar.was_heard_after(ended));
+            // A root merge that has skipped cycles may have missed the restart.
+            let was_heard = radar.is_none_or(|radar| radar.was_heard_after(ended))
+                && self.last_picture_cycle >= Some(ended + MAX_RESTART_CYCLES);
             cycle >= ended + if was_heard { RESUMPTION_CYCLES } else { MAX_RESUMPTION_CYCLES }
         };
         if age_cycles > RESUMPTION_CYCLES && track.sources_ended.is_some_and(has_failed_to_resume) {
@@ -164,6 +169,7 @@ impl Registry {
                 .iter()
                 .map(|radar| (radar.id, RadarState::restore(radar, picture.cycle))),
         );
+        self.restore_boots(picture);
         // Fresh tracks go first: a stale one may list an ended source, or one of an earlier boot.
         let mut tracks: Vec<&Track> = picture.tracks.iter().collect();
         tracks.sort_by_key(|track| track.age_cycles);
@@ -175,6 +181,25 @@ impl Registry {
         }
         let expected_count = picture.tracks.iter().filter(|track| !track.is_stale()).count();
         self.progress = Progress { expected_count, missing_count: expected_count, new_count: 0 };
+    }
+
+    /// Gives each radar the boot of most of its sources, by a Boyer-Moore majority vote. A live track
+    /// in a crowd may still list a source of the previous boot.
+    fn restore_boots(&mut self, picture: &Picture) {
+        let mut votes = FxHashMap::default();
+        let is_live =
+            |track: &&Track| picture.ending.binary_search_by_key(&track.id, |&(id, _)| id).is_err();
+        for source in picture.tracks.iter().filter(is_live).flat_map(|track| track.sources.iter()) {
+            let (boot, lead) = votes.entry(source.radar).or_insert((source.boot, 0));
+            if *lead == 0 {
+                *boot = source.boot;
+            }
+            *lead += if *boot == source.boot { 1 } else { -1 };
+        }
+        for (radar, (boot, _)) in votes {
+            self.radars.entry(radar).or_insert_with(|| RadarState::new(boot, picture.cycle)).boot =
+                boot;
+        }
     }
 
     /// Dates the restored bindings that `earlier` shows too at that picture. Otherwise a radar that
@@ -213,6 +238,8 @@ impl Registry {
             sources: track.sources.clone(),
             sources_ended: ending_index.map(|index| picture.ending[index].1),
             is_published: self.scope == Scope::Global,
+            restored: cycle,
+            was_confirmed: track.sources.len() > 1 || track.is_stale(),
             is_awaited: !track.is_stale(),
             ..TrackState::new(INHERITED_CREATION_CYCLE, None)
         };
@@ -221,9 +248,6 @@ impl Registry {
                 .radars
                 .entry(source.radar)
                 .or_insert_with(|| RadarState::new(source.boot, cycle));
-            if radar.bindings.is_empty() {
-                radar.boot = source.boot;
-            }
             if radar.boot == source.boot && !radar.bindings.contains_key(&source.number) {
                 let binding = Binding { id: track.id, first_cycle: Cycle(0), changed: cycle };
                 radar.bindings.insert(source.number, binding);

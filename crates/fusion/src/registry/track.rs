@@ -84,8 +84,12 @@ pub struct TrackState {
     /// The sources in the last picture, if they have changed since.
     pub published_sources: Option<Arc<[Source]>>,
     pub created: Cycle,
+    /// The cycle of the saved picture that the track is from, or zero.
+    pub restored: Cycle,
     pub origin: Option<TrackOrigin>,
     pub is_published: bool,
+    /// The track has had sources of two radars at once, or may have had before it was restored.
+    pub was_confirmed: bool,
     /// The track had data in the last cycle and counts as missing in `Progress`.
     pub is_awaited: bool,
     /// A cycle in which the track is awaited even if it is stale.
@@ -106,8 +110,10 @@ impl TrackState {
             deferred_cycle: None,
             published_sources: None,
             created,
+            restored: Cycle(0),
             origin,
             is_published: false,
+            was_confirmed: false,
             is_awaited: false,
             awaited_cycle: Cycle(0),
             referred_count: 0,
@@ -126,6 +132,10 @@ impl TrackState {
             || self.data.is_none_or(|data| cycle.cycles_since(data.cycle) > MAX_RECENT_AGE_CYCLES)
     }
 
+    pub fn has_borrowed_data(&self) -> bool {
+        self.data.is_some_and(|data| data.is_borrowed)
+    }
+
     pub fn find_live_source(&self, radar: NodeId) -> Option<Source> {
         self.live_sources().iter().copied().find(|source| source.radar == radar)
     }
@@ -134,6 +144,7 @@ impl TrackState {
     pub fn add_sources(&mut self, sources: impl Iterator<Item = Source>) {
         let mut sources: SmallVec<[Source; 32]> =
             self.live_sources().iter().copied().chain(sources).collect();
+        self.was_confirmed |= sources.len() > 1;
         sources.sort_unstable();
         self.replace_sources(&sources);
         self.sources_ended = None;

@@ -10,6 +10,7 @@ use trackmesh_types::{Cycle, NodeId, Source, Track, TrackId};
 
 use super::{
     Registry, Review,
+    ended::insert_source,
     watch::{Neighbours, SURPLUS_VACANCY_SHARE},
 };
 use crate::{
@@ -32,11 +33,11 @@ const RESTART_CYCLES: u64 = 5;
 
 #[derive(Debug)]
 pub struct Anchor {
-    source: Source,
+    pub source: Source,
     /// The first picture of the track.
     created: Cycle,
     /// The last picture in which `source` had not ended.
-    last_live: Cycle,
+    pub last_live: Cycle,
 }
 
 impl Review {
@@ -91,6 +92,7 @@ impl Registry {
     /// which source each ID follows.
     pub(in crate::registry) fn publish_anchors(&mut self, tracks: &mut Vec<Track>, cycle: Cycle) {
         self.update_anchors(tracks, cycle);
+        self.publish_ended_sources(tracks, cycle);
         let first_id = mem::replace(&mut self.review.first_unpublished_id, self.next_track_id);
         let [start, end] =
             [first_id, self.next_track_id].map(|id| tracks.partition_point(|track| track.id < id));
@@ -174,11 +176,7 @@ impl Registry {
         match track.sources.binary_search_by_key(&anchor.source.radar, |source| source.radar) {
             Ok(index) => anchor.source = track.sources[index],
             Err(_) if self.tracks[&track.id].sources_ended.is_some() => return false,
-            Err(index) => {
-                let mut sources = track.sources.to_vec();
-                sources.insert(index, anchor.source);
-                track.sources = sources.into();
-            }
+            Err(_) => insert_source(track, anchor.source),
         }
         true
     }

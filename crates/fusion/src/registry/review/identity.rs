@@ -66,12 +66,20 @@ impl Registry {
             holders.entry(from).or_default().extend(self.find_binding(source).map(|b| b.id));
         }
         let mut inherited = BTreeMap::<TrackId, Vec<TrackData>>::new();
+        let last_cycle = self.open_cycle.max(self.review.sample_cycle + 1);
         let mut redirects = BTreeMap::new();
         for (&id, &data) in ids.iter().zip(old_data) {
             let Some(holders) = holders.get(&id) else { continue };
             let own_count = holders.iter().filter(|&&holder| holder == id).count();
             let to = find_most_frequent(holders).filter(|_| 2 * own_count < holders.len());
             let to = to.unwrap_or(id);
+            if let Some(track) = self.tracks.get_mut(&to)
+                && track.sources.len() == 1
+                && holders.len() > 1
+            {
+                track.stop_waiting(&mut self.progress);
+                self.review.mixed_data_cycles.insert(to, last_cycle);
+            }
             inherited.entry(to).or_default().extend(data);
             redirects.extend((to != id).then_some((id, to)));
         }
@@ -91,7 +99,6 @@ impl Registry {
                 track.stop_waiting(&mut self.progress);
             }
         }
-        let last_cycle = self.open_cycle.max(self.review.sample_cycle + 1);
         self.review.add_redirects(redirects, last_cycle);
     }
 

@@ -5,6 +5,7 @@
 //! of those sources and of their neighbours, and regroups them all at once.
 
 mod anchors;
+mod ended;
 mod identity;
 mod plan;
 mod regroup;
@@ -19,7 +20,7 @@ use trackmesh_types::{
 };
 
 pub use self::surplus::SurplusSearch;
-use self::{anchors::Anchor, watch::Watch};
+use self::{anchors::Anchor, ended::EndedSource, watch::Watch};
 use super::{Registry, track::TrackData};
 use crate::{
     PlaneTransform,
@@ -43,6 +44,7 @@ pub struct Review {
     has_examined_all: bool,
     watches: BTreeMap<TrackId, Watch>,
     anchors: BTreeMap<TrackId, Anchor>,
+    ended_sources: BTreeMap<Source, EndedSource>,
     /// Tracks from this ID on have been in no picture.
     first_unpublished_id: TrackId,
     /// The earlier tracks that the last picture left out, in order.
@@ -53,6 +55,8 @@ pub struct Review {
     split_parents: FxHashMap<TrackId, (TrackId, Cycle)>,
     /// The track that takes the data of a label, up to and including a cycle.
     redirects: BTreeMap<TrackId, (TrackId, Cycle)>,
+    /// The last cycle in which the data for a track of one source may be that of moved sources alone.
+    mixed_data_cycles: BTreeMap<TrackId, Cycle>,
     /// The cycle of the newest sample.
     sample_cycle: Cycle,
     plan: Plan,
@@ -83,11 +87,13 @@ impl Review {
             has_examined_all: false,
             watches: BTreeMap::new(),
             anchors: BTreeMap::new(),
+            ended_sources: BTreeMap::new(),
             deferred_ids: Vec::new(),
             last_burst: Cycle(0),
             first_unpublished_id,
             split_parents: FxHashMap::default(),
             redirects: BTreeMap::new(),
+            mixed_data_cycles: BTreeMap::new(),
             sample_cycle: Cycle(0),
             plan: Plan::default(),
             histories: FxHashMap::default(),
@@ -112,6 +118,12 @@ impl Review {
     pub fn redirect_label(&self, label: TrackId, cycle: Cycle) -> TrackId {
         let redirect = self.redirects.get(&label).filter(|(_, last_cycle)| cycle <= *last_cycle);
         redirect.map_or(label, |&(to, _)| to)
+    }
+
+    /// Returns whether data of `cycle` for the track `id` may lack its only source.
+    #[inline]
+    pub fn is_data_mixed(&self, id: TrackId, cycle: Cycle) -> bool {
+        self.mixed_data_cycles.get(&id).is_some_and(|&last_cycle| cycle <= last_cycle)
     }
 
     /// Adds `redirects` after those of earlier crowds of the same review.

@@ -16,6 +16,8 @@ const MIN_SAMPLE_SHARE: f64 = 0.6;
 const MAX_ALTERNATIVE_COUNT: usize = 8;
 /// The cost of taking the place of a source that has just ended, which must then have been wrong.
 const BREAK_COST: f64 = 20.0;
+/// The cost for possible clutter of displacing a source, unless it began in time to be a restart.
+const DISPLACEMENT_COST: f64 = 20.0;
 const TRACKS_PER_STEP: usize = 150;
 const CELL_M: f64 = 600.0;
 
@@ -121,6 +123,8 @@ impl Registry {
         let radius_m = (1.5 * ASSOCIATION_GATE * estimate.position_covariance.trace()).sqrt();
         let mut has_all_alternatives =
             subject.has_surroundings && sample.cycle >= self.review.sample_cycle.max(cycle - 1);
+        let may_be_clutter = self.find_binding(source)?.first_cycle + MAX_CLUTTER_CYCLES >= cycle
+            || subject.track.may_be_clutter(cycle);
         let mut nearby = SmallVec::<[(f64, Alternative); 16]>::new();
         grid.visit_within(estimate.position_m, radius_m, |index| {
             let other = &subjects[index];
@@ -132,7 +136,12 @@ impl Registry {
                 return;
             }
             let cost = match other.track.find_live_source(source.radar) {
-                Some(occupant) if self.review.histories.contains_key(&occupant) => Some(0.0),
+                Some(occupant) if self.review.histories.contains_key(&occupant) => {
+                    let is_unlikely = may_be_clutter
+                        && subject.track.sources.len() == 1
+                        && !self.may_be_displaced_restart(other.id, source, occupant);
+                    Some(if is_unlikely { DISPLACEMENT_COST } else { 0.0 })
+                }
                 Some(_) => {
                     has_all_alternatives = false;
                     None
@@ -148,7 +157,7 @@ impl Registry {
             home: home as u32,
             is_decided: self.is_decided(subject.id, source),
             alternatives: nearby.iter().take(MAX_ALTERNATIVE_COUNT).map(|entry| entry.1).collect(),
-            may_be_clutter: self.find_binding(source)?.first_cycle + MAX_CLUTTER_CYCLES >= cycle,
+            may_be_clutter,
             has_all_alternatives,
         })
     }
@@ -158,11 +167,14 @@ impl Registry {
         let [own_count, other_count] = [home, other].map(|subject| subject.track.sources.len());
         // The search for doubles has a narrower gate for two tracks of one radar each.
         if own_count + other_count <= 2
+            || self.may_precede_restart(home.id, other.id, self.open_cycle - 1)
             || !self.is_in_range(source.radar, other.estimate.position_m)
         {
             None
         } else if self.is_awaiting_restart(other.id, source) {
-            (own_count > 2 && !self.review.is_anchor(home.id, source)).then_some(BREAK_COST)
+            // An infinite cost forbids the move, and keeps a source that fits `other` undecided.
+            let may_move = own_count > 2 && !self.review.is_anchor(home.id, source);
+            Some(if may_move { BREAK_COST } else { f64::INFINITY })
         } else {
             Some(0.0)
         }

@@ -80,6 +80,7 @@ impl Registry {
             // The search for doubles has a narrower gate for two tracks of one radar each.
             if track.sources.len() + self.tracks[&chain[1]].sources.len() <= 2
                 || self.is_alone_beside(id, chain[1])
+                || self.may_precede_restart(id, chain[1], self.open_cycle - 1)
             {
                 return None;
             }
@@ -128,8 +129,10 @@ impl Registry {
                 continue;
             }
             if occupant.is_none() {
+                let entrant =
+                    self.tracks[&steps[step.previous].id].find_live_source(source.radar)?;
                 if !self.is_source_expected(source.radar, position_m)
-                    || self.is_awaiting_restart(step.id, source)
+                    || self.is_awaiting_restart(step.id, entrant)
                 {
                     continue;
                 }

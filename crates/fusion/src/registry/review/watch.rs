@@ -167,7 +167,7 @@ impl Registry {
     }
 
     /// Returns the tracks within `gate` of the track `id`, measured with the errors of single sources.
-    pub(super) fn find_neighbours(&self, id: TrackId, gate: f64) -> Neighbours {
+    pub(in crate::registry) fn find_neighbours(&self, id: TrackId, gate: f64) -> Neighbours {
         let get_estimate = |id: TrackId| {
             let track = self.tracks.get(&id).filter(|track| !track.is_coasting(self.open_cycle))?;
             Some(to_member_scale(&track.data?.predict_to(self.open_cycle), track.sources.len()))
