@@ -124,7 +124,14 @@ impl Radar {
         }
         // A radar without a head names itself, and the sink finds a head or combines the tracks.
         let fallback_head = self.has_election_ended(context).then_some(context.id);
-        self.dispatcher.send_report(context, clustering, report, &ended_tracks, fallback_head);
+        // After a reboot, the first reply restores the bias estimate. Tracks that are reported
+        // before it are uncorrected, and can be bound to the neighbours of their targets.
+        let awaits_bias = self.list_count == 1
+            && self.labels.get_version() == Cycle(0)
+            && context.mesh.get_sink().is_some();
+        if !awaits_bias {
+            self.dispatcher.send_report(context, clustering, report, &ended_tracks, fallback_head);
+        }
         context.emit_stage(cycle, Stage::RadarReported);
         self.last_list = Some((cycle, list));
         let (report, is_last_attempt) = (direct_report?, self.labels.is_last_attempt(cycle));
