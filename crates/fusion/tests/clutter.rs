@@ -4,7 +4,7 @@
 mod sector;
 
 use sector::{Sector, Target};
-use trackmesh_types::{EndReason, Picture, TrackId};
+use trackmesh_types::{Picture, TrackId};
 
 const SEEDS: std::ops::Range<u64> = 0..20;
 
@@ -54,22 +54,6 @@ fn clutter_that_two_radars_start_in_one_cycle_stays_two_tracks() {
         sector.radars[3].hidden_targets.remove(&1);
         let picture = sector.run_cycles(4);
         assert_eq!(sector.get_pure_ids(&picture).len(), sector.targets.len(), "seed {seed}");
-    }
-}
-
-#[test]
-fn a_new_target_does_not_resume_ended_clutter() {
-    let targets = [500.0, 540.0].map(|x| Target::new([x, 0.0], [0.0; 2]));
-    for seed in SEEDS {
-        let mut sector = create_sector(seed, &targets, 2);
-        sector.radars[0].hidden_targets.remove(&0);
-        sector.run_cycles(3);
-        sector.radars[0].hidden_targets.insert(0);
-        sector.run_cycles(2);
-        sector.radars.iter_mut().for_each(|radar| _ = radar.hidden_targets.remove(&1));
-        let reasons: Vec<_> =
-            (0..6).flat_map(|_| sector.run_cycle().ended).map(|ended| ended.reason).collect();
-        assert!(reasons.contains(&EndReason::Lost), "seed {seed}: {reasons:?}");
     }
 }
 

@@ -45,19 +45,6 @@ impl Registry {
         is_candidate && self.is_covered_by_others(track, &[track.sources[0].radar, partner], 1)
     }
 
-    /// Returns whether `successor` began after the end of `ended`, a track that two other radars should
-    /// have held and did not. Only a lone source of the same radar is likely to continue it.
-    pub(super) fn is_unrelated_successor(
-        &self,
-        ended: &TrackState,
-        successor: &TrackState,
-    ) -> bool {
-        let radar = ended.sources[0].radar;
-        ended.data.is_some_and(|data| data.cycle < successor.created)
-            && successor.sources.iter().any(|source| source.radar != radar)
-            && self.is_covered_by_others(ended, &[radar], 2)
-    }
-
     /// Returns whether `min_count` active radars other than `radars` have `track` well within range.
     fn is_covered_by_others(
         &self,

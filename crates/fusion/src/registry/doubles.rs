@@ -265,10 +265,7 @@ impl Registry {
                 && other.track.sources.len() > 2
                 && cycle < probe.track.restored + MAX_RESTART_CYCLES
         });
-        if is_ended_clutter && self.is_unrelated_successor(older.track, newer.track) {
-            // The sources of the other radars may not have arrived in time.
-            INCOMPLETE_GATE
-        } else if is_unconfirmed {
+        if is_unconfirmed {
             // Borrowed data is fused from both sources, so its distance is no evidence.
             if older.track.has_borrowed_data() || newer.track.has_borrowed_data() {
                 f64::NEG_INFINITY

@@ -8,7 +8,9 @@ use super::Registry;
 use crate::{
     Candidate,
     estimate::ASSOCIATION_GATE,
-    registry::{bindings::find_most_frequent, claims::PendingClaim, track::TrackData},
+    registry::{
+        bindings::find_most_frequent, claims::PendingClaim, doubles::is_new, track::TrackData,
+    },
     solve_assignment,
 };
 
@@ -40,7 +42,8 @@ impl Registry {
         let ids: Vec<TrackId> = ids.into_iter().collect();
         ids.iter().for_each(|&id| self.release_distant_anchor(id));
         let ballots = self.list_ballots(&ids, regrouped);
-        let winners = self.elect_ids(&ids, &ballots);
+        let mut winners = self.elect_ids(&ids, &ballots);
+        self.prefer_old_ids(&ids, &ballots, &mut winners);
         let mut claims = Vec::new();
         for (ballot, winner) in ballots.iter().zip(winners) {
             let Some(to) = winner.or_else(|| self.create_split_track(ballot)) else { continue };
@@ -180,6 +183,27 @@ impl Registry {
             .zip(runners_up)
             .map(|(winner, runner_up)| winner.or(runner_up))
             .collect()
+    }
+
+    /// Gives each old ID without a group that of a neighbouring new track. After a reboot of its
+    /// radars, two old tracks can resume as parts of one target, while the other target starts anew.
+    fn prefer_old_ids(&self, ids: &[TrackId], ballots: &[Ballot], winners: &mut [Option<TrackId>]) {
+        let is_new_id = |id: &TrackId| is_new(&self.tracks[id], self.open_cycle);
+        for &id in ids {
+            if winners.contains(&Some(id)) || is_new_id(&id) {
+                continue;
+            }
+            let find_row = |(other, distance): (TrackId, f64)| {
+                let row = winners.iter().position(|&winner| winner == Some(other))?;
+                let is_successor =
+                    is_new_id(&other) && !is_new(&self.tracks[&id], self.tracks[&other].created);
+                (is_successor && ballots[row].len() > 1).then_some((row, distance))
+            };
+            let rows = self.find_neighbours(id, ASSOCIATION_GATE).into_iter().filter_map(find_row);
+            if let Some((row, _)) = rows.min_by(|a, b| a.1.total_cmp(&b.1)) {
+                winners[row] = Some(id);
+            }
+        }
     }
 
     /// Returns `None` if `ballot` is empty.
