@@ -25,6 +25,8 @@ const TIMEOUT_SLICE: Duration = Duration::from_micros(500);
 /// and not relive the pause.
 const MAX_DEFERRAL: Duration = Duration::from_millis(1100);
 const MAX_DEFERRED_FRAME_COUNT: usize = 256;
+/// The deferred beacons are read at this time of a cycle, so the next list does not wait for them.
+const BEACON_READ_PHASE_US: i64 = 965_000;
 
 pub(super) struct EventLoop<P> {
     node: Node,
@@ -37,6 +39,7 @@ pub(super) struct EventLoop<P> {
     node_deadline: Instant,
     is_waiting_for_acks: bool,
     feed_deadline: Instant,
+    beacon_deadline: Instant,
     status_log: StatusLog,
     wake_count: u64,
     timeout_count: u64,
@@ -62,6 +65,7 @@ impl<P: Platform> EventLoop<P> {
             platform,
             feed_deadline: feed.as_ref().map_or(Instant::NEVER, |feed| feed.next_deadline()),
             feed,
+            beacon_deadline: Instant::NEVER,
             worker: Worker::new(services.requests.create_sender()),
             services,
             node_time: now,
@@ -82,7 +86,12 @@ impl<P: Platform> EventLoop<P> {
             let wake_time = clock::read_monotonic_clock();
             self.platform.receive(wake_time, &mut frames);
             let is_feed_due = readiness.has_feed_input || self.feed_deadline <= wake_time;
+            let are_beacons_due = self.beacon_deadline <= wake_time;
+            if are_beacons_due {
+                self.beacon_deadline = Instant::NEVER;
+            }
             let has_work = is_feed_due
+                || are_beacons_due
                 || readiness.has_requests
                 || self.node_deadline <= wake_time
                 || frames.iter().any(|frame| frame.arrival.is_none() || self.is_waiting_for_acks)
@@ -118,7 +127,7 @@ impl<P: Platform> EventLoop<P> {
     /// Sleeps in `ppoll`, which unlike `epoll_wait` takes a timeout below one millisecond.
     fn wait_for_input(&self) -> anyhow::Result<Readiness> {
         let now = clock::read_monotonic_clock();
-        let deadline = (self.node_deadline.min(self.feed_deadline))
+        let deadline = (self.node_deadline.min(self.feed_deadline).min(self.beacon_deadline))
             .min(self.platform.next_deadline())
             .min(now + MAX_SLEEP);
         let mut descriptors = Descriptors::new();
@@ -169,6 +178,10 @@ impl<P: Platform> EventLoop<P> {
         self.feed_deadline = feed.next_deadline();
         if let Some(list) = list {
             self.handle_input(Input::TrackList(list));
+            let now = self.platform.read_clocks();
+            let phase_us = now.wall.0 - now.wall.to_cycle().start_time().0;
+            self.beacon_deadline = now.monotonic
+                + Duration::from_micros((BEACON_READ_PHASE_US - phase_us).max(0) as u64);
         }
     }
 
