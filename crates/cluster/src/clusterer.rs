@@ -188,7 +188,10 @@ impl Clusterer {
         self.local.beacon.is_misplaced = self.detoured_share > MAX_DETOURED_SHARE;
         self.local.beacon.head_load = self.is_head(cycle).then_some(self.arrivals.len() as u32);
         self.update_beacon(network);
-        self.policy.handle_cycle(&mut self.local, network, &std::mem::take(&mut self.arrivals));
+        self.policy.handle_cycle(&mut self.local, network, &self.arrivals);
+        // A head keeps the memory for its next cycle.
+        self.arrivals.shrink_to(2 * self.arrivals.len());
+        self.arrivals.clear();
     }
 
     pub fn handle_timeout(&mut self, now: Instant, network: &mut dyn Network) {

@@ -31,12 +31,9 @@ pub fn prepare_report(
 ) -> RadarReport {
     let origin = FixedPoint::from(list.sensor_position);
     let correction = Correction::new(LocalPlane::new(origin.into()), cycle_start, bias.mean);
-    let tracks = list
-        .tracks
-        .iter()
-        .map(|track| correction.correct_track(track, key_of(track.number)))
-        .filter(is_usable)
-        .collect();
+    let correct_track = |track: &LocalTrack| correction.correct_track(track, key_of(track.number));
+    let mut tracks = Vec::with_capacity(list.tracks.len());
+    tracks.extend(list.tracks.iter().map(correct_track).filter(is_usable));
     RadarReport { cycle, reporter, origin, bias: *bias, tracks }
 }
 

@@ -224,7 +224,7 @@ impl Mesh {
     /// Returns `None` if every entry that was due has become obsolete.
     fn make_data_frame(&mut self, key: PeerKey, first_class: Option<Class>) -> Option<Frame> {
         let capacity = self.get_medium(key.interface).get_body_capacity();
-        let mut body = Vec::new();
+        let mut body = Vec::with_capacity(capacity);
         let copies = first_class
             .map_or_else(SmallVec::new, |class| self.take_packets(key, class, capacity, &mut body));
         let link = &mut self.peers.get_mut(&key)?.link;

@@ -52,7 +52,9 @@ impl<M: Report> ReportDecoder<M> {
         let predictions = read_predictions(reader, &base)?;
         let ended_labels = read_labels(reader)?;
         let message = M::read_body(reader, Preamble { id, origin, ended_labels, predictions })?;
-        let rows: Vec<BaseRow> = message.get_tracks().iter().filter_map(to_base_row::<M>).collect();
+        let iterate_rows = || message.get_tracks().iter().filter_map(to_base_row::<M>);
+        let mut rows = Vec::with_capacity(iterate_rows().count());
+        rows.extend(iterate_rows());
         if rows.len() >= MIN_BASE_ROW_COUNT {
             self.parts.insert(id, Arc::new(BasePart { origin, rows }));
         }
@@ -196,7 +198,9 @@ fn order_tracks<'a, M: Report>(
         })
         .collect();
     order.sort_unstable_by_key(|&(index, key, _)| (index, key));
-    let (mut tracks, mut base_indices, mut predictions) = (Vec::new(), Vec::new(), Vec::new());
+    let mut tracks = Vec::with_capacity(order.len());
+    let mut base_indices = Vec::with_capacity(order.len().min(indices.len()));
+    let mut predictions = Vec::with_capacity(base_indices.capacity());
     let mut others = Vec::new();
     for (index, _, track) in order {
         match base

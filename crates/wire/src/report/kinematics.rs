@@ -93,9 +93,10 @@ fn group_rows(rows: &[Kinematics], predicted_count: usize) -> [(Distribution, Ve
         [Distribution::Peaked, Distribution::Peaked, Distribution::Uniform, Distribution::Uniform]
             .map(|distribution| (distribution, Vec::new()));
     for (index, row) in rows.iter().enumerate() {
-        groups[2 * usize::from(index >= predicted_count) + usize::from(row.domain == Domain::Air)]
-            .1
-            .push(index);
+        let group =
+            2 * usize::from(index >= predicted_count) + usize::from(row.domain == Domain::Air);
+        groups[group].1.reserve(rows.len() - index);
+        groups[group].1.push(index);
     }
     groups
 }
@@ -124,12 +125,12 @@ pub fn write_kinematics(
         })
     };
     let codes: Vec<[i64; 5]> = rows.iter().enumerate().map(quantize).collect();
-    for (distribution, indices) in group_rows(rows, predictions.len()) {
+    for (distribution, mut indices) in group_rows(rows, predictions.len()) {
         for (field, _) in LIMITS.iter().enumerate() {
-            let present = indices
-                .iter()
-                .filter(|&&index| field != ALTITUDE_FIELD || rows[index].altitude_m.is_some());
-            write_column(writer, distribution, present.map(|&index| codes[index][field]));
+            if field == ALTITUDE_FIELD {
+                indices.retain(|&index| rows[index].altitude_m.is_some());
+            }
+            write_column(writer, distribution, indices.iter().map(|&index| codes[index][field]));
         }
     }
 }

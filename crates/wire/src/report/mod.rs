@@ -76,10 +76,12 @@ mod codec {
 }
 
 fn read_predictions(reader: &mut BitReader, base: &Base) -> Result<Vec<BaseRow>, DecodeError> {
-    let predict = |index: u64| {
-        base.predict_row(index as usize).ok_or(DecodeError::InvalidField("base index"))
-    };
-    column::read_sorted(reader)?.into_iter().map(predict).collect()
+    let indices = column::read_sorted(reader)?;
+    let mut rows = Vec::with_capacity(indices.len());
+    for index in indices {
+        rows.push(base.predict_row(index as usize).ok_or(DecodeError::InvalidField("base index"))?);
+    }
+    Ok(rows)
 }
 
 fn read_row_count(reader: &mut BitReader) -> Result<usize, DecodeError> {
