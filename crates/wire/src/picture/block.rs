@@ -2,7 +2,7 @@
 //!
 //! A block can be parsed without the base picture, so one track decodes from its own base alone.
 
-use std::sync::Arc;
+use std::{hint::black_box, sync::Arc};
 
 use trackmesh_types::{Domain, FixedPoint, NodeId, Source, Track, TrackId, TrackOrigin};
 
@@ -89,6 +89,8 @@ pub struct Block {
     inserted_sources: Vec<Source>,
     origin_ids: Vec<u64>,
     cursor: Cursor,
+    /// Replaced source lists by length. Unlike the allocator's free blocks, they are in the cache.
+    spare_lists: [Vec<Arc<[Source]>>; 32],
 }
 
 /// The offsets of the next track to decode.
@@ -194,6 +196,22 @@ impl Block {
         Ok(())
     }
 
+    /// Loads the source lists that the parsed block edits, so that their cache misses overlap.
+    pub fn prefetch_edited_sources(&self, tracks: &[Track]) {
+        // A branch for each row would be mispredicted, which discards the loads that follow it.
+        let (mut rows, mut row_count) = ([0; TRACKS_PER_BLOCK], 0);
+        let counts =
+            self.columns[REMOVED_SOURCE_COUNT].iter().zip(&self.columns[INSERTED_SOURCE_COUNT]);
+        for (row, (removed_count, inserted_count)) in counts.take(tracks.len()).enumerate() {
+            rows[row_count] = row;
+            row_count += usize::from(removed_count | inserted_count != 0);
+        }
+        black_box(rows[..row_count].iter().fold(0, |bits, &row| {
+            let sources = &tracks[row].sources;
+            bits | Arc::strong_count(sources) | sources.last().map_or(0, |last| last.number.into())
+        }));
+    }
+
     /// Moves past the next parsed track.
     #[inline]
     pub fn skip_track(&mut self) {
@@ -251,8 +269,8 @@ impl Block {
             }
         });
         if removed_count | inserted_count != 0 {
-            track.sources = self.apply_source_edit(
-                &track.sources,
+            self.apply_source_edit(
+                &mut track.sources,
                 removed_count as usize,
                 inserted_count as usize,
             )?;
@@ -263,10 +281,10 @@ impl Block {
 
     fn apply_source_edit(
         &mut self,
-        base: &[Source],
+        base: &mut Arc<[Source]>,
         removed_count: usize,
         inserted_count: usize,
-    ) -> Result<Arc<[Source]>, DecodeError> {
+    ) -> Result<(), DecodeError> {
         let Cursor { removed_offset, inserted_offset, .. } = self.cursor;
         let removed = &mut self.source_edits.removed[removed_offset..][..removed_count];
         convert_gaps_to_indexes(removed, base.len())?;
@@ -277,7 +295,22 @@ impl Block {
             Provenance::Kept(index) => base[index],
             Provenance::Inserted(index) => self.inserted_sources[inserted_offset + index],
         };
-        Ok(trace_items(removed, inserted, length).map(get_source).collect())
+        let sources = trace_items(removed, inserted, length).map(get_source);
+        let list = match self.spare_lists.get_mut(length).and_then(Vec::pop) {
+            Some(mut list) => {
+                Arc::make_mut(&mut list).iter_mut().zip(sources).for_each(|(old, new)| *old = new);
+                list
+            }
+            None => sources.collect(),
+        };
+        let old_list = std::mem::replace(base, list);
+        if let Some(spare_lists) = self.spare_lists.get_mut(old_list.len())
+            && spare_lists.len() < TRACKS_PER_BLOCK
+            && Arc::strong_count(&old_list) == 1
+        {
+            spare_lists.push(old_list);
+        }
+        Ok(())
     }
 }
 

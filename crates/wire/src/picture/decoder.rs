@@ -45,16 +45,22 @@ pub fn decode_picture_in_place(bytes: &[u8], mut base: Picture) -> Result<Pictur
     // New IDs are the largest, so few tracks follow the first insertion and have to make room.
     let mut provenances = edit.trace_items().peekable();
     let suffix = tracks.split_off(edit.find_first_insertion());
-    let (mut base_index, mut result) = (0, Ok(()));
-    tracks.retain_mut(|track| {
-        let is_kept = provenances.next_if_eq(&Provenance::Kept(base_index)).is_some();
-        base_index += 1;
-        if is_kept && result.is_ok() {
-            result = decoder.update_track(track);
+    let mut kept_count = 0;
+    loop {
+        let start = kept_count;
+        while kept_count < start + TRACKS_PER_BLOCK
+            && let Some(&Provenance::Kept(index)) = provenances.peek()
+        {
+            tracks.swap(kept_count, index);
+            kept_count += 1;
+            provenances.next();
         }
-        is_kept
-    });
-    result?;
+        if kept_count == start {
+            break;
+        }
+        decoder.update_block(&mut tracks[start..kept_count])?;
+    }
+    tracks.truncate(kept_count);
     let suffix_start = edit.base_length - suffix.len();
     for provenance in provenances {
         let mut track = match provenance {
@@ -126,12 +132,24 @@ impl<'a> Decoder<'a> {
         Track { id: TrackId(id), ..self.blank_track.clone() }
     }
 
+    fn parse_block(&mut self) -> Result<(), DecodeError> {
+        let row_count = (self.track_count - self.decoded_count).min(TRACKS_PER_BLOCK);
+        self.block.parse(self.sections.take_section()?, row_count)
+    }
+
+    /// Equals `update_track` for each of `tracks`, which are the first of a block.
+    fn update_block(&mut self, tracks: &mut [Track]) -> Result<(), DecodeError> {
+        self.parse_block()?;
+        self.block.prefetch_edited_sources(tracks);
+        self.decoded_count += tracks.len();
+        tracks.iter_mut().try_for_each(|track| self.block.update_track(track, self.elapsed_cycles))
+    }
+
     /// Turns the base of the next track into that track.
     #[inline(always)]
     fn update_track(&mut self, track: &mut Track) -> Result<(), DecodeError> {
         if self.decoded_count.is_multiple_of(TRACKS_PER_BLOCK) {
-            let row_count = (self.track_count - self.decoded_count).min(TRACKS_PER_BLOCK);
-            self.block.parse(self.sections.take_section()?, row_count)?;
+            self.parse_block()?;
         }
         self.decoded_count += 1;
         self.block.update_track(track, self.elapsed_cycles)
