@@ -149,3 +149,19 @@ fn clutter_of_two_radars_stays_apart_where_a_third_sees_nothing() {
     // Noise brings one pair in ten within the narrow gate, and most within the usual one.
     assert!(SEEDS.map(count_merges).sum::<usize>() <= 4);
 }
+
+#[test]
+fn a_late_maintenance_delays_no_sample_request() {
+    let [expected_count, actual_count] = [false, true].map(|delays_maintenance| {
+        let count_samples = |seed| {
+            let mut sector = create_sector(seed, 8, draw_huddle(seed, 5, 0.0));
+            sector.run_cycle();
+            (sector.delays_maintenance, sector.sample_count) = (delays_maintenance, 0);
+            sector.run_cycle();
+            sector.sample_count
+        };
+        SEEDS.map(count_samples).sum::<usize>()
+    });
+    assert!(expected_count > 0);
+    assert_eq!(actual_count, expected_count);
+}

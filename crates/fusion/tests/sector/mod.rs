@@ -140,6 +140,9 @@ pub struct Sector {
     pub radars: Vec<Radar>,
     pub solver: BiasSolver,
     pub loses_samples: bool,
+    /// The radars sync before the maintenance has run.
+    pub delays_maintenance: bool,
+    pub sample_count: usize,
     /// The radars tell the root their positions and ranges.
     pub reports_ranges: bool,
     heads: [Combiner; 2],
@@ -172,6 +175,8 @@ impl Sector {
             radars: (0..radar_count).map(create_radar).collect(),
             solver: BiasSolver::new(),
             loses_samples: false,
+            delays_maintenance: false,
+            sample_count: 0,
             reports_ranges: false,
             heads: Default::default(),
             registry: Registry::new(Scope::Global, None, 600),
@@ -201,7 +206,7 @@ impl Sector {
             self.solver.add_statistics(&head.take_bias_statistics(cycle));
         }
         let picture = self.registry.build_picture(cycle);
-        while self.registry.prepare_next_cycle() {}
+        while !self.delays_maintenance && self.registry.prepare_next_cycle() {}
         self.solver.solve(cycle);
         for (index, radar) in self.radars.iter_mut().enumerate() {
             let id = NodeId(index as u16);
@@ -215,6 +220,7 @@ impl Sector {
             radar.labels.apply_update(&self.registry.handle_sync(id, &request, cycle).unwrap());
             radar.bias = self.solver.get_estimate(id).unwrap_or(radar.bias);
             let numbers = self.registry.take_sample_request(id);
+            self.sample_count += numbers.len();
             let mut list = lists[index].clone();
             list.tracks.retain(|track| numbers.contains(&track.number) && !self.loses_samples);
             let reporter = Reporter { radar: id, boot: radar.boot, label_version: cycle };
@@ -228,6 +234,7 @@ impl Sector {
                 get_key,
             ));
         }
+        while self.registry.prepare_next_cycle() {}
         while self.registry.review_associations() {}
         picture
     }

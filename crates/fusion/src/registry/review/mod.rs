@@ -76,6 +76,8 @@ struct Plan {
     requests: BTreeMap<NodeId, Vec<TrackNumber>>,
     requested_count: usize,
     received_count: usize,
+    /// The maintenance replaces this plan, if `MIN_UNSENT_SHARE` of its requests remain.
+    is_provisional: bool,
 }
 
 impl Review {
@@ -157,6 +159,7 @@ impl Registry {
 
     /// Returns the local tracks of `radar` that the next review needs samples of, in order.
     pub fn take_sample_request(&mut self, radar: NodeId) -> Vec<TrackNumber> {
+        self.plan_provisional_review();
         let mut numbers = self.review.plan.requests.remove(&radar).unwrap_or_default();
         numbers.sort_unstable();
         numbers

@@ -12,7 +12,7 @@ use super::{
     Crowd, Plan, Registry, Watch,
     watch::{MAX_REVIEW_PERIOD_CYCLES, Urgency, is_only_late},
 };
-use crate::estimate::ASSOCIATION_GATE;
+use crate::{estimate::ASSOCIATION_GATE, registry::Maintenance};
 
 /// A review includes the neighbours within this distance of a watched track.
 const NEIGHBOUR_GATE: f64 = 22.0;
@@ -24,6 +24,8 @@ const HISTORY_TIMEOUT_CYCLES: u64 = 2 * MAX_REVIEW_PERIOD_CYCLES;
 const MAX_CROWD_SIZE: usize = 150;
 /// The most samples that one radar is asked for.
 const MAX_REQUEST_LENGTH: usize = 4000;
+/// A new plan gets no samples from the radars that have already asked in this cycle.
+const MIN_UNSENT_SHARE: f64 = 0.9;
 
 impl Registry {
     pub(in crate::registry) fn plan_review(&mut self) {
@@ -31,8 +33,24 @@ impl Registry {
         let plan = &self.review.plan;
         let is_pending =
             !plan.crowds.is_empty() && plan.cycle + PLAN_TIMEOUT_CYCLES > self.open_cycle;
-        if !is_pending {
+        let unsent_count: usize = plan.requests.values().map(Vec::len).sum();
+        if !is_pending
+            || (plan.is_provisional
+                && unsent_count as f64 > MIN_UNSENT_SHARE * plan.requested_count as f64)
+        {
             self.review.plan = self.create_plan();
+        }
+    }
+
+    /// Plans from the last cycle's watches if radars ask for their samples during the maintenance.
+    /// Otherwise a root merge that computes slowly reviews only in every second cycle.
+    pub(super) fn plan_provisional_review(&mut self) {
+        let (plan, cycle) = (&self.review.plan, self.open_cycle);
+        let is_plan_late = !matches!(self.maintenance, Maintenance::Done) && !self.is_forming;
+        if is_plan_late && plan.crowds.is_empty() && plan.cycle < cycle {
+            self.update_index(cycle);
+            self.review.watches.retain(|id, _| self.tracks.contains_key(id));
+            self.review.plan = Plan { is_provisional: true, ..self.create_plan() };
         }
     }
 
