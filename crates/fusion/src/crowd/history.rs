@@ -33,6 +33,8 @@ impl SampleHistory {
             let get_gap = |&index: &usize| samples[index + 1].0.cycles_since(samples[index].0);
             samples.remove((0..samples.len() - 1).min_by_key(get_gap).unwrap_or(0));
         }
+        // Most sources get one or two samples, and `push` would reserve four.
+        samples.reserve_exact(1);
         samples.push((cycle, estimate));
     }
 
