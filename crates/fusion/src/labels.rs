@@ -56,6 +56,8 @@ pub struct LabelTable {
     scope: Option<Scope>,
     /// The value of `list_cycle` at the first update from `scope`.
     scope_cycle: Cycle,
+    /// That update answered an upload of all labels.
+    has_uploaded_all: bool,
     cursor: Option<LabelCursor>,
     /// The cursor after the last update from the global scope.
     global_cursor: Option<LabelCursor>,
@@ -110,10 +112,11 @@ impl LabelTable {
         self.entries.values().any(|entry| entry.direct_cycle == cycle && entry.is_last_attempt)
     }
 
-    /// Returns whether the radar has joined a partition just before `cycle`.
-    pub fn is_new_to_partition(&self, cycle: Cycle) -> bool {
-        matches!(self.scope, Some(Scope::Partial { .. }))
-            && cycle <= self.scope_cycle + JOINING_CYCLES
+    /// Returns whether the radar has just joined a partition whose root knew none of its labels.
+    pub fn has_new_partition_root(&self) -> bool {
+        self.has_uploaded_all
+            && self.scope != Some(Scope::Global)
+            && self.list_cycle <= self.scope_cycle + JOINING_CYCLES
     }
 
     /// The labels include every binding up to the picture of this cycle.
@@ -173,7 +176,7 @@ impl LabelTable {
         }
         self.confirm_ends(update);
         if self.scope.replace(update.scope) != Some(update.scope) {
-            self.scope_cycle = self.list_cycle;
+            (self.scope_cycle, self.has_uploaded_all) = (self.list_cycle, self.has_mismatch);
         }
         for &(number, label) in &update.changes {
             self.set_label(number, label, update.scope);

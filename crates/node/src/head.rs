@@ -36,6 +36,8 @@ const MAX_UNLABELLED_SHARE: f64 = 0.25;
 const RETRANSMISSION_TIME: Duration = Duration::from_millis(25);
 const QUIET_BITS: f64 = 150e3;
 const MAX_FIRST_REPORT_TIME: Duration = Duration::from_millis(700);
+/// Overdue tracks leave by this time, since the root merge may close the cycle at 420 ms.
+const MAX_OVERDUE_REPORT_TIME: Duration = Duration::from_millis(250);
 /// Tracks that arrive within this time share a supplement.
 const SUPPLEMENT_DELAY: Duration = Duration::from_millis(2);
 /// With more claims than this, and than 5% of its load, a report is part of a burst.
@@ -48,6 +50,8 @@ struct CycleState {
     load: u32,
     unlabelled_count: u32,
     flush_deadline: Instant,
+    /// This node has added tracks of its own that the root merge is missing.
+    has_overdue_tracks: bool,
     has_flushed: bool,
     /// A track can arrive twice, in different messages, if a report was redirected or resent.
     seen_tracks: FxHashSet<(NodeId, TrackKey)>,
@@ -87,7 +91,9 @@ impl CycleState {
             None if is_nearly_complete => now + quiet_time,
             None => now + 2 * quiet_time,
         };
-        deadline.min(cycle_start + MAX_FIRST_REPORT_TIME)
+        let limit =
+            if self.has_overdue_tracks { MAX_OVERDUE_REPORT_TIME } else { MAX_FIRST_REPORT_TIME };
+        deadline.min(cycle_start + limit)
     }
 }
 
@@ -177,6 +183,7 @@ impl Head {
             load: 0,
             unlabelled_count: 0,
             flush_deadline: Instant::NEVER,
+            has_overdue_tracks: false,
             has_flushed: false,
             seen_tracks: FxHashSet::with_capacity_and_hasher(
                 previous_load.unwrap_or(0) as usize,
@@ -208,6 +215,15 @@ impl Head {
             clustering.record_load(cycle, &compute_positions(&report), &velocities);
         }
         self.combiner.add_report(report);
+    }
+
+    /// Call it after `handle_report` for overdue tracks of `cycle`.
+    pub fn limit_report_time(&mut self, context: &Context, cycle: Cycle) {
+        if let Some(state) = self.cycles.get_mut(&cycle) {
+            let limit = context.get_cycle_start(cycle) + MAX_OVERDUE_REPORT_TIME;
+            (state.has_overdue_tracks, state.flush_deadline) =
+                (true, state.flush_deadline.min(limit));
+        }
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
@@ -310,6 +326,7 @@ fn send_message(
 ) {
     let max_bytes = context.mesh.get_max_payload_bytes() - FORWARDING_OVERHEAD_BYTES;
     let mut parts = encoder.encode(None, message, max_bytes);
+    tracing::trace!(cycle = %message.report.cycle, track_count = message.report.tracks.len(), part_count = parts.len(), "sending a report");
     rotate_for_cycle(&mut parts, message.report.cycle);
     for bytes in parts {
         context.send_report(Destination::Sink, bytes);

@@ -140,6 +140,7 @@ pub enum Message {
     /// Asks a head for full tracks in the next cycle, when a resend would be of no use.
     ResetClusterBase,
     /// Answers `SyncReply::sample_request`: one message of a radar report without a base.
+    /// With one ended label, it is instead the last sample of that track, for a partition root.
     Samples(Vec<u8>),
     /// Tells a radar that its message has not been taken in by the head that it was sent to.
     RedirectRadarReport(ResendRequest, Attempt),

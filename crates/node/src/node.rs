@@ -293,9 +293,11 @@ impl Roles {
         let Some(radar) = &mut self.radar else { return };
         if let Some(report) = radar.handle_list(context, &mut self.clustering, list) {
             tracing::debug!(track_count = report.tracks.len(), "bypassing the heads");
-            self.head.reset_sink(report.cycle - 1);
+            let cycle = report.cycle;
+            self.head.reset_sink(cycle - 1);
             let message = RadarMessage { report, ended_labels: Vec::new() };
             self.head.handle_report(context, &mut self.clustering, message);
+            self.head.limit_report_time(context, cycle);
         }
     }
 

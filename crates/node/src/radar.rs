@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use trackmesh_fusion::{
     LabelTable, SensorState, TurnMonitor, build_own_picture, get_bias_prior, prepare_report,
 };
@@ -34,6 +34,10 @@ const URGENT_REPLY_TIMEOUT: Duration = Duration::from_millis(1300);
 const SECOND_SYNC_TIME: Duration = Duration::from_millis(930);
 /// While a paced network lacks labels, radios are congested for this long after each list.
 const BURST_DURATION: Duration = Duration::from_secs(1);
+/// The root merge takes no older samples.
+const MAX_SAMPLE_AGE_CYCLES: u64 = 2;
+/// The most ended tracks of one list whose last samples are kept.
+const MAX_LAST_SAMPLE_COUNT: usize = 8;
 const FEED_TIMEOUT_CYCLES: u64 = 2;
 /// For this many lists a radar sends nothing that has no head. When a whole network starts at
 /// once, its raw tracks would congest the root radios and delay the first election.
@@ -60,6 +64,8 @@ pub struct Radar {
     /// The start of the cycle of `last_list`, on the clock of the sensor.
     cycle_start: UnixTime,
     list_ages: ListAges,
+    /// One message for each labelled track that has just ended, with its label.
+    last_samples: Vec<RadarMessage>,
 }
 
 impl Radar {
@@ -79,6 +85,7 @@ impl Radar {
             last_list: None,
             cycle_start: UnixTime(0),
             list_ages: ListAges::default(),
+            last_samples: Vec::new(),
         }
     }
 
@@ -112,8 +119,8 @@ impl Radar {
         }
         context.mesh.set_position(list.sensor_position);
         self.turns.widen_list(&mut list);
-        self.send_last_samples(context, cycle, &list);
-        let ended_tracks = self.update_labels(cycle, &list);
+        let ended_tracks = self.update_labels(context, cycle, &list);
+        self.send_last_samples(context);
         self.cycle_start = list.time.add_seconds(cycle.start_time().seconds_since(list_time));
         let mut report =
             self.create_report(context, cycle, &list, |number| self.labels.get_key(number));
@@ -172,10 +179,21 @@ impl Radar {
     }
 
     /// Returns the label and the last position of each labelled track that has ended.
-    fn update_labels(&mut self, cycle: Cycle, list: &TrackList) -> Vec<(TrackId, Ecef)> {
+    fn update_labels(
+        &mut self,
+        context: &Context,
+        cycle: Cycle,
+        list: &TrackList,
+    ) -> Vec<(TrackId, Ecef)> {
         let numbers = list.tracks.iter().map(|track| track.number);
         let ended: FxHashMap<_, _> =
             self.labels.update_numbers(cycle, numbers).into_iter().collect();
+        self.last_samples.retain(|sample| sample.report.cycle + MAX_SAMPLE_AGE_CYCLES >= cycle);
+        for (&number, &label) in ended.iter().take(MAX_LAST_SAMPLE_COUNT) {
+            let report = self.create_samples(context, &[number]);
+            self.last_samples
+                .extend(report.map(|report| RadarMessage { report, ended_labels: vec![label] }));
+        }
         let previous_tracks = self.last_list.iter().flat_map(|(_, list)| &list.tracks);
         previous_tracks
             .filter_map(|track| Some((*ended.get(&track.number)?, track.position.to_ecef())))
@@ -268,39 +286,35 @@ impl Radar {
         if self.labels.apply_update(&reply.labels) || has_skipped_request {
             self.send_sync_request(context);
         }
-        self.send_samples(
-            context,
-            &decode_track_numbers(&reply.sample_request).unwrap_or_default(),
-        );
-    }
-
-    /// A new partition root may have only the labels of the tracks that `list` has ended. Without
-    /// their last data, no restarted track could resume their IDs.
-    fn send_last_samples(&self, context: &mut Context, cycle: Cycle, list: &TrackList) {
-        let Some((_, last_list)) = &self.last_list else { return };
-        if self.labels.is_new_to_partition(cycle) {
-            let numbers: FxHashSet<_> = list.tracks.iter().map(|track| track.number).collect();
-            let last_numbers = last_list.tracks.iter().map(|track| track.number);
-            let mut ended: Vec<_> = last_numbers.filter(|n| !numbers.contains(n)).collect();
-            ended.sort_unstable();
-            self.send_samples(context, &ended);
+        self.send_last_samples(context);
+        let numbers = decode_track_numbers(&reply.sample_request).unwrap_or_default();
+        if let Some(report) = self.create_samples(context, &numbers) {
+            send_samples(context, &RadarMessage { report, ended_labels: Vec::new() });
         }
     }
 
-    /// Sends the root merge the tracks of the last list that have one of the sorted `numbers`.
-    fn send_samples(&self, context: &mut Context, numbers: &[TrackNumber]) {
-        let Some((cycle, list)) = self.last_list.as_ref().filter(|_| !numbers.is_empty()) else {
-            return;
-        };
+    /// A partition root without a saved picture lacks the data of the tracks that have just ended.
+    /// No restarted track could then resume their IDs.
+    fn send_last_samples(&mut self, context: &mut Context) {
+        if self.labels.has_new_partition_root() {
+            self.last_samples.drain(..).for_each(|message| send_samples(context, &message));
+        }
+    }
+
+    /// Returns the tracks of the last list that have one of the sorted `numbers`.
+    fn create_samples(&self, context: &Context, numbers: &[TrackNumber]) -> Option<RadarReport> {
+        let (cycle, list) = self.last_list.as_ref().filter(|_| !numbers.is_empty())?;
         let tracks =
             list.tracks.iter().filter(|track| numbers.binary_search(&track.number).is_ok());
         let list = TrackList { tracks: tracks.cloned().collect(), ..*list };
-        let report = self.create_report(context, *cycle, &list, TrackKey::Unlabelled);
-        let message = RadarMessage { report, ended_labels: Vec::new() };
-        let max_bytes = get_max_report_bytes(context);
-        for bytes in ReportEncoder::new(context.id).encode(None, &message, max_bytes) {
-            context.send_message(Destination::Sink, &Message::Samples(bytes));
-        }
+        Some(self.create_report(context, *cycle, &list, TrackKey::Unlabelled))
+    }
+}
+
+fn send_samples(context: &mut Context, message: &RadarMessage) {
+    let max_bytes = get_max_report_bytes(context);
+    for bytes in ReportEncoder::new(context.id).encode(None, message, max_bytes) {
+        context.send_message(Destination::Sink, &Message::Samples(bytes));
     }
 }
 

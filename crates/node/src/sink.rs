@@ -197,6 +197,7 @@ impl Sink {
                     Message::ResetClusterBase
                 });
             }
+            (Err(error), _) => tracing::debug!(?id, %error, "undecodable report"),
             _ => {}
         }
         None

@@ -54,6 +54,12 @@ const REGRESSION_SEEDS: &[(u64, &str)] = &[
     (110075, "simulator"),
     // A cycle closed while the reports of two dead heads waited for a substitute.
     (110121, "exactly_once/track_too_old"),
+    // The first request after a pause seemed to cover the ends of the pause.
+    (120570, "exactly_once/double"),
+    // Lost requests delayed an end.
+    (120428, "exactly_once/ghost"),
+    // A track had ended before its radar joined a new partition root.
+    (120230, "partial_label/id_changed"),
 ];
 
 fn run_scenario(scenario: &Scenario, options: Options, run_directory: &Path) -> Report {

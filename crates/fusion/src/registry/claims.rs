@@ -119,7 +119,7 @@ impl Registry {
     /// Gives a new source a track of its own, which the search for doubles may then merge.
     fn create_track_for_rejected_claim(&mut self, claim: &PendingClaim) {
         // The source in the way may have ended. That is known once the radar's ends have arrived.
-        let are_ends_known = self.radars[&claim.source.radar].sync_cycle + 1 >= claim.cycle;
+        let are_ends_known = self.radars[&claim.source.radar].has_reported_ends(claim.cycle);
         if claim.from.is_some() || !are_ends_known {
             return;
         }

@@ -3,10 +3,16 @@
 //! Reports are acknowledged hop by hop, so a radar cannot tell that they expire on the way to a
 //! dead head, or that its head has lost the sink. The label exchange passes no head, and tells it.
 
-use trackmesh_types::{Cycle, Estimate, NodeId, Scope, Source, TrackId, TrackNumber};
+use trackmesh_types::{
+    Cycle, LocalPlane, NodeId, RadarReport, Reporter, Scope, Source, TrackId, TrackKey, TrackNumber,
+};
 
 use super::{Registry, radars::RadarState, track::TrackData};
-use crate::sync::SyncRequest;
+use crate::{
+    PlaneTransform,
+    prepare::{BiasVariance, is_usable},
+    sync::SyncRequest,
+};
 
 /// One radar of a track is asked when this many cycles lack its data, although the radar has synced.
 const FIRST_MISSED_COUNT: u64 = 2;
@@ -85,13 +91,26 @@ impl Registry {
         self.awaited_radars.values().filter(|&&cycle| cycle == self.open_cycle).count()
     }
 
-    /// Gives a sample of `source` to its track, if only an upload of labels has named that track.
-    pub(super) fn fill_missing_data(&mut self, source: Source, cycle: Cycle, estimate: Estimate) {
-        if self.scope != Scope::Global
-            && let Some(id) = self.find_binding(source).map(|binding| binding.id)
-            && let Some(track) = self.tracks.get_mut(&id).filter(|track| track.data.is_none())
-        {
-            track.add_data(TrackData::new(cycle, estimate));
+    /// Takes the last sample of an ended source of `label`, so that a restart can resume that ID in
+    /// a partition that has no data of it.
+    pub fn add_last_sample(&mut self, label: TrackId, report: &RadarReport) {
+        let Some(track) = report.tracks.first().filter(|track| is_usable(track)) else { return };
+        let TrackKey::Unlabelled(number) = track.key else { return };
+        if self.scope == Scope::Global || self.aliases.contains_key(&label) {
+            return;
+        }
+        let plane = self.get_or_create_plane(report.origin.into());
+        let transform = PlaneTransform::new(&LocalPlane::new(report.origin.into()), &plane);
+        let estimate = BiasVariance::new(report.bias.sigma).widen_track(track);
+        let id = self.adopt_label(label, report.cycle);
+        let Some(state) = self.tracks.get_mut(&id).filter(|state| state.data.is_none()) else {
+            return;
+        };
+        state.add_data(TrackData::new(report.cycle, transform.transform_estimate(&estimate)));
+        if state.sources.is_empty() {
+            let Reporter { radar, boot, .. } = report.reporter;
+            state.sources = [Source { radar, boot, number }].into();
+            state.sources_ended = Some(report.cycle + 1);
         }
     }
 

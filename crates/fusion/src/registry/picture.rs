@@ -137,6 +137,15 @@ impl Registry {
         if age_cycles > RESUMPTION_CYCLES && track.sources_ended.is_some_and(has_failed_to_resume) {
             return Some(EndReason::Lost);
         }
+        // An end that lost requests have delayed must not make a ghost, if no restart is under way.
+        let delay_cycles = u64::from(track.end_delay_cycles);
+        if let Some((ended, radar)) = track.sources_ended.zip(radar)
+            && (1..RESUMPTION_CYCLES).contains(&delay_cycles)
+            && cycle + delay_cycles >= ended + MAX_RESUMPTION_CYCLES
+            && radar.has_no_restart(ended - delay_cycles)
+        {
+            return Some(EndReason::Lost);
+        }
         (age_cycles > self.stale_limit_cycles).then_some(EndReason::Expired)
     }
 

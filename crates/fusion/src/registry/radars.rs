@@ -93,6 +93,11 @@ impl RadarState {
         !self.is_active(cycle) && self.sync_cycle < end_cycle + MIN_RESTART_CYCLES
     }
 
+    /// Returns whether every track was bound when a restart after `end_cycle` would have appeared.
+    pub fn has_no_restart(&self, end_cycle: Cycle) -> bool {
+        self.sync_cycle > end_cycle + MIN_RESTART_CYCLES && self.count_unbound() == 0
+    }
+
     /// Returns how many more tracks the radar has reported to hold than are bound.
     pub fn count_unbound(&self) -> usize {
         let track_count = self.sensor.map_or(0, |sensor| sensor.track_count as usize);
@@ -101,7 +106,13 @@ impl RadarState {
 
     /// Returns whether the radar may have ended sources before `cycle` without reporting it.
     pub fn has_unknown_ends(&self, cycle: Cycle) -> bool {
-        self.has_all_labels && self.sync_cycle + 1 < cycle
+        self.has_all_labels && !self.has_reported_ends(cycle)
+    }
+
+    /// Returns whether the newest request covers the list before `cycle`. The first request after a
+    /// pause may precede the first list.
+    pub fn has_reported_ends(&self, cycle: Cycle) -> bool {
+        self.sync_cycle + 1 >= cycle && self.sensor.is_none_or(|sensor| sensor.health.feed_ok)
     }
 
     /// Returns whether `request` comes from another position than the last request of its cycle.
@@ -349,8 +360,9 @@ impl Registry {
     fn record_end(&mut self, source: Source, end_cycle: Cycle, known_cycle: Cycle) {
         let Some(id) = self.find_binding(source).map(|binding| binding.id) else { return };
         self.end_source(source, end_cycle);
-        if let Some(ended) = self.tracks.get_mut(&id).and_then(|t| t.sources_ended.as_mut()) {
-            *ended = known_cycle;
+        if let Some(track) = self.tracks.get_mut(&id).filter(|t| t.sources_ended.is_some()) {
+            track.sources_ended = Some(known_cycle);
+            track.end_delay_cycles = known_cycle.cycles_since(end_cycle).min(u8::MAX.into()) as u8;
         }
     }
 

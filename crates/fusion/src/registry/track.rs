@@ -79,6 +79,8 @@ pub struct TrackState {
     pub sources: Arc<[Source]>,
     /// Set if `sources` holds only the last source, which ended in this cycle.
     pub sources_ended: Option<Cycle>,
+    /// How long before `sources_ended` the source really ended.
+    pub end_delay_cycles: u8,
     /// The cycle whose data was left out, because the sources might have been out of date.
     pub deferred_cycle: Option<Cycle>,
     /// The sources in the last picture, if they have changed since.
@@ -107,6 +109,7 @@ impl TrackState {
             geodetic: None,
             sources: Arc::default(),
             sources_ended: None,
+            end_delay_cycles: 0,
             deferred_cycle: None,
             published_sources: None,
             created,

@@ -6,10 +6,8 @@
 use std::{fmt, sync::Arc, time::Duration};
 
 use trackmesh_fusion::{BiasSolver, BiasStatistics, Progress, Registry, SyncRequest};
-use trackmesh_types::{
-    Cycle, Instant, NetworkTotals, NodeId, Picture, RadarReport, RadarStatus, Scope,
-};
-use trackmesh_wire::{ClusterMessage, encode_label_changes, encode_track_numbers};
+use trackmesh_types::{Cycle, Instant, NetworkTotals, NodeId, Picture, RadarStatus, Scope};
+use trackmesh_wire::{ClusterMessage, RadarMessage, encode_label_changes, encode_track_numbers};
 
 use crate::message::SyncReply;
 
@@ -43,7 +41,7 @@ pub enum Task {
         requester: Requester,
         request: SyncRequest,
     },
-    Samples(RadarReport),
+    Samples(RadarMessage),
     BiasStatistics(Vec<BiasStatistics>),
     /// One step of the work that follows the picture of `cycle`.
     Maintain {
@@ -132,7 +130,10 @@ impl Fuser {
                 let reply = self.create_reply(requester.radar, &request, released_cycle)?;
                 return Some(Outcome::Reply(requester, reply));
             }
-            Task::Samples(report) => self.registry.add_samples(&report),
+            Task::Samples(RadarMessage { report, ended_labels }) => match ended_labels[..] {
+                [label] => self.registry.add_last_sample(label, &report),
+                _ => self.registry.add_samples(&report),
+            },
             Task::BiasStatistics(statistics) => self.solver.add_statistics(&statistics),
             Task::Maintain { cycle, is_last_step } => {
                 if is_last_step {

@@ -198,9 +198,10 @@ impl Merge {
 
     pub fn handle_samples(&mut self, context: &Context, bytes: &[u8]) {
         let message = ReportDecoder::<RadarMessage>::default().decode(bytes).ok();
-        let report = message.map(|message| message.report);
-        if let Some(report) = report.filter(|r| context.get_valid_cycles().contains(&r.cycle)) {
-            self.queue.push_task(context.now.monotonic, Task::Samples(report));
+        let is_valid =
+            |message: &RadarMessage| context.get_valid_cycles().contains(&message.report.cycle);
+        if let Some(message) = message.filter(is_valid) {
+            self.queue.push_task(context.now.monotonic, Task::Samples(message));
             // Samples that are too late for their review are reviewed after the next picture.
             let review_time = context.get_cycle_start(context.get_cycle()) + REVIEW_TIME;
             if !context.is_due(review_time) {

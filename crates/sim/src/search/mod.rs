@@ -32,7 +32,8 @@ pub fn run_seed(seed: u64, run_directory: &Path) -> anyhow::Result<Vec<Failure>>
     let (mut scenario, options) = generate_case(seed);
     let mut failures = run_case(&scenario, options, run_directory)?;
     // `balance` applies only after ten stable cycles, which a thin network can take long to reach.
-    if matches!(&failures[..], [failure] if failure.kind == "balance/unchecked") {
+    // Likewise, no radar may have come within reach of a replica yet.
+    if !failures.is_empty() && failures.iter().all(|failure| failure.kind.ends_with("/unchecked")) {
         scenario.duration_s = EXTENDED_DURATION_S;
         failures = run_case(&scenario, options, run_directory)?;
     }

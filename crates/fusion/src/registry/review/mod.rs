@@ -167,7 +167,7 @@ impl Registry {
 
     /// Takes in the answer to a sample request: a report that names its tracks by number.
     pub fn add_samples(&mut self, report: &RadarReport) {
-        let plane = self.get_or_create_plane(report.origin.into());
+        let Some(plane) = self.plane else { return };
         let transform = PlaneTransform::new(&LocalPlane::new(report.origin.into()), &plane);
         let bias_variance = BiasVariance::new(report.bias.sigma);
         self.review.sample_cycle = self.review.sample_cycle.max(report.cycle);
@@ -181,7 +181,6 @@ impl Registry {
                     estimate = add_hard_turn_error(&estimate, track.prediction_s.abs());
                 }
                 let estimate = transform.transform_estimate(&estimate);
-                self.fill_missing_data(source, report.cycle, estimate);
                 self.review.plan.received_count += 1;
                 self.review.histories.entry(source).or_default().add_sample(report.cycle, estimate);
             }

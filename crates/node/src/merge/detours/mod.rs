@@ -240,9 +240,9 @@ impl Detours {
 
     /// Picks by a hash of the ID, so that the reports of one range spread over all heads.
     fn choose_substitute(&self, report: &PendingReport) -> Option<NodeId> {
-        // Tracks that are overdue at the root have no cycle left to find out that all heads are deaf.
+        // All heads may be deaf. Only overdue tracks find that out within the cycle.
         let is_doubtful = self.is_recent(self.failure_cycle) && !self.is_recent(self.receipt_cycle);
-        if is_doubtful && report.head == report.id.sender {
+        if is_doubtful && report.head == report.id.sender && !report.is_overdue {
             return None;
         }
         let heads = self.heads.keys().filter(|head| !self.failed_heads.contains(head));
