@@ -110,8 +110,10 @@ impl Packet {
         }
     }
 
+    /// Like the relays, the origin counts only in the first round. The only route may lead through it.
     pub fn has_visited(&self, node: NodeId) -> bool {
-        self.header.name.origin == node || self.header.path.contains(&node)
+        (self.header.name.origin == node && self.header.detour_count < ROUND_STRIDE)
+            || self.header.path.contains(&node)
     }
 
     pub fn count_tries(&self, next_hop: PeerKey) -> usize {

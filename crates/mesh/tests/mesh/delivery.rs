@@ -261,3 +261,16 @@ fn an_expected_burst_on_slow_radios_causes_fewer_retransmissions() {
     });
     assert!(3 * expected_count < 2 * unexpected_count, "{expected_count} of {unexpected_count}");
 }
+
+#[test]
+fn a_packet_returns_to_its_origin_if_that_has_the_only_link_to_the_sink() {
+    let positions = [[0.0, 0.0], [21.5, 0.0], [30.0, 0.0], [30.0, 2.0], [32.0, 1.0]];
+    let conditions = Conditions { outage_share: 0.0, ..Conditions::default() };
+    let mut network = Network::new(conditions, 1, &positions);
+    network.run_for(10 * SECOND);
+    for index in 0..100 {
+        network.send(1, Destination::Sink, Priority::Tracks, vec![index; 200]);
+        network.run_for(SECOND);
+    }
+    assert_eq!(take_sink_deliveries(&mut network).len(), 100);
+}
