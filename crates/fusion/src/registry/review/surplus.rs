@@ -152,6 +152,8 @@ impl Registry {
                 let cost = step.cost + distance + LINK_COST;
                 let next = Step { id, cost, previous: index, is_expanded: false };
                 match steps.iter().position(|other| other.id == id) {
+                    // This bounds the search even if a covariance gives a negative `distance`.
+                    Some(known) if steps[known].is_expanded => {}
                     Some(known) if cost < steps[known].cost => steps[known] = next,
                     None if cost < max_cost && steps.len() < MAX_VISIT_COUNT => steps.push(next),
                     _ => {}
