@@ -438,3 +438,17 @@ fn the_picture_waits_for_a_source_in_the_last_cycle_that_may_lack_it() {
     assert_eq!(missing_counts, [1, 1, 2]);
     assert_eq!(network.run_cycle().tracks.len(), 2);
 }
+
+#[test]
+fn a_listed_source_of_an_earlier_boot_does_not_unbind_its_radar_in_a_failover() {
+    let mut network = Network::new(2, 5);
+    network.radars[0].boot = 2;
+    let mut saved = network.run_cycles(5);
+    let mut sources = saved.tracks[0].sources.to_vec();
+    sources[0].boot = 1;
+    saved.tracks[0].sources = sources.into();
+    let mut registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
+    let picture = registry.build_picture(saved.cycle + 1);
+    let source_counts: Vec<_> = picture.tracks.iter().map(|track| track.sources.len()).collect();
+    assert_eq!(source_counts, [1, 2, 2, 2, 2]);
+}

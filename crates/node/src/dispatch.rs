@@ -228,3 +228,9 @@ pub fn compute_positions(report: &RadarReport) -> Vec<Ecef> {
     let plane = LocalPlane::new(report.origin.into());
     report.tracks.iter().map(|track| plane.unproject(track.position_m)).collect()
 }
+
+/// Shows the clustering where the tracks of `report` are, and sends none of them.
+pub fn withhold_report(context: &mut Context, clustering: &mut Clustering, report: &RadarReport) {
+    let (radar, positions) = (report.origin.into(), compute_positions(report));
+    clustering.assign_heads(context.now, context.mesh, report.cycle, radar, &positions);
+}

@@ -18,7 +18,7 @@ use crate::{
     admission::compute_share,
     clustering::Clustering,
     context::Context,
-    dispatch::{Dispatcher, get_max_report_bytes},
+    dispatch::{Dispatcher, get_max_report_bytes, withhold_report},
     list_age::ListAges,
     message::{Message, SyncReply},
 };
@@ -133,10 +133,9 @@ impl Radar {
         let fallback_head = self.has_election_ended(context).then_some(context.id);
         // After a reboot, the first reply restores the bias estimate. Tracks that are reported
         // before it are uncorrected, and can be bound to the neighbours of their targets.
-        let awaits_bias = self.list_count == 1
-            && self.labels.get_version() == Cycle(0)
-            && context.mesh.get_sink().is_some();
-        if !awaits_bias {
+        if self.list_count == 1 && self.labels.get_version() == Cycle(0) {
+            withhold_report(context, clustering, &report);
+        } else {
             self.dispatcher.send_report(context, clustering, report, &ended_tracks, fallback_head);
         }
         context.emit_stage(cycle, Stage::RadarReported);

@@ -111,6 +111,10 @@ impl Registry {
         let Some(merged) = self.remove_track(merged_id, EndReason::Merged { into: id }) else {
             return;
         };
+        if let Some(track) = self.tracks.get_mut(&id).filter(|track| track.may_be_ended_clutter()) {
+            // The successor may be clutter as well, or the restart of another coasting track.
+            track.created = track.created.max(merged.created);
+        }
         let get_first_cycle =
             |source| self.find_binding(source).map_or(self.open_cycle, |b| b.first_cycle);
         let sources: Vec<_> =

@@ -108,7 +108,7 @@ impl Registry {
     }
 
     /// Returns whether `source` began in time to be the restart for the vacancy in the track `id`
-    /// that `occupant`, a source of the same radar, has filled.
+    /// that `occupant`, a source of the same radar, has filled. A lost report adds one cycle.
     pub(super) fn may_be_displaced_restart(
         &self,
         id: TrackId,
@@ -116,10 +116,15 @@ impl Registry {
         occupant: Source,
     ) -> bool {
         let ended = self.breaks.get(&(id, source.radar)).filter(|ended| ended.boot == source.boot);
-        let deadline = ended.map_or(Cycle(0), |ended| ended.end_cycle + MAX_RESTART_CYCLES);
-        // A lost report delays the first cycle of a source by one.
         self.find_binding(source).zip(self.find_binding(occupant)).is_some_and(|(own, other)| {
-            (other.first_cycle - 1..=deadline.max(other.first_cycle + 1)).contains(&own.first_cycle)
+            let (own_cycle, other_cycle) = (own.first_cycle, other.first_cycle);
+            match ended {
+                Some(&Break { end_cycle, .. }) => {
+                    own_cycle == other_cycle
+                        || (end_cycle + 1..=end_cycle + MAX_RESTART_CYCLES + 1).contains(&own_cycle)
+                }
+                None => own_cycle.0.abs_diff(other_cycle.0) <= 1,
+            }
         })
     }
 }

@@ -8,7 +8,6 @@ use trackmesh_types::{Cycle, Domain, NodeId, TrackId};
 use super::{
     Registry,
     claims::PendingClaim,
-    doubles::is_new,
     track::{TrackData, TrackState},
 };
 use crate::{CovarianceExt, estimate::ASSOCIATION_GATE};
@@ -22,8 +21,11 @@ const MAX_SPLIT_CANDIDATE_COUNT: usize = 1000;
 
 impl TrackState {
     pub fn may_be_clutter(&self, cycle: Cycle) -> bool {
+        // The age of a restored track is unknown.
+        let first_cycle =
+            if self.was_confirmed { self.created } else { self.created.max(self.restored) };
         self.sources.len() == 1
-            && cycle.cycles_since(self.created.max(self.restored)) <= MAX_CLUTTER_CYCLES
+            && cycle.cycles_since(first_cycle) <= MAX_CLUTTER_CYCLES
             && self.data.is_some_and(|data| data.estimate.domain == Domain::Surface)
     }
 
@@ -39,48 +41,43 @@ impl Registry {
     /// has it well within range. After a burst, that radar's source may be in another track.
     pub(super) fn is_unconfirmed_clutter(&self, track: &TrackState, partner: NodeId) -> bool {
         let cycle = self.open_cycle;
-        let is_candidate = track.may_be_clutter(cycle)
+        let is_candidate = (track.may_be_clutter(cycle) || track.may_be_ended_clutter())
             && !(track.was_confirmed && track.is_coasting(cycle))
             && !self.review.is_after_burst(cycle);
-        is_candidate && self.is_covered_by_others(track, &[track.sources[0].radar, partner], 1)
+        is_candidate && self.is_covered_by_third_radar(track, [track.sources[0].radar, partner])
     }
 
-    /// Returns whether `min_count` active radars other than `radars` have `track` well within range.
-    fn is_covered_by_others(
-        &self,
-        track: &TrackState,
-        radars: &[NodeId],
-        min_count: usize,
-    ) -> bool {
+    /// Returns whether a radar other than `radars` was active, and had `track` well within range.
+    fn is_covered_by_third_radar(&self, track: &TrackState, radars: [NodeId; 2]) -> bool {
         let Some(TrackData { estimate, cycle, .. }) = track.data else { return false };
         let min_margin_m = COVERAGE_SIGMA_COUNT * estimate.position_covariance.trace().sqrt();
-        let covering = self.radars.iter().filter(|&(&radar, state)| {
+        self.radars.iter().any(|(&radar, state)| {
             !radars.contains(&radar)
                 && state.is_active(cycle)
                 && self.compute_range_margin_m(radar, estimate.position_m) > min_margin_m
-        });
-        covering.take(min_count).count() == min_count
+        })
     }
 
-    /// Splits each unpublished surface track of two sources that a third radar does not confirm. A
+    /// Splits each new surface track of two sources that a third radar does not confirm. A
     /// head lacks the radars' ranges, and has paired the sources with its wide gate. The search for
     /// doubles tests the two tracks once each has data of its own.
     pub(super) fn split_clutter_pairs(&mut self, cycle: Cycle) {
         if self.is_forming || self.review.is_after_burst(cycle) {
             return;
         }
-        let find_split = |(&id, track): (&TrackId, &TrackState)| {
+        let find_split = |id: TrackId| {
+            let track = self.tracks.get(&id)?;
             let &[first, second] = track.live_sources() else { return None };
             let data = track.data.filter(|data| data.estimate.domain == Domain::Surface)?;
-            let is_unconfirmed = !track.is_published
-                && track.origin.is_none()
-                && is_new(track, cycle)
+            let is_unconfirmed = track.origin.is_none()
                 && self.find_neighbours(id, ASSOCIATION_GATE).is_empty()
-                && self.is_covered_by_others(track, &[first.radar, second.radar], 1);
+                && self.is_covered_by_third_radar(track, [first.radar, second.radar]);
             is_unconfirmed.then_some((id, second, TrackData { is_borrowed: true, ..data }))
         };
-        let newest_tracks = self.tracks.iter().rev().take(MAX_SPLIT_CANDIDATE_COUNT);
-        for (id, source, data) in newest_tracks.filter_map(find_split).collect::<Vec<_>>() {
+        // The range excludes the labels that a partition has adopted.
+        let new_ids = self.review.first_unpublished_id.0..self.next_track_id.0;
+        let new_ids = new_ids.take(MAX_SPLIT_CANDIDATE_COUNT).map(TrackId);
+        for (id, source, data) in new_ids.filter_map(find_split).collect::<Vec<_>>() {
             let to = self.create_track(data.cycle, None);
             self.move_sources(&[PendingClaim { source, from: Some(id), to, cycle }]);
             for id in [id, to] {

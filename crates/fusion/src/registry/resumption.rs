@@ -18,6 +18,8 @@ use crate::{
     solve_assignment,
 };
 
+/// The typical time from the last update of a course to the start of its cycle.
+const SCAN_LAG_S: f64 = 1.0;
 /// Added to the cost of an unassigned pair, so that it is tried after all others.
 const UNASSIGNED_COST: f64 = 1000.0;
 
@@ -101,7 +103,7 @@ pub fn compute_arc_distance(coasting: &Estimate, age_cycles: u64, new: &Estimate
         velocity_mps: add_offset([0.0; 2], cos, sin),
         ..*coasting
     };
-    let sigma_rad = HARD_TURN_SIGMA_RAD_S * seconds.min(MAX_HARD_TURN_S);
+    let sigma_rad = HARD_TURN_SIGMA_RAD_S * (seconds + SCAN_LAG_S).min(MAX_HARD_TURN_S);
     compute_distance_squared(&turned, new) + (turn_rad / sigma_rad).powi(2)
 }
 

@@ -90,7 +90,7 @@ pub struct TrackState {
     pub restored: Cycle,
     pub origin: Option<TrackOrigin>,
     pub is_published: bool,
-    /// The track has had sources of two radars at once, or may have had before it was restored.
+    /// The track has had sources of two radars at once, or was stale when it was restored.
     pub was_confirmed: bool,
     /// The track had data in the last cycle and counts as missing in `Progress`.
     pub is_awaited: bool,

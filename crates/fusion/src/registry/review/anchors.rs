@@ -22,6 +22,8 @@ use crate::{
 const MIN_ANCHOR_CYCLES: u64 = 8;
 /// A track gets its anchor within this many cycles, or never.
 const NEW_TRACK_CYCLES: u64 = 2;
+/// A source may be left out of the picture of its first cycle, and of this many more.
+const MAX_UNLISTED_CYCLES: u64 = 2;
 /// An anchor is distant beyond this many sigmas of the least accurate source of its track.
 const MAX_ANCHOR_SIGMA_COUNT: f64 = 6.0;
 /// More new tracks than this in one picture are a burst, as at a cold start.
@@ -122,12 +124,17 @@ impl Registry {
         neighbours.sort_unstable_by(|a, b| a.1.total_cmp(&b.1));
         let Some(radar) = self.choose_anchor_radar(track.id, &neighbours, first_id) else { return };
         let is_held = self.is_held(track.id, radar, &neighbours, cycle);
+        let is_due = |source: &Source| {
+            self.find_binding(*source).is_some_and(|b| b.first_cycle + MAX_UNLISTED_CYCLES < cycle)
+        };
+        let due_sources: Vec<Source> = track.sources.iter().copied().filter(is_due).collect();
         let Some(state) = self.tracks.get_mut(&track.id) else { return };
         if let Some(source) = state.find_live_source(radar).filter(|_| !is_held) {
             let anchor = Anchor { source, created: cycle, last_live: cycle };
             self.review.anchors.insert(track.id, anchor);
             // The other sources are a guess until the first review, which precedes the next picture.
             track.sources = Arc::from([source]);
+            due_sources.into_iter().for_each(|source| insert_source(track, source));
             state.published_sources = Some(track.sources.clone());
         } else {
             // Another radar has accounted for the targets here, so the track is probably surplus.

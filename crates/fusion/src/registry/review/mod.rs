@@ -25,7 +25,7 @@ use super::{Registry, track::TrackData};
 use crate::{
     PlaneTransform,
     crowd::SampleHistory,
-    estimate::add_hard_turn_error,
+    estimate::{CROWD_GATE, add_hard_turn_error},
     prepare::{BiasVariance, is_usable},
 };
 
@@ -46,7 +46,7 @@ pub struct Review {
     anchors: BTreeMap<TrackId, Anchor>,
     ended_sources: BTreeMap<Source, EndedSource>,
     /// Tracks from this ID on have been in no picture.
-    first_unpublished_id: TrackId,
+    pub(super) first_unpublished_id: TrackId,
     /// The earlier tracks that the last picture left out, in order.
     deferred_ids: Vec<TrackId>,
     /// The last picture with very many new tracks.
@@ -122,12 +122,6 @@ impl Review {
         redirect.map_or(label, |&(to, _)| to)
     }
 
-    /// Returns whether data of `cycle` for the track `id` may lack its only source.
-    #[inline]
-    pub fn is_data_mixed(&self, id: TrackId, cycle: Cycle) -> bool {
-        self.mixed_data_cycles.get(&id).is_some_and(|&last_cycle| cycle <= last_cycle)
-    }
-
     /// Adds `redirects` after those of earlier crowds of the same review.
     fn add_redirects(&mut self, redirects: BTreeMap<TrackId, TrackId>, last_cycle: Cycle) {
         self.redirects.retain(|_, (_, cycle)| *cycle >= last_cycle);
@@ -155,6 +149,16 @@ impl Registry {
     /// Limits the samples of each review to what radios of `rate_bit_s` can spare.
     pub fn set_radio_rate(&mut self, rate_bit_s: f64) {
         self.review.sample_limit = MAX_SAMPLE_COUNT.min((SAMPLES_PER_BIT_S * rate_bit_s) as usize);
+    }
+
+    /// Returns whether `data` for the track `id` may lack its only source. A late label extends that
+    /// time by one cycle, in which the data must also fit poorly.
+    #[inline]
+    pub(super) fn is_data_mixed(&self, id: TrackId, data: &TrackData) -> bool {
+        self.review.mixed_data_cycles.get(&id).is_some_and(|&last_cycle| {
+            data.cycle <= last_cycle
+                || (data.cycle == last_cycle + 1 && self.compute_misfit(id, data) > CROWD_GATE)
+        })
     }
 
     /// Returns the local tracks of `radar` that the next review needs samples of, in order.

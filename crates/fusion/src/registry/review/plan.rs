@@ -62,7 +62,7 @@ impl Registry {
         });
         review.split_parents.retain(|_, (_, split)| *split >= cycle);
         review.redirects.retain(|_, (_, last_cycle)| *last_cycle + 1 >= cycle);
-        review.mixed_data_cycles.retain(|_, last_cycle| *last_cycle + 1 >= cycle);
+        review.mixed_data_cycles.retain(|_, last_cycle| *last_cycle + 2 >= cycle);
         review.remove_obsolete_anchors(cycle);
     }
 

@@ -137,8 +137,7 @@ impl Registry {
             }
             let cost = match other.track.find_live_source(source.radar) {
                 Some(occupant) if self.review.histories.contains_key(&occupant) => {
-                    let is_unlikely = may_be_clutter
-                        && subject.track.sources.len() == 1
+                    let is_unlikely = subject.track.may_be_clutter(cycle)
                         && !self.may_be_displaced_restart(other.id, source, occupant);
                     Some(if is_unlikely { DISPLACEMENT_COST } else { 0.0 })
                 }
