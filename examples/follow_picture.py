@@ -42,7 +42,7 @@ def follow_pictures(base_urls: Sequence[str], token: str | None) -> Iterator[Pic
     """Yields global pictures with increasing cycles, and moves to the next node on a failure."""
     headers = {"Authorization": f"Bearer {token}"} if token else {}
     after = ""
-    for base_url in itertools.cycle(base_urls):
+    for base_url in itertools.cycle(url.rstrip("/") for url in base_urls):
         try:
             while True:
                 request = Request(f"{base_url}/v1/picture?scope=global{after}", headers=headers)

@@ -94,7 +94,7 @@ class ClientChecks:
             if picture.partition != previous.partition:
                 check("no_silent_drop", "missing_reset", picture.reset, detail)
                 continue
-            # A radar may reset if it did not pull the pictures between, as docs/api.md says.
+            # A radar may reset if its replica lacks the changes in memory, as docs/api.md says.
             if picture.reset and exchange.node not in self.truth.roots:
                 continue
             dropped = {track.id for track in previous.tracks} - picture.ended.keys()

@@ -23,7 +23,7 @@ pub struct RunArguments {
 }
 
 pub fn parse_policy(text: &str) -> Result<ClusteringPolicy, serde::de::value::Error> {
-    ClusteringPolicy::deserialize(text.into_deserializer())
+    ClusteringPolicy::deserialize(text.to_lowercase().into_deserializer())
 }
 
 impl RunArguments {

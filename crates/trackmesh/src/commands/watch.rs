@@ -23,7 +23,7 @@ pub struct Arguments {
     #[arg(long, value_name = "W,S,E,N", allow_hyphen_values = true)]
     bbox: Option<BoundingBox>,
     /// What to print for each picture, on one line
-    #[arg(long, default_value = "summary")]
+    #[arg(long, default_value = "summary", ignore_case = true)]
     format: Format,
     /// Exit after this many pictures
     #[arg(long)]
