@@ -16,3 +16,22 @@ leader's live heap is 50 to 110 MB, so two thirds of the resident size belong to
 
 Aliases and the change log fill for ten minutes. The catalog of the archive gains one entry a segment,
 until the history expires.
+
+## The purge period
+
+One root, 28 radars and 17,600 tracks, with real processes. These are single runs, side by side on a
+saturated host whose stalls caused the bursts. The third began six minutes after the others. The live
+heap between cycles had a median of 43 to 47 MB in every interval.
+
+| purge | resident MB in successive ten minutes: median (range) | kernel time, share of a core |
+|---|---|---|
+| every 600 s | 288 (149-288), 226 (175-260), 199 (187-225), 223 (211-227) | 1.8% |
+| every 10 s, whole huge pages | 202 (133-241), 212 (202-223), 213 (205-221), 212 (208-228) | 2.0% |
+| **every 60 s, whole huge pages** | 178 (120-254), 181 (171-203), 186 (170-209), 187 (185-195; five minutes) | 1.8% |
+
+With 600 s the size is a sawtooth, which rose from 195 to 260 MB between two purges. Two samples of it
+can differ by as much as those of `reference`. In shorter runs, a period of 1 s took 1.6 times the kernel
+time, and purging single 64 KiB slices every 10 s caused three times the page faults of whole huge pages.
+
+A period of 10 s is the steadiest, but puts a purge into every tenth cycle. Its effect on the track age was
+not measured, nor that of 60 s. Whether the rise of 3 MB in ten minutes at 60 s continues is not known.

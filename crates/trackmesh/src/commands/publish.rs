@@ -22,7 +22,7 @@ pub struct Arguments {
     #[command(flatten)]
     connection: ConnectionArguments,
     /// The format that the display takes
-    #[arg(long)]
+    #[arg(long, ignore_case = true)]
     format: Format,
     /// udp://IP:PORT (unicast, broadcast or multicast), or tcp://IP:PORT of a server
     #[arg(long, value_name = "URL")]
