@@ -124,8 +124,6 @@ The goal that several thousand fresh seeds pass is missed. Most failing seeds br
   changes the root. The partial picture then lacks targets for a cycle (42396).
 - A failover without a backbone can take over 3 s when several faults overlap (42187).
 - After a late global picture, a client on a radar waits up to 2 s before it accepts a partial one.
-- A radar joins a partition for a second between two global pictures. A client that skips the partial
-  pictures gets a reset in place of the ends (41330).
 - `balance`, in 16 of the last 2,100 seeds.
 - Not traced: 41132, 41169, 41304, 41385, 41395, 42020, and the 13 seeds of the last run. In one of those,
   62662, the checker found nothing to check.
