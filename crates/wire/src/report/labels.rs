@@ -20,10 +20,11 @@ pub fn encode_label_changes(changes: &[LabelChange]) -> Vec<u8> {
     for group in GROUPS {
         let is_member = |(_, label): &LabelChange| label.is_partial() == group;
         let mut members: Vec<LabelChange> = changes.iter().copied().filter(is_member).collect();
-        members.sort_unstable();
-        write_sorted(&mut writer, members.iter().map(|&(number, _)| number.into()));
-        let labels = members.iter().map(|&(_, label)| label.0 as i64);
-        write_column(&mut writer, Distribution::Uniform, labels);
+        // A head's new tracks get consecutive IDs, so the gaps between one radar's labels are small.
+        members.sort_unstable_by_key(|&(number, label)| (label, number));
+        write_sorted(&mut writer, members.iter().map(|&(_, label)| label.0));
+        let numbers = members.iter().map(|&(number, _)| number.into());
+        write_column(&mut writer, Distribution::Uniform, numbers);
     }
     writer.finish()
 }
@@ -32,9 +33,9 @@ pub fn decode_label_changes(bytes: &[u8]) -> Result<Vec<LabelChange>, DecodeErro
     let reader = &mut BitReader::new(bytes);
     let mut changes = Vec::new();
     for _ in GROUPS {
-        let numbers = read_sorted(reader)?;
-        let labels = read_column(reader, Distribution::Uniform, numbers.len())?;
-        let labels = labels.into_iter().map(|label| TrackId(label as u64));
+        let labels = read_sorted(reader)?;
+        let numbers = read_column(reader, Distribution::Uniform, labels.len())?;
+        let labels = labels.into_iter().map(TrackId);
         changes.extend(numbers.into_iter().map(|number| number as TrackNumber).zip(labels));
     }
     Ok(changes)
@@ -67,6 +68,7 @@ mod tests {
         let mut expected: Vec<LabelChange> = (0..2000).map(create_change).collect();
         expected.push((1, TrackId::first_partial(NodeId(9), Cycle(77))));
         let bytes = encode_label_changes(&expected);
+        expected.sort_unstable_by_key(|&(_, label)| label);
         assert!(bytes.len() < 3 * expected.len());
         assert_eq!(decode_label_changes(&bytes), Ok(expected));
     }
