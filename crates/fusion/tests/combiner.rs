@@ -91,6 +91,21 @@ fn aligned_radars_associate_a_crowd_despite_their_offsets() {
 }
 
 #[test]
+fn aligned_sources_that_lack_most_radars_of_their_crowd_go_to_the_root_alone() {
+    let mut combiner = Combiner::new();
+    for radar in 1..=6 {
+        // The other radars have sent their tracks of the third boat to the next head.
+        let boats = [(0, 1e3), (1, 1100.0), (2, 1300.0)];
+        let boats = boats.map(|(number, east_m)| (TrackKey::Unlabelled(number), east_m));
+        let report = create_report(radar, &boats[..if radar <= 2 { 3 } else { 2 }]);
+        combiner.add_report(RadarReport { bias: get_bias_prior(), ..report });
+    }
+    combiner.align_radars(CYCLE);
+    let tracks = combiner.flush(CYCLE).unwrap().tracks;
+    assert_eq!(tracks.iter().map(|track| track.claims.len()).collect::<Vec<_>>(), [6, 6, 1, 1]);
+}
+
+#[test]
 fn a_supplement_holds_only_what_the_root_lacks() {
     let mut combiner = Combiner::new();
     combiner.add_report(create_report(1, &[(LABEL, 1e3)]));
