@@ -6,7 +6,7 @@ use std::{
 };
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use trackmesh_types::TrackId;
+use trackmesh_types::{Cycle, TrackId};
 
 use super::{
     Crowd, Plan, Registry, Watch,
@@ -27,12 +27,17 @@ const MAX_REQUEST_LENGTH: usize = 4000;
 /// A new plan gets no samples from the radars that have already asked in this cycle.
 const MIN_UNSENT_SHARE: f64 = 0.9;
 
+impl Plan {
+    pub(super) fn has_expired(&self, open_cycle: Cycle) -> bool {
+        self.cycle + PLAN_TIMEOUT_CYCLES <= open_cycle
+    }
+}
+
 impl Registry {
     pub(in crate::registry) fn plan_review(&mut self) {
         self.remove_obsolete_review_state();
         let plan = &self.review.plan;
-        let is_pending =
-            !plan.crowds.is_empty() && plan.cycle + PLAN_TIMEOUT_CYCLES > self.open_cycle;
+        let is_pending = !plan.crowds.is_empty() && !plan.has_expired(self.open_cycle);
         let unsent_count: usize = plan.requests.values().map(Vec::len).sum();
         if !is_pending
             || (plan.is_provisional

@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 use trackmesh_types::{Cycle, Estimate, Source, TrackId};
 
-use super::{Crowd, Registry, Watch, identity::Regrouped};
+use super::{Crowd, Plan, Registry, Watch, identity::Regrouped};
 use crate::{
     CovarianceExt, Grid, compute_distance_squared,
     crowd::{Alternative, Group, Member, regroup_sources},
@@ -13,6 +13,9 @@ use crate::{
 
 /// With fewer of its samples than this share, a review waits until after the next picture.
 const MIN_SAMPLE_SHARE: f64 = 0.6;
+/// For `CONGESTION_CYCLES` after a burst, a crowd needs samples of this share of its sources.
+const MIN_CROWD_SAMPLE_SHARE: f64 = 0.7;
+const CONGESTION_CYCLES: u64 = 8;
 const MAX_ALTERNATIVE_COUNT: usize = 8;
 /// The cost of taking the place of a source that has just ended, which must then have been wrong.
 const BREAK_COST: f64 = 20.0;
@@ -30,13 +33,17 @@ struct Subject<'a> {
     is_incomplete: bool,
 }
 
+impl Plan {
+    fn has_most_samples(&self) -> bool {
+        self.received_count as f64 >= MIN_SAMPLE_SHARE * self.requested_count as f64
+    }
+}
+
 impl Registry {
     /// Does one step of repairing the planned associations, and returns whether more remain. Call it
     /// late in the cycle, until it returns false.
     pub fn review_associations(&mut self) -> bool {
-        let plan = &self.review.plan;
-        plan.received_count as f64 >= MIN_SAMPLE_SHARE * plan.requested_count as f64
-            && self.review_next_crowds()
+        self.review.plan.has_most_samples() && self.review_next_crowds()
     }
 
     /// Returns whether more crowds remain.
@@ -47,17 +54,40 @@ impl Registry {
             && let Some(crowd) = self.review.plan.crowds.pop_front()
         {
             track_count += crowd.len();
-            self.review_crowd(&crowd);
+            if self.has_enough_samples(&crowd) {
+                self.review_crowd(&crowd);
+            }
         }
         !self.review.plan.crowds.is_empty()
+    }
+
+    /// Sources without samples never move, so nothing keeps the others in the same tracks as them.
+    /// After a burst the radios deliver only some samples, and `crowd` then waits for the next plan.
+    fn has_enough_samples(&self, crowd: &Crowd) -> bool {
+        if !self.are_radios_congested() {
+            return true;
+        }
+        let tracks = crowd.keys().filter_map(|id| self.tracks.get(id));
+        let sources = tracks.flat_map(|track| track.live_sources());
+        let sampled = sources.clone().filter(|source| self.review.histories.contains_key(source));
+        sampled.count() as f64 >= MIN_CROWD_SAMPLE_SHARE * sources.count() as f64
     }
 
     /// Returns whether samples of an earlier cycle than the last picture wait for their review.
     pub(in crate::registry) fn is_review_overdue(&self) -> bool {
         let plan = &self.review.plan;
-        !plan.crowds.is_empty()
-            && plan.received_count > 0
-            && Some(self.review.sample_cycle) < self.last_picture_cycle
+        let has_old_samples = Some(self.review.sample_cycle) < self.last_picture_cycle;
+        let is_overdue = match self.are_radios_congested() {
+            true => {
+                plan.has_expired(self.open_cycle) || (has_old_samples && plan.has_most_samples())
+            }
+            false => has_old_samples,
+        };
+        !plan.crowds.is_empty() && plan.received_count > 0 && is_overdue
+    }
+
+    fn are_radios_congested(&self) -> bool {
+        self.open_cycle <= self.review.last_burst + CONGESTION_CYCLES
     }
 
     fn review_crowd(&mut self, crowd: &Crowd) {
