@@ -9,8 +9,8 @@
 
 use rustc_hash::FxHashMap;
 use trackmesh_types::{
-    Claim, ClusterReport, ClusterTrack, Cycle, GeoPoint, LocalPlane, NetworkTotals, NodeId,
-    TrackKey,
+    Claim, ClusterReport, ClusterTrack, Cycle, Estimate, GeoPoint, LocalPlane, NetworkTotals,
+    NodeId, TrackKey,
 };
 
 /// The new sources that the root tier takes in each cycle, for each bit/s of its radios.
@@ -73,12 +73,21 @@ impl Admission {
         let plane = LocalPlane::new(report.origin.into());
         report.tracks.retain_mut(|track| {
             track.claims.is_empty() || {
-                let position = plane.unproject(track.estimate.position_m).to_geo_point();
-                let is_due =
-                    compute_phase(position, self.phase_count) == cycle.0 % self.phase_count;
+                let is_due = self.is_due(&plane, &track.estimate, cycle);
                 self.admit_track(track, cycle, is_due)
             }
         });
+    }
+
+    /// Returns whether `cycle` is the turn of the tile that `target` is in, or was in a round ago.
+    /// A target thus misses no turn by moving to another tile.
+    fn is_due(&self, plane: &LocalPlane, target: &Estimate, cycle: Cycle) -> bool {
+        [0.0, self.phase_count as f64].into_iter().any(|age_s| {
+            let position_m =
+                [0, 1].map(|axis| target.position_m[axis] - age_s * target.velocity_mps[axis]);
+            let position = plane.unproject(position_m).to_geo_point();
+            compute_phase(position, self.phase_count) == cycle.0 % self.phase_count
+        })
     }
 
     /// Returns whether to send `track`, and removes the claims whose labels are under way.
@@ -130,20 +139,24 @@ mod tests {
 
     use super::*;
 
+    fn create_estimate(east_m: f64) -> Estimate {
+        Estimate {
+            domain: Domain::Surface,
+            position_m: [east_m, 100.0],
+            velocity_mps: [0.0; 2],
+            altitude_m: None,
+            position_covariance: Covariance::default(),
+            velocity_variance: 1.0,
+            altitude_variance: 1.0,
+        }
+    }
+
     /// Returns the numbers of the tracks that pass, out of a row of tracks 90 m apart with two
     /// claims each.
     fn admit_tracks(admission: &mut Admission, cycle: u64, numbers: Range<u16>) -> Vec<u16> {
         let create_track = |number: u16| ClusterTrack {
             label: None,
-            estimate: Estimate {
-                domain: Domain::Surface,
-                position_m: [90.0 * f64::from(number), 100.0],
-                velocity_mps: [0.0; 2],
-                altitude_m: None,
-                position_covariance: Covariance::default(),
-                velocity_variance: 1.0,
-                altitude_variance: 1.0,
-            },
+            estimate: create_estimate(90.0 * f64::from(number)),
             claims: Vec::from([1, 2].map(|radar| Claim {
                 reporter: Reporter { radar: NodeId(radar), boot: 1, label_version: Cycle(0) },
                 key: TrackKey::Unlabelled(number),
@@ -187,6 +200,16 @@ mod tests {
             assert!(!west.is_empty());
             assert_eq!(west, east);
         }
+    }
+
+    #[test]
+    fn a_target_that_has_left_its_tile_keeps_the_next_turn_of_that_tile() {
+        let (admission, plane) =
+            (create_admission(3.0), LocalPlane::new(FixedPoint::default().into()));
+        let before = create_estimate(2900.0);
+        let after = Estimate { velocity_mps: [200.0, 0.0], ..create_estimate(3500.0) };
+        let turn = (10..13).map(Cycle).find(|&cycle| admission.is_due(&plane, &before, cycle));
+        assert!(admission.is_due(&plane, &after, turn.unwrap() + 3));
     }
 
     #[test]

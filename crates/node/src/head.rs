@@ -5,8 +5,8 @@
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use rustc_hash::{FxBuildHasher, FxHashSet};
-use trackmesh_fusion::Combiner;
-use trackmesh_mesh::Destination;
+use trackmesh_fusion::{Combiner, get_bias_prior};
+use trackmesh_mesh::{Destination, Priority};
 use trackmesh_types::{
     ClusterReport, Cycle, FixedPoint, Instant, NetworkTotals, NodeId, ReportedTrack, TrackId,
     TrackKey,
@@ -20,7 +20,7 @@ use crate::{
     admission::Admission,
     arrivals::ArrivalTimes,
     clustering::Clustering,
-    context::Context,
+    context::{Context, REPORT_LIFETIME},
     dispatch::compute_positions,
     message::{FORWARDING_OVERHEAD_BYTES, HeadSummary, Message, ResendRequest},
     radar::rotate_for_cycle,
@@ -42,6 +42,10 @@ const MAX_OVERDUE_REPORT_TIME: Duration = Duration::from_millis(250);
 const SUPPLEMENT_DELAY: Duration = Duration::from_millis(2);
 /// With more claims than this, and than 5% of its load, a report is part of a burst.
 const MIN_BURST_CLAIM_COUNT: usize = 200;
+/// The next report does not replace a burst, whose claims a paced head repeats only later.
+const BURST_REPORT_LIFETIME: Duration = Duration::from_millis(2300);
+/// A paced head sends no bias statistics for this long after it has sent some.
+const STATISTICS_PAUSE_CYCLES: u64 = 2;
 const REGION_PERIOD_CYCLES: u64 = 4;
 
 struct CycleState {
@@ -53,6 +57,8 @@ struct CycleState {
     /// This node has added tracks of its own that the root merge is missing.
     has_overdue_tracks: bool,
     has_flushed: bool,
+    /// The local tracks of radars that have no estimate of their bias yet.
+    uncalibrated_count: u32,
     /// A track can arrive twice, in different messages, if a report was redirected or resent.
     seen_tracks: FxHashSet<(NodeId, TrackKey)>,
     sent_labels: FxHashSet<TrackId>,
@@ -108,6 +114,10 @@ pub struct Head {
     /// Reports of earlier cycles are dropped, since the combiner has released their state.
     first_open_cycle: Cycle,
     last_load: Option<u32>,
+    /// The last cycle whose summary held bias statistics.
+    statistics_cycle: Cycle,
+    /// The cycle whose summary waits for the first report, which yields the bias statistics.
+    deferred_summary_cycle: Option<Cycle>,
 }
 
 impl Head {
@@ -123,6 +133,8 @@ impl Head {
             arrival_times: ArrivalTimes::new(FIRST_REPORT_SHARE),
             first_open_cycle: Cycle(0),
             last_load: None,
+            statistics_cycle: Cycle(0),
+            deferred_summary_cycle: None,
         }
     }
 
@@ -185,6 +197,7 @@ impl Head {
             flush_deadline: Instant::NEVER,
             has_overdue_tracks: false,
             has_flushed: false,
+            uncalibrated_count: 0,
             seen_tracks: FxHashSet::with_capacity_and_hasher(
                 previous_load.unwrap_or(0) as usize,
                 FxBuildHasher,
@@ -200,6 +213,9 @@ impl Head {
         let is_unlabelled = |track: &&ReportedTrack| matches!(track.key, TrackKey::Unlabelled(_));
         state.load += report.tracks.len() as u32;
         state.unlabelled_count += report.tracks.iter().filter(is_unlabelled).count() as u32;
+        if report.bias.sigma.heading_deg > get_bias_prior().sigma.heading_deg / 2.0 {
+            state.uncalibrated_count += report.tracks.len() as u32;
+        }
         state.ended_labels.extend(ended_labels);
         let stall =
             if state.is_labelled() { Duration::ZERO } else { context.mesh.get_usual_stall() };
@@ -226,7 +242,7 @@ impl Head {
         }
     }
 
-    pub fn handle_timeout(&mut self, context: &mut Context) {
+    pub fn handle_timeout(&mut self, context: &mut Context, clustering: &Clustering) {
         for (&cycle, state) in &mut self.cycles {
             if context.is_due(state.flush_deadline) {
                 if self.admission.is_paced() && !state.has_flushed && !state.is_labelled() {
@@ -238,6 +254,10 @@ impl Head {
                 self.admission.limit_report(&mut report, state.unlabelled_count);
                 send_report(context, &mut self.encoder, state, report);
             }
+        }
+        let has_flushed = |cycle: &mut Cycle| self.cycles.get(cycle).is_some_and(|s| s.has_flushed);
+        if let Some(cycle) = self.deferred_summary_cycle.take_if(has_flushed) {
+            self.send_summary(context, clustering, cycle);
         }
     }
 
@@ -265,7 +285,10 @@ impl Head {
         if let Some(load) = self.last_load {
             context.emit_event(Event::HeadLoad { cycle: previous_cycle, load });
         }
-        if clustering.is_head(cycle) {
+        let is_late = self.cycles.get(&cycle).is_some_and(|s| s.is_head && !s.has_flushed);
+        if is_late && self.admission.is_paced() {
+            self.deferred_summary_cycle = Some(cycle);
+        } else if clustering.is_head(cycle) {
             self.send_summary(context, clustering, cycle);
         }
     }
@@ -277,15 +300,23 @@ impl Head {
         // On a slow network the cycle is still arriving, and its statistics are dropped with it.
         let is_idle =
             state.is_some_and(|state| state.has_flushed && state.flush_deadline == Instant::NEVER);
+        // A paced start needs the airtime, and a new bias takes two cycles to reach the reports.
+        let is_uncalibrated = state.is_some_and(|state| 10 * state.uncalibrated_count > state.load);
+        let pause_cycles = if is_uncalibrated { 1 } else { STATISTICS_PAUSE_CYCLES };
+        let is_paused = self.admission.is_paced() && self.statistics_cycle + pause_cycles >= cycle;
+        let bias_statistics = if is_idle && !is_paused {
+            self.combiner.take_bias_statistics(cycle)
+        } else {
+            Vec::new()
+        };
+        if !bias_statistics.is_empty() {
+            self.statistics_cycle = cycle;
+        }
         let summary = HeadSummary {
             cycle,
             load: state.map_or(0, |state| state.load),
             region: is_region_due.then(|| clustering.get_own_region()),
-            bias_statistics: if is_idle {
-                self.combiner.take_bias_statistics(cycle)
-            } else {
-                Vec::new()
-            },
+            bias_statistics,
         };
         context.send_message(Destination::Sink, &Message::HeadSummary(summary));
     }
@@ -302,8 +333,7 @@ fn send_report(
         track.claims.sort_unstable_by_key(|claim| claim.reporter.radar);
     }
     let cycle = report.cycle;
-    let claim_count: usize = report.tracks.iter().map(|track| track.claims.len()).sum();
-    if claim_count > MIN_BURST_CLAIM_COUNT.max(state.load as usize / 20) {
+    if count_claims(&report) > MIN_BURST_CLAIM_COUNT.max(state.load as usize / 20) {
         // A network that is forming overloads the root radios, so the base would likely be lost.
         encoder.suspend_bases(None, cycle + 1);
     }
@@ -328,7 +358,13 @@ fn send_message(
     let mut parts = encoder.encode(None, message, max_bytes);
     tracing::trace!(cycle = %message.report.cycle, track_count = message.report.tracks.len(), part_count = parts.len(), "sending a report");
     rotate_for_cycle(&mut parts, message.report.cycle);
+    let is_burst = count_claims(&message.report) > MIN_BURST_CLAIM_COUNT;
+    let lifetime = if is_burst { BURST_REPORT_LIFETIME } else { REPORT_LIFETIME };
     for bytes in parts {
-        context.send_report(Destination::Sink, bytes);
+        context.mesh.send(context.now, Destination::Sink, Priority::Tracks, lifetime, bytes);
     }
+}
+
+fn count_claims(report: &ClusterReport) -> usize {
+    report.tracks.iter().map(|track| track.claims.len()).sum()
 }

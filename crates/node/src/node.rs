@@ -124,7 +124,7 @@ impl Node {
                 // After a stall, frames with reports can follow a flush deadline. So no frame
                 // causes a flush, and the deadline is tested when they have all been handled.
                 if context.is_due(roles.get_flush_deadline()) {
-                    roles.head.handle_timeout(&mut context);
+                    roles.head.handle_timeout(&mut context, &roles.clustering);
                 }
             }
             Input::Subscribe { area, after } => {

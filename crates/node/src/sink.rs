@@ -257,7 +257,9 @@ impl Sink {
         replica.set_longest_step(
             self.merge.as_ref().map_or(Duration::ZERO, Merge::estimate_longest_step),
         );
-        replica.set_jammed(!self.has_backbone && context.mesh.is_jammed());
+        // A full queue drops the frames of all neighbours, as jamming does.
+        let is_in_burst = self.merge.as_ref().is_some_and(|m| m.is_in_burst(context.get_cycle()));
+        replica.set_jammed(!self.has_backbone && !is_in_burst && context.mesh.is_jammed());
         if context.is_due(replica.next_deadline()) {
             replica.handle_timeout(now);
         }

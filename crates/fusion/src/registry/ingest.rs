@@ -113,7 +113,8 @@ impl Registry {
         let has_synced = |source: &Source| {
             self.radars.get(&source.radar).is_some_and(|radar| radar.sync_cycle + 1 >= cycle)
         };
-        if track.live_sources().iter().any(has_synced) {
+        // After a burst, requests wait until its picture is saved.
+        if track.live_sources().iter().any(has_synced) || self.review.is_after_burst(cycle) {
             return false;
         }
         track.deferred_cycle.take_if(|deferred| *deferred <= data.cycle);

@@ -55,7 +55,8 @@ impl Registry {
     ) -> Option<Vec<TrackNumber>> {
         let (state, cycle) = (self.radars.get(&radar)?, request.cycle);
         let is_feed_silent = request.sensor.is_some_and(|sensor| !sensor.health.feed_ok);
-        if self.is_forming || is_feed_silent {
+        // The labels of a burst are still under way when its last source has been bound.
+        if self.is_forming || self.review.is_after_burst(cycle) || is_feed_silent {
             return None;
         }
         let overdue: Vec<_> = (state.stale_numbers.iter())

@@ -200,6 +200,12 @@ impl Registry {
         }
     }
 
+    /// Returns how many tracks of the radars that were heard lately are bound to no ID.
+    pub fn count_unbound_sources(&self, cycle: Cycle) -> usize {
+        let active_radars = self.radars.values().filter(|radar| radar.is_active(cycle));
+        active_radars.map(RadarState::count_unbound).sum()
+    }
+
     /// Returns the status of each radar. The caller adds the bias and the residual.
     pub fn list_radar_statuses(&self, cycle: Cycle) -> Vec<RadarStatus> {
         // One pass over the tracks avoids a lookup for each binding, which stalled the leader.

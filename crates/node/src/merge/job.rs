@@ -112,6 +112,10 @@ impl Fuser {
         self.registry.compute_totals(cycle)
     }
 
+    pub fn count_unbound_sources(&self, cycle: Cycle) -> usize {
+        self.registry.count_unbound_sources(cycle)
+    }
+
     pub fn list_radars(&self, cycle: Cycle) -> Vec<RadarStatus> {
         let mut radars = self.registry.list_radar_statuses(cycle);
         for radar in &mut radars {

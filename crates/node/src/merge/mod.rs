@@ -22,6 +22,7 @@ pub use self::job::{Job, Requester};
 use self::{
     job::{Fuser, Task},
     queue::TaskQueue,
+    scheduling::compute_review_time,
 };
 use crate::{arrivals::ArrivalTimes, context::Context, message::HeadSummary};
 
@@ -31,7 +32,7 @@ const ARRIVAL_SHARE: f64 = 0.98;
 const STEP_TIME_PER_TRACK: Duration = Duration::from_nanos(2400);
 /// The timeouts of the replicas follow the longest step, so this bounds the time of a failover.
 const MAX_STEP_TIME: Duration = Duration::from_millis(150);
-/// By this time in a cycle the samples for the review of associations have arrived.
+/// By this time in a cycle, fast radios have delivered the samples for the review of associations.
 const REVIEW_TIME: Duration = Duration::from_millis(800);
 /// Fewer arriving tracks than this share of the missing ones do not postpone the closing.
 const MIN_PROGRESS_SHARE: f64 = 0.03;
@@ -78,6 +79,10 @@ pub struct Merge {
     heads: BTreeMap<NodeId, (Cycle, HeadStatus)>,
     pub detours: detours::Detours,
     totals: Option<NetworkTotals>,
+    /// Heads are introducing their tracks over several cycles, and report late.
+    is_paced_start: bool,
+    /// The last picture with very many new tracks.
+    burst_cycle: Cycle,
 }
 
 impl Merge {
@@ -125,6 +130,8 @@ impl Merge {
                 false => detours::Detours::default(),
             },
             totals: None,
+            is_paced_start: false,
+            burst_cycle: Cycle(0),
         }
     }
 
@@ -203,7 +210,8 @@ impl Merge {
         if let Some(message) = message.filter(is_valid) {
             self.queue.push_task(context.now.monotonic, Task::Samples(message));
             // Samples that are too late for their review are reviewed after the next picture.
-            let review_time = context.get_cycle_start(context.get_cycle()) + REVIEW_TIME;
+            let review_time = context.get_cycle_start(context.get_cycle())
+                + compute_review_time(context.mesh.get_radio_rate_bit_s());
             if !context.is_due(review_time) {
                 self.review_deadline = review_time;
             }

@@ -9,7 +9,7 @@ use super::{
     closing::{MAJOR_OUTAGE_TIME, MAX_CLOSING_TIME, compute_closing_time, is_nearly_complete},
     job::{Job, Outcome, Task},
 };
-use crate::{Event, Stage, context::Context, message::SyncReply};
+use crate::{Event, Stage, admission::compute_share, context::Context, message::SyncReply};
 
 /// A new merge gives the other replicas this long to pass on the reports that they have kept.
 const START_DELAY: Duration = Duration::from_millis(30);
@@ -23,12 +23,27 @@ const STEP_PAUSE: Duration = Duration::from_millis(1);
 const MAX_STEP_POSTPONEMENT: Duration = Duration::from_millis(500);
 /// A review that has not finished by this time goes on after the next picture.
 const REVIEW_END_TIME: Duration = Duration::from_millis(990);
+/// From this radio rate on, a review starts at `REVIEW_TIME`.
+const FULL_REVIEW_RATE_BIT_S: f64 = 10e6;
 /// Radars ask for labels just after the latest closing time. If the picture is not saved by then,
 /// their requests wait up to this long for it, or its labels would leave a whole cycle later.
 const MAX_REQUEST_HOLD: Duration = Duration::from_millis(450);
+/// A picture with more new tracks than this can take over a second to save without a backbone.
+const MIN_BURST_TRACK_COUNT: usize = 1000;
+const MAX_BURST_REQUEST_HOLD: Duration = Duration::from_millis(1400);
+/// The entry and the labels of such a picture take this many more cycles.
+const BURST_CYCLES: u64 = 2;
 /// The typical arrival time counts as at most this multiple of that of the open cycle.
 const MAX_TYPICAL_TIME_RATIO: f64 = 1.25;
+/// A paced start lasts while more than this share of the sources are unbound.
+const MIN_UNBOUND_SHARE: f64 = 0.5;
 const HEAD_TIMEOUT_CYCLES: u64 = 2;
+
+/// Slower radios deliver the samples later, and so few that their review is shorter.
+pub(super) fn compute_review_time(radio_rate_bit_s: f64) -> Duration {
+    let rate_share = (radio_rate_bit_s / FULL_REVIEW_RATE_BIT_S).min(1.0);
+    REVIEW_END_TIME - (REVIEW_END_TIME - REVIEW_TIME).mul_f64(rate_share)
+}
 
 /// What a finished job has for other nodes.
 #[derive(Default)]
@@ -58,6 +73,12 @@ impl Merge {
         let (merge_id, released_cycle) = (self.id, self.released_cycle);
         let start_time = context.now.monotonic;
         Some(Job { merge_id, start_time, fuser, tasks, released_cycle, outcomes: Vec::new() })
+    }
+
+    /// Returns whether a burst of new tracks may overflow the queue of the radio in `cycle`.
+    pub fn is_in_burst(&self, cycle: Cycle) -> bool {
+        cycle <= self.burst_cycle + BURST_CYCLES
+            || (self.progress.new_count > MIN_BURST_TRACK_COUNT && !self.is_blocked)
     }
 
     pub fn is_origin_of(&self, job: &Job) -> bool {
@@ -129,7 +150,13 @@ impl Merge {
             context.emit_stage(cycle, Stage::RootClosed);
             (self.next_cycle, self.is_blocked) = (cycle + 1, true);
             let is_late = context.is_due(context.get_cycle_start(cycle) + MAX_CLOSING_TIME);
-            self.hold_deadline = is_late.then(|| context.now.monotonic + MAX_REQUEST_HOLD);
+            let hold_time = if self.progress.new_count > MIN_BURST_TRACK_COUNT {
+                self.burst_cycle = cycle;
+                Some(MAX_BURST_REQUEST_HOLD)
+            } else {
+                is_late.then_some(MAX_REQUEST_HOLD)
+            };
+            self.hold_deadline = hold_time.map(|time| context.now.monotonic + time);
             tasks.push(Task::Close(cycle));
         }
         tasks
@@ -141,7 +168,7 @@ impl Merge {
         }
         let cycle_start = context.get_cycle_start(context.get_cycle().max(self.next_cycle));
         // `progress` does not count the reports in the queue.
-        let closing_time = if self.queue.is_empty() {
+        let closing_time = if self.queue.is_empty() && !self.is_paced_start {
             // After a disturbance, the open cycle is the first to show that tracks are early again.
             let limit = self
                 .completed_at
@@ -179,5 +206,10 @@ impl Merge {
         let head_count = self.heads.len() as u32;
         let totals = fuser.map(|fuser| NetworkTotals { head_count, ..fuser.compute_totals(cycle) });
         self.totals = totals.filter(|totals| totals.radar_count > 0);
+        self.is_paced_start = self.totals.zip(fuser).is_some_and(|(totals, fuser)| {
+            compute_share(totals, context.mesh.get_sink_rate_bit_s()) < 1.0
+                && fuser.count_unbound_sources(cycle) as f64
+                    > MIN_UNBOUND_SHARE * f64::from(totals.track_count)
+        });
     }
 }
