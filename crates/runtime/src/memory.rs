@@ -58,8 +58,10 @@ pub fn prefault_heap(byte_count: usize) {
 }
 
 /// Like `prefault_heap`, but returns the pages to the kernel, which gives them to other processes
-/// before any that were never accessed.
+/// before any that were never accessed. It takes at most half of the free memory.
 pub fn prefault_free_pages(byte_count: usize) {
+    let free_bytes = nix::sys::sysinfo::sysinfo().map_or(0, |info| info.ram_unused() as usize);
+    let byte_count = byte_count.min(free_bytes / 2);
     let thread_count = std::thread::available_parallelism().map_or(1, Into::into);
     let map_share = || MmapOptions::new().len(byte_count / thread_count).populate().map_anon();
     std::thread::scope(|scope| {
