@@ -73,7 +73,7 @@ With the thread, the leader can take a third of the sources in a cycle instead o
 alternating runs of 14 cycles, a share of 0.34 formed in cycle 6 three times, with 7, 11 and 16
 violations. A share of 0.24 formed in cycles 8 and 7, with 86 and 8.
 
-## What is left
+## The first whole runs
 
 Three runs of 20 cycles at commit `6022653` with LTO, on a machine of their own, had a p99 of 10,000,
 498 and 527 ms, with 1.3 million, 15 and 14 violations. The first run collapsed as at the outset. Its
@@ -88,3 +88,61 @@ The host is saturated for the first 150 ms of each cycle, and for most of cycle 
 are elected. So 76 to 81 heads exist in cycle 2 instead of 83, and they build 116,000 to 139,000 tracks
 instead of 101,000. The root merges nearly all of those fragments in time. Some doubles last beyond
 the warm-up.
+
+## Deadlines that assumed free computing
+
+The guess for those doubles was the cost of the root's ingest. Logs of each head's flushes and of the
+leader's maintenance showed three faults instead, none of which the simulator can show. All runs below
+shared the machine with 10 to 25 busy cores of other work, at a higher priority than that work. Their
+timings vary by 20% from run to run.
+
+| fault | evidence | change | afterwards |
+|---|---|---|---|
+| A head that had waited for a core found its deadline passed, and flushed on the first frame that it read | In each of cycles 2 to 4, up to 7 heads sent their first report with 3 to 33% of their load | Only a timeout flushes, and it waits for the backlog | 85% at the least |
+| The next picture restarted an unfinished maintenance, whose last step solves the biases and plans the review | No solution and no plan until cycle 6 or 7 | Closing a cycle runs that step | One in each cycle |
+| The plan was ready at 500 to 800 ms, after the radars had asked for it | A review in every second cycle | The first request makes a provisional plan | One in each cycle from cycle 8 |
+
+The violations of single runs do not separate these gains. The first two landed together, and beside
+the alignment of radars at the heads and the pacing by tiles ([cold-start.md](cold-start.md)).
+
+## Processor time
+
+The radars use 7 to 8 core-seconds a cycle, half of them in the first 150 ms. Their profile is flat:
+28% in the kernel, about a quarter in the mesh and a third in tracks.
+
+| change | measured | kept |
+|---|---|---|
+| Touch the nodes' memory before the run | First accesses had cost the radars 2.5 cores in cycles 0 and 1; all their page faults now cost 0.6. Freed pages did not serve the roots' huge pages (70 ms a cycle on the merge thread), so roots touch their own heap | yes |
+| Read the deferred beacons at 965 ms, not with the next list | 61 alternating cycles: heads' median 141 to 128 ms, clients' 449 to 430 | yes |
+| Prefetch the source lists that a client's block edits | One thread, 20 pictures in turn, three runs: 7.9, 8.6, 7.6 ms to 8.2, 7.2, 6.6 | yes |
+| And reuse the replaced lists | 6.3, 6.7, 5.0 ms | yes |
+| Size the vectors of reports in advance | Their growth had been about 5% of the first 240 ms. Not timed alone | yes |
+| Rice codes from one load; no list of probes in the search for doubles; jobs start before the archive syncs | Prompted by the profile. Not timed alone | yes |
+| `EstimateIndex` as linked lists in a flat table, with a velocity prefilter | Inserts 22 to 5 ms a cycle, but queries in the cold start about 90 to 170, probably on the long lists of a lane | no |
+| `SCHED_BATCH` for the radars, or each pinned to a core | 12 cycles each in one run. The first gained nothing; the second about 20 ms, while it also took 2 cores from the other work | no |
+| Allow 150 or 15 ms for stalled neighbours in the mesh's timeouts, instead of 50 | 20 cycles each: median age 433 and 445 ms, against 439 | no |
+
+## Results
+
+Alternating runs of 20 cycles, from commit `ce3d511` to `dcf33b8`. Other work lies between the two.
+
+| seed | violations | formed in cycle | p50 / p99, ms |
+|---|---|---|---|
+| 31 | 13 to 0 | 7 to 6 | 436 / 561 to 375 / 447 |
+| 32 | 0 to 1 | 7 to 6 | 505 / 945 to 405 / 484 |
+| 33 | 456 to 0 | 7 to 6 | 565 / 796 to 405 / 567 |
+
+The times are those at which clients had the picture. A whole run of 120 cycles had a track age of
+429 / 647 ms at 9.4 cores, and one violation.
+
+## Still open
+
+- About half of the runs have one or two violations, nearly all in cycle 10: a double in a lane that
+  needs one more review. Two of those seeds hold in simulation. The host is saturated for half of
+  cycle 0, so cycle 2 has 74 to 82 heads, and up to 31,000 local tracks pass none.
+- One run had a `wrong_age`. A held track first appeared in the cycle in which its anchor ended. Its
+  first picture lists only the anchor, so the fresh data probably came from a source that it hid.
+- The age is 240 ms above the simulation's: 100 ms until the heads report, 20 to the closing, 60 to
+  build, encode and save, and 70 or more for 200 clients to decode on one host.
+- With a sixth of the scheduler's weight on a busy host, an earlier commit collapsed to 5 heads and
+  did not recover in 22 cycles. That was not tried again.
