@@ -133,7 +133,7 @@ impl Radar {
         let fallback_head = self.has_election_ended(context).then_some(context.id);
         // After a reboot, the first reply restores the bias estimate. Tracks that are reported
         // before it are uncorrected, and can be bound to the neighbours of their targets.
-        if self.list_count == 1 && self.labels.get_version() == Cycle(0) {
+        if self.list_count <= ELECTION_LIST_COUNT && self.labels.get_version() == Cycle(0) {
             withhold_report(context, clustering, &report);
         } else {
             self.dispatcher.send_report(context, clustering, report, &ended_tracks, fallback_head);

@@ -111,7 +111,9 @@ impl Registry {
         let Some(merged) = self.remove_track(merged_id, EndReason::Merged { into: id }) else {
             return;
         };
-        if let Some(track) = self.tracks.get_mut(&id).filter(|track| track.may_be_ended_clutter()) {
+        if let Some(track) = self.tracks.get_mut(&id).filter(|track| track.may_be_ended_clutter())
+            && merged.sources.iter().any(|source| source.radar != track.sources[0].radar)
+        {
             // The successor may be clutter as well, or the restart of another coasting track.
             track.created = track.created.max(merged.created);
         }

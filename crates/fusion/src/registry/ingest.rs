@@ -90,7 +90,7 @@ impl Registry {
     fn add_labelled_track(&mut self, label: TrackId, data: TrackData, members: &[Member]) {
         let label = self.review.redirect_label(label, data.cycle);
         if members.is_empty()
-            && (self.is_data_mixed(label, &data) || self.defer_data(label, data.cycle))
+            && (self.is_data_mixed(label, data.cycle) || self.defer_data(label, data.cycle))
         {
             return;
         }

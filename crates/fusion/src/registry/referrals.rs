@@ -51,7 +51,7 @@ impl Registry {
     }
 
     /// Returns the chi-square distance from `data` to the newest data of the track `id`.
-    pub(super) fn compute_misfit(&self, id: TrackId, data: &TrackData) -> f64 {
+    fn compute_misfit(&self, id: TrackId, data: &TrackData) -> f64 {
         let current = self.tracks.get(&id).and_then(|track| track.data.as_ref());
         current.map_or(0.0, |current| {
             compute_distance_squared(&current.predict_to(data.cycle), &data.estimate)

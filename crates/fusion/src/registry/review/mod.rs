@@ -21,11 +21,14 @@ use trackmesh_types::{
 
 pub use self::surplus::SurplusSearch;
 use self::{anchors::Anchor, ended::EndedSource, watch::Watch};
-use super::{Registry, track::TrackData};
+use super::{
+    Registry,
+    track::{MAX_RECENT_AGE_CYCLES, TrackData},
+};
 use crate::{
     PlaneTransform,
     crowd::SampleHistory,
-    estimate::{CROWD_GATE, add_hard_turn_error},
+    estimate::add_hard_turn_error,
     prepare::{BiasVariance, is_usable},
 };
 
@@ -151,14 +154,16 @@ impl Registry {
         self.review.sample_limit = MAX_SAMPLE_COUNT.min((SAMPLES_PER_BIT_S * rate_bit_s) as usize);
     }
 
-    /// Returns whether `data` for the track `id` may lack its only source. A late label extends that
-    /// time by one cycle, in which the data must also fit poorly.
+    /// Returns whether data of `cycle` for the track `id` may lack its only source. A label may be
+    /// one cycle late, but the track must not start to coast.
     #[inline]
-    pub(super) fn is_data_mixed(&self, id: TrackId, data: &TrackData) -> bool {
-        self.review.mixed_data_cycles.get(&id).is_some_and(|&last_cycle| {
-            data.cycle <= last_cycle
-                || (data.cycle == last_cycle + 1 && self.compute_misfit(id, data) > CROWD_GATE)
-        })
+    pub(super) fn is_data_mixed(&self, id: TrackId, cycle: Cycle) -> bool {
+        self.review.mixed_data_cycles.get(&id).is_some_and(|&last_cycle| cycle <= last_cycle + 1)
+            && self
+                .tracks
+                .get(&id)
+                .and_then(|track| track.data)
+                .is_some_and(|data| cycle <= data.cycle + MAX_RECENT_AGE_CYCLES)
     }
 
     /// Returns the local tracks of `radar` that the next review needs samples of, in order.
