@@ -105,6 +105,9 @@ timings vary by 20% from run to run.
 The violations of single runs do not separate these gains. The first two landed together, and beside
 the alignment of radars at the heads and the pacing by tiles ([cold-start.md](cold-start.md)).
 
+The fault search failed on 5 of 700 seeds without the three changes, and on 8 with them. Four seeds are
+common to both. Three of the new ones break `balance` in one cycle, in parts with at most three heads.
+
 ## Processor time
 
 The radars use 7 to 8 core-seconds a cycle, half of them in the first 150 ms. Their profile is flat:
