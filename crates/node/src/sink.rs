@@ -242,7 +242,7 @@ impl Sink {
                 self.drain_replica(context, pictures);
             }
             None => {
-                merge.release_picture(picture.cycle);
+                merge.release_picture(context.now.monotonic, picture.cycle);
                 let is_serving = self.merge.as_ref().map(Merge::get_scope) == Some(picture.scope);
                 if is_serving && picture.cycle >= self.first_served_cycle {
                     pictures.add_local_picture(context, picture);
@@ -453,7 +453,7 @@ fn handle_saved_picture(
     picture: Arc<Picture>,
 ) {
     if let Some(merge) = merge.filter(|merge| merge.get_scope() == Scope::Global) {
-        merge.release_picture(picture.cycle);
+        merge.release_picture(context.now.monotonic, picture.cycle);
     }
     context.emit_stage(picture.cycle, Stage::Saved);
     pictures.add_local_picture(context, picture);

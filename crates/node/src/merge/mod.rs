@@ -74,6 +74,8 @@ pub struct Merge {
     completed_at: Option<Instant>,
     /// Set while sync requests wait for the release of the picture.
     hold_deadline: Option<Instant>,
+    /// When a release last ended that wait.
+    hold_ended_at: Option<Instant>,
     maintenance_deadline: Instant,
     review_deadline: Instant,
     heads: BTreeMap<NodeId, (Cycle, HeadStatus)>,
@@ -120,6 +122,7 @@ impl Merge {
             unnoticed_count: 0,
             seen_reports: BTreeSet::new(),
             hold_deadline: None,
+            hold_ended_at: None,
             completed_at: None,
             closed_at: context.now.monotonic,
             maintenance_deadline: Instant::NEVER,
@@ -236,9 +239,11 @@ impl Merge {
         (STEP_TIME_PER_TRACK * self.track_count as u32).min(MAX_STEP_TIME)
     }
 
-    pub fn release_picture(&mut self, cycle: Cycle) {
+    pub fn release_picture(&mut self, now: Instant, cycle: Cycle) {
         self.released_cycle = cycle;
         self.is_blocked &= cycle + 1 < self.next_cycle;
-        self.hold_deadline.take_if(|_| !self.is_blocked);
+        if self.hold_deadline.take_if(|_| !self.is_blocked).is_some() {
+            self.hold_ended_at = Some(now);
+        }
     }
 }

@@ -28,6 +28,7 @@ const FULL_REVIEW_RATE_BIT_S: f64 = 10e6;
 /// Radars ask for labels just after the latest closing time. If the picture is not saved by then,
 /// their requests wait up to this long for it, or its labels would leave a whole cycle later.
 const MAX_REQUEST_HOLD: Duration = Duration::from_millis(450);
+const MIN_HOLD_GAP: Duration = Duration::from_millis(20);
 /// A picture with more new tracks than this can take over a second to save without a backbone.
 const MIN_BURST_TRACK_COUNT: usize = 1000;
 const MAX_BURST_REQUEST_HOLD: Duration = Duration::from_millis(1400);
@@ -156,7 +157,11 @@ impl Merge {
             } else {
                 is_late.then_some(MAX_REQUEST_HOLD)
             };
-            self.hold_deadline = hold_time.map(|time| context.now.monotonic + time);
+            // Requests that have waited for the last picture do not wait for this one too.
+            let may_hold =
+                self.hold_ended_at.is_none_or(|time| context.is_due(time + MIN_HOLD_GAP));
+            self.hold_deadline =
+                hold_time.filter(|_| may_hold).map(|time| context.now.monotonic + time);
             tasks.push(Task::Close(cycle));
         }
         tasks
