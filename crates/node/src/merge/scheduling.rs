@@ -32,8 +32,8 @@ const MIN_HOLD_GAP: Duration = Duration::from_millis(20);
 /// A picture with more new tracks than this can take over a second to save without a backbone.
 const MIN_BURST_TRACK_COUNT: usize = 1000;
 const MAX_BURST_REQUEST_HOLD: Duration = Duration::from_millis(1400);
-/// The entry and the labels of such a picture take this many more cycles.
-const BURST_CYCLES: u64 = 2;
+/// The entry, the labels and the repeated claims of such a picture take up to this many more cycles.
+const BURST_CYCLES: u64 = 5;
 /// The typical arrival time counts as at most this multiple of that of the open cycle.
 const MAX_TYPICAL_TIME_RATIO: f64 = 1.25;
 /// A paced start lasts while more than this share of the sources are unbound.
