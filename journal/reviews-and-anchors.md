@@ -97,8 +97,7 @@ fourth.
 - The corridor at four times its density starts with 1,700 surplus tracks, and had doubles until
   cycle 19. That was measured before the chains came back.
 - `biased` seed 236: a radar entered a crowd, and its source of one boat took the place of the next
-  boat's for 5 cycles. Seed 219: two radars' clutter began in one cycle, and a head paired it.
-- A source that ends just after a regrouping can leave a track with the data of a moved source
-  (`wrong_age`, one `storm` seed).
+  boat's for 5 cycles.
+- Clutter, breaks and reboots are in [clutter-and-restarts.md](clutter-and-restarts.md).
 - A new leader has no anchors.
 - A review costs about 4 µs a sample. No attempt was made to lower that.
