@@ -117,13 +117,6 @@ the heads ashore that served the flotilla lose their load at once. The first 47 
 
 ## Still open
 
-The goal of no failing seed is missed: about 7 in 1,000 still break `balance`, most of them for one or
-two cycles. None of the kinds below is proved impossible. The 15 of the last row were not traced; the
-kinds come from the seeds of earlier rows.
-
-- Every head lies behind a marginal link, so the root's part has none, and a replica combines its tracks.
-  This can last for over 10 cycles, as on 1 of the last 20 seeds of `convoy-rendezvous`. Choosing one
-  head by the quality of its route to the sink is untried.
-- The load of a group behind a marginal link comes or goes at once, or two tables of one zone merge.
-- A network of a few radars loses its only head. A new zone takes about four cycles.
-- Tracks that are overdue at the root bypass the heads, and are over 1% of a small network.
+The [third round of the fault search](fault-search.md#the-third-round) added the fallback head, a second
+head for overdue tracks, and the delayed merge of two tables. After it, 5 of 2,000 seeds broke `balance`.
+Its list of open kinds holds them. Choosing heads by the quality of their route to the sink is untried.

@@ -27,7 +27,7 @@ as a failure (3 of 300 seeds). Passing such seeds would loosen the rule. They ar
 | at its end, 700 fresh seeds each from 60001, 61001 and 62001 | 2,073 of 2,100 |
 
 Other changes went in between these rows, so the differences are not those of one change alone.
-No seed has broken `saved_cycles` or left a replica behind. One, 52467, gave an out-of-date read (see below).
+No seed has broken `saved_cycles` or left a replica behind. Two, 52467 and 110075, gave an out-of-date read (see below).
 
 ## Causes found
 
@@ -111,21 +111,73 @@ Two more wrong guesses:
   with the last precise estimate removed both known cases. But `air-formations` then failed on 11 of 48
   seeds instead of 7, so it was taken out.
 
+## The third round
+
+**The failure rate on fresh seeds did not measurably fall.** Each traced kind had about one seed in
+1,000 to 5,000, and each batch showed new kinds. With about 8 failures in a batch, differences of
+under 5 mean little. Changes to association and to the cold start went in between the rows.
+
+| build | seeds | failed |
+|---|---|---|
+| start | 21000 to 22999 | 18 of 2,000; 6 in the first 1,000 |
+| fallback head, jammed partition roots | 100000 to 100999 | 14 |
+| joined tables, detours for overdue tracks, postponed ends | 110000 to 110999 | 10 |
+| link estimate, open cycle for substitutes | 120000 to 120999 | 12 |
+| pauses, late ends, last samples | 130000 to 130999 | 8 |
+| end | 21000 to 21999 | 7, of which 2 also failed at the start |
+| end | 140000 to 140999 | 7 |
+
+A failing seed was rerun with three timings, by adding 0.03% steps to its share of duplicated frames.
+That tells a fix from luck, but favours the build that did not select the seeds. The first two fixes
+below, with those of the client and of the isolated radar, raised 18 such seeds from 12 to 33 passes
+of 54. No fix was measured alone on fresh seeds.
+
+| symptom | cause | fix |
+|---|---|---|
+| All tracks pass no head (22382, 22620). | Every head was jammed or behind a marginal link, so the replica combined the reports. | A radar becomes the fallback head. Jammed heads are replaced sooner. |
+| A partition has old tracks for 15 s (22329). | Its root was jammed, but still heard. | It gives up its claim. |
+| an out-of-date read (110075) | A partition root confirmed a read. The replica returned to the global scope, and answered it with its old global picture. | Only a global reply confirms a read of a global picture. |
+| Tracks are too old without a fault (110788). | Long runs of lost beacons counted as outages, so 85% loss was estimated as about 69%. That link cost about as much as a usable route of six hops. | On a lossy link a gap counts up to 2.5 mean gaps. |
+| The reports of one head vanish (120559). | It had the only link to the sink, and retried through a neighbour behind it. The packet could not return to its origin. | It may once it is stuck. In the mesh test, 100 of 100 packets arrive instead of 97. |
+| Tracks are too old after all heads die (110121). | Stale tracks are not awaited, so the cycle closed before the substitute had reported. | It stays open for up to 420 ms. |
+| Two tables of a zone merge, and a head is overloaded (100793). | The heavier table took all load at once. | The lighter side waits for a table that is cut for both. |
+| Overdue tracks bypass the heads (100893). | Their detour went to a jammed head, or they had no label and so no detour. | A second head after 200 ms, and a detour for unlabelled tracks. |
+| A zone that has ended returns (`one-way`). | An outdated record made its coordinator withdraw the end. | The end stays advertised. |
+| The loads sum to over 1.1 (22322, 22540). | A jammed radar became its own root, and combined reports that its heads had received. | It drops those of that cycle. |
+| a new ID after a cut (22688, 40456) | The root learned of an end, and the radar was cut off before the restart. | The track waits for that radar. |
+| a partition's ID after a track break (41256, 100447, 120230) | The new root had no data of the old track. | Radars send the last samples of ended tracks. |
+| doubles after a pause (120570) | The first request preceded the first list, but counted as a report of all ends. | Not while its feed is silent. |
+| a ghost (120428) | Lost requests delayed the end by two cycles. | The track ends 8 cycles after the true end if the radar has no unbound track. |
+| no partial picture (21829) | The client counted 2 s from the arrival of a late global picture. | It also compares cycles. |
+| missing targets after a change of the partition root (22534, 42396) | The first picture lacked the reports of the joining radars. | A radar withholds up to two pictures that lack its tracks. |
+
+What failed:
+
+- A fallback head without a limit congested radios of 2 Mbit/s, and caused duplicates (100199). It now
+  gets 40 ms of airtime in a cycle, and nothing more after one timeout.
+- A jammed replica that joined a radar's partition got no pictures for its clients. It now keeps its own.
+- Restarting all 5 cycles of a postponed end left a ghost after 3 s of lost requests.
+- A head now sends its overdue tracks by 250 ms. That was a wrong guess for 120559, and its gain is unmeasured.
+
+At the end, `failures` and `blackout` kept every promise with their own seeds. Their longest gaps were
+1,389 and 1,593 ms, and their p99 track ages 285 and 425 ms.
+
 ## Still open
 
-The goal that several thousand fresh seeds pass is missed. Most failing seeds break one promise for a cycle or two.
+The goal that 1,000 seeds pass is missed: about 7 fail. Most break one promise for a cycle or two.
 
-- Association among close targets: a false merge or split in a formation, or a resumption on a neighbour
-  (40043, 42484). `arctic-slow-scans`, `harbour-restarts`, `air-formations` and `travelling-crowd` show the same.
-- A radar restarts its tracks and is cut off before its data arrives. The old tracks must end after
-  8 cycles or be ghosts, so the targets get new IDs (40456, 41418).
-- A track breaks while a partition changes its root, and gets a partition's ID (40168, 41256).
-- A partition root or a gateway is behind a link that loses 90% of its frames, or a one-way cut
-  changes the root. The partial picture then lacks targets for a cycle (42396).
-- A failover without a backbone can take over 3 s when several faults overlap (42187).
-- After a late global picture, a client on a radar waits up to 2 s before it accepts a partial one.
-- `balance`, in 16 of the last 2,100 seeds.
-- Not traced: 41132, 41169, 41304, 41385, 41395, 42020, and the 13 seeds of the last run. In one of those,
-  62662, the checker found nothing to check.
+- `head_overloaded` in networks of two to five heads, when radars that are jammed or behind a marginal
+  link come and go (21236, 21743, 21875). A fallback head with a few tracks beside a working head is one such case.
+- Every head lies behind a marginal link and works, so the root's part has none (21420).
+- Every radar is jammed, so no fallback head can be reached, and the replica combines the reports (120288, 130349).
+- All radars restart, and the first picture of a crowd lists only the anchors of sources that are already due (130350).
+- Association: false merges and doubles of tracks with one or two radars (21989, 140393, 140878).
+- A partition root inherits a track whose radar never joins it, and so cannot learn its end (41169).
+- A failover without a backbone can take over 3 s (130970).
+- A radar that restarts with a wrong clock roots a partition whose cycles are too old for clients (130631).
+- No radar ever has a usable link to a replica, so nothing is checked (62662).
+- A jammed radar is its own root for a cycle, labels 136 tracks, and rejoins a partition that has other
+  IDs for them (140382). The build at the start of the third round passes this seed with three timings.
+- Not traced: 21796, 21958, 140166, 140411, 140725, 140913.
 
 A seed shows its failure only with the build that found it, because any change of timing changes the run.
