@@ -75,3 +75,6 @@ Measured alone, on `harbour-restarts`:
 - If clutter has taken a vacancy outside the restart window, its end keeps the right source out for
   4 more cycles.
 - A saved picture holds no breaks and no first cycles, so a new leader has less evidence for 10 cycles.
+- On top of 4ec81da, the first version of these changes held on 28 of the harbour seeds 1001 to 1040.
+  The same changes hold on 20 at 6534c2d. The new failures follow reboots: in the traced ones, a radar's
+  tracks stay 130 to 200 m off for two cycles or more. The commits between the two were not bisected.
