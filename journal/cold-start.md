@@ -85,16 +85,57 @@ After other changes to association and clustering, nine seeds of `narrowband` ag
 
 Without a backbone, 16 frames gave up to 2,452 violations against 147 with 4. The budget is now 5,800, rounded up so that a small remainder takes no further cycle. That gives `scale` three cycles, which real processes handled better than four.
 
+## Tracing the last doubles
+
+At that point `narrowband` held every promise on 2 of 20 seeds, and `reference` without a backbone on 0 of 9. I expected a shortage of airtime. A trace of each violation, with the true target of every claim and of every source in every picture, showed mostly wrong associations:
+
+| cause | change |
+|---|---|
+| Each head admitted its tracks from west to east, so the two parts of a target at the edge of a region came in different cycles. The first merged with a neighbour | Tiles that all heads share |
+| Radars without totals sent raw tracks to the root in cycle 2, which made tracks of one source | They wait for the later election too |
+| All new tracks were associated under the starting bias sigmas, three times the noise. On `reference` the reviews repair that, but here they have no airtime before cycle 8 | Heads align their radars with each other |
+| No head had reported when the root closed cycle 3, at 380 ms. Two cycles' labels then left at once | A paced start closes at 900 ms |
+| Reports that left at 700 ms expired behind those of the next cycle | A longer lifetime |
+| A head grouped the few sources that it had of different targets beyond its edge | Such groups go up as single sources |
+| A review with samples of a few radars moved those sources together, and mixed tracks that had been right | A crowd needs 70% of its samples |
+| Samples arrived just after 800 ms, and their plan expired | A later review on slow radios |
+
+Simulated, 14 cycles. Each row adds to the one above, except as noted. Other work moved the build too, and the mean count of extra tracks is a better guide than the count of seeds.
+
+| build | seeds with every promise | extra tracks in pictures 8 and 10 |
+|---|---|---|
+| before, seeds 401 to 405 | 1 of 5 | |
+| tiles and the later election, seeds 401 to 410 | 1 of 10 | |
+| as an experiment only: small starting sigmas | 6 of 10 | |
+| alignment, and claims in fewer bits (a quarter fewer messages) | 8 of 10; 15 of 20 on seeds 411 to 430, as below | |
+| closing at 900 ms, and fewer bias statistics | 16 of 20 | 13.9, 2.4 |
+| by itself: bias statistics right after a late report | 16 of 20 | 13.5, 2.2 |
+| that, and reports with claims at the priority of control messages (**removed**) | 11 of 20 | 22.6, 4.6 |
+| by itself: the longer lifetime | 15 of 20 | 5.8, 2.4 |
+| both, single sources, and labels sorted by ID (replies 11% smaller) | 14 of 20 | 3.6, 2.6 |
+| 70% of the samples, and no direct reports after a burst | 16 of 20 | 3.9, 2.1 |
+| the later review | 15 of 20 | 3.8, 1.5 |
+| single sources keep their aligned estimates, and lost statistics are repeated sooner | 18 of 20 | 2.8, 0.4 |
+
+Sending the aligned estimates of whole groups gave 6 of 10 against 8 of 10, and would understate the error that all radars share. Alignment runs only in a paced start. It was not tried on `reference`.
+
+Without a backbone, a picture of 7,000 new tracks takes 0.8 to 1.3 s to save. Requests now wait for it, which brings the first labels a cycle sooner. The leader's full queue also dropped so many beacons that it took itself for jammed, and handed over to a worse replica.
+
 ## Still open
 
-| scenario, commit `d104964` | seeds with every promise | violations, median / most | formed in cycle, mean |
-|---|---|---|---|
-| `narrowband`, seeds 301 to 320, 16 cycles | 2 of 20 | 6 / 44 | 7.1 |
-| `reference` without a backbone, seeds 301 to 309, 14 cycles | 0 of 9 | 14 / 134 | 7.0 |
+| scenario, 16 cycles | seeds with every promise |
+|---|---|
+| `narrowband`, seeds 501 to 520 | 20 of 20 |
+| `narrowband`, seeds 601 and 602, 80 cycles | 2 of 2 |
+| `biased` at 2 Mbit/s with a warm-up of 10 cycles, seeds 601 to 603 | 3 of 3 |
+| `reference` without a backbone, seeds 511 to 520 | 8 of 10, and 1 and 2 doubles on the others |
+| the same on seeds 501 to 510, with jamming ignored for 2 cycles instead of 5 | 5 of 10 |
 
-Most are doubles that the reviews have not yet removed when the warm-up ends. On 2 and 3 of these seeds, tracks also grow too old in cycles 7 to 9. A track is sent again only 3 cycles after its first claim, so one lost repeat or a change of head is enough. A short refresh that names one source, and cannot create a track, would close that gap, and was not built.
-
-Four further seeds of `narrowband` (201 to 204, 80 cycles, commit `e00a1c7`) had 2, 0, 13,757 and 40 violations. Seed 203 formed only in cycle 16. In a slightly earlier build, which formed in cycle 10, one relay's radio was over 90% busy from cycle 3 to 10 on that seed. The budget follows the root radios alone, so it does not protect such a relay.
+- `narrowband` still failed on 2 of the 20 seeds of the table above, with one violation each.
+- Without a backbone, a first leader at the end of the line does not hand over during the start (seeds 501 and 505). Pictures then take up to 2 s to save. Seed 501 had 6,000 violations, until cycle 15.
+- A track is sent again only 3 cycles after its first claim, so late labels and one lost repeat make it too old. A refresh that names one source would close that gap, and was not built.
+- The pace follows the root radios alone. It does not protect a relay, nor divide a hotspot that lies within one tile.
+- The rules for closing, holding requests and reviewing after a burst have no test of their own.
 
 ## Earlier, on `reference`
 
