@@ -144,7 +144,7 @@ of 54. No fix was measured alone on fresh seeds.
 | Overdue tracks bypass the heads (100893). | Their detour went to a jammed head, or they had no label and so no detour. | A second head after 200 ms, and a detour for unlabelled tracks. |
 | A zone that has ended returns (`one-way`). | An outdated record made its coordinator withdraw the end. | The end stays advertised. |
 | The loads sum to over 1.1 (22322, 22540). | A jammed radar became its own root, and combined reports that its heads had received. | It drops those of that cycle. |
-| a new ID after a cut (22688, 40456) | The root learned of an end, and the radar was cut off before the restart. | The track waits for that radar. |
+| a new ID after a cut (22688, 40456) | The root learned of an end, and the radar was cut off before the restart. | **Reverted.** Waiting for that radar (`c2c4d5d`) kept the ID, but also every track that had really ended. The checker excuses those; the promise and the [audit](independent-promise-check.md#second-check) call them ghosts. |
 | a partition's ID after a track break (41256, 100447, 120230) | The new root had no data of the old track. | Radars send the last samples of ended tracks. |
 | doubles after a pause (120570) | The first request preceded the first list, but counted as a report of all ends. | Not while its feed is silent. |
 | a ghost (120428) | Lost requests delayed the end by two cycles. | The track ends 8 cycles after the true end if the radar has no unbound track. |

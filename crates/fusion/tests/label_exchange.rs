@@ -360,32 +360,22 @@ fn new_tracks_whose_first_picture_is_long_delayed_leave_no_double() {
 }
 
 #[test]
-fn a_track_waits_while_its_radar_cannot_report_the_restart() {
+fn a_track_waits_three_more_cycles_while_its_radar_cannot_report_the_restart() {
     let mut network = Network::new(1, 2);
     let expected_ids = list_ids(&network.run_cycles(3));
     network.radars[0].number_by_target.remove(&0);
     network.run_cycle();
     network.radars[0].is_cut_off = true;
     network.radars[0].number_by_target.insert(0, 100);
-    network.run_cycles(15);
+    network.run_cycles(5);
     network.radars[0].is_cut_off = false;
     assert_eq!(list_ids(&network.run_cycles(3)), expected_ids);
 
-    // Without a restart, the track ends once the radar has been heard for three cycles.
     network.radars[0].number_by_target.remove(&0);
     network.run_cycle();
     network.radars[0].is_cut_off = true;
-    network.run_cycles(10);
-    network.radars[0].is_cut_off = false;
-    assert_eq!(list_ids(&network.run_cycles(3)), expected_ids);
+    assert_eq!(list_ids(&network.run_cycles(7)), expected_ids);
     assert_eq!(list_ids(&network.run_cycles(1)), expected_ids[1..]);
-
-    // A radar that was heard for two cycles after the end has had the time to report a restart.
-    network.radars[0].number_by_target.remove(&1);
-    network.run_cycles(3);
-    network.radars[0].is_cut_off = true;
-    assert_eq!(list_ids(&network.run_cycles(2)), expected_ids[1..]);
-    assert_eq!(list_ids(&network.run_cycles(1)), []);
 }
 
 #[test]

@@ -39,8 +39,6 @@ const REGRESSION_SEEDS: &[(u64, &str)] = &[
     (22540, "balance/loads_unaccounted"),
     // A late global picture made the client refuse the partial ones.
     (21829, "partial_label/no_partial_picture"),
-    // A track ended while its radar was cut off with the restart.
-    (22688, "stable_ids/id_changed"),
     // After a second in the global scope, a partition served an incomplete first picture.
     (42396, "partial_label/missing_target"),
     // A track broke before the partition root had data of it.

@@ -22,8 +22,6 @@ use crate::CovarianceExt;
 const RESUMPTION_CYCLES: u64 = 5;
 /// The limit while its radar is not heard. One cycle more would make the track a ghost.
 const MAX_RESUMPTION_CYCLES: u64 = 8;
-/// A postponed end stays this old, so that a radar that was only briefly silent leaves no ghost.
-const POSTPONED_AGE_CYCLES: u64 = 4;
 /// A partition leaves out the saved tracks that are older than this when it starts, until it has
 /// data of them. Their sources may have ended without its knowledge.
 const MAX_INHERITED_AGE_CYCLES: u64 = 4;
@@ -85,22 +83,7 @@ impl Registry {
         }
     }
 
-    /// Stops the time for resuming each ended track whose radar was cut off before it could report
-    /// a restart. A partition does not wait, because that radar may never have been a member.
-    fn postpone_ends(&mut self, cycle: Cycle) {
-        for id in self.index.overdue_ids.iter().filter(|_| self.scope == Scope::Global) {
-            if let Some(track) = self.tracks.get_mut(id).filter(|t| t.sources_ended.is_some())
-                && let Some(data) = track.data
-                && let Some(radar) = self.radars.get(&track.sources[0].radar)
-                && radar.was_cut_off_after(data.cycle + 1, cycle)
-            {
-                track.sources_ended = track.sources_ended.max(Some(cycle - POSTPONED_AGE_CYCLES));
-            }
-        }
-    }
-
     fn end_tracks(&mut self, cycle: Cycle) {
-        self.postpone_ends(cycle);
         // The target of a merge stays for one picture, so that clients can follow the merge.
         let merge_targets: FxHashSet<TrackId> = (self.ended.iter())
             .filter_map(|(ended, _)| match ended.reason {

@@ -87,12 +87,6 @@ impl RadarState {
         self.sync_cycle >= cycle.max(self.synced_since) + MIN_RESTART_CYCLES
     }
 
-    /// Returns whether the radar is silent in `cycle`, and has been since before it could report the
-    /// restart of a track that ended in `end_cycle`.
-    pub fn was_cut_off_after(&self, end_cycle: Cycle, cycle: Cycle) -> bool {
-        !self.is_active(cycle) && self.sync_cycle < end_cycle + MIN_RESTART_CYCLES
-    }
-
     /// Returns whether every track was bound when a restart after `end_cycle` would have appeared.
     pub fn has_no_restart(&self, end_cycle: Cycle) -> bool {
         self.sync_cycle > end_cycle + MIN_RESTART_CYCLES && self.count_unbound() == 0
