@@ -17,7 +17,7 @@ moves and their distances.
 | A turn of 20°/s counted three times: across the course, along it, and in the velocity. | The distance follows the arc that the new course implies. |
 | A paused root ended a track before it read the restart. | A track ends only after a picture that could have shown the restart, or at the limit for ghosts. |
 | After a failover, clutter counted as old and got the gate of 45. | A restored lone track may be clutter for 10 cycles. |
-| Two boats 7 to 40 m apart had mixed sources, and the last one that tied an ID to its boat broke. | Such tracks list a broken source until its restart, as they do an anchor. This changes no position or ID, only the listing. |
+| Two boats 7 to 40 m apart had mixed sources, and the last one that tied an ID to its boat broke. | **Removed.** Such tracks listed a broken source until its restart. That changed no position or ID, only kept the checker's pair, and gained nothing beyond the noise. |
 | A track left with one source took the data of a moved source (`wrong_age`). | It ignores its label's data for two cycles. |
 
 ## Results

@@ -102,15 +102,3 @@ fn moored_boats_keep_their_ids_when_all_radars_reboot() {
         assert_eq!(list_ages(&after), list_ages(&before), "seed {seed}");
     }
 }
-
-#[test]
-fn only_indistinguishable_tracks_list_a_broken_source_and_only_until_its_restart_is_overdue() {
-    let boats = [500.0, 505.0, 2000.0].map(|x| Target::new([x, 0.0], [0.0; 2]));
-    let mut sector = create_sector(1, &boats, 0);
-    let count_sources =
-        |picture: Picture| picture.tracks.iter().map(|track| track.sources.len()).sum::<usize>();
-    let source_count = count_sources(sector.run_cycle());
-    sector.radars[4].hidden_targets.extend([0, 2]);
-    assert_eq!(count_sources(sector.run_cycles(3)), source_count - 1);
-    assert_eq!(count_sources(sector.run_cycles(4)), source_count - 2);
-}

@@ -65,7 +65,6 @@ impl Registry {
     pub(super) fn end_source(&mut self, source: Source, cycle: Cycle) {
         let Some(binding) = self.unbind_source(source) else { return };
         self.record_break(source, binding, cycle);
-        self.record_mixed_end(binding.id, source, cycle);
         if let Some(track) =
             self.tracks.get_mut(&binding.id).filter(|track| track.sources.is_empty())
         {

@@ -10,7 +10,6 @@ use trackmesh_types::{Cycle, NodeId, Source, Track, TrackId};
 
 use super::{
     Registry, Review,
-    ended::insert_source,
     watch::{Neighbours, SURPLUS_VACANCY_SHARE},
 };
 use crate::{
@@ -35,11 +34,11 @@ const RESTART_CYCLES: u64 = 5;
 
 #[derive(Debug)]
 pub struct Anchor {
-    pub source: Source,
+    source: Source,
     /// The first picture of the track.
     created: Cycle,
     /// The last picture in which `source` had not ended.
-    pub last_live: Cycle,
+    last_live: Cycle,
 }
 
 impl Review {
@@ -94,7 +93,6 @@ impl Registry {
     /// which source each ID follows.
     pub(in crate::registry) fn publish_anchors(&mut self, tracks: &mut Vec<Track>, cycle: Cycle) {
         self.update_anchors(tracks, cycle);
-        self.publish_ended_sources(tracks, cycle);
         let first_id = mem::replace(&mut self.review.first_unpublished_id, self.next_track_id);
         let [start, end] =
             [first_id, self.next_track_id].map(|id| tracks.partition_point(|track| track.id < id));
@@ -214,5 +212,14 @@ impl Registry {
         let shared = (anchors.map(|anchor| anchor.source.radar))
             .find(|radar| radars.contains(radar) && get_margin_m(*radar) >= max_margin_m / 2.0);
         Some(shared.unwrap_or(nearest))
+    }
+}
+
+/// Lists `source` in `track`, unless that lists another source of its radar.
+fn insert_source(track: &mut Track, source: Source) {
+    if let Err(index) = track.sources.binary_search_by_key(&source.radar, |other| other.radar) {
+        let mut sources = track.sources.to_vec();
+        sources.insert(index, source);
+        track.sources = sources.into();
     }
 }

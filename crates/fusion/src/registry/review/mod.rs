@@ -5,7 +5,6 @@
 //! of those sources and of their neighbours, and regroups them all at once.
 
 mod anchors;
-mod ended;
 mod identity;
 mod plan;
 mod regroup;
@@ -20,7 +19,7 @@ use trackmesh_types::{
 };
 
 pub use self::surplus::SurplusSearch;
-use self::{anchors::Anchor, ended::EndedSource, watch::Watch};
+use self::{anchors::Anchor, watch::Watch};
 use super::{
     Registry,
     track::{MAX_RECENT_AGE_CYCLES, TrackData},
@@ -47,7 +46,6 @@ pub struct Review {
     has_examined_all: bool,
     watches: BTreeMap<TrackId, Watch>,
     anchors: BTreeMap<TrackId, Anchor>,
-    ended_sources: BTreeMap<Source, EndedSource>,
     /// Tracks from this ID on have been in no picture.
     pub(super) first_unpublished_id: TrackId,
     /// The earlier tracks that the last picture left out, in order.
@@ -92,7 +90,6 @@ impl Review {
             has_examined_all: false,
             watches: BTreeMap::new(),
             anchors: BTreeMap::new(),
-            ended_sources: BTreeMap::new(),
             deferred_ids: Vec::new(),
             last_burst: Cycle(0),
             first_unpublished_id,
