@@ -75,6 +75,7 @@ Measured alone, on `harbour-restarts`:
 - If clutter has taken a vacancy outside the restart window, its end keeps the right source out for
   4 more cycles.
 - A saved picture holds no breaks and no first cycles, so a new leader has less evidence for 10 cycles.
-- On top of 4ec81da, the first version of these changes held on 28 of the harbour seeds 1001 to 1040.
-  The same changes hold on 20 at 6534c2d. The new failures follow reboots: in the traced ones, a radar's
-  tracks stay 130 to 200 m off for two cycles or more. The commits between the two were not bisected.
+- Other changes cost `harbour-restarts` a part of the gain. With the first version of these rules on top,
+  seeds 2001 to 2090 fail 32 times at 4ec81da, 40 at 983b9f7, 49 at c2c4d5d and 48 at 36ca631. Of those,
+  17, 26, 37 and 33 fail just after the reboot of all radars. In the traced cases a radar's tracks stay
+  130 to 200 m off for two cycles or more. At 67360c6, which withholds the second list too, 42 and 21 fail.

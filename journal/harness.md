@@ -67,3 +67,10 @@ log. A lost host counts as dead from its newest record, so the recording had it 
 The generator now flushes a record before it feeds a cycle. No rule of the checker changed.
 
 Clock offsets between fresh machines were up to 235 ms, and are now removed before a run.
+
+## `scale` on twenty machines
+
+The pictures of cycles 2 to 11 reached the clients 1.8 to 5.8 s after their start, and broke the 3 s limit 245 times. Those
+pictures name a million new sources, and each replica sends them to 40 clients through a tunnel. With 20 clients
+instead of 200, on the same machines, none broke the limit. The machines were warm by then, so that is not proof.
+In both runs, the loss of the first leader's machine skipped one cycle, with gaps of 3.0 and 2.3 s.

@@ -146,5 +146,14 @@ off, one was paused, and three lost power. `exactly_once`, `stable_ids`, `balanc
 |---|---|---|
 | 226 | `not_read_back` | The audit's read-back ran out of its 14 s after 371 pictures. The checker's complete read-back passed. |
 | 9 | `no_partial` | The audit's client was on the other side of the real cut. |
-| 210 | `wrong_age` | The faults fell on cycle boundaries, where their recorded time probably cannot tell whether a radar still sent. This was not shown. |
-| 1 | `end_not_delivered` | Real: a client that skipped a replica's partial pictures got a reset in place of the ends. |
+| 210 | `wrong_age` | I blamed the times in the fault file. A repeat showed that [the recording dated a power loss too early](harness.md#the-time-of-a-power-loss). |
+| 1 | `end_not_delivered` | Real, and fixed: a client that skipped a replica's partial pictures got a reset in place of the ends. |
+
+## Third check
+
+At commit `67360c6`, the ten small scenarios ran on real processes with seed 72001, three or four at a time on
+8 cores. All ten passed both the audit and the checker. One seed flatters: in simulation, the five newer
+scenarios hold on 76 of 100 runs.
+
+`reference` ran again on ten machines, with the same faults and the audit on an eleventh. The checker found no
+violation. The audit's check of those 150 cycles had not finished after 16 minutes and 18 GB, and gave no verdict.
