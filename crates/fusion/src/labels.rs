@@ -12,7 +12,7 @@ use crate::sync::{
 /// Older ends are dropped. The digest then reveals their bindings, and they are reported again.
 const MAX_END_COUNT: usize = 16_384;
 /// A track must be listed in the picture after this many cycles and one more.
-const MAX_UNBOUND_CYCLES: u64 = 2;
+pub(crate) const MAX_UNBOUND_CYCLES: u64 = 2;
 /// A new root merge has data of nearly every track after this many cycles.
 const JOINING_CYCLES: u64 = 3;
 /// A root merge may start from a saved picture that is this much older than the last global reply.

@@ -32,8 +32,6 @@ const ARRIVAL_SHARE: f64 = 0.98;
 const STEP_TIME_PER_TRACK: Duration = Duration::from_nanos(2400);
 /// The timeouts of the replicas follow the longest step, so this bounds the time of a failover.
 const MAX_STEP_TIME: Duration = Duration::from_millis(150);
-/// By this time in a cycle, fast radios have delivered the samples for the review of associations.
-const REVIEW_TIME: Duration = Duration::from_millis(800);
 /// Fewer arriving tracks than this share of the missing ones do not postpone the closing.
 const MIN_PROGRESS_SHARE: f64 = 0.03;
 /// Later in a cycle the network is overloaded, and a resend would only add to that.

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use trackmesh_types::{Cycle, Instant, NetworkTotals, Picture, Scope};
 
 use super::{
-    Merge, REVIEW_TIME, Requester,
+    Merge, Requester,
     closing::{MAJOR_OUTAGE_TIME, MAX_CLOSING_TIME, compute_closing_time, is_nearly_complete},
     job::{Job, Outcome, Task},
 };
@@ -21,6 +21,8 @@ const MAINTENANCE_DELAY: Duration = Duration::from_millis(40);
 const STEP_PAUSE: Duration = Duration::from_millis(1);
 /// For this long after a picture, such steps wait for the queued tasks. Then the two take turns.
 const MAX_STEP_POSTPONEMENT: Duration = Duration::from_millis(500);
+/// By this time in a cycle, fast radios have delivered the samples for the review of associations.
+const REVIEW_TIME: Duration = Duration::from_millis(800);
 /// A review that has not finished by this time goes on after the next picture.
 const REVIEW_END_TIME: Duration = Duration::from_millis(990);
 /// From this radio rate on, a review starts at `REVIEW_TIME`.

@@ -15,14 +15,13 @@ use super::{
 use crate::{
     CovarianceExt,
     estimate::{ASSOCIATION_GATE, dot, subtract},
+    labels::MAX_UNBOUND_CYCLES,
 };
 
 /// An anchor lasts for this many cycles, and then for as long as its track is watched.
 const MIN_ANCHOR_CYCLES: u64 = 8;
 /// A track gets its anchor within this many cycles, or never.
 const NEW_TRACK_CYCLES: u64 = 2;
-/// A source may be left out of the picture of its first cycle, and of this many more.
-const MAX_UNLISTED_CYCLES: u64 = 2;
 /// An anchor is distant beyond this many sigmas of the least accurate source of its track.
 const MAX_ANCHOR_SIGMA_COUNT: f64 = 6.0;
 /// More new tracks than this in one picture are a burst, as at a cold start.
@@ -123,7 +122,7 @@ impl Registry {
         let Some(radar) = self.choose_anchor_radar(track.id, &neighbours, first_id) else { return };
         let is_held = self.is_held(track.id, radar, &neighbours, cycle);
         let is_due = |source: &Source| {
-            self.find_binding(*source).is_some_and(|b| b.first_cycle + MAX_UNLISTED_CYCLES < cycle)
+            self.find_binding(*source).is_some_and(|b| b.first_cycle + MAX_UNBOUND_CYCLES < cycle)
         };
         let due_sources: Vec<Source> = track.sources.iter().copied().filter(is_due).collect();
         let Some(state) = self.tracks.get_mut(&track.id) else { return };
