@@ -121,7 +121,13 @@ impl ListAssembler {
         let tracks = self.take_parts().into_values().reduce(join).unwrap_or_default();
         check_unique_numbers(&tracks)?;
         let ListHeader { time, sensor_position, sensor_range_m, .. } = header;
-        Ok(Some(TrackList { time, sensor_position, sensor_range_m, tracks }))
+        Ok(Some(TrackList {
+            time,
+            sensor_position,
+            sensor_range_m,
+            profile: Default::default(),
+            tracks,
+        }))
     }
 
     /// Returns the number of lists that were discarded because a part was missing.
@@ -234,7 +240,13 @@ mod tests {
         };
         let sensor_position = GeoPoint { lat_deg: -63.0, lon_deg: -180.0 };
         let tracks = (0..track_count).map(build_track).collect();
-        TrackList { time, sensor_position, sensor_range_m: 12_000.0, tracks }
+        TrackList {
+            time,
+            sensor_position,
+            sensor_range_m: 12_000.0,
+            profile: Default::default(),
+            tracks,
+        }
     }
 
     fn assemble_lists(assembler: &mut ListAssembler, datagrams: &[Vec<u8>]) -> Vec<TrackList> {

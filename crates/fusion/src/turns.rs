@@ -94,8 +94,13 @@ mod tests {
                 altitude_sigma_m: 60.0,
             };
             let (time, sensor_position) = (track.time.add_seconds(3.0), track.position);
-            let mut list =
-                TrackList { time, sensor_position, sensor_range_m: 1e4, tracks: vec![track] };
+            let mut list = TrackList {
+                time,
+                sensor_position,
+                sensor_range_m: 1e4,
+                profile: Default::default(),
+                tracks: vec![track],
+            };
             monitor.widen_list(&mut list);
             list.tracks[0].velocity_sigma_mps
         });

@@ -252,6 +252,7 @@ impl Radar {
             track_count: list.tracks.len() as u32,
             health: RadarHealth {
                 feed_ok: cycle.cycles_since(*list_cycle) < FEED_TIMEOUT_CYCLES,
+                feed_fault: None,
                 version: [
                     env!("CARGO_PKG_VERSION_MAJOR"),
                     env!("CARGO_PKG_VERSION_MINOR"),

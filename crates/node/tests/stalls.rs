@@ -79,6 +79,7 @@ impl Driver {
             time,
             sensor_position,
             sensor_range_m,
+            profile: Default::default(),
             tracks,
         }));
     }

@@ -172,6 +172,7 @@ impl Sensor {
             time: cycle_start,
             sensor_position: self.plane.unproject(self.bias.position_m).to_geo_point(),
             sensor_range_m: self.config.sensor_range_km * 1e3,
+            profile: Default::default(),
             tracks: numbered.into_iter().map(to_local_track).collect(),
         }
     }

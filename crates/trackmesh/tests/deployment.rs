@@ -51,7 +51,13 @@ fn send_track_lists() {
             altitude_sigma_m: 0.0,
         };
         let sensor_position = GeoPoint { lat_deg: 63.0 + 0.01 * f64::from(id), lon_deg: 4.0 };
-        let list = TrackList { time, sensor_position, sensor_range_m: 12e3, tracks: vec![track] };
+        let list = TrackList {
+            time,
+            sensor_position,
+            sensor_range_m: 12e3,
+            profile: Default::default(),
+            tracks: vec![track],
+        };
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         socket.send_to(&encode_track_list(&list, 1400)[0], (get_address(id), 7410)).unwrap();
     }

@@ -11,6 +11,113 @@ pub enum Domain {
     Air,
 }
 
+/// The domains that a sensor tracks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DomainSet {
+    pub surface: bool,
+    pub air: bool,
+}
+
+impl DomainSet {
+    pub const ALL: Self = Self { surface: true, air: true };
+
+    pub fn contains(self, domain: Domain) -> bool {
+        match domain {
+            Domain::Surface => self.surface,
+            Domain::Air => self.air,
+        }
+    }
+}
+
+impl FromIterator<Domain> for DomainSet {
+    fn from_iter<I: IntoIterator<Item = Domain>>(domains: I) -> Self {
+        domains.into_iter().fold(Self { surface: false, air: false }, |set, domain| Self {
+            surface: set.surface || domain == Domain::Surface,
+            air: set.air || domain == Domain::Air,
+        })
+    }
+}
+
+/// What a sensor observes, and how often.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SensorProfile {
+    pub domains: DomainSet,
+    /// The time between two observations of one target.
+    pub scan_period_s: f64,
+    /// The time from an observation until it can appear in a list.
+    pub latency_s: f64,
+    pub measures_altitude: bool,
+}
+
+impl Default for SensorProfile {
+    fn default() -> Self {
+        Self {
+            domains: DomainSet::ALL,
+            scan_period_s: 1.0,
+            latency_s: 0.0,
+            measures_altitude: true,
+        }
+    }
+}
+
+impl SensorProfile {
+    /// A track is coasting when its last observation is older than this at the start of a cycle.
+    pub fn compute_coasting_age_s(&self) -> f64 {
+        (1.5 * self.scan_period_s + self.latency_s).max(1.5)
+    }
+}
+
+/// Why a feed is unusable. The discriminants are the stable codes of radio messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[repr(u8)]
+pub enum FeedFault {
+    #[error("no data arrives")]
+    NoData = 1,
+    #[error("the data cannot be decoded in the configured format")]
+    UndecodableData = 2,
+    #[error("only unsupported categories or sentences arrive")]
+    UnsupportedData = 3,
+    #[error("every target is rejected")]
+    TargetsRejected = 4,
+    #[error("the tracker reports NOGO")]
+    TrackerNogo = 5,
+    #[error("only another sender than the configured one is alive")]
+    OtherSenderOnly = 6,
+    #[error("the position of the sensor is unknown")]
+    NoOwnPosition = 7,
+    #[error("targets have relative bearings or courses, and own heading or motion is unknown")]
+    NoOwnMotion = 8,
+    #[error("the data is too old")]
+    StaleData = 9,
+    #[error("several sensors send to the feed, and none is selected")]
+    AmbiguousSender = 10,
+}
+
+impl FeedFault {
+    pub const ALL: [Self; 10] = [
+        Self::NoData,
+        Self::UndecodableData,
+        Self::UnsupportedData,
+        Self::TargetsRejected,
+        Self::TrackerNogo,
+        Self::OtherSenderOnly,
+        Self::NoOwnPosition,
+        Self::NoOwnMotion,
+        Self::StaleData,
+        Self::AmbiguousSender,
+    ];
+
+    /// Never 0, which can stand for no fault.
+    pub fn to_code(self) -> u8 {
+        self as u8
+    }
+
+    pub fn from_code(code: u8) -> Option<Self> {
+        Self::ALL.into_iter().find(|fault| fault.to_code() == code)
+    }
+}
+
 /// A symmetric 2×2 covariance over `[east, north]`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Covariance {
@@ -42,5 +149,6 @@ pub struct TrackList {
     pub time: UnixTime,
     pub sensor_position: GeoPoint,
     pub sensor_range_m: f64,
+    pub profile: SensorProfile,
     pub tracks: Vec<LocalTrack>,
 }

@@ -92,6 +92,8 @@ pub struct RadarStatus {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RadarHealth {
     pub feed_ok: bool,
+    /// Why `feed_ok` is false, if the radar has said so.
+    pub feed_fault: Option<crate::FeedFault>,
     /// Major, minor and patch.
     pub version: [u8; 3],
     /// A fingerprint of the key that the radar seals with.

@@ -127,7 +127,13 @@ impl Sensor {
         let ended_numbers = std::mem::take(&mut self.ended_numbers);
         let tracks = self.tracks.values().filter(|track| !ended_numbers.contains(&track.number));
         let (sensor_range_m, tracks) = (self.config.range_km * 1e3, tracks.copied().collect());
-        Some(TrackList { time: now, sensor_position, sensor_range_m, tracks })
+        Some(TrackList {
+            time: now,
+            sensor_position,
+            sensor_range_m,
+            profile: Default::default(),
+            tracks,
+        })
     }
 
     fn get_track_timeout_s(&self) -> f64 {

@@ -84,7 +84,13 @@ impl Radar {
             tracks.push(self.observe_target(sector, target, number, errors, cycle));
         }
         let sensor_position = self.apply_bias(sector, [0.0; 2]);
-        TrackList { time: cycle.start_time(), sensor_position, sensor_range_m: 50e3, tracks }
+        TrackList {
+            time: cycle.start_time(),
+            sensor_position,
+            sensor_range_m: 50e3,
+            profile: Default::default(),
+            tracks,
+        }
     }
 
     fn rotate_by_bias(&self, [x, y]: [f64; 2]) -> [f64; 2] {
