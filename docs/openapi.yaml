@@ -185,22 +185,25 @@ components:
         application/json:
           schema: { type: object, required: [error], properties: { error: { type: string } } }
   schemas:
-    Cycle: { type: integer, minimum: 0, description: Cycle N begins at Unix second N. }
+    Cycle: { type: integer, minimum: 0, description: The number of a picture. It always increases. }
+    Time: { type: integer, description: Seconds since the Unix epoch. }
     TrackId:
       type: string
       pattern: "^(p[0-9]+-)?[0-9]+$"
       description: A number, or p<node>-<sequence> if a partition issued it.
     Picture:
       type: object
-      required: [cycle, scope, reset, tracks, ended, radars]
+      required: [cycle, time, scope, reset, tracks, ended, radars]
       properties:
         cycle: { $ref: "#/components/schemas/Cycle" }
+        time: { $ref: "#/components/schemas/Time" }
         scope: { type: string, enum: [global, partial] }
         partition: { $ref: "#/components/schemas/Partition" }
         reset: { type: boolean, description: This picture replaces what the client had. }
         tracks: { type: array, items: { $ref: "#/components/schemas/Track" } }
         ended: { type: array, items: { $ref: "#/components/schemas/TrackEnd" } }
         radars: { type: array, items: { $ref: "#/components/schemas/Radar" } }
+        unlocated_radars: { type: array, items: { $ref: "#/components/schemas/RadarState" } }
     Partition:
       type: object
       description: The node that merges a partial picture, and the cycle in which it began.
@@ -211,7 +214,8 @@ components:
     Track:
       type: object
       required:
-        [id, domain, lat, lon, alt_m, speed_mps, course_deg, accuracy_m, stale, age_cycles, sources]
+        [id, domain, lat, lon, alt_m, speed_mps, course_deg, accuracy_m, stale, age_cycles,
+         observation_age_s, sources]
       properties:
         id: { $ref: "#/components/schemas/TrackId" }
         domain: { type: string, enum: [surface, air] }
@@ -223,6 +227,7 @@ components:
         accuracy_m: { type: integer, description: The expected RMS position error. }
         stale: { type: boolean }
         age_cycles: { type: integer, description: Cycles since the newest radar data. }
+        observation_age_s: { type: integer, description: Seconds since the newest observation. }
         sources:
           type: array
           items:
@@ -241,15 +246,25 @@ components:
         reason: { type: string, enum: [merged, lost, expired] }
         into: { $ref: "#/components/schemas/TrackId" }
     Radar:
+      allOf:
+        - $ref: "#/components/schemas/RadarState"
+        - type: object
+          required: [lat, lon, range_km]
+          properties:
+            lat: { type: number }
+            lon: { type: number }
+            range_km: { type: number }
+    RadarState:
       type: object
-      required: [id, lat, lon, range_km, age_cycles, feed_ok]
+      required: [id, domains, age_cycles, feed_ok, duty]
       properties:
         id: { type: integer }
-        lat: { type: number }
-        lon: { type: number }
-        range_km: { type: number }
+        domains: { type: array, items: { type: string, enum: [surface, air] } }
         age_cycles: { type: integer, description: Cycles since the radar was last heard. }
+        never_heard: { type: boolean, description: Present only if true. }
         feed_ok: { type: boolean }
+        feed_fault: { type: string, description: "Why feed_ok is false, if that is known." }
+        duty: { type: string, enum: [on_duty, off_duty] }
     WithCycle:
       type: object
       required: [cycle]

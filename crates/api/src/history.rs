@@ -46,14 +46,10 @@ impl TrackHistory {
     /// Returns each point and each end as a picture that holds nothing else, in order of cycle.
     fn to_pictures(&self) -> Vec<Picture> {
         let build = |cycle, tracks: Vec<Track>, ended| Picture {
-            cycle,
-            scope: Scope::Global,
-            previous_cycle: None,
-            ending: Vec::new(),
             next_track_id: TrackId(tracks.last().map_or(1, |track| track.id.0 + 1)),
             tracks,
             ended,
-            radars: Vec::new(),
+            ..Picture::create_empty(cycle, Scope::Global)
         };
         let ends = self.ended.iter().map(|&(cycle, ended)| build(cycle, vec![], vec![ended]));
         let points =

@@ -197,15 +197,25 @@ fn write_golden_archive(pictures: &[Picture]) -> Vec<(String, Vec<u8>)> {
     ["history/00000000", "log"].map(read_directory).to_vec()
 }
 
-/// If this fails, the format has changed: raise its version, and keep reading the old one.
-#[test]
-fn format_version_1_is_read_and_written_unchanged() {
+fn read_golden_archive(name: &str) -> (Arc<DiskFileSystem>, Vec<Picture>) {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden");
-    let golden = Arc::new(DiskFileSystem::new(directory.join("version-1")));
-    let text = std::fs::read_to_string(directory.join("version-1.jsonl")).unwrap();
+    let golden = Arc::new(DiskFileSystem::new(directory.join(name)));
+    let text = std::fs::read_to_string(directory.join("pictures.jsonl")).unwrap();
     let pictures: Vec<Picture> =
         text.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     assert_eq!(read_all_pictures(&ArchiveReader::open(golden.clone()).unwrap()), pictures);
+    (golden, pictures)
+}
+
+#[test]
+fn picture_encoding_1_is_read_whole() {
+    assert_eq!(read_golden_archive("version-1").1.len(), 5);
+}
+
+/// If this fails, the format has changed: raise its version, and keep reading the old one.
+#[test]
+fn the_current_format_is_read_and_written_unchanged() {
+    let (golden, pictures) = read_golden_archive("version-2");
     for (path, bytes) in write_golden_archive(&pictures) {
         assert_eq!(golden.read_file(&path).unwrap(), bytes, "{path}");
     }

@@ -65,6 +65,7 @@ struct Point {
 #[derive(Serialize)]
 struct Properties<'a> {
     cycle: Cycle,
+    time: i64,
     scope: &'static str,
     #[serde(flatten)]
     track: TrackJson<'a>,
@@ -80,6 +81,7 @@ fn iterate_features<'a>(
             geometry: Point { coordinates: [track.lon, track.lat] },
             properties: Properties {
                 cycle: picture.cycle,
+                time: picture.time.to_seconds(),
                 scope: get_scope_name(picture.scope),
                 track,
             },

@@ -4,8 +4,8 @@ use std::io::{self, Write};
 
 use serde::{Serialize, Serializer};
 use trackmesh_types::{
-    Changes, Cycle, Domain, EndReason, EndedTrack, GeoPoint, NodeId, Picture, RadarCoverage, Scope,
-    Source, Track, TrackId, TrackOrigin,
+    Changes, Cycle, Domain, Duty, EndReason, EndedTrack, FeedFault, GeoPoint, NodeId, Picture,
+    RadarCoverage, Scope, Source, Track, TrackId, TrackOrigin,
 };
 
 /// Writes `picture` as one line of JSON, with the ends and origins of `changes`.
@@ -53,14 +53,17 @@ impl Serialize for IdText {
 #[derive(Serialize)]
 pub(crate) struct PictureSummary<'a> {
     cycle: Cycle,
+    time: i64,
     scope: &'static str,
     #[serde(skip_serializing_if = "Option::is_none")]
     partition: Option<PartitionJson>,
     reset: bool,
     #[serde(serialize_with = "serialize_ends")]
     ended: &'a [EndedTrack],
-    #[serde(serialize_with = "serialize_radars")]
-    radars: &'a [RadarCoverage],
+    radars: Vec<RadarJson>,
+    /// Apart from `radars`, whose members all have `lat`, `lon` and `range_km`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    unlocated_radars: Vec<RadarJson>,
 }
 
 impl<'a> PictureSummary<'a> {
@@ -69,13 +72,17 @@ impl<'a> PictureSummary<'a> {
             Scope::Global => None,
             Scope::Partial { root, since } => Some(PartitionJson { root, since }),
         };
+        let (radars, unlocated_radars) =
+            picture.radars.iter().map(RadarJson::from).partition(|radar| radar.circle.is_some());
         Self {
             cycle: picture.cycle,
+            time: picture.time.to_seconds(),
             scope: get_scope_name(picture.scope),
             partition,
             reset: changes.reset,
             ended: &changes.ended,
-            radars: &picture.radars,
+            radars,
+            unlocated_radars,
         }
     }
 }
@@ -98,6 +105,7 @@ pub struct TrackJson<'a> {
     pub accuracy_m: u32,
     pub stale: bool,
     pub age_cycles: u32,
+    pub observation_age_s: u32,
     #[serde(serialize_with = "serialize_sources")]
     pub sources: &'a [Source],
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -126,6 +134,7 @@ impl<'a> TrackJson<'a> {
             accuracy_m: track.accuracy_m,
             stale: track.is_stale(),
             age_cycles: track.age_cycles,
+            observation_age_s: track.observation_age_s,
             sources: &track.sources,
             split_from,
             replaces,
@@ -160,28 +169,45 @@ fn serialize_sources<S: Serializer>(sources: &[Source], serializer: S) -> Result
     serializer.collect_seq(sources.iter().map(|source| (source.radar, source.boot, source.number)))
 }
 
-fn serialize_radars<S: Serializer>(
-    radars: &[RadarCoverage],
-    serializer: S,
-) -> Result<S::Ok, S::Error> {
-    #[derive(Serialize)]
-    struct RadarJson {
-        id: NodeId,
-        lat: f64,
-        lon: f64,
-        range_km: f64,
-        age_cycles: u32,
-        feed_ok: bool,
-    }
-    serializer.collect_seq(radars.iter().map(|radar| {
-        let position = GeoPoint::from(radar.position);
-        RadarJson {
-            id: radar.id,
+#[derive(Serialize)]
+struct RadarJson {
+    id: NodeId,
+    #[serde(flatten)]
+    circle: Option<CircleJson>,
+    domains: Vec<Domain>,
+    age_cycles: u32,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    never_heard: bool,
+    feed_ok: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    feed_fault: Option<FeedFault>,
+    duty: Duty,
+}
+
+#[derive(Serialize)]
+struct CircleJson {
+    lat: f64,
+    lon: f64,
+    range_km: f64,
+}
+
+impl From<&RadarCoverage> for RadarJson {
+    fn from(radar: &RadarCoverage) -> Self {
+        let circle = radar.position.map(GeoPoint::from).map(|position| CircleJson {
             lat: position.lat_deg,
             lon: position.lon_deg,
             range_km: f64::from(radar.range_m) / 1000.0,
+        });
+        let domains = [Domain::Air, Domain::Surface].into_iter();
+        Self {
+            id: radar.id,
+            circle,
+            domains: domains.filter(|&domain| radar.domains.contains(domain)).collect(),
             age_cycles: radar.age_cycles,
+            never_heard: radar.age_cycles == RadarCoverage::NEVER_HEARD_AGE,
             feed_ok: radar.feed_ok,
+            feed_fault: radar.feed_fault,
+            duty: radar.duty,
         }
-    }))
+    }
 }

@@ -36,7 +36,7 @@ impl<W: Write> TableWriter<W> {
 
     /// Writes the sources of a track as `radar/boot/number`, separated by spaces.
     pub fn write_picture(&mut self, picture: &Picture) -> io::Result<()> {
-        let time = jiff::Timestamp::from_microsecond(picture.cycle.start_time().0)
+        let time = jiff::Timestamp::from_microsecond(picture.time.0)
             .map_err(io::Error::other)?
             .to_string();
         for track in &picture.tracks {

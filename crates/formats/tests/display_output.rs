@@ -19,11 +19,13 @@ fn build_picture(scope: Scope, ids: impl IntoIterator<Item = u64>) -> Picture {
         altitude_m: None,
         accuracy_m: 11,
         age_cycles: 0,
+        observation_age_s: 0,
         sources: [Source { radar: NodeId(4), boot: 1, number: 2 }].into(),
         origin: None,
     };
     Picture {
         cycle: Cycle(1_800_000_042),
+        time: Cycle(1_800_000_042).start_time(),
         scope,
         previous_cycle: None,
         tracks: ids.into_iter().map(build_track).collect(),

@@ -14,6 +14,7 @@ fn build_picture() -> Picture {
         altitude_m: Some(900),
         accuracy_m: 11,
         age_cycles: 2,
+        observation_age_s: 3,
         sources: [source(17, 1, 4012), source(230, 2, 77)].into(),
         origin: Some(TrackOrigin::SplitFrom(TrackId(5))),
     };
@@ -21,17 +22,20 @@ fn build_picture() -> Picture {
     let position = FixedPoint { lat_e5: 6_369_000, lon_e5: 741_000 };
     Picture {
         cycle: Cycle(1_800_000_042),
+        time: UnixTime(1_800_000_040_000_000),
         scope: Scope::Global,
         previous_cycle: None,
         tracks: vec![track],
         ended: vec![EndedTrack { id: TrackId(48_190), reason }],
-        radars: vec![RadarCoverage {
-            id: NodeId(17),
-            position,
-            range_m: 12_000,
-            age_cycles: 0,
-            feed_ok: true,
-        }],
+        radars: vec![
+            RadarCoverage {
+                domains: DomainSet { surface: false, air: true },
+                feed_ok: false,
+                feed_fault: Some(FeedFault::TrackerNogo),
+                ..RadarCoverage::create_watching(NodeId(17), position, 12_000)
+            },
+            RadarCoverage { duty: Duty::OffDuty, ..RadarCoverage::create_unheard(NodeId(18)) },
+        ],
         ending: Vec::new(),
         next_track_id: TrackId(48_212),
     }
@@ -42,15 +46,21 @@ fn json_has_the_documented_members() {
     let (picture, mut bytes) = (build_picture(), Vec::new());
     json::write_picture(&mut bytes, &picture, &Changes::from_picture(&picture)).unwrap();
     let expected = json!({
-        "cycle": 1_800_000_042, "scope": "global", "reset": false,
+        "cycle": 1_800_000_042, "time": 1_800_000_040, "scope": "global", "reset": false,
         "tracks": [{
             "id": "48211", "domain": "air", "lat": 63.71, "lon": -7.52001, "alt_m": 900,
             "speed_mps": 50.0, "course_deg": 323.1, "accuracy_m": 11, "stale": true,
-            "age_cycles": 2, "sources": [[17, 1, 4012], [230, 2, 77]], "split_from": "5",
+            "age_cycles": 2, "observation_age_s": 3,
+            "sources": [[17, 1, 4012], [230, 2, 77]], "split_from": "5",
         }],
         "ended": [{"id": "48190", "reason": "merged", "into": "47002"}],
         "radars": [{
-            "id": 17, "lat": 63.69, "lon": 7.41, "range_km": 12.0, "age_cycles": 0, "feed_ok": true,
+            "id": 17, "lat": 63.69, "lon": 7.41, "range_km": 12.0, "domains": ["air"],
+            "age_cycles": 0, "feed_ok": false, "feed_fault": "tracker_nogo", "duty": "on_duty",
+        }],
+        "unlocated_radars": [{
+            "id": 18, "domains": ["air", "surface"], "age_cycles": u32::MAX, "never_heard": true,
+            "feed_ok": false, "duty": "off_duty",
         }],
     });
     assert_eq!(serde_json::from_slice::<Value>(&bytes).unwrap(), expected);
@@ -86,7 +96,7 @@ fn csv_rows_match_the_header() {
     writer.finish().unwrap();
     let expected = "cycle,time,scope,id,domain,lat,lon,alt_m,speed_mps,course_deg,accuracy_m,\
         stale,age_cycles,sources,split_from,replaces\n\
-        1800000042,2027-01-15T08:00:42Z,global,48211,air,63.71,-7.52001,900,50.0,323.1,11,\
+        1800000042,2027-01-15T08:00:40Z,global,48211,air,63.71,-7.52001,900,50.0,323.1,11,\
         true,2,17/1/4012 230/2/77,5,\n";
     assert_eq!(String::from_utf8(bytes).unwrap(), expected);
 }

@@ -37,6 +37,7 @@ pub fn build_own_picture(report: &RadarReport, range_m: u32, labels: &LabelTable
             altitude_m: track.altitude_m.map(|altitude_m| altitude_m.round() as i32),
             accuracy_m: libm::hypot(track.range_sigma_m, track.cross_range_sigma_m).ceil() as u32,
             age_cycles: 0,
+            observation_age_s: 0,
             sources: [Source { radar, boot, number }].into(),
             origin: None,
         })
@@ -45,10 +46,10 @@ pub fn build_own_picture(report: &RadarReport, range_m: u32, labels: &LabelTable
     tracks.sort_by_key(|track| track.id);
     // While a swap of labels is under way, two local tracks can have one label.
     tracks.dedup_by_key(|track| track.id);
-    let coverage =
-        RadarCoverage { id: radar, position: report.origin, range_m, age_cycles: 0, feed_ok: true };
+    let coverage = RadarCoverage::create_watching(radar, report.origin, range_m);
     Picture {
         cycle,
+        time: cycle.start_time(),
         previous_cycle: None,
         scope: Scope::Partial { root: radar, since: cycle - SCOPE_AGE_CYCLES },
         tracks,

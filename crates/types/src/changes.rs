@@ -147,14 +147,9 @@ mod tests {
     /// Builds a picture in which the track whose ID equals `cycle` ends.
     fn build_picture(previous_cycle: u64, cycle: u64) -> Picture {
         Picture {
-            cycle: Cycle(cycle),
-            scope: Scope::Global,
             previous_cycle: Some(Cycle(previous_cycle)),
-            tracks: Vec::new(),
             ended: vec![EndedTrack { id: TrackId(cycle), reason: EndReason::Lost }],
-            radars: Vec::new(),
-            ending: Vec::new(),
-            next_track_id: TrackId(10_000),
+            ..Picture::create_empty(Cycle(cycle), Scope::Global)
         }
     }
 

@@ -4,7 +4,9 @@ use std::{fmt, str::FromStr, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BoundingBox, Cycle, Domain, GeoPoint, NodeId, Source, TrackId};
+use crate::{
+    BoundingBox, Cycle, Domain, DomainSet, FeedFault, GeoPoint, NodeId, Source, TrackId, UnixTime,
+};
 
 /// Names the node that runs the root merge, and thereby the origin of labels and pictures.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -83,6 +85,8 @@ pub struct Track {
     pub accuracy_m: u32,
     /// Cycles since the newest radar data in this track. The track is stale if it is above 0.
     pub age_cycles: u32,
+    /// Whole seconds from the newest observation in this track to the start of the cycle.
+    pub observation_age_s: u32,
     /// Sorted. A track whose sources have all ended keeps the last of them.
     pub sources: Arc<[Source]>,
     pub origin: Option<TrackOrigin>,
@@ -126,21 +130,63 @@ pub struct EndedTrack {
     pub reason: EndReason,
 }
 
+/// Whether an operator expects a radar to watch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Duty {
+    #[default]
+    OnDuty,
+    OffDuty,
+}
+
 /// The area that one radar watches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RadarCoverage {
     pub id: NodeId,
-    pub position: FixedPoint,
+    /// `None` until the radar has reported a position.
+    pub position: Option<FixedPoint>,
     pub range_m: u32,
-    /// Cycles since the root last heard the radar, 0 if it did within the past second.
+    pub domains: DomainSet,
+    /// Cycles since the root last heard the radar, 0 if it did within the past second, or
+    /// [`Self::NEVER_HEARD_AGE`].
     pub age_cycles: u32,
     pub feed_ok: bool,
+    /// Why `feed_ok` is false, if the radar has reported a cause.
+    pub feed_fault: Option<FeedFault>,
+    pub duty: Duty,
+}
+
+impl RadarCoverage {
+    /// The `age_cycles` of a declared radar that the root has never heard.
+    pub const NEVER_HEARD_AGE: u32 = u32::MAX;
+
+    /// Returns the entry of a declared radar that the root has never heard.
+    pub fn create_unheard(id: NodeId) -> Self {
+        Self {
+            id,
+            position: None,
+            range_m: 0,
+            domains: DomainSet::ALL,
+            age_cycles: Self::NEVER_HEARD_AGE,
+            feed_ok: false,
+            feed_fault: None,
+            duty: Duty::OnDuty,
+        }
+    }
+
+    /// Returns the entry of a radar that watches both domains in this cycle.
+    pub fn create_watching(id: NodeId, position: FixedPoint, range_m: u32) -> Self {
+        let position = Some(position);
+        Self { position, range_m, age_cycles: 0, feed_ok: true, ..Self::create_unheard(id) }
+    }
 }
 
 /// The result of one cycle. A global picture is also the whole replicated state of the root tier.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Picture {
     pub cycle: Cycle,
+    /// The whole Unix second at which the cycle began: `cycle` minus the saved cycle offset.
+    pub time: UnixTime,
     pub scope: Scope,
     /// The cycle of the previous picture of this scope. A reader detects a missed picture by it.
     pub previous_cycle: Option<Cycle>,
@@ -159,6 +205,21 @@ pub struct Picture {
 }
 
 impl Picture {
+    /// Returns a picture without tracks, radars or a predecessor, and with a cycle offset of 0.
+    pub fn create_empty(cycle: Cycle, scope: Scope) -> Self {
+        Self {
+            cycle,
+            time: cycle.start_time(),
+            scope,
+            previous_cycle: None,
+            tracks: Vec::new(),
+            ended: Vec::new(),
+            ending: Vec::new(),
+            radars: Vec::new(),
+            next_track_id: TrackId(1),
+        }
+    }
+
     pub fn find_track(&self, id: TrackId) -> Option<&Track> {
         let index = self.tracks.binary_search_by_key(&id, |track| track.id).ok()?;
         Some(&self.tracks[index])

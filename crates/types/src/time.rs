@@ -50,6 +50,11 @@ impl UnixTime {
         Cycle((self.0 / MICROS_PER_SECOND).max(0) as u64)
     }
 
+    /// Returns the whole seconds since the Unix epoch, rounded down.
+    pub fn to_seconds(self) -> i64 {
+        self.0.div_euclid(MICROS_PER_SECOND)
+    }
+
     /// Returns `self - earlier` in seconds, negative if `earlier` is later.
     pub fn seconds_since(self, earlier: Self) -> f64 {
         self.0.saturating_sub(earlier.0) as f64 / MICROS_PER_SECOND as f64

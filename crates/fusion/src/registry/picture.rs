@@ -73,6 +73,7 @@ impl Registry {
         self.maintenance = Maintenance::FindDoubles;
         Picture {
             cycle,
+            time: cycle.start_time(),
             previous_cycle: self.last_picture_cycle.replace(cycle),
             scope: self.scope,
             tracks,
@@ -300,6 +301,7 @@ fn publish_track(
         altitude_m: estimate.altitude_m.map(|altitude_m| altitude_m.round() as i32),
         accuracy_m: (estimate.position_covariance.trace().sqrt().round() as u32).max(1),
         age_cycles: cycle.cycles_since(data.cycle) as u32,
+        observation_age_s: cycle.cycles_since(data.cycle) as u32,
         sources: track.sources.clone(),
         origin: track.origin.take(),
     })

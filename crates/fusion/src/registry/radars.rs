@@ -65,7 +65,7 @@ impl RadarState {
     pub fn restore(coverage: &RadarCoverage, cycle: Cycle) -> Self {
         let health = RadarHealth { feed_ok: coverage.feed_ok, ..RadarHealth::default() };
         let sensor = SensorState {
-            position: coverage.position,
+            position: coverage.position.unwrap_or_default(),
             range_m: coverage.range_m,
             track_count: 0,
             health,
@@ -264,11 +264,9 @@ impl Registry {
         let coverage = self.radars.iter().filter_map(|(&id, radar)| {
             let SensorState { position, range_m, health, .. } = radar.sensor?;
             Some(RadarCoverage {
-                id,
-                position,
-                range_m,
                 age_cycles: radar.compute_age_cycles(cycle),
                 feed_ok: health.feed_ok,
+                ..RadarCoverage::create_watching(id, position, range_m)
             })
         });
         let mut coverage: Vec<_> = coverage.collect();

@@ -149,22 +149,13 @@ fn crop_picture(picture: &Picture, area: Option<BoundingBox>) -> Cow<'_, Picture
 
 #[cfg(test)]
 mod tests {
-    use trackmesh_types::TrackId;
     use trackmesh_wire::read_picture_header;
 
     use super::*;
 
     fn build_picture(cycle: u64) -> Picture {
-        Picture {
-            cycle: Cycle(cycle),
-            scope: Scope::Global,
-            previous_cycle: Some(Cycle(cycle - 1)),
-            tracks: Vec::new(),
-            ended: Vec::new(),
-            ending: Vec::new(),
-            radars: Vec::new(),
-            next_track_id: TrackId(1),
-        }
+        let previous_cycle = Some(Cycle(cycle - 1));
+        Picture { previous_cycle, ..Picture::create_empty(Cycle(cycle), Scope::Global) }
     }
 
     #[test]

@@ -86,7 +86,7 @@ fn write_update(
             "{} {:7}  age {:4} ms  {} tracks, {} stale, {} ended  {}/{} radars  {url}{}",
             picture.cycle,
             json::get_scope_name(picture.scope).to_uppercase(),
-            Timestamp::now().as_millisecond() - picture.cycle.start_time().0 / 1000,
+            Timestamp::now().as_millisecond() - picture.time.0 / 1000,
             picture.tracks.len(),
             picture.tracks.iter().filter(|track| track.is_stale()).count(),
             changes.ended.len(),

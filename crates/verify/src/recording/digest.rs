@@ -3,7 +3,7 @@
 use std::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
-use trackmesh_types::Picture;
+use trackmesh_types::{DomainSet, Duty, Picture, RadarCoverage, Track};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const CHUNK_BYTES: usize = 16 * 1024;
@@ -12,10 +12,60 @@ const CHUNK_BYTES: usize = 16 * 1024;
 pub struct PictureDigest(pub u64);
 
 impl PictureDigest {
+    /// A field that picture encoding 1 lacks counts only if it differs from the value that such a
+    /// picture decodes to. The digests in recordings of that encoding therefore stay valid.
     pub fn compute(picture: &Picture) -> Self {
         let mut hasher = ChunkHasher { chunk: Vec::with_capacity(2 * CHUNK_BYTES), hash: 0 };
-        picture.hash(&mut hasher);
+        let Picture {
+            cycle,
+            time,
+            scope,
+            previous_cycle,
+            tracks,
+            ended,
+            ending,
+            radars,
+            next_track_id,
+        } = picture;
+        (cycle, scope, previous_cycle, tracks.len()).hash(&mut hasher);
+        tracks.iter().for_each(|track| hash_track(track, &mut hasher));
+        (ended, ending, radars.len()).hash(&mut hasher);
+        radars.iter().for_each(|radar| hash_radar(radar, &mut hasher));
+        next_track_id.hash(&mut hasher);
+        hash_unless_default(*time, cycle.start_time(), &mut hasher);
         Self(hasher.finish())
+    }
+}
+
+fn hash_track(track: &Track, hasher: &mut ChunkHasher) {
+    let Track {
+        id,
+        domain,
+        position,
+        velocity_dm_s,
+        altitude_m,
+        accuracy_m,
+        age_cycles,
+        observation_age_s,
+        sources,
+        origin,
+    } = track;
+    (id, domain, position, velocity_dm_s, altitude_m, accuracy_m).hash(hasher);
+    (age_cycles, sources, origin).hash(hasher);
+    hash_unless_default(observation_age_s, age_cycles, hasher);
+}
+
+fn hash_radar(radar: &RadarCoverage, hasher: &mut ChunkHasher) {
+    let RadarCoverage { id, position, range_m, domains, age_cycles, feed_ok, feed_fault, duty } =
+        *radar;
+    (id, position.unwrap_or_default(), range_m, age_cycles, feed_ok).hash(hasher);
+    let defaults = (true, DomainSet::ALL, None, Duty::OnDuty);
+    hash_unless_default((position.is_some(), domains, feed_fault, duty), defaults, hasher);
+}
+
+fn hash_unless_default<T: Hash + PartialEq>(value: T, default: T, hasher: &mut ChunkHasher) {
+    if value != default {
+        value.hash(hasher);
     }
 }
 

@@ -86,13 +86,23 @@ fn are_equal(first: &Picture, second: &Picture) -> bool {
             [track.sources.first(), track.sources.last()].map(|s| s.map_or(0, |s| s.radar.0));
         radars[0] | radars[1]
     };
-    let Picture { cycle, scope, previous_cycle, tracks, ended, ending, radars, next_track_id } =
-        first;
+    let Picture {
+        cycle,
+        time,
+        scope,
+        previous_cycle,
+        tracks,
+        ended,
+        ending,
+        radars,
+        next_track_id,
+    } = first;
     let mut chunks =
         tracks.chunks(TRACKS_PER_PREFETCH).zip(second.tracks.chunks(TRACKS_PER_PREFETCH));
-    (*cycle, *scope, *previous_cycle, *next_track_id, tracks.len())
+    (*cycle, *time, *scope, *previous_cycle, *next_track_id, tracks.len())
         == (
             second.cycle,
+            second.time,
             second.scope,
             second.previous_cycle,
             second.next_track_id,

@@ -129,6 +129,7 @@ impl Registry {
         let (scope, next_track_id) = (self.scope, self.next_track_id);
         Picture {
             cycle,
+            time: cycle.start_time(),
             previous_cycle,
             scope,
             tracks,
@@ -159,6 +160,7 @@ fn fuse_reports(id: TrackId, reports: &[(Source, &Observation)]) -> Track {
         altitude_m: first.altitude_m.map(|metres| metres as i32),
         accuracy_m: total_weight.sqrt().recip().round() as u32,
         age_cycles: 0,
+        observation_age_s: 0,
         sources: reports.iter().map(|&(source, _)| source).collect(),
         origin: None,
     }

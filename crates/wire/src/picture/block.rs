@@ -12,6 +12,7 @@ use super::{
         trace_items,
     },
     column::{decode_residual, encode_residual, read_column, write_column},
+    sections::Version,
 };
 use crate::{
     DecodeError,
@@ -30,7 +31,9 @@ const AGE: usize = 6;
 const FLAGS: usize = 7;
 const REMOVED_SOURCE_COUNT: usize = 8;
 const INSERTED_SOURCE_COUNT: usize = 9;
-const COLUMN_COUNT: usize = 10;
+/// `observation_age_s` minus `age_cycles`. Version 1 lacks this column.
+const OBSERVATION_LAG: usize = 10;
+const COLUMN_COUNT: usize = 11;
 
 const DOMAIN_CHANGED: u64 = 1;
 const ALTITUDE_PRESENCE_CHANGED: u64 = 2;
@@ -49,6 +52,7 @@ pub fn create_blank_track(id: TrackId) -> Track {
         altitude_m: None,
         accuracy_m: 0,
         age_cycles: 0,
+        observation_age_s: 0,
         // All threads would contend for the one reference count of `Arc::default`.
         sources: Arc::from([]),
         origin: None,
@@ -77,7 +81,12 @@ fn predict_position(base: &Track, velocity_dm_s: [i16; 2], elapsed_cycles: u32) 
 /// A fresh track is predicted to stay fresh, and a stale one to stay stale.
 #[inline]
 pub fn predict_age(base_age_cycles: u32, elapsed_cycles: u32) -> i64 {
-    if base_age_cycles == 0 { 0 } else { i64::from(base_age_cycles) + i64::from(elapsed_cycles) }
+    if base_age_cycles == 0 { 0 } else { base_age_cycles.saturating_add(elapsed_cycles).into() }
+}
+
+#[inline]
+fn compute_observation_lag_s(track: &Track) -> i64 {
+    i64::from(track.observation_age_s) - i64::from(track.age_cycles)
 }
 
 #[derive(Debug, Default)]
@@ -115,6 +124,8 @@ impl Block {
             encode_residual(track.altitude_m.unwrap_or(0), base.altitude_m.unwrap_or(0).into());
         row[ACCURACY] = encode_residual(track.accuracy_m, base.accuracy_m.into());
         row[AGE] = encode_residual(track.age_cycles, predict_age(base.age_cycles, elapsed_cycles));
+        row[OBSERVATION_LAG] =
+            encode_residual(compute_observation_lag_s(track), compute_observation_lag_s(base));
         row[FLAGS] = (u64::from(track.domain != base.domain) * DOMAIN_CHANGED)
             | (u64::from(track.altitude_m.is_some() != base.altitude_m.is_some())
                 * ALTITUDE_PRESENCE_CHANGED);
@@ -168,10 +179,19 @@ impl Block {
     }
 
     /// Replaces this block with the `track_count` tracks that `bytes` hold.
-    pub fn parse(&mut self, bytes: &[u8], track_count: usize) -> Result<(), DecodeError> {
+    pub fn parse(
+        &mut self,
+        bytes: &[u8],
+        track_count: usize,
+        version: Version,
+    ) -> Result<(), DecodeError> {
         let reader = &mut BitReader::new(bytes);
-        for column in &mut self.columns {
-            read_column(reader, track_count, column)?;
+        for (index, column) in self.columns.iter_mut().enumerate() {
+            if version == Version::One && index == OBSERVATION_LAG {
+                *column = vec![0; track_count];
+            } else {
+                read_column(reader, track_count, column)?;
+            }
         }
         let [removed_count, inserted_count] = [REMOVED_SOURCE_COUNT, INSERTED_SOURCE_COUNT]
             .map(|column| self.columns[column].iter().fold(0u64, |a, &b| a.saturating_add(b)));
@@ -251,7 +271,9 @@ impl Block {
         let altitude_m = decode(ALTITUDE, track.altitude_m.unwrap_or(0).into()) as i32;
         track.altitude_m = has_altitude.then_some(altitude_m);
         track.accuracy_m = decode(ACCURACY, track.accuracy_m.into()) as u32;
+        let observation_lag_s = decode(OBSERVATION_LAG, compute_observation_lag_s(track));
         track.age_cycles = decode(AGE, predict_age(track.age_cycles, elapsed_cycles)) as u32;
+        track.observation_age_s = track.age_cycles.wrapping_add(observation_lag_s as u32);
         track.origin = None;
         if removed_count | inserted_count | flags == 0 {
             self.cursor.row += 1;

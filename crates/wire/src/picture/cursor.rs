@@ -3,9 +3,9 @@
 use trackmesh_types::{Cycle, EndReason, Track, TrackId};
 
 use super::{
-    Sections,
     block::{Block, TRACKS_PER_BLOCK, create_blank_track},
     header::Outline,
+    sections::Sections,
 };
 use crate::{DecodeError, bits::BitReader};
 
@@ -34,7 +34,7 @@ impl TrackCursor {
     pub fn advance(&mut self, bytes: &[u8]) -> Result<Option<EndReason>, DecodeError> {
         let mut sections = Sections::new(bytes)?;
         let Outline { header, ended, track_edit, .. } =
-            Outline::read(&mut BitReader::new(sections.take_section()?))?;
+            Outline::read(&mut BitReader::new(sections.take_section()?), sections.version)?;
         let base = self.position.take().filter(|_| header.base_cycle.is_some());
         if header.base_cycle.is_some_and(|base_cycle| Some(base_cycle) != self.cycle)
             || base.as_ref().is_some_and(|&(index, _)| index >= track_edit.base_length)
@@ -52,7 +52,7 @@ impl TrackCursor {
                 sections.take_section()?;
             }
             let track_count = (track_edit.count_items() - (index - row)).min(TRACKS_PER_BLOCK);
-            self.block.parse(sections.take_section()?, track_count)?;
+            self.block.parse(sections.take_section()?, track_count, sections.version)?;
             (0..row).for_each(|_| self.block.skip_track());
             self.block.update_track(&mut track, header.count_elapsed_cycles())?;
             self.position = Some((index, track));

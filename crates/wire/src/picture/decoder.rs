@@ -5,11 +5,11 @@ use std::{hint::black_box, mem, sync::Arc};
 use trackmesh_types::{Picture, Track, TrackId};
 
 use super::{
-    PictureHeader, Sections,
     alignment::{IdEdit, Provenance},
     block::{Block, TRACKS_PER_BLOCK, create_blank_track},
-    header::{self, Outline},
-    radars,
+    header::{Outline, PictureHeader},
+    optional, radars,
+    sections::Sections,
 };
 use crate::{DecodeError, bits::BitReader};
 
@@ -33,7 +33,7 @@ pub fn decode_picture(bytes: &[u8], base: Option<&Picture>) -> Result<Picture, D
         decoder.update_track(&mut track)?;
         picture.tracks.push(track);
     }
-    decoder.read_ending(picture)
+    decoder.finish_picture(picture)
 }
 
 /// Equals `decode_picture`, but updates the tracks of `base` in place. That allocates no list and
@@ -71,7 +71,7 @@ pub fn decode_picture_in_place(bytes: &[u8], mut base: Picture) -> Result<Pictur
         tracks.push(track);
     }
     picture.tracks = tracks;
-    decoder.read_ending(picture)
+    decoder.finish_picture(picture)
 }
 
 /// Loads the reference counts of the source lists into the cache. Plain loads overlap their cache
@@ -97,7 +97,7 @@ impl<'a> Decoder<'a> {
     ) -> Result<(Self, Picture, IdEdit), DecodeError> {
         let mut sections = Sections::new(bytes)?;
         let Outline { header, previous_cycle, next_track_id, ended, track_edit } =
-            Outline::read(&mut BitReader::new(sections.take_section()?))?;
+            Outline::read(&mut BitReader::new(sections.take_section()?), sections.version)?;
         let (base_track_count, base_radars) = match (header.base_cycle, base) {
             (None, _) => (0, &[][..]),
             (Some(cycle), Some(base)) if base.cycle == cycle => {
@@ -110,11 +110,21 @@ impl<'a> Decoder<'a> {
         }
         let elapsed_cycles = header.count_elapsed_cycles();
         let radar_reader = &mut BitReader::new(sections.take_section()?);
-        let radars = radars::read_radars(radar_reader, base_radars, elapsed_cycles)?;
-        let PictureHeader { cycle, scope, .. } = header;
+        let radars =
+            radars::read_radars(radar_reader, base_radars, elapsed_cycles, sections.version)?;
+        let PictureHeader { cycle, time, scope, .. } = header;
         let (tracks, ending) = (Vec::new(), Vec::new());
-        let picture =
-            Picture { cycle, previous_cycle, scope, tracks, ended, ending, radars, next_track_id };
+        let picture = Picture {
+            cycle,
+            time,
+            previous_cycle,
+            scope,
+            tracks,
+            ended,
+            ending,
+            radars,
+            next_track_id,
+        };
         let (block, track_count) = (Block::default(), track_edit.count_items());
         let decoder = Self {
             sections,
@@ -134,7 +144,7 @@ impl<'a> Decoder<'a> {
 
     fn parse_block(&mut self) -> Result<(), DecodeError> {
         let row_count = (self.track_count - self.decoded_count).min(TRACKS_PER_BLOCK);
-        self.block.parse(self.sections.take_section()?, row_count)
+        self.block.parse(self.sections.take_section()?, row_count, self.sections.version)
     }
 
     /// Equals `update_track` for each of `tracks`, which are the first of a block.
@@ -155,14 +165,8 @@ impl<'a> Decoder<'a> {
         self.block.update_track(track, self.elapsed_cycles)
     }
 
-    fn read_ending(mut self, mut picture: Picture) -> Result<Picture, DecodeError> {
-        if !self.sections.0.is_empty() {
-            let reader = &mut BitReader::new(self.sections.take_section()?);
-            picture.ending = header::read_ending(reader, picture.cycle)?;
-        }
-        if !self.sections.0.is_empty() {
-            return Err(DecodeError::InvalidField("section count"));
-        }
+    fn finish_picture(self, mut picture: Picture) -> Result<Picture, DecodeError> {
+        optional::read_optional_sections(self.sections, &mut picture)?;
         Ok(picture)
     }
 }

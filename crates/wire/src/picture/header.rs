@@ -1,8 +1,11 @@
 //! The first section of an encoded picture: everything except its radars and track states.
 
-use trackmesh_types::{Cycle, EndReason, EndedTrack, NodeId, Picture, Scope, TrackId};
+use trackmesh_types::{Cycle, EndReason, EndedTrack, NodeId, Picture, Scope, TrackId, UnixTime};
 
-use super::alignment::{IdEdit, read_list_length};
+use super::{
+    alignment::{IdEdit, read_list_length},
+    sections::Version,
+};
 use crate::{
     DecodeError,
     bits::{BitReader, BitWriter},
@@ -12,6 +15,7 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PictureHeader {
     pub cycle: Cycle,
+    pub time: UnixTime,
     pub scope: Scope,
     /// `None` in a keyframe.
     pub base_cycle: Option<Cycle>,
@@ -23,14 +27,16 @@ impl PictureHeader {
         u32::try_from(elapsed).unwrap_or(u32::MAX)
     }
 
-    pub(super) fn read(reader: &mut BitReader) -> Result<Self, DecodeError> {
+    pub(super) fn read(reader: &mut BitReader, version: Version) -> Result<Self, DecodeError> {
         let cycle = Cycle(reader.read_exp_golomb()?);
         let base_cycle = read_earlier_cycle(reader, cycle)?;
         let scope = match read_earlier_cycle(reader, cycle)? {
             None => Scope::Global,
             Some(since) => Scope::Partial { root: NodeId(reader.read_integer("root")?), since },
         };
-        Ok(Self { cycle, scope, base_cycle })
+        let offset_us = if version == Version::One { 0 } else { reader.read_exp_golomb()? };
+        let time = UnixTime(cycle.start_time().0.wrapping_sub(offset_us as i64));
+        Ok(Self { cycle, time, scope, base_cycle })
     }
 
     fn write(&self, writer: &mut BitWriter) {
@@ -43,6 +49,7 @@ impl PictureHeader {
                 writer.write_exp_golomb(root.0.into());
             }
         }
+        writer.write_exp_golomb(self.cycle.start_time().0.wrapping_sub(self.time.0) as u64);
     }
 }
 
@@ -58,8 +65,9 @@ impl Outline {
     pub fn compute(picture: &Picture, base: Option<&Picture>) -> Self {
         let base_tracks = base.map_or(&[][..], |base| &base.tracks);
         let base_cycle = base.map(|base| base.cycle);
+        let Picture { cycle, time, scope, .. } = *picture;
         Self {
-            header: PictureHeader { cycle: picture.cycle, scope: picture.scope, base_cycle },
+            header: PictureHeader { cycle, time, scope, base_cycle },
             previous_cycle: picture.previous_cycle,
             next_track_id: picture.next_track_id,
             ended: picture.ended.clone(),
@@ -88,8 +96,8 @@ impl Outline {
         self.track_edit.write(writer);
     }
 
-    pub fn read(reader: &mut BitReader) -> Result<Self, DecodeError> {
-        let header = PictureHeader::read(reader)?;
+    pub fn read(reader: &mut BitReader, version: Version) -> Result<Self, DecodeError> {
+        let header = PictureHeader::read(reader, version)?;
         let previous_cycle = read_earlier_cycle(reader, header.cycle)?;
         let next_track_id = TrackId(reader.read_exp_golomb()?);
         let mut ended = Vec::new();
@@ -106,29 +114,6 @@ impl Outline {
         }
         Ok(Self { header, previous_cycle, next_track_id, ended, track_edit: IdEdit::read(reader)? })
     }
-}
-
-pub fn write_ending(writer: &mut BitWriter, picture: &Picture) {
-    writer.write_exp_golomb(picture.ending.len() as u64);
-    let mut previous_id = 0;
-    for &(id, end_cycle) in &picture.ending {
-        writer.write_exp_golomb(id.0.wrapping_sub(previous_id));
-        writer.write_exp_golomb(picture.cycle.0.wrapping_sub(end_cycle.0));
-        previous_id = id.0;
-    }
-}
-
-pub fn read_ending(
-    reader: &mut BitReader,
-    cycle: Cycle,
-) -> Result<Vec<(TrackId, Cycle)>, DecodeError> {
-    let mut ending = Vec::new();
-    let mut id = 0u64;
-    for _ in 0..read_list_length(reader)? {
-        id = id.wrapping_add(reader.read_exp_golomb()?);
-        ending.push((TrackId(id), Cycle(cycle.0.wrapping_sub(reader.read_exp_golomb()?))));
-    }
-    Ok(ending)
 }
 
 fn write_earlier_cycle(writer: &mut BitWriter, cycle: Cycle, earlier: Option<Cycle>) {

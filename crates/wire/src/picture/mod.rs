@@ -1,7 +1,7 @@
 //! The lossless picture encoding of the log, the client stream and radio transfers.
 //!
 //! A version byte precedes length-prefixed sections: the outline, the radars, one section for each
-//! block of tracks, and the ending tracks if there are any. `docs/archive-format.md` specifies them.
+//! block of tracks, and tagged optional sections. `docs/archive-format.md` specifies them.
 
 mod alignment;
 mod block;
@@ -9,9 +9,11 @@ mod column;
 mod cursor;
 mod decoder;
 mod header;
+mod optional;
 mod radars;
 #[cfg(any(test, feature = "samples"))]
 mod sample;
+mod sections;
 #[cfg(test)]
 mod tests;
 
@@ -23,18 +25,14 @@ use self::{
     alignment::Provenance,
     block::{Block, TRACKS_PER_BLOCK, create_blank_track},
     header::Outline,
+    sections::{Sections, Version, append_section},
 };
 pub use self::{
     cursor::TrackCursor,
     decoder::{decode_picture, decode_picture_in_place},
     header::PictureHeader,
 };
-use crate::{
-    DecodeError,
-    bits::{BitReader, BitWriter},
-};
-
-const PICTURE_FORMAT_VERSION: u8 = 1;
+use crate::{DecodeError, bits::BitReader};
 
 /// Encodes `picture` as a delta against `base`, or as a keyframe if there is none.
 ///
@@ -45,7 +43,7 @@ pub fn encode_picture(picture: &Picture, base: Option<&Picture>) -> Vec<u8> {
     let outline = Outline::compute(picture, base);
     let elapsed_cycles = outline.header.count_elapsed_cycles();
     let mut bytes = Vec::with_capacity(64 + 5 * picture.tracks.len());
-    bytes.push(PICTURE_FORMAT_VERSION);
+    bytes.push(Version::CURRENT as u8);
     append_section(&mut bytes, |writer| outline.write(writer));
     append_section(&mut bytes, |writer| {
         radars::write_radars(writer, &picture.radars, base_radars, elapsed_cycles);
@@ -63,43 +61,11 @@ pub fn encode_picture(picture: &Picture, base: Option<&Picture>) -> Vec<u8> {
         }
         append_section(&mut bytes, |writer| block.flush(writer));
     }
-    if !picture.ending.is_empty() {
-        append_section(&mut bytes, |writer| header::write_ending(writer, picture));
-    }
+    optional::append_optional_sections(&mut bytes, picture);
     bytes
 }
 
 pub fn read_picture_header(bytes: &[u8]) -> Result<PictureHeader, DecodeError> {
-    PictureHeader::read(&mut BitReader::new(Sections::new(bytes)?.take_section()?))
-}
-
-fn append_section(bytes: &mut Vec<u8>, write_contents: impl FnOnce(&mut BitWriter)) {
-    bytes.extend([0; 4]);
-    let start = bytes.len();
-    let mut writer = BitWriter::new(std::mem::take(bytes));
-    write_contents(&mut writer);
-    *bytes = writer.finish();
-    let length = (bytes.len() - start) as u32;
-    bytes[start - 4..start].copy_from_slice(&length.to_le_bytes());
-}
-
-/// The unread sections of an encoded picture.
-struct Sections<'a>(&'a [u8]);
-
-impl<'a> Sections<'a> {
-    fn new(bytes: &'a [u8]) -> Result<Self, DecodeError> {
-        match bytes.split_first() {
-            None => Err(DecodeError::Truncated),
-            Some((&PICTURE_FORMAT_VERSION, sections)) => Ok(Self(sections)),
-            Some((&version, _)) => Err(DecodeError::UnsupportedVersion(version)),
-        }
-    }
-
-    fn take_section(&mut self) -> Result<&'a [u8], DecodeError> {
-        let (length, rest) = self.0.split_first_chunk().ok_or(DecodeError::Truncated)?;
-        let length = u32::from_le_bytes(*length) as usize;
-        let (section, rest) = rest.split_at_checked(length).ok_or(DecodeError::Truncated)?;
-        self.0 = rest;
-        Ok(section)
-    }
+    let mut sections = Sections::new(bytes)?;
+    PictureHeader::read(&mut BitReader::new(sections.take_section()?), sections.version)
 }

@@ -39,21 +39,19 @@ pub fn generate_sample_picture(
         tracks.push(draw_track(next_track_id, rng));
         next_track_id.0 += 1;
     }
-    let create_radar = |id| RadarCoverage {
-        id: NodeId(id),
-        position: FixedPoint {
+    let create_radar = |id| {
+        let position = FixedPoint {
             lat_e5: 6_300_000 + i32::from(id) * 200 + (cycle.0 % 1000) as i32 * 12,
             lon_e5: 400_000 + i32::from(id) * 900 + rng.random_range(-20..20),
-        },
-        range_m: 12_000,
-        age_cycles: 0,
-        feed_ok: true,
+        };
+        RadarCoverage::create_watching(NodeId(id), position, 12_000)
     };
     let radar_count = (track_count / 30).min(RADAR_COUNT.into()) as u16;
     let radars = (0..=radar_count).map(create_radar).collect();
     let previous_cycle = previous.map(|previous| previous.cycle);
     Picture {
         cycle,
+        time: cycle.start_time(),
         previous_cycle,
         scope: Scope::Global,
         tracks,
@@ -89,6 +87,7 @@ fn draw_track(id: TrackId, rng: &mut Pcg64Mcg) -> Track {
         altitude_m: is_air.then(|| rng.random_range(100..10_000)),
         accuracy_m: rng.random_range(8..20),
         age_cycles: 0,
+        observation_age_s: 0,
         sources: sources.into(),
         origin: None,
     }
@@ -103,6 +102,7 @@ fn move_track(track: &mut Track, rng: &mut Pcg64Mcg) {
         .map(|component| (component + draw_noise(2, rng)) as i16);
     track.altitude_m = track.altitude_m.map(|altitude_m| altitude_m + draw_noise(14, rng));
     track.age_cycles = u32::from(rng.random_ratio(1, 500));
+    track.observation_age_s = track.age_cycles;
     if rng.random_ratio(12, 100) {
         let mut sources = track.sources.to_vec();
         if rng.random_range(1..2 * SOURCES_PER_TRACK) < sources.len() {

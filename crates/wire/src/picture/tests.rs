@@ -32,6 +32,7 @@ prop_compose! {
         id in any_id(),
         position in any_position(),
         (is_air, velocity_dm_s, altitude_m, accuracy_m, age_cycles) in any::<(bool, [i16; 2], Option<i32>, u32, u32)>(),
+        observation_age_s in any::<u32>(),
         sources in vec(prop_oneof![(0..3u16, 0..2u32, 0..2u16), any::<(u16, u32, u16)>()], 0..5),
         origin in option::of(prop_oneof![
             any_id().prop_map(TrackOrigin::SplitFrom),
@@ -43,23 +44,28 @@ prop_compose! {
             .into_iter()
             .map(|(radar, boot, number)| Source { radar: NodeId(radar), boot, number })
             .collect();
-        Track { id, domain, position, velocity_dm_s, altitude_m, accuracy_m, age_cycles, sources, origin }
+        Track { id, domain, position, velocity_dm_s, altitude_m, accuracy_m, age_cycles, observation_age_s, sources, origin }
     }
 }
 
 prop_compose! {
     fn any_radar()(
         id in any_id(),
-        position in any_position(),
+        position in option::of(any_position()),
         (range_m, age_cycles, feed_ok) in any::<(u32, u32, bool)>(),
+        domains in any::<(bool, bool)>().prop_map(|(surface, air)| DomainSet { surface, air }),
+        feed_fault in option::of(prop::sample::select(FeedFault::ALL.to_vec())),
+        duty in prop_oneof![Just(Duty::OnDuty), Just(Duty::OffDuty)],
     ) -> RadarCoverage {
-        RadarCoverage { id: NodeId(id.0 as u16), position, range_m, age_cycles, feed_ok }
+        let id = NodeId(id.0 as u16);
+        RadarCoverage { id, position, range_m, domains, age_cycles, feed_ok, feed_fault, duty }
     }
 }
 
 prop_compose! {
     fn any_picture()(
         (cycle, previous_cycle, partition) in any::<(u64, Option<u64>, Option<(u16, u64)>)>(),
+        time in any::<i64>().prop_map(UnixTime),
         tracks in vec(any_track(), 0..10),
         ended in vec((any_id(), prop_oneof![
             Just(EndReason::Lost),
@@ -72,6 +78,7 @@ prop_compose! {
     ) -> Picture {
         Picture {
             cycle: Cycle(cycle),
+            time,
             previous_cycle: previous_cycle.map(Cycle),
             scope: partition.map_or(Scope::Global, |(root, since)| {
                 Scope::Partial { root: NodeId(root), since: Cycle(since) }
@@ -117,7 +124,7 @@ proptest! {
 
     #[test]
     fn arbitrary_bytes_are_refused(tail in vec(any::<u8>(), 0..200)) {
-        let bytes = [&[PICTURE_FORMAT_VERSION, tail.len() as u8 / 2, 0, 0, 0], &tail[..]].concat();
+        let bytes = [&[Version::CURRENT as u8, tail.len() as u8 / 2, 0, 0, 0], &tail[..]].concat();
         prop_assert!(decode_picture(&bytes, None).is_err());
     }
 }
@@ -126,6 +133,15 @@ proptest! {
 fn every_truncation_is_refused() {
     let bytes = encode_picture(&generate_chain(1, 20)[0], None);
     assert!((0..bytes.len()).all(|length| decode_picture(&bytes[..length], None).is_err()));
+}
+
+#[test]
+fn an_optional_section_with_an_unknown_tag_is_skipped() {
+    let picture = generate_chain(1, 20).remove(0);
+    let mut bytes = encode_picture(&picture, None);
+    assert_eq!(bytes.pop(), Some(0), "the count of optional sections");
+    bytes.extend([1, 200, 3, 0, 0, 0, 7, 7, 7]);
+    assert_eq!(decode_picture(&bytes, None), Ok(picture));
 }
 
 #[test]

@@ -1,0 +1,71 @@
+//! The tagged sections at the end of a picture. A decoder skips those whose tag it does not know.
+//!
+//! To add one, take the next tag, and list it in `docs/archive-format.md`.
+
+use trackmesh_types::{Cycle, Picture, TrackId};
+
+use super::{
+    alignment::read_list_length,
+    sections::{Sections, Version, append_section},
+};
+use crate::{
+    DecodeError,
+    bits::{BitReader, BitWriter},
+};
+
+const ENDING_TAG: u8 = 1;
+
+pub fn append_optional_sections(bytes: &mut Vec<u8>, picture: &Picture) {
+    let count_offset = bytes.len();
+    bytes.push(0);
+    let mut append_tagged_section = |tag, write_contents: &dyn Fn(&mut BitWriter)| {
+        bytes[count_offset] += 1;
+        bytes.push(tag);
+        append_section(bytes, write_contents);
+    };
+    if !picture.ending.is_empty() {
+        append_tagged_section(ENDING_TAG, &|writer| write_ending(writer, picture));
+    }
+}
+
+/// Reads the rest of `sections` into `picture`.
+pub fn read_optional_sections(
+    mut sections: Sections,
+    picture: &mut Picture,
+) -> Result<(), DecodeError> {
+    // Version 1 has neither a count nor tags, and at most the section of the ending tracks.
+    let is_tagged = sections.version != Version::One;
+    let section_count =
+        if is_tagged { sections.take_byte()? } else { (!sections.is_empty()).into() };
+    for _ in 0..section_count {
+        let tag = if is_tagged { sections.take_byte()? } else { ENDING_TAG };
+        let reader = &mut BitReader::new(sections.take_section()?);
+        if tag == ENDING_TAG {
+            picture.ending = read_ending(reader, picture.cycle)?;
+        }
+    }
+    if !sections.is_empty() {
+        return Err(DecodeError::InvalidField("section count"));
+    }
+    Ok(())
+}
+
+fn write_ending(writer: &mut BitWriter, picture: &Picture) {
+    writer.write_exp_golomb(picture.ending.len() as u64);
+    let mut previous_id = 0;
+    for &(id, end_cycle) in &picture.ending {
+        writer.write_exp_golomb(id.0.wrapping_sub(previous_id));
+        writer.write_exp_golomb(picture.cycle.0.wrapping_sub(end_cycle.0));
+        previous_id = id.0;
+    }
+}
+
+fn read_ending(reader: &mut BitReader, cycle: Cycle) -> Result<Vec<(TrackId, Cycle)>, DecodeError> {
+    let mut ending = Vec::new();
+    let mut id = 0u64;
+    for _ in 0..read_list_length(reader)? {
+        id = id.wrapping_add(reader.read_exp_golomb()?);
+        ending.push((TrackId(id), Cycle(cycle.0.wrapping_sub(reader.read_exp_golomb()?))));
+    }
+    Ok(ending)
+}
