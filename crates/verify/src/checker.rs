@@ -111,8 +111,7 @@ impl Checker<'_> {
     fn check_global_step(&mut self, truth: &Truth, picture: Option<DeliveredPicture>) {
         let history = self.history;
         let scene = Scene::new(history, self.connectivity, truth, Vantage::Global);
-        let matched = picture
-            .map(|(picture, deliveries)| self.matcher.match_picture(&scene, picture, deliveries));
+        let matched = self.matcher.match_picture(&scene, picture);
         let is_in_run = scene.step < history.step_count;
         if is_in_run && !scene.is_warmup() {
             self.track_age.add_scene(&scene);
@@ -204,6 +203,7 @@ impl Checker<'_> {
                 with_picture().map(|(input_count, _)| input_count).sum(),
                 with_picture().map(|(_, track_count)| track_count).sum(),
             ),
+            violation_share: promises.compute_violation_share(),
             formation_cycles: self.quality.formation_step,
             resources: history.resources.compute_figures(history, self.saved_track_count),
             siap: self.quality.compute_siap(),

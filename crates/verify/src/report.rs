@@ -33,6 +33,8 @@ pub struct Report {
     pub head_count: Option<f64>,
     pub head_change_share: Option<f64>,
     pub root_input_per_target: Option<f64>,
+    /// The violations of `exactly_once` and `stable_ids` over their checks.
+    pub violation_share: Option<f64>,
     pub formation_cycles: Option<Step>,
     #[serde(flatten)]
     pub resources: ResourceFigures,

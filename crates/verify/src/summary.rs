@@ -62,6 +62,7 @@ impl Report {
                 "identity",
                 &[
                     ("ID changes per target-hour", siap.id_changes_per_target_hour, 3),
+                    ("violations per million", self.violation_share.map(|share| share * 1e6), 1),
                     ("formed in cycle", self.formation_cycles.map(f64::from), 0),
                     ("freshness", self.freshness, 2),
                 ],
@@ -157,6 +158,13 @@ fn write_causes(formatter: &mut Formatter, tally: &Tally) -> fmt::Result {
         writeln!(formatter, "  nothing was checked")?;
     } else if tally.exceeds_ambiguous_allowance() {
         writeln!(formatter, "  over 5 in 10,000 checks are ambiguous")?;
+    }
+    if tally.unrecognized > 0 {
+        writeln!(
+            formatter,
+            "  {} cases of unrecognizable targets are excused",
+            tally.unrecognized
+        )?;
     }
     for (kind, counts) in &tally.kinds {
         let mut steps = counts.by_step.keys();

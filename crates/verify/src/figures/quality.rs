@@ -182,13 +182,13 @@ impl QualityMeter {
             }
             return;
         }
-        let doubled_target = targets.iter().copied().find(|&id| {
+        let duplicated_target = targets.iter().copied().find(|&id| {
             let index = scene.truth.get_frame().find_index(id);
             index.is_some_and(|index| is_held(index) && pairs.track_of_target[index].is_some())
         });
-        self.update_counts(doubled_target.or(targets.first().copied()), |counts| {
-            counts.extra += u64::from(doubled_target.is_some());
-            counts.spurious += u64::from(doubled_target.is_none());
+        self.update_counts(duplicated_target.or(targets.first().copied()), |counts| {
+            counts.extra += u64::from(duplicated_target.is_some());
+            counts.spurious += u64::from(duplicated_target.is_none());
             counts.impure += is_impure;
         });
     }

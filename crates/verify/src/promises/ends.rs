@@ -8,13 +8,12 @@ use trackmesh_types::{Cycle, EndReason, Picture, Track, TrackId};
 use super::{Case, Example, Tally, ViolationKind, ambiguity, example::format_source};
 use crate::{
     matching::ResolvedTrack,
+    truth::STALE_LIMIT_CYCLES,
     view::{DeliveryPair, MatchedPicture},
 };
 
 /// The cycles without data after which a track whose sources have ended is lost.
 pub const RESUME_CYCLES: u64 = 5;
-/// The stale limit with which the drivers configure every node.
-const STALE_LIMIT_CYCLES: u64 = 600;
 /// A client that is further behind than this may get a reset instead of the ends.
 const MAX_SKIPPED_CYCLES: u64 = 600;
 

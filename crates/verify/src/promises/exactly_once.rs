@@ -1,66 +1,96 @@
-//! Missing targets, doubles and ghosts. `delivery` checks the timing part of this promise.
+//! Missing targets, duplicate tracks and ghosts. `delivery` checks the timing part of this promise.
 
 use rustc_hash::FxHashMap;
 use trackmesh_scenario::TargetId;
-use trackmesh_types::{Source, Track};
+use trackmesh_types::Track;
 
 use super::{Case, Example, Tally, ViolationKind, ambiguity};
-use crate::{
-    history::Step,
-    truth::{GRACE_CYCLES, Vantage},
-    view::{MatchedPicture, Scene},
-};
+use crate::{history::Step, truth::GRACE_CYCLES, view::MatchedPicture};
 
-const DOUBLE_PICTURE_COUNT: u32 = 4;
+const DUPLICATE_PICTURE_COUNT: u32 = 4;
 pub const GHOST_CYCLES: Step = 8;
+
+/// The numbers of successive pictures in which one target has had an extra track.
+#[derive(Clone, Copy, Default)]
+struct ExtraStreaks {
+    any_count: u32,
+    /// Leaves out the stale tracks whose target is unrecognizable.
+    recognizable_count: u32,
+}
 
 #[derive(Default)]
 pub struct ExactlyOnceChecker {
-    /// The number of successive pictures in which each target has had an extra track.
-    extra_streaks: FxHashMap<TargetId, u32>,
+    extra_streaks: FxHashMap<TargetId, ExtraStreaks>,
 }
 
 impl ExactlyOnceChecker {
     pub fn check_picture(&mut self, matched: &MatchedPicture, tally: &mut Tally) {
         let scene = matched.scene;
-        self.extra_streaks = (matched.matching.list_targets_with_extras())
-            .map(|index| scene.get_target_id(index))
-            .map(|id| (id, self.extra_streaks.get(&id).unwrap_or(&0) + 1))
-            .collect();
+        let extend_streaks = |index| {
+            let id = scene.get_target_id(index);
+            let old = self.extra_streaks.get(&id).copied().unwrap_or_default();
+            let is_matched = matched.find_matched_track(index).is_some();
+            let has_extra = list_recognizable(matched, index).count() > usize::from(is_matched);
+            let recognizable_count = if has_extra { old.recognizable_count + 1 } else { 0 };
+            (id, ExtraStreaks { any_count: old.any_count + 1, recognizable_count })
+        };
+        self.extra_streaks =
+            matched.matching.list_targets_with_extras().map(extend_streaks).collect();
         for index in scene.list_due() {
-            let mut report = |kind, problem: String| add_case(matched, index, kind, problem, tally);
-            match matched.find_matched_track(index) {
-                None if !scene.is_warmup() => {
-                    report(ViolationKind::MissingTarget, "has no matching track".into());
-                }
-                Some(Track { id, age_cycles, .. }) if *age_cycles > GRACE_CYCLES => {
-                    let problem = format!("has track {id}, which is {age_cycles} cycles old");
-                    report(ViolationKind::TrackTooOld, problem);
-                }
-                _ => {}
+            check_matched_track(matched, index, tally);
+            if !scene.is_warmup() {
+                tally.checked += 1;
+                self.check_duplicates(matched, index, tally);
             }
-            let streak = self.extra_streaks.get(&scene.get_target_id(index)).copied().unwrap_or(0);
-            if streak >= DOUBLE_PICTURE_COUNT && !scene.is_warmup() {
-                report(
-                    ViolationKind::Double,
-                    format!("has had an extra track in {streak} pictures"),
-                );
-            }
-            tally.checked += u64::from(!scene.is_warmup());
         }
-        let tracks = matched.picture.tracks.iter().zip(&matched.matching.tracks);
-        let unheld = tracks.filter(|(_, resolved)| {
-            resolved.sources.iter().flatten().all(|record| record.last_step < scene.step)
-        });
-        for (track, _) in unheld.filter(|(track, _)| is_ghost(scene, track)) {
-            tally.add_case(Case::new(ViolationKind::Ghost, scene.step, track.id.0), |case| {
-                let message = format!(
-                    "track {} stands {GHOST_CYCLES} cycles after all its sources ended",
-                    track.id
-                );
-                Example::in_scene(scene, case, message).with_track(matched, track)
-            });
+        check_ghosts(matched, tally);
+    }
+
+    fn check_duplicates(&self, matched: &MatchedPicture, target_index: usize, tally: &mut Tally) {
+        let streaks = self.extra_streaks.get(&matched.scene.get_target_id(target_index));
+        let Some(streaks) = streaks.filter(|s| s.any_count >= DUPLICATE_PICTURE_COUNT) else {
+            return;
+        };
+        let has_unrecognizable = list_recognizable(matched, target_index).count()
+            < matched.matching.list_tracks(target_index).count();
+        if has_unrecognizable && streaks.recognizable_count < DUPLICATE_PICTURE_COUNT {
+            tally.unrecognized += 1;
+        } else {
+            let problem = format!("has had an extra track in {} pictures", streaks.any_count);
+            add_case(matched, target_index, ViolationKind::DuplicateTrack, problem, tally);
         }
+    }
+}
+
+/// Returns the indices of the matched and extra tracks of a target, except the stale ones beside
+/// which it may have a new track.
+fn list_recognizable(matched: &MatchedPicture, target_index: usize) -> impl Iterator<Item = usize> {
+    let target = matched.scene.get_target_id(target_index);
+    (matched.matching.list_tracks(target_index)).filter(move |&index| {
+        !matched.unrecognizable.contains(matched.picture.tracks[index].id, target)
+    })
+}
+
+fn check_matched_track(matched: &MatchedPicture, target_index: usize, tally: &mut Tally) {
+    let scene = matched.scene;
+    let Some(Track { id, age_cycles, .. }) = matched.find_matched_track(target_index) else {
+        if !scene.is_warmup() {
+            let problem = "has no matching track".into();
+            add_case(matched, target_index, ViolationKind::MissingTarget, problem, tally);
+        }
+        return;
+    };
+    let is_replacement = |index: usize| {
+        matched.picture.tracks[index].age_cycles <= GRACE_CYCLES
+            && matched.matching.tracks[index].allowed.contains(&target_index)
+    };
+    let is_replaced = || {
+        matched.unrecognizable.contains(*id, scene.get_target_id(target_index))
+            && matched.matching.list_tracks(target_index).any(is_replacement)
+    };
+    if *age_cycles > GRACE_CYCLES && !is_replaced() {
+        let problem = format!("has track {id}, which is {age_cycles} cycles old");
+        add_case(matched, target_index, ViolationKind::TrackTooOld, problem, tally);
     }
 }
 
@@ -73,10 +103,8 @@ fn add_case(
 ) {
     let scene = matched.scene;
     let id = scene.get_target_id(target_index);
-    let extras = matched.matching.get_extras(target_index).iter();
-    let tracks = extras.map(|&index| &matched.picture.tracks[index]);
-    let update_steps = (tracks.chain(matched.find_matched_track(target_index)))
-        .map(|track| matched.get_update_step(track));
+    let update_steps = (matched.matching.list_tracks(target_index))
+        .map(|index| matched.get_update_step(&matched.picture.tracks[index]));
     let update_step = update_steps.min().unwrap_or(scene.step);
     let unresolved = ambiguity::find_unresolved(scene, target_index, update_step);
     let case = Case { ambiguous: unresolved.is_some(), ..Case::new(kind, scene.step, id) };
@@ -89,22 +117,22 @@ fn add_case(
     });
 }
 
-fn is_ghost(scene: &Scene, track: &Track) -> bool {
-    let Some(deadline_step) = scene.step.checked_sub(GHOST_CYCLES) else { return false };
-    // The radar must stay established for the 3 cycles in which it reports the end.
-    let could_report_end = |radar, step| {
-        let is_established = |step| scene.connectivity.is_established(scene.vantage, radar, step);
-        // A partition answers only for the ends that it could learn of as a partition.
-        let is_in_scope = match scene.vantage {
-            Vantage::Global => true,
-            Vantage::Partition(server) => scene.connectivity.is_cut_off(server, step),
-        };
-        is_in_scope && is_established(step) && is_established(step + GRACE_CYCLES)
-    };
-    let is_ended = |&source: &Source| {
-        scene.truth.sources.find_end_step(source).is_some_and(|end_step| {
-            (end_step..=deadline_step).rev().any(|step| could_report_end(source.radar, step))
-        })
-    };
-    track.sources.iter().all(is_ended)
+fn check_ghosts(matched: &MatchedPicture, tally: &mut Tally) {
+    let scene = matched.scene;
+    for (track, resolved) in matched.picture.tracks.iter().zip(&matched.matching.tracks) {
+        if resolved.sources.iter().flatten().any(|record| record.last_step == scene.step) {
+            continue;
+        }
+        let last_end_step = track.sources.iter().try_fold(0, |last_step, &source| {
+            Some(matched.known_ends.find_end_step(scene, source, GHOST_CYCLES)?.max(last_step))
+        });
+        let Some(end_step) = last_end_step.filter(|_| scene.step >= GHOST_CYCLES) else { continue };
+        tally.add_case(Case::new(ViolationKind::Ghost, scene.step, track.id.0), |case| {
+            let message = format!(
+                "track {} stands, but established radars had ended all its sources by step {end_step}",
+                track.id
+            );
+            Example::in_scene(scene, case, message).with_track(matched, track)
+        });
+    }
 }

@@ -52,6 +52,7 @@ pub struct TrackEvidence {
     pub accuracy_m: u32,
     pub velocity_mps: [f64; 2],
     pub matched_target: Option<TargetId>,
+    pub is_settled: bool,
     /// To the present position of each target of its sources.
     pub distances: Vec<String>,
     /// Each as `radar/boot/number`, with its true target.
@@ -89,6 +90,7 @@ impl Example {
         let target_index = index.and_then(|index| matched.matching.pairs.target_of_track[index]);
         let evidence = TrackEvidence {
             matched_target: target_index.map(|index| scene.get_target_id(index)),
+            is_settled: index.is_some_and(|index| matched.matching.is_settled[index]),
             ..describe_track(scene, track, scene.step.into())
         };
         if !self.tracks.contains(&evidence) {
@@ -170,6 +172,7 @@ fn describe_track(scene: &Scene, track: &Track, step: i64) -> TrackEvidence {
         accuracy_m: track.accuracy_m,
         velocity_mps: track.velocity_mps(),
         matched_target: None,
+        is_settled: false,
         distances: resolved.targets.iter().map(describe_distance).collect(),
         sources: track.sources.iter().map(describe_source).collect(),
     }

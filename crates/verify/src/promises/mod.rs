@@ -7,6 +7,7 @@ mod ends;
 mod exactly_once;
 mod example;
 mod freshness;
+mod moved_ids;
 mod no_silent_drop;
 mod partition;
 pub mod saved_cycles;
@@ -39,6 +40,12 @@ impl Promises {
             partial_label: tally.clone(),
             balance: tally,
         }
+    }
+
+    pub(crate) fn compute_violation_share(&self) -> Option<f64> {
+        let checked_count = self.exactly_once.checked + self.stable_ids.checked;
+        let violation_count = self.exactly_once.violations + self.stable_ids.violations;
+        (checked_count > 0).then(|| violation_count as f64 / checked_count as f64)
     }
 
     /// Returns each promise with its key in `report.json`.

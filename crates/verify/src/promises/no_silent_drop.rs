@@ -24,6 +24,7 @@ pub struct NoSilentDropChecker {
 impl NoSilentDropChecker {
     pub fn check_picture(&mut self, matched: &MatchedPicture, tally: &mut Tally) {
         check_sources(matched, tally);
+        check_ended_sources(matched, tally);
         check_ages(matched, tally);
         self.ends.check_picture(matched, tally);
         self.freshness.check_picture(matched, tally);
@@ -64,6 +65,31 @@ fn check_sources(matched: &MatchedPicture, tally: &mut Tally) {
                 Example::in_scene(scene, case, message).with_target(matched, target)
             });
         }
+    }
+}
+
+/// Checks that a track with a live source lists none that ended over 3 cycles ago.
+fn check_ended_sources(matched: &MatchedPicture, tally: &mut Tally) {
+    let scene = matched.scene;
+    let is_live = |&source: &Source| scene.truth.sources.find_end_step(source).is_none();
+    for (track, resolved) in matched.picture.tracks.iter().zip(&matched.matching.tracks) {
+        let ended = (track.sources.iter().zip(&resolved.sources))
+            .filter(|(_, record)| record.is_none_or(|record| record.last_step < scene.step))
+            .find_map(|(&source, _)| {
+                Some((source, matched.known_ends.find_end_step(scene, source, GRACE_CYCLES + 1)?))
+            });
+        let Some((source, end_step)) = ended.filter(|_| track.sources.iter().any(is_live)) else {
+            continue;
+        };
+        let case = Case::new(ViolationKind::EndedSourceListed, scene.step, track.id.0);
+        tally.add_case(case, |case| {
+            let message = format!(
+                "track {} has a live source, and lists {}, which had ended by step {end_step}",
+                track.id,
+                format_source(source)
+            );
+            Example::in_scene(scene, case, message).with_track(matched, track)
+        });
     }
 }
 

@@ -33,8 +33,7 @@ impl PartitionChecker {
         tally: Option<&mut Tally>,
     ) {
         self.checkers.stable_ids.observe_scene(scene);
-        let Some((picture, deliveries)) = picture else { return };
-        let matched = self.matcher.match_picture(scene, picture, deliveries);
+        let Some(matched) = self.matcher.match_picture(scene, picture) else { return };
         let mut discarded = Tally::new(0);
         let tally = tally.unwrap_or(&mut discarded);
         self.checkers.exactly_once.check_picture(&matched, tally);

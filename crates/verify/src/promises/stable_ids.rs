@@ -4,7 +4,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_scenario::TargetId;
 use trackmesh_types::{EndReason, Source, TrackId};
 
-use super::{Case, Example, Tally, ViolationKind, ambiguity, ends, exactly_once::GHOST_CYCLES};
+use super::{
+    Case, Example, Tally, ViolationKind, ambiguity, ends, exactly_once::GHOST_CYCLES,
+    moved_ids::MovedIdChecker,
+};
 use crate::{
     history::Step,
     truth::{GRACE_CYCLES, Vantage},
@@ -23,6 +26,10 @@ struct Identity {
     connected_step: Step,
     /// Over 3 successive cycles passed in which no connected radar held the target.
     was_out_of_view: bool,
+    /// The pair of track `id` and the target has been settled.
+    is_settled: bool,
+    /// Track `id` stands, or stood when it ended, beside a new one for an unrecognizable target.
+    is_unrecognizable: bool,
 }
 
 #[derive(Default)]
@@ -32,6 +39,7 @@ pub struct StableIdChecker {
     ends: FxHashMap<TrackId, Option<EndReason>>,
     /// The tracks that ended as lost under 5 cycles after their radars could first report the end.
     prematurely_lost_ids: FxHashSet<TrackId>,
+    moved_ids: MovedIdChecker,
 }
 
 impl StableIdChecker {
@@ -55,18 +63,21 @@ impl StableIdChecker {
     pub fn check_picture(&mut self, matched: &MatchedPicture, tally: &mut Tally) -> Vec<usize> {
         self.check_reuse(matched, tally);
         self.record_premature_losses(matched);
+        self.moved_ids.check_picture(matched, tally);
+        self.check_unrecognizable(matched, tally);
         let scene = matched.scene;
         let mut changed = Vec::new();
         for (index, coverage) in scene.coverage.iter().enumerate() {
-            let Some(track) = matched.find_matched_track(index) else { continue };
-            let (target, step) = (scene.get_target_id(index), scene.step);
+            let Some(track_index) = matched.matching.pairs.track_of_target[index] else { continue };
+            let (track, target, step) =
+                (&matched.picture.tracks[track_index], scene.get_target_id(index), scene.step);
             let update_step = matched.get_update_step(track);
+            let mut is_settled = matched.matching.is_settled[track_index];
+            if let Some(identity) = self.identities.get_mut(&target).filter(|i| i.id == track.id) {
+                is_settled |= identity.is_settled;
+                *identity = Identity { update_step, is_settled, ..*identity };
+            }
             if !coverage.is_due {
-                if let Some(identity) =
-                    self.identities.get_mut(&target).filter(|i| i.id == track.id)
-                {
-                    identity.update_step = update_step;
-                }
                 continue;
             }
             let identity = Identity {
@@ -76,16 +87,47 @@ impl StableIdChecker {
                 held_step: step,
                 connected_step: step,
                 was_out_of_view: false,
+                is_settled,
+                is_unrecognizable: matched.unrecognizable.contains(track.id, target),
             };
             let old = self.identities.insert(target, identity).filter(|_| !scene.is_warmup());
             let Some(old) = old else { continue };
             tally.checked += 1;
-            if !self.is_change_allowed(&old, track.id) {
+            if self.is_change_allowed(&old, track.id)
+                || is_unmixing(matched, target, &old, track.id)
+            {
+                continue;
+            }
+            if old.is_unrecognizable && !self.is_merged_into_newer(old.id) {
+                tally.unrecognized += 1;
+            } else {
                 changed.push(index);
                 self.add_change(matched, target, &old, track.id, tally);
             }
         }
         changed
+    }
+
+    /// Updates `Identity::is_unrecognizable`, and checks that a stale track which is merged with
+    /// its replacement keeps the older ID.
+    fn check_unrecognizable(&mut self, matched: &MatchedPicture, tally: &mut Tally) {
+        let (scene, unrecognizable) = (matched.scene, matched.unrecognizable);
+        for (id, target) in unrecognizable.list_previous().chain(unrecognizable.list_current()) {
+            let is_present = matched.picture.find_track(id).is_some();
+            if let Some(identity) = self.identities.get_mut(&target).filter(|i| i.id == id) {
+                identity.is_unrecognizable = !is_present || unrecognizable.contains(id, target);
+            } else if self.is_merged_into_newer(id) && !scene.is_warmup() {
+                tally.add_case(Case::new(ViolationKind::IdChanged, scene.step, target), |case| {
+                    let message = format!("ID {id} of target {target} was merged into a newer ID");
+                    let example = Example::in_scene(scene, case, message);
+                    example.with_previous_track(matched, id).with_target(matched, target)
+                });
+            }
+        }
+    }
+
+    fn is_merged_into_newer(&self, id: TrackId) -> bool {
+        matches!(self.ends.get(&id), Some(&Some(EndReason::Merged { into })) if into > id)
     }
 
     fn check_reuse(&mut self, matched: &MatchedPicture, tally: &mut Tally) {
@@ -180,8 +222,9 @@ impl StableIdChecker {
                 Some(None) => "ended in a picture that no client got".into(),
                 Some(Some(reason)) => format!("ended as {reason:?}"),
             };
+            let pair_state = if old.is_settled { "settled" } else { "not settled" };
             let message = format!(
-                "target {target} has ID {new_id}, but had {} when due in step {}; that ID {fate}",
+                "target {target} has ID {new_id}, but had {} when due in step {} ({pair_state}); that ID {fate}",
                 old.id, old.due_step
             );
             let mut example = Example::in_scene(scene, case, message)
@@ -194,4 +237,20 @@ impl StableIdChecker {
             other.into_iter().fold(example, |example, other| example.with_target(matched, other))
         });
     }
+}
+
+/// Returns whether a pair that is not settled changed to a track that listed a source of `target`
+/// in the last picture, while the old ID is still there.
+fn is_unmixing(
+    matched: &MatchedPicture,
+    target: TargetId,
+    old: &Identity,
+    new_id: TrackId,
+) -> bool {
+    let sources = &matched.scene.truth.sources;
+    let is_target = |&source: &Source| sources.find(source).is_some_and(|r| r.target == target);
+    let previous_track = matched.previous.as_ref().and_then(|picture| picture.find_track(new_id));
+    !old.is_settled
+        && matched.picture.find_track(old.id).is_some()
+        && previous_track.is_some_and(|track| track.sources.iter().any(is_target))
 }

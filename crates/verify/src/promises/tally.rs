@@ -25,17 +25,21 @@ pub enum ViolationKind {
 
     MissingTarget,
     TrackTooOld,
-    Double,
+    #[serde(rename = "double")]
+    #[strum(serialize = "double")]
+    DuplicateTrack,
     Ghost,
     PictureGap,
     PictureLate,
     PictureEarly,
 
     IdChanged,
+    IdMoved,
     IdReused,
 
     SourceUnlisted,
     SourceListedTwice,
+    EndedSourceListed,
     IdLeftWithoutEnd,
     EndNotDelivered,
     MissingReset,
@@ -65,6 +69,8 @@ pub struct Tally {
     pub checked: u64,
     pub violations: u64,
     pub ambiguous: u64,
+    /// The cases that are excused because a target manoeuvred unseen.
+    pub unrecognized: u64,
     /// Only for `balance`: the largest head load over the mean, in any checked cycle.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub worst_ratio: Option<f64>,

@@ -3,6 +3,7 @@
 mod connectivity;
 mod frame;
 mod sources;
+mod trajectories;
 
 use std::collections::VecDeque;
 
@@ -11,17 +12,21 @@ pub use frame::{Frame, Holding, TargetTruth};
 pub use sources::{SourceRecord, SourceTable};
 use trackmesh_scenario::{Observation, TargetId, World};
 use trackmesh_types::{NodeId, Source};
+pub use trajectories::{Trajectories, extrapolate_position};
 
 use crate::history::{History, Step};
 
 /// The promises give the system this many cycles.
 pub const GRACE_CYCLES: Step = 3;
+/// The stale limit with which the drivers configure every node.
+pub const STALE_LIMIT_CYCLES: u64 = 600;
 /// How far back the test for ambiguous cases looks. A shorter history can only excuse less.
 const FRAME_HISTORY: usize = 16;
 
 pub struct Truth {
     pub world: World,
     pub sources: SourceTable,
+    pub trajectories: Trajectories,
     /// Newest first.
     frames: VecDeque<Frame>,
     /// For each of `frames`: by the index of a target, sorted by radar.
@@ -33,7 +38,8 @@ impl Truth {
     pub fn new(history: &History) -> Self {
         let world = World::new(&history.scenario);
         let sources = SourceTable::new(&world);
-        let mut truth = Self { world, sources, frames: VecDeque::new(), holdings: <_>::default() };
+        let (trajectories, frames, holdings) = Default::default();
+        let mut truth = Self { world, sources, trajectories, frames, holdings };
         truth.advance(history);
         truth
     }
@@ -46,6 +52,7 @@ impl Truth {
 
     fn advance(&mut self, history: &History) {
         self.world.advance();
+        self.trajectories.add_step(&self.world);
         self.sources.update(&self.world, history);
         let (frame, holdings) =
             Frame::build(&self.world, &self.sources, history, self.frames.front());

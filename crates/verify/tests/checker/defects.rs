@@ -8,8 +8,8 @@ use trackmesh_verify::{ViolationKind::*, recording::Entry};
 
 use crate::ideal::*;
 
-const UNUSED_ID: TrackId = TrackId(1_000_000);
-const END_STEP: usize = 80;
+pub const UNUSED_ID: TrackId = TrackId(1_000_000);
+pub const END_STEP: usize = 80;
 
 pub fn add_end(picture: &mut Picture, id: TrackId, reason: EndReason) {
     picture.ended.push(EndedTrack { id, reason });
@@ -17,17 +17,23 @@ pub fn add_end(picture: &mut Picture, id: TrackId, reason: EndReason) {
 }
 
 /// Moves the first source of track `id` to a second track during `steps`, and then merges it.
-pub fn add_double(pictures: &mut [Picture], id: TrackId, double_id: TrackId, steps: Range<usize>) {
+pub fn add_duplicate(
+    pictures: &mut [Picture],
+    id: TrackId,
+    duplicate_id: TrackId,
+    steps: Range<usize>,
+) {
     for picture in &mut pictures[steps.clone()] {
         let track = picture.tracks.iter_mut().find(|track| track.id == id).unwrap();
-        let double = Track { id: double_id, sources: track.sources[..1].into(), ..track.clone() };
+        let duplicate =
+            Track { id: duplicate_id, sources: track.sources[..1].into(), ..track.clone() };
         track.sources = track.sources[1..].into();
-        picture.tracks.push(double);
+        picture.tracks.push(duplicate);
     }
-    add_end(&mut pictures[steps.end], double_id, EndReason::Merged { into: id });
+    add_end(&mut pictures[steps.end], duplicate_id, EndReason::Merged { into: id });
 }
 
-fn swap_ids(run: &mut Run, [first, second]: [TrackId; 2], steps: Range<usize>) {
+pub fn swap_ids(run: &mut Run, [first, second]: [TrackId; 2], steps: Range<usize>) {
     for (old_id, new_id) in [(first, UNUSED_ID), (second, first), (UNUSED_ID, second)] {
         run.edit_track(old_id, steps.clone(), |track| track.id = new_id);
     }
@@ -61,13 +67,13 @@ fn a_run_without_pictures_fails() {
 }
 
 #[test]
-fn a_double_is_a_violation_from_its_fourth_picture() {
+fn a_duplicate_track_is_a_violation_from_its_fourth_picture() {
     for (steps, expected) in
-        [(20..23, &[][..]), (2..10, &[]), (20..24, &[("exactly_once", Double)])]
+        [(20..23, &[][..]), (2..10, &[]), (20..24, &[("exactly_once", DuplicateTrack)])]
     {
         let mut run = Run::new(BUSY_SECTOR);
         let id = run.find_steady_id(0);
-        add_double(&mut run.pictures, id, UNUSED_ID, steps);
+        add_duplicate(&mut run.pictures, id, UNUSED_ID, steps);
         assert_violations(&run.verify(), expected);
     }
 }
@@ -125,13 +131,15 @@ fn a_track_that_outlives_its_sources_by_eight_cycles_is_a_ghost() {
 }
 
 #[test]
-fn swapped_ids_are_two_changes() {
+fn swapped_ids_are_two_changes_and_two_moved_ids() {
     let mut run = Run::new(BUSY_SECTOR);
     let ids = [run.find_steady_id(0), run.find_steady_id(1)];
     swap_ids(&mut run, ids, 30..END_STEP);
     let report = run.verify();
-    assert_violations(&report, &[("stable_ids", IdChanged)]);
-    assert_eq!(report.promises.stable_ids.violations, 2);
+    assert_violations(&report, &[("stable_ids", IdChanged), ("stable_ids", IdMoved)]);
+    assert_eq!(report.promises.stable_ids.violations, 4);
+    let checked_count = report.promises.exactly_once.checked + report.promises.stable_ids.checked;
+    assert_eq!(report.violation_share, Some(4.0 / checked_count as f64));
 }
 
 #[test]
@@ -149,8 +157,8 @@ fn only_a_merge_into_an_older_id_excuses_a_change() {
 fn an_ended_id_may_not_return() {
     let mut run = Run::new(BUSY_SECTOR);
     let id = run.find_steady_id(0);
-    add_double(&mut run.pictures, id, UNUSED_ID, 20..21);
-    add_double(&mut run.pictures, id, UNUSED_ID, 30..31);
+    add_duplicate(&mut run.pictures, id, UNUSED_ID, 20..21);
+    add_duplicate(&mut run.pictures, id, UNUSED_ID, 30..31);
     assert_violations(&run.verify(), &[("stable_ids", IdReused)]);
 }
 
@@ -163,8 +171,8 @@ fn a_swap_of_close_targets_is_ambiguous_but_a_missing_one_is_not() {
     swap_ids(&mut run, [TrackId(1), TrackId(2)], 15..20);
     run.edit_track(TrackId(1), 18..19, |track| shift_track(track, 400.0));
     let promises = run.verify().promises;
-    assert_eq!((promises.stable_ids.violations, promises.stable_ids.ambiguous), (0, 2));
-    assert!(!promises.stable_ids.has_held(), "2 of 19 checks exceed the allowance");
+    assert_eq!((promises.stable_ids.violations, promises.stable_ids.ambiguous), (0, 4));
+    assert!(!promises.stable_ids.has_held(), "4 of 19 checks exceed the allowance");
     assert_eq!((promises.exactly_once.violations, promises.exactly_once.ambiguous), (1, 0));
 }
 
@@ -190,7 +198,7 @@ fn an_end_needs_a_true_reason() {
     for reason in [EndReason::Lost, EndReason::Expired].into_iter().chain(merges) {
         let mut run = Run::new(BUSY_SECTOR);
         let id = run.find_steady_id(0);
-        add_double(&mut run.pictures, id, UNUSED_ID, 20..21);
+        add_duplicate(&mut run.pictures, id, UNUSED_ID, 20..21);
         run.pictures[21].ended.last_mut().unwrap().reason = reason;
         assert_violations(&run.verify(), &[("no_silent_drop", UntrueEndReason)]);
     }

@@ -3,7 +3,7 @@
 use trackmesh_types::{EndReason, EndedTrack, Source, TrackId};
 use trackmesh_verify::recording::{Entry, RadioUsage};
 
-use crate::{defects::add_double, ideal::*};
+use crate::{defects::add_duplicate, ideal::*};
 
 /// 4 targets with the IDs 1 to 4, so 40 target-cycles are measured.
 fn make_run() -> Run {
@@ -31,7 +31,7 @@ fn siap_metrics_match_a_calculation_by_hand() {
     // Target 0 is unmatched twice, and its track is spurious then. The warm-up does not count.
     run.edit_track(TrackId(1), 9..12, |track| shift_track(track, 1000.0));
     // Target 1 has an extra track 3 times.
-    add_double(&mut run.pictures, TrackId(2), TrackId(50), 12..15);
+    add_duplicate(&mut run.pictures, TrackId(2), TrackId(50), 12..15);
     // The ID of target 2 changes once.
     run.edit_track(TrackId(3), 16..20, |track| track.id = TrackId(60));
     let reason = EndReason::Merged { into: TrackId(60) };

@@ -9,7 +9,7 @@ use trackmesh_verify::{
 };
 
 use crate::{
-    defects::{add_double, add_end},
+    defects::{add_duplicate, add_end},
     ideal::*,
 };
 
@@ -40,11 +40,11 @@ fn a_node_must_serve_a_partial_picture_after_three_cycles() {
 
 #[test]
 fn a_partial_picture_is_judged_after_five_cycles() {
-    for (steps, expected) in [(0..5, &[][..]), (2..6, &[("partial_label", Double)])] {
+    for (steps, expected) in [(0..5, &[][..]), (2..6, &[("partial_label", DuplicateTrack)])] {
         let mut run = make_partitioned_run();
         let mut tracks = run.partial_pictures[0].tracks.iter();
         let id = tracks.find(|track| track.sources.len() >= 4).unwrap().id;
-        add_double(&mut run.partial_pictures, id, TrackId(id.0 + 100_000), steps);
+        add_duplicate(&mut run.partial_pictures, id, TrackId(id.0 + 100_000), steps);
         assert_violations(&run.verify(), expected);
     }
 }

@@ -1,15 +1,19 @@
 //! One sequence of pictures, global or of one partition, set against the truth cycle by cycle.
 
+mod known_ends;
+mod unrecognizable;
+
 use std::sync::Arc;
 
+use known_ends::KnownEnds;
 use rayon::prelude::*;
-use rustc_hash::FxHashMap;
 use trackmesh_scenario::TargetId;
-use trackmesh_types::{NodeId, Picture, Track, TrackId};
+use trackmesh_types::{NodeId, Picture, Track};
+use unrecognizable::UnrecognizableTracks;
 
 use crate::{
     history::{Delivery, History, Step, to_index},
-    matching::Matching,
+    matching::{Matching, PairHistory},
     truth::{Connectivity, GRACE_CYCLES, Holding, Truth, Vantage},
 };
 
@@ -108,6 +112,8 @@ pub struct MatchedPicture<'a> {
     /// The last picture of this view, if it has the same scope.
     pub previous: Option<Arc<Picture>>,
     pub matching: Matching,
+    pub known_ends: &'a KnownEnds,
+    pub unrecognizable: &'a UnrecognizableTracks,
     /// Sorted by time, and never empty.
     pub deliveries: &'a [DeliveryPair<'a>],
 }
@@ -123,27 +129,38 @@ impl MatchedPicture<'_> {
     }
 }
 
-/// Carries the pairs from one picture to the next.
+/// Carries the pairs, and what follows from them, from one picture to the next.
 #[derive(Default)]
 pub struct Matcher {
-    pairs: FxHashMap<TrackId, TargetId>,
+    pairs: PairHistory,
+    known_ends: KnownEnds,
+    unrecognizable: UnrecognizableTracks,
     previous: Option<Arc<Picture>>,
 }
 
 impl Matcher {
+    /// Must be called in every cycle, also in one without a picture.
     pub fn match_picture<'a>(
-        &mut self,
+        &'a mut self,
         scene: &'a Scene<'a>,
-        picture: Arc<Picture>,
-        deliveries: &'a [DeliveryPair<'a>],
-    ) -> MatchedPicture<'a> {
-        let matching = Matching::compute(&picture, scene.truth, &self.pairs);
-        self.pairs.clear();
-        for (track, target_index) in picture.tracks.iter().zip(&matching.pairs.target_of_track) {
-            self.pairs.extend(target_index.map(|index| (track.id, scene.get_target_id(index))));
-        }
+        picture: Option<DeliveredPicture<'a>>,
+    ) -> Option<MatchedPicture<'a>> {
+        self.known_ends.add_scene(scene);
+        let (picture, deliveries) = picture?;
+        let matching = Matching::compute(&picture, scene.truth, &mut self.pairs);
+        self.known_ends.add_picture(scene.step, &picture, &matching);
+        self.unrecognizable.add_picture(scene, &picture, &matching);
         let previous = self.previous.replace(picture.clone());
         let previous = previous.filter(|previous| previous.scope == picture.scope);
-        MatchedPicture { scene, picture, previous, matching, deliveries }
+        let Self { known_ends, unrecognizable, .. } = self;
+        Some(MatchedPicture {
+            scene,
+            picture,
+            previous,
+            matching,
+            known_ends,
+            unrecognizable,
+            deliveries,
+        })
     }
 }

@@ -1,0 +1,92 @@
+//! Which ends of sources a sequence of pictures has to reflect.
+
+use trackmesh_types::{NodeId, Picture, Source};
+
+use super::Scene;
+use crate::{
+    history::{Step, to_index},
+    matching::Matching,
+    truth::{GRACE_CYCLES, Vantage},
+};
+
+#[derive(Clone, Default)]
+struct RadarReports {
+    /// The steps in which the radar was established, ascending. A step is removed if the radar is
+    /// cut off within 3 cycles, before a picture has held its data of that step.
+    established_steps: Vec<Step>,
+    /// The step of the newest data of the radar that a picture has held.
+    saved_data_step: Option<Step>,
+}
+
+#[derive(Default)]
+pub struct KnownEnds {
+    /// By node index.
+    radars: Vec<RadarReports>,
+    next_step: Step,
+}
+
+impl KnownEnds {
+    /// Advances to the step of `scene`. Call it before `add_picture`.
+    pub fn add_scene(&mut self, scene: &Scene) {
+        let Scene { history, connectivity, vantage, .. } = *scene;
+        self.radars.resize(history.list_nodes().count(), RadarReports::default());
+        for step in std::mem::replace(&mut self.next_step, scene.step + 1)..=scene.step {
+            // A partition answers only for the ends that it could learn of as a partition.
+            let is_in_scope = match vantage {
+                Vantage::Global => true,
+                Vantage::Partition(server) => connectivity.is_cut_off(server, step),
+            };
+            for radar in history.list_radars() {
+                let RadarReports { established_steps, saved_data_step } =
+                    &mut self.radars[to_index(radar)];
+                if !connectivity.can_exchange_frames(vantage, radar, step) {
+                    let is_excused = |end: &mut Step| {
+                        *end + GRACE_CYCLES >= step && Some(*end) > *saved_data_step
+                    };
+                    while established_steps.pop_if(is_excused).is_some() {}
+                }
+                let is_established = match step == scene.step {
+                    true => scene.is_established(radar),
+                    false => connectivity.is_established(vantage, radar, step),
+                };
+                established_steps.extend((is_in_scope && is_established).then_some(step));
+            }
+        }
+    }
+
+    /// A picture holds data of a radar if `radars` says so, or if only that radar feeds a track.
+    pub fn add_picture(&mut self, step: Step, picture: &Picture, matching: &Matching) {
+        let mut record_data = |radar: NodeId, age_cycles: u32| {
+            if let Some(reports) = self.radars.get_mut(to_index(radar)) {
+                reports.saved_data_step = reports.saved_data_step.max(step.checked_sub(age_cycles));
+            }
+        };
+        picture.radars.iter().for_each(|radar| record_data(radar.id, radar.age_cycles));
+        for (track, resolved) in picture.tracks.iter().zip(&matching.tracks) {
+            if let ([source], [Some(record)]) = (&track.sources[..], &resolved.sources[..])
+                && record.last_step + track.age_cycles.min(step) >= step
+            {
+                record_data(source.radar, track.age_cycles);
+            }
+        }
+    }
+
+    /// Returns the first step in which the radar of `source` was established, no longer held it
+    /// and has no excuse, if that is at least `min_age_cycles` (3 or more) ago.
+    pub fn find_end_step(
+        &self,
+        scene: &Scene,
+        source: Source,
+        min_age_cycles: Step,
+    ) -> Option<Step> {
+        let end_step = scene.truth.sources.find_end_step(source)?;
+        // A source of an unknown radar never existed, so it ended in step 0.
+        let known_step = match self.radars.get(to_index(source.radar)) {
+            Some(RadarReports { established_steps: steps, .. }) => {
+                *steps.get(steps.partition_point(|&step| step < end_step))?
+            }
+            None => end_step,
+        };
+        (known_step + min_age_cycles <= scene.step).then_some(known_step)
+    }
+}
