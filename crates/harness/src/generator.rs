@@ -24,7 +24,7 @@ use crate::{
     child::{ChildMessage, send_message, wait_for_schedule},
     event_sink::EventSink,
     plan::{Plan, Port},
-    schedule::Schedule,
+    schedule::{ChosenFault, Schedule},
 };
 
 /// Seconds before a boundary at which the generator computes its lists.
@@ -70,6 +70,7 @@ pub fn run_generator(
         world.advance();
     }
     let mut reader = wait_for_schedule(plan)?;
+    let mut known_fault_count = 0;
     loop {
         let time_s = f64::from(world.get_step());
         let boundary = reader.get_schedule().to_unix_time(time_s);
@@ -80,6 +81,9 @@ pub fn run_generator(
             handovers.sort_by_key(|handover| Reverse(handover.count_bytes()));
             clock::sleep_until(boundary.add_seconds(-SCHEDULE_LEAD_S));
             reader.reload_schedule()?;
+            let faults = &reader.get_schedule().faults;
+            add_misalignments(&mut world, &mut handovers, faults.iter().skip(known_fault_count));
+            known_fault_count = faults.len();
             update_handovers(&mut handovers, &world, reader.get_schedule());
             let send_time = send_lists(&handovers, &sockets, boundary, &events);
             let delay_ms = 1e3 * send_time.seconds_since(boundary);
@@ -94,6 +98,21 @@ pub fn run_generator(
 impl Handover {
     fn count_bytes(&self) -> usize {
         self.datagrams.iter().map(Vec::len).sum()
+    }
+}
+
+/// Applies the `misalign` faults among `faults`, and invalidates the datagrams of their radars.
+fn add_misalignments<'a>(
+    world: &mut World,
+    handovers: &mut [Handover],
+    faults: impl Iterator<Item = &'a ChosenFault>,
+) {
+    for fault in faults {
+        if let Some(misalignment) = fault.action.to_misalignment(fault.start_s, fault.end_s) {
+            world.add_misalignment(&fault.nodes, misalignment);
+            let affected = handovers.iter_mut().filter(|h| fault.nodes.contains(&h.radar.id));
+            affected.for_each(|handover| handover.state = None);
+        }
     }
 }
 

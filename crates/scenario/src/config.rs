@@ -18,6 +18,8 @@ pub struct Scenario {
     pub duration_s: u32,
     #[serde(deserialize_with = "deserialize_whole_seconds")]
     pub warmup_s: u32,
+    /// The first and last second of a deliberate overload.
+    pub excused_s: Option<[f64; 2]>,
     /// Latitude and longitude of `[0, 0]`.
     pub origin: [f64; 2],
     pub clients: u32,
@@ -35,6 +37,7 @@ impl Default for Scenario {
             seed: 1,
             duration_s: 120,
             warmup_s: 10,
+            excused_s: None,
             origin: [63.0, 4.0],
             clients: 5,
             radio: RadioConfig::default(),
@@ -50,6 +53,11 @@ impl Default for Scenario {
 impl Scenario {
     pub fn get_origin(&self) -> GeoPoint {
         GeoPoint { lat_deg: self.origin[0], lon_deg: self.origin[1] }
+    }
+
+    /// Returns whether `time_s` lies in `excused_s`, both bounds included.
+    pub fn is_excused(&self, time_s: f64) -> bool {
+        self.excused_s.is_some_and(|[from_s, to_s]| (from_s..=to_s).contains(&time_s))
     }
 }
 
@@ -133,7 +141,7 @@ pub enum UnitKind {
     Truck,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RadarGroup {
     pub kind: UnitKind,
@@ -167,6 +175,31 @@ pub struct RadarGroup {
     pub heading_bias_deg: f64,
     #[serde(default)]
     pub position_bias_m: f64,
+    #[serde(default = "list_domains")]
+    pub domains: Vec<Domain>,
+    #[serde(default = "get_ratio::<1, 1>")]
+    pub detection_share: f64,
+    #[serde(default)]
+    pub miss_probability: f64,
+    #[serde(default = "get_interval::<1, 1>")]
+    pub error_scale: [f64; 2],
+    pub error_tail_dof: Option<f64>,
+    #[serde(default)]
+    pub tracker_lag_s: f64,
+    #[serde(default)]
+    pub latency_ms: [f64; 2],
+    #[serde(default)]
+    pub heading_wander_deg: f64,
+    #[serde(default = "get_ratio::<60, 1>")]
+    pub heading_wander_s: f64,
+    #[serde(default = "get_true")]
+    pub measures_altitude: bool,
+    #[serde(default = "get_interval::<1, 3>")]
+    pub track_break_s: [f64; 2],
+    #[serde(default = "get_interval::<2, 8>")]
+    pub false_track_life_s: [f64; 2],
+    #[serde(default = "get_interval::<0, 5>")]
+    pub false_track_speed_mps: [f64; 2],
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -189,7 +222,7 @@ pub struct TargetGroup {
     pub count: Option<u32>,
     pub area_km: Option<Area>,
     pub speed_mps: Option<[f64; 2]>,
-    #[serde(default = "get_default_altitudes")]
+    #[serde(default = "get_interval::<100, 10_000>")]
     pub altitude_m: [f64; 2],
     #[serde(default = "get_default_formation_size")]
     pub formation_size: u32,
@@ -197,6 +230,12 @@ pub struct TargetGroup {
     pub spacing_m: f64,
     #[serde(default = "get_ratio::<3, 1>")]
     pub turn_rate_deg_s: f64,
+    #[serde(default)]
+    pub length_m: [f64; 2],
+    #[serde(default)]
+    pub acceleration_mps2: f64,
+    #[serde(default)]
+    pub climb_mps: f64,
     #[serde(default)]
     pub drift_mps: [f64; 2],
     #[serde(default)]
@@ -241,6 +280,7 @@ pub enum ActionKind {
     Jam,
     ClockSkew,
     DiskFull,
+    Misalign,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -285,6 +325,8 @@ pub struct FaultConfig {
     pub one_way: Option<bool>,
     pub loss: Option<f64>,
     pub offset_ms: Option<f64>,
+    pub heading_deg: Option<f64>,
+    pub offset_m: Option<[f64; 2]>,
 }
 
 /// Serde takes defaults only from functions, and const generics cannot be floats.
@@ -292,8 +334,16 @@ fn get_ratio<const NUMERATOR: u32, const DENOMINATOR: u32>() -> f64 {
     f64::from(NUMERATOR) / f64::from(DENOMINATOR)
 }
 
-fn get_default_altitudes() -> [f64; 2] {
-    [100.0, 10_000.0]
+fn get_interval<const LOW: u32, const HIGH: u32>() -> [f64; 2] {
+    [LOW.into(), HIGH.into()]
+}
+
+fn get_true() -> bool {
+    true
+}
+
+fn list_domains() -> Vec<Domain> {
+    vec![Domain::Air, Domain::Surface]
 }
 
 fn get_default_formation_size() -> u32 {

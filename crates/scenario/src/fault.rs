@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use trackmesh_types::{NodeId, Role};
 
 use crate::{
-    ActionKind, Area, DiskState, FaultConfig, Network, Scenario, Selector,
+    ActionKind, Area, DiskState, FaultConfig, Misalignment, Network, Scenario, Selector,
+    SensorBias,
     projection::contains_point,
     random::{Stream, derive_key, mix_key},
 };
@@ -20,6 +21,19 @@ pub enum FaultAction {
     Jam { loss: f64 },
     ClockSkew { offset_ms: f64 },
     DiskFull,
+    Misalign { heading_deg: f64, offset_m: [f64; 2] },
+}
+
+impl FaultAction {
+    /// Returns the argument of `World::add_misalignment`, or `None` for any other action.
+    pub fn to_misalignment(self, start_s: f64, end_s: f64) -> Option<Misalignment> {
+        let Self::Misalign { heading_deg, offset_m } = self else { return None };
+        Some(Misalignment {
+            start_s,
+            end_s,
+            error: SensorBias { heading_deg, position_m: offset_m },
+        })
+    }
 }
 
 /// One occurrence of a `[[faults]]` entry.
@@ -61,6 +75,10 @@ impl FaultConfig {
                 FaultAction::ClockSkew { offset_ms: self.offset_ms.unwrap_or(0.0) }
             }
             ActionKind::DiskFull => FaultAction::DiskFull,
+            ActionKind::Misalign => FaultAction::Misalign {
+                heading_deg: self.heading_deg.unwrap_or_default(),
+                offset_m: self.offset_m.unwrap_or_default(),
+            },
         }
     }
 }

@@ -28,6 +28,8 @@ pub const SHIPPED_SCENARIOS: &[(&str, &str)] = embed_scenarios!(
     "scale",
     "failures",
     "blackout",
+    "field",
+    "rejoin",
     "tiny",
     "clumped",
     "thin",
@@ -177,18 +179,24 @@ fn deserialize_scenario(text: &str, path: &Path) -> Result<Scenario, ScenarioErr
     })
 }
 
-/// Every string directly in an array of tables is a keyword such as `truck`, except a `file`.
+/// Every string in an array of tables is a keyword such as `truck`, except in `file` and `columns`.
 fn lowercase_keywords(document: &mut DeTable) {
     for (_, value) in document.iter_mut() {
         let DeValue::Array(entries) = value.get_mut() else { continue };
         for entry in entries.iter_mut() {
             let DeValue::Table(table) = entry.get_mut() else { continue };
             for (_, value) in table.iter_mut().filter(|(key, _)| key.get_ref() != "file") {
-                if let DeValue::String(keyword) = value.get_mut() {
-                    *keyword = keyword.to_lowercase().into();
-                }
+                lowercase_value(value.get_mut());
             }
         }
+    }
+}
+
+fn lowercase_value(value: &mut DeValue) {
+    match value {
+        DeValue::String(keyword) => *keyword = keyword.to_lowercase().into(),
+        DeValue::Array(items) => items.iter_mut().for_each(|item| lowercase_value(item.get_mut())),
+        _ => {}
     }
 }
 

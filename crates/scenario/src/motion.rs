@@ -1,4 +1,4 @@
-//! Synthetic target paths: straight legs and circular turns at a constant speed.
+//! Synthetic target paths: straight legs, on which the speed may change, and circular turns.
 
 use std::f64::consts::{FRAC_PI_2, PI, TAU};
 
@@ -8,6 +8,7 @@ use rand_pcg::Pcg64Mcg;
 use crate::{
     Area, Motion, TargetGroup,
     projection::{add_scaled, contains_point},
+    ramp::Ramp,
     random::{draw_point, draw_uniform},
 };
 
@@ -28,6 +29,30 @@ struct Segment {
     heading: f64,
     /// 0 on a straight leg.
     turn_rate: f64,
+    /// Constant in a turn.
+    speed_mps: Ramp,
+    altitude_m: Ramp,
+}
+
+/// The range from which each leg draws a setpoint, and the rate at which it is approached.
+#[derive(Clone, Copy, Debug)]
+struct SetpointRange {
+    interval: [f64; 2],
+    rate: f64,
+}
+
+impl SetpointRange {
+    fn draw_ramp(self, initial: f64, rng: &mut impl Rng) -> Ramp {
+        let drawn = draw_uniform(rng, self.interval);
+        Ramp { initial, setpoint: if self.rate > 0.0 { drawn } else { initial }, rate: self.rate }
+    }
+}
+
+pub(crate) struct SyntheticState {
+    pub position_m: [f64; 2],
+    pub velocity_mps: [f64; 2],
+    pub altitude_m: f64,
+    pub max_acceleration_mps2: f64,
 }
 
 #[derive(Clone, Debug)]
@@ -36,13 +61,16 @@ pub(crate) struct SyntheticPath {
     area_m: Area,
     /// The axis along which a lane runs. `None` for a target that wanders.
     lane_axis: Option<usize>,
-    speed_mps: f64,
+    setpoint_rng: Pcg64Mcg,
+    speeds_mps: SetpointRange,
+    altitudes_m: SetpointRange,
     max_turn_rate: f64,
     segment: Segment,
 }
 
 impl SyntheticPath {
-    pub fn new(group: &TargetGroup, mut rng: Pcg64Mcg) -> Self {
+    pub fn new(group: &TargetGroup, mut rng: Pcg64Mcg, setpoint_rng: Pcg64Mcg) -> Self {
+        let altitude_m = Ramp::new_constant(draw_uniform(&mut rng, group.altitude_m));
         let area_m = group.area_km.unwrap_or_default().map(|km| km * 1e3);
         let longer_axis = usize::from(area_m[3] - area_m[1] > area_m[2] - area_m[0]);
         let lane_axis = (group.motion == Motion::Lane).then_some(longer_axis);
@@ -54,47 +82,75 @@ impl SyntheticPath {
             }
         };
         let position_m = draw_point(&mut rng, area_m);
+        let speed_interval_mps = group.speed_mps.unwrap_or_default();
+        let speed_mps = Ramp::new_constant(draw_uniform(&mut rng, speed_interval_mps));
         let mut path = Self {
-            speed_mps: draw_uniform(&mut rng, group.speed_mps.unwrap_or_default()),
             rng,
+            setpoint_rng,
+            speeds_mps: SetpointRange {
+                interval: speed_interval_mps,
+                rate: group.acceleration_mps2,
+            },
+            altitudes_m: SetpointRange { interval: group.altitude_m, rate: group.climb_mps },
             area_m,
             lane_axis,
             max_turn_rate: group.turn_rate_deg_s.to_radians(),
-            segment: Segment { start_s: 0.0, duration_s: 0.0, position_m, heading, turn_rate: 0.0 },
+            segment: Segment {
+                start_s: 0.0,
+                duration_s: 0.0,
+                position_m,
+                heading,
+                turn_rate: 0.0,
+                speed_mps,
+                altitude_m,
+            },
         };
-        path.segment.duration_s = path.draw_leg_duration_s(0.0);
+        path.start_leg(0.0);
         path
     }
 
-    pub fn get_max_acceleration_mps2(&self) -> f64 {
-        self.speed_mps * self.max_turn_rate
-    }
-
-    /// Returns the position and velocity at `age_s`, which must not decrease between calls.
-    pub fn advance_to(&mut self, age_s: f64) -> ([f64; 2], [f64; 2]) {
+    /// Returns the state at `age_s`, which must not decrease between calls.
+    pub fn advance_to(&mut self, age_s: f64) -> SyntheticState {
         while age_s > self.segment.start_s + self.segment.duration_s {
             self.start_next_segment();
         }
-        let (position_m, heading) = self.compute_pose(age_s - self.segment.start_s);
-        (position_m, to_direction(heading).map(|component| component * self.speed_mps))
+        let elapsed_s = age_s - self.segment.start_s;
+        let (position_m, heading) = self.compute_pose(elapsed_s);
+        let speed_mps = self.segment.speed_mps.compute_value(elapsed_s);
+        SyntheticState {
+            position_m,
+            velocity_mps: to_direction(heading).map(|component| component * speed_mps),
+            altitude_m: self.segment.altitude_m.compute_value(elapsed_s),
+            max_acceleration_mps2: (speed_mps * self.max_turn_rate).max(self.speeds_mps.rate),
+        }
     }
 
     fn compute_pose(&self, elapsed_s: f64) -> ([f64; 2], f64) {
-        let Segment { position_m, heading, turn_rate, .. } = self.segment;
+        let Segment { position_m, heading, turn_rate, speed_mps, .. } = self.segment;
         let turn = turn_rate * elapsed_s;
         let chord_s = if turn == 0.0 { elapsed_s } else { 2.0 * libm::sin(turn / 2.0) / turn_rate };
         let direction = to_direction(heading + turn / 2.0);
-        (add_scaled(position_m, chord_s * self.speed_mps, direction), heading + turn)
+        (add_scaled(position_m, speed_mps.compute_integral(chord_s), direction), heading + turn)
     }
 
     fn start_next_segment(&mut self) {
         let previous = self.segment;
         let (position_m, heading) = self.compute_pose(previous.duration_s);
         let start_s = previous.start_s + previous.duration_s;
-        self.segment = Segment { start_s, duration_s: 0.0, position_m, heading, turn_rate: 0.0 };
+        let speed_mps = Ramp::new_constant(previous.speed_mps.compute_value(previous.duration_s));
+        let initial = previous.altitude_m.compute_value(previous.duration_s);
+        let altitude_m = Ramp { initial, ..previous.altitude_m };
+        self.segment = Segment {
+            start_s,
+            duration_s: 0.0,
+            position_m,
+            heading,
+            turn_rate: 0.0,
+            speed_mps,
+            altitude_m,
+        };
         if previous.turn_rate != 0.0 || self.max_turn_rate == 0.0 {
-            self.segment.duration_s = self.draw_leg_duration_s(previous.duration_s);
-            return;
+            return self.start_leg(previous.duration_s);
         }
         let turn = match self.lane_axis {
             None => self.draw_wander_turn(),
@@ -103,6 +159,14 @@ impl SyntheticPath {
         let rate = self.max_turn_rate * draw_uniform(&mut self.rng, TURN_RATE_SHARE);
         self.segment.turn_rate = rate.copysign(turn);
         self.segment.duration_s = turn.abs() / rate;
+    }
+
+    /// Makes the new segment a straight leg that follows a turn of `turn_duration_s`.
+    fn start_leg(&mut self, turn_duration_s: f64) {
+        let (segment, rng) = (&mut self.segment, &mut self.setpoint_rng);
+        segment.speed_mps = self.speeds_mps.draw_ramp(segment.speed_mps.initial, rng);
+        segment.altitude_m = self.altitudes_m.draw_ramp(segment.altitude_m.initial, rng);
+        self.segment.duration_s = self.draw_leg_duration_s(turn_duration_s);
     }
 
     /// Draws the duration of a straight leg that follows a turn of `turn_duration_s`.
@@ -121,9 +185,14 @@ impl SyntheticPath {
 
     /// Returns when a leg on `heading` enters and leaves the extent of the area along `axis`.
     fn find_crossing_times_s(&self, heading: f64, axis: usize) -> [f64; 2] {
-        let velocity_mps = to_direction(heading)[axis] * self.speed_mps;
-        let [first, second] = [self.area_m[axis], self.area_m[axis + 2]]
-            .map(|edge_m| (edge_m - self.segment.position_m[axis]) / velocity_mps);
+        let (direction, speed_mps) = (to_direction(heading)[axis], self.segment.speed_mps);
+        let [first, second] = [self.area_m[axis], self.area_m[axis + 2]].map(|edge_m| {
+            let offset_m = edge_m - self.segment.position_m[axis];
+            if speed_mps.initial == speed_mps.setpoint {
+                return offset_m / (direction * speed_mps.initial);
+            }
+            speed_mps.find_elapsed_s(offset_m / direction)
+        });
         [first.min(second), first.max(second)]
     }
 

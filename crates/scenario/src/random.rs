@@ -12,6 +12,10 @@ pub(crate) enum Stream {
     Outage,
     FaultSelection,
     PartitionClient,
+    SensorTraits,
+    Detection,
+    TargetSetpoints,
+    Hull,
 }
 
 /// Mixes `value` into `key` with the finalizer of SplitMix64.
@@ -45,4 +49,10 @@ pub(crate) fn draw_point(rng: &mut impl Rng, area: crate::Area) -> [f64; 2] {
 
 pub(crate) fn draw_normal(rng: &mut impl Rng) -> f64 {
     rng.sample(rand_distr::StandardNormal)
+}
+
+/// Draws a whole number of steps, at least 1. Both bounds of `interval_s` are rounded up.
+pub(crate) fn draw_step_count(rng: &mut impl Rng, interval_s: [f64; 2]) -> u32 {
+    let [low, high] = interval_s.map(|bound_s| (bound_s.ceil() as u32).max(1));
+    rng.random_range(low..=high)
 }

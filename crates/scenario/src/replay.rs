@@ -35,6 +35,7 @@ pub(crate) struct ReplayedState {
     pub position_m: [f64; 2],
     pub velocity_mps: [f64; 2],
     pub altitude_m: Option<f64>,
+    pub climb_mps: f64,
     /// The largest acceleration between the two nearest rows.
     pub max_acceleration_mps2: f64,
 }
@@ -101,8 +102,16 @@ impl Replay {
             (Some(from), Some(to)) => Some(from + (to - from) * elapsed_s / duration_s),
             (from, to) => from.or(to),
         };
+        let altitudes_m = start.altitude_m.zip(end.altitude_m);
+        let climb_mps = altitudes_m.map_or(0.0, |(from, to)| (to - from) / duration_s);
         let max_acceleration_mps2 = first_mps2.max(last_mps2);
-        Some(ReplayedState { position_m, velocity_mps, altitude_m, max_acceleration_mps2 })
+        Some(ReplayedState {
+            position_m,
+            velocity_mps,
+            altitude_m,
+            climb_mps,
+            max_acceleration_mps2,
+        })
     }
 }
 

@@ -1,89 +1,67 @@
 //! The sensor model: which targets a radar holds, and with which errors.
 //!
 //! A sensor runs whether or not its node does. The boot only selects the track numbers, so a track
-//! list is a function of the radar, the boot and the step.
+//! list is a function of the radar, the boot, the step and the `misalign` faults.
 
+mod alignment;
 mod clutter;
+mod detection;
+mod measurement;
 mod numbers;
+mod observation;
 
-use std::f64::consts::TAU;
+use std::collections::BTreeMap;
 
 use rand::{Rng, seq::SliceRandom};
 use rand_pcg::Pcg64Mcg;
 use trackmesh_types::{
-    Boot, Covariance, Domain, Ecef, GeoPoint, LocalPlane, LocalTrack, NodeId, TrackList,
-    TrackNumber, UnixTime,
+    Boot, Domain, GeoPoint, LocalPlane, LocalTrack, NodeId, SensorProfile, TrackList, TrackNumber,
+    UnixTime,
 };
 
 use self::{
+    alignment::{Alignment, sum_misalignments},
     clutter::Clutter,
-    numbers::{NumberPool, Slot},
+    detection::Detector,
+    measurement::{Measurer, NoiseModel},
+    numbers::NumberPool,
+};
+pub use self::{
+    alignment::{Misalignment, SensorBias},
+    observation::Observation,
 };
 use crate::{
     NodeSpec, RadarGroup, Scenario, TargetId, TargetState,
-    motion::to_heading,
-    projection::{add_scaled, compute_length, rotate_clockwise},
-    random::{Stream, create_rng, derive_key, draw_normal},
+    random::{Stream, create_rng, derive_key, draw_step_count, draw_uniform},
+    scene::Scene,
     unit::UnitPath,
-    world::Scene,
 };
 
-const MIN_CROSS_RANGE_SIGMA_M: f64 = 10.0;
-
-/// The constant errors of one radar.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct SensorBias {
-    /// Rotates positions about the radar, and velocities, clockwise.
-    pub heading_deg: f64,
-    /// Shifts the position that the radar reports for itself and for its tracks, east and north.
-    pub position_m: [f64; 2],
-}
-
-/// One local track as of its last update, with the truth behind it. Vectors are east and north.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Observation {
-    pub target: TargetId,
-    /// The scenario time of the last update.
-    pub time_s: f64,
-    /// The measured position, with noise and bias.
-    pub position: Ecef,
-    /// The true position at `time_s`.
-    pub true_position: Ecef,
-    pub velocity_mps: [f64; 2],
-    pub altitude_m: Option<f64>,
-    pub is_air: bool,
-    pub covariance: Covariance,
-    /// The random part of the position error.
-    pub noise_m: [f64; 2],
-    /// The part of `noise_m` that was drawn in this step. Zero if the beam did not pass.
-    pub innovation_m: [f64; 2],
-    /// The standard deviation of the position error along its major axis, with the bias sigmas.
-    pub sigma_m: f64,
-    /// Errors of unit variance: cross-range, range, two axes of velocity, altitude.
-    unit_errors: [f64; 5],
-    slot: Slot,
-}
+/// A local track ends after this many consecutive misses.
+const MAX_MISS_COUNT: u8 = 5;
 
 pub struct Sensor {
     id: NodeId,
     config: RadarGroup,
     path: UnitPath,
     rng: Pcg64Mcg,
-    bias: SensorBias,
-    /// The sine and cosine of the heading bias.
-    bias_rotation: (f64, f64),
-    /// The correlation of two errors that are 1 s apart.
-    step_correlation: f64,
-    scan_phase_s: f64,
+    alignment: Alignment,
+    detector: Detector,
+    noise: NoiseModel,
     step: u32,
     /// The plane at the true position of the radar.
     plane: LocalPlane,
+    /// The position of the radar with its position bias.
+    biased_position: GeoPoint,
     numbers: NumberPool,
     clutter: Clutter,
-    /// Sorted by target.
+    /// Sorted by target, and without `misalignments`.
     observations: Vec<Observation>,
     /// The targets whose track broke, each with the step at which it restarts.
-    breaks: Vec<(TargetId, u32)>,
+    breaks: BTreeMap<TargetId, u32>,
+    misalignments: Vec<Misalignment>,
+    /// `observations` with `misalignments` applied. `None` if there are no `misalignments`.
+    misaligned_observations: Option<Vec<Observation>>,
 }
 
 impl Sensor {
@@ -93,31 +71,32 @@ impl Sensor {
         target_count: usize,
         node_count: usize,
     ) -> Self {
-        let config = scenario.radars[node.group];
-        let mut rng = create_rng(scenario.seed, Stream::Sensor, node.id.0.into());
-        let bias = SensorBias {
-            heading_deg: config.heading_bias_deg * draw_normal(&mut rng),
-            position_m: [(); 2].map(|()| config.position_bias_m * draw_normal(&mut rng)),
-        };
+        let config = scenario.radars[node.group].clone();
+        let (seed, index) = (scenario.seed, node.id.0.into());
+        let mut rng = create_rng(seed, Stream::Sensor, index);
+        let mut trait_rng = create_rng(seed, Stream::SensorTraits, index);
+        let error_scale = draw_uniform(&mut trait_rng, config.error_scale);
+        let latency_s = draw_uniform(&mut trait_rng, config.latency_ms) / 1e3;
+        let alignment = Alignment::new(&config, &mut rng, trait_rng);
+        let scan_phase_s = config.scan_period_s * rng.random::<f64>();
+        let detection_key = derive_key(seed, Stream::Detection, index);
         Self {
             id: node.id,
-            config,
             path: UnitPath::new(scenario, node),
-            bias,
-            bias_rotation: libm::sincos(bias.heading_deg.to_radians()),
-            step_correlation: libm::exp(-1.0 / config.correlation_s),
-            scan_phase_s: config.scan_period_s * rng.random::<f64>(),
             rng,
+            alignment,
+            detector: Detector::new(&config, latency_s, scan_phase_s, detection_key),
+            noise: NoiseModel::new(&config, error_scale),
+            config,
             step: 0,
             plane: LocalPlane::new(scenario.get_origin()),
-            numbers: NumberPool::new(derive_key(
-                scenario.seed,
-                Stream::TrackNumber,
-                node.id.0.into(),
-            )),
+            biased_position: scenario.get_origin(),
+            numbers: NumberPool::new(derive_key(seed, Stream::TrackNumber, index)),
             clutter: Clutter::new(target_count + usize::from(node.id.0), node_count),
             observations: Vec::new(),
-            breaks: Vec::new(),
+            breaks: BTreeMap::new(),
+            misalignments: Vec::new(),
+            misaligned_observations: None,
         }
     }
 
@@ -125,12 +104,38 @@ impl Sensor {
         self.id
     }
 
+    /// Returns the keys of the group of this radar, such as `detection_share`,
+    /// `miss_probability`, `false_track_rate` and `correlation_s`.
     pub fn get_config(&self) -> &RadarGroup {
         &self.config
     }
 
+    /// Returns what the radar knows and states about itself.
+    pub fn get_profile(&self) -> SensorProfile {
+        self.detector.profile
+    }
+
+    /// Returns the true sigmas of the noise over the stated ones.
+    pub fn get_error_scale(&self) -> f64 {
+        self.noise.error_scale
+    }
+
+    /// Returns the constant part of [`Sensor::compute_alignment_error`].
     pub fn get_bias(&self) -> SensorBias {
-        self.bias
+        self.alignment.bias
+    }
+
+    /// Returns the sum of bias, wander and `misalign` faults in an observation at `time_s`, which
+    /// is the current step or the time of any current observation.
+    pub fn compute_alignment_error(&self, time_s: f64) -> SensorBias {
+        let heading_deg = self.alignment.compute_heading_error_deg(f64::from(self.step) - time_s);
+        let fault_error = sum_misalignments(&self.misalignments, time_s).unwrap_or_default();
+        SensorBias { heading_deg, ..self.alignment.bias }.combine(fault_error)
+    }
+
+    /// Returns the faults that `World::add_misalignment` has added, past and future.
+    pub fn get_misalignments(&self) -> &[Misalignment] {
+        &self.misalignments
     }
 
     pub fn get_true_position(&self) -> GeoPoint {
@@ -139,12 +144,21 @@ impl Sensor {
 
     /// Returns the tracks of the current step, sorted by target. Empty before `start_s`.
     pub fn get_observations(&self) -> &[Observation] {
-        &self.observations
+        self.misaligned_observations.as_ref().unwrap_or(&self.observations)
+    }
+
+    /// Returns whether `observation` is too old to be data of the current step.
+    pub fn is_coasting(&self, observation: &Observation) -> bool {
+        f64::from(self.step) - observation.time_s > self.get_profile().compute_coasting_age_s()
     }
 
     /// Returns the true states of the false targets of this radar, sorted by ID.
     pub fn get_clutter(&self) -> &[TargetState] {
         &self.clutter.states
+    }
+
+    pub fn get_false_track_count(&self) -> usize {
+        self.clutter.states.len()
     }
 
     pub fn get_number(&self, boot: Boot, observation: &Observation) -> TrackNumber {
@@ -155,7 +169,7 @@ impl Sensor {
     /// step on the wall clock of the radar.
     pub fn build_track_list(&self, boot: Boot, cycle_start: UnixTime) -> TrackList {
         let mut numbered: Vec<_> =
-            self.observations.iter().map(|o| (self.get_number(boot, o), o)).collect();
+            self.get_observations().iter().map(|o| (self.get_number(boot, o), o)).collect();
         numbered.sort_unstable_by_key(|&(number, _)| number);
         let to_local_track = |(number, observation): (TrackNumber, &Observation)| LocalTrack {
             number,
@@ -168,58 +182,133 @@ impl Sensor {
             velocity_sigma_mps: self.config.velocity_sigma_mps,
             altitude_sigma_m: self.config.altitude_sigma_m,
         };
+        let position_error_m = self.compute_alignment_error(self.step.into()).position_m;
         TrackList {
             time: cycle_start,
-            sensor_position: self.plane.unproject(self.bias.position_m).to_geo_point(),
+            sensor_position: self.plane.unproject(position_error_m).to_geo_point(),
             sensor_range_m: self.config.sensor_range_km * 1e3,
-            profile: Default::default(),
+            profile: self.get_profile(),
             tracks: numbered.into_iter().map(to_local_track).collect(),
         }
+    }
+
+    pub(crate) fn add_misalignment(&mut self, misalignment: Misalignment) {
+        self.misalignments.push(misalignment);
+        self.apply_misalignments();
+    }
+
+    fn apply_misalignments(&mut self) {
+        let misalign = |observation: &Observation| {
+            sum_misalignments(&self.misalignments, observation.time_s)
+                .map_or(*observation, |error| error.apply_to(observation))
+        };
+        self.misaligned_observations = (!self.misalignments.is_empty())
+            .then(|| self.observations.iter().map(misalign).collect());
     }
 
     pub(crate) fn scan(&mut self, scene: &Scene) {
         let step = scene.step;
         self.step = step;
         self.plane = LocalPlane::new(scene.projection.unproject(self.path.advance_to(step.into())));
-        if f64::from(step) < self.config.start_s {
+        self.biased_position = self.plane.unproject(self.get_bias().position_m).to_geo_point();
+        self.alignment.advance();
+        if f64::from(step) < self.config.start_s + self.get_profile().latency_s {
             return;
         }
-        self.clutter.advance(scene, &self.config, &self.plane, &mut self.rng);
-        self.breaks.retain(|&(_, restart_step)| restart_step > step);
+        if self.get_profile().domains.contains(Domain::Surface) {
+            self.clutter.advance(scene, &self.config, &self.plane, &mut self.rng);
+        }
+        self.breaks.retain(|_, restart_step| *restart_step > step);
+        self.update_tracks(scene);
+        self.apply_misalignments();
+    }
 
+    fn update_tracks(&mut self, scene: &Scene) {
         let clutter = self.clutter.states.clone();
         let range_m = self.config.sensor_range_km * 1e3;
-        let in_range =
-            scene.find_targets(self.plane.get_origin().to_ecef(), range_m).chain(&clutter);
-        let capacity = self.observations.len() + 16;
-        let previous = std::mem::replace(&mut self.observations, Vec::with_capacity(capacity));
+        let in_range = scene.find_targets(self.plane.get_origin().to_ecef(), range_m);
+        let mut visible: Vec<_> =
+            in_range.filter(|target| self.detector.is_visible(target, self.step)).collect();
+        visible.extend(&clutter);
+        let previous = std::mem::replace(&mut self.observations, Vec::with_capacity(visible.len()));
         let mut previous = previous.iter().peekable();
         let mut new_indices = Vec::new();
-        for target in in_range {
+        for target in visible {
             while let Some(ended) = previous.next_if(|held| held.target < target.id) {
-                self.numbers.release_slot(step, ended.slot);
+                self.numbers.release_slot(self.step, ended.slot);
             }
             let held = previous.next_if(|held| held.target == target.id);
-            match held {
-                Some(held) if target.group.is_some() && self.draw_break(target.id) => {
-                    self.numbers.release_slot(step, held.slot);
-                    continue;
-                }
-                Some(_) => {}
-                None if self.breaks.iter().any(|&(id, _)| id == target.id) => continue,
-                None => new_indices.push(self.observations.len()),
-            }
             let observation = self.observe_target(scene, target, held);
-            self.observations.push(observation);
+            match (held, &observation) {
+                (Some(ended), None) => self.numbers.release_slot(self.step, ended.slot),
+                (None, Some(_)) => new_indices.push(self.observations.len()),
+                _ => {}
+            }
+            self.observations.extend(observation);
         }
-        previous.for_each(|ended| self.numbers.release_slot(step, ended.slot));
+        previous.for_each(|ended| self.numbers.release_slot(self.step, ended.slot));
         self.assign_slots(new_indices);
+    }
+
+    /// Returns the track of `target` in this step, or `None` if the radar holds none.
+    fn observe_target(
+        &mut self,
+        scene: &Scene,
+        target: &TargetState,
+        held: Option<&Observation>,
+    ) -> Option<Observation> {
+        let is_clutter = target.group.is_none();
+        let has_track = match held {
+            _ if is_clutter => true,
+            Some(_) => !self.draw_break(target.id),
+            None => !self.breaks.contains_key(&target.id) && self.has_latency_passed(scene, target),
+        };
+        let pass =
+            has_track.then(|| self.detector.find_last_pass(target, self.step, &self.plane))?;
+        let time_s = f64::from(self.step) - pass.age_s;
+        // The bearing moves between steps, so one pass of the beam yields slightly different times.
+        let min_interval_s = self.get_profile().scan_period_s / 2.0;
+        if let Some(held) = held.filter(|held| time_s - held.scan_time_s < min_interval_s) {
+            return Some(Observation { innovation_m: [0.0; 2], ..*held });
+        }
+        if !is_clutter && self.detector.is_missed(target.id, pass) {
+            let held = held.filter(|held| held.miss_count + 1 < MAX_MISS_COUNT)?;
+            let (miss_count, scan_time_s) = (held.miss_count + 1, time_s);
+            return Some(Observation { innovation_m: [0.0; 2], miss_count, scan_time_s, ..*held });
+        }
+        let noise = self.noise.draw_noise(&mut self.rng, time_s, held);
+        let measurer = Measurer {
+            scene,
+            config: &self.config,
+            alignment: &self.alignment,
+            plane: &self.plane,
+            radar_position: self.biased_position,
+            error_scale: self.noise.error_scale,
+        };
+        let state = match pass.age_s {
+            0.0 => target,
+            age_s => &scene.compute_past_state(target, age_s, &self.plane),
+        };
+        let observation = measurer.measure_target(state, pass.age_s, &noise);
+        Some(Observation { slot: held.map_or(0, |held| held.slot), ..observation })
+    }
+
+    /// Returns whether `target` was in range long enough ago for a first update to be in the list.
+    fn has_latency_passed(&self, scene: &Scene, target: &TargetState) -> bool {
+        let latency_steps = self.get_profile().latency_s.ceil() as usize;
+        let is_in_range = |past: &TargetState| {
+            let range_m = past.position.distance_m(self.plane.get_origin().to_ecef());
+            range_m <= self.config.sensor_range_km * 1e3
+        };
+        latency_steps == 0
+            || scene.get_past_state(target.id, latency_steps).is_some_and(is_in_range)
     }
 
     fn draw_break(&mut self, target: TargetId) -> bool {
         let is_broken = self.rng.random::<f64>() < self.config.track_break_rate;
         if is_broken {
-            self.breaks.push((target, self.step + self.rng.random_range(1..=3)));
+            let step_count = draw_step_count(&mut self.rng, self.config.track_break_s);
+            self.breaks.insert(target, self.step + step_count);
         }
         is_broken
     }
@@ -235,87 +324,5 @@ impl Sensor {
             }
         }
         self.observations.retain(|observation| observation.target != UNNUMBERED);
-    }
-
-    fn observe_target(
-        &mut self,
-        scene: &Scene,
-        target: &TargetState,
-        held: Option<&Observation>,
-    ) -> Observation {
-        let (now_s, period_s) = (f64::from(self.step), self.config.scan_period_s);
-        if period_s <= 1.0 {
-            return self.measure_target(target, now_s, self.step_correlation, held);
-        }
-        let bearing = to_heading(self.plane.project(target.position));
-        let age_s = (now_s - self.scan_phase_s - bearing / TAU * period_s).rem_euclid(period_s);
-        let elapsed_s = held.map_or(period_s, |held| now_s - age_s - held.time_s);
-        // The bearing moves between steps, so one pass of the beam yields slightly different times.
-        if let Some(held) = held.filter(|_| elapsed_s < period_s / 2.0) {
-            return Observation { innovation_m: [0.0; 2], ..*held };
-        }
-        let (position_m, velocity_mps) = scene.compute_past_motion(target, age_s, &self.plane);
-        let position = self.plane.unproject(position_m);
-        let velocity_mps = self.plane.map_axes_at(position).invert().apply(velocity_mps);
-        let correlation = libm::exp(-elapsed_s / self.config.correlation_s);
-        let past_state = TargetState { position, velocity_mps, ..*target };
-        self.measure_target(&past_state, now_s - age_s, correlation, held)
-    }
-
-    /// `correlation` is that of the new errors with those of `held`.
-    fn measure_target(
-        &mut self,
-        target: &TargetState,
-        time_s: f64,
-        correlation: f64,
-        held: Option<&Observation>,
-    ) -> Observation {
-        let correlation = if held.is_some() { correlation } else { 0.0 };
-        let innovation_scale = (1.0 - correlation * correlation).sqrt();
-        let innovations = [(); 5].map(|()| innovation_scale * draw_normal(&mut self.rng));
-        let unit_errors =
-            add_scaled(innovations, correlation, held.map_or([0.0; 5], |h| h.unit_errors));
-
-        let config = &self.config;
-        let offset_m = self.plane.project(target.position);
-        let range_m = compute_length(offset_m);
-        let bearing = if range_m > 0.0 { offset_m.map(|m| m / range_m) } else { [0.0, 1.0] };
-        let along_m = config.range_sigma_m;
-        let across_m =
-            (range_m * config.azimuth_sigma_deg.to_radians()).max(MIN_CROSS_RANGE_SIGMA_M);
-        let to_metres = |errors: [f64; 5]| {
-            rotate_clockwise([errors[0] * across_m, errors[1] * along_m], bearing.into())
-        };
-        let noise_m = to_metres(unit_errors);
-        let rotated_m = rotate_clockwise(add_scaled(offset_m, 1.0, noise_m), self.bias_rotation);
-        let velocity_errors = [unit_errors[2], unit_errors[3]];
-        let velocity_mps =
-            add_scaled(target.velocity_mps, config.velocity_sigma_mps, velocity_errors);
-
-        let measured_bearing = rotate_clockwise(bearing, self.bias_rotation);
-        let [sin, cos] = self.plane.map_axes_at(target.position).invert().apply(measured_bearing);
-        let (along_variance, across_variance) = (along_m * along_m, across_m * across_m);
-        let heading_sigma_m = range_m * config.heading_bias_deg.to_radians();
-        let major_variance =
-            along_variance.max(across_variance + heading_sigma_m * heading_sigma_m);
-        Observation {
-            target: target.id,
-            time_s,
-            position: self.plane.unproject(add_scaled(rotated_m, 1.0, self.bias.position_m)),
-            true_position: target.position,
-            velocity_mps: rotate_clockwise(velocity_mps, self.bias_rotation),
-            altitude_m: target.altitude_m.map(|m| m + config.altitude_sigma_m * unit_errors[4]),
-            is_air: target.domain == Domain::Air,
-            covariance: Covariance {
-                xx: along_variance * sin * sin + across_variance * cos * cos,
-                xy: (along_variance - across_variance) * sin * cos,
-                yy: along_variance * cos * cos + across_variance * sin * sin,
-            },
-            noise_m,
-            innovation_m: to_metres(innovations),
-            sigma_m: (major_variance + config.position_bias_m * config.position_bias_m).sqrt(),
-            unit_errors,
-            slot: held.map_or(0, |held| held.slot),
-        }
     }
 }

@@ -21,6 +21,8 @@ const MTU_BYTES: Limits = 256.0..=60_000.0;
 const QUEUE_FRAMES: Limits = 1.0..=1e6;
 const MAX_RADAR_COUNT: f64 = 60_000.0;
 const MAX_TARGET_COUNT: f64 = 5_000_000.0;
+/// For one radar: `false_track_rate` times the longest life.
+const MAX_FALSE_TRACK_COUNT: f64 = 100_000.0;
 const MAX_FAULT_COUNT: f64 = 100_000.0;
 
 pub(crate) struct InvalidKey {
@@ -84,6 +86,7 @@ impl Scenario {
     pub(crate) fn validate(&self) -> Validation {
         let table = Table(String::new());
         table.check_values("duration_s", [f64::from(self.duration_s)], 1.0..=*TIME_S.end())?;
+        table.check_interval("excused_s", self.excused_s.unwrap_or_default(), TIME_S)?;
         table.check_values("origin", [self.origin[0]], -85.0..=85.0)?;
         table.check_values("origin", [self.origin[1]], -180.0..=180.0)?;
         table.check_values("clients", [f64::from(self.clients)], 0.0..=10_000.0)?;
@@ -142,7 +145,40 @@ fn validate_radar_group(table: &Table, group: &RadarGroup) -> Result<u32, Invali
     ] {
         table.check_values(key, [value], limits)?;
     }
+    validate_field_sensor(table, group)?;
     Ok(group.count)
+}
+
+fn validate_field_sensor(table: &Table, group: &RadarGroup) -> Validation {
+    table.require("domains", !group.domains.is_empty(), "expected \"air\", \"surface\" or both")?;
+    for (key, value, limits) in [
+        ("detection_share", group.detection_share, SHARE),
+        ("miss_probability", group.miss_probability, SHARE),
+        ("tracker_lag_s", group.tracker_lag_s, 0.0..=600.0),
+        ("heading_wander_deg", group.heading_wander_deg, 0.0..=180.0),
+        ("heading_wander_s", group.heading_wander_s, TIME_S),
+    ] {
+        table.check_values(key, [value], limits)?;
+    }
+    for (key, interval, limits) in [
+        ("error_scale", group.error_scale, 0.0..=100.0),
+        ("latency_ms", group.latency_ms, DELAY_MS),
+        ("track_break_s", group.track_break_s, TIME_S),
+        ("false_track_life_s", group.false_track_life_s, 0.0..=86_400.0),
+        ("false_track_speed_mps", group.false_track_speed_mps, SPEED_MPS),
+    ] {
+        table.check_interval(key, interval, limits)?;
+    }
+    if let Some(dof) = group.error_tail_dof {
+        let message = format!("{dof} is not a finite number above 2");
+        table.require("error_tail_dof", dof > 2.0 && dof.is_finite(), &message)?;
+    }
+    let false_track_count = group.false_track_rate * group.false_track_life_s[1];
+    let message = format!(
+        "with this false_track_rate, up to {false_track_count} false tracks for each radar exceed \
+         the limit of {MAX_FALSE_TRACK_COUNT}"
+    );
+    table.require("false_track_life_s", false_track_count <= MAX_FALSE_TRACK_COUNT, &message)
 }
 
 fn validate_target_group(table: &Table, group: &TargetGroup) -> Result<u32, InvalidKey> {
@@ -162,6 +198,14 @@ fn validate_target_group(table: &Table, group: &TargetGroup) -> Result<u32, Inva
     table.check_area(group.area_km.unwrap_or_default())?;
     table.check_interval("speed_mps", group.speed_mps.unwrap_or_default(), SPEED_MPS)?;
     table.check_interval("altitude_m", group.altitude_m, -500.0..=100_000.0)?;
+    table.check_interval("length_m", group.length_m, 0.0..=10_000.0)?;
+    for (key, rate) in
+        [("acceleration_mps2", group.acceleration_mps2), ("climb_mps", group.climb_mps)]
+    {
+        table.check_values(key, [rate], 0.0..=1_000.0)?;
+        let message = "the key does not apply with motion = \"replay\"";
+        table.require(key, rate == 0.0 || !is_replay, message)?;
+    }
     table.check_values("drift_mps", group.drift_mps, DRIFT_MPS)?;
     for (key, value, limits) in [
         ("formation_size", f64::from(group.formation_size), 1.0..=MAX_TARGET_COUNT),
@@ -183,6 +227,8 @@ fn validate_fault(table: &Table, fault: &FaultConfig) -> Result<u32, InvalidKey>
         ("one_way", fault.one_way.is_some(), ActionKind::Partition, "partition", false),
         ("loss", fault.loss.is_some(), ActionKind::Jam, "jam", true),
         ("offset_ms", fault.offset_ms.is_some(), ActionKind::ClockSkew, "clock_skew", true),
+        ("heading_deg", fault.heading_deg.is_some(), ActionKind::Misalign, "misalign", false),
+        ("offset_m", fault.offset_m.is_some(), ActionKind::Misalign, "misalign", false),
     ] {
         if fault.action == action {
             let message = format!("the key is required with action = \"{action_name}\"");
@@ -192,6 +238,11 @@ fn validate_fault(table: &Table, fault: &FaultConfig) -> Result<u32, InvalidKey>
             table.require(key, !is_present, &message)?;
         }
     }
+    let has_error = fault.heading_deg.is_some() || fault.offset_m.is_some();
+    let message = "set heading_deg or offset_m with action = \"misalign\"";
+    table.require("heading_deg", has_error || fault.action != ActionKind::Misalign, message)?;
+    table.check_values("heading_deg", fault.heading_deg, -360.0..=360.0)?;
+    table.check_values("offset_m", fault.offset_m.unwrap_or_default(), -1e6..=1e6)?;
     let (has_selector, repeat) = (fault.select.is_some(), fault.repeat.unwrap_or(1));
     table.require("select", has_selector || fault.area_km.is_some(), "set select or area_km")?;
     table.require("count", has_selector || fault.count.is_none(), "count requires select")?;

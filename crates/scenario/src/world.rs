@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 
 use rayon::prelude::*;
-use trackmesh_types::{Ecef, LocalPlane, NodeId, Role};
+use trackmesh_types::{LocalPlane, NodeId, Role};
 
 use crate::{
-    Projection, Scenario, Sensor, TargetGroup, TargetId, TargetState,
+    Misalignment, Projection, Scenario, Sensor, TargetGroup, TargetState,
     grid::TargetGrid,
-    projection::{add_scaled, interpolate_cubic},
+    lag::LagFilter,
+    scene::Scene,
     target::{Target, create_targets},
 };
 
@@ -25,6 +26,8 @@ pub struct World {
     /// The states at the current step and at the steps before it, as far back as a scan reaches.
     history: VecDeque<Vec<Option<TargetState>>>,
     history_limit: usize,
+    /// One for each distinct `tracker_lag_s` above 0.
+    lag_filters: Vec<LagFilter>,
     next_step: u32,
 }
 
@@ -42,14 +45,20 @@ impl World {
             .map(|node| Sensor::new(scenario, node, targets.len(), nodes.len()))
             .collect();
         let radars = scenario.radars.iter();
-        let max_scan_period_s = radars.clone().fold(1.0, |max, g| g.scan_period_s.max(max));
+        let ages_s = radars.clone().map(|g| g.scan_period_s.max(1.0) + g.latency_ms[1] / 1e3);
+        let max_observation_age_s = ages_s.fold(1.0, f64::max);
+        let mut lags_s: Vec<_> = radars.clone().map(|group| group.tracker_lag_s).collect();
+        lags_s.retain(|&lag_s| lag_s > 0.0);
+        lags_s.sort_by(f64::total_cmp);
+        lags_s.dedup();
         Self {
             groups: scenario.targets.clone(),
             projection: Projection::new(scenario.get_origin()),
             plane: LocalPlane::new(scenario.get_origin()),
             row_height_m: 500.0 * radars.fold(0.001, |max, g| g.sensor_range_km.max(max)),
             history: VecDeque::from([vec![None; targets.len()]]),
-            history_limit: max_scan_period_s.ceil() as usize + 1,
+            history_limit: max_observation_age_s.ceil() as usize + 1,
+            lag_filters: lags_s.into_iter().map(LagFilter::new).collect(),
             targets,
             sensors,
             next_step: 0,
@@ -66,9 +75,22 @@ impl World {
             .map(|target| target.advance_to(step.into(), &self.groups, &self.projection))
             .collect_into_vec(&mut states);
         let grid = TargetGrid::new(self.plane, self.row_height_m, &states);
+        (self.lag_filters.par_iter_mut())
+            .for_each(|filter| filter.advance(&self.history[0], &states, self.history_limit));
         self.history.push_front(states);
-        let scene = Scene { step, grid, history: &self.history, projection: &self.projection };
+        let Self { history, projection, lag_filters, .. } = self;
+        let scene = Scene { step, grid, history, projection, lag_filters };
         self.sensors.par_iter_mut().with_max_len(4).for_each(|sensor| sensor.scan(&scene));
+    }
+
+    /// Adds a `misalign` fault to the modelled radars among `nodes`. It applies at once, so it may
+    /// be added before or after the step in which it starts has been computed.
+    pub fn add_misalignment(&mut self, nodes: &[NodeId], misalignment: Misalignment) {
+        for node in nodes {
+            if let Ok(index) = self.sensors.binary_search_by_key(node, Sensor::get_id) {
+                self.sensors[index].add_misalignment(misalignment);
+            }
+        }
     }
 
     /// Returns the step that the last call of [`World::advance`] computed.
@@ -91,48 +113,5 @@ impl World {
             .binary_search_by_key(&id, Sensor::get_id)
             .ok()
             .map(|index| &self.sensors[index])
-    }
-}
-
-/// What the sensors can observe at one step.
-pub(crate) struct Scene<'a> {
-    pub step: u32,
-    pub projection: &'a Projection,
-    grid: TargetGrid,
-    history: &'a VecDeque<Vec<Option<TargetState>>>,
-}
-
-impl Scene<'_> {
-    /// Returns the targets within `range_m` of `centre` in the order of their IDs.
-    pub fn find_targets(&self, centre: Ecef, range_m: f64) -> impl Iterator<Item = &TargetState> {
-        let ids = self.grid.find_in_range(centre, range_m);
-        ids.into_iter().filter_map(|id| self.get_past_state(id, 0))
-    }
-
-    fn get_past_state(&self, id: TargetId, age_steps: usize) -> Option<&TargetState> {
-        self.history.get(age_steps)?.get(id as usize)?.as_ref()
-    }
-
-    /// Returns the position and velocity of `target` in `plane`, `age_s` before this step.
-    ///
-    /// Clutter, and a target before its appearance, are extrapolated backward in a straight line.
-    pub fn compute_past_motion(
-        &self,
-        target: &TargetState,
-        age_s: f64,
-        plane: &LocalPlane,
-    ) -> ([f64; 2], [f64; 2]) {
-        let (age_steps, later) = (1..=age_s as usize)
-            .map_while(|age_steps| Some((age_steps, self.get_past_state(target.id, age_steps)?)))
-            .last()
-            .unwrap_or((0, target));
-        let (position_m, velocity_mps) = later.project_motion(plane);
-        let remainder_s = age_s - age_steps as f64;
-        let Some(earlier) = self.get_past_state(target.id, age_steps + 1) else {
-            return (add_scaled(position_m, -remainder_s, velocity_mps), velocity_mps);
-        };
-        let states = [earlier.project_motion(plane), (position_m, velocity_mps)];
-        let [position_m, velocity_mps, _] = interpolate_cubic(states, 1.0, 1.0 - remainder_s);
-        (position_m, velocity_mps)
     }
 }

@@ -43,6 +43,9 @@ pub fn create_fault_started(fault: &ScheduledFault, nodes: Vec<NodeId>) -> Entry
         FaultAction::Jam { loss } => recording::FaultAction::Jam { loss },
         FaultAction::ClockSkew { offset_ms } => recording::FaultAction::ClockSkew { offset_ms },
         FaultAction::DiskFull => recording::FaultAction::DiskFull,
+        FaultAction::Misalign { heading_deg, offset_m } => {
+            recording::FaultAction::Misalign { heading_deg, offset_m }
+        }
     };
     Entry::FaultStarted { fault: get_fault_id(fault), action, nodes }
 }

@@ -76,6 +76,11 @@ impl Simulation {
         tracing::debug!(time_s = schedule.start_s, action = ?schedule.action, ?nodes, "fault starts");
         self.log_entry(create_fault_started(&schedule, nodes.clone()))?;
         self.faults[index].nodes = Some(nodes.clone());
+        let heal_s = f64::from(self.environment.scenario.duration_s);
+        let end_s = schedule.end_s.map_or(heal_s, |end_s| end_s.min(heal_s));
+        if let Some(misalignment) = schedule.action.to_misalignment(schedule.start_s, end_s) {
+            self.environment.world.add_misalignment(&nodes, misalignment);
+        }
         self.apply_active_faults(&nodes);
         for node in nodes {
             self.scheduler.update_host(node, |host| match schedule.action {

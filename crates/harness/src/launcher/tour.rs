@@ -89,6 +89,10 @@ pub fn describe_fault(change: &FaultChange) -> String {
         (FaultAction::ClockSkew { .. }, false) => format!("Corrected the clocks of {nodes}."),
         (FaultAction::DiskFull, true) => format!("Filled the disks of {nodes}{role}."),
         (FaultAction::DiskFull, false) => format!("Freed the disks of {nodes}."),
+        (FaultAction::Misalign { heading_deg, offset_m }, true) => {
+            format!("Misaligned {nodes}{role} by {heading_deg}° and {offset_m:?} m.")
+        }
+        (FaultAction::Misalign { .. }, false) => format!("Realigned {nodes}."),
     }
 }
 

@@ -6,11 +6,12 @@ use rand::Rng;
 use trackmesh_types::{Domain, LocalPlane};
 
 use crate::{
-    RadarGroup, TargetId, TargetState, motion::to_direction, projection::add_scaled,
-    random::draw_uniform, world::Scene,
+    RadarGroup, TargetId, TargetState,
+    motion::to_direction,
+    projection::add_scaled,
+    random::{draw_step_count, draw_uniform},
+    scene::Scene,
 };
-
-const MAX_SPEED_MPS: f64 = 5.0;
 
 struct FalseTarget {
     id: TargetId,
@@ -46,11 +47,11 @@ impl Clutter {
             rand_distr::Poisson::new(config.false_track_rate).map_or(0.0, |d| rng.sample(d));
         for id in self.ids.by_ref().take(new_count as usize) {
             let range_m = config.sensor_range_km * 1e3 * rng.random::<f64>().sqrt();
-            let speed_mps = draw_uniform(rng, [0.0, MAX_SPEED_MPS]);
+            let speed_mps = draw_uniform(rng, config.false_track_speed_mps);
             let [offset_m, velocity_mps] = [range_m, speed_mps]
                 .map(|length| to_direction(draw_uniform(rng, [0.0, TAU])).map(|c| c * length));
             let plane = LocalPlane::new(radar_plane.unproject(offset_m).to_geo_point());
-            let steps = step..step + rng.random_range(2..=8);
+            let steps = step..step + draw_step_count(rng, config.false_track_life_s);
             self.targets.push(FalseTarget { id, plane, velocity_mps, steps });
         }
         self.targets.sort_by_key(|target| target.id);
@@ -71,6 +72,9 @@ impl FalseTarget {
             velocity_mps: self.velocity_mps,
             altitude_m: None,
             max_acceleration_mps2: 0.0,
+            max_climb_mps: 0.0,
+            length_m: 0.0,
+            hull_axis: [0.0, 1.0],
         }
     }
 }

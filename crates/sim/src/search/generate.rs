@@ -173,6 +173,8 @@ impl Generator {
             count: None,
             area_km: None,
             disk: None,
+            heading_deg: None,
+            offset_m: None,
             one_way: (action == Partition).then(|| self.rng.random_bool(0.3)),
             loss: (action == Jam).then(|| self.choose(&[0.15, 0.5, 0.9, 1.0])),
             offset_ms: (action == ClockSkew)

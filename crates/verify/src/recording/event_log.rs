@@ -158,6 +158,7 @@ pub enum FaultAction {
     Jam { loss: f64 },
     ClockSkew { offset_ms: f64 },
     DiskFull,
+    Misalign { heading_deg: f64, offset_m: [f64; 2] },
 }
 
 /// Mirrors the stages of the node logic, on which the checker must not depend.

@@ -10,11 +10,14 @@ use std::collections::VecDeque;
 pub use connectivity::{Connectivity, Vantage, collect_link_faults};
 pub use frame::{Frame, Holding, TargetTruth};
 pub use sources::{SourceRecord, SourceTable};
-use trackmesh_scenario::{Observation, TargetId, World};
+use trackmesh_scenario::{Misalignment, Observation, SensorBias, TargetId, World};
 use trackmesh_types::{NodeId, Source};
 pub use trajectories::{Trajectories, extrapolate_position};
 
-use crate::history::{History, Step};
+use crate::{
+    history::{History, Interval, Step},
+    recording::FaultAction,
+};
 
 /// The promises give the system this many cycles.
 pub const GRACE_CYCLES: Step = 3;
@@ -36,7 +39,14 @@ pub struct Truth {
 impl Truth {
     /// Returns the truth at step 0.
     pub fn new(history: &History) -> Self {
-        let world = World::new(&history.scenario);
+        let mut world = World::new(&history.scenario);
+        for fault in &history.faults {
+            if let FaultAction::Misalign { heading_deg, offset_m } = fault.action {
+                let Interval { start_s, end_s } = fault.interval;
+                let error = SensorBias { heading_deg, position_m: offset_m };
+                world.add_misalignment(&fault.nodes, Misalignment { start_s, end_s, error });
+            }
+        }
         let sources = SourceTable::new(&world);
         let (trajectories, frames, holdings) = Default::default();
         let mut truth = Self { world, sources, trajectories, frames, holdings };
