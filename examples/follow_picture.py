@@ -1,6 +1,8 @@
 """Follows the live picture and prints the tracks that end. Needs only the standard library.
 
-Usage: [TRACKMESH_TOKEN=...] python3 follow_picture.py URL [URL ...]
+Usage: [TRACKMESH_TOKEN=... SSL_CERT_FILE=ca.crt] python3 follow_picture.py URL [URL ...]
+
+A node beyond loopback has an https:// URL and needs both variables.
 """
 
 import itertools

@@ -4,6 +4,7 @@ import http.client
 import json
 import random
 import re
+import ssl
 import threading
 import time
 import tomllib
@@ -56,6 +57,8 @@ class Recorder:
         scenario = tomllib.loads((run_directory / "scenario.toml").read_text())
         token = json.loads((run_directory / "launch.json").read_text())["api_token"]
         self.headers = {"Authorization": f"Bearer {token}"} if token else {}
+        ca_file = run_directory / "ca.crt"
+        self.tls = ssl.create_default_context(cafile=ca_file) if token else None
         nodes = listing["nodes"]
         self.addresses: dict[int, str] = {
             node["id"]: urlsplit(node["api"]).netloc for node in nodes
@@ -103,8 +106,14 @@ class Recorder:
     def wait_until(self, unix_s: float) -> None:
         time.sleep(max(0.0, unix_s - time.time()))
 
+    def create_connection(self, node: int, timeout_s: float) -> http.client.HTTPConnection:
+        address = self.addresses[node]
+        if self.tls:
+            return http.client.HTTPSConnection(address, timeout=timeout_s, context=self.tls)
+        return http.client.HTTPConnection(address, timeout=timeout_s)
+
     def send_request(self, node: int, path: str, timeout_s: float) -> tuple[int, bytes]:
-        connection = http.client.HTTPConnection(self.addresses[node], timeout=timeout_s)
+        connection = self.create_connection(node, timeout_s)
         try:
             connection.request("GET", path, headers=self.headers)
             response = connection.getresponse()
@@ -168,7 +177,7 @@ class Recorder:
         while self.is_running():
             root, sent_at = self.random.choice(self.roots), time.time()
             deadline = min(self.end_cycle, sent_at + self.random.uniform(3, 15))
-            connection = http.client.HTTPConnection(self.addresses[root], timeout=POLL_TIMEOUT_S)
+            connection = self.create_connection(root, POLL_TIMEOUT_S)
             with closing(connection), suppress(OSError, http.client.HTTPException):
                 path = f"/v1/stream?format=json&scope=global&after={after}"
                 connection.request("GET", path, headers=self.headers)

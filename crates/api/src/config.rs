@@ -1,7 +1,7 @@
 //! The settings of the server.
 
 use std::{
-    net::{Ipv4Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
     path::PathBuf,
 };
 
@@ -17,7 +17,10 @@ pub struct ApiConfig {
     pub address: SocketAddr,
     /// The bearer token that clients must send. Required unless `address` is on loopback.
     pub token: Option<String>,
+    /// Required unless `address` is on loopback or `tls_proxy` is set.
     pub tls: Option<TlsConfig>,
+    /// A proxy that terminates TLS. Connections from other addresses beyond loopback are closed.
+    pub tls_proxy: Option<IpAddr>,
     /// The default of 1 suits a radar. A root replica with hundreds of clients needs about 4.
     pub thread_count: usize,
     /// The base URLs to which the console fails over.
@@ -51,6 +54,7 @@ impl Default for ApiConfig {
             address: (Ipv4Addr::LOCALHOST, 0).into(),
             token: None,
             tls: None,
+            tls_proxy: None,
             thread_count: 1,
             replica_urls: Vec::new(),
             coastline_file: None,
@@ -65,9 +69,13 @@ impl ApiConfig {
         let is_well_formed = |token: &str| {
             token.len() >= MIN_TOKEN_LENGTH && token.bytes().all(|byte| byte.is_ascii_graphic())
         };
+        let is_protected = self.tls.is_some() || self.tls_proxy.is_some();
         match &self.token {
             None if !self.address.ip().is_loopback() => Err(StartError::NoToken(self.address)),
             Some(token) if !is_well_formed(token) => Err(StartError::WeakToken(MIN_TOKEN_LENGTH)),
+            _ if !self.address.ip().is_loopback() && !is_protected => {
+                Err(StartError::NoTls(self.address))
+            }
             _ => self.tls.as_ref().map(crate::connection::load_tls_acceptor).transpose().map(drop),
         }
     }

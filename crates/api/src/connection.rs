@@ -1,6 +1,6 @@
 //! Accepts connections, and applies TLS and the limits on connections and requests.
 
-use std::{io, path::Path, sync::Arc, time::Duration};
+use std::{io, net::IpAddr, path::Path, sync::Arc, time::Duration};
 
 use axum::Router;
 use hyper::server::conn::http1;
@@ -48,11 +48,20 @@ pub fn load_tls_acceptor(config: &TlsConfig) -> Result<TlsAcceptor, StartError> 
     Ok(Arc::new(server_config).into())
 }
 
-pub async fn accept_connections(listener: TcpListener, tls: Option<TlsAcceptor>, router: Router) {
+pub async fn accept_connections(
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    tls_proxy: Option<IpAddr>,
+    router: Router,
+) {
     let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     loop {
         let socket = match listener.accept().await {
-            Ok((socket, _)) => socket,
+            Ok((socket, peer)) if is_peer_allowed(peer.ip(), tls_proxy) => socket,
+            Ok((_, peer)) => {
+                tracing::debug!(%peer, "closed an API connection that bypasses api.tls_proxy");
+                continue;
+            }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept an API connection");
                 sleep(ACCEPT_RETRY_DELAY).await;
@@ -69,6 +78,12 @@ pub async fn accept_connections(listener: TcpListener, tls: Option<TlsAcceptor>,
             drop(permit);
         });
     }
+}
+
+/// A dual-stack listener sees an IPv4 peer under an IPv4-mapped address.
+fn is_peer_allowed(peer: IpAddr, tls_proxy: Option<IpAddr>) -> bool {
+    let peer = peer.to_canonical();
+    peer.is_loopback() || tls_proxy.is_none_or(|proxy| proxy.to_canonical() == peer)
 }
 
 async fn serve_socket(
@@ -106,4 +121,17 @@ async fn serve_http(
         .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
         .await
         .map_err(io::Error::other)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_proxy_and_loopback_may_connect_behind_a_proxy() {
+        let peers = ["192.0.2.9", "::ffff:192.0.2.9", "127.0.0.1", "192.0.2.8"];
+        let check_peers = |proxy| peers.map(|peer| is_peer_allowed(peer.parse().unwrap(), proxy));
+        assert_eq!(check_peers("192.0.2.9".parse().ok()), [true, true, true, false]);
+        assert_eq!(check_peers(None), [true; 4]);
+    }
 }

@@ -13,6 +13,8 @@ use axum::{
 pub enum StartError {
     #[error("the API address {0} is not on loopback, so it requires a token")]
     NoToken(SocketAddr),
+    #[error("the API address {0} is not on loopback, so it requires TLS or a TLS proxy")]
+    NoTls(SocketAddr),
     #[error("the API token must have at least {0} printable ASCII characters and no spaces")]
     WeakToken(usize),
     #[error("cannot use the TLS file {}: {reason}", path.display())]

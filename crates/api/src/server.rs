@@ -84,11 +84,12 @@ impl ApiServer {
             let _context = runtime.enter();
             tokio::net::TcpListener::from_std(listener)?
         };
+        let tls_proxy = config.tls_proxy;
         let hub = Arc::new(Hub::new(config, history, Box::new(send_request)));
         let router = routes::build_router(hub.clone());
         let (shutdown_sender, shutdown_receiver) = oneshot::channel();
         let thread = thread::Builder::new().name("api".into()).spawn(move || {
-            runtime.spawn(connection::accept_connections(listener, tls, router));
+            runtime.spawn(connection::accept_connections(listener, tls, tls_proxy, router));
             let _ = runtime.block_on(shutdown_receiver);
             runtime.shutdown_timeout(std::time::Duration::from_secs(1));
         })?;

@@ -1,6 +1,6 @@
 //! Requests to one node, and the decoding of their frames.
 
-use std::{error::Error, path::PathBuf, sync::Arc, time::Duration};
+use std::{error::Error, net::IpAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::{Buf, BytesMut};
 use reqwest::{Certificate, Response, StatusCode, Url};
@@ -21,6 +21,8 @@ pub enum ClientError {
     NoUrl,
     #[error("{0:?} is not a URL of the form http://host:port or https://host:port")]
     InvalidUrl(String),
+    #[error("{0} is plain HTTP beyond loopback, which would expose the token; use https://")]
+    PlainHttp(String),
     #[error("cannot use the CA file {}: {reason}", path.display())]
     CaFile { path: PathBuf, reason: String },
     #[error("{}", describe_root_cause(.0))]
@@ -47,7 +49,20 @@ impl From<reqwest::Error> for ClientError {
 
 fn describe_root_cause(error: &reqwest::Error) -> String {
     let causes = std::iter::successors(Some(error as &dyn Error), |&error| error.source());
-    causes.last().unwrap_or(error).to_string()
+    let cause = causes.last().unwrap_or(error).to_string();
+    // The TLS library's error type does not cross the HTTP library, so only its text is known.
+    let hint = match cause.contains("UnknownIssuer") {
+        true => "; give the ca.crt of the fleet as the CA file",
+        false => "",
+    };
+    cause + hint
+}
+
+/// Whether a request to `url` leaves this host unencrypted.
+pub fn is_unencrypted_remote(url: &Url) -> bool {
+    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    let is_loopback = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+    url.scheme() == "http" && !is_loopback
 }
 
 #[derive(Clone)]
@@ -70,6 +85,11 @@ impl Endpoint {
         let base_urls = config.base_urls.iter().map(parse).collect::<Result<Vec<_>, _>>()?;
         if base_urls.is_empty() {
             return Err(ClientError::NoUrl);
+        }
+        if let Some(url) =
+            base_urls.iter().find(|url| config.token.is_some() && is_unencrypted_remote(url))
+        {
+            return Err(ClientError::PlainHttp(url.origin().ascii_serialization()));
         }
         let uses_tls = base_urls.iter().any(|url| url.scheme() == "https");
         let mut builder = reqwest::Client::builder()
@@ -171,5 +191,25 @@ impl FrameDecoder {
         };
         self.buffer.advance(size);
         Ok(Some(message))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_token_is_never_sent_in_plain_http_beyond_loopback() {
+        let is_refused = |url: &str| {
+            let (base_urls, token) = (vec![url.into()], Some("token".into()));
+            let config = ClientConfig { base_urls, token, ..Default::default() };
+            matches!(Endpoint::build_all(&config, CONNECT_TIMEOUT), Err(ClientError::PlainHttp(_)))
+        };
+        let exposed_urls =
+            ["http://192.0.2.1:7480", "HTTP://shore.example", "http://[2001:db8::1]"];
+        assert_eq!(exposed_urls.map(is_refused), [true; 3]);
+        let safe_urls =
+            ["https://192.0.2.1", "http://127.0.0.2", "http://[::1]", "http://Localhost"];
+        assert_eq!(safe_urls.map(is_refused), [false; 4]);
     }
 }

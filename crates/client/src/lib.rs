@@ -20,6 +20,6 @@ mod query;
 
 pub use client::{Client, ClientConfig, Update};
 pub use failover::{Failover, Route};
-pub use http::ClientError;
+pub use http::{ClientError, is_unencrypted_remote};
 pub use query::NodeClient;
 pub use trackmesh_wire::stream::Announcement;

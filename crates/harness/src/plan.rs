@@ -68,7 +68,8 @@ impl Plan {
 
     pub fn build_client_config(&self, servers: &[NodeId]) -> ClientConfig {
         let base_urls = servers.iter().map(|&id| self.placement.get_api_url(id)).collect();
-        ClientConfig { base_urls, token: self.api_token.clone(), ..ClientConfig::default() }
+        let (token, ca_file) = (self.api_token.clone(), self.get_ca_file());
+        ClientConfig { base_urls, token, ca_file, ..ClientConfig::default() }
     }
 
     pub fn get_schedule_file(&self) -> PathBuf {
@@ -172,7 +173,8 @@ impl Placement {
     }
 
     pub fn get_api_url(&self, id: NodeId) -> String {
-        format!("http://{}", self.get_address(id, Port::Main))
+        let scheme = if self.is_loopback() { "http" } else { "https" };
+        format!("{scheme}://{}", self.get_address(id, Port::Main))
     }
 
     /// A host's own name often resolves to loopback, so across hosts it listens on all addresses.

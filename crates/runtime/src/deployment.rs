@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use anyhow::Context;
-use trackmesh_api::{ApiConfig, TlsConfig};
+use anyhow::{Context, bail};
+use trackmesh_api::ApiConfig;
 use trackmesh_archive::{Archive, DiskFileSystem};
 use trackmesh_node::NodeConfig;
 use trackmesh_types::Role;
@@ -81,11 +81,21 @@ fn load_api_config(config: &Config) -> anyhow::Result<ApiConfig> {
         let text = keys::read_text_file(&path);
         text.with_context(|| format!("cannot read api.token_file {}", path.display()))
     });
-    let tls_files = api.tls_certificate_file.zip(api.tls_key_file);
+    if let Some(path) = api.tls_certificate_file.as_ref().filter(|path| !path.exists()) {
+        bail!(
+            "api.listen {} is served with TLS, which is required beyond loopback, but the \
+             certificate {} does not exist. Run `trackmesh certificate FILE` on this \
+             configuration, and give clients https:// URLs and its ca.crt. Behind a proxy that \
+             terminates TLS, set api.tls_proxy to the address of the proxy instead",
+            api.listen,
+            path.display()
+        );
+    }
     let api_config = ApiConfig {
         address: api.listen,
         token: token.transpose()?.map(|text| text.trim().to_owned()),
-        tls: tls_files.map(|(certificate_file, key_file)| TlsConfig { certificate_file, key_file }),
+        tls: config.api.get_tls_files(),
+        tls_proxy: api.tls_proxy,
         thread_count: get_api_thread_count(config.get_role()),
         replica_urls: api.replica_urls,
         coastline_file: api.coastline_file,

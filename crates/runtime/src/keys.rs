@@ -14,10 +14,14 @@ const MAX_TEXT_FILE_BYTES: u64 = 1 << 20;
 
 /// Writes a random key to a new file that only its owner can read.
 pub fn create_key_file(path: &Path) -> anyhow::Result<()> {
-    let key = generate_random_bytes()?;
+    create_private_file(path, &format!("{}\n", hex::encode(generate_random_bytes()?)))
+}
+
+/// Writes `text` to a new file that only its owner can read.
+pub(crate) fn create_private_file(path: &Path, text: &str) -> anyhow::Result<()> {
     let create = || {
         let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-        writeln!(file, "{}", hex::encode(key))?;
+        file.write_all(text.as_bytes())?;
         file.sync_all()
     };
     create().with_context(|| format!("cannot create key file {}", path.display()))
@@ -36,7 +40,7 @@ pub fn generate_random_bytes() -> anyhow::Result<[u8; 32]> {
 }
 
 /// Reads a UTF-8 file of at most 1 MiB, without its byte order mark.
-pub(crate) fn read_text_file(path: &Path) -> anyhow::Result<String> {
+pub fn read_text_file(path: &Path) -> anyhow::Result<String> {
     let mut text = String::new();
     if File::open(path)?.take(MAX_TEXT_FILE_BYTES).read_to_string(&mut text)? as u64
         == MAX_TEXT_FILE_BYTES

@@ -2,6 +2,7 @@
 
 pub mod admin;
 pub mod boot;
+pub mod certificate;
 pub mod clock;
 pub mod config;
 pub mod daemon;

@@ -8,12 +8,14 @@ use crate::support::*;
 const TOKEN: &str = "correct-horse-battery";
 
 #[test]
-fn an_address_beyond_loopback_requires_a_strong_token() {
+fn an_address_beyond_loopback_requires_a_strong_token_and_tls() {
     let mut config = ApiConfig { address: "0.0.0.0:0".parse().unwrap(), ..Default::default() };
     assert!(matches!(config.validate(), Err(StartError::NoToken(_))));
     config.token = Some("short".into());
     assert!(matches!(config.validate(), Err(StartError::WeakToken(_))));
     config.token = Some(TOKEN.into());
+    assert!(matches!(config.validate(), Err(StartError::NoTls(_))));
+    config.tls_proxy = "192.0.2.9".parse().ok();
     assert!(config.validate().is_ok());
 }
 

@@ -8,10 +8,9 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use hmac::Mac;
 use trackmesh_runtime::{clock, daemon::raise_file_limit, keys, memory};
 use trackmesh_scenario::Scenario;
-use trackmesh_types::{NetworkKey, UnixTime};
+use trackmesh_types::UnixTime;
 use trackmesh_verify::recording::{self, Entry, Manifest, Mode};
 
 use super::{
@@ -20,7 +19,7 @@ use super::{
 };
 use crate::{
     event_sink::EventSink,
-    plan::{DEFAULT_BASE_PORT, Placement, Plan, create_mac},
+    plan::{DEFAULT_BASE_PORT, Placement, Plan},
     schedule::Schedule,
 };
 
@@ -79,7 +78,7 @@ pub fn start_run(
         clear_directories(&plan, &options)?;
     }
     let key = keys::read_key_file(&plan.key_file)?.primary;
-    plan.api_token = (!plan.placement.is_loopback()).then(|| derive_api_token(&key));
+    plan.create_credentials(&key)?;
     options.scenario.save(&plan.run_directory)?;
     plan.write()?;
     let events = EventSink::create(&plan, "launcher")?;
@@ -198,10 +197,6 @@ fn clear_directories(plan: &Plan, options: &RunOptions) -> anyhow::Result<()> {
         keys::create_key_file(&plan.key_file)?;
     }
     Ok(())
-}
-
-fn derive_api_token(key: &NetworkKey) -> String {
-    hex::encode(create_mac(key, "api token").finalize().into_bytes())
 }
 
 /// Logs that the nodes and clients of the previous launcher stopped with its newest record.

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, ops::RangeInclusive};
 use anyhow::{Context, ensure};
 use trackmesh_types::Role;
 
-use super::{ApiConfig, Config, RadioConfig};
+use super::{Config, RadioConfig};
 use crate::feed::FeedConfig;
 
 const RATE_RANGE_MBIT_S: RangeInclusive<f64> = 0.001..=1e6;
@@ -13,7 +13,7 @@ const MTU_RANGE_BYTES: RangeInclusive<usize> = 256..=65_000;
 
 pub fn check_config(config: &Config) -> anyhow::Result<()> {
     check_radio(&config.radio)?;
-    check_api(&config.api)?;
+    config.api.check_rules()?;
     for &id in config.replicas.iter().chain([&config.id]) {
         let subnet = config.radio.subnet;
         let address = config.radio.get_node_address(id);
@@ -58,10 +58,6 @@ impl Config {
                 self.replicas.len() > 1 && self.backbone.is_none(),
                 "without [backbone], the replicas send each picture over the radio",
             ),
-            (
-                !self.api.listen.ip().is_loopback() && self.api.tls_key_file.is_none(),
-                "api.listen is beyond loopback without TLS, so the token travels in clear text",
-            ),
         ];
         warnings.into_iter().filter_map(|(applies, text)| applies.then_some(text)).collect()
     }
@@ -84,19 +80,6 @@ fn check_link(table: &str, rate_mbit_s: f64, mtu_bytes: usize) -> anyhow::Result
     ensure!(
         MTU_RANGE_BYTES.contains(&mtu_bytes),
         "{table}.mtu_bytes {mtu_bytes} is not in {MTU_RANGE_BYTES:?}"
-    );
-    Ok(())
-}
-
-fn check_api(api: &ApiConfig) -> anyhow::Result<()> {
-    ensure!(
-        api.listen.ip().is_loopback() || api.token_file.is_some(),
-        "api.listen {} is beyond loopback, which needs api.token_file",
-        api.listen
-    );
-    ensure!(
-        api.tls_certificate_file.is_some() == api.tls_key_file.is_some(),
-        "TLS needs both api.tls_certificate_file and api.tls_key_file"
     );
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! The configuration file of one node. `docs/operations.md` describes every key.
 
+mod api;
 mod check;
 mod fleet;
 #[cfg(test)]
@@ -17,7 +18,10 @@ use ipnet::Ipv4Net;
 use serde::Deserialize;
 use trackmesh_types::{ClusteringPolicy, GeoPoint, LinkConfig, NodeId, Role};
 
-pub use self::fleet::{Fleet, FleetSettings};
+pub use self::{
+    api::ApiConfig,
+    fleet::{Fleet, FleetSettings},
+};
 use crate::{feed::FeedConfig, keys::read_text_file};
 
 pub const DEFAULT_STALE_LIMIT: Duration = Duration::from_secs(600);
@@ -75,18 +79,6 @@ pub struct BackboneConfig {
     pub mtu_bytes: usize,
 }
 
-#[derive(Clone, Debug, PartialEq, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct ApiConfig {
-    pub listen: SocketAddr,
-    pub token_file: Option<PathBuf>,
-    pub tls_certificate_file: Option<PathBuf>,
-    pub tls_key_file: Option<PathBuf>,
-    /// The base URLs to which the console fails over.
-    pub replica_urls: Vec<String>,
-    pub coastline_file: Option<PathBuf>,
-}
-
 impl Config {
     /// Reads and checks the configuration of a node that must have `role`.
     pub fn load(path: &Path, role: Role) -> anyhow::Result<Self> {
@@ -106,20 +98,25 @@ impl Config {
     }
 
     fn parse(text: &str, directory: &Path) -> anyhow::Result<Self> {
-        let mut config: Self = toml::from_str(text)?;
-        check::check_config(&config)?;
-        let api = &mut config.api;
+        toml::from_str::<Self>(text)?.resolve(directory)
+    }
+
+    /// Checks the rules, and makes the paths start at `directory`.
+    fn resolve(mut self, directory: &Path) -> anyhow::Result<Self> {
+        check::check_config(&self)?;
+        let api = &mut self.api;
+        api.set_default_tls_files(self.id);
         let api_paths = [
             &mut api.token_file,
             &mut api.tls_certificate_file,
             &mut api.tls_key_file,
             &mut api.coastline_file,
         ];
-        let paths = [&mut config.key_file, &mut config.data_directory];
+        let paths = [&mut self.key_file, &mut self.data_directory];
         for path in paths.into_iter().chain(api_paths.into_iter().flatten()) {
             *path = directory.join(&path);
         }
-        Ok(config)
+        Ok(self)
     }
 
     pub fn get_role(&self) -> Role {
@@ -151,6 +148,11 @@ impl RadioConfig {
         (id.0 > 0 && address < self.subnet.broadcast()).then_some(address)
     }
 
+    /// Whether the nodes are a trial on one host.
+    pub fn is_loopback(&self) -> bool {
+        self.subnet.addr().is_loopback()
+    }
+
     pub fn get_broadcast_address(&self) -> Ipv4Addr {
         self.multicast_group.unwrap_or(self.subnet.broadcast())
     }
@@ -159,20 +161,6 @@ impl RadioConfig {
 impl BackboneConfig {
     pub fn to_link_config(&self) -> LinkConfig {
         LinkConfig { rate_bit_s: self.rate_mbit_s * 1e6, mtu_bytes: self.mtu_bytes }
-    }
-}
-
-impl Default for ApiConfig {
-    fn default() -> Self {
-        let listen = (Ipv4Addr::LOCALHOST, 7480).into();
-        Self {
-            listen,
-            token_file: None,
-            tls_certificate_file: None,
-            tls_key_file: None,
-            replica_urls: Vec::new(),
-            coastline_file: None,
-        }
     }
 }
 

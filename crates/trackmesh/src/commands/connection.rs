@@ -1,10 +1,14 @@
-//! The arguments with which `watch`, `status` and `export` reach nodes.
+//! The arguments with which `watch`, `status`, `export` and `publish` reach nodes.
 
-use std::{fs, path::PathBuf};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use anyhow::Context;
-use serde::Deserialize;
+use serde::{Deserialize, de::DeserializeOwned};
 use trackmesh_client::ClientConfig;
+use trackmesh_runtime::keys;
 use trackmesh_types::{BoundingBox, Role};
 
 #[derive(clap::Args)]
@@ -23,22 +27,24 @@ pub struct ConnectionArguments {
 impl ConnectionArguments {
     pub fn build_config(&self, area: Option<BoundingBox>) -> anyhow::Result<ClientConfig> {
         let read_token = |path: &PathBuf| {
-            let text = fs::read_to_string(path);
+            let text = keys::read_text_file(path).map(|text| text.trim().to_owned());
             text.with_context(|| format!("cannot read the token file {}", path.display()))
         };
         let token = self.token_file.as_ref().map(read_token).transpose()?;
-        let base_urls = self.nodes.iter().map(|node| resolve_urls(node));
-        Ok(ClientConfig {
-            base_urls: base_urls.collect::<anyhow::Result<Vec<_>>>()?.concat(),
-            area,
-            token: token.map(|token| token.trim().to_owned()),
-            ca_file: self.ca_file.clone(),
-        })
+        let ca_file = self.ca_file.clone();
+        let mut config = ClientConfig { base_urls: Vec::new(), area, token, ca_file };
+        for node in &self.nodes {
+            match Path::new(node) {
+                directory if directory.is_dir() => add_run_directory(&mut config, directory)?,
+                _ => config.base_urls.push(node.clone()),
+            }
+        }
+        Ok(config)
     }
 }
 
-/// Returns the URLs of the roots if `node` is a run directory, and otherwise `node` itself.
-fn resolve_urls(node: &str) -> anyhow::Result<Vec<String>> {
+/// Adds the URLs of the roots of a run, and its credentials if it spans several hosts.
+fn add_run_directory(config: &mut ClientConfig, directory: &Path) -> anyhow::Result<()> {
     #[derive(Deserialize)]
     struct NodeList {
         nodes: Vec<NodeEntry>,
@@ -48,12 +54,23 @@ fn resolve_urls(node: &str) -> anyhow::Result<Vec<String>> {
         role: Role,
         api: String,
     }
-    let directory = PathBuf::from(node);
-    if !directory.is_dir() {
-        return Ok(vec![node.to_owned()]);
+    #[derive(Deserialize)]
+    struct Launch {
+        api_token: Option<String>,
     }
-    let path = directory.join("nodes.json");
-    let read = || anyhow::Ok(serde_json::from_slice::<NodeList>(&fs::read(&path)?)?);
-    let list = read().with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(list.nodes.into_iter().filter(|node| node.role == Role::Root).map(|node| node.api).collect())
+    let list: NodeList = read_json(&directory.join("nodes.json"))?;
+    if list.nodes.iter().any(|node| node.api.starts_with("https:")) {
+        config.ca_file.get_or_insert(directory.join("ca.crt"));
+        if config.token.is_none() {
+            config.token = read_json::<Launch>(&directory.join("launch.json"))?.api_token;
+        }
+    }
+    let roots = list.nodes.into_iter().filter(|node| node.role == Role::Root);
+    config.base_urls.extend(roots.map(|node| node.api));
+    Ok(())
+}
+
+fn read_json<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
+    let read = || anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
+    read().with_context(|| format!("cannot read {}", path.display()))
 }

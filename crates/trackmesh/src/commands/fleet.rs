@@ -17,12 +17,12 @@ pub struct Arguments {
     /// Replace files whose content differs
     #[arg(long, requires = "out")]
     overwrite: bool,
-    /// The subnet of the radios, such as 198.18.0.0/16
+    /// The subnet of the radios, such as 198.18.0.0/16, unless the column radio.subnet states it
     #[arg(long)]
-    subnet: String,
-    /// The rate that the radios sustain
+    subnet: Option<String>,
+    /// The rate that the radios sustain, unless the column radio.rate_mbit_s states it
     #[arg(long)]
-    rate_mbit_s: f64,
+    rate_mbit_s: Option<f64>,
     /// Replaces the broadcast address of the subnet
     #[arg(long, value_name = "IP")]
     multicast_group: Option<String>,
@@ -35,9 +35,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     let Arguments { subnet, rate_mbit_s, multicast_group, backbone_rate_mbit_s, .. } = arguments;
     let settings = FleetSettings { subnet, rate_mbit_s, multicast_group, backbone_rate_mbit_s };
     let fleet = Fleet::load(&arguments.file, &settings)?;
-    for column in &fleet.ignored_columns {
-        eprintln!("warning: ignoring the unknown column {column:?}");
-    }
+    fleet.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     let Some(directory) = arguments.out else {
         fleet
             .files

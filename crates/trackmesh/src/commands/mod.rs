@@ -1,5 +1,6 @@
 //! One module for each subcommand. Each has an `Arguments` type and a `run` function.
 
+mod certificate;
 mod compare;
 mod connection;
 mod export;
@@ -57,6 +58,8 @@ pub enum Command {
     Validate(validate::Arguments),
     /// Write a new network key to a file
     Keygen(keygen::Arguments),
+    /// Write the TLS certificates that node configurations need, signed by one authority
+    Certificate(certificate::Arguments),
 }
 
 /// The result of a command that was able to run.
@@ -85,6 +88,7 @@ impl Command {
             Self::Publish(arguments) => publish::run(arguments),
             Self::Fleet(arguments) => fleet::run(arguments),
             Self::Keygen(arguments) => keygen::run(arguments),
+            Self::Certificate(arguments) => certificate::run(arguments),
         }
     }
 }

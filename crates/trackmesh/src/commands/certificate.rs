@@ -1,0 +1,92 @@
+//! `trackmesh certificate`.
+
+use std::{
+    collections::BTreeMap,
+    net::IpAddr,
+    path::{Path, PathBuf},
+};
+
+use anyhow::ensure;
+use trackmesh_runtime::{certificate::CertificateAuthority, config::Config};
+
+use super::{Outcome, output::print_line};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Node configurations. Each that serves TLS and has no certificate gets one
+    #[arg(value_name = "FILE", required = true)]
+    files: Vec<PathBuf>,
+    /// A further host name or IP address under which clients reach the nodes. Can be repeated
+    #[arg(long = "name", value_name = "HOST", value_parser = parse_host)]
+    names: Vec<String>,
+    /// The directory of ca.key and ca.crt, which are created if they are absent
+    /// [default: that of the first FILE]
+    #[arg(long, value_name = "DIRECTORY")]
+    ca_directory: Option<PathBuf>,
+    /// Replace existing certificates and their keys
+    #[arg(long)]
+    overwrite: bool,
+}
+
+fn parse_host(text: &str) -> Result<String, &'static str> {
+    let is_name = text.chars().all(|c| c.is_ascii_alphanumeric() || "-._*".contains(c));
+    let is_valid = (is_name && !text.is_empty()) || text.parse::<IpAddr>().is_ok();
+    is_valid.then(|| text.to_lowercase()).ok_or("expected a host without a scheme or a port")
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
+    // Nodes that name one certificate file get one certificate with the names of all.
+    let mut requests = BTreeMap::new();
+    for path in &arguments.files {
+        let config = Config::load_any_role(path)?;
+        let Some(files) = config.api.get_tls_files() else { continue };
+        let entry = requests.entry(files.certificate_file.clone());
+        entry.or_insert((files, arguments.names.clone())).1.extend(config.list_api_names());
+    }
+    ensure!(
+        !requests.is_empty(),
+        "no FILE serves TLS: each has api.listen on loopback or an api.tls_proxy, and no \
+         api.tls_certificate_file"
+    );
+    for (path, (files, _)) in &requests {
+        ensure!(
+            arguments.overwrite || path.exists() == files.key_file.exists(),
+            "only one of {} and {} exists; --overwrite replaces it",
+            path.display(),
+            files.key_file.display()
+        );
+    }
+    let default_directory = arguments.files[0].with_file_name("");
+    let directory = arguments.ca_directory.unwrap_or(default_directory);
+    for (path, (files, mut names)) in requests {
+        if path.exists() && !arguments.overwrite {
+            print_line(format!("kept {}; --overwrite replaces it", path.display()))?;
+            continue;
+        }
+        names.sort();
+        names.dedup();
+        let description = format!("wrote {} for {}", path.display(), names.join(", "));
+        open_authority(&directory)?.issue_certificate(names, &files)?;
+        print_line(description)?;
+    }
+    Ok(Outcome::Success)
+}
+
+fn open_authority(directory: &Path) -> anyhow::Result<CertificateAuthority> {
+    let [key_file, certificate_file] = ["ca.key", "ca.crt"].map(|name| directory.join(name));
+    let [key_name, certificate_name] = [&key_file, &certificate_file].map(|path| path.display());
+    if !key_file.exists() {
+        ensure!(
+            !certificate_file.exists(),
+            "{certificate_name} exists without {key_name}; name the directory of both with \
+             --ca-directory"
+        );
+        CertificateAuthority::create_key_file(&key_file)?;
+    }
+    let authority = CertificateAuthority::read_key_file(&key_file)?;
+    if !certificate_file.exists() {
+        authority.write_certificate(&certificate_file)?;
+        print_line(format!("wrote {certificate_name} for clients; keep {key_name} off the nodes"))?;
+    }
+    Ok(authority)
+}
