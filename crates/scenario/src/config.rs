@@ -25,6 +25,7 @@ pub struct Scenario {
     pub clients: u32,
     pub radio: RadioConfig,
     pub backbone: BackboneConfig,
+    pub stress: Option<StressConfig>,
     pub roots: Vec<RootConfig>,
     pub radars: Vec<RadarGroup>,
     pub targets: Vec<TargetGroup>,
@@ -42,6 +43,7 @@ impl Default for Scenario {
             clients: 5,
             radio: RadioConfig::default(),
             backbone: BackboneConfig::default(),
+            stress: None,
             roots: Vec::new(),
             radars: Vec::new(),
             targets: Vec::new(),
@@ -125,6 +127,23 @@ impl BackboneConfig {
         let config = LinkConfig { rate_bit_s: self.rate_mbit_s * 1e6, mtu_bytes: self.mtu_bytes };
         self.enabled.then_some(config)
     }
+}
+
+/// Hazards that only the simulator models. They are off by default, so that the figures of a
+/// simulation compare with those of real processes. The fault search turns them on
+/// (`journal/fault-search.md`).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StressConfig {
+    /// The share of frames that arrive twice.
+    pub duplicate_share: f64,
+    /// The share of frames that are delayed. Each duplicate is delayed too.
+    pub reorder_share: f64,
+    pub max_reorder_delay_ms: u32,
+    /// A kill leaves a random part of the unsynced writes on the disk.
+    pub has_torn_writes: bool,
+    /// Asks the replicas for the newest picture, and checks that no answer is out of date.
+    pub probes_reads: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use crate::{
     ActionKind, Area, BackboneConfig, FaultConfig, Motion, RadarGroup, RadioConfig, Scenario,
-    TargetGroup,
+    StressConfig, TargetGroup,
 };
 
 type Limits = RangeInclusive<f64>;
@@ -92,6 +92,7 @@ impl Scenario {
         table.check_values("clients", [f64::from(self.clients)], 0.0..=10_000.0)?;
         validate_radio(&self.radio)?;
         validate_backbone(&self.backbone)?;
+        validate_stress(&self.stress.unwrap_or_default())?;
         let message = format!("expected 1, 3 or 5 [[roots]] entries, found {}", self.roots.len());
         table.require("roots", matches!(self.roots.len(), 1 | 3 | 5), &message)?;
         validate_entries("roots", &self.roots, 5.0, |table, root| {
@@ -122,6 +123,13 @@ fn validate_backbone(backbone: &BackboneConfig) -> Validation {
     table.check_values("delay_ms", [backbone.delay_ms], DELAY_MS)?;
     table.check_values("mtu_bytes", [backbone.mtu_bytes as f64], MTU_BYTES)?;
     table.check_values("queue_frames", [backbone.queue_frames as f64], QUEUE_FRAMES)
+}
+
+fn validate_stress(stress: &StressConfig) -> Validation {
+    let table = Table("stress.".to_owned());
+    table.check_values("duplicate_share", [stress.duplicate_share], SHARE)?;
+    table.check_values("reorder_share", [stress.reorder_share], SHARE)?;
+    table.check_values("max_reorder_delay_ms", [stress.max_reorder_delay_ms.into()], DELAY_MS)
 }
 
 fn validate_radar_group(table: &Table, group: &RadarGroup) -> Result<u32, InvalidKey> {

@@ -15,5 +15,5 @@ pub mod search;
 mod settle;
 mod simulation;
 
-pub use options::{Options, Stress};
+pub use options::Options;
 pub use simulation::{Outcome, SlowEvent, simulate};

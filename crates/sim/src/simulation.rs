@@ -136,7 +136,7 @@ impl Simulation {
             clients: Clients::create(run_directory)?,
             faults: scenario.list_faults().into_iter().map(Fault::new).collect(),
             outcome: Outcome::default(),
-            timeline: build_timeline(scenario, options),
+            timeline: build_timeline(scenario),
             partition_clients: PartitionClients::default(),
             read_probe: ReadProbe::default(),
             event_log: EventLog::create(run_directory, "simulator")?,
@@ -275,11 +275,11 @@ fn compute_lookahead(scenario: &Scenario) -> Duration {
     delay.max(MIN_LOOKAHEAD)
 }
 
-fn build_timeline(scenario: &Scenario, options: Options) -> BTreeSet<(Instant, Action)> {
+fn build_timeline(scenario: &Scenario) -> BTreeSet<(Instant, Action)> {
     let mut timeline = BTreeSet::from([(Instant(0), Action::BeginStep(0))]);
     let nodes = scenario.list_nodes().into_iter();
     timeline.extend(nodes.map(|node| (to_instant(node.start_s), Action::StartNode(node.id))));
-    if options.stress.probes_reads {
+    if scenario.stress.is_some_and(|stress| stress.probes_reads) {
         timeline.insert((Instant(0), Action::ProbeReads));
     }
     for fault in scenario.list_faults() {

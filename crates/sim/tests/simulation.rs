@@ -5,7 +5,7 @@ use std::path::Path;
 use trackmesh_scenario::Scenario;
 use trackmesh_sim::{
     Options,
-    search::{generate_case, list_broken_promises, search_seeds},
+    search::{Search, generate_scenario, list_broken_promises},
     simulate,
 };
 use trackmesh_verify::{Report, VerifyOptions, recording::REPORT_FILE, verify_run};
@@ -70,10 +70,19 @@ fn run_scenario(scenario: &Scenario, options: Options, run_directory: &Path) -> 
 fn search_failures(seeds: impl Iterator<Item = u64> + Send) -> Vec<(u64, String)> {
     let directory = tempfile::tempdir().unwrap();
     let mut failed = Vec::new();
-    search_seeds(seeds, 2, directory.path(), |seed, failures| {
-        failed.extend(failures.into_iter().map(|failure| (seed, failure.kind)));
-    })
-    .unwrap();
+    let search = Search {
+        scenario: None,
+        options: Options::default(),
+        thread_count: 2,
+        output_directory: directory.path().to_owned(),
+        max_recording_count: 0,
+    };
+    search
+        .run_seeds(seeds, |seed, result| {
+            failed.extend(result.failures.into_iter().map(|failure| (seed, failure.kind)));
+            Ok(())
+        })
+        .unwrap();
     failed
 }
 
@@ -88,7 +97,7 @@ fn small_keeps_every_promise() {
 
 #[test]
 fn a_seed_gives_the_same_report_on_any_number_of_threads() {
-    let (scenario, options) = generate_case(3);
+    let (scenario, options) = (generate_scenario(3), Options::default());
     let runs = [(scenario.seed, 1), (scenario.seed, 3), (scenario.seed + 1, 1)];
     let [serial, parallel, other_seed] = runs.map(|(seed, thread_count)| {
         let directory = tempfile::tempdir().unwrap();
@@ -118,7 +127,7 @@ fn faults_beyond_the_budget_are_reported() {
 fn generated_faults_stay_within_the_budget() {
     use trackmesh_scenario::{ActionKind, DiskState, FaultConfig, Selector::*};
     for seed in 0..500 {
-        let (scenario, _) = generate_case(seed);
+        let scenario = generate_scenario(seed);
         let count_roots = |is_counted: fn(&FaultConfig) -> bool| -> u32 {
             let faults = scenario.faults.iter().filter(|fault| is_counted(fault));
             let counts = faults.map(|fault| match fault.select {

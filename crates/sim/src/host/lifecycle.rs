@@ -62,7 +62,7 @@ impl Host {
         self.backlog = None;
         self.wake_time = Instant::NEVER;
         if let Some(disk) = &self.disk {
-            let has_torn_writes = environment.options.stress.has_torn_writes;
+            let has_torn_writes = environment.scenario.stress.is_some_and(|s| s.has_torn_writes);
             disk.file_system.lose_power(has_torn_writes.then(|| self.rng.random()));
         }
         self.log_entry(now, Entry::NodeDied { node: self.spec.id, is_crash });

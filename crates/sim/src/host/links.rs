@@ -1,5 +1,7 @@
 //! The radio and the backbone interface of a host.
 
+use std::time::Duration;
+
 use std::sync::Arc;
 
 use rand::Rng;
@@ -66,10 +68,11 @@ impl Links {
         let bytes_on_air = self.radio.get_counters().sent_bytes - sent_bytes_before;
         self.usage.add_sent_frame(kind, bytes_on_air as usize);
 
-        let Environment { network, link_faults, lookahead, options, .. } = environment;
+        let Environment { network, link_faults, lookahead, scenario, .. } = environment;
         let transceiver = if interface == Interface::Radio { &self.radio } else { &self.backbone };
         let datagram = Datagram { interface, bytes: bytes.into() };
-        let stress = options.stress;
+        let stress = scenario.stress.unwrap_or_default();
+        let max_reorder_delay = Duration::from_millis(stress.max_reorder_delay_ms.into());
         for &receiver in receiver.as_ref().map_or(&self.in_reach[..], std::slice::from_ref) {
             let loss = network.compute_loss(interface, self.id, receiver, start, link_faults);
             if rng.random::<f64>() < loss {
@@ -80,7 +83,7 @@ impl Links {
             let is_duplicated = rng.random::<f64>() < stress.duplicate_share;
             let mut push_copy = |is_held_back: bool| {
                 let arrival = match is_held_back {
-                    true => arrival + stress.max_reorder_delay.mul_f64(rng.random()),
+                    true => arrival + max_reorder_delay.mul_f64(rng.random()),
                     false => arrival,
                 };
                 self.outbox.push(Transmission { receiver, arrival, datagram: datagram.clone() });

@@ -1,13 +1,12 @@
 //! Draws a small scenario with overlapping faults that stay within the fault budget.
 
-use std::{path::Path, time::Duration};
+use std::path::Path;
 
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_pcg::Pcg64Mcg;
-use trackmesh_scenario::{ActionKind, Area, DiskState, FaultConfig, Scenario, Selector};
-use trackmesh_types::ClusteringPolicy;
-
-use crate::{Options, Stress};
+use trackmesh_scenario::{
+    ActionKind, Area, DiskState, FaultConfig, Scenario, Selector, StressConfig,
+};
 
 /// Every fault ends this long before the run does, so that the promises test the convergence.
 const QUIET_END_S: f64 = 18.0;
@@ -17,8 +16,8 @@ const ROOT_SELECTORS: [Selector; 3] =
 const RADAR_SELECTORS: [Selector; 4] =
     [Selector::BusiestHead, Selector::Head, Selector::BusiestRelay, Selector::Radar];
 
-/// Returns the scenario and the options of one seed of the fault search.
-pub fn generate_case(seed: u64) -> (Scenario, Options) {
+/// Returns the scenario of one seed of the fault search.
+pub fn generate_scenario(seed: u64) -> Scenario {
     let mut generator = Generator::new(seed);
     let text = [
         generator.format_header(seed),
@@ -33,14 +32,14 @@ pub fn generate_case(seed: u64) -> (Scenario, Options) {
         scenario.faults.push(generator.draw_fault(last_end_s));
     }
     scenario.faults.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
-    let stress = Stress {
+    scenario.stress = Some(StressConfig {
         duplicate_share: generator.choose(&[0.0, 0.01, 0.05]),
         reorder_share: generator.choose(&[0.0, 0.01, 0.05]),
-        max_reorder_delay: Duration::from_millis(generator.choose(&[20, 200, 2500])),
+        max_reorder_delay_ms: generator.choose(&[20, 200, 2500]),
         has_torn_writes: true,
         probes_reads: true,
-    };
-    (scenario, Options { stress, clustering: ClusteringPolicy::Balanced })
+    });
+    scenario
 }
 
 struct Generator {

@@ -1,23 +1,34 @@
-//! The fault search: simulates and checks one random scenario for each seed.
+//! Simulates and checks one scenario for each seed, several at once.
 
 mod generate;
 
 use std::{
     fs,
     panic::{AssertUnwindSafe, catch_unwind},
-    path::Path,
+    path::{Path, PathBuf},
     sync::Mutex,
     sync::mpsc,
     thread,
 };
 
-pub use generate::generate_case;
+pub use generate::generate_scenario;
 use trackmesh_scenario::Scenario;
 use trackmesh_verify::{Report, VerifyOptions, verify_run};
 
 use crate::{Options, simulate};
 
 const EXTENDED_DURATION_S: u32 = 300;
+
+pub struct Search {
+    /// The scenario whose seed is replaced. `None` generates a scenario from each seed.
+    pub scenario: Option<Scenario>,
+    pub options: Options,
+    pub thread_count: usize,
+    /// The recording of a failing seed stays in `output_directory/seed-N`.
+    pub output_directory: PathBuf,
+    /// The recordings of further failing seeds are deleted, like those of passing seeds.
+    pub max_recording_count: usize,
+}
 
 /// One kind of failure in one run.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,63 +38,89 @@ pub struct Failure {
     pub detail: String,
 }
 
-/// Simulates and checks the case of `seed` in `run_directory`. An empty result is a pass.
-pub fn run_seed(seed: u64, run_directory: &Path) -> anyhow::Result<Vec<Failure>> {
-    let (mut scenario, options) = generate_case(seed);
-    let mut failures = run_case(&scenario, options, run_directory)?;
-    // `balance` applies only after ten stable cycles, which a thin network can take long to reach.
-    // Likewise, no radar may have come within reach of a replica yet.
-    if !failures.is_empty() && failures.iter().all(|failure| failure.kind.ends_with("/unchecked")) {
-        scenario.duration_s = EXTENDED_DURATION_S;
-        failures = run_case(&scenario, options, run_directory)?;
-    }
-    Ok(failures)
+pub struct RunResult {
+    /// Empty for a pass.
+    pub failures: Vec<Failure>,
+    /// `None` after a panic.
+    pub report: Option<Report>,
 }
 
-fn run_case(
+/// Simulates and checks `scenario` in `run_directory`, on the current rayon pool.
+pub fn check_scenario(
     scenario: &Scenario,
     options: Options,
     run_directory: &Path,
-) -> anyhow::Result<Vec<Failure>> {
+) -> anyhow::Result<RunResult> {
     let outcome = simulate(scenario, options, run_directory, |_| {})?;
     let report = verify_run(&[run_directory], &VerifyOptions::default())?;
     let problems = outcome.problems.into_iter().take(1);
     let failures = problems.map(|detail| Failure { kind: "simulator".to_owned(), detail });
-    Ok(failures.chain(list_broken_promises(&report)).collect())
+    let failures = failures.chain(list_broken_promises(&report)).collect();
+    Ok(RunResult { failures, report: Some(report) })
 }
 
-/// Runs `seeds` on `thread_count` threads, and passes each result to `report_result`.
-///
-/// The recording of a seed that fails stays in `output_directory/seed-N`.
-pub fn search_seeds(
-    seeds: impl Iterator<Item = u64> + Send,
-    thread_count: usize,
-    output_directory: &Path,
-    mut report_result: impl FnMut(u64, Vec<Failure>),
-) -> anyhow::Result<()> {
-    let seeds = Mutex::new(seeds);
-    let take_seed = || seeds.lock().ok()?.next();
-    let run_isolated = |seed| -> anyhow::Result<_> {
-        let run_directory = output_directory.join(format!("seed-{seed}"));
-        // A small network gains nothing from a second thread.
+/// Like [`check_scenario`], but repeats the run with a longer duration if its only failures are
+/// promises with nothing to check.
+pub fn check_generated_scenario(
+    scenario: Scenario,
+    options: Options,
+    run_directory: &Path,
+) -> anyhow::Result<RunResult> {
+    let result = check_scenario(&scenario, options, run_directory)?;
+    // `balance` applies only after ten stable cycles, which a thin network can take long to reach.
+    // Likewise, no radar may have come within reach of a replica yet.
+    let is_unchecked = |failure: &Failure| failure.kind.ends_with("/unchecked");
+    if result.failures.is_empty() || !result.failures.iter().all(is_unchecked) {
+        return Ok(result);
+    }
+    let extended = Scenario { duration_s: EXTENDED_DURATION_S, ..scenario };
+    check_scenario(&extended, options, run_directory)
+}
+
+impl Search {
+    /// Passes the result of each seed to `report_result`, in the order of completion.
+    pub fn run_seeds(
+        &self,
+        seeds: impl Iterator<Item = u64> + Send,
+        mut report_result: impl FnMut(u64, RunResult) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let seeds = Mutex::new(seeds);
+        let take_seed = || seeds.lock().ok()?.next();
+        thread::scope(|scope| {
+            let (sender, results) = mpsc::channel();
+            for sender in vec![sender; self.thread_count] {
+                let mut runs = std::iter::from_fn(take_seed).map(|s| (s, self.run_seed(s)));
+                scope.spawn(move || runs.all(|run| sender.send(run).is_ok()));
+            }
+            let mut failed_count = 0;
+            results.into_iter().try_for_each(|(seed, result)| {
+                let result = result?;
+                failed_count += usize::from(!result.failures.is_empty());
+                if result.failures.is_empty() || failed_count > self.max_recording_count {
+                    fs::remove_dir_all(self.get_run_directory(seed))?;
+                }
+                report_result(seed, result)
+            })
+        })
+    }
+
+    fn get_run_directory(&self, seed: u64) -> PathBuf {
+        self.output_directory.join(format!("seed-{seed}"))
+    }
+
+    fn run_seed(&self, seed: u64) -> anyhow::Result<RunResult> {
+        let run_directory = &self.get_run_directory(seed);
+        let check = || match self.scenario.clone() {
+            Some(fixed) => check_scenario(&Scenario { seed, ..fixed }, self.options, run_directory),
+            None => check_generated_scenario(generate_scenario(seed), self.options, run_directory),
+        };
+        // Parallel seeds use the cores better than several threads for one seed.
         let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
-        let run = AssertUnwindSafe(|| pool.install(|| run_seed(seed, &run_directory)));
-        let failures = catch_unwind(run).unwrap_or_else(|_| {
-            Ok(vec![Failure { kind: "panic".to_owned(), detail: "see standard error".to_owned() }])
-        })?;
-        if failures.is_empty() {
-            fs::remove_dir_all(run_directory)?;
-        }
-        Ok((seed, failures))
-    };
-    thread::scope(|scope| {
-        let (sender, results) = mpsc::channel();
-        for sender in vec![sender; thread_count] {
-            let mut runs = std::iter::from_fn(take_seed).map(run_isolated);
-            scope.spawn(move || runs.all(|result| sender.send(result).is_ok()));
-        }
-        results.into_iter().try_for_each(|result| result.map(|(s, f)| report_result(s, f)))
-    })
+        catch_unwind(AssertUnwindSafe(|| pool.install(check))).unwrap_or_else(|_| {
+            let failure = Failure { kind: "panic".into(), detail: "see standard error".into() };
+            Ok(RunResult { failures: vec![failure], report: None })
+        })
+    }
 }
 
 pub fn list_broken_promises(report: &Report) -> Vec<Failure> {

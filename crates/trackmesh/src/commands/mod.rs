@@ -40,7 +40,7 @@ pub enum Command {
     Publish(publish::Arguments),
     /// Run a scenario in one process on virtual time; exits 1 if a promise broke
     Simulate(simulate::Arguments),
-    /// Simulate random scenarios with overlapping faults; exits 1 if a promise broke
+    /// Simulate many seeds of one scenario, or of random ones with faults; exits 1 if a promise broke
     Search(search::Arguments),
     /// Run a scenario under each clustering policy, and print and plot them side by side
     Compare(compare::Arguments),

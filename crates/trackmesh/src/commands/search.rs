@@ -2,51 +2,121 @@
 
 use std::{collections::BTreeMap, num::NonZeroUsize, path::PathBuf};
 
-use trackmesh_sim::search::{Failure, search_seeds};
+use trackmesh_scenario::Scenario;
+use trackmesh_sim::{
+    Options,
+    search::{Failure, RunResult, Search},
+};
+use trackmesh_types::ClusteringPolicy;
 
-use super::{Outcome, run_arguments::build_default_directory};
+use super::{
+    Outcome,
+    output::print_line,
+    run_arguments::{build_default_directory, parse_policy},
+};
 
 const LISTED_SEED_COUNT: usize = 10;
 
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// A scenario file, or the name of a shipped scenario, to run with each seed [default: a
+    /// random scenario with faults for each seed]
+    #[arg(long, value_name = "SCENARIO")]
+    scenario: Option<PathBuf>,
     /// The first seed
     #[arg(long, value_name = "N", default_value_t = 1)]
     seed: u64,
     /// The number of seeds
     #[arg(long, value_name = "N", default_value_t = 100)]
     count: u64,
+    /// Replaces the duration of --scenario
+    #[arg(long, value_name = "N", requires = "scenario")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=1_000_000_000))]
+    duration_s: Option<u32>,
+    /// How heads are elected: balanced, nu-ftg, heed or leach
+    #[arg(long, value_name = "POLICY", value_parser = parse_policy)]
+    clustering: Option<ClusteringPolicy>,
     /// The directory for the recordings of failing seeds [default: a new one in runs/]
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
+    /// Keeps the recordings of only the first N failing seeds [default: of all]
+    #[arg(long, value_name = "N")]
+    max_recordings: Option<usize>,
     /// The number of seeds to run at once [default: the cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
 }
 
+#[derive(Default)]
+struct Totals {
+    failed_count: u64,
+    seeds_by_kind: BTreeMap<String, Vec<u64>>,
+    /// The checks, violations and ambiguous cases of each promise.
+    counts_by_promise: BTreeMap<String, [u64; 3]>,
+}
+
 pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
-    let Arguments { seed, count, out, threads } = arguments;
-    let output_directory = out.unwrap_or_else(|| build_default_directory("search".as_ref()));
-    let thread_count = threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
-    let mut seeds_by_kind = BTreeMap::<String, Vec<u64>>::new();
-    let mut passed_count = 0;
-    let seeds = seed..seed.saturating_add(count);
-    search_seeds(seeds, thread_count, &output_directory, |seed, failures| {
-        passed_count += u64::from(failures.is_empty());
-        for Failure { kind, detail } in failures {
-            println!("seed {seed}: {kind}: {detail}");
-            seeds_by_kind.entry(kind).or_default().push(seed);
-        }
-    })?;
-    for (kind, mut seeds) in seeds_by_kind {
-        seeds.sort_unstable();
-        let listed = &seeds[..seeds.len().min(LISTED_SEED_COUNT)];
-        println!("{kind}: {} seeds, starting with {listed:?}", seeds.len());
+    let Arguments { scenario: name, seed, count, duration_s, clustering, out, .. } = arguments;
+    let mut scenario = name.as_ref().map(Scenario::load).transpose()?;
+    if let Some(scenario) = &mut scenario {
+        scenario.list_warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
+        scenario.duration_s = duration_s.unwrap_or(scenario.duration_s);
     }
-    println!("{passed_count} of {count} seeds passed");
-    if passed_count == count {
+    let search = Search {
+        scenario,
+        options: Options { clustering: clustering.unwrap_or_default() },
+        thread_count: arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?.get(),
+        output_directory: out.unwrap_or_else(|| build_default_directory("search".as_ref())),
+        max_recording_count: arguments.max_recordings.unwrap_or(usize::MAX),
+    };
+    let seeds = seed..seed.saturating_add(count);
+    let count = seeds.end - seeds.start;
+    let mut totals = Totals::default();
+    search.run_seeds(seeds, |seed, result| {
+        totals.add_result(seed, &result);
+        if result.failures.is_empty() {
+            return Ok(());
+        }
+        let format_failure = |Failure { kind, detail }: &Failure| format!("{kind}: {detail}");
+        let descriptions: Vec<_> = result.failures.iter().map(format_failure).collect();
+        print_line(format!("seed {seed}: {}", descriptions.join("; ")))
+    })?;
+    totals.print_tables()?;
+    print_line(format!("{} of {count} seeds passed", count - totals.failed_count))?;
+    if totals.failed_count == 0 {
         return Ok(Outcome::Success);
     }
-    println!("The recordings of the others are in {}", output_directory.display());
+    if search.max_recording_count > 0 {
+        let directory = search.output_directory.display();
+        print_line(format!("The recordings of failing seeds are in {directory}"))?;
+    }
     Ok(Outcome::CheckFailed)
+}
+
+impl Totals {
+    fn add_result(&mut self, seed: u64, result: &RunResult) {
+        self.failed_count += u64::from(!result.failures.is_empty());
+        for failure in &result.failures {
+            self.seeds_by_kind.entry(failure.kind.clone()).or_default().push(seed);
+        }
+        for (promise, tally) in result.report.iter().flat_map(|r| r.promises.list_tallies()) {
+            let sums = self.counts_by_promise.entry(promise.to_string()).or_default();
+            let counts = [tally.checked, tally.violations, tally.ambiguous];
+            sums.iter_mut().zip(counts).for_each(|(sum, count)| *sum += count);
+        }
+    }
+
+    fn print_tables(&mut self) -> anyhow::Result<()> {
+        for (promise, [checked, violations, ambiguous]) in &self.counts_by_promise {
+            print_line(format!(
+                "{promise:<15}{checked:>12} checked{violations:>9} violations{ambiguous:>9} ambiguous"
+            ))?;
+        }
+        for (kind, seeds) in &mut self.seeds_by_kind {
+            seeds.sort_unstable();
+            let listed = &seeds[..seeds.len().min(LISTED_SEED_COUNT)];
+            print_line(format!("{kind}: {} seeds, starting with {listed:?}", seeds.len()))?;
+        }
+        Ok(())
+    }
 }

@@ -46,6 +46,9 @@ struct ShareArguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     let Arguments { scenario: name, run, forever, data, share } = arguments;
     let scenario = name.as_ref().map_or_else(build_tour, |name| Ok(Scenario::load(name)?))?;
+    if scenario.stress.is_some() {
+        eprintln!("warning: [stress] has no effect on real processes; `simulate` applies it");
+    }
     let run_directory = run.get_run_directory(name.as_deref().unwrap_or("tour".as_ref()));
     let is_whole_run = share.as_ref().is_none_or(|share| share.hosts.len() == 1);
     let outcome =
