@@ -68,6 +68,59 @@ paths:
                   first: { type: [integer, "null"] }
                   last: { type: [integer, "null"] }
         default: { $ref: "#/components/responses/Error" }
+  /v1/timeline:
+    get:
+      operationId: getTimeline
+      summary: The saved times, their gaps and their cycles. Roots only
+      responses:
+        "200":
+          description: Times are Unix seconds. `first` and `last` are null before the first saved cycle
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [first, last, gaps, spans]
+                properties:
+                  first: { type: [integer, "null"] }
+                  last: { type: [integer, "null"] }
+                  gaps:
+                    type: array
+                    items:
+                      type: object
+                      required: [first, last]
+                      properties:
+                        first: { $ref: "#/components/schemas/Time" }
+                        last: { $ref: "#/components/schemas/Time" }
+                  spans:
+                    type: array
+                    items:
+                      type: object
+                      required: [first_cycle, last_cycle, first_time]
+                      properties:
+                        first_cycle: { $ref: "#/components/schemas/Cycle" }
+                        last_cycle: { $ref: "#/components/schemas/Cycle" }
+                        first_time: { $ref: "#/components/schemas/Time" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/timeline/{time}:
+    get:
+      operationId: getTimeLookup
+      summary: The cycle that shows a time. Roots only
+      parameters:
+        - { name: time, in: path, required: true, schema: { $ref: "#/components/schemas/Time" } }
+      responses:
+        "200":
+          description: "`cycle` is null in a gap and outside the archive"
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [time, cycle, previous_time, next_time]
+                properties:
+                  time: { $ref: "#/components/schemas/Time" }
+                  cycle: { type: [integer, "null"] }
+                  previous_time: { type: [integer, "null"] }
+                  next_time: { type: [integer, "null"] }
+        default: { $ref: "#/components/responses/Error" }
   /v1/pictures/{cycle}:
     get:
       operationId: getSavedPicture
@@ -267,9 +320,10 @@ components:
         duty: { type: string, enum: [on_duty, off_duty] }
     WithCycle:
       type: object
-      required: [cycle]
+      required: [cycle, time]
       properties:
         cycle: { $ref: "#/components/schemas/Cycle" }
+        time: { $ref: "#/components/schemas/Time" }
     TrackHistory:
       type: object
       required: [id, points, ended]
@@ -295,6 +349,7 @@ components:
         role: { type: string, enum: [radar, root] }
         version: { type: string }
         cycle: { $ref: "#/components/schemas/Cycle" }
+        time: { $ref: "#/components/schemas/Time" }
         position: { type: [object, "null"], required: [lat_deg, lon_deg] }
         scope:
           oneOf:

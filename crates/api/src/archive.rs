@@ -2,8 +2,8 @@
 
 use std::{io, ops::RangeInclusive, sync::Arc};
 
-use trackmesh_archive::ArchiveReader;
-use trackmesh_types::{Cycle, Picture, TrackId};
+use trackmesh_archive::{ArchiveError, ArchiveReader};
+use trackmesh_types::{Cycle, Picture, Timeline, TrackId};
 
 use crate::{History, HistorySummary, TrackHistory};
 
@@ -18,6 +18,10 @@ impl History for ArchiveReader {
         }
     }
 
+    fn read_timeline(&self) -> io::Result<Timeline> {
+        ArchiveReader::read_timeline(self).map_err(convert_error)
+    }
+
     fn visit_pictures(
         &self,
         cycles: RangeInclusive<Cycle>,
@@ -30,12 +34,19 @@ impl History for ArchiveReader {
         } else {
             self.iterate_pictures(from, to).try_for_each(|picture| picture.map(&mut *visit))
         };
-        result.map_err(io::Error::other)
+        result.map_err(convert_error)
     }
 
     fn read_track(&self, id: TrackId, cycles: RangeInclusive<Cycle>) -> io::Result<TrackHistory> {
         let (from, to) = cycles.into_inner();
-        let history = self.read_track_history(id, from, to).map_err(io::Error::other)?;
-        Ok(TrackHistory { points: history.points, ended: history.ends })
+        let history = self.read_track_history(id, from, to).map_err(convert_error)?;
+        Ok(TrackHistory { points: history.points, ended: history.ends, times: history.times })
     }
+}
+
+/// The cause names a file, so it goes to the log and not to the client.
+fn convert_error(error: ArchiveError) -> io::Error {
+    tracing::warn!(%error, "cannot read the archive");
+    let message = "this replica cannot read a part of its history; try another replica";
+    io::Error::new(io::ErrorKind::ResourceBusy, message)
 }

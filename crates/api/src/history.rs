@@ -1,19 +1,23 @@
 //! Read access to the saved pictures of a root replica.
 
-use std::{io, ops::RangeInclusive, sync::Arc};
+use std::{collections::BTreeMap, io, ops::RangeInclusive, sync::Arc};
 
 use serde::Serialize;
 use trackmesh_formats::{
     geojson::CollectionWriter,
     json::{EndJson, IdText, TrackJson},
 };
-use trackmesh_types::{Changes, Cycle, EndedTrack, Picture, Scope, Track, TrackId};
+use trackmesh_types::{
+    Changes, Cycle, EndedTrack, Picture, Scope, Timeline, Track, TrackId, UnixTime,
+};
 
 use crate::snapshot::{Format, View};
 
-/// The saved pictures. Methods may block.
+/// The saved pictures. Methods may block, and an error of kind `ResourceBusy` answers 503.
 pub trait History: Send + Sync {
     fn read_summary(&self) -> HistorySummary;
+
+    fn read_timeline(&self) -> io::Result<Timeline>;
 
     /// Calls `visit` with each saved picture of `cycles`, in order.
     fn visit_pictures(
@@ -40,12 +44,15 @@ pub struct TrackHistory {
     pub points: Vec<(Cycle, Track)>,
     /// Each merge, and the end if there is one.
     pub ended: Vec<(Cycle, EndedTrack)>,
+    /// The time of each cycle in `points` and `ended`.
+    pub times: BTreeMap<Cycle, UnixTime>,
 }
 
 impl TrackHistory {
     /// Returns each point and each end as a picture that holds nothing else, in order of cycle.
     fn to_pictures(&self) -> Vec<Picture> {
         let build = |cycle, tracks: Vec<Track>, ended| Picture {
+            time: self.times[&cycle],
             next_track_id: TrackId(tracks.last().map_or(1, |track| track.id.0 + 1)),
             tracks,
             ended,
@@ -82,6 +89,7 @@ impl TrackHistory {
         #[derive(Serialize)]
         struct WithCycle<T> {
             cycle: Cycle,
+            time: i64,
             #[serde(flatten)]
             value: T,
         }
@@ -94,11 +102,16 @@ impl TrackHistory {
         let points = (self.points.iter())
             .map(|&(cycle, ref track)| WithCycle {
                 cycle,
+                time: self.times[&cycle].to_seconds(),
                 value: TrackJson::new(track, track.origin),
             })
             .collect();
         let ended = (self.ended.iter())
-            .map(|&(cycle, ref ended)| WithCycle { cycle, value: ended.into() })
+            .map(|&(cycle, ref ended)| WithCycle {
+                cycle,
+                time: self.times[&cycle].to_seconds(),
+                value: ended.into(),
+            })
             .collect();
         serde_json::to_writer(bytes, &HistoryJson { id: IdText(id), points, ended })
     }

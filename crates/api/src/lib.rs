@@ -18,6 +18,7 @@ mod routes;
 mod server;
 mod snapshot;
 mod stream;
+mod timeline;
 
 pub use config::{ApiConfig, TlsConfig, Tour};
 pub use console::get_console_requirement;

@@ -17,7 +17,7 @@ use axum::{
 use bytes::Bytes;
 use serde::Deserialize;
 use tokio::time::Instant;
-use trackmesh_types::{Changes, Cycle, NodeStatus, Scope, TrackId};
+use trackmesh_types::{Changes, Cycle, NodeStatus, Scope, Timeline, TrackId};
 
 use crate::{
     History, access,
@@ -28,6 +28,7 @@ use crate::{
     metrics,
     snapshot::{Format, View},
     stream::{Cursor, Selection, build_heartbeat_body},
+    timeline::{TimeLookup, TimelineJson},
 };
 
 const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -46,6 +47,8 @@ pub fn build_router(hub: Arc<Hub>) -> Router {
         .route("/v1/heartbeats", get(get_heartbeats))
         .route("/v1/pictures", get(get_saved_range))
         .route("/v1/pictures/{cycle}", get(get_saved_picture))
+        .route("/v1/timeline", get(get_timeline))
+        .route("/v1/timeline/{time}", get(get_time_lookup))
         .route("/v1/tracks/{id}", get(get_track_history))
         .route("/v1/status", get(get_status))
         .route("/v1/console", get(console::get_settings))
@@ -156,7 +159,7 @@ async fn read_range_up_to(
         }
         tokio::time::sleep(ARCHIVE_POLL_INTERVAL).await;
     }
-    Err(ApiError::from_unavailable(format!("this replica may lack saved cycles up to {cycle}")))
+    Err(ApiError::from_unavailable("this replica may lack the newest saved cycles"))
 }
 
 async fn get_picture(
@@ -213,6 +216,30 @@ async fn get_heartbeats(State(hub): State<Arc<Hub>>) -> Response {
 async fn get_saved_range(State(hub): State<Arc<Hub>>) -> Result<Response, ApiError> {
     let (first, last) = read_complete_range(&hub).await?.map(|r| r.into_inner()).unzip();
     Ok(Json(serde_json::json!({ "first": first, "last": last })).into_response())
+}
+
+async fn read_timeline(hub: &Hub) -> Result<Timeline, ApiError> {
+    read_complete_range(hub).await?;
+    let history = get_history(hub)?;
+    run_job(move || history.read_timeline()).await
+}
+
+async fn get_timeline(State(hub): State<Arc<Hub>>) -> Result<Json<TimelineJson>, ApiError> {
+    Ok(Json(read_timeline(&hub).await?.into()))
+}
+
+async fn get_time_lookup(
+    State(hub): State<Arc<Hub>>,
+    time: Result<Path<i64>, PathRejection>,
+) -> Result<Json<TimeLookup>, ApiError> {
+    let time = time?.0;
+    let mut timeline = read_timeline(&hub).await?;
+    // A replica that lags or is cut off would take a time after its newest picture for a gap.
+    if timeline.spans.last().is_none_or(|span| span.get_last_time() < time) {
+        read_range_up_to(&hub, Cycle(u64::MAX)).await?;
+        timeline = read_timeline(&hub).await?;
+    }
+    Ok(Json(TimeLookup::new(&timeline, time)))
 }
 
 async fn get_saved_picture(

@@ -9,6 +9,7 @@ mod file_system;
 mod history;
 mod reader;
 mod segment;
+mod timeline;
 mod writer;
 
 pub use backup::{CopySummary, back_up_archive, restore_archive};

@@ -1,14 +1,18 @@
 //! Queries on the saved cycles. They block on the disk, and never see an uncommitted entry.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+};
 
-use trackmesh_types::{Cycle, EndReason, EndedTrack, Picture, Track, TrackId};
-use trackmesh_wire::{TrackCursor, decode_picture};
+use trackmesh_types::{Cycle, EndReason, EndedTrack, Picture, Timeline, Track, TrackId, UnixTime};
+use trackmesh_wire::{TrackCursor, decode_picture, read_picture_header};
 
 use crate::{
     ArchiveError, FileSystem,
     catalog::{SegmentFile, Store, contains_archive, list_log_paths},
     segment::Segment,
+    timeline::TimelineCache,
 };
 
 const SECONDS_PER_DAY: f64 = 86_400.0;
@@ -21,6 +25,7 @@ pub struct ArchiveReader {
     store: Store,
     /// The last query for a picture, from which one for a later cycle continues.
     last_replay: Arc<Mutex<Option<Replay>>>,
+    timeline_cache: Arc<Mutex<TimelineCache>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -28,6 +33,8 @@ pub struct TrackHistory {
     /// After a merge, the points are those of the surviving track.
     pub points: Vec<(Cycle, Track)>,
     pub ends: Vec<(Cycle, EndedTrack)>,
+    /// The time of each cycle in `points` and `ends`.
+    pub times: BTreeMap<Cycle, UnixTime>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -70,7 +77,7 @@ impl Replay {
 
 impl ArchiveReader {
     pub(crate) fn new(store: Store) -> Self {
-        Self { store, last_replay: Arc::default() }
+        Self { store, last_replay: Arc::default(), timeline_cache: Arc::default() }
     }
 
     /// Opens an archive or a backup without changing it. Later writes by others stay invisible.
@@ -153,6 +160,11 @@ impl ArchiveReader {
         Ok(history)
     }
 
+    pub fn read_timeline(&self) -> Result<Timeline, ArchiveError> {
+        let mut cache = self.timeline_cache.lock().unwrap_or_else(PoisonError::into_inner);
+        cache.read_timeline(&self.store)
+    }
+
     /// Counts only what is listed so far if the directory cannot be read.
     pub fn get_statistics(&self) -> ArchiveStatistics {
         if let Err(error) = self.store.list_all_shards() {
@@ -197,6 +209,7 @@ fn follow_track(
 ) -> Result<Option<(Cycle, EndReason)>, ArchiveError> {
     let mut cursor = TrackCursor::new(id);
     for encoded in segment.iterate_pictures().take_while(|encoded| encoded.cycle <= to) {
+        history.times.insert(encoded.cycle, read_picture_header(&encoded.bytes)?.time);
         if let Some(reason) = cursor.advance(&encoded.bytes)? {
             return Ok(Some((encoded.cycle, reason)));
         }

@@ -10,7 +10,7 @@ use trackmesh_replication::{
     Checkpoint, EncodedPicture, Entry, GroupState, Incarnation, LogPosition, Membership, Payload,
     Storage,
 };
-use trackmesh_types::{Cycle, EndReason, Picture, TrackId};
+use trackmesh_types::{Cycle, EndReason, Picture, SavedSpan, Timeline, TrackId};
 use trackmesh_wire::{encode_picture, generate_sample_picture};
 
 const LOG_PATH: &str = "log/000000000000.seg";
@@ -117,6 +117,20 @@ fn the_history_of_a_track_follows_merges() {
         assert_eq!((history.points, history.ends), (expected_points, expected_ends));
     }
     assert!(merge_count > 2);
+}
+
+#[test]
+fn the_timeline_shows_every_gap_and_change_of_the_cycle_offset() {
+    let (mut pictures, mut expected) = (generate_pictures(200, 2), Timeline::default());
+    for (index, picture) in pictures.iter_mut().enumerate() {
+        let count_events = |indexes: &[usize]| indexes.partition_point(|&at| at <= index) as u64;
+        picture.cycle = picture.cycle + 500 * count_events(&[33, 70, 155]);
+        picture.time = (picture.cycle - 300 * count_events(&[38, 120, 121])).start_time();
+        expected.append_span(SavedSpan::from_picture(picture.cycle, picture.time));
+    }
+    assert_eq!(expected.spans.len(), 7);
+    let reader = write_archive(Arc::new(MemoryFileSystem::new()), &pictures, 10).create_reader();
+    assert_eq!(reader.read_timeline().unwrap(), expected);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 use reqwest::StatusCode;
 use serde::Deserialize;
 use tokio::runtime::Runtime;
-use trackmesh_types::{BoundingBox, Cycle, NodeStatus, Picture, TrackId};
+use trackmesh_types::{BoundingBox, Cycle, NodeStatus, Picture, Timeline, TrackId};
 
 use crate::{
     ClientConfig, ClientError,
@@ -49,6 +49,11 @@ impl NodeClient {
         }
         let range: SavedRange = serde_json::from_slice(&self.fetch_body("/v1/pictures", &[])?)?;
         Ok(range.first.zip(range.last).map(|(first, last)| first..=last))
+    }
+
+    /// Returns the saved cycles with their times.
+    pub fn fetch_timeline(&mut self) -> Result<Timeline, ClientError> {
+        Ok(serde_json::from_slice(&self.fetch_body("/v1/timeline", &[])?)?)
     }
 
     /// Returns `None` if no picture was saved for `cycle`.

@@ -213,6 +213,7 @@ impl Node {
             role: if radar.is_some() { Role::Radar } else { Role::Root },
             version: env!("CARGO_PKG_VERSION").to_owned(),
             cycle,
+            time: network_time.to_seconds(),
             position: radar.as_ref().and_then(Radar::get_position).or(self.position),
             scope: self.mesh.get_sink().map(|sink| sink.scope),
             clock_offset_ms: now.wall.seconds_since(network_time) * 1e3,

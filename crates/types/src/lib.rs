@@ -9,6 +9,7 @@ mod picture;
 mod report;
 mod status;
 mod time;
+mod timeline;
 
 pub use changes::*;
 pub use feed::*;
@@ -19,3 +20,4 @@ pub use picture::*;
 pub use report::*;
 pub use status::*;
 pub use time::*;
+pub use timeline::*;

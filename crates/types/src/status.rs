@@ -38,6 +38,9 @@ pub struct NodeStatus {
     pub role: Role,
     pub version: String,
     pub cycle: Cycle,
+    /// The Unix second at which `cycle` began.
+    #[serde(default)]
+    pub time: i64,
     pub position: Option<GeoPoint>,
     /// The scope of the root merge that this node reports to, if it reaches one.
     pub scope: Option<Scope>,

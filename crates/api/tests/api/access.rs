@@ -23,7 +23,7 @@ fn an_address_beyond_loopback_requires_a_strong_token_and_tls() {
 fn every_data_path_requires_the_token() {
     let config = ApiConfig { token: Some(TOKEN.into()), ..Default::default() };
     let node = TestNode::start(config, Some(&generate_pictures(1, 5)));
-    let resources = "picture stream heartbeats pictures pictures/100 tracks/1 status console";
+    let resources = "picture stream heartbeats pictures pictures/100 timeline timeline/100 tracks/1 status console";
     let paths = resources.split(' ').map(|resource| format!("/v1/{resource}"));
     for path in paths.chain(["/metrics".into()]) {
         assert_eq!(node.fetch_json(&path).0, 401, "{path}");

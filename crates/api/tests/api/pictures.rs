@@ -202,6 +202,26 @@ fn a_slow_client_skips_cycles_and_misses_no_end() {
 }
 
 #[test]
+fn the_timeline_maps_times_to_cycles_and_lists_gaps() {
+    let mut pictures = generate_pictures(5, 5);
+    for picture in pictures[2..].iter_mut().map(std::sync::Arc::make_mut) {
+        (picture.cycle, picture.time) = (picture.cycle + 1000, (picture.cycle + 20).start_time());
+    }
+    let node = TestNode::start_root(&pictures);
+    let expected = json!({"first": 100, "last": 124, "gaps": [{"first": 102, "last": 121}], "spans": [
+        {"first_cycle": 100, "last_cycle": 101, "first_time": 100},
+        {"first_cycle": 1102, "last_cycle": 1104, "first_time": 122},
+    ]});
+    assert_eq!(node.fetch_json("/v1/timeline").1, expected);
+    assert_eq!(node.fetch_json("/v1/timeline/123").1["cycle"], 1103);
+    let expected = json!({"time": 110, "cycle": null, "previous_time": 101, "next_time": 122});
+    assert_eq!(node.fetch_json("/v1/timeline/110").1, expected);
+    let id = pictures[4].tracks[0].id;
+    let (_, history) = node.fetch_json(&format!("/v1/tracks/{id}?from=1104&to=1104"));
+    assert_eq!(history["points"][0]["time"], 124);
+}
+
+#[test]
 fn saved_cycles_and_tracks_are_served_by_roots_only() {
     let pictures = generate_pictures(5, 50);
     let node = TestNode::start_root(&pictures);

@@ -8,7 +8,8 @@ use std::{
 use serde_json::{Value, json};
 use trackmesh_api::{ApiConfig, ApiServer, History, HistorySummary, NodeRequest, TrackHistory};
 use trackmesh_types::{
-    ChangeLog, Cycle, NodeId, NodeStatus, Picture, Publication, Scope, TrackId, TrackOrigin,
+    ChangeLog, Cycle, NodeId, NodeStatus, Picture, Publication, SavedSpan, Scope, Timeline,
+    TrackId, TrackOrigin,
 };
 use trackmesh_wire::generate_sample_picture;
 
@@ -59,6 +60,14 @@ impl History for MemoryHistory {
         HistorySummary { cycles, byte_count: 0, days_left: Some(30.0) }
     }
 
+    fn read_timeline(&self) -> io::Result<Timeline> {
+        let mut timeline = Timeline::default();
+        let spans =
+            self.0.iter().map(|picture| SavedSpan::from_picture(picture.cycle, picture.time));
+        spans.for_each(|span| timeline.append_span(span));
+        Ok(timeline)
+    }
+
     fn visit_pictures(
         &self,
         cycles: RangeInclusive<Cycle>,
@@ -71,6 +80,7 @@ impl History for MemoryHistory {
     fn read_track(&self, id: TrackId, cycles: RangeInclusive<Cycle>) -> io::Result<TrackHistory> {
         let mut history = TrackHistory::default();
         self.visit_pictures(cycles, &mut |picture| {
+            history.times.insert(picture.cycle, picture.time);
             history.points.extend(picture.find_track(id).map(|t| (picture.cycle, t.clone())));
             let ended = picture.ended.iter().find(|ended| ended.id == id);
             history.ended.extend(ended.map(|ended| (picture.cycle, *ended)));
