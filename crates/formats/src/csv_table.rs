@@ -1,10 +1,16 @@
 //! CSV files as spreadsheets save them: any common separator, title rows and empty rows.
 
-use csv::{ReaderBuilder, StringRecord, Trim};
+use std::io::Read;
+
+use csv::{ReaderBuilder, StringRecord};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// Title rows may precede the header.
 const MAX_HEADER_ROW: usize = 100;
+
+/// A soft hyphen, zero-width spaces and direction marks, which text from a web page carries along.
+const INVISIBLE_CHARACTERS: [char; 6] =
+    ['\u{ad}', '\u{200b}', '\u{200e}', '\u{200f}', '\u{2060}', '\u{feff}'];
 
 /// A line number and what is wrong there.
 pub type LineError = (usize, String);
@@ -28,7 +34,8 @@ pub struct Row {
 }
 
 impl Row {
-    /// Returns the trimmed field, which is empty if the row is too short.
+    /// Returns the field, which is empty if the row is too short. It is trimmed, and each run of
+    /// white space, no-break spaces included, is one space.
     pub fn get_field(&self, index: usize) -> &str {
         self.record.get(index).unwrap_or("")
     }
@@ -44,25 +51,86 @@ pub fn read_table<'a>(
     };
     for delimiter in DELIMITERS {
         let mut builder = ReaderBuilder::new();
-        builder.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
+        builder.delimiter(delimiter).has_headers(false).flexible(true);
+        // With a final line end, a quote that is never closed always encloses a line end.
+        let reader = builder.from_reader(text.as_bytes().chain(&b"\n"[..]));
         // Reading from a `str` into flexible records cannot fail.
-        let mut records = builder.from_reader(text.as_bytes()).into_records().map_while(Result::ok);
+        let mut records = reader.into_records().map_while(Result::ok);
         let Some(header) = records.by_ref().take(MAX_HEADER_ROW).find(is_header) else { continue };
         let expected = header.len();
+        check_quotes(text, &header, delimiter, expected)?;
         let to_row = move |record: StringRecord| {
+            check_quotes(text, &record, delimiter, expected)?;
             let (line, found) = (find_line(text, &record), record.len());
+            let record = normalize_fields(&record);
             if record.iter().skip(expected).any(|field| !field.is_empty()) {
                 let message = format!("the row has {found} fields, but the header has {expected}");
                 return Err((line, message));
             }
             Ok(Row { line, record })
         };
-        let is_data = move |record: &StringRecord| {
-            record.iter().any(|field| !field.is_empty()) && !is_header(record)
+        let is_data = move |row: &Result<Row, LineError>| {
+            row.as_ref().map_or(true, |Row { record, .. }| {
+                record.iter().any(|field| !field.is_empty()) && !is_header(record)
+            })
         };
-        return Ok((Header(header), records.filter(is_data).map(to_row)));
+        return Ok((Header(normalize_fields(&header)), records.map(to_row).filter(is_data)));
     }
     Err((1, format!("no header row has all of the columns {}", required_names.join(", "))))
+}
+
+/// The `csv` crate accepts any quoting, so a stray quote would turn the rows after it into text.
+/// A field may span lines only if it is quoted as RFC 4180 says, and could not hold a whole row.
+fn check_quotes(
+    text: &str,
+    record: &StringRecord,
+    delimiter: u8,
+    column_count: usize,
+) -> Result<(), LineError> {
+    let Some(position) = record.position() else { return Ok(()) };
+    let remaining_text = text.get(position.byte() as usize..).unwrap_or(text);
+    for (index, field) in record.iter().enumerate().filter(|(_, f)| f.contains(['\r', '\n'])) {
+        let is_closed = remaining_text.contains(&format!("\"{}\"", field.replace('"', "\"\"")));
+        if !is_closed || field.split(char::from(delimiter)).count() >= column_count {
+            let message = format!(
+                "the quote that opens field {} is not closed in its row; close it or remove it",
+                index + 1
+            );
+            return Err((find_line(text, record), message));
+        }
+    }
+    Ok(())
+}
+
+fn normalize_fields(record: &StringRecord) -> StringRecord {
+    let mut normalized = StringRecord::with_capacity(record.as_slice().len(), record.len());
+    for field in record {
+        if field.bytes().all(|byte| byte.is_ascii_graphic()) {
+            normalized.push_field(field);
+        } else {
+            let visible = field.replace(INVISIBLE_CHARACTERS, "");
+            normalized.push_field(&visible.split_whitespace().collect::<Vec<_>>().join(" "));
+        }
+    }
+    normalized
+}
+
+/// Refuses text in which decoding has replaced a byte, because different bytes then look equal.
+pub fn check_encoding(text: &str) -> Result<&str, &'static str> {
+    if text.contains(char::REPLACEMENT_CHARACTER) {
+        return Err("it is not UTF-8; save the file as CSV UTF-8");
+    }
+    Ok(text)
+}
+
+/// Refuses a number such as `1,200`, which may be 1.2 or 1200.
+pub fn parse_ungrouped_number(text: &str) -> Result<f64, &'static str> {
+    let number = parse_number(text)?;
+    let has_three_decimals = text.split_once(',').is_some_and(|(_, digits)| digits.len() == 3);
+    if has_three_decimals && (1.0..1000.0).contains(&number.abs()) {
+        return Err("the comma may separate thousands or decimals; write the number without it");
+    }
+    Ok(number)
 }
 
 /// Accepts a decimal comma and a typographic minus sign.
@@ -85,4 +153,37 @@ fn find_line(text: &str, record: &StringRecord) -> usize {
     let Some(position) = record.position() else { return 1 };
     let line_ends = text.bytes().skip(position.byte() as usize).take_while(|b| b"\r\n".contains(b));
     position.line() as usize + line_ends.filter(|&byte| byte == b'\n').count()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read_names(text: &str) -> Result<Vec<String>, LineError> {
+        let (_, rows) = read_table(text, &["id", "name"])?;
+        rows.map(|row| Ok(row?.get_field(1).to_owned())).collect()
+    }
+
+    #[test]
+    fn a_quote_that_hides_fields_or_rows_is_refused_with_its_line() {
+        let cases = [
+            ("id,name,x\n1,a,0\n2,\"b,0\n3,c,0\n", 3),
+            ("id,name,x\n1,a,0\n2,\"b,0", 3),
+            ("id,name,x\r\n1,\"a\r\n2,\"b\",0\r\n", 2),
+            ("id;name;x\n1;\"a;0\n2;b\";0\n", 2),
+            ("id,name,\"x\n1,a,0\n", 1),
+            ("id,name,x\n1,a,0\n\"\n", 3),
+        ];
+        for (text, expected_line) in cases {
+            let (line, message) = read_names(text).unwrap_err();
+            assert_eq!((line, message.contains("is not closed")), (expected_line, true), "{text}");
+        }
+    }
+
+    #[test]
+    fn closed_quotes_and_every_kind_of_space_give_the_same_text() {
+        let text =
+            "id,name,x\n1,\"M \"\"V\"\",\r\n1\",0\n2,\u{a0}M\u{202f} \"V\"\u{200b},0\n3,12\" gun";
+        assert_eq!(read_names(text).unwrap(), ["M \"V\", 1", "M \"V\"", "12\" gun"]);
+    }
 }

@@ -19,6 +19,7 @@ mod ramp;
 mod random;
 mod replay;
 mod replay_csv;
+mod replay_time;
 mod scene;
 mod sensor;
 mod target;

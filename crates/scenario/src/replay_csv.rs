@@ -1,20 +1,14 @@
 //! Reads the rows of a trajectory file as spreadsheets and loggers save them.
 
-use jiff::{Timestamp, civil::DateTime, tz::Offset};
-use trackmesh_formats::csv_table::{self, LineError, parse_number};
+use trackmesh_formats::csv_table::{
+    self, LineError, check_encoding, parse_number, parse_ungrouped_number,
+};
 use trackmesh_types::GeoPoint;
 
-use crate::ReplayColumns;
-
-/// Spellings other than ISO 8601 in which the day and the month cannot be confused.
-const DATE_TIME_FORMATS: [&str; 4] = [
-    "%Y/%m/%d %H:%M:%S%.f",
-    "%d.%m.%Y %H:%M:%S%.f",
-    "%d-%b-%Y %H:%M:%S%.f",
-    "%d %b %Y %H:%M:%S%.f",
-];
-/// The year 5138. A larger number is in milliseconds or a finer unit.
-const MAX_UNIX_SECONDS: f64 = 1e11;
+use crate::{
+    ReplayColumns,
+    replay_time::{Time, infer_number_unit, parse_time},
+};
 
 pub(crate) struct Row {
     pub id: String,
@@ -38,23 +32,26 @@ pub(crate) fn read_rows(text: &str, columns: &ReplayColumns) -> Result<Vec<Row>,
     let parse_record = |record: csv_table::Row| {
         header.parse_row(&record).map_err(|message| (record.line, message))
     };
-    records.map(|record| parse_record(record?)).collect()
+    let mut records = records.peekable();
+    let first_line = records.peek().and_then(|row| row.as_ref().ok()).map_or(1, |row| row.line);
+    let rows: Vec<_> = records.map(|record| parse_record(record?)).collect::<Result<_, _>>()?;
+    let unit = infer_number_unit(rows.iter().map(|(row, time)| (row.id.as_str(), *time)))
+        .map_err(|cause| (first_line, format!("column `{}` {cause}", names[1])))?;
+    Ok(rows.into_iter().map(|(row, time)| Row { time_us: time.to_unix_us(unit), ..row }).collect())
 }
 
 impl Header<'_> {
-    fn parse_row(&self, record: &csv_table::Row) -> Result<Row, String> {
-        let id = self.parse_field(record, 0, |text| match text {
-            "" => Err("the ID is empty"),
-            _ => Ok(text.to_lowercase()),
-        })?;
-        let time_us = self.parse_field(record, 1, parse_time_us)?;
+    /// Leaves `time_us` at 0, because the unit of the time depends on the other rows.
+    fn parse_row(&self, record: &csv_table::Row) -> Result<(Row, Time), String> {
+        let id = self.parse_field(record, 0, parse_id)?;
+        let time = self.parse_field(record, 1, parse_time)?;
         let lat_deg = self.parse_field(record, 2, parse_coordinate)?;
         let lon_deg = self.parse_field(record, 3, parse_coordinate)?;
         let altitude_m = match self.indices.len() {
             5 => self.parse_field(record, 4, parse_altitude)?,
             _ => None,
         };
-        Ok(Row { id, time_us, point: GeoPoint { lat_deg, lon_deg }, altitude_m })
+        Ok((Row { id, time_us: 0, point: GeoPoint { lat_deg, lon_deg }, altitude_m }, time))
     }
 
     fn parse_field<T>(
@@ -69,6 +66,21 @@ impl Header<'_> {
     }
 }
 
+/// Removes what a spreadsheet adds to a numeric ID: spaces between thousands, and `.0`.
+fn parse_id(text: &str) -> Result<String, &'static str> {
+    let id = check_encoding(text)?.to_lowercase();
+    if id.is_empty() {
+        return Err("the ID is empty");
+    }
+    if id.contains("e+") && parse_number(&id).is_ok() {
+        return Err("a spreadsheet has rounded this ID; format the column as text");
+    }
+    let digits = id.strip_suffix(".0").or(id.strip_suffix(",0")).unwrap_or(&id);
+    let is_digits = |group: &str| group.bytes().all(|byte| byte.is_ascii_digit());
+    let is_grouped = digits.split(' ').skip(1).all(|group| group.len() == 3);
+    Ok(if is_grouped && digits.split(' ').all(is_digits) { digits.replace(' ', "") } else { id })
+}
+
 /// An empty field gives an invalid position, so that its row is skipped and counted.
 fn parse_coordinate(text: &str) -> Result<f64, &'static str> {
     if text.is_empty() { Ok(f64::NAN) } else { parse_number(text) }
@@ -78,33 +90,9 @@ fn parse_altitude(text: &str) -> Result<Option<f64>, &'static str> {
     if text.is_empty() {
         return Ok(None);
     }
-    if text.split_once(',').is_some_and(|(whole, fraction)| whole.len() < 4 && fraction.len() == 3)
-    {
-        return Err("the comma may separate thousands or decimals; write the number without it");
-    }
-    let altitude_m = parse_number(text)?;
+    let altitude_m = parse_ungrouped_number(text)?;
     if altitude_m.abs() > 1e6 {
         return Err("expected an altitude in metres");
     }
     Ok(Some(altitude_m))
-}
-
-fn parse_time_us(text: &str) -> Result<i64, &'static str> {
-    if let Ok(seconds) = parse_number(text) {
-        if seconds.abs() > MAX_UNIX_SECONDS {
-            return Err("too large for Unix seconds; convert milliseconds to seconds");
-        }
-        return Ok((seconds * 1e6).round() as i64);
-    }
-    let text = text.trim_end_matches("UTC").trim_end().replace(" +", "+").replace(" -", "-");
-    let parse_civil_time = || {
-        let parse_format = |format: &&str| DateTime::strptime(format, &text).ok();
-        let time = text.parse().ok().or_else(|| DATE_TIME_FORMATS.iter().find_map(parse_format))?;
-        Offset::UTC.to_timestamp(time).ok()
-    };
-    let timestamp = text.parse::<Timestamp>().ok().or_else(parse_civil_time);
-    timestamp.map(Timestamp::as_microsecond).ok_or(
-        "expected Unix seconds or an ISO 8601 time such as 2024-01-31 13:02:11 \
-         (a date such as 01/02/2024 is ambiguous)",
-    )
 }

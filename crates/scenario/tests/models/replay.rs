@@ -69,11 +69,54 @@ fn files_as_users_save_them_give_the_same_paths() {
     }
 }
 
+/// Replaces each time of `CLEAN_FILE` by what `format_time` makes of its seconds after noon.
+fn replace_times(format_time: impl Fn(f64) -> String) -> String {
+    [0, 5, 10, 15, 20].into_iter().fold(CLEAN_FILE.to_owned(), |text, second| {
+        text.replace(&format!("2024-01-31 12:00:{second:02}"), &format_time(second.into()))
+    })
+}
+
+#[test]
+fn serial_dates_are_days_and_seconds_of_the_day_stay_seconds() {
+    let to_serial = |second: f64| 45_322.5 + second / 86_400.0;
+    for variant in [
+        replace_times(|second| format!("{:.10}", to_serial(second))),
+        replace_times(|second| format!("{}", 45_322.0 + second)),
+        replace_times(|second| format!("{}", 45_322.25 + second)),
+        replace_times(|second| format!("{second}")),
+    ] {
+        assert!(replay_text(&variant) == replay_text(CLEAN_FILE), "{variant}");
+    }
+    for decimal_count in [0, 2, 4] {
+        let csv = replace_times(|second| format!("{:.decimal_count$}", to_serial(second)));
+        let message = load_replay(csv.as_bytes(), "").unwrap_err().to_string();
+        assert!(message.contains("serial dates, too coarse"), "{message}");
+    }
+}
+
+#[test]
+fn the_spellings_of_one_id_give_one_target() {
+    for [first, second] in [
+        ["a\u{a0}1", "a 1"],
+        ["a\u{a0}", "\u{200b}a"],
+        ["257\u{a0}000\u{202f}001", "257000001"],
+        ["257000001.0", "257000001"],
+    ] {
+        let csv = CLEAN_FILE.replacen("\na,", &format!("\n{first},"), 1);
+        let csv = csv.replace("\na,", &format!("\n{second},"));
+        assert!(replay_text(&csv) == replay_text(CLEAN_FILE), "{csv}");
+    }
+}
+
 #[test]
 fn ambiguous_and_bad_rows_are_refused_with_their_line() {
     for (from, to, expected) in [
         ("2024-01-31 12:00:10", "01/02/2024 12:00:10", "rows.csv:3: column `Time` holds"),
         ("2024-01-31 12:00:10", "1706702410000", "convert milliseconds"),
+        ("2024-01-31 12:00:10", "45322.500116", "mixes spreadsheet serial dates"),
+        ("63.002,", "63.002,\"", "rows.csv:4: the quote that opens field 4 is not closed"),
+        ("b,", "2.57E+08,", "rows.csv:5: column `Name` holds \"2.57E+08\": a spreadsheet"),
+        ("b,", "b\u{fffd}1,", "it is not UTF-8"),
         ("63.002", "north", "rows.csv:4: column `Lat` holds \"north\""),
         ("63.002", "63,002", "rows.csv:4: the row has 5 fields"),
         ("Lon", "Longitude", "no header row has all of the columns Name, Time, Lat, Lon"),

@@ -5,7 +5,9 @@
 use anyhow::ensure;
 use serde_aux::serde_introspection::serde_introspect;
 use toml::Value;
-use trackmesh_formats::csv_table::{Header, is_same_name, parse_number};
+use trackmesh_formats::csv_table::{
+    Header, check_encoding, is_same_name, parse_number, parse_ungrouped_number,
+};
 
 use crate::config::{ApiConfig, BackboneConfig, Config, RadioConfig};
 
@@ -89,6 +91,7 @@ impl KeyColumn {
     }
 
     pub fn parse_value(&self, text: &str) -> Result<Value, &'static str> {
+        let text = check_encoding(text)?;
         match self.kind {
             Kind::Text => Ok(text.into()),
             Kind::Keyword => Ok(text.to_lowercase().into()),
@@ -124,15 +127,10 @@ fn infer_value(text: &str) -> Result<Value, &'static str> {
     if text.starts_with(['[', '{', '"', '\'']) && !is_address {
         return text.parse().or(Err("expected a TOML array, inline table or quoted string"));
     }
-    let Ok(number) = parse_number(text) else {
+    if parse_number(text).is_err() {
         return Ok(text.to_lowercase().parse().map_or(text.into(), Value::Boolean));
-    };
-    let is_grouped = text.split_once(',').is_some_and(|(whole, fraction)| {
-        fraction.len() == 3 && (1..=3).contains(&whole.len()) && whole != "0"
-    });
-    if is_grouped {
-        return Err("the comma may separate thousands or decimals; write the number without it");
     }
+    let number = parse_ungrouped_number(text)?;
     // An integer is valid for a key of either numeric type.
     let integer = number as i64;
     Ok(if integer as f64 == number { integer.into() } else { number.into() })
