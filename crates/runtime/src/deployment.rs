@@ -1,6 +1,12 @@
 //! Runs a node from its configuration file, on real interfaces.
 
-use std::sync::Arc;
+use std::{
+    fs::{self, Permissions},
+    io,
+    os::unix::fs::PermissionsExt,
+    path::Path,
+    sync::Arc,
+};
 
 use anyhow::{Context, bail};
 use trackmesh_api::ApiConfig;
@@ -33,6 +39,9 @@ pub fn run_node(config: &Config) -> anyhow::Result<()> {
             let directory = config.get_archive_directory();
             let archive = Archive::open(Arc::new(DiskFileSystem::new(&directory)))
                 .with_context(|| format!("cannot open the archive {}", directory.display()))?;
+            if let Err(error) = deny_other_users(&directory) {
+                tracing::warn!(%error, "cannot close the archive to other local users");
+            }
             RoleSetup::Root {
                 archive: Box::new(archive),
                 replicas: config.replicas.clone(),
@@ -59,6 +68,12 @@ pub fn run_node(config: &Config) -> anyhow::Result<()> {
         "started"
     );
     daemon.run(link)
+}
+
+/// An archive that version 0.1.0 created, or that was copied, may be readable by every user.
+fn deny_other_users(directory: &Path) -> io::Result<()> {
+    let mode = fs::metadata(directory)?.permissions().mode();
+    fs::set_permissions(directory, Permissions::from_mode(mode & !0o007))
 }
 
 /// Checks the files that `config` names, without opening a socket or writing.

@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File, TryLockError},
     io,
-    os::unix::fs::FileExt,
+    os::unix::fs::{DirBuilderExt, FileExt},
     path::{Path, PathBuf},
     sync::{
         Arc, OnceLock,
@@ -42,13 +42,13 @@ impl DiskFileSystem {
     }
 }
 
-/// Creates `directory` and its ancestors, durably.
+/// Creates `directory` and its ancestors, durably and closed to other users.
 fn create_directory(directory: &Path) -> io::Result<()> {
     if directory.as_os_str().is_empty() || directory.is_dir() {
         return Ok(());
     }
     directory.parent().map_or(Ok(()), create_directory)?;
-    fs::create_dir_all(directory)?;
+    fs::DirBuilder::new().recursive(true).mode(0o750).create(directory)?;
     sync_parent(directory)
 }
 
