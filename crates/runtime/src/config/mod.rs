@@ -3,6 +3,7 @@
 mod api;
 mod check;
 mod fleet;
+mod host;
 #[cfg(test)]
 mod tests;
 

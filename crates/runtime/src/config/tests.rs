@@ -81,3 +81,24 @@ fn two_nodes_need_different_ids_and_the_same_radio_plan() {
     let other_subnet = ROOT.replace("198.18.", "198.19.");
     assert_eq!(check(RADAR, &other_subnet).unwrap().unwrap(), "radio.subnet differs");
 }
+
+#[test]
+fn two_nodes_on_one_host_need_their_own_directory_and_api_port() {
+    let check = |edits: &[(&str, &str)], directory: &str, api_port: u16| {
+        let first = edits.iter().fold(ROOT.to_owned(), |text, (old, new)| text.replace(old, new));
+        let second = first.replace("id = 2", "id = 3").replace("\"data\"", directory);
+        let second = format!("{second}[api]\nlisten = '127.0.0.1:{api_port}'");
+        let [first, second] = [first, second].map(|text| parse_config(&text).unwrap());
+        first.check_host_resources(&second).err().map(|error| error.to_string())
+    };
+    assert_eq!(check(&[], "'data'", 7480), None);
+    let same_host_edits =
+        [("198.18.", "127.77."), ("192.0.2.3:7402", "192.0.2.2:7403"), ("192.0.2.", "127.0.0.")];
+    for edit in same_host_edits {
+        for directory in ["'data'", "'./data/'", "'/etc/../etc/trackmesh/data'"] {
+            assert!(check(&[edit], directory, 7481).unwrap().contains("data_directory"));
+        }
+        assert!(check(&[edit], "'other'", 7480).unwrap().contains("port 7480 in api.listen"));
+        assert_eq!(check(&[edit], "'other'", 7481), None);
+    }
+}

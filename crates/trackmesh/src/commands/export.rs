@@ -1,10 +1,10 @@
 //! `trackmesh export`.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{self, BufWriter, Write},
     ops::RangeInclusive,
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
@@ -37,7 +37,7 @@ pub struct Arguments {
     /// Only this track, followed through merges. Can be repeated
     #[arg(long = "id", value_name = "ID")]
     ids: Vec<TrackId>,
-    /// [default: geojson if the output file ends in .geojson or .json, otherwise csv]
+    /// [default: by the extension of the output file, .csv, .geojson or .json; csv without one]
     #[arg(long, ignore_case = true)]
     format: Option<Format>,
     /// The file to create. An existing file is never overwritten [default: standard output]
@@ -45,10 +45,23 @@ pub struct Arguments {
     out: Option<PathBuf>,
 }
 
-#[derive(Clone, Copy, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 enum Format {
     Csv,
     Geojson,
+}
+
+/// Refuses an extension that names another format, unless `format` is explicit.
+fn select_format(format: Option<Format>, path: Option<&Path>) -> anyhow::Result<Format> {
+    let extension = path.and_then(Path::extension).map(|e| e.to_string_lossy().to_lowercase());
+    match (format, extension.as_deref()) {
+        (Some(format), _) => Ok(format),
+        (None, None | Some("csv" | "txt")) => Ok(Format::Csv),
+        (None, Some("geojson" | "json")) => Ok(Format::Geojson),
+        (None, Some(extension)) => anyhow::bail!(
+            "export does not write .{extension} files; end --out in .csv or .geojson, or give --format"
+        ),
+    }
 }
 
 fn parse_cycle(text: &str) -> Result<Cycle, String> {
@@ -62,6 +75,7 @@ fn parse_cycle(text: &str) -> Result<Cycle, String> {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
+    let format = select_format(arguments.format, arguments.out.as_deref())?;
     let config = arguments.connection.build_config(arguments.bbox)?;
     let mut client = NodeClient::new(&config, REQUEST_TIMEOUT)?;
     let saved = client.fetch_saved_range().context("cannot list the saved cycles")?;
@@ -72,13 +86,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
         !cycles.is_empty(),
         "no cycle from {from} to {to} is saved; the saved cycles are {oldest} to {newest}"
     );
-    let mut write =
-        |output: &mut dyn Write| write_export(output, &arguments, &mut client, cycles.clone());
+    let mut write = |output: &mut dyn Write| {
+        write_export(output, format, &arguments, &mut client, cycles.clone())
+    };
     match &arguments.out {
         Some(path) => {
             let file = File::create_new(path)
                 .with_context(|| format!("cannot create {}", path.display()))?;
-            write(&mut BufWriter::new(file))?;
+            // A truncated file would pass for a complete one, and would block the next attempt.
+            write(&mut BufWriter::new(file)).inspect_err(|_| drop(fs::remove_file(path)))?;
         }
         None => write_stdout(write)?,
     }
@@ -87,15 +103,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
 
 fn write_export(
     output: &mut dyn Write,
+    format: Format,
     arguments: &Arguments,
     client: &mut NodeClient,
     cycles: RangeInclusive<Cycle>,
 ) -> anyhow::Result<()> {
-    let extension = arguments.out.as_ref().and_then(|path| path.extension());
-    let is_json =
-        extension.is_some_and(|e| ["geojson", "json"].iter().any(|n| e.eq_ignore_ascii_case(n)));
     let row_count;
-    match arguments.format.unwrap_or(if is_json { Format::Geojson } else { Format::Csv }) {
+    match format {
         Format::Csv => {
             let mut writer = TableWriter::new(output)?;
             row_count = visit_selection(arguments, client, cycles, |p| writer.write_picture(p))?;
@@ -153,6 +167,15 @@ fn visit_selection(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_extension_selects_the_format_or_is_refused() {
+        let select = |format, path| select_format(format, Some(Path::new(path))).ok();
+        assert_eq!(["a.CSV", "a"].map(|path| select(None, path)), [Some(Format::Csv); 2]);
+        assert_eq!(select(None, "a.GeoJSON"), Some(Format::Geojson));
+        assert_eq!(["a.kml", "a.xlsx", "a.csv.gz"].map(|path| select(None, path)), [None; 3]);
+        assert_eq!(select(Some(Format::Geojson), "a.dat"), Some(Format::Geojson));
+    }
 
     #[test]
     fn every_spelling_of_a_time_gives_the_same_cycle() {

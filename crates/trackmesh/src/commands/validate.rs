@@ -43,6 +43,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
             for (other_path, other) in &fleet {
                 let describe = || format!("{} against {other_path}", path.display());
                 config.check_compatibility(other).with_context(describe)?;
+                config.check_host_resources(other).with_context(describe)?;
             }
             let warnings = config.list_warnings().into_iter().map(String::from).collect();
             fleet.insert(path.display().to_string(), config);
