@@ -13,6 +13,12 @@ pub enum Endpoint {
     Tcp(SocketAddr),
 }
 
+impl Endpoint {
+    pub fn is_ipv4_multicast(self) -> bool {
+        matches!(self, Self::Udp(SocketAddr::V4(address)) if address.ip().is_multicast())
+    }
+}
+
 impl FromStr for Endpoint {
     type Err = anyhow::Error;
 

@@ -13,6 +13,7 @@ pub mod keys;
 pub mod link;
 mod log_limit;
 pub mod memory;
+mod multicast;
 mod request;
 pub mod sender;
 pub mod socket;

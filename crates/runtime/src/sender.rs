@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, Write},
-    net::SocketAddr,
+    net::{Ipv4Addr, SocketAddr},
     os::fd::AsRawFd,
     thread,
     time::{Duration, Instant},
@@ -19,25 +19,37 @@ const DISCARD_BYTES: usize = 1 << 20;
 /// Shorter sleeps would cost more than the sends between them.
 const MIN_SLEEP: Duration = Duration::from_millis(1);
 
+#[derive(Clone, Copy)]
+pub struct MulticastOptions {
+    pub ttl: u8,
+    /// The address of the outgoing interface. Without it, the routing table decides.
+    pub interface: Option<Ipv4Addr>,
+}
+
 pub struct MessageSender {
     endpoint: Endpoint,
     rate_bit_s: f64,
-    multicast_ttl: u8,
+    multicast: MulticastOptions,
     socket: Option<Socket>,
     log_limit: LogLimit,
 }
 
 impl MessageSender {
-    pub fn new(endpoint: Endpoint, rate_bit_s: f64, multicast_ttl: u8) -> Self {
-        Self { endpoint, rate_bit_s, multicast_ttl, socket: None, log_limit: LogLimit::default() }
+    pub fn new(endpoint: Endpoint, rate_bit_s: f64, multicast: MulticastOptions) -> Self {
+        Self { endpoint, rate_bit_s, multicast, socket: None, log_limit: LogLimit::default() }
     }
 
-    /// On a failure, logs it and drops the remaining messages. The next call opens a new socket.
+    /// On a failure, logs it and drops the remaining messages. The next call opens a new socket,
+    /// which also finds an interface that was replugged.
     pub fn send_messages(&mut self, messages: &[Vec<u8>]) {
         if let Err(error) = self.write_messages(messages)
             && let Some(error_count) = self.log_limit.admit_message(clock::read_monotonic_clock())
         {
-            tracing::warn!(endpoint = %self.endpoint, %error, error_count, "cannot send");
+            let needs_interface =
+                self.endpoint.is_ipv4_multicast() && self.multicast.interface.is_none();
+            let hint =
+                if needs_interface { "; --multicast-interface chooses the interface" } else { "" };
+            tracing::warn!(endpoint = %self.endpoint, %error, error_count, "cannot send{hint}");
         }
     }
 
@@ -72,8 +84,11 @@ impl MessageSender {
                 let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
                 socket.set_broadcast(true)?;
                 match address {
-                    SocketAddr::V4(_) => socket.set_multicast_ttl_v4(self.multicast_ttl.into())?,
-                    SocketAddr::V6(_) => socket.set_multicast_hops_v6(self.multicast_ttl.into())?,
+                    SocketAddr::V4(_) => socket.set_multicast_ttl_v4(self.multicast.ttl.into())?,
+                    SocketAddr::V6(_) => socket.set_multicast_hops_v6(self.multicast.ttl.into())?,
+                }
+                if let Some(interface) = self.multicast.interface {
+                    socket.set_multicast_if_v4(&interface)?;
                 }
                 Ok(socket)
             }
@@ -102,7 +117,9 @@ mod tests {
     #[test]
     fn a_closed_connection_is_opened_again_for_the_next_messages() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let mut sender = MessageSender::new(Endpoint::Tcp(listener.local_addr().unwrap()), 1e8, 1);
+        let multicast = MulticastOptions { ttl: 1, interface: None };
+        let mut sender =
+            MessageSender::new(Endpoint::Tcp(listener.local_addr().unwrap()), 1e8, multicast);
         for expected in [b"abcd", b"efgh"] {
             sender.send_messages(&[expected[..2].to_vec(), expected[2..].to_vec()]);
             let (mut display, mut received) = (listener.accept().unwrap().0, [0; 4]);

@@ -13,6 +13,7 @@ use trackmesh_types::Instant;
 
 use crate::{
     endpoint::Endpoint,
+    multicast::MulticastMembership,
     socket::{BatchReceiver, MAX_DATAGRAM_BYTES, bind_configured_socket},
 };
 
@@ -26,7 +27,7 @@ const READ_BYTES: usize = 16 << 10;
 const MAX_READ_COUNT: usize = 64;
 
 pub enum Port {
-    Udp { socket: UdpSocket, receiver: BatchReceiver },
+    Udp { socket: UdpSocket, receiver: BatchReceiver, membership: Option<MulticastMembership> },
     Tcp(LineStream),
 }
 
@@ -37,21 +38,25 @@ impl Port {
             Endpoint::Udp(address) => address,
             Endpoint::Tcp(address) => return Ok(Self::Tcp(LineStream::new(address))),
         };
-        let socket = bind_configured_socket(address, |socket| match address.ip() {
+        let membership = match address.ip() {
             IpAddr::V4(group) if group.is_multicast() => {
-                socket.set_reuse_address(true)?;
-                let interface = multicast_interface.unwrap_or(Ipv4Addr::UNSPECIFIED);
-                socket.join_multicast_v4(&group, &interface)
+                Some(MulticastMembership::join_group(group, multicast_interface)?)
             }
-            _ => Ok(()),
+            _ => None,
+        };
+        let socket = bind_configured_socket(address, |socket| {
+            socket.set_reuse_address(membership.is_some())
         })?;
-        Ok(Self::Udp { socket, receiver: BatchReceiver::new(MAX_DATAGRAM_BYTES) })
+        Ok(Self::Udp { socket, receiver: BatchReceiver::new(MAX_DATAGRAM_BYTES), membership })
     }
 
     /// Passes each waiting datagram, or each run of complete lines of a stream, to `handle`.
     pub fn receive(&mut self, now: Instant, mut handle: impl FnMut(&[u8])) -> io::Result<()> {
         match self {
-            Self::Udp { socket, receiver } => {
+            Self::Udp { socket, receiver, membership } => {
+                if let Some(membership) = membership {
+                    membership.renew_membership(now);
+                }
                 receiver.receive(socket, |datagram| handle(datagram.bytes));
                 Ok(())
             }

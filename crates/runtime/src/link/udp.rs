@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::Context;
 use nix::sys::socket::{setsockopt, sockopt::ReceiveTimestampns};
+use socket2::SockRef;
 use trackmesh_types::{Frame, Instant, Interface, NodeId};
 
 use super::{Link, ReceivedFrame, pacer::Pacer};
@@ -15,6 +16,7 @@ use crate::{
     clock,
     config::{BackboneConfig, RadioConfig},
     log_limit::LogLimit,
+    multicast::MulticastMembership,
     socket::{BatchReceiver, Descriptors, MAX_DATAGRAM_BYTES, bind_configured_socket, bind_socket},
 };
 
@@ -38,6 +40,7 @@ struct Radio {
     broadcast_socket: UdpSocket,
     beacon_socket: UdpSocket,
     ack_socket: UdpSocket,
+    membership: Option<MulticastMembership>,
     pacer: Pacer,
 }
 
@@ -98,6 +101,7 @@ impl UdpLink {
 
 impl Link for UdpLink {
     fn receive(&mut self, now: Instant, frames: &mut Vec<ReceivedFrame>) {
+        self.radio.renew_membership(now);
         self.send_due_frames(now);
         // The kernel loops the broadcasts of this node back to it.
         let own_source = Some(SocketAddrV4::new(self.radio.own_address, self.radio.config.port));
@@ -165,15 +169,14 @@ impl Radio {
         // Several nodes on one host share the two broadcast ports.
         let bind_shared = |port: u16| {
             bind_configured_socket((config.get_broadcast_address(), port).into(), |socket| {
-                socket.set_reuse_address(true)?;
-                let join = |group| socket.join_multicast_v4(&group, &own_address);
-                config.multicast_group.map_or(Ok(()), join)
+                socket.set_reuse_address(true)
             })
         };
         let beacon_socket = bind_shared(config.port + 1)?;
         let ack_socket = bind_socket((own_address, config.port + 1).into())?;
         setsockopt(&beacon_socket, ReceiveTimestampns, &true)?;
         setsockopt(&ack_socket, ReceiveTimestampns, &true)?;
+        let join = |group| MulticastMembership::join_group(group, Some(own_address));
         Ok(Self {
             config: config.clone(),
             own_address,
@@ -181,8 +184,19 @@ impl Radio {
             broadcast_socket: bind_shared(config.port)?,
             beacon_socket,
             ack_socket,
+            membership: config.multicast_group.map(join).transpose()?,
             pacer: Pacer::new(config.to_link_config().rate_bit_s, RADIO_QUEUE_FRAMES),
         })
+    }
+
+    /// The outgoing multicast interface is an index too, which changes when the radio is replugged.
+    fn renew_membership(&mut self, now: Instant) {
+        if self.membership.as_mut().is_some_and(|membership| membership.renew_membership(now))
+            && let Err(error) =
+                SockRef::from(&self.unicast_socket).set_multicast_if_v4(&self.own_address)
+        {
+            tracing::warn!(%error, "cannot select the radio as the multicast interface");
+        }
     }
 
     fn get_destination(&self, frame: &Frame) -> Option<SocketAddrV4> {

@@ -1,6 +1,6 @@
 //! `trackmesh publish`.
 
-use std::time::Duration;
+use std::{net::Ipv4Addr, time::Duration};
 
 use anyhow::ensure;
 use clap::ValueEnum;
@@ -9,7 +9,11 @@ use trackmesh_formats::{
     asterix::{DataSource, PictureEncoder},
     cot::EventEncoder,
 };
-use trackmesh_runtime::{clock, endpoint::Endpoint, sender::MessageSender};
+use trackmesh_runtime::{
+    clock,
+    endpoint::Endpoint,
+    sender::{MessageSender, MulticastOptions},
+};
 use trackmesh_types::{BoundingBox, Picture};
 
 use super::{Outcome, connection::ConnectionArguments};
@@ -36,6 +40,10 @@ pub struct Arguments {
     /// The time to live of multicast datagrams
     #[arg(long, default_value_t = 1)]
     multicast_ttl: u8,
+    /// This host's address on the interface that multicast datagrams leave by
+    /// [default: that of the routing table]
+    #[arg(long, value_name = "IP")]
+    multicast_interface: Option<Ipv4Addr>,
     /// Exit after this many pictures
     #[arg(long)]
     count: Option<u64>,
@@ -91,7 +99,14 @@ impl Encoder {
 pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     let mut encoder = Encoder::new(&arguments)?;
     let rate_bit_s = f64::from(arguments.rate_mbit_s) * 1e6;
-    let mut sender = MessageSender::new(arguments.to, rate_bit_s, arguments.multicast_ttl);
+    let multicast =
+        MulticastOptions { ttl: arguments.multicast_ttl, interface: arguments.multicast_interface };
+    ensure!(
+        multicast.interface.is_none() || arguments.to.is_ipv4_multicast(),
+        "--multicast-interface needs an IPv4 multicast group, but --to is {}",
+        arguments.to
+    );
+    let mut sender = MessageSender::new(arguments.to, rate_bit_s, multicast);
     let client = Client::connect(arguments.connection.build_config(arguments.bbox)?)?;
     let mut picture_count = 0;
     while arguments.count.is_none_or(|count| picture_count < count) {
