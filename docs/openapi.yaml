@@ -360,6 +360,7 @@ components:
                 partial: { $ref: "#/components/schemas/Partition" }
         clock_offset_ms: { type: number, description: The wall clock minus network time. }
         local_track_count: { type: integer }
+        feed_fault: { type: [string, "null"], description: "On a radar: why its feed is unusable." }
         head_load: { type: [integer, "null"] }
         neighbours: { type: array, items: { type: object, required: [id, quality] } }
         heads:

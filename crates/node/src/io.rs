@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{
-    Boot, BoundingBox, ClusteringPolicy, Cycle, GeoPoint, Interface, KeyRing, LinkConfig, NodeId,
-    Publication, TrackList,
+    Boot, BoundingBox, ClusteringPolicy, Cycle, FeedFault, GeoPoint, Interface, KeyRing,
+    LinkConfig, NodeId, Publication, TrackList,
 };
 
 use crate::Job;
@@ -35,6 +35,8 @@ pub enum Input<'a> {
         bytes: &'a [u8],
     },
     TrackList(TrackList),
+    /// Why the input of the feed is unusable from now on, or `None` once it is usable again.
+    FeedFault(Option<FeedFault>),
     /// The time that `Node::next_deadline` named has come.
     Timeout,
     /// Clients of this node want pictures of `area` (`None`: all). Holds for 3 s, so repeat it.

@@ -9,6 +9,7 @@ mod backlog;
 mod clustering;
 mod context;
 mod dispatch;
+mod feed;
 mod head;
 mod io;
 mod list_age;

@@ -4,8 +4,8 @@ use std::{ops::Range, time::Duration};
 
 use trackmesh_types::{Instant, Now, UnixTime};
 
-/// A list whose time stamp has an age in this range is trusted, in seconds.
-const TRUSTED_AGES_S: Range<f64> = -0.25..0.9;
+/// A time stamp that is further in the future comes from a wrong clock.
+const MAX_LEAD_S: f64 = 0.25;
 /// The time between two successive lists of a feed. Lists after two pauses are further apart.
 const STEADY_INTERVALS: Range<Duration> = Duration::from_millis(500)..Duration::from_millis(1500);
 /// Two ages or clock offsets that differ by less than this count as equal.
@@ -22,11 +22,12 @@ pub struct ListAges {
 }
 
 impl ListAges {
-    /// Returns how long ago the sensor took the list with `stamp`, or `None` if it may be old.
+    /// Returns how long ago the sensor took the list with `stamp`, or `None` if that is unknown.
     ///
-    /// The backlog after a pause has ages that differ from list to list. A sensor whose clock is
-    /// wrong has the same age each second, and its lists are taken to be of the current cycle.
-    pub fn find_age_s(&mut self, now: Now, network_time: UnixTime, stamp: UnixTime) -> Option<f64> {
+    /// A time stamp in the past is trusted, because a clock that is behind cannot be told from a
+    /// delay. The lists of a clock that is steadily ahead are dated by their arrival. The backlog
+    /// after a pause is not steady: its ages differ from list to list.
+    pub fn find_age_s(&mut self, now: Now, stamp: UnixTime) -> Option<f64> {
         let age_s = now.wall.seconds_since(stamp);
         let mut is_steady = false;
         if let Some((last, last_age_s)) = self.last_list.replace((now, age_s)) {
@@ -41,11 +42,7 @@ impl ListAges {
         if now.monotonic < self.distrusted_until {
             return None;
         }
-        if TRUSTED_AGES_S.contains(&age_s) {
-            return Some(age_s);
-        }
-        let cycle_start = network_time.add_seconds(0.1).to_cycle().start_time();
-        is_steady.then(|| network_time.seconds_since(cycle_start))
+        if age_s >= -MAX_LEAD_S { Some(age_s) } else { is_steady.then_some(0.0) }
     }
 }
 
@@ -54,30 +51,30 @@ mod tests {
     use super::*;
 
     /// Each list is its arrival time, the error of the wall clock then, and its time stamp.
-    fn list_accepted(lists: &[[f64; 3]]) -> Vec<bool> {
+    fn list_ages_s(lists: &[[f64; 3]]) -> Vec<Option<f64>> {
         let to_time = |seconds| UnixTime(1_800_000_000_000_000).add_seconds(seconds);
         let mut ages = ListAges::default();
-        let is_accepted = |&[time_s, error_s, stamp_s]: &[f64; 3]| {
+        let find_age_s = |&[time_s, error_s, stamp_s]: &[f64; 3]| {
             let now =
                 Now { monotonic: Instant((time_s * 1e6) as u64), wall: to_time(time_s + error_s) };
-            ages.find_age_s(now, to_time(time_s), to_time(stamp_s)).is_some()
+            ages.find_age_s(now, to_time(stamp_s))
         };
-        lists.iter().map(is_accepted).collect()
+        lists.iter().map(find_age_s).collect()
     }
 
     #[test]
-    fn a_sensor_with_a_wrong_clock_is_accepted_from_its_second_list() {
-        assert_eq!(list_accepted(&[[1.0, 0.0, 61.0], [2.0, 0.0, 62.0]]), [false, true]);
+    fn a_sensor_whose_clock_is_ahead_is_accepted_from_its_second_list() {
+        assert_eq!(list_ages_s(&[[1.0, 0.0, 61.0], [2.0, 0.0, 62.0]]), [None, Some(0.0)]);
     }
 
     #[test]
     fn equally_old_lists_after_two_pauses_are_no_steady_error() {
-        assert_eq!(list_accepted(&[[2.5, 0.0, 1.0], [9.5, 0.0, 8.0]]), [false, false]);
+        assert_eq!(list_ages_s(&[[2.5, 0.0, 1.0], [9.5, 0.0, 8.0]]), [Some(1.5); 2]);
     }
 
     #[test]
     fn a_clock_step_during_a_pause_makes_no_old_list_look_new() {
         let lists = [[1.0, 2.5, 3.5], [4.9, 0.0, 4.5], [5.0, 0.0, 5.0]];
-        assert_eq!(list_accepted(&lists), [true, false, true]);
+        assert_eq!(list_ages_s(&lists), [Some(0.0), None, Some(0.0)]);
     }
 }

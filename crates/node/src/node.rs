@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 use trackmesh_mesh::{Mesh, MeshConfig, MeshEvent, SinkOffer};
 use trackmesh_replication::Replica;
 use trackmesh_types::{
-    Frame, GeoPoint, Instant, NeighbourStatus, NodeId, NodeStatus, Now, Role, Scope, TrackList,
+    Frame, GeoPoint, Instant, NeighbourStatus, NodeId, NodeStatus, Now, Role, Scope, UnixTime,
 };
 use trackmesh_wire::RadarMessage;
 
@@ -15,6 +15,7 @@ use crate::{
     clustering::Clustering,
     context::Context,
     dispatch::{notify_radar, receive_detour, receive_report},
+    feed::{CycleList, Feed},
     head::Head,
     message::{Attempt, Message, Payload, is_report, is_urgent},
     pictures::Pictures,
@@ -56,7 +57,7 @@ struct Roles {
     pictures: Pictures,
     backlog: Backlog,
     /// A track list, and when to handle it.
-    deferred_list: Option<(Instant, TrackList)>,
+    deferred_list: Option<(Instant, CycleList)>,
     idle_phase_deadline: Instant,
     own_picture_deadline: Instant,
     scope: Option<Scope>,
@@ -116,8 +117,16 @@ impl Node {
         let (mut context, roles) = self.split();
         match input {
             Input::Frame { interface, bytes } => context.mesh.handle_frame(now, interface, bytes),
-            Input::TrackList(list) => roles.receive_list(&mut context, list),
+            Input::TrackList(list) => roles.drive_feed(&mut context, |feed, network_time| {
+                feed.add_list(now, network_time, list)
+            }),
+            Input::FeedFault(fault) => {
+                roles.radar.iter_mut().for_each(|radar| radar.feed.set_driver_fault(fault))
+            }
             Input::Timeout => {
+                roles.drive_feed(&mut context, |feed, network_time| {
+                    feed.handle_timeout(now, network_time)
+                });
                 if let Some((origin, payload)) = roles.backlog.pop_message(now.monotonic) {
                     roles.handle_payload(&mut context, origin, payload);
                 }
@@ -180,6 +189,11 @@ impl Node {
         self.mesh.is_waiting_for_acks()
     }
 
+    /// Returns the time whose whole seconds are the starts of cycles.
+    pub fn get_network_time(&self, now: Now) -> UnixTime {
+        self.mesh.get_network_time(now)
+    }
+
     /// After a change to the replica, the driver sends `Input::Timeout`.
     pub fn replica_mut(&mut self) -> Option<&mut Replica> {
         self.roles.sink.replica_mut()
@@ -218,6 +232,7 @@ impl Node {
             scope: self.mesh.get_sink().map(|sink| sink.scope),
             clock_offset_ms: now.wall.seconds_since(network_time) * 1e3,
             local_track_count: radar.as_ref().map_or(0, Radar::count_tracks),
+            feed_fault: radar.as_ref().and_then(|radar| radar.feed.get_fault(now)),
             head_load: head.get_load(),
             neighbours: Vec::new(),
             heads: Vec::new(),
@@ -269,6 +284,9 @@ impl Roles {
         let deadlines = [
             self.clustering.next_deadline(),
             self.radar.as_ref().map_or(Instant::NEVER, Radar::next_deadline),
+            self.radar.as_ref().map_or(Instant::NEVER, |radar| {
+                radar.feed.next_deadline(context.now, context.mesh.get_network_time(context.now))
+            }),
             self.get_flush_deadline().max(context.now.monotonic + STEP_INTERVAL),
             self.sink.next_deadline(context),
             self.pictures.next_deadline(),
@@ -283,14 +301,25 @@ impl Roles {
         self.backlog.postpone_deadline(self.head.next_deadline())
     }
 
-    fn receive_list(&mut self, context: &mut Context, list: TrackList) {
+    /// Applies `action` to the feed at the network time, and reports the list that it returns.
+    fn drive_feed(
+        &mut self,
+        context: &mut Context,
+        action: impl FnOnce(&mut Feed, UnixTime) -> Option<CycleList>,
+    ) {
+        let network_time = context.mesh.get_network_time(context.now);
+        let Some(list) =
+            self.radar.as_mut().and_then(|radar| action(&mut radar.feed, network_time))
+        else {
+            return;
+        };
         match self.clustering.compute_report_delay(context.now, context.mesh) {
             Some(delay) => self.deferred_list = Some((context.now.monotonic + delay, list)),
             None => self.handle_list(context, list),
         }
     }
 
-    fn handle_list(&mut self, context: &mut Context, list: TrackList) {
+    fn handle_list(&mut self, context: &mut Context, list: CycleList) {
         let Some(radar) = &mut self.radar else { return };
         if let Some(report) = radar.handle_list(context, &mut self.clustering, list) {
             tracing::debug!(track_count = report.tracks.len(), "bypassing the heads");

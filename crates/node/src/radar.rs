@@ -19,7 +19,7 @@ use crate::{
     clustering::Clustering,
     context::Context,
     dispatch::{Dispatcher, get_max_report_bytes, withhold_report},
-    list_age::ListAges,
+    feed::{CycleList, Feed},
     message::{Message, SyncReply},
 };
 
@@ -38,7 +38,6 @@ const BURST_DURATION: Duration = Duration::from_secs(1);
 const MAX_SAMPLE_AGE_CYCLES: u64 = 2;
 /// The most ended tracks of one list whose last samples are kept.
 const MAX_LAST_SAMPLE_COUNT: usize = 8;
-const FEED_TIMEOUT_CYCLES: u64 = 2;
 /// For this many lists a radar sends nothing that has no head. When a whole network starts at
 /// once, its raw tracks would congest the root radios and delay the first election.
 const ELECTION_LIST_COUNT: u64 = 2;
@@ -63,7 +62,7 @@ pub struct Radar {
     last_list: Option<(Cycle, TrackList)>,
     /// The start of the cycle of `last_list`, on the clock of the sensor.
     cycle_start: UnixTime,
-    list_ages: ListAges,
+    pub feed: Feed,
     /// One message for each labelled track that has just ended, with its label.
     last_samples: Vec<RadarMessage>,
 }
@@ -84,7 +83,7 @@ impl Radar {
             has_found_heads: false,
             last_list: None,
             cycle_start: UnixTime(0),
-            list_ages: ListAges::default(),
+            feed: Feed::default(),
             last_samples: Vec::new(),
         }
     }
@@ -102,26 +101,13 @@ impl Radar {
         &mut self,
         context: &mut Context,
         clustering: &mut Clustering,
-        mut list: TrackList,
+        CycleList { cycle, mut list, cycle_start }: CycleList,
     ) -> Option<RadarReport> {
-        if !list.sensor_position.is_valid() {
-            return None;
-        }
-        let list_age_s = self.list_ages.find_age_s(
-            context.now,
-            context.mesh.get_network_time(context.now),
-            list.time,
-        )?;
-        let list_time = context.mesh.get_network_time(context.now).add_seconds(-list_age_s);
-        let cycle = list_time.add_seconds(0.5).to_cycle();
-        if self.last_list.as_ref().is_some_and(|(last_cycle, _)| *last_cycle == cycle) {
-            return None;
-        }
         context.mesh.set_position(list.sensor_position);
         self.turns.widen_list(&mut list);
         let ended_tracks = self.update_labels(context, cycle, &list);
         self.send_last_samples(context);
-        self.cycle_start = list.time.add_seconds(cycle.start_time().seconds_since(list_time));
+        self.cycle_start = cycle_start;
         let mut report =
             self.create_report(context, cycle, &list, |number| self.labels.get_key(number));
         let direct_report = self.labels.extract_direct_tracks(&mut report);
@@ -246,13 +232,14 @@ impl Radar {
         let Some(sink) = context.mesh.get_sink() else { return };
         let network_time = context.mesh.get_network_time(context.now);
         let cycle = network_time.to_cycle();
-        let sensor = self.last_list.as_ref().map(|(list_cycle, list)| SensorState {
+        let feed_fault = self.feed.get_fault(context.now);
+        let sensor = self.last_list.as_ref().map(|(_, list)| SensorState {
             position: list.sensor_position.into(),
             range_m: list.sensor_range_m as u32,
             track_count: list.tracks.len() as u32,
             health: RadarHealth {
-                feed_ok: cycle.cycles_since(*list_cycle) < FEED_TIMEOUT_CYCLES,
-                feed_fault: None,
+                feed_ok: feed_fault.is_none(),
+                feed_fault,
                 version: [
                     env!("CARGO_PKG_VERSION_MAJOR"),
                     env!("CARGO_PKG_VERSION_MINOR"),

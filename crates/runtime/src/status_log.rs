@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use trackmesh_node::Node;
-use trackmesh_types::{Instant, Now, ReplicaState, Scope};
+use trackmesh_types::{FeedFault, Instant, Now, ReplicaState, Scope};
 
 use crate::log_limit::LogLimit;
 
@@ -26,6 +26,7 @@ struct State {
 pub struct StatusLog {
     next_check_time: Instant,
     state: State,
+    feed_fault: Option<FeedFault>,
     stall_limit: LogLimit,
 }
 
@@ -47,6 +48,12 @@ impl StatusLog {
         }
         self.next_check_time = now.monotonic + CHECK_INTERVAL;
         let status = node.get_brief_status(now);
+        if std::mem::replace(&mut self.feed_fault, status.feed_fault) != status.feed_fault {
+            match status.feed_fault {
+                Some(fault) => tracing::warn!("the track feed is unusable: {fault}"),
+                None => tracing::info!("the track feed is usable"),
+            }
+        }
         let state = State {
             scope: status.scope,
             is_head: status.head_load.is_some(),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BiasEstimate, BoundingBox, Cycle, GeoPoint, NodeId, Scope};
+use crate::{BiasEstimate, BoundingBox, Cycle, FeedFault, GeoPoint, NodeId, Scope};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -47,6 +47,8 @@ pub struct NodeStatus {
     /// The wall clock minus the network time.
     pub clock_offset_ms: f64,
     pub local_track_count: u32,
+    /// On a radar: why its feed is unusable.
+    pub feed_fault: Option<FeedFault>,
     /// The load of the last cycle, if this node is a head.
     pub head_load: Option<u32>,
     pub neighbours: Vec<NeighbourStatus>,
@@ -96,7 +98,7 @@ pub struct RadarStatus {
 pub struct RadarHealth {
     pub feed_ok: bool,
     /// Why `feed_ok` is false, if the radar has said so.
-    pub feed_fault: Option<crate::FeedFault>,
+    pub feed_fault: Option<FeedFault>,
     /// Major, minor and patch.
     pub version: [u8; 3],
     /// A fingerprint of the key that the radar seals with.

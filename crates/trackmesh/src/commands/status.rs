@@ -9,7 +9,7 @@ use std::{
 use tabwriter::TabWriter;
 use trackmesh_client::{ClientConfig, ClientError, NodeClient};
 use trackmesh_formats::json::get_scope_name;
-use trackmesh_types::{NodeStatus, RadarStatus, ReplicaState, Scope};
+use trackmesh_types::{NodeStatus, RadarHealth, RadarStatus, ReplicaState, Scope};
 
 use super::{Outcome, connection::ConnectionArguments, output::write_stdout};
 
@@ -93,6 +93,7 @@ fn list_node_alarms(status: &NodeStatus) -> Vec<String> {
     if status.clock_offset_ms.abs() > f64::from(MAX_CLOCK_OFFSET_MS) {
         alarms.push(format!("has a clock that is off by {:.0} ms", status.clock_offset_ms));
     }
+    alarms.extend(status.feed_fault.map(|fault| format!("has a failed track feed: {fault}")));
     match status.replica.as_ref().map(|replica| (&replica.waiting_for, replica.state)) {
         Some((Some(reason), _)) => alarms.push(format!("is waiting: {reason}")),
         Some((None, ReplicaState::Recovering)) => alarms.push("is recovering".to_owned()),
@@ -119,6 +120,13 @@ fn list_fleet_alarms(radars: &[RadarStatus]) -> Vec<String> {
         (!ids.is_empty()).then(|| format!("{title}: {}", ids.join(", ")))
     };
     conditions.into_iter().filter_map(describe).collect()
+}
+
+fn describe_feed(health: &RadarHealth) -> String {
+    match health.feed_fault {
+        Some(fault) => format!("FAILED: {fault}"),
+        None => if health.feed_ok { "ok" } else { "FAILED" }.to_owned(),
+    }
 }
 
 fn write_json(mut output: impl Write, answers: &[Answer]) -> io::Result<()> {
@@ -189,7 +197,7 @@ fn write_fleet(table: &mut impl Write, status: &NodeStatus) -> io::Result<()> {
             },
             radar.health.key_id,
             radar.health.clock_offset_ms,
-            if radar.health.feed_ok { "ok" } else { "FAILED" },
+            describe_feed(&radar.health),
             radar.track_count,
             radar.unconfirmed_share * 100.0,
             radar.bias.mean.heading_deg,
@@ -207,7 +215,7 @@ fn write_fleet(table: &mut impl Write, status: &NodeStatus) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use trackmesh_types::{NodeId, RadarHealth};
+    use trackmesh_types::NodeId;
 
     use super::*;
 
