@@ -183,6 +183,8 @@ impl Head {
     ) {
         let RadarMessage { mut report, ended_labels } = message;
         let cycle = report.cycle;
+        context
+            .emit_event(Event::ReportDelivered { cycle, track_count: report.tracks.len() as u32 });
         if cycle < self.first_open_cycle || !context.get_valid_cycles().contains(&cycle) {
             return;
         }

@@ -74,9 +74,13 @@ pub enum Output {
 pub enum Event {
     /// This node was a head in `cycle` and took in `load` local tracks. Emitted in the next cycle.
     HeadLoad { cycle: Cycle, load: u32 },
+    /// One radar report with `track_count` local tracks of `cycle` reached the head role of this
+    /// node, before any filtering. The checker sums these to the head load.
+    ReportDelivered { cycle: Cycle, track_count: u32 },
     /// This node passed `track_count` local tracks of `cycle` to the root without being a head.
     HeadlessTracks { cycle: Cycle, track_count: u32 },
-    /// The root merge on this node took in `track_count` cluster tracks for `cycle`.
+    /// The root merge on this node took in `track_count` tracks of any kind for `cycle`. The events
+    /// of one cycle add up.
     RootInput { cycle: Cycle, is_global: bool, track_count: u32 },
     /// This node finished `stage` of `cycle`. The driver adds the time.
     Stage { cycle: Cycle, stage: Stage },

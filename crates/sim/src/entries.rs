@@ -8,7 +8,10 @@ use trackmesh_verify::recording::{self, Entry, FaultId};
 
 pub fn convert_event(node: NodeId, event: Event) -> Entry {
     match event {
-        Event::HeadLoad { cycle, load } => Entry::HeadLoad { node, cycle, load },
+        Event::HeadLoad { cycle, load } => Entry::HeadDeclared { node, cycle, load },
+        Event::ReportDelivered { cycle, track_count } => {
+            Entry::ReportDelivered { node, cycle, track_count }
+        }
         Event::HeadlessTracks { cycle, track_count } => {
             Entry::HeadlessTracks { node, cycle, track_count }
         }

@@ -2,24 +2,25 @@
 
 use std::{collections::BTreeMap, io};
 
-use trackmesh_types::{Cycle, NodeId, Scope};
+use trackmesh_types::{NodeId, Scope};
 
 use crate::{
     VerifyOptions,
     figures::{self, QualityMeter, TrackAgeMeter, overview::*},
     history::{History, Step},
     promises::{
-        PartitionChecker, Promises, TrackCheckers, balance::BalanceChecker, delivery, saved_cycles,
+        PartitionChecker, Promises, TrackCheckers, balance::BalanceChecker, coverage, delivery,
+        kinematics::KinematicsChecker, saved_cycles,
     },
     recording::PictureStore,
     report::{CrashReport, CycleReport, Report},
     truth::{Connectivity, Truth, Vantage},
-    view::{DeliveredPicture, DeliveryPair, Matcher, Scene},
+    view::{DeliveredPicture, DeliveryPair, ListingCounts, Matcher, Scene},
 };
 
-/// The deliveries of each cycle, sorted by time. The key is `None` for global pictures, and else
+/// The deliveries of each step, sorted by time. The key is `None` for global pictures, and else
 /// the node that served a partial one.
-pub type DeliveryIndex<'a> = BTreeMap<Option<NodeId>, BTreeMap<Cycle, Vec<DeliveryPair<'a>>>>;
+pub type DeliveryIndex<'a> = BTreeMap<Option<NodeId>, BTreeMap<Step, Vec<DeliveryPair<'a>>>>;
 
 pub fn index_deliveries(history: &History) -> DeliveryIndex<'_> {
     let mut index = DeliveryIndex::new();
@@ -28,7 +29,12 @@ pub fn index_deliveries(history: &History) -> DeliveryIndex<'_> {
         for current in &record.deliveries {
             let server = (current.scope != Scope::Global).then_some(current.server);
             let pair = DeliveryPair { client, previous: previous.replace(current), current };
-            index.entry(server).or_default().entry(current.cycle).or_default().push(pair);
+            let step = current.start_s as Step;
+            let is_time_wrong =
+                history.is_time_wrong_at(current.time_s) || history.is_time_wrong(step);
+            if current.start_s >= 0.0 && !is_time_wrong {
+                index.entry(server).or_default().entry(step).or_default().push(pair);
+            }
         }
     }
     for pairs in index.values_mut().flat_map(BTreeMap::values_mut) {
@@ -40,14 +46,14 @@ pub fn index_deliveries(history: &History) -> DeliveryIndex<'_> {
     index
 }
 
-/// Loads the picture that `server` gave out for `cycle`, with its deliveries.
+/// Loads the picture that `server` gave out for `step`, with its deliveries.
 pub fn load_picture<'a>(
     store: &mut PictureStore,
     deliveries: &'a DeliveryIndex<'a>,
     server: Option<NodeId>,
-    cycle: Cycle,
+    step: Step,
 ) -> io::Result<Option<DeliveredPicture<'a>>> {
-    let Some(pairs) = deliveries.get(&server).and_then(|cycles| cycles.get(&cycle)) else {
+    let Some(pairs) = deliveries.get(&server).and_then(|steps| steps.get(&step)) else {
         return Ok(None);
     };
     Ok(Some((store.load(pairs[0].current.digest)?, pairs)))
@@ -69,20 +75,21 @@ pub fn check_run(
         matcher: Matcher::default(),
         track_checkers: TrackCheckers::default(),
         partitions: BTreeMap::new(),
+        global_kinematics: KinematicsChecker::default(),
+        partial_kinematics: KinematicsChecker::default(),
         balance: BalanceChecker::new(history, &connectivity),
         quality: QualityMeter::new(&history.scenario),
         track_age: TrackAgeMeter::default(),
         cycles: Vec::new(),
         saved_track_count: 0,
     };
-    let last_cycle = deliveries.get(&None).and_then(|cycles| cycles.keys().next_back());
-    let received_step_count =
-        last_cycle.map_or(0, |&cycle| (history.get_start_s(cycle) + 1.0) as Step);
+    let last_step = deliveries.get(&None).and_then(|steps| steps.keys().next_back());
+    let received_step_count = last_step.map_or(0, |step| step.saturating_add(1));
     let max_step_count = history.step_count.saturating_add(TrackAgeMeter::TRAILING_CYCLES);
     let mut truth = Truth::new(history);
     for step in 0..received_step_count.clamp(history.step_count, max_step_count) {
         let (picture, ()) = rayon::join(
-            || load_picture(&mut checker.store, &deliveries, None, history.to_cycle(step)),
+            || load_picture(&mut checker.store, &deliveries, None, step),
             || truth.advance_to(history, step),
         );
         checker.check_global_step(&truth, picture?);
@@ -100,6 +107,8 @@ struct Checker<'a> {
     matcher: Matcher,
     track_checkers: TrackCheckers,
     partitions: BTreeMap<NodeId, PartitionChecker>,
+    global_kinematics: KinematicsChecker,
+    partial_kinematics: KinematicsChecker,
     balance: BalanceChecker,
     quality: QualityMeter,
     track_age: TrackAgeMeter,
@@ -110,9 +119,15 @@ struct Checker<'a> {
 impl Checker<'_> {
     fn check_global_step(&mut self, truth: &Truth, picture: Option<DeliveredPicture>) {
         let history = self.history;
-        let scene = Scene::new(history, self.connectivity, truth, Vantage::Global);
-        let matched = self.matcher.match_picture(&scene, picture);
+        let radars = self.matcher.get_radars(picture.as_ref());
+        let scene = Scene::new(history, self.connectivity, truth, Vantage::Global, radars);
         let is_in_run = scene.step < history.step_count;
+        if history.is_time_wrong(scene.step) {
+            self.restart_track_checks();
+            self.cycles.extend(is_in_run.then(|| describe_cycle(&scene, None)));
+            return;
+        }
+        let matched = self.matcher.match_picture(&scene, picture);
         if is_in_run && !scene.is_warmup() {
             self.track_age.add_scene(&scene);
         }
@@ -127,15 +142,26 @@ impl Checker<'_> {
         let (checkers, promises) = (&mut self.track_checkers, &mut self.promises);
         checkers.stable_ids.observe_scene(&scene);
         if let Some(matched) = &matched {
-            rayon::join(
-                || checkers.no_silent_drop.check_picture(matched, &mut promises.no_silent_drop),
-                || {
-                    checkers.exactly_once.check_picture(matched, &mut promises.exactly_once);
-                    let changed =
-                        checkers.stable_ids.check_picture(matched, &mut promises.stable_ids);
-                    self.quality.add_picture(matched, &changed);
-                },
-            );
+            rayon::scope(|scope| {
+                scope.spawn(|_| {
+                    checkers.no_silent_drop.check_picture(matched, &mut promises.no_silent_drop)
+                });
+                scope.spawn(|_| {
+                    let (picture, tally) = ((None, &*matched.picture), &mut promises.true_picture);
+                    coverage::check_watching_radars(
+                        history,
+                        truth,
+                        picture,
+                        &matched.listings,
+                        tally,
+                    );
+                    checkers.not_watching.check_picture(matched, tally);
+                    self.global_kinematics.check_picture(matched, tally);
+                });
+                checkers.exactly_once.check_picture(matched, &mut promises.exactly_once);
+                let changed = checkers.stable_ids.check_picture(matched, &mut promises.stable_ids);
+                self.quality.add_picture(matched, &changed);
+            });
         }
         let tracks = matched.iter().flat_map(|matched| &matched.picture.tracks);
         let fresh_count = tracks.filter(|track| !track.is_stale()).count() as u64;
@@ -145,25 +171,41 @@ impl Checker<'_> {
             .push(CycleReport { is_balance_checked, ..describe_cycle(&scene, matched.as_ref()) });
     }
 
+    /// Pictures whose time may be wrong are not judged, so the next one has no predecessor.
+    fn restart_track_checks(&mut self) {
+        let checkers = &mut self.track_checkers;
+        (self.matcher, checkers.exactly_once, checkers.stable_ids) = Default::default();
+        self.partitions.clear();
+    }
+
     fn check_partitions(&mut self, truth: &Truth) -> io::Result<()> {
         let (history, connectivity, step) =
             (self.history, self.connectivity, truth.get_frame().step);
         self.partitions.retain(|&server, _| connectivity.is_partition_unchanged(server, step));
         for &server in self.deliveries.keys().flatten() {
-            if !connectivity.is_cut_off(server, step) {
-                continue;
+            let picture = load_picture(&mut self.store, self.deliveries, Some(server), step)?;
+            if let Some((picture, _)) = picture.as_ref().filter(|_| step < history.step_count) {
+                let sources = picture.tracks.iter().flat_map(|track| track.sources.iter());
+                let sources = sources.map(|&source| (source, truth.sources.find(source)));
+                let listings = ListingCounts::compute(history, truth, sources);
+                let tally = &mut self.promises.true_picture;
+                coverage::check_watching_radars(
+                    history,
+                    truth,
+                    (Some(server), picture),
+                    &listings,
+                    tally,
+                );
             }
-            let picture = load_picture(
-                &mut self.store,
-                self.deliveries,
-                Some(server),
-                history.to_cycle(step),
-            )?;
-            if picture.is_some() || self.partitions.contains_key(&server) {
-                let scene = Scene::new(history, connectivity, truth, Vantage::Partition(server));
+            let is_served = picture.is_some() || self.partitions.contains_key(&server);
+            if is_served && connectivity.is_cut_off(server, step) {
+                let partition = self.partitions.entry(server).or_default();
+                let radars = partition.get_matcher().get_radars(picture.as_ref());
+                let scene =
+                    Scene::new(history, connectivity, truth, Vantage::Partition(server), radars);
                 let is_judged = PartitionChecker::is_judged(connectivity, server, step);
-                let tally = is_judged.then_some(&mut self.promises.partial_label);
-                self.partitions.entry(server).or_default().check_step(&scene, picture, tally);
+                let (kinematics, promises) = (&mut self.partial_kinematics, &mut self.promises);
+                partition.check_step(&scene, picture, is_judged, kinematics, promises);
             }
         }
         Ok(())
@@ -171,13 +213,19 @@ impl Checker<'_> {
 
     fn build_report(mut self, truth: &Truth, options: &VerifyOptions) -> Report {
         let (history, promises) = (self.history, &mut self.promises);
+        self.global_kinematics.check_run(history, "global", &mut promises.true_picture);
+        self.partial_kinematics.check_run(history, "partial", &mut promises.true_picture);
         saved_cycles::check_run(history, options.clock_tolerance_ms / 1e3, promises);
-        let has_due_targets: Vec<_> =
-            self.cycles.iter().map(|cycle| cycle.due_targets > 0).collect();
+        let has_due_targets: Vec<_> = self
+            .cycles
+            .iter()
+            .map(|cycle| cycle.due_targets > 0 && !history.is_time_wrong(cycle.step))
+            .collect();
         delivery::check_global_timing(history, &has_due_targets, &mut promises.exactly_once);
         delivery::check_partial_service(history, self.connectivity, &mut promises.partial_label);
 
-        let measured = || self.cycles.iter().filter(|cycle| !history.is_warmup(cycle.step));
+        let is_measured = |step| !history.is_warmup(step) && !history.is_time_wrong(step);
+        let measured = || self.cycles.iter().filter(|cycle| is_measured(cycle.step));
         let with_picture =
             || measured().filter_map(|cycle| Some((cycle.root_input, cycle.tracks? as u64)));
         let head_sum = measured().map(|cycle| cycle.heads as u64).sum();

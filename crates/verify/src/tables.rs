@@ -171,7 +171,7 @@ fn write_targets(history: &History, steps: Range<Step>, output: &mut impl Write)
     )?;
     let connectivity = Connectivity::compute(history, steps.end);
     visit_truth(history, steps, |cycle, truth| {
-        let scene = Scene::new(history, &connectivity, truth, Vantage::Global);
+        let scene = Scene::new(history, &connectivity, truth, Vantage::Global, &[]);
         for (target, coverage) in truth.get_frame().targets.iter().zip(&scene.coverage) {
             let (id, [east_mps, north_mps]) = (target.state.id, target.state.velocity_mps);
             let group = target.state.group.map_or("clutter".into(), |group| group.to_string());
@@ -195,8 +195,9 @@ fn write_pictures(
 ) -> io::Result<()> {
     writeln!(output, "cycle,id,lat,lon,east_mps,north_mps,accuracy_m,age_cycles,sources")?;
     let deliveries = checker::index_deliveries(history);
-    for cycle in steps.map(|step| history.to_cycle(step)) {
-        let picture = checker::load_picture(&mut store, &deliveries, None, cycle)?;
+    for step in steps {
+        let cycle = history.to_cycle(step);
+        let picture = checker::load_picture(&mut store, &deliveries, None, step)?;
         for track in picture.iter().flat_map(|(picture, _)| &picture.tracks) {
             let (id, [east_mps, north_mps]) = (track.id, track.velocity_mps());
             let position = format_point(track.position.into());

@@ -204,11 +204,14 @@ impl Merge {
         }
     }
 
-    pub fn handle_samples(&mut self, context: &Context, bytes: &[u8]) {
+    pub fn handle_samples(&mut self, context: &mut Context, bytes: &[u8]) {
         let message = ReportDecoder::<RadarMessage>::default().decode(bytes).ok();
         let is_valid =
             |message: &RadarMessage| context.get_valid_cycles().contains(&message.report.cycle);
         if let Some(message) = message.filter(is_valid) {
+            let (cycle, track_count) = (message.report.cycle, message.report.tracks.len() as u32);
+            let is_global = self.scope == Scope::Global;
+            context.emit_event(crate::Event::RootInput { cycle, is_global, track_count });
             self.queue.push_task(context.now.monotonic, Task::Samples(message));
             // Samples that are too late for their review are reviewed after the next picture.
             let review_time = context.get_cycle_start(context.get_cycle())

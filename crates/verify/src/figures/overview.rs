@@ -81,9 +81,8 @@ pub fn collect_picture_delays(history: &History) -> Distribution {
     let mut delays = Distribution::default();
     let clients = history.clients.values().filter(|client| client.node.is_none());
     for delivery in clients.flat_map(|client| client.list_global_deliveries()) {
-        let start_s = history.get_start_s(delivery.cycle);
-        if measured_s.contains(&start_s) {
-            delays.add_samples(delivery.time_s - start_s, 1);
+        if measured_s.contains(&delivery.start_s) && !history.is_time_wrong_at(delivery.time_s) {
+            delays.add_samples(delivery.time_s - delivery.start_s, 1);
         }
     }
     delays

@@ -2,11 +2,11 @@
 
 use serde::Serialize;
 use trackmesh_scenario::{Area, Observation, Scenario, TargetId, TargetState};
-use trackmesh_types::LocalPlane;
 
 use super::{compute_ratio, compute_root_ratio};
 use crate::{
     history::Step,
+    truth::extrapolate_position,
     view::{MatchedPicture, Scene},
 };
 
@@ -162,9 +162,11 @@ impl QualityMeter {
         let Some((track_index, error_m)) = track_index.zip(error_m) else { return };
         self.claimed_variance_m2 +=
             f64::from(matched.picture.tracks[track_index].accuracy_m).powi(2);
-        if coverage.established_count >= MIN_RADARS_FOR_ACCURACY {
+        if coverage.established_count >= MIN_RADARS_FOR_ACCURACY
+            && let Some(best_error_m) = compute_best_radar_error_m(scene, target_index)
+        {
             self.compared_errors_m2[0] += error_m.powi(2);
-            self.compared_errors_m2[1] += compute_best_radar_error_m(scene, target_index).powi(2);
+            self.compared_errors_m2[1] += best_error_m.powi(2);
         }
     }
 
@@ -239,17 +241,11 @@ fn compute_distance_km(area_km: Area, target: &TargetState) -> f64 {
 
 /// Returns the error at the start of the cycle of the established radar with the smallest sigma,
 /// which is chosen without regard to the noise that it has drawn.
-fn compute_best_radar_error_m(scene: &Scene, target_index: usize) -> f64 {
-    let target = &scene.truth.get_frame().targets[target_index].state;
-    let get_lag_s = |observation: &Observation| f64::from(scene.step) - observation.time_s;
-    let rank = |o: &Observation| (o.sigma_m, o.covariance.xx + o.covariance.yy, get_lag_s(o));
-    let best = (scene.list_established_holdings(target_index))
-        .map(|holding| scene.truth.get_observation(holding.radar, holding.observation_index))
-        .min_by(|a, b| rank(a).partial_cmp(&rank(b)).unwrap_or(std::cmp::Ordering::Equal));
-    let Some(best) = best else { return 0.0 };
-    if get_lag_s(best) == 0.0 {
-        return best.position.distance_m(target.position);
-    }
-    let plane = LocalPlane::new(best.position.to_geo_point());
-    plane.unproject(best.velocity_mps.map(|mps| mps * get_lag_s(best))).distance_m(target.position)
+fn compute_best_radar_error_m(scene: &Scene, target_index: usize) -> Option<f64> {
+    let get_rank =
+        |o: &Observation| Some((o.sigma_m, o.covariance.xx + o.covariance.yy, -o.time_s));
+    let best = scene.find_best_observation(target_index, get_rank)?;
+    let lag_s = f64::from(scene.step) - best.time_s;
+    let position = extrapolate_position(best.position, best.velocity_mps, lag_s);
+    Some(position.distance_m(scene.truth.get_frame().targets[target_index].state.position))
 }

@@ -53,14 +53,15 @@ impl TrackAgeMeter {
     /// The number of cycles after the end of a run whose pictures can still satisfy a sample.
     pub const TRAILING_CYCLES: Step = CAP_S - 1;
 
-    /// Opens one sample for each target that an established radar holds.
+    /// Opens one sample for each target that an established radar holds, and does not coast.
     pub fn add_scene(&mut self, scene: &Scene) {
         while let Some((step, samples)) =
             self.pending.pop_front_if(|(step, _)| *step + CAP_S <= scene.step)
         {
             self.close_samples(scene.history, step, &samples);
         }
-        let targets = scene.list_held().map(|index| &scene.truth.get_frame().targets[index].state);
+        let targets = (scene.list_held().filter(|&index| scene.coverage[index].has_data))
+            .map(|index| &scene.truth.get_frame().targets[index].state);
         let samples =
             targets.map(|t| Sample { target: t.id, region: to_region(t), picture_mask: 0 });
         self.pending.push_back((scene.step, samples.collect()));
@@ -90,7 +91,7 @@ impl TrackAgeMeter {
             *counts.entry((sample.region, sample.picture_mask)).or_default() += 1;
         }
         for client in history.clients.values().filter(|c| c.node.is_none() && c.is_active(step)) {
-            let arrivals = list_arrivals(history, client, step);
+            let arrivals = list_arrivals(client, step);
             for (&(region, picture_mask), &count) in &counts {
                 let arrival = arrivals.iter().find(|(offset, _)| picture_mask >> offset & 1 == 1);
                 let age_s = arrival.map_or(f64::from(CAP_S), |&(_, delay_s)| delay_s);
@@ -123,13 +124,13 @@ impl TrackAgeMeter {
 
 /// Returns the global pictures that `client` got within the cap, in the order of their arrival:
 /// each as its number of cycles after `step`, and its delay from the start of `step`.
-fn list_arrivals(history: &History, client: &Client, step: Step) -> Vec<(u32, f64)> {
+fn list_arrivals(client: &Client, step: Step) -> Vec<(u32, f64)> {
     let start_s = f64::from(step);
     let first_index = client.deliveries.partition_point(|delivery| delivery.time_s < start_s);
     (client.deliveries[first_index..].iter())
         .take_while(|delivery| delivery.time_s - start_s < f64::from(CAP_S))
         .filter(|delivery| delivery.scope == trackmesh_types::Scope::Global)
-        .map(|delivery| (history.get_start_s(delivery.cycle) - start_s, delivery.time_s - start_s))
+        .map(|delivery| (delivery.start_s - start_s, delivery.time_s - start_s))
         .filter(|&(offset, _)| (0.0..f64::from(CAP_S)).contains(&offset))
         .map(|(offset, delay_s)| (offset as u32, delay_s))
         .collect()

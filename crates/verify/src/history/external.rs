@@ -30,6 +30,7 @@ enum ActionName {
     Jam,
     ClockSkew,
     DiskFull,
+    SlowDisk,
 }
 
 #[derive(Deserialize)]
@@ -48,6 +49,8 @@ pub struct ExternalFault {
     loss: f64,
     #[serde(default)]
     offset_ms: f64,
+    #[serde(default)]
+    delay_ms: f64,
 }
 
 pub fn read_faults(path: &Path) -> Result<Vec<ExternalFault>, VerifyError> {
@@ -80,6 +83,7 @@ impl Loader {
             ActionName::Jam => FaultAction::Jam { loss: fault.loss },
             ActionName::ClockSkew => FaultAction::ClockSkew { offset_ms: fault.offset_ms },
             ActionName::DiskFull => FaultAction::DiskFull,
+            ActionName::SlowDisk => FaultAction::SlowDisk { delay_ms: fault.delay_ms },
         };
         for &node in &fault.nodes {
             let events = self.node_events.entry(node).or_default();

@@ -1,6 +1,8 @@
 //! The event logs of a run, joined and indexed. Times are seconds since the first cycle began.
 
+mod clocks;
 mod external;
+mod loads;
 mod timeline;
 
 use std::{
@@ -8,9 +10,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
+pub use loads::LoadRecord;
 pub use timeline::{Interval, NodeTimeline};
 use trackmesh_scenario::Scenario;
-use trackmesh_types::{BiasEstimate, Cycle, EndedTrack, NodeId, Scope};
+use trackmesh_types::{BiasEstimate, Cycle, EndedTrack, NodeId, Scope, UnixTime};
 
 use self::timeline::NodeEvent;
 use crate::{
@@ -32,6 +35,8 @@ pub struct Delivery {
     pub time_s: f64,
     pub server: NodeId,
     pub cycle: Cycle,
+    /// The `time` of the picture.
+    pub start_s: f64,
     pub scope: Scope,
     pub digest: PictureDigest,
     pub reset: bool,
@@ -65,13 +70,6 @@ pub struct SyncRecord {
     pub entry_digest: u64,
 }
 
-#[derive(Default)]
-pub struct LoadRecord {
-    pub head_loads: BTreeMap<NodeId, u64>,
-    pub headless_counts: BTreeMap<NodeId, u64>,
-    pub root_input_count: u64,
-}
-
 pub struct History {
     pub scenario: Scenario,
     pub manifest: Manifest,
@@ -85,6 +83,10 @@ pub struct History {
     pub clients: BTreeMap<ClientId, Client>,
     pub syncs: BTreeMap<Cycle, Vec<SyncRecord>>,
     pub read_backs: BTreeMap<(Cycle, NodeId), Option<PictureDigest>>,
+    pub wrong_time_intervals: Vec<Interval>,
+    /// The values of `cycle` minus `time` in the pictures, other than 0.
+    cycle_offsets: BTreeSet<u64>,
+    /// By the cycle number without its offset.
     pub loads: BTreeMap<Cycle, LoadRecord>,
     pub bias_estimates: BTreeMap<NodeId, BiasEstimate>,
     pub resources: ResourceLog,
@@ -112,7 +114,16 @@ impl History {
             loader.add_host(directory)?;
         }
         let external_faults = external_faults.map(external::read_faults).transpose()?;
-        loader.finish(external_faults.unwrap_or_default())
+        let mut history = loader.finish(external_faults.unwrap_or_default())?;
+        let origin = history.manifest.first_cycle.start_time();
+        for directory in run_directories {
+            recording::read_records(directory, |Record { time, entry }| {
+                history.add_node_event(time.seconds_since(origin), entry);
+            })
+            .map_err(VerifyError::for_path(directory))?;
+        }
+        history.loads.values_mut().for_each(LoadRecord::assign_deliveries);
+        Ok(history)
     }
 
     /// Returns the IDs of the roots and then of the radars.
@@ -137,6 +148,7 @@ impl History {
         &self.timelines[to_index(node)]
     }
 
+    /// Returns the `time` of `step`, which is its cycle number while the cycle offset is 0.
     pub fn to_cycle(&self, step: Step) -> Cycle {
         self.manifest.first_cycle + u64::from(step)
     }
@@ -144,6 +156,10 @@ impl History {
     /// Returns the start of `cycle` in seconds, which is negative before the first cycle.
     pub fn get_start_s(&self, cycle: Cycle) -> f64 {
         cycle.0 as f64 - self.manifest.first_cycle.0 as f64
+    }
+
+    pub fn to_run_time_s(&self, time: UnixTime) -> f64 {
+        time.seconds_since(self.manifest.first_cycle.start_time())
     }
 
     pub fn is_warmup(&self, step: Step) -> bool {
@@ -161,6 +177,7 @@ struct Loader {
     node_events: BTreeMap<NodeId, Vec<(f64, NodeEvent)>>,
     fault_starts: BTreeMap<FaultId, Fault>,
     fault_ends: BTreeMap<FaultId, f64>,
+    picture_times: BTreeMap<PictureDigest, UnixTime>,
     end_s: Option<f64>,
     newest_s: f64,
 }
@@ -179,11 +196,21 @@ impl Loader {
             clients: BTreeMap::new(),
             syncs: BTreeMap::new(),
             read_backs: BTreeMap::new(),
+            wrong_time_intervals: Vec::new(),
+            cycle_offsets: BTreeSet::new(),
             loads: BTreeMap::new(),
             bias_estimates: BTreeMap::new(),
         };
-        let (node_events, fault_starts, fault_ends) = Default::default();
-        Self { history, node_events, fault_starts, fault_ends, end_s: None, newest_s: 0.0 }
+        let (node_events, fault_starts, fault_ends, picture_times) = Default::default();
+        Self {
+            history,
+            node_events,
+            fault_starts,
+            fault_ends,
+            picture_times,
+            end_s: None,
+            newest_s: 0.0,
+        }
     }
 
     /// A host that never logged `RunEnded` lost its nodes and clients at its newest record.
@@ -240,18 +267,6 @@ impl Loader {
                 *end_s = end_s.max(time_s);
             }
             Entry::RunEnded => self.end_s = Some(self.end_s.map_or(time_s, |s| s.min(time_s))),
-            Entry::HeadLoad { node, cycle, load } => {
-                let loads = &mut history.loads.entry(cycle).or_default().head_loads;
-                *loads.entry(node).or_default() += u64::from(load);
-            }
-            Entry::HeadlessTracks { node, cycle, track_count } => {
-                let counts = &mut history.loads.entry(cycle).or_default().headless_counts;
-                *counts.entry(node).or_default() += u64::from(track_count);
-            }
-            Entry::RootInput { cycle, is_global, track_count, .. } => {
-                let global_count = if is_global { track_count.into() } else { 0 };
-                history.loads.entry(cycle).or_default().root_input_count += global_count;
-            }
             Entry::Synced { node, cycle, entry_digest } => {
                 let record = SyncRecord { node, time_s, entry_digest };
                 history.syncs.entry(cycle).or_default().push(record);
@@ -271,14 +286,21 @@ impl Loader {
                 lifetime.end_s = lifetime.end_s.min(time_s);
             }
             Entry::Received { client, server, cycle, scope, digest, reset, ended } => {
-                let delivery = Delivery { time_s, server, cycle, scope, digest, reset, ended };
+                let start_s = history.get_start_s(cycle);
+                let delivery =
+                    Delivery { time_s, server, cycle, start_s, scope, digest, reset, ended };
                 history.clients.entry(client).or_default().deliveries.push(delivery);
             }
+            Entry::PictureTime { digest, time } => self.picture_times.extend([(digest, time)]),
+            // `History::add_node_event` takes these in a second pass.
+            Entry::HeadLoad { .. }
+            | Entry::HeadDeclared { .. }
+            | Entry::ReportDelivered { .. }
+            | Entry::HeadlessTracks { .. }
+            | Entry::RootInput { .. }
+            | Entry::Stage { .. } => {}
             Entry::FeedStarted => {}
-            Entry::Stage { .. }
-            | Entry::RadioUsage { .. }
-            | Entry::ProcessUsage { .. }
-            | Entry::ArchiveSize { .. } => {
+            Entry::RadioUsage { .. } | Entry::ProcessUsage { .. } | Entry::ArchiveSize { .. } => {
                 history.resources.add_entry(history.manifest.first_cycle, time_s, &entry);
             }
         }
@@ -299,7 +321,16 @@ impl Loader {
         history.faults.sort_by(|a, b| a.interval.start_s.total_cmp(&b.interval.start_s));
         let end_s = self.end_s.unwrap_or(self.newest_s);
         history.step_count = timeline::to_step(end_s).min(history.scenario.duration_s);
+        history.wrong_time_intervals = clocks::list_wrong_time_intervals(&history);
+        let origin = history.manifest.first_cycle.start_time();
         for client in history.clients.values_mut() {
+            for delivery in &mut client.deliveries {
+                let Some(time) = self.picture_times.get(&delivery.digest) else { continue };
+                delivery.start_s = time.seconds_since(origin);
+                history
+                    .cycle_offsets
+                    .extend(delivery.cycle.0.checked_sub(time.to_seconds() as u64));
+            }
             client.deliveries.sort_by(|a, b| a.time_s.total_cmp(&b.time_s));
         }
         let client_nodes = history.clients.values().flat_map(|client| {

@@ -31,6 +31,10 @@ impl Interval {
         Self { start_s, end_s: f64::INFINITY }
     }
 
+    pub fn contains(&self, time_s: f64) -> bool {
+        (self.start_s..self.end_s).contains(&time_s)
+    }
+
     /// Returns whether the interval contains the whole of `step`.
     pub fn covers(&self, step: Step) -> bool {
         let (start_s, end_s) = shrink_step(step);

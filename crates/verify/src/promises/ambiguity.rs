@@ -55,7 +55,8 @@ fn is_confusable(target: &TargetTruth, other: &TargetState, unobserved_s: f64) -
         (state.position.distance_m(other.position), target.compute_sigma_m(unobserved_s)),
         (east_mps, velocity_sigma_mps),
         (north_mps, velocity_sigma_mps),
-        (altitude_m, target.limits.altitude_sigma_m.into()),
+        // An altitude that no radar measures separates nothing.
+        (altitude_m, target.limits.altitude_sigma_m.map_or(f64::INFINITY, f64::from)),
     ];
     let normalize = |(difference, sigma): (f64, f64)| (difference / sigma.max(1e-9)).powi(2);
     state.domain == other.domain

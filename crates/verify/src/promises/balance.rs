@@ -72,6 +72,7 @@ impl BalanceChecker {
         let recent_steps = step.saturating_sub(SETTLING_CYCLES - 1)..=step;
         let is_settled = self.change_steps.range(recent_steps).next().is_none();
         check_total_load(scene, loads, is_settled, tally);
+        check_declared_loads(scene, loads, tally);
         if !is_settled || lacks_load_record(history, loads, step) {
             return false;
         }
@@ -167,6 +168,19 @@ fn check_total_load(scene: &Scene, loads: &LoadRecord, is_settled: bool, tally: 
         let message =
             format!("the loads sum to {total_load}, but the radars hold {generated_count} tracks");
         add_case(scene, ViolationKind::LoadsUnaccounted, message, tally);
+    }
+}
+
+/// A head may drop a repeated or late report, but cannot take in more than was delivered to it.
+fn check_declared_loads(scene: &Scene, loads: &LoadRecord, tally: &mut Tally) {
+    for (head, declared_load) in &loads.declared_loads {
+        let load = loads.head_loads[head];
+        if *declared_load > load {
+            let message = format!(
+                "head {head} states a load of {declared_load}, but {load} local tracks were delivered to it"
+            );
+            add_case(scene, ViolationKind::LoadOverstated, message, tally);
+        }
     }
 }
 

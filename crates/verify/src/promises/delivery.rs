@@ -53,8 +53,10 @@ pub fn check_global_timing(history: &History, has_due_targets: &[bool], tally: &
                 report(ViolationKind::PictureGap, start_s, problem);
             }
         }
-        for delivery in client.list_global_deliveries() {
-            let (start_s, time_s) = (history.get_start_s(delivery.cycle), delivery.time_s);
+        for delivery in
+            client.list_global_deliveries().filter(|d| !history.is_time_wrong_at(d.time_s))
+        {
+            let (start_s, time_s) = (delivery.start_s, delivery.time_s);
             let describe = || {
                 let (cycle, server, delay_s) = (delivery.cycle, delivery.server, time_s - start_s);
                 format!("got cycle {cycle} from node {server} {delay_s:.3} s after its start")
@@ -88,7 +90,8 @@ pub fn check_partial_service(history: &History, connectivity: &Connectivity, tal
             };
             servers.iter().all(is_unable) && servers.iter().any(|&server| is_cut_off(server, step))
         };
-        for step in GRACE_CYCLES..history.step_count {
+        for step in (GRACE_CYCLES..history.step_count).filter(|&step| !history.is_time_wrong(step))
+        {
             if client.is_active(step - 1) && client.is_active(step) && is_service_due(step) {
                 check_partial_picture(history, id, client, step, tally);
             }
@@ -109,7 +112,7 @@ fn check_partial_picture(
     let newest = client.deliveries[..received_count].last();
     let is_served = newest.is_some_and(|delivery| {
         delivery.scope != Scope::Global
-            && delivery.cycle + u64::from(GRACE_CYCLES) >= history.to_cycle(step)
+            && delivery.start_s + f64::from(GRACE_CYCLES) >= f64::from(step)
     });
     if !is_served {
         tally.add_case(Case::new(ViolationKind::NoPartialPicture, step, id), |case| {

@@ -118,7 +118,8 @@ impl EndChecker {
         let DeliveryPair { client, previous: Some(previous), current } = *pair else { return };
         let scene = matched.scene;
         let needs_reset = previous.scope != current.scope
-            || current.cycle.cycles_since(previous.cycle) > MAX_SKIPPED_CYCLES;
+            || current.start_s - previous.start_s > MAX_SKIPPED_CYCLES as f64
+                && !scene.history.is_time_wrong_at(previous.time_s);
         let (kind, problem) = if needs_reset {
             if current.reset {
                 return;

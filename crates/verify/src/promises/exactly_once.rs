@@ -30,20 +30,27 @@ impl ExactlyOnceChecker {
             let id = scene.get_target_id(index);
             let old = self.extra_streaks.get(&id).copied().unwrap_or_default();
             let is_matched = matched.find_matched_track(index).is_some();
-            let has_extra = list_recognizable(matched, index).count() > usize::from(is_matched);
-            let recognizable_count = if has_extra { old.recognizable_count + 1 } else { 0 };
-            (id, ExtraStreaks { any_count: old.any_count + 1, recognizable_count })
+            let (track_count, unrecognizable_count) = count_tracks(matched, index);
+            let extend = |streak: u32, track_count: usize| {
+                if track_count > usize::from(is_matched) { streak + 1 } else { 0 }
+            };
+            let any_count = extend(old.any_count, track_count);
+            let recognizable_count =
+                extend(old.recognizable_count, track_count - unrecognizable_count);
+            (id, ExtraStreaks { any_count, recognizable_count })
         };
         self.extra_streaks =
             matched.matching.list_targets_with_extras().map(extend_streaks).collect();
         for index in scene.list_due() {
             check_matched_track(matched, index, tally);
-            if !scene.is_warmup() {
+            if !scene.is_excused() {
                 tally.checked += 1;
                 self.check_duplicates(matched, index, tally);
             }
         }
-        check_ghosts(matched, tally);
+        if !scene.is_overloaded() {
+            check_ghosts(matched, tally);
+        }
     }
 
     fn check_duplicates(&self, matched: &MatchedPicture, target_index: usize, tally: &mut Tally) {
@@ -51,9 +58,8 @@ impl ExactlyOnceChecker {
         let Some(streaks) = streaks.filter(|s| s.any_count >= DUPLICATE_PICTURE_COUNT) else {
             return;
         };
-        let has_unrecognizable = list_recognizable(matched, target_index).count()
-            < matched.matching.list_tracks(target_index).count();
-        if has_unrecognizable && streaks.recognizable_count < DUPLICATE_PICTURE_COUNT {
+        let (_, unrecognizable_count) = count_tracks(matched, target_index);
+        if unrecognizable_count > 0 && streaks.recognizable_count < DUPLICATE_PICTURE_COUNT {
             tally.unrecognized += 1;
         } else {
             let problem = format!("has had an extra track in {} pictures", streaks.any_count);
@@ -62,19 +68,28 @@ impl ExactlyOnceChecker {
     }
 }
 
-/// Returns the indices of the matched and extra tracks of a target, except the stale ones beside
-/// which it may have a new track.
-fn list_recognizable(matched: &MatchedPicture, target_index: usize) -> impl Iterator<Item = usize> {
-    let target = matched.scene.get_target_id(target_index);
-    (matched.matching.list_tracks(target_index)).filter(move |&index| {
-        !matched.unrecognizable.contains(matched.picture.tracks[index].id, target)
-    })
+/// Returns the number of matched and extra tracks of a target, and how many of them are stale ones
+/// beside which it may have a new track. The tracks of a radar whose fault has just started or
+/// ended do not count.
+fn count_tracks(matched: &MatchedPicture, target_index: usize) -> (usize, usize) {
+    let (scene, target) = (matched.scene, matched.scene.get_target_id(target_index));
+    let is_counted = |&index: &usize| {
+        let sources = matched.picture.tracks[index].sources.iter();
+        sources.zip(&matched.matching.tracks[index].sources).any(|(source, record)| {
+            record.is_some_and(|record| record.target == target)
+                && !scene.truth.faulty_radars.is_in_transition(source.radar)
+        })
+    };
+    let is_unrecognizable =
+        |&index: &usize| matched.unrecognizable.contains(matched.picture.tracks[index].id, target);
+    let indices = matched.matching.list_tracks(target_index).filter(is_counted);
+    (indices.clone().count(), indices.filter(is_unrecognizable).count())
 }
 
 fn check_matched_track(matched: &MatchedPicture, target_index: usize, tally: &mut Tally) {
     let scene = matched.scene;
     let Some(Track { id, age_cycles, .. }) = matched.find_matched_track(target_index) else {
-        if !scene.is_warmup() {
+        if !scene.is_excused() {
             let problem = "has no matching track".into();
             add_case(matched, target_index, ViolationKind::MissingTarget, problem, tally);
         }
@@ -88,7 +103,7 @@ fn check_matched_track(matched: &MatchedPicture, target_index: usize, tally: &mu
         matched.unrecognizable.contains(*id, scene.get_target_id(target_index))
             && matched.matching.list_tracks(target_index).any(is_replacement)
     };
-    if *age_cycles > GRACE_CYCLES && !is_replaced() {
+    if *age_cycles > GRACE_CYCLES && !scene.is_overloaded() && !is_replaced() {
         let problem = format!("has track {id}, which is {age_cycles} cycles old");
         add_case(matched, target_index, ViolationKind::TrackTooOld, problem, tally);
     }

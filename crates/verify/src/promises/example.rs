@@ -102,7 +102,7 @@ impl Example {
     /// Adds the state that track `id` had in the previous picture, if any.
     pub fn with_previous_track(mut self, matched: &MatchedPicture, id: TrackId) -> Self {
         if let Some(previous) = &matched.previous {
-            let step = matched.scene.history.get_start_s(previous.cycle) as i64;
+            let step = matched.scene.history.to_run_time_s(previous.time) as i64;
             let track = previous.find_track(id);
             self.tracks.extend(track.map(|track| describe_track(matched.scene, track, step)));
         }
@@ -121,11 +121,12 @@ fn describe_target(scene: &Scene, target_index: usize) -> TargetEvidence {
         let source = truth.get_source(holding);
         let observation = truth.get_observation(holding.radar, holding.observation_index);
         format!(
-            "{} since step {}, error {:.0} m, sigma {:.0} m{}",
+            "{} since step {}, error {:.0} m, sigma {:.0} m{}{}",
             format_source(source),
             holding.first_step,
             observation.position.distance_m(observation.true_position),
             observation.sigma_m,
+            if holding.is_coasting() { ", coasting" } else { "" },
             if scene.is_established(holding.radar) { "" } else { ", not established" },
         )
     };

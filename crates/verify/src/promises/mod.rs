@@ -1,12 +1,14 @@
-//! The checks of the six promises, as `docs/promises.md` defines them.
+//! The checks of the seven promises, as `docs/promises.md` defines them.
 
 mod ambiguity;
 pub mod balance;
+pub mod coverage;
 pub mod delivery;
 mod ends;
 mod exactly_once;
 mod example;
 mod freshness;
+pub mod kinematics;
 mod moved_ids;
 mod no_silent_drop;
 mod partition;
@@ -26,6 +28,7 @@ pub struct Promises {
     pub stable_ids: Tally,
     pub no_silent_drop: Tally,
     pub partial_label: Tally,
+    pub true_picture: Tally,
     pub balance: Tally,
 }
 
@@ -38,6 +41,7 @@ impl Promises {
             stable_ids: tally.clone(),
             no_silent_drop: tally.clone(),
             partial_label: tally.clone(),
+            true_picture: tally.clone(),
             balance: tally,
         }
     }
@@ -49,22 +53,24 @@ impl Promises {
     }
 
     /// Returns each promise with its key in `report.json`.
-    pub fn list_tallies(&self) -> [(&'static str, &Tally); 6] {
+    pub fn list_tallies(&self) -> [(&'static str, &Tally); 7] {
         [
             ("saved_cycles", &self.saved_cycles),
             ("exactly_once", &self.exactly_once),
             ("stable_ids", &self.stable_ids),
             ("no_silent_drop", &self.no_silent_drop),
             ("partial_label", &self.partial_label),
+            ("true_picture", &self.true_picture),
             ("balance", &self.balance),
         ]
     }
 }
 
-/// The state of the three promises about tracks, for one sequence of pictures.
+/// The state of the checks about tracks and radars, for one sequence of pictures.
 #[derive(Default)]
 pub struct TrackCheckers {
     pub exactly_once: exactly_once::ExactlyOnceChecker,
     pub stable_ids: stable_ids::StableIdChecker,
     pub no_silent_drop: no_silent_drop::NoSilentDropChecker,
+    pub not_watching: coverage::NotWatchingChecker,
 }

@@ -9,7 +9,7 @@ use super::{
     freshness::FreshnessChecker,
 };
 use crate::{
-    history::{Step, to_index},
+    history::Step,
     matching::ResolvedTrack,
     truth::{GRACE_CYCLES, SourceRecord, Vantage},
     view::MatchedPicture,
@@ -26,6 +26,7 @@ impl NoSilentDropChecker {
         check_sources(matched, tally);
         check_ended_sources(matched, tally);
         check_ages(matched, tally);
+        check_observation_ages(matched, tally);
         self.ends.check_picture(matched, tally);
         self.freshness.check_picture(matched, tally);
     }
@@ -35,25 +36,13 @@ impl NoSilentDropChecker {
 fn check_sources(matched: &MatchedPicture, tally: &mut Tally) {
     let scene = matched.scene;
     let truth = scene.truth;
-    let mut listing_counts: Vec<Vec<u8>> = (scene.history.list_nodes())
-        .map(|node| vec![0; truth.world.get_sensor(node).map_or(0, |s| s.get_observations().len())])
-        .collect();
-    for (track, resolved) in matched.picture.tracks.iter().zip(&matched.matching.tracks) {
-        for (source, record) in track.sources.iter().zip(&resolved.sources) {
-            if let Some(record) = record.filter(|record| record.last_step == scene.step) {
-                let count =
-                    &mut listing_counts[to_index(source.radar)][record.observation_index as usize];
-                *count = count.saturating_add(1);
-            }
-        }
-    }
-    for target_index in scene.list_due() {
+    for target_index in scene.list_held() {
         let holdings = scene.list_established_holdings(target_index);
         for holding in holdings.filter(|holding| holding.first_step + GRACE_CYCLES <= scene.step) {
-            let count = listing_counts[to_index(holding.radar)][holding.observation_index as usize];
+            let count = matched.listings.get_count(holding);
             tally.checked += 1;
             let kind = match count {
-                0 if !scene.is_warmup() => ViolationKind::SourceUnlisted,
+                0 if !scene.is_excused() => ViolationKind::SourceUnlisted,
                 0 | 1 => continue,
                 _ => ViolationKind::SourceListedTwice,
             };
@@ -90,6 +79,27 @@ fn check_ended_sources(matched: &MatchedPicture, tally: &mut Tally) {
             );
             Example::in_scene(scene, case, message).with_track(matched, track)
         });
+    }
+}
+
+/// Checks that `observation_age_s` is at most 1 s below the age of the newest source.
+fn check_observation_ages(matched: &MatchedPicture, tally: &mut Tally) {
+    let scene = matched.scene;
+    for (track, resolved) in matched.picture.tracks.iter().zip(&matched.matching.tracks) {
+        let times_s = resolved.sources.iter().flatten().map(|record| record.observation_time_s);
+        let Some(newest_s) = times_s.reduce(f32::max) else { continue };
+        let source_age_s = f64::from(scene.step) - f64::from(newest_s);
+        if source_age_s - f64::from(track.observation_age_s) > 1.0 {
+            let case = Case::new(ViolationKind::WrongObservationAge, scene.step, track.id.0);
+            tally.add_case(case, |case| {
+                let message = format!(
+                    "track {} claims observation_age_s {}, but its newest source was observed \
+                     {source_age_s:.2} s ago",
+                    track.id, track.observation_age_s
+                );
+                Example::in_scene(scene, case, message).with_track(matched, track)
+            });
+        }
     }
 }
 
@@ -166,15 +176,17 @@ fn could_have_data(
                 .all(|step| connectivity.is_partition_unchanged(server, step))
     };
     let could_supply = |source: &Source, record: Option<SourceRecord>| {
-        record.is_some_and(|record| (record.first_step..=record.last_step).contains(&data_step))
-            && could_deliver(source.radar)
+        record.is_some_and(|record| record.has_data(data_step)) && could_deliver(source.radar)
     };
     // A source that supplied the data may have ended since, and then need not be listed.
     let previous_track = || matched.previous.as_ref()?.find_track(track.id);
     // A new source may supply data for 3 cycles before it has to be listed.
     let is_target_held = |&target: &TargetId| {
         let holdings = truth.find_holdings(target, data_step);
-        holdings.unwrap_or_default().iter().any(|holding| could_deliver(holding.radar))
+        holdings
+            .unwrap_or_default()
+            .iter()
+            .any(|holding| !holding.is_coasting() && could_deliver(holding.radar))
     };
     track
         .sources

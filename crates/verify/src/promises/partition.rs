@@ -2,7 +2,7 @@
 
 use trackmesh_types::NodeId;
 
-use super::{Tally, TrackCheckers};
+use super::{Promises, TrackCheckers, kinematics::KinematicsChecker};
 use crate::{
     history::Step,
     truth::Connectivity,
@@ -25,19 +25,28 @@ impl PartitionChecker {
                 .all(|step| connectivity.is_partition_unchanged(server, step))
     }
 
-    /// Before the partition is judged, `tally` is `None` and the picture only builds up history.
+    pub fn get_matcher(&self) -> &Matcher {
+        &self.matcher
+    }
+
+    /// Before the partition is judged, its picture only builds up history.
     pub fn check_step(
         &mut self,
         scene: &Scene,
         picture: Option<DeliveredPicture>,
-        tally: Option<&mut Tally>,
+        is_judged: bool,
+        kinematics: &mut KinematicsChecker,
+        promises: &mut Promises,
     ) {
         self.checkers.stable_ids.observe_scene(scene);
         let Some(matched) = self.matcher.match_picture(scene, picture) else { return };
-        let mut discarded = Tally::new(0);
-        let tally = tally.unwrap_or(&mut discarded);
-        self.checkers.exactly_once.check_picture(&matched, tally);
-        self.checkers.stable_ids.check_picture(&matched, tally);
-        self.checkers.no_silent_drop.check_picture(&matched, tally);
+        kinematics.check_picture(&matched, &mut promises.true_picture);
+        let mut discarded = Promises::new(0);
+        let Promises { partial_label, true_picture, .. } =
+            if is_judged { promises } else { &mut discarded };
+        self.checkers.exactly_once.check_picture(&matched, partial_label);
+        self.checkers.stable_ids.check_picture(&matched, partial_label);
+        self.checkers.no_silent_drop.check_picture(&matched, partial_label);
+        self.checkers.not_watching.check_picture(&matched, true_picture);
     }
 }

@@ -26,17 +26,19 @@ pub fn check_run(history: &History, clock_tolerance_s: f64, promises: &mut Promi
             }
         }
     }
-    for (cycle, pictures) in cycles {
+    let mut min_offset = 0.0;
+    for pictures in cycles.into_values() {
         let tally = &mut promises.saved_cycles;
-        if pictures.len() > 1 {
+        if let Some(&(_, second)) = pictures.values().nth(1) {
             let origins = pictures
                 .values()
                 .map(|(client, d)| format!("client {client} from node {}", d.server));
             let message =
                 format!("different pictures reached {}", origins.collect::<Vec<_>>().join(", "));
-            add_case(history, tally, ViolationKind::ConflictingPictures, cycle, message);
+            add_case(history, tally, ViolationKind::ConflictingPictures, second, message);
         }
         for &(client, delivery) in pictures.values() {
+            min_offset = check_offset(history, delivery, min_offset, &mut promises.saved_cycles);
             check_sync(history, client, delivery, clock_tolerance_s, &mut promises.saved_cycles);
             check_read_back(history, delivery, &mut promises.saved_cycles);
             check_global_label(history, client, delivery, &mut promises.partial_label);
@@ -48,10 +50,11 @@ fn add_case(
     history: &History,
     tally: &mut Tally,
     kind: ViolationKind,
-    cycle: Cycle,
+    delivery: &Delivery,
     message: String,
 ) {
-    let case = Case::new(kind, history.get_start_s(cycle) as Step, cycle.0);
+    let Delivery { cycle, start_s, time_s, .. } = *delivery;
+    let case = Case::new(kind, start_s.min(time_s) as Step, cycle.0);
     tally.add_case(case, |case| Example { cycle, ..Example::new(history, case, message) });
 }
 
@@ -63,9 +66,22 @@ fn check_order(history: &History, client: ClientId, deliveries: &[Delivery], tal
                 format!("cycle {} ({:?}, node {}, {:.3} s)", d.cycle, d.scope, d.server, d.time_s)
             });
             let message = format!("client {client} got {later_text} after {earlier_text}");
-            add_case(history, tally, ViolationKind::CycleNotIncreasing, later.cycle, message);
+            add_case(history, tally, ViolationKind::CycleNotIncreasing, later, message);
         }
     }
+}
+
+/// Checks that `cycle` minus `time` is at least `min_offset`, which is that of the last cycle, and
+/// is 0 until a majority of the clocks has been wrong. Returns it.
+fn check_offset(history: &History, delivery: &Delivery, min_offset: f64, tally: &mut Tally) -> f64 {
+    let offset = history.get_start_s(delivery.cycle) - delivery.start_s;
+    let mut intervals = history.wrong_time_intervals.iter();
+    let may_grow = intervals.any(|interval| interval.start_s <= delivery.time_s);
+    if offset < min_offset || offset > min_offset && !may_grow {
+        let message = format!("cycle minus time changed from {min_offset} to {offset}");
+        add_case(history, tally, ViolationKind::WrongCycleOffset, delivery, message);
+    }
+    offset
 }
 
 /// Returns the largest set of replicas that had synced one and the same entry by `time_s`.
@@ -98,7 +114,7 @@ fn check_sync(
             "client {client} got the picture from node {server} at {time_s:.6} s; syncs: [{}]",
             syncs.join(", ")
         );
-        add_case(history, tally, ViolationKind::ServedBeforeSync, cycle, message);
+        add_case(history, tally, ViolationKind::ServedBeforeSync, delivery, message);
     }
 }
 
@@ -116,7 +132,7 @@ fn check_read_back(history: &History, delivery: &Delivery, tally: &mut Tally) {
             None => "was not asked for the cycle, or did not answer",
         };
         let message = format!("after the run, replica {root} {problem}");
-        add_case(history, tally, ViolationKind::NotReadBack, delivery.cycle, message);
+        add_case(history, tally, ViolationKind::NotReadBack, delivery, message);
     }
 }
 
@@ -135,5 +151,5 @@ fn check_global_label(history: &History, client: ClientId, delivery: &Delivery, 
         return;
     };
     let message = format!("client {client} got a global picture from node {server}, but {problem}");
-    add_case(history, tally, ViolationKind::FalseGlobal, cycle, message);
+    add_case(history, tally, ViolationKind::FalseGlobal, delivery, message);
 }

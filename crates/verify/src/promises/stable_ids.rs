@@ -92,7 +92,7 @@ impl StableIdChecker {
             };
             let old = self.identities.insert(target, identity).filter(|_| !scene.is_warmup());
             let Some(old) = old else { continue };
-            tally.checked += 1;
+            tally.checked += u64::from(!scene.is_excused());
             if self.is_change_allowed(&old, track.id)
                 || is_unmixing(matched, target, &old, track.id)
             {
@@ -102,7 +102,9 @@ impl StableIdChecker {
                 tally.unrecognized += 1;
             } else {
                 changed.push(index);
-                self.add_change(matched, target, &old, track.id, tally);
+                if !scene.is_excused() {
+                    self.add_change(matched, target, &old, track.id, tally);
+                }
             }
         }
         changed
@@ -116,7 +118,7 @@ impl StableIdChecker {
             let is_present = matched.picture.find_track(id).is_some();
             if let Some(identity) = self.identities.get_mut(&target).filter(|i| i.id == id) {
                 identity.is_unrecognizable = !is_present || unrecognizable.contains(id, target);
-            } else if self.is_merged_into_newer(id) && !scene.is_warmup() {
+            } else if self.is_merged_into_newer(id) && !scene.is_excused() {
                 tally.add_case(Case::new(ViolationKind::IdChanged, scene.step, target), |case| {
                     let message = format!("ID {id} of target {target} was merged into a newer ID");
                     let example = Example::in_scene(scene, case, message);

@@ -22,6 +22,7 @@ pub enum ViolationKind {
     ConflictingPictures,
     NotReadBack,
     CycleNotIncreasing,
+    WrongCycleOffset,
 
     MissingTarget,
     TrackTooOld,
@@ -45,15 +46,25 @@ pub enum ViolationKind {
     MissingReset,
     UntrueEndReason,
     WrongAge,
+    WrongObservationAge,
     NotFresh,
 
     FalseGlobal,
     NoPartialPicture,
 
+    FalseCoverage,
+    NotWatching,
+    MissingAltitude,
+    VelocityError,
+    AltitudeError,
+    AccuracyOptimistic,
+    AccuracyPessimistic,
+
     HeadOverloaded,
     TooFewHeads,
     HeadlessTracks,
     LoadsUnaccounted,
+    LoadOverstated,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]

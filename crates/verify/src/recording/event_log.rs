@@ -59,6 +59,7 @@ pub enum Entry {
     /// The scenario is over or was interrupted. Faults heal from now on.
     RunEnded,
 
+    /// A load that the head counted itself. Only in recordings without `ReportDelivered`.
     HeadLoad {
         node: NodeId,
         cycle: Cycle,
@@ -139,6 +140,23 @@ pub enum Entry {
     /// Flushed before any radar of the host gets its list for the cycle that begins. A host that
     /// loses power counts as dead from its newest record, which must not precede data that it sent.
     FeedStarted,
+    /// The `time` of a picture whose `cycle` has an offset. Written by `PictureRecorder`.
+    PictureTime {
+        digest: PictureDigest,
+        time: UnixTime,
+    },
+    /// `node` was a head in `cycle`, and states `load`. Its true load is the sum of `ReportDelivered`.
+    HeadDeclared {
+        node: NodeId,
+        cycle: Cycle,
+        load: u32,
+    },
+    /// One radar report with `track_count` local tracks of `cycle` reached the head role of `node`.
+    ReportDelivered {
+        node: NodeId,
+        cycle: Cycle,
+        track_count: u32,
+    },
 }
 
 /// One occurrence of a fault of the scenario.
@@ -159,6 +177,7 @@ pub enum FaultAction {
     ClockSkew { offset_ms: f64 },
     DiskFull,
     Misalign { heading_deg: f64, offset_m: [f64; 2] },
+    SlowDisk { delay_ms: f64 },
 }
 
 /// Mirrors the stages of the node logic, on which the checker must not depend.

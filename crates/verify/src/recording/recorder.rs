@@ -62,6 +62,9 @@ impl PictureRecorder {
         if self.last_picture.as_ref().is_none_or(|(_, last_digest)| *last_digest != digest) {
             self.last_picture = Some((picture.clone(), digest));
         }
+        if picture.time != picture.cycle.start_time() {
+            self.events.append(time, Entry::PictureTime { digest, time: picture.time })?;
+        }
         let (cycle, scope) = (picture.cycle, picture.scope);
         let (reset, ended) = (changes.reset, changes.ended.clone());
         let entry = Entry::Received { client, server, cycle, scope, digest, reset, ended };

@@ -17,6 +17,9 @@ use crate::{
     recording::FaultAction,
 };
 
+/// A replica whose syncs take longer does not count as able to write.
+const MAX_SYNC_DELAY_MS: f64 = 500.0;
+
 /// Names a set of nodes by the index of one member.
 type Component = u16;
 
@@ -165,6 +168,17 @@ fn is_disk_full(history: &History, root: NodeId, is_active: impl Fn(&Interval) -
     })
 }
 
+fn is_disk_slow(history: &History, root: NodeId, step: Step) -> bool {
+    let faults = history.faults.iter();
+    let active =
+        faults.filter(|fault| fault.interval.overlaps(step) && fault.nodes.contains(&root));
+    let delays_ms = active.map(|fault| match fault.action {
+        FaultAction::SlowDisk { delay_ms } => delay_ms,
+        _ => 0.0,
+    });
+    delays_ms.sum::<f64>() > MAX_SYNC_DELAY_MS
+}
+
 fn compute_links(history: &History, network: &Network) -> StepLinks {
     let step = network.get_step();
     let faults_at_any_time = collect_link_faults(history, |interval| interval.overlaps(step));
@@ -254,7 +268,8 @@ impl<'a> MajorityTracker<'a> {
             if start_count > recovery.0 {
                 *recovery = (start_count, 0);
             }
-            let is_writable = !is_disk_full(history, root, |interval| interval.overlaps(step));
+            let is_writable = !is_disk_full(history, root, |interval| interval.overlaps(step))
+                && !is_disk_slow(history, root, step);
             components.push(nodes[to_index(root)].usable.filter(|_| is_writable));
         }
         let count_members = |component: &Component| {

@@ -19,6 +19,14 @@ pub struct Holding {
     pub observation_index: u32,
     /// The radar has held this local track in every step since this one.
     pub first_step: Step,
+    /// The successive steps up to this one in which the local track was not coasting, at most 32.
+    pub data_step_count: u8,
+}
+
+impl Holding {
+    pub fn is_coasting(&self) -> bool {
+        self.data_step_count == 0
+    }
 }
 
 /// The holdings of all targets, in compressed sparse rows.
@@ -54,8 +62,9 @@ impl Holdings {
 pub struct SensorLimits {
     pub position_sigma_m: f32,
     pub velocity_sigma_mps: f32,
-    pub altitude_sigma_m: f32,
-    /// How old an observation in a list can be. Zero if every scan is at the cycle boundary.
+    /// `None` if no such radar measures the altitude.
+    pub altitude_sigma_m: Option<f32>,
+    /// How old an observation can be while it is data. Zero if each is from the cycle boundary.
     pub max_scan_lag_s: f32,
     /// The age of the newest observation. This is the best value, not the worst.
     pub min_scan_lag_s: f32,
@@ -63,16 +72,19 @@ pub struct SensorLimits {
 
 impl SensorLimits {
     fn new(sensor: &Sensor, observation: &Observation, step: Step) -> Self {
-        let config = sensor.get_config();
+        let profile = sensor.get_profile();
+        let max_scan_lag_s = if sensor.get_config().miss_probability > 0.0 {
+            profile.compute_coasting_age_s()
+        } else if profile.scan_period_s > 1.0 || profile.latency_s > 0.0 {
+            profile.scan_period_s + profile.latency_s
+        } else {
+            0.0
+        };
         Self {
             position_sigma_m: observation.sigma_m as f32,
-            velocity_sigma_mps: config.velocity_sigma_mps as f32,
-            altitude_sigma_m: config.altitude_sigma_m as f32,
-            max_scan_lag_s: if config.scan_period_s > 1.0 {
-                config.scan_period_s as f32
-            } else {
-                0.0
-            },
+            velocity_sigma_mps: observation.velocity_sigma_mps as f32,
+            altitude_sigma_m: observation.altitude_sigma_m.map(|sigma_m| sigma_m as f32),
+            max_scan_lag_s: max_scan_lag_s as f32,
             min_scan_lag_s: (f64::from(step) - observation.time_s) as f32,
         }
     }
@@ -81,7 +93,11 @@ impl SensorLimits {
         Self {
             position_sigma_m: self.position_sigma_m.max(other.position_sigma_m),
             velocity_sigma_mps: self.velocity_sigma_mps.max(other.velocity_sigma_mps),
-            altitude_sigma_m: self.altitude_sigma_m.max(other.altitude_sigma_m),
+            altitude_sigma_m: self
+                .altitude_sigma_m
+                .into_iter()
+                .chain(other.altitude_sigma_m)
+                .reduce(f32::max),
             max_scan_lag_s: self.max_scan_lag_s.max(other.max_scan_lag_s),
             min_scan_lag_s: self.min_scan_lag_s.min(other.min_scan_lag_s),
         }
@@ -135,9 +151,10 @@ impl Frame {
         let list_holdings = |sensor: &Sensor| -> Vec<_> {
             let radar = sensor.get_id();
             let list =
-                sensor.get_observations().iter().zip(sources.get_first_steps(radar)).zip(0..);
-            list.filter_map(|((observation, &first_step), observation_index)| {
-                let holding = Holding { radar, observation_index, first_step };
+                sensor.get_observations().iter().zip(sources.get_current_records(radar)).zip(0..);
+            list.filter_map(|((observation, record), observation_index)| {
+                let (first_step, data_step_count) = (record.first_step, record.count_data_steps());
+                let holding = Holding { radar, observation_index, first_step, data_step_count };
                 Some((
                     frame.find_index(observation.target)?,
                     holding,

@@ -1,6 +1,7 @@
 //! Ground truth, regenerated from the scenario and from when each node ran.
 
 mod connectivity;
+mod faulty_radars;
 mod frame;
 mod sources;
 mod trajectories;
@@ -8,6 +9,7 @@ mod trajectories;
 use std::collections::VecDeque;
 
 pub use connectivity::{Connectivity, Vantage, collect_link_faults};
+pub use faulty_radars::FaultyRadars;
 pub use frame::{Frame, Holding, TargetTruth};
 pub use sources::{SourceRecord, SourceTable};
 use trackmesh_scenario::{Misalignment, Observation, SensorBias, TargetId, World};
@@ -30,6 +32,7 @@ pub struct Truth {
     pub world: World,
     pub sources: SourceTable,
     pub trajectories: Trajectories,
+    pub faulty_radars: FaultyRadars,
     /// Newest first.
     frames: VecDeque<Frame>,
     /// For each of `frames`: by the index of a target, sorted by radar.
@@ -48,8 +51,8 @@ impl Truth {
             }
         }
         let sources = SourceTable::new(&world);
-        let (trajectories, frames, holdings) = Default::default();
-        let mut truth = Self { world, sources, trajectories, frames, holdings };
+        let (trajectories, faulty_radars, frames, holdings) = Default::default();
+        let mut truth = Self { world, sources, trajectories, faulty_radars, frames, holdings };
         truth.advance(history);
         truth
     }
@@ -63,6 +66,7 @@ impl Truth {
     fn advance(&mut self, history: &History) {
         self.world.advance();
         self.trajectories.add_step(&self.world);
+        self.faulty_radars.add_step(&self.world, history);
         self.sources.update(&self.world, history);
         let (frame, holdings) =
             Frame::build(&self.world, &self.sources, history, self.frames.front());

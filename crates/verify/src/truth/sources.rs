@@ -19,6 +19,23 @@ pub struct SourceRecord {
     pub last_step: Step,
     /// The index into the observations of the radar in `last_step`.
     pub observation_index: u32,
+    /// The scenario time of the last observation.
+    pub observation_time_s: f32,
+    /// Bit `k` is set if the source was held and not coasting `k` steps before `last_step`.
+    data_mask: u32,
+}
+
+impl SourceRecord {
+    /// Returns whether the source was data of `step`. Coasting is remembered for 32 steps.
+    pub fn has_data(&self, step: Step) -> bool {
+        (self.first_step..=self.last_step).contains(&step)
+            && self.data_mask.checked_shr(self.last_step - step).is_none_or(|mask| mask & 1 == 1)
+    }
+
+    /// Returns for how many successive steps up to `last_step` the source was data, at most 32.
+    pub fn count_data_steps(&self) -> u8 {
+        self.data_mask.trailing_ones() as u8
+    }
 }
 
 #[derive(Default)]
@@ -26,8 +43,8 @@ struct RadarSources {
     records: FxHashMap<(Boot, TrackNumber), SourceRecord>,
     /// Each boot with the first and last step in which it was fed, oldest first.
     boots: Vec<(Boot, Step, Step)>,
-    /// The `first_step` of each current observation under the newest boot.
-    first_steps: Vec<Step>,
+    /// The record of each current observation under the newest boot.
+    current_records: Vec<SourceRecord>,
 }
 
 impl RadarSources {
@@ -36,16 +53,25 @@ impl RadarSources {
             Some((last_boot, _, last_step)) if *last_boot == boot => *last_step = step,
             _ => self.boots.push((boot, step, step)),
         }
-        self.first_steps.clear();
+        self.current_records.clear();
         for (observation, observation_index) in sensor.get_observations().iter().zip(0..) {
-            let target = observation.target;
-            let new = SourceRecord { target, first_step: step, last_step: step, observation_index };
+            let new = SourceRecord {
+                target: observation.target,
+                first_step: step,
+                last_step: step,
+                observation_index,
+                observation_time_s: observation.time_s as f32,
+                data_mask: u32::from(!sensor.is_coasting(observation)),
+            };
             let key = (boot, sensor.get_number(boot, observation));
             let record = self.records.entry(key).or_insert(new);
-            let continues = record.target == target && record.last_step + 1 >= step;
-            let first_step = if continues { record.first_step } else { step };
-            *record = SourceRecord { first_step, ..new };
-            self.first_steps.push(first_step);
+            *record = if record.target == new.target && record.last_step + 1 == step {
+                let data_mask = record.data_mask << 1 | new.data_mask;
+                SourceRecord { first_step: record.first_step, data_mask, ..new }
+            } else {
+                new
+            };
+            self.current_records.push(*record);
         }
         if step.is_multiple_of(PURGE_INTERVAL_CYCLES) {
             self.records.retain(|_, record| record.last_step + RETENTION_CYCLES > step);
@@ -70,7 +96,7 @@ impl SourceTable {
     pub fn update(&mut self, world: &World, history: &History) {
         let step = world.get_step();
         self.radars.par_iter_mut().zip(world.get_sensors()).for_each(|(radar, sensor)| {
-            radar.first_steps.clear();
+            radar.current_records.clear();
             for boot in history.get_timeline(sensor.get_id()).list_fed_boots(step) {
                 radar.add_list(sensor, boot, step);
             }
@@ -81,8 +107,14 @@ impl SourceTable {
         usize::from(radar.0.wrapping_sub(self.first_radar))
     }
 
-    pub(super) fn get_first_steps(&self, radar: NodeId) -> &[Step] {
-        &self.radars[self.to_sensor_index(radar)].first_steps
+    /// Returns the records of the current observations of `radar`, or none if it is dead.
+    pub fn get_current_records(&self, radar: NodeId) -> &[SourceRecord] {
+        &self.radars[self.to_sensor_index(radar)].current_records
+    }
+
+    /// Returns the first step in which the newest boot of `radar` got a list.
+    pub fn get_boot_step(&self, radar: NodeId) -> Option<Step> {
+        Some(self.radars.get(self.to_sensor_index(radar))?.boots.last()?.1)
     }
 
     pub fn find(&self, source: Source) -> Option<SourceRecord> {

@@ -1,14 +1,16 @@
 //! One sequence of pictures, global or of one partition, set against the truth cycle by cycle.
 
 mod known_ends;
+mod listings;
 mod unrecognizable;
 
 use std::sync::Arc;
 
 use known_ends::KnownEnds;
+pub use listings::ListingCounts;
 use rayon::prelude::*;
-use trackmesh_scenario::TargetId;
-use trackmesh_types::{NodeId, Picture, Track};
+use trackmesh_scenario::{Observation, TargetId};
+use trackmesh_types::{NodeId, Picture, RadarCoverage, Track};
 use unrecognizable::UnrecognizableTracks;
 
 use crate::{
@@ -17,11 +19,17 @@ use crate::{
     truth::{Connectivity, GRACE_CYCLES, Holding, Truth, Vantage},
 };
 
+pub fn is_watching(radar: &RadarCoverage) -> bool {
+    radar.age_cycles == 0 && radar.feed_ok
+}
+
 /// How the radars on one side of the network hold one target.
 #[derive(Clone, Copy, Default)]
 pub struct Coverage {
     pub is_held_by_connected: bool,
     pub established_count: u16,
+    /// An established radar holds a local track of it that is not coasting.
+    pub has_data: bool,
     pub is_due: bool,
 }
 
@@ -38,25 +46,34 @@ pub struct Scene<'a> {
 }
 
 impl<'a> Scene<'a> {
+    /// `radars` is that of the newest picture up to this cycle.
     pub fn new(
         history: &'a History,
         connectivity: &'a Connectivity,
         truth: &'a Truth,
         vantage: Vantage,
+        radars: &[RadarCoverage],
     ) -> Self {
         let step = truth.get_frame().step;
         let nodes = history.list_nodes();
         let is_connected: Vec<_> =
             nodes.clone().map(|node| connectivity.is_connected(vantage, node, step)).collect();
-        let is_established: Vec<_> =
-            nodes.map(|node| connectivity.is_established(vantage, node, step)).collect();
+        let is_set_aside = |node| {
+            truth.faulty_radars.is_in_transition(node)
+                || truth.faulty_radars.is_faulty(node)
+                    && !radars.iter().any(|radar| radar.id == node && is_watching(radar))
+        };
+        let is_established: Vec<_> = nodes
+            .map(|node| connectivity.is_established(vantage, node, step) && !is_set_aside(node))
+            .collect();
         let compute_coverage = |target_index| {
             let mut coverage = Coverage::default();
             for holding in truth.get_holdings(target_index) {
                 coverage.is_held_by_connected |= is_connected[to_index(holding.radar)];
                 if is_established[to_index(holding.radar)] {
                     coverage.established_count += 1;
-                    coverage.is_due |= holding.first_step + GRACE_CYCLES <= step;
+                    coverage.has_data |= !holding.is_coasting();
+                    coverage.is_due |= Step::from(holding.data_step_count) > GRACE_CYCLES;
                 }
             }
             coverage
@@ -75,6 +92,20 @@ impl<'a> Scene<'a> {
         self.truth.get_holdings(target_index).iter().filter(|h| self.is_established(h.radar))
     }
 
+    /// Returns the observation of a target with the smallest `get_rank`, among those of established
+    /// radars that are not coasting and have a rank.
+    pub fn find_best_observation<R: PartialOrd>(
+        &self,
+        target_index: usize,
+        get_rank: impl Fn(&Observation) -> Option<R>,
+    ) -> Option<&Observation> {
+        (self.list_established_holdings(target_index).filter(|holding| !holding.is_coasting()))
+            .map(|holding| self.truth.get_observation(holding.radar, holding.observation_index))
+            .filter_map(|observation| Some((get_rank(observation)?, observation)))
+            .reduce(|best, other| if other.0 < best.0 { other } else { best })
+            .map(|(_, observation)| observation)
+    }
+
     /// Returns the frame indices of the due targets.
     pub fn list_due(&self) -> impl Iterator<Item = usize> {
         (0..self.coverage.len()).filter(|&index| self.coverage[index].is_due)
@@ -91,6 +122,15 @@ impl<'a> Scene<'a> {
 
     pub fn is_warmup(&self) -> bool {
         self.history.is_warmup(self.step)
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.history.scenario.is_excused(self.step.into())
+    }
+
+    /// Returns whether missing targets and tracks, duplicate tracks and ID changes are excused.
+    pub fn is_excused(&self) -> bool {
+        self.is_warmup() || self.is_overloaded()
     }
 }
 
@@ -112,6 +152,7 @@ pub struct MatchedPicture<'a> {
     /// The last picture of this view, if it has the same scope.
     pub previous: Option<Arc<Picture>>,
     pub matching: Matching,
+    pub listings: ListingCounts,
     pub known_ends: &'a KnownEnds,
     pub unrecognizable: &'a UnrecognizableTracks,
     /// Sorted by time, and never empty.
@@ -139,6 +180,12 @@ pub struct Matcher {
 }
 
 impl Matcher {
+    /// Returns `radars` of `picture`, or of the last picture if this cycle has none.
+    pub fn get_radars<'a>(&'a self, picture: Option<&'a DeliveredPicture>) -> &'a [RadarCoverage] {
+        let newest = picture.map(|(picture, _)| picture).or(self.previous.as_ref());
+        newest.map_or(&[], |picture| &picture.radars)
+    }
+
     /// Must be called in every cycle, also in one without a picture.
     pub fn match_picture<'a>(
         &'a mut self,
@@ -150,6 +197,11 @@ impl Matcher {
         let matching = Matching::compute(&picture, scene.truth, &mut self.pairs);
         self.known_ends.add_picture(scene.step, &picture, &matching);
         self.unrecognizable.add_picture(scene, &picture, &matching);
+        let sources =
+            (picture.tracks.iter().zip(&matching.tracks)).flat_map(|(track, resolved)| {
+                track.sources.iter().copied().zip(resolved.sources.iter().copied())
+            });
+        let listings = ListingCounts::compute(scene.history, scene.truth, sources);
         let previous = self.previous.replace(picture.clone());
         let previous = previous.filter(|previous| previous.scope == picture.scope);
         let Self { known_ends, unrecognizable, .. } = self;
@@ -158,6 +210,7 @@ impl Matcher {
             picture,
             previous,
             matching,
+            listings,
             known_ends,
             unrecognizable,
             deliveries,

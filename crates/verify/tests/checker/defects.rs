@@ -41,7 +41,8 @@ pub fn swap_ids(run: &mut Run, [first, second]: [TrackId; 2], steps: Range<usize
 
 fn edit_head_loads(run: &mut Run, step: usize, factors: [f64; 3]) {
     for (_, entry) in &mut run.events {
-        if let Entry::HeadLoad { node, cycle, load } = entry
+        if let Entry::HeadDeclared { node, cycle, load }
+        | Entry::ReportDelivered { node, cycle, track_count: load } = entry
             && *cycle == to_cycle(step)
         {
             *load = (f64::from(*load) * factors[HEADS.binary_search(node).unwrap()]) as u32;
@@ -122,6 +123,7 @@ fn a_track_that_outlives_its_sources_by_eight_cycles_is_a_ghost() {
         let mut track = run.pictures[end_step - 1].find_track(id).unwrap().clone();
         for picture in &mut run.pictures[end_step..end_step + extra_cycles] {
             track.age_cycles += 1;
+            track.observation_age_s += 1;
             picture.tracks.push(track.clone());
             picture.tracks.sort_by_key(|track| track.id);
         }
@@ -377,9 +379,7 @@ fn the_sum_of_loads_is_limited_before_membership_has_settled() {
 fn a_cycle_without_heads_is_caught() {
     let mut run = Run::new(BUSY_SECTOR);
     run.events
-        .retain(|(_, e)| !matches!(e, Entry::HeadLoad { cycle, .. } if *cycle == to_cycle(20)));
-    let entry = Entry::HeadlessTracks { node: HEADS[0], cycle: to_cycle(20), track_count: 1000 };
-    run.events.push((21.0, entry));
+        .retain(|(_, e)| !matches!(e, Entry::HeadDeclared { cycle, .. } if *cycle == to_cycle(20)));
     assert_violations(&run.verify(), &[("balance", TooFewHeads), ("balance", HeadlessTracks)]);
 }
 

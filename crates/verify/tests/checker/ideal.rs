@@ -1,16 +1,11 @@
 //! A system that reads the ground truth, and so keeps every promise. Tests alter its recording.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-    path::Path,
-    sync::Arc,
-};
+use std::{ops::Range, path::Path, sync::Arc};
 
-use trackmesh_scenario::{Observation, Scenario, TargetId, World};
+use trackmesh_scenario::{Scenario, World};
 use trackmesh_types::{
-    Changes, ClusteringPolicy, Cycle, Domain, EndReason, EndedTrack, GeoPoint, LocalPlane, NodeId,
-    Picture, Role, Scope, Source, Track, TrackId, UnixTime,
+    Changes, ClusteringPolicy, Cycle, LocalPlane, NodeId, Picture, Role, Scope, Track, TrackId,
+    UnixTime,
 };
 use trackmesh_verify::{
     Report, VerifyOptions, ViolationKind,
@@ -20,6 +15,8 @@ use trackmesh_verify::{
     },
     verify_run,
 };
+
+use crate::fusion::Registry;
 
 pub const FIRST_CYCLE: Cycle = Cycle(1_800_000_000);
 pub const ROOTS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
@@ -78,94 +75,6 @@ pub fn predict_track(track: &mut Track) {
     track.position = plane.unproject(track.velocity_mps()).to_geo_point().into();
 }
 
-/// Builds the pictures of one scope.
-struct Registry {
-    scope: Scope,
-    tracks: BTreeMap<TargetId, Track>,
-    /// The targets whose sources are all known to have ended.
-    unheld_targets: BTreeSet<TargetId>,
-    next_track_id: TrackId,
-    previous_cycle: Option<Cycle>,
-}
-
-impl Registry {
-    fn new(scope: Scope, next_track_id: TrackId) -> Self {
-        let (tracks, unheld_targets) = Default::default();
-        Self { scope, tracks, unheld_targets, next_track_id, previous_cycle: None }
-    }
-
-    fn build_picture(&mut self, world: &World, is_heard: impl Fn(NodeId) -> bool) -> Picture {
-        let mut reports = BTreeMap::<TargetId, Vec<(Source, &Observation)>>::new();
-        for sensor in world.get_sensors().iter().filter(|sensor| is_heard(sensor.get_id())) {
-            for observation in sensor.get_observations() {
-                let number = sensor.get_number(1, observation);
-                let source = Source { radar: sensor.get_id(), boot: 1, number };
-                reports.entry(observation.target).or_default().push((source, observation));
-            }
-        }
-        let mut ended = Vec::new();
-        self.tracks.retain(|target, track| {
-            track.age_cycles += 1;
-            predict_track(track);
-            if reports.contains_key(target) {
-                self.unheld_targets.remove(target);
-            } else if track.sources.iter().all(|source| is_heard(source.radar)) {
-                self.unheld_targets.insert(*target);
-            }
-            let is_lost = track.age_cycles > 5 && self.unheld_targets.remove(target);
-            ended.extend(is_lost.then_some(EndedTrack { id: track.id, reason: EndReason::Lost }));
-            !is_lost
-        });
-        for (target, reports) in reports {
-            let id = self.tracks.get(&target).map_or(self.next_track_id, |track| track.id);
-            self.next_track_id.0 += u64::from(id == self.next_track_id);
-            self.tracks.insert(target, fuse_reports(id, &reports));
-        }
-        let mut tracks: Vec<_> = self.tracks.values().cloned().collect();
-        tracks.sort_by_key(|track| track.id);
-        ended.sort_by_key(|ended| ended.id);
-        let cycle = to_cycle(world.get_step() as usize);
-        let previous_cycle = self.previous_cycle.replace(cycle);
-        let (scope, next_track_id) = (self.scope, self.next_track_id);
-        Picture {
-            cycle,
-            time: cycle.start_time(),
-            previous_cycle,
-            scope,
-            tracks,
-            ended,
-            ending: Vec::new(),
-            radars: Vec::new(),
-            next_track_id,
-        }
-    }
-}
-
-/// Returns the mean of the reports, weighted by their inverse variances.
-fn fuse_reports(id: TrackId, reports: &[(Source, &Observation)]) -> Track {
-    let first = reports[0].1;
-    let plane = LocalPlane::new(first.position.to_geo_point());
-    let weights = reports.iter().map(|(_, o)| (1.0 / (o.covariance.xx + o.covariance.yy), o));
-    let total_weight: f64 = weights.clone().map(|(weight, _)| weight).sum();
-    let mean_m = [0, 1].map(|axis| {
-        let terms = weights.clone().map(|(weight, o)| weight * plane.project(o.position)[axis]);
-        terms.sum::<f64>() / total_weight
-    });
-    let position: GeoPoint = plane.unproject(mean_m).to_geo_point();
-    Track {
-        id,
-        domain: if first.is_air { Domain::Air } else { Domain::Surface },
-        position: position.into(),
-        velocity_dm_s: first.velocity_mps.map(|mps| (mps * 10.0) as i16),
-        altitude_m: first.altitude_m.map(|metres| metres as i32),
-        accuracy_m: total_weight.sqrt().recip().round() as u32,
-        age_cycles: 0,
-        observation_age_s: 0,
-        sources: reports.iter().map(|&(source, _)| source).collect(),
-        origin: None,
-    }
-}
-
 /// The radars that are cut off, and when.
 #[derive(Default)]
 pub struct Partition {
@@ -190,6 +99,14 @@ impl Run {
     pub fn with_partition(scenario_toml: &str, partition: &Partition) -> Self {
         let text = format!("{ROOTS_TOML}{scenario_toml}\n[radio]\noutage_share = 0");
         let scenario = Scenario::parse(&text, Path::new("test.toml")).unwrap();
+        Self::from_scenario(scenario, partition, usize::MAX)
+    }
+
+    pub fn from_scenario(
+        scenario: Scenario,
+        partition: &Partition,
+        fused_source_limit: usize,
+    ) -> Self {
         let nodes = scenario.list_nodes();
         let mut events: Vec<_> =
             nodes.iter().map(|node| (0.0, Entry::NodeStarted { node: node.id, boot: 1 })).collect();
@@ -200,11 +117,15 @@ impl Run {
         let mut run = Self { scenario, pictures: Vec::new(), partial_pictures: Vec::new(), events };
 
         let mut world = World::new(&run.scenario);
-        let mut global = Registry::new(Scope::Global, TrackId(1));
+        let mut global = Registry::new(Scope::Global, TrackId(1), fused_source_limit);
         let mut partial = partition.nodes.first().map(|&root| {
             run.add_partition_events(partition);
             let since = to_cycle(partition.steps.start);
-            Registry::new(Scope::Partial { root, since }, TrackId::first_partial(root, since))
+            Registry::new(
+                Scope::Partial { root, since },
+                TrackId::first_partial(root, since),
+                fused_source_limit,
+            )
         });
         for step in 0..run.scenario.duration_s as usize {
             world.advance();
@@ -219,9 +140,12 @@ impl Run {
             let sensors = radars.filter_map(|node| world.get_sensor(node.id));
             let track_count: usize = sensors.map(|sensor| sensor.get_observations().len()).sum();
             let (cycle, load) = (to_cycle(step), (track_count / HEADS.len()) as u32);
-            run.events.extend(
-                HEADS.map(|node| (step as f64 + 1.0, Entry::HeadLoad { node, cycle, load })),
-            );
+            for node in HEADS {
+                run.events.extend([
+                    (step as f64 + 0.1, Entry::ReportDelivered { node, cycle, track_count: load }),
+                    (step as f64 + 1.5, Entry::HeadDeclared { node, cycle, load }),
+                ]);
+            }
         }
         run
     }
@@ -272,7 +196,7 @@ impl Run {
         let mut receipts = Vec::new();
         for picture in pictures.into_iter().chain(partial_pictures).map(Arc::new) {
             let (cycle, digest) = (picture.cycle, Some(PictureDigest::compute(&picture)));
-            let start_s = cycle.cycles_since(FIRST_CYCLE) as f64;
+            let start_s = picture.time.seconds_since(FIRST_CYCLE.start_time());
             let (clients, server) = match picture.scope {
                 Scope::Global => (0..scenario.clients, ROOTS[0]),
                 Scope::Partial { root, .. } => (PARTITION_CLIENT..PARTITION_CLIENT + 1, root),

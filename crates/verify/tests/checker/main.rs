@@ -2,6 +2,7 @@
 
 mod defects;
 mod figures;
+mod fusion;
 mod ideal;
 mod partitions;
 mod recordings;

@@ -1,0 +1,97 @@
+//! `radars` shows exactly the radars that watch. `kinematics` has the rest of `true_picture`.
+
+use trackmesh_types::{NodeId, Picture};
+
+use super::{Case, Example, Tally, ViolationKind};
+use crate::{
+    history::{History, to_index},
+    truth::{GRACE_CYCLES, Truth},
+    view::{ListingCounts, MatchedPicture, is_watching},
+};
+
+/// A watching radar may lack a tenth of its local tracks, or fewer than this.
+const MIN_UNLISTED_COUNT: usize = 3;
+const NOT_WATCHING_PICTURE_COUNT: u32 = 4;
+
+/// Checks each radar that `picture` shows as watching. `server` is `None` for a global picture.
+pub fn check_watching_radars(
+    history: &History,
+    truth: &Truth,
+    (server, picture): (Option<NodeId>, &Picture),
+    listings: &ListingCounts,
+    tally: &mut Tally,
+) {
+    for radar in picture.radars.iter().filter(|radar| is_watching(radar)).map(|radar| radar.id) {
+        tally.checked += 1;
+        let Some(objection) = find_objection(history, truth, radar, listings) else { continue };
+        let case = Case::new(ViolationKind::FalseCoverage, truth.get_frame().step, radar.0);
+        tally.add_case(case, |case| {
+            let message = format!("radar {radar} is shown as watching, but {objection}");
+            Example { partition_node: server, ..Example::new(history, case, message) }
+        });
+    }
+}
+
+fn find_objection(
+    history: &History,
+    truth: &Truth,
+    radar: NodeId,
+    listings: &ListingCounts,
+) -> Option<String> {
+    let step = truth.get_frame().step;
+    let Some(sensor) = truth.world.get_sensor(radar) else {
+        return Some("the scenario has no such radar".into());
+    };
+    // An age of 0 means that the radar was heard within the past second.
+    if !(step.saturating_sub(1)..=step)
+        .any(|step| history.get_timeline(radar).is_ever_running(step))
+    {
+        return Some("it has not run in this cycle or the last, so its feed gives no data".into());
+    }
+    let first_list_s = sensor.get_config().start_s + sensor.get_profile().latency_s;
+    let start_step = truth.sources.get_boot_step(radar)?.max(first_list_s.ceil() as u32);
+    let records = truth.sources.get_current_records(radar).iter();
+    let counts = (records.zip(listings.get_radar_counts(radar)))
+        .filter(|(record, _)| {
+            record.first_step + GRACE_CYCLES <= step || record.first_step <= start_step
+        })
+        .map(|(_, &count)| count);
+    let (held_count, unlisted_count) = (counts.clone().count(), counts.filter(|&c| c == 0).count());
+    (unlisted_count >= MIN_UNLISTED_COUNT && 10 * unlisted_count > held_count).then(|| {
+        format!("no track lists {unlisted_count} of the {held_count} local tracks that it has held")
+    })
+}
+
+#[derive(Default)]
+pub struct NotWatchingChecker {
+    /// By node index: the successive pictures that have not shown the radar as watching.
+    streaks: Vec<u32>,
+}
+
+impl NotWatchingChecker {
+    pub fn check_picture(&mut self, matched: &MatchedPicture, tally: &mut Tally) {
+        let scene = matched.scene;
+        self.streaks.resize(scene.history.list_nodes().count(), 0);
+        self.streaks.iter_mut().for_each(|streak| *streak += 1);
+        for radar in matched.picture.radars.iter().filter(|radar| is_watching(radar)) {
+            self.streaks.get_mut(to_index(radar.id)).map(std::mem::take);
+        }
+        let radars = scene.history.list_radars();
+        for radar in radars.filter(|&radar| scene.is_established(radar) && !scene.is_excused()) {
+            tally.checked += 1;
+            let streak = self.streaks[to_index(radar)];
+            if streak >= NOT_WATCHING_PICTURE_COUNT {
+                tally.add_case(Case::new(ViolationKind::NotWatching, scene.step, radar.0), |case| {
+                    let entry = matched.picture.radars.iter().find(|entry| entry.id == radar);
+                    let state = entry.map_or("it is absent".into(), |entry| {
+                        format!("age_cycles {}, feed_ok {}", entry.age_cycles, entry.feed_ok)
+                    });
+                    let message = format!(
+                        "established radar {radar} is not shown as watching in {streak} pictures: {state}"
+                    );
+                    Example::in_scene(scene, case, message)
+                });
+            }
+        }
+    }
+}
