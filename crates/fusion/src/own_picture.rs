@@ -7,13 +7,9 @@ use trackmesh_types::{
 
 use crate::LabelTable;
 
-/// A partition that this radar began so long ago would have served a picture by now, and there would
-/// be no need for this one. So the two never share a scope.
-const SCOPE_AGE_CYCLES: u64 = 3;
-
 /// Converts a report with unlabelled keys to a partial picture of this radar alone.
 ///
-/// Each such picture has a scope of its own, so it replaces the previous one and owes no ends.
+/// The node gives each such picture a scope of its own, so it is a reset and owes no ends.
 pub fn build_own_picture(report: &RadarReport, range_m: u32, labels: &LabelTable) -> Picture {
     let (Reporter { radar, boot, .. }, cycle) = (report.reporter, report.cycle);
     // The upper end of the IDs that a cycle reserves, in case this node also serves a partition.
@@ -51,7 +47,7 @@ pub fn build_own_picture(report: &RadarReport, range_m: u32, labels: &LabelTable
         cycle,
         time: cycle.start_time(),
         previous_cycle: None,
-        scope: Scope::Partial { root: radar, since: cycle - SCOPE_AGE_CYCLES },
+        scope: Scope::Partial { root: radar, since: cycle },
         tracks,
         ended: Vec::new(),
         ending: Vec::new(),

@@ -129,6 +129,16 @@ impl Election {
         self.own_claim
     }
 
+    /// Returns a `since` that no past or future claim of this node has.
+    pub fn reserve_since(&mut self, cycle: Cycle) -> Cycle {
+        self.last_since = self.get_unused_since(cycle);
+        self.last_since
+    }
+
+    fn get_unused_since(&self, cycle: Cycle) -> Cycle {
+        cycle.max(self.last_since + 1)
+    }
+
     pub fn has_claim_of(&self, node: NodeId) -> bool {
         (self.claims.iter())
             .any(|known| matches!(known.claim, Claim::Partial { root, .. } if root == node))
@@ -190,7 +200,7 @@ impl Election {
         }
         self.remove_beaten_claims(now);
         if self.own_claim.is_none() && now >= self.listen_until {
-            let since = cycle.max(self.last_since + 1);
+            let since = self.get_unused_since(cycle);
             let is_replica = self.is_replica && rank.is_some();
             let rank = rank.map_or(JAMMED_RANK, |rank| rank.saturating_add(1));
             let claim = Claim::Partial { is_replica, rank, root: self.own_id, since };

@@ -87,7 +87,7 @@ impl Node {
             clustering: Clustering::new(id, clustering, clustering_seed, is_replica),
             head: Head::new(id, radio.rate_bit_s),
             sink: Sink::new(replica, backbone.is_some(), stale_limit),
-            pictures: Pictures::new(radio.rate_bit_s),
+            pictures: Pictures::new(id, radio.rate_bit_s),
             backlog: Backlog::default(),
             deferred_list: None,
             idle_phase_deadline: Instant::NEVER,
@@ -313,6 +313,7 @@ impl Roles {
         else {
             return;
         };
+        self.pictures.record_track_list(context.now.monotonic, &list.list);
         match self.clustering.compute_report_delay(context.now, context.mesh) {
             Some(delay) => self.deferred_list = Some((context.now.monotonic + delay, list)),
             None => self.handle_list(context, list),
@@ -347,7 +348,6 @@ impl Roles {
         }
         if let Some(radar) = &mut self.radar {
             radar.handle_timeout(context);
-            self.pictures.own_track_count = radar.count_tracks();
             let has_clients = self.pictures.has_clients(context.now.monotonic);
             let rank = radar.count_tracks() | if has_clients { CLIENT_RANK } else { 0 };
             context.mesh.set_sink_offer(SinkOffer::Candidate { rank });

@@ -25,13 +25,6 @@ use crate::{
 const MAX_RETAINED_COUNT: usize = 16_384;
 
 const RETENTION_TIME: Duration = Duration::from_millis(900);
-/// The radars of a partition need this long to follow a new root and to upload their labels.
-const SYNC_TIME_S: f64 = 0.2;
-/// A global claim that is confirmed only once expires within this many cycles.
-const MAX_CLAIM_CYCLES: u64 = 2;
-/// A radar is isolated if it has heard no neighbour of `MIN_LINK_QUALITY` for this long.
-const ISOLATION_AGE: Duration = Duration::from_secs(1);
-const MIN_LINK_QUALITY: f32 = 0.2;
 
 /// A payload for the root merge, kept in case the leader fails before it has saved its effect.
 struct Retained {
@@ -52,22 +45,14 @@ pub struct Sink {
     merge_count: u64,
     /// The driver runs the jobs of the merge. Otherwise they run at once.
     pub has_worker: bool,
-    /// The merge of a partition that this node has stopped serving. An election can return to the
-    /// same scope, which must then continue its pictures and must not issue its IDs again.
+    /// The merge of a partition that this node still claims but does not serve. An election can
+    /// return to that scope, which must then continue its pictures and not issue its IDs again.
     suspended_merge: Option<Merge>,
     /// The leader and its term, as last acted on.
     leadership: Option<(NodeId, u64)>,
     retained: VecDeque<Retained>,
     /// The cycle of the last membership check.
     members_cycle: Cycle,
-    /// The last scope that this node was in.
-    scope: Option<Scope>,
-    /// Earlier partial pictures may be incomplete, and are not served.
-    first_served_cycle: Cycle,
-    /// Detoured reports of earlier cycles are dropped.
-    first_detour_cycle: Cycle,
-    /// The cycle in which this node last left a partial scope.
-    last_partial_cycle: Cycle,
 }
 
 impl Sink {
@@ -85,10 +70,6 @@ impl Sink {
             leadership: None,
             retained: VecDeque::new(),
             members_cycle: Cycle(0),
-            scope: None,
-            first_served_cycle: Cycle(0),
-            first_detour_cycle: Cycle(0),
-            last_partial_cycle: Cycle(0),
         }
     }
 
@@ -170,8 +151,6 @@ impl Sink {
                     send_reply(context, entry, origin, &request);
                 }
             }
-            (Some(Payload::Detoured { payload, .. }), _)
-                if read_message_id(payload).is_ok_and(|id| id.cycle < self.first_detour_cycle) => {}
             (Some(payload), Some(merge)) => merge_payload(context, merge, entry, origin, payload),
             _ => {}
         }
@@ -211,7 +190,6 @@ impl Sink {
     /// Follows the state of the replica and the mesh, and closes the cycle when it is due.
     pub fn advance(&mut self, context: &mut Context, pictures: &mut Pictures) {
         self.drain_replica(context, pictures);
-        self.follow_scope(context, pictures);
         self.update_merge(context, pictures);
         let Some(merge) = &mut self.merge else { return };
         send_detours(context, merge);
@@ -243,8 +221,7 @@ impl Sink {
             }
             None => {
                 merge.release_picture(context.now.monotonic, picture.cycle);
-                let is_serving = self.merge.as_ref().map(Merge::get_scope) == Some(picture.scope);
-                if is_serving && picture.cycle >= self.first_served_cycle {
+                if self.merge.as_ref().map(Merge::get_scope) == Some(picture.scope) {
                     pictures.add_local_picture(context, picture);
                 }
             }
@@ -296,27 +273,6 @@ impl Sink {
         });
     }
 
-    /// When a partition changes its root, clients keep the last picture of the old one until the
-    /// new one has had a whole cycle. After a global picture, any partial one is better than none.
-    fn follow_scope(&mut self, context: &Context, pictures: &Pictures) {
-        let Some(scope) = context.mesh.get_sink().map(|sink| sink.scope) else { return };
-        let Some(old_scope) = self.scope.replace(scope).filter(|&old| old != scope) else { return };
-        let cycle = context.get_cycle();
-        if old_scope != Scope::Global {
-            self.last_partial_cycle = cycle;
-        }
-        // An isolated radar may still be heard, so heads may have the reports that it has
-        // sent. Its clients get its own picture instead.
-        if self.replica.is_none() && scope != Scope::Global && is_isolated(context) {
-            (self.first_detour_cycle, self.first_served_cycle) = (cycle + 1, cycle + 1);
-        }
-        let was_partial = cycle <= self.last_partial_cycle + MAX_CLAIM_CYCLES;
-        if was_partial && !pictures.is_last_picture_global() {
-            let time = context.mesh.get_network_time(context.now);
-            self.first_served_cycle = time.add_seconds(SYNC_TIME_S).to_cycle() + 1;
-        }
-    }
-
     /// Starts or stops the root merge, and passes the retained payloads to a new one.
     fn update_merge(&mut self, context: &mut Context, pictures: &Pictures) {
         let local_scope =
@@ -331,13 +287,13 @@ impl Sink {
         let is_obsolete = |merge: &mut Merge| {
             Some(merge.get_scope()) != scope || (has_new_leader && scope == Some(Scope::Global))
         };
-        if let Some(merge) = self.merge.take_if(is_obsolete) {
-            self.suspended_merge = Some(merge).filter(|merge| merge.get_scope() != Scope::Global);
-        }
+        let stopped = self.merge.take_if(is_obsolete).filter(|m| m.get_scope() != Scope::Global);
+        self.suspended_merge = (stopped.or(self.suspended_merge.take()))
+            .filter(|merge| context.mesh.get_claimed_scope() == Some(merge.get_scope()));
         let now = context.now.monotonic;
         if let Some(scope) = scope.filter(|_| self.merge.is_none()) {
             let saved = self.replica.as_ref().and_then(Replica::get_newest_saved);
-            let resumed = self.suspended_merge.take().filter(|merge| merge.get_scope() == scope);
+            let resumed = self.suspended_merge.take_if(|merge| merge.get_scope() == scope);
             let earlier = saved.as_ref().and_then(|saved| pictures.find_previous_picture(saved));
             self.merge_count += 1;
             let create_merge =
@@ -359,15 +315,6 @@ impl Sink {
             }
         }
     }
-}
-
-/// Returns whether this node is jammed, or hears no neighbour.
-fn is_isolated(context: &Context) -> bool {
-    context.mesh.is_jamming_sustained()
-        || context
-            .mesh
-            .get_neighbours()
-            .all(|neighbour| neighbour.age > ISOLATION_AGE || neighbour.quality < MIN_LINK_QUALITY)
 }
 
 /// Sends `reply` to `origin`, whose message reached the root tier at the node `entry`.

@@ -61,6 +61,17 @@ impl Mesh {
         self.is_replica
     }
 
+    /// Returns the scope of this node's claim, in effect or not. A dropped claim never returns.
+    pub fn get_claimed_scope(&self) -> Option<Scope> {
+        self.election.get_own_claim().map(Claim::to_scope)
+    }
+
+    /// Returns a partial scope of this node that no claim and no other call has.
+    pub fn reserve_partial_scope(&mut self) -> Scope {
+        let since = self.election.reserve_since(Cycle(self.get_cycle().max(0) as u64));
+        Scope::Partial { root: self.id, since }
+    }
+
     fn offers_global(&self) -> bool {
         self.sink.offer == SinkOffer::Global && self.clock.is_confirmed
     }

@@ -1,15 +1,16 @@
 //! Brings pictures to the clients of this node, and confirms that a picture is the newest.
 
+mod selection;
 mod server;
 mod subscriber;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use trackmesh_types::{
-    BoundingBox, ChangeLog, Cycle, Instant, NodeId, Picture, Publication, Scope,
+    BoundingBox, ChangeLog, Cycle, Instant, NodeId, Picture, Publication, Scope, TrackList,
 };
 
-use self::{server::Server, subscriber::Subscriber};
+use self::{selection::Selection, server::Server, subscriber::Subscriber};
 use crate::{
     Output,
     context::Context,
@@ -18,13 +19,9 @@ use crate::{
 
 /// An older picture is history, such as an entry that commits after an outage, and is not served.
 const MAX_PICTURE_DELAY: Duration = Duration::from_millis(2800);
-/// Clients whose newest picture is older than this get one of this radar alone.
-const MAX_PICTURE_AGE_CYCLES: u64 = 3;
 /// How long new clients wait for a first picture, and for a global one that is being transferred.
 const FIRST_PICTURE_TIMEOUT: Duration = Duration::from_secs(1);
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3);
-/// The first picture of another partition must have recent data of this share of the local tracks.
-const MIN_OWN_TRACK_SHARE: f64 = 0.8;
 const READ_LIFETIME: Duration = Duration::from_secs(10);
 const CONFIRMATION_RETRY_PERIOD: Duration = Duration::from_millis(250);
 
@@ -71,25 +68,22 @@ pub struct Pictures {
     subscriber: Subscriber,
     tokens: Tokens,
     reads: VecDeque<Read>,
-    published: Option<(Scope, Cycle, Option<BoundingBox>)>,
+    selection: Selection,
     /// The newest local picture was too old to publish, so what is published is not the newest.
     is_behind: bool,
-    /// The local tracks of this node.
-    pub own_track_count: u32,
     /// Also covers the pictures that were not published.
     change_log: ChangeLog,
 }
 
 impl Pictures {
-    pub fn new(radio_rate_bit_s: f64) -> Self {
+    pub fn new(own_id: NodeId, radio_rate_bit_s: f64) -> Self {
         Self {
             server: Server::new(radio_rate_bit_s),
             subscriber: Subscriber::default(),
             tokens: Tokens::default(),
             reads: VecDeque::new(),
-            published: None,
+            selection: Selection::new(own_id),
             is_behind: true,
-            own_track_count: 0,
             change_log: ChangeLog::default(),
         }
     }
@@ -123,7 +117,8 @@ impl Pictures {
 
     /// Takes a picture that this node has saved, or built as a partition root.
     pub fn add_local_picture(&mut self, context: &mut Context, picture: Arc<Picture>) {
-        self.is_behind = !self.publish_local_picture(context, picture.clone());
+        let publication = self.create_publication(picture.clone());
+        self.offer_publication(context, publication);
         self.server.add_picture(picture);
     }
 
@@ -132,8 +127,8 @@ impl Pictures {
         self.server.find_global_picture(picture.previous_cycle?).cloned()
     }
 
-    pub fn is_last_picture_global(&self) -> bool {
-        self.published.is_some_and(|(scope, ..)| scope == Scope::Global)
+    pub fn record_track_list(&mut self, now: Instant, list: &TrackList) {
+        self.selection.record_track_list(now, list);
     }
 
     /// Returns whether the picture for clients is late, as in an election or a long first transfer.
@@ -141,19 +136,18 @@ impl Pictures {
         let is_global = context.mesh.get_sink().is_some_and(|sink| sink.scope == Scope::Global);
         let is_under_way = is_global && context.mesh.is_receiving_long_message();
         let timeout = if is_under_way { TRANSFER_TIMEOUT } else { FIRST_PICTURE_TIMEOUT };
-        let age_cycles =
-            self.published.map(|(_, cycle, _)| context.get_cycle().cycles_since(cycle));
-        // Clients learn at once that the global picture is out of reach.
-        let has_left_global = !is_global && self.is_last_picture_global();
-        let max_age_cycles = if has_left_global { 1 } else { MAX_PICTURE_AGE_CYCLES };
         self.subscriber.get_subscription_age(context.now.monotonic) >= Some(timeout)
-            && age_cycles.is_none_or(|age_cycles| age_cycles > max_age_cycles)
+            && self.selection.is_overdue(context.get_cycle(), is_global)
     }
 
     /// Cycles only increase, so such a picture hides any picture that is under way. It is
     /// therefore published only once in four cycles.
     pub fn publish_own_picture(&mut self, context: &mut Context, picture: Picture) {
-        self.publish_local_picture(context, Arc::new(picture));
+        // A scope that no other picture has makes this one and the next a reset for every client.
+        let scope = context.mesh.reserve_partial_scope();
+        let publication = self.create_publication(Arc::new(Picture { scope, ..picture }));
+        self.selection.record_own_picture(publication.picture.clone());
+        context.outputs.push_back(Output::Picture(publication));
         let answers =
             self.reads.drain(..).map(|read| Output::ReadReady { request_id: read.request_id });
         context.outputs.extend(answers);
@@ -198,7 +192,7 @@ impl Pictures {
             if context.mesh.get_sink().is_some_and(|sink| sink.scope != scope) {
                 self.is_behind |= scope == Scope::Global;
             } else {
-                self.is_behind = !self.publish_picture(context, publication);
+                self.offer_publication(context, publication);
             }
         }
         self.tokens.confirm_token(confirmed_token, reply_scope == Some(Scope::Global));
@@ -222,18 +216,21 @@ impl Pictures {
             sink.filter(|sink| !sink.is_local).map(|sink| sink.scope),
             unconfirmed_token,
         );
-        let Some(sink) = sink else { return };
-        if self.is_behind || self.published.is_none_or(|(scope, ..)| scope != sink.scope) {
-            return;
-        }
+        let Some(sink) = sink.filter(|_| !self.is_behind) else { return };
         // A partial picture claims nothing about other clients, so it needs no confirmation.
         let confirmed_token =
             if sink.is_local && sink.scope != Scope::Global { u64::MAX } else { confirmed_token };
-        while let Some(read) = self.reads.pop_front_if(|read| read.token <= confirmed_token) {
+        let published = self.selection.get_published_picture();
+        let is_published = published.is_some_and(|picture| picture.scope == sink.scope);
+        while let Some(read) =
+            self.reads.pop_front_if(|read| is_published && read.token <= confirmed_token)
+        {
             context.outputs.push_back(Output::ReadReady { request_id: read.request_id });
         }
         // Another sink may have confirmed the token, for a picture that this replica still lacks.
-        let is_server_current = self.server.get_newest_cycle() >= self.published.map(|last| last.1);
+        let is_server_current = self.server.get_newest_picture().is_some_and(|newest| {
+            newest.scope == sink.scope && published.is_none_or(|last| newest.cycle >= last.cycle)
+        });
         if sink.is_local && is_server_current {
             self.server.send_replies(context, &self.change_log, confirmed_token);
         }
@@ -245,49 +242,20 @@ impl Pictures {
             || self.server.iterate_tokens().any(is_unconfirmed)
     }
 
-    fn publish_local_picture(&mut self, context: &mut Context, picture: Arc<Picture>) -> bool {
+    fn create_publication(&mut self, picture: Arc<Picture>) -> Publication {
         self.change_log.record_picture(&picture);
-        let change_log = self.change_log.clone();
-        let publication = Publication { picture, area: None, change_log, pulled_after: None };
-        self.publish_picture(context, publication)
+        Publication { picture, area: None, change_log: self.change_log.clone(), pulled_after: None }
     }
 
-    /// Returns whether `picture` is of a partition whose root has yet to get the reports of this
-    /// radar, while the clients have a recent picture of the previous partition.
-    fn is_premature(&self, radar: NodeId, picture: &Picture) -> bool {
-        let is_change = self.published.is_some_and(|(scope, cycle, _)| {
-            scope != picture.scope
-                && ![scope, picture.scope].contains(&Scope::Global)
-                && picture.cycle < cycle + MAX_PICTURE_AGE_CYCLES
-        });
-        let own_tracks = picture.tracks.iter().filter(|track| {
-            u64::from(track.age_cycles) <= MAX_PICTURE_AGE_CYCLES
-                && track.sources.iter().any(|source| source.radar == radar)
-        });
-        is_change
-            && (own_tracks.count() as f64) < MIN_OWN_TRACK_SHARE * f64::from(self.own_track_count)
-    }
-
-    /// Hands `publication` to the clients unless they have it. Returns false if it is too old or
-    /// premature.
-    fn publish_picture(&mut self, context: &mut Context, publication: Publication) -> bool {
-        let Publication { ref picture, area, .. } = publication;
-        let delay_s =
-            context.mesh.get_network_time(context.now).seconds_since(picture.cycle.start_time());
-        if delay_s > MAX_PICTURE_DELAY.as_secs_f64()
-            || (area.is_none() && self.is_premature(context.id, picture))
+    /// Hands `publication` to the clients, unless it is too old or the selection rejects it.
+    fn offer_publication(&mut self, context: &mut Context, publication: Publication) {
+        let start_time = publication.picture.cycle.start_time();
+        let delay_s = context.mesh.get_network_time(context.now).seconds_since(start_time);
+        self.is_behind = delay_s > MAX_PICTURE_DELAY.as_secs_f64();
+        if !self.is_behind && self.selection.select_publication(context.now.monotonic, &publication)
         {
-            return false;
-        }
-        let is_known = self.published.is_some_and(|(scope, cycle, published_area)| {
-            scope == picture.scope
-                && (cycle > picture.cycle || (cycle == picture.cycle && published_area == area))
-        });
-        if !is_known {
-            self.published = Some((picture.scope, picture.cycle, area));
             context.outputs.push_back(Output::Picture(publication));
         }
-        true
     }
 }
 

@@ -49,8 +49,8 @@ impl Server {
         self.recent.push_back(picture);
     }
 
-    pub fn get_newest_cycle(&self) -> Option<Cycle> {
-        self.recent.back().map(|picture| picture.cycle)
+    pub fn get_newest_picture(&self) -> Option<&Arc<Picture>> {
+        self.recent.back()
     }
 
     pub fn find_global_picture(&self, cycle: Cycle) -> Option<&Arc<Picture>> {

@@ -1,0 +1,130 @@
+//! Decides which picture the clients of this node get when its scope changes.
+//!
+//! A new root merge hears its radars one by one, so its first pictures can lack most tracks. One
+//! rule covers every such case: **a partition's picture is withheld while it lacks tracks that the
+//! clients can have without it.** Those are the tracks of their last picture until that is overdue,
+//! and always the local tracks of this radar, which an overdue client gets as its own picture.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use trackmesh_types::{
+    BoundingBox, Cycle, GeoPoint, Instant, NodeId, Picture, Publication, Scope, TrackList,
+};
+
+/// A picture or a track is overdue when it is older than this.
+const MAX_AGE_CYCLES: u64 = 3;
+/// Clients learn at once that the global picture is out of reach.
+const MAX_LOST_GLOBAL_AGE_CYCLES: u64 = 1;
+/// A picture lacks the tracks of a radar if it lists less than this share of them.
+const MIN_LISTED_SHARE: f64 = 0.9;
+/// A partition that still lacks the local tracks after this many cycles is not forming, but
+/// overloaded or rejecting them. Its picture then says more than that of one radar, and shows this
+/// radar as not watching.
+const MAX_WITHHELD_CYCLES: u64 = 5;
+const TRACK_LIST_LIFETIME: Duration = Duration::from_secs(2);
+
+pub struct Selection {
+    own_id: NodeId,
+    /// The local tracks that are not coasting.
+    own_positions: Vec<GeoPoint>,
+    own_positions_expiry: Instant,
+    published: Option<(Arc<Picture>, Option<BoundingBox>)>,
+    /// The scope whose pictures are being withheld, and the cycle of the first of them.
+    withheld: Option<(Scope, Cycle)>,
+}
+
+impl Selection {
+    pub fn new(own_id: NodeId) -> Self {
+        Self {
+            own_id,
+            own_positions: Vec::new(),
+            own_positions_expiry: Instant(0),
+            published: None,
+            withheld: None,
+        }
+    }
+
+    pub fn record_track_list(&mut self, now: Instant, list: &TrackList) {
+        let max_age_s = list.profile.compute_coasting_age_s();
+        let tracks = list.tracks.iter().filter(|t| list.time.seconds_since(t.time) <= max_age_s);
+        self.own_positions = tracks.map(|track| track.position).collect();
+        self.own_positions_expiry = now + TRACK_LIST_LIFETIME;
+    }
+
+    pub fn get_published_picture(&self) -> Option<&Picture> {
+        self.published.as_ref().map(|(picture, _)| &**picture)
+    }
+
+    /// Returns whether the clients lack a recent picture in `cycle`.
+    pub fn is_overdue(&self, cycle: Cycle, is_sink_global: bool) -> bool {
+        self.get_published_picture().is_none_or(|last| {
+            let has_lost_global = last.scope == Scope::Global && !is_sink_global;
+            let limit = if has_lost_global { MAX_LOST_GLOBAL_AGE_CYCLES } else { MAX_AGE_CYCLES };
+            cycle.cycles_since(last.cycle) > limit
+        })
+    }
+
+    /// Returns whether the clients get `publication`, which comes from a root merge.
+    pub fn select_publication(&mut self, now: Instant, publication: &Publication) -> bool {
+        let Publication { ref picture, area, .. } = *publication;
+        match self.published.as_ref().filter(|(last, _)| last.scope == picture.scope) {
+            Some((last, last_area)) => {
+                if last.cycle > picture.cycle || (last.cycle, *last_area) == (picture.cycle, area) {
+                    return false;
+                }
+            }
+            None if picture.scope != Scope::Global && self.lacks_tracks(now, picture, area) => {
+                let withheld = self.withheld.filter(|&(scope, _)| scope == picture.scope);
+                let (_, first_cycle) =
+                    *self.withheld.insert(withheld.unwrap_or((picture.scope, picture.cycle)));
+                if picture.cycle < first_cycle + MAX_WITHHELD_CYCLES {
+                    return false;
+                }
+            }
+            None => {}
+        }
+        (self.published, self.withheld) = (Some((picture.clone(), area)), None);
+        true
+    }
+
+    pub fn record_own_picture(&mut self, picture: Arc<Picture>) {
+        self.published = Some((picture, None));
+    }
+
+    fn lacks_tracks(&self, now: Instant, picture: &Picture, area: Option<BoundingBox>) -> bool {
+        // The last picture counts while the next one of the partition would still be in time.
+        let last =
+            self.get_published_picture().filter(|_| !self.is_overdue(picture.cycle + 1, false));
+        let mut expected_counts =
+            last.map_or_else(BTreeMap::new, |last| count_sources(last, area, 0));
+        if now < self.own_positions_expiry {
+            let positions = self.own_positions.iter().filter(|&&point| is_in_area(point, area));
+            expected_counts.insert(self.own_id, positions.count());
+        }
+        let listed_counts = count_sources(picture, area, MAX_AGE_CYCLES);
+        expected_counts.into_iter().any(|(radar, expected_count)| {
+            let listed_count = listed_counts.get(&radar).copied().unwrap_or(0);
+            (listed_count as f64) < MIN_LISTED_SHARE * expected_count as f64
+        })
+    }
+}
+
+fn is_in_area(point: GeoPoint, area: Option<BoundingBox>) -> bool {
+    area.is_none_or(|area| area.contains(point))
+}
+
+/// Counts the sources of each radar in the tracks of `area` that are at most `max_age_cycles` old.
+fn count_sources(
+    picture: &Picture,
+    area: Option<BoundingBox>,
+    max_age_cycles: u64,
+) -> BTreeMap<NodeId, usize> {
+    let tracks = picture.tracks.iter().filter(|track| {
+        u64::from(track.age_cycles) <= max_age_cycles && is_in_area(track.position.into(), area)
+    });
+    let mut counts = BTreeMap::new();
+    for source in tracks.flat_map(|track| track.sources.iter()) {
+        *counts.entry(source.radar).or_default() += 1;
+    }
+    counts
+}
