@@ -31,6 +31,7 @@ fn build_picture(scope: Scope, ids: impl IntoIterator<Item = u64>) -> Picture {
         tracks: ids.into_iter().map(build_track).collect(),
         ended: Vec::new(),
         ending: Vec::new(),
+        roster: Default::default(),
         radars: Vec::new(),
         next_track_id: TrackId(u64::MAX),
     }

@@ -37,6 +37,7 @@ fn build_picture() -> Picture {
             RadarCoverage { duty: Duty::OffDuty, ..RadarCoverage::create_unheard(NodeId(18)) },
         ],
         ending: Vec::new(),
+        roster: Default::default(),
         next_track_id: TrackId(48_212),
     }
 }

@@ -51,6 +51,7 @@ pub fn build_own_picture(report: &RadarReport, range_m: u32, labels: &LabelTable
         tracks,
         ended: Vec::new(),
         ending: Vec::new(),
+        roster: Default::default(),
         radars: vec![coverage],
         next_track_id: get_end_id(cycle),
     }

@@ -5,7 +5,8 @@ use std::{fmt, str::FromStr, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BoundingBox, Cycle, Domain, DomainSet, FeedFault, GeoPoint, NodeId, Source, TrackId, UnixTime,
+    BoundingBox, Cycle, Domain, DomainSet, FeedFault, GeoPoint, NodeId, RadarRecord, Source,
+    TrackId, UnixTime,
 };
 
 /// Names the node that runs the root merge, and thereby the origin of labels and pictures.
@@ -181,6 +182,14 @@ impl RadarCoverage {
     }
 }
 
+/// What the root tier remembers of radars beyond `Picture::radars`. Both lists are sorted by ID.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Roster {
+    /// The radars that an operator has removed from `Picture::radars`, and can put back.
+    pub retired: Vec<RadarCoverage>,
+    pub records: Vec<RadarRecord>,
+}
+
 /// The result of one cycle. A global picture is also the whole replicated state of the root tier.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Picture {
@@ -200,6 +209,8 @@ pub struct Picture {
     pub ending: Vec<(TrackId, Cycle)>,
     /// Sorted by ID.
     pub radars: Vec<RadarCoverage>,
+    #[serde(default)]
+    pub roster: Roster,
     /// The smallest ID that this scope has not issued.
     pub next_track_id: TrackId,
 }
@@ -216,6 +227,7 @@ impl Picture {
             ended: Vec::new(),
             ending: Vec::new(),
             radars: Vec::new(),
+            roster: Roster::default(),
             next_track_id: TrackId(1),
         }
     }
@@ -233,6 +245,7 @@ impl Picture {
             ended: self.ended.clone(),
             ending: self.ending.clone(),
             radars: self.radars.clone(),
+            roster: self.roster.clone(),
             ..*self
         }
     }

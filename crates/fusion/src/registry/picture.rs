@@ -79,6 +79,7 @@ impl Registry {
             tracks,
             ended: self.take_ended_tracks(),
             ending,
+            roster: Default::default(),
             radars: self.list_coverage(cycle),
             next_track_id: self.next_track_id,
         }

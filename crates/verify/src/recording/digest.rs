@@ -25,6 +25,7 @@ impl PictureDigest {
             ended,
             ending,
             radars,
+            roster,
             next_track_id,
         } = picture;
         (cycle, scope, previous_cycle, tracks.len()).hash(&mut hasher);
@@ -33,6 +34,7 @@ impl PictureDigest {
         radars.iter().for_each(|radar| hash_radar(radar, &mut hasher));
         next_track_id.hash(&mut hasher);
         hash_unless_default(*time, cycle.start_time(), &mut hasher);
+        hash_unless_default(roster, &Default::default(), &mut hasher);
         Self(hasher.finish())
     }
 }

@@ -98,6 +98,7 @@ fn are_equal(first: &Picture, second: &Picture) -> bool {
         ended,
         ending,
         radars,
+        roster,
         next_track_id,
     } = first;
     let mut chunks =
@@ -111,7 +112,8 @@ fn are_equal(first: &Picture, second: &Picture) -> bool {
             second.next_track_id,
             second.tracks.len(),
         )
-        && (ended, ending, radars) == (&second.ended, &second.ending, &second.radars)
+        && (ended, ending, radars, roster)
+            == (&second.ended, &second.ending, &second.radars, &second.roster)
         && chunks.all(|(own, other)| {
             black_box(
                 own.iter().chain(other).fold(0, |bits, track| bits | prefetch_sources(track)),

@@ -2,7 +2,7 @@
 
 use std::{hint::black_box, mem, sync::Arc};
 
-use trackmesh_types::{Picture, Track, TrackId};
+use trackmesh_types::{Picture, Roster, Track, TrackId};
 
 use super::{
     alignment::{IdEdit, Provenance},
@@ -84,6 +84,7 @@ struct Decoder<'a> {
     sections: Sections<'a>,
     block: Block,
     blank_track: Track,
+    base_roster: Roster,
     elapsed_cycles: u32,
     decoded_count: usize,
     track_count: usize,
@@ -98,13 +99,13 @@ impl<'a> Decoder<'a> {
         let mut sections = Sections::new(bytes)?;
         let Outline { header, previous_cycle, next_track_id, ended, track_edit } =
             Outline::read(&mut BitReader::new(sections.take_section()?), sections.version)?;
-        let (base_track_count, base_radars) = match (header.base_cycle, base) {
-            (None, _) => (0, &[][..]),
-            (Some(cycle), Some(base)) if base.cycle == cycle => {
-                (base.tracks.len(), &base.radars[..])
-            }
+        let base = match (header.base_cycle, base) {
+            (None, _) => None,
+            (Some(cycle), Some(base)) if base.cycle == cycle => Some(base),
             (Some(_), _) => return Err(DecodeError::InvalidField("base cycle")),
         };
+        let (base_track_count, base_radars) =
+            base.map_or((0, &[][..]), |base| (base.tracks.len(), &base.radars));
         if track_edit.base_length != base_track_count {
             return Err(DecodeError::InvalidField("base track count"));
         }
@@ -123,6 +124,7 @@ impl<'a> Decoder<'a> {
             ended,
             ending,
             radars,
+            roster: Roster::default(),
             next_track_id,
         };
         let (block, track_count) = (Block::default(), track_edit.count_items());
@@ -130,6 +132,7 @@ impl<'a> Decoder<'a> {
             sections,
             block,
             blank_track: create_blank_track(TrackId(0)),
+            base_roster: base.map(|base| base.roster.clone()).unwrap_or_default(),
             elapsed_cycles,
             decoded_count: 0,
             track_count,
@@ -166,7 +169,12 @@ impl<'a> Decoder<'a> {
     }
 
     fn finish_picture(self, mut picture: Picture) -> Result<Picture, DecodeError> {
-        optional::read_optional_sections(self.sections, &mut picture)?;
+        optional::read_optional_sections(
+            self.sections,
+            &mut picture,
+            &self.base_roster,
+            self.elapsed_cycles,
+        )?;
         Ok(picture)
     }
 }

@@ -11,6 +11,7 @@ mod decoder;
 mod header;
 mod optional;
 mod radars;
+mod roster;
 #[cfg(any(test, feature = "samples"))]
 mod sample;
 mod sections;
@@ -61,7 +62,7 @@ pub fn encode_picture(picture: &Picture, base: Option<&Picture>) -> Vec<u8> {
         }
         append_section(&mut bytes, |writer| block.flush(writer));
     }
-    optional::append_optional_sections(&mut bytes, picture);
+    optional::append_optional_sections(&mut bytes, picture, base, elapsed_cycles);
     bytes
 }
 

@@ -2,10 +2,11 @@
 //!
 //! To add one, take the next tag, and list it in `docs/archive-format.md`.
 
-use trackmesh_types::{Cycle, Picture, TrackId};
+use trackmesh_types::{Cycle, Picture, Roster, TrackId};
 
 use super::{
     alignment::read_list_length,
+    roster::{read_roster, write_roster},
     sections::{Sections, Version, append_section},
 };
 use crate::{
@@ -14,8 +15,14 @@ use crate::{
 };
 
 const ENDING_TAG: u8 = 1;
+const ROSTER_TAG: u8 = 2;
 
-pub fn append_optional_sections(bytes: &mut Vec<u8>, picture: &Picture) {
+pub fn append_optional_sections(
+    bytes: &mut Vec<u8>,
+    picture: &Picture,
+    base: Option<&Picture>,
+    elapsed_cycles: u32,
+) {
     let count_offset = bytes.len();
     bytes.push(0);
     let mut append_tagged_section = |tag, write_contents: &dyn Fn(&mut BitWriter)| {
@@ -26,12 +33,21 @@ pub fn append_optional_sections(bytes: &mut Vec<u8>, picture: &Picture) {
     if !picture.ending.is_empty() {
         append_tagged_section(ENDING_TAG, &|writer| write_ending(writer, picture));
     }
+    let empty_roster = Roster::default();
+    if picture.roster != empty_roster {
+        let base = base.map_or(&empty_roster, |base| &base.roster);
+        append_tagged_section(ROSTER_TAG, &|writer| {
+            write_roster(writer, &picture.roster, base, elapsed_cycles)
+        });
+    }
 }
 
 /// Reads the rest of `sections` into `picture`.
 pub fn read_optional_sections(
     mut sections: Sections,
     picture: &mut Picture,
+    base_roster: &Roster,
+    elapsed_cycles: u32,
 ) -> Result<(), DecodeError> {
     // Version 1 has neither a count nor tags, and at most the section of the ending tracks.
     let is_tagged = sections.version != Version::One;
@@ -40,8 +56,10 @@ pub fn read_optional_sections(
     for _ in 0..section_count {
         let tag = if is_tagged { sections.take_byte()? } else { ENDING_TAG };
         let reader = &mut BitReader::new(sections.take_section()?);
-        if tag == ENDING_TAG {
-            picture.ending = read_ending(reader, picture.cycle)?;
+        match tag {
+            ENDING_TAG => picture.ending = read_ending(reader, picture.cycle)?,
+            ROSTER_TAG => picture.roster = read_roster(reader, base_roster, elapsed_cycles)?,
+            _ => {}
         }
     }
     if !sections.is_empty() {

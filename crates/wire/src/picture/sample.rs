@@ -57,6 +57,7 @@ pub fn generate_sample_picture(
         tracks,
         ended,
         ending: Vec::new(),
+        roster: Default::default(),
         radars,
         next_track_id,
     }

@@ -63,6 +63,20 @@ prop_compose! {
 }
 
 prop_compose! {
+    fn any_record()(
+        id in any_id(),
+        (version, key_id, clock_offset_ms, track_count) in any::<([u8; 3], u32, i32, u32)>(),
+        (heading_bias_cdeg, position_bias_m, clock_bias_cs) in any::<(i32, [i32; 2], i32)>(),
+        (residual_m, unconfirmed_percent) in any::<(u32, u8)>(),
+    ) -> RadarRecord {
+        RadarRecord {
+            id: NodeId(id.0 as u16), version, key_id, clock_offset_ms, track_count,
+            heading_bias_cdeg, position_bias_m, clock_bias_cs, residual_m, unconfirmed_percent,
+        }
+    }
+}
+
+prop_compose! {
     fn any_picture()(
         (cycle, previous_cycle, partition) in any::<(u64, Option<u64>, Option<(u16, u64)>)>(),
         time in any::<i64>().prop_map(UnixTime),
@@ -74,6 +88,7 @@ prop_compose! {
         ]), 0..4),
         ending in vec((any_id(), any::<u64>().prop_map(Cycle)), 0..3),
         radars in vec(any_radar(), 0..5),
+        (retired, records) in (vec(any_radar(), 0..3), vec(any_record(), 0..3)),
         next_track_id in any_id(),
     ) -> Picture {
         Picture {
@@ -87,6 +102,7 @@ prop_compose! {
             ended: ended.into_iter().map(|(id, reason)| EndedTrack { id, reason }).collect(),
             ending,
             radars,
+            roster: Roster { retired, records },
             next_track_id,
         }
     }
