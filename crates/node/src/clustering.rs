@@ -50,6 +50,10 @@ impl Clustering {
         self.clusterer.compute_report_delay(&MeshNetwork { now, mesh })
     }
 
+    pub fn is_isolated(&self, now: Now, mesh: &mut Mesh) -> bool {
+        self.compute_report_delay(now, mesh).is_some()
+    }
+
     pub fn assign_heads(
         &mut self,
         now: Now,

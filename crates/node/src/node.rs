@@ -17,7 +17,7 @@ use crate::{
     dispatch::{notify_radar, receive_detour, receive_report},
     feed::{CycleList, Feed},
     head::Head,
-    message::{Attempt, Message, Payload, is_report, is_urgent},
+    message::{Attempt, Message, Payload, is_detoured, is_report, is_urgent},
     pictures::Pictures,
     radar::Radar,
     sink::{Sink, return_payload},
@@ -412,10 +412,28 @@ impl Roles {
         }
     }
 
+    /// An isolated radar may still be heard, so the heads may have the reports that they could not
+    /// acknowledge. It does not merge those a second time.
+    fn is_possible_duplicate(&self, context: &mut Context, bytes: &[u8]) -> bool {
+        match Payload::parse(bytes) {
+            Some(Payload::Forwarded { payload, .. }) if is_detoured(payload) => {
+                self.is_possible_duplicate(context, payload)
+            }
+            Some(Payload::Detoured { head, .. }) => {
+                self.radar.is_some()
+                    && head != context.id
+                    && self.clustering.is_isolated(context.now, context.mesh)
+            }
+            _ => false,
+        }
+    }
+
     fn handle_payload(&mut self, context: &mut Context, origin: NodeId, bytes: Vec<u8>) {
         let now = context.now;
         let Some(payload) = Payload::parse(&bytes) else { return };
         match payload {
+            Payload::Detoured { .. } | Payload::Forwarded { .. }
+                if self.is_possible_duplicate(context, &bytes) => {}
             Payload::RadarReport => {
                 receive_report(context, &mut self.head, &mut self.clustering, origin, &bytes)
             }

@@ -1,12 +1,14 @@
 //! What a run depends on besides its scenario.
 
-use trackmesh_types::{ClusteringPolicy, Cycle, Instant, UnixTime};
+use trackmesh_types::{ClusteringPolicy, Cycle, Instant, NodeId, UnixTime};
 
 pub(crate) const FIRST_CYCLE: Cycle = Cycle(1_800_000_000);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
     pub clustering: ClusteringPolicy,
+    /// A radar that has a recording client for the whole run, also while it is alone.
+    pub client_radar: Option<NodeId>,
 }
 
 /// Converts a time of the simulation, which starts at the first cycle.

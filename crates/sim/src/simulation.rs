@@ -222,7 +222,8 @@ impl Simulation {
             |node| self.scheduler.get_host(node).is_running(),
             |node| list_active_actions(&self.faults, node).any(|a| a == FaultAction::DiskFull),
         );
-        let entries = self.clients.set_partition_clients(self.now, radars);
+        let radars = [radars, self.environment.options.client_radar.as_slice()].concat();
+        let entries = self.clients.set_partition_clients(self.now, &radars);
         entries.into_iter().try_for_each(|entry| self.log_entry(entry))
     }
 

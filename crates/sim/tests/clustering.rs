@@ -11,7 +11,7 @@ use trackmesh_verify::{Report, VerifyOptions, verify_run};
 fn run_scenario(name: &str, duration_s: u32, clustering: ClusteringPolicy) -> Report {
     let scenario = Scenario { duration_s, ..Scenario::load(Path::new(name)).unwrap() };
     let directory = tempfile::tempdir().unwrap();
-    let options = Options { clustering };
+    let options = Options { clustering, ..Options::default() };
     simulate(&scenario, options, directory.path(), |_| {}).unwrap();
     verify_run(&[directory.path()], &VerifyOptions::default()).unwrap()
 }

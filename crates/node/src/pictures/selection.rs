@@ -67,21 +67,19 @@ impl Selection {
     /// Returns whether the clients get `publication`, which comes from a root merge.
     pub fn select_publication(&mut self, now: Instant, publication: &Publication) -> bool {
         let Publication { ref picture, area, .. } = *publication;
-        match self.published.as_ref().filter(|(last, _)| last.scope == picture.scope) {
-            Some((last, last_area)) => {
-                if last.cycle > picture.cycle || (last.cycle, *last_area) == (picture.cycle, area) {
-                    return false;
-                }
+        if let Some((last, last_area)) = &self.published
+            && last.scope == picture.scope
+        {
+            if last.cycle > picture.cycle || (last.cycle, *last_area) == (picture.cycle, area) {
+                return false;
             }
-            None if picture.scope != Scope::Global && self.lacks_tracks(now, picture, area) => {
-                let withheld = self.withheld.filter(|&(scope, _)| scope == picture.scope);
-                let (_, first_cycle) =
-                    *self.withheld.insert(withheld.unwrap_or((picture.scope, picture.cycle)));
-                if picture.cycle < first_cycle + MAX_WITHHELD_CYCLES {
-                    return false;
-                }
+        } else if picture.scope != Scope::Global && self.lacks_tracks(now, picture, area) {
+            let withheld = self.withheld.filter(|&(scope, _)| scope == picture.scope);
+            let (_, first_cycle) =
+                *self.withheld.insert(withheld.unwrap_or((picture.scope, picture.cycle)));
+            if picture.cycle < first_cycle + MAX_WITHHELD_CYCLES {
+                return false;
             }
-            None => {}
         }
         (self.published, self.withheld) = (Some((picture.clone(), area)), None);
         true

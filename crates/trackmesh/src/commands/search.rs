@@ -64,7 +64,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     }
     let search = Search {
         scenario,
-        options: Options { clustering: clustering.unwrap_or_default() },
+        options: Options { clustering: clustering.unwrap_or_default(), ..Options::default() },
         thread_count: arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?.get(),
         output_directory: out.unwrap_or_else(|| build_default_directory("search".as_ref())),
         max_recording_count: arguments.max_recordings.unwrap_or(usize::MAX),

@@ -36,7 +36,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     let thread_count = threads.map_or(default_thread_count, NonZeroUsize::get);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?;
 
-    let options = Options { clustering: run.get_clustering() };
+    let options = Options { clustering: run.get_clustering(), ..Options::default() };
     let report_progress = |cycle_count| {
         if stderr().is_terminal() {
             eprint!("cycle {cycle_count} of {}\r", scenario.duration_s);

@@ -1,0 +1,85 @@
+//! The pictures that clients get when the scope changes.
+
+use std::{collections::BTreeSet, path::Path, sync::Arc};
+
+use trackmesh_scenario::Scenario;
+use trackmesh_sim::{Options, simulate};
+use trackmesh_types::{NodeId, Picture, Scope};
+use trackmesh_verify::recording::{Entry, PictureStore, read_records};
+
+/// The radar that `REPEATED_CUTS` cuts off, at ten phases of the cycle.
+const LONE_RADAR: NodeId = NodeId(6);
+const REPEATED_CUTS: &str = "
+    duration_s = 135
+    clients = 1
+    roots = [{ position_km = [0, 0] }]
+    radars = [
+        { kind = 'boat', count = 4, area_km = [0, 0, 12, 8], speed_mps = [5, 10] },
+        { kind = 'boat', count = 1, area_km = [15, 3, 16, 4], speed_mps = [0, 0] },
+    ]
+    targets = [{ domain = 'surface', count = 90, area_km = [0, 0, 14, 8], speed_mps = [1, 15] }]
+    [[faults]]
+    action = 'partition'
+    area_km = [14.5, 0, 20, 8]
+    at_s = 12
+    duration_s = 7
+    repeat = 10
+    every_s = 12.1";
+
+/// Returns the pictures that the clients of `server` received, each with its reset flag.
+fn record_pictures(text: &str, seed: u64, server: NodeId) -> Vec<(Arc<Picture>, bool)> {
+    let scenario = Scenario { seed, ..Scenario::parse(text, Path::new("test.toml")).unwrap() };
+    let directory = tempfile::tempdir().unwrap();
+    let options = Options { client_radar: Some(LONE_RADAR), ..Options::default() };
+    simulate(&scenario, options, directory.path(), |_| {}).unwrap();
+    let mut store = PictureStore::open(&[directory.path().to_owned()]).unwrap();
+    let mut pictures = Vec::new();
+    read_records(directory.path(), |record| match record.entry {
+        Entry::Received { server: sender, digest, reset, .. } if sender == server => {
+            pictures.push((store.load(digest).unwrap(), reset));
+        }
+        _ => {}
+    })
+    .unwrap();
+    pictures
+}
+
+fn count_own_tracks(picture: &Picture) -> usize {
+    let sources = picture.tracks.iter().flat_map(|track| track.sources.iter());
+    sources.filter(|source| source.radar == LONE_RADAR).count()
+}
+
+#[test]
+fn every_partial_picture_of_a_lone_radar_holds_its_tracks() {
+    for seed in 1..=3 {
+        let pictures = record_pictures(REPEATED_CUTS, seed, LONE_RADAR);
+        let (mut global_count, mut partial_count) = (0, 0);
+        for (picture, _) in &pictures {
+            let own_count = count_own_tracks(picture);
+            if picture.scope == Scope::Global {
+                global_count = own_count;
+            } else if global_count > 0 {
+                partial_count += 1;
+                assert!(
+                    own_count * 10 >= global_count * 8,
+                    "seed {seed}: cycle {} lists {own_count} of {global_count} local tracks",
+                    picture.cycle
+                );
+            }
+        }
+        assert!(partial_count >= 45, "seed {seed}: only {partial_count} partial pictures");
+    }
+}
+
+#[test]
+fn a_scope_names_one_sequence_of_pictures() {
+    let pictures = record_pictures(REPEATED_CUTS, 4, LONE_RADAR);
+    let mut scopes = BTreeSet::new();
+    for pair in pictures.windows(2) {
+        let [(last, _), (picture, is_reset)] = pair else { unreachable!() };
+        scopes.insert(last.scope);
+        assert_eq!(*is_reset, picture.scope != last.scope, "cycle {}", picture.cycle);
+        assert!(picture.previous_cycle.is_some() || !scopes.contains(&picture.scope));
+    }
+    assert!(scopes.len() > 10);
+}
