@@ -52,7 +52,7 @@ fn reports_turn_to_another_root_in_the_cycle_in_which_theirs_dies() {
 #[test]
 fn a_replica_without_a_vote_relays_over_the_backbone() {
     let mut network = Network::new(
-        Conditions { outage_share: 0.0, ..Conditions::default() },
+        Conditions::default(),
         3,
         &[[0.0, 0.0], [100.0, 0.0], [200.0, 0.0], [0.0, 10.0]],
     );
@@ -64,10 +64,10 @@ fn a_replica_without_a_vote_relays_over_the_backbone() {
 }
 
 #[test]
-fn a_message_is_delivered_once_although_it_is_retransmitted() {
+fn a_message_is_delivered_once_although_copies_are_sent() {
     let mut network = start_grid(Conditions { loss: 0.25, ..Conditions::default() });
     for index in 0..200 {
-        network.send(62, Destination::Node(NodeId(0)), Priority::Control, vec![index; 700]);
+        network.send(62, Destination::Node(NodeId(0)), Priority::Tracks, vec![index; 700]);
         network.run_for(20 * MILLISECOND);
     }
     network.run_for(SECOND);
@@ -186,7 +186,7 @@ fn the_backbone_may_have_a_smaller_mtu_than_the_radio() {
 fn replicas_without_a_backbone_use_the_radio() {
     let mut network = start_grid(Conditions { backbone_loss: None, ..Conditions::default() });
     let duration = transfer(&mut network, (0, 2), Priority::Control, 100_000);
-    assert!(duration < 500 * MILLISECOND, "{duration} µs");
+    assert!(duration < 400 * MILLISECOND, "{duration} µs");
 }
 
 #[test]
@@ -243,8 +243,7 @@ fn overload_keeps_the_root_radios_busy_with_new_tracks_and_ends_at_once() {
             (0..63).all(|index| network.get_scope(index) == Some(trackmesh_types::Scope::Global))
         );
     }
-    // The last messages of the overload live for one more second.
-    network.run_for(2 * SECOND);
+    network.run_for(SECOND);
     take_sink_deliveries(&mut network);
     assert!(run_cycle(&mut network) < 800 * MILLISECOND);
 }
