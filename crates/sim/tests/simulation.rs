@@ -10,56 +10,6 @@ use trackmesh_sim::{
 };
 use trackmesh_verify::{Report, VerifyOptions, recording::REPORT_FILE, verify_run};
 
-/// Seeds of the fault search, each with the kind of failure that it once showed.
-const REGRESSION_SEEDS: &[(u64, &str)] = &[
-    // A new leader did not know that the sources of a track had ended.
-    (4, "exactly_once/ghost"),
-    (21, "exactly_once/ghost"),
-    // An end that a partition root had confirmed never reached the global root.
-    (10, "stable_ids/id_changed"),
-    // A new track copied the age of the stale track that refused its source.
-    (17, "no_silent_drop/wrong_age"),
-    // A second registry of one partial scope issued an ID twice.
-    (199, "panic"),
-    // The election of a partition root took longer than three cycles.
-    (37, "partial_label/no_partial_picture"),
-    // After a pause, a restarted track seemed concurrent with the one that it replaced.
-    (160, "exactly_once/double"),
-    // Reports circled among dead heads.
-    (104, "exactly_once/track_too_old"),
-    // A partition showed a saved track whose end it could not learn.
-    (931, "partial_label/ghost"),
-    // A replica served an old picture under a confirmation that another replica had given it.
-    (52467, "simulator"),
-    // Every head was behind a marginal link or jammed, so the replica combined the reports.
-    (22382, "balance/headless_tracks"),
-    (22620, "balance/headless_tracks"),
-    // A jammed radar combined its own reports, which its heads had received too.
-    (22322, "balance/loads_unaccounted"),
-    (22540, "balance/loads_unaccounted"),
-    // A late global picture made the client refuse the partial ones.
-    (21829, "partial_label/no_partial_picture"),
-    // After a second in the global scope, a partition served an incomplete first picture.
-    (42396, "partial_label/missing_target"),
-    // A track broke before the partition root had data of it.
-    (41256, "partial_label/id_changed"),
-    (100447, "partial_label/id_changed"),
-    // Overdue tracks took a detour to a jammed head, and then bypassed the heads.
-    (100893, "balance/headless_tracks"),
-    // Two sides of a zone met, and one table took the load of both.
-    (100793, "balance/head_overloaded"),
-    // A partition root had confirmed a read, which an old global picture then answered.
-    (110075, "simulator"),
-    // A cycle closed while the reports of two dead heads waited for a substitute.
-    (110121, "exactly_once/track_too_old"),
-    // The first request after a pause seemed to cover the ends of the pause.
-    (120570, "exactly_once/double"),
-    // Lost requests delayed an end.
-    (120428, "exactly_once/ghost"),
-    // A track had ended before its radar joined a new partition root.
-    (120230, "partial_label/id_changed"),
-];
-
 fn run_scenario(scenario: &Scenario, options: Options, run_directory: &Path) -> Report {
     let outcome = simulate(scenario, options, run_directory, |_| {}).unwrap();
     assert_eq!(outcome.problems, [""; 0]);
@@ -146,13 +96,6 @@ fn generated_faults_stay_within_the_budget() {
 #[test]
 fn a_fixed_batch_keeps_every_promise() {
     assert_eq!(search_failures(1..=32), []);
-}
-
-#[test]
-fn failures_that_the_search_found_do_not_return() {
-    for (seed, kind) in search_failures(REGRESSION_SEEDS.iter().map(|&(seed, _)| seed)) {
-        assert!(!REGRESSION_SEEDS.contains(&(seed, &kind)), "seed {seed} shows {kind} again");
-    }
 }
 
 #[test]

@@ -1,0 +1,51 @@
+//! Scenarios in which the fault search found a failure. Each file names the cause in its first line.
+
+use std::path::Path;
+
+use trackmesh_scenario::Scenario;
+use trackmesh_sim::{Options, search::check_generated_scenario};
+
+fn assert_failure_is_absent(name: &str, kind: &str) {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/regressions/{name}.toml"));
+    let (scenario, directory) = (Scenario::load(path).unwrap(), tempfile::tempdir().unwrap());
+    let result = check_generated_scenario(scenario, Options::default(), directory.path()).unwrap();
+    assert!(result.failures.iter().all(|failure| failure.kind != kind), "{:?}", result.failures);
+}
+
+/// Defines one test for each scenario file and the kind of failure that it once showed.
+macro_rules! define_regression_tests {
+    ($($name:ident: $kind:literal,)*) => {
+        $(#[test]
+        fn $name() {
+            assert_failure_is_absent(stringify!($name), $kind);
+        })*
+    };
+}
+
+define_regression_tests! {
+    ended_sources_after_election_1: "exactly_once/ghost",
+    ended_sources_after_election_2: "exactly_once/ghost",
+    end_confirmed_by_partition_root: "stable_ids/id_changed",
+    age_copied_from_stale_track: "no_silent_drop/wrong_age",
+    duplicate_partial_id: "simulator",
+    slow_partition_election: "partial_label/no_partial_picture",
+    restarted_track_after_pause: "exactly_once/double",
+    routing_loop_among_dead_heads: "exactly_once/track_too_old",
+    unknown_end_in_partition: "partial_label/ghost",
+    read_confirmed_by_other_replica: "simulator",
+    all_heads_unreachable_1: "balance/headless_tracks",
+    all_heads_unreachable_2: "balance/headless_tracks",
+    jammed_radar_combines_twice_1: "balance/loads_unaccounted",
+    jammed_radar_combines_twice_2: "balance/loads_unaccounted",
+    late_global_picture: "partial_label/no_partial_picture",
+    incomplete_first_partial_picture: "partial_label/missing_target",
+    break_before_partition_root_1: "partial_label/id_changed",
+    break_before_partition_root_2: "partial_label/id_changed",
+    detour_to_jammed_head: "balance/headless_tracks",
+    zone_sides_merge: "balance/head_overloaded",
+    read_confirmed_by_partition_root: "simulator",
+    two_dead_heads: "exactly_once/track_too_old",
+    ends_during_pause: "exactly_once/double",
+    lost_end_requests: "exactly_once/ghost",
+    end_before_new_partition_root: "partial_label/id_changed",
+}
