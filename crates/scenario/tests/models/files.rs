@@ -43,6 +43,14 @@ fn errors_name_the_file_the_line_and_the_key() {
         ("[[targets]]\ndomain = 'air'".to_owned(), "test.toml:3: key `targets[0].count`"),
         (fault("action = 'jam'\nselect = 'radar'"), "key `faults[0].loss`: the key is required"),
         (fault("action = 'pause'\ndisk = 'old'"), "test.toml:6: key `faults[0].disk`"),
+        (radar("domains = []"), "test.toml:8: key `radars[0].domains`: expected"),
+        (radar("domains = ['land']"), "key `radars[0].domains[0]`: unknown variant `land`"),
+        (radar("error_tail_dof = 2"), "key `radars[0].error_tail_dof`: 2 is not a finite number"),
+        (radar("miss_probability = 1.1"), "key `radars[0].miss_probability`: 1.1 is not between"),
+        (radar("latency_ms = [300, 50]"), "key `radars[0].latency_ms`: the minimum 300 exceeds"),
+        (radar("false_track_rate = 900\nfalse_track_life_s = [2, 900]"), "810000 false tracks"),
+        (fault("action = 'misalign'\nselect = 'radar'"), "set heading_deg or offset_m"),
+        (fault("action = 'pause'\noffset_m = [1, 2]"), "applies only to action = \"misalign\""),
         (fault("action = 'pause'"), "set select or area_km"),
         (fault("action = 'kill'\narea_km = [2, 0, 1, 1]"), "the minimum 2 exceeds the maximum 1"),
     ] {
@@ -56,6 +64,36 @@ fn a_duration_may_be_a_whole_float() {
     assert_eq!(parse_scenario("duration_s = 30.0").duration_s, 30);
     assert!(try_parse(&format!("duration_s = 30.5\n{ONE_ROOT}")).is_err());
 }
+
+#[test]
+fn excused_s_includes_both_bounds() {
+    let scenario = parse_scenario("excused_s = [20, 30.0]");
+    assert_eq!(
+        [19.0, 20.0, 30.0, 31.0].map(|s| scenario.is_excused(s)),
+        [false, true, true, false]
+    );
+    assert!(!parse_scenario("").is_excused(0.0));
+    assert!(try_parse(&format!("excused_s = [30, 20]\n{ONE_ROOT}")).is_err());
+}
+
+/// Radar keys and target keys at their defaults, and at both limits.
+const EXTREME_KEYS: [(&str, &str); 3] = [
+    ("", ""),
+    (
+        "error_scale = [0, 0]\nerror_tail_dof = 2.000001\ntracker_lag_s = 1e-300\n\
+         heading_wander_deg = 1\nheading_wander_s = 0\ntrack_break_rate = 0.5\n\
+         track_break_s = [0, 0]\nfalse_track_life_s = [0, 0]\nlatency_ms = [0, 1e-9]",
+        "acceleration_mps2 = 1e-300\nclimb_mps = 1e-300\nlength_m = [0, 1e-300]",
+    ),
+    (
+        "error_scale = [100, 100]\nerror_tail_dof = 1e300\ntracker_lag_s = 600\n\
+         heading_wander_deg = 180\nheading_wander_s = 1e9\nlatency_ms = [0, 60000]\n\
+         measures_altitude = false\nmiss_probability = 0.5\ndetection_share = 0.5\n\
+         track_break_s = [1e9, 1e9]\nfalse_track_life_s = [86400, 86400]\n\
+         false_track_speed_mps = [3000, 3000]\nfalse_track_rate = 0.1",
+        "acceleration_mps2 = 1000\nclimb_mps = 1000\nlength_m = [10000, 10000]",
+    ),
+];
 
 proptest! {
     #![proptest_config(ProptestConfig {
@@ -83,15 +121,18 @@ proptest! {
         turn_rate in prop::sample::select(vec![0.0, 1e-9, 360.0]),
         correlation_s in prop::sample::select(vec![0.0, 1e9]),
         scan_period_s in prop::sample::select(vec![0.5, 1.01, 60.0]),
+        (radar_keys, target_keys) in prop::sample::select(EXTREME_KEYS.to_vec()),
+        has_speed_range: bool,
     ) {
+        let low_mps = if has_speed_range { 0.0 } else { speed_mps };
         let shared = format!(
-            "count = 3\narea_km = [0, 0, {size_km}, 0]\nspeed_mps = [{speed_mps:?}, {speed_mps:?}]"
+            "count = 3\narea_km = [0, 0, {size_km}, 0]\nspeed_mps = [{low_mps:?}, {speed_mps:?}]"
         );
         let scenario = parse_scenario(&format!(
             "[[radars]]\nkind = 'boat'\n{shared}\ncorrelation_s = {correlation_s:?}\n\
-             scan_period_s = {scan_period_s}\n\
+             scan_period_s = {scan_period_s}\n{radar_keys}\n\
              [[targets]]\ndomain = 'air'\n{shared}\nmotion = '{motion}'\n\
-             turn_rate_deg_s = {turn_rate:?}"
+             turn_rate_deg_s = {turn_rate:?}\n{target_keys}"
         ));
         let (mut world, mut network) = (World::new(&scenario), Network::new(&scenario));
         for step in 0..150 {

@@ -2,6 +2,7 @@
 
 mod digests;
 mod faults;
+mod field_sensors;
 mod files;
 mod links;
 mod replay;

@@ -27,10 +27,11 @@ fn the_projection_keeps_distance_and_azimuth_from_the_origin() {
 
 #[test]
 fn paths_are_continuous_across_the_antimeridian_and_respect_the_turn_rate() {
-    for motion in ["wander", "lane", "formation"] {
+    let motions = ["wander", "lane", "formation"];
+    for (motion, acceleration_mps2) in motions.into_iter().flat_map(|m| [(m, 0), (m, 4)]) {
         let keys = format!(
             "count = 40\narea_km = [300, 100, 320, 105]\nspeed_mps = [30, 280]\n\
-             drift_mps = [20, -5]\nmotion = '{motion}'"
+             drift_mps = [20, -5]\nmotion = '{motion}'\nacceleration_mps2 = {acceleration_mps2}"
         );
         for pair in record_states("origin = [-60, 174.4]", &keys, 400).windows(2) {
             for (before, after) in pair[0].iter().zip(&pair[1]) {
@@ -44,6 +45,42 @@ fn paths_are_continuous_across_the_antimeridian_and_respect_the_turn_rate() {
                 );
             }
         }
+    }
+}
+
+#[test]
+fn speed_and_altitude_approach_drawn_values_at_their_rates() {
+    let keys = "count = 300\narea_km = [0, 0, 90, 90]\nspeed_mps = [50, 150]\n\
+                altitude_m = [1000, 3000]\nacceleration_mps2 = 2\nclimb_mps = 40";
+    let steps = record_states("", keys, 900);
+    let get_speed: fn(&TargetState) -> f64 = |s| compute_distance(s.velocity_mps, [0.0; 2]);
+    let get_altitude: fn(&TargetState) -> f64 = |s| s.altitude_m.unwrap();
+    for (get_value, low, high, rate) in
+        [(get_speed, 50.0, 150.0, 2.0), (get_altitude, 1e3, 3e3, 40.0)]
+    {
+        assert!(steps.iter().flatten().all(|s| (low - 0.01..high + 0.01).contains(&get_value(s))));
+        let changes: Vec<_> = (steps.windows(2).flat_map(|pair| pair[0].iter().zip(&pair[1])))
+            .map(|(before, after)| (get_value(after) - get_value(before)).abs() / rate)
+            .collect();
+        assert!(changes.iter().all(|&change| change < 1.001));
+        // Only the second in which a change starts or ends shows a part of the rate.
+        let compute_share = |f: fn(f64) -> bool| compute_mean(changes.iter().map(|&c| f(c).into()));
+        assert!(compute_share(|change| change > 0.999) > 0.12);
+        assert!(compute_share(|change| (0.001..0.999).contains(&change)) < 0.04);
+        // After many legs, a value is independent of the initial one.
+        let pairs = steps[0].iter().zip(&steps[899]);
+        let mean_change = compute_mean(pairs.map(|(a, b)| (get_value(a) - get_value(b)).abs()));
+        assert_near(mean_change / (high - low), 1.0 / 3.0, 0.05);
+    }
+}
+
+#[test]
+fn accelerating_targets_turn_back_at_the_edge_of_their_area() {
+    let keys = "count = 500\narea_km = [0, 0, 5, 5]\nspeed_mps = [0, 40]\nacceleration_mps2 = 0.5\n\
+                turn_rate_deg_s = 90";
+    for state in record_states("", keys, 600).iter().flatten() {
+        // The widest turn has a radius of 85 m.
+        assert!(state.sector_position_m.iter().all(|m| (m - 2500.0).abs() < 2500.0 + 4.0 * 85.0));
     }
 }
 
