@@ -94,6 +94,47 @@ fn generated_faults_stay_within_the_budget() {
 }
 
 #[test]
+fn generated_scenarios_are_valid_and_cover_drift_long_faults_and_manoeuvres() {
+    let mut counts = [0; 3];
+    for scenario in (0..500).map(generate_scenario) {
+        assert_eq!(
+            Scenario::parse(&scenario.to_toml(), Path::new("saved.toml")).unwrap(),
+            scenario
+        );
+        let mut ends_s = scenario.list_faults().into_iter().map(|fault| fault.end_s.unwrap());
+        assert!(ends_s.all(|end_s| end_s + 17.99 <= scenario.duration_s.into()));
+        counts[0] += u32::from(scenario.radars.iter().any(|group| group.drift_mps != [0.0; 2]));
+        counts[1] += u32::from(scenario.faults.iter().any(|fault| fault.duration_s > Some(15.0)));
+        counts[2] += u32::from(scenario.targets.iter().any(|group| group.climb_mps > 0.0));
+    }
+    assert!(counts.iter().all(|count| (100..300).contains(count)), "{counts:?}");
+}
+
+#[test]
+fn a_search_replaces_the_seed_and_keeps_only_failing_recordings() {
+    // Without radars, the promises about tracks have nothing to check, and so fail.
+    let passing = Scenario::load("tiny").unwrap();
+    let failing = Scenario { radars: Vec::new(), ..passing.clone() };
+    for (scenario, expected_seeds) in [(passing, vec![]), (failing, vec![7, 8])] {
+        let directory = tempfile::tempdir().unwrap();
+        let search = Search {
+            scenario: Some(scenario),
+            options: Options::default(),
+            thread_count: 1,
+            output_directory: directory.path().to_owned(),
+            max_recording_count: 2,
+        };
+        search.run_seeds(7..10, |_, _| Ok(())).unwrap();
+        let entries = directory.path().read_dir().unwrap();
+        let mut seeds: Vec<_> = entries
+            .map(|entry| Scenario::load_saved(entry.unwrap().path()).unwrap().seed)
+            .collect();
+        seeds.sort_unstable();
+        assert_eq!(seeds, expected_seeds);
+    }
+}
+
+#[test]
 fn a_fixed_batch_keeps_every_promise() {
     assert_eq!(search_failures(1..=32), []);
 }

@@ -9,15 +9,14 @@ use trackmesh_scenario::{
 };
 
 /// Every fault ends this long before the run does, so that the promises test the convergence.
-const QUIET_END_S: f64 = 18.0;
+pub(super) const QUIET_END_S: f64 = 18.0;
 const ORIGINS: [[f64; 2]; 4] = [[63.0, 4.0], [0.0, -0.1], [-41.0, 179.8], [78.0, -120.0]];
 const ROOT_SELECTORS: [Selector; 3] =
     [Selector::RootLeader, Selector::RootFollower, Selector::Root];
 const RADAR_SELECTORS: [Selector; 4] =
     [Selector::BusiestHead, Selector::Head, Selector::BusiestRelay, Selector::Radar];
 
-/// Returns the scenario of one seed of the fault search.
-pub fn generate_scenario(seed: u64) -> Scenario {
+pub(super) fn generate_base_scenario(seed: u64) -> Scenario {
     let mut generator = Generator::new(seed);
     let text = [
         generator.format_header(seed),
@@ -40,6 +39,37 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         probes_reads: true,
     });
     scenario
+}
+
+pub(super) fn choose<T: Copy>(rng: &mut impl Rng, values: &[T]) -> T {
+    *values.choose(rng).expect("every list of values is non-empty")
+}
+
+/// Returns everything west or east of a random meridian of a sector that is `width_km` wide.
+pub(super) fn draw_half_plane(rng: &mut impl Rng, width_km: f64) -> Area {
+    let split_km = (width_km * rng.random_range(0.2..0.8)).round();
+    let (west_km, east_km) = choose(rng, &[(-99.0, split_km), (split_km, 999.0)]);
+    [west_km, -99.0, east_km, 999.0]
+}
+
+/// Returns a fault without a selection of nodes, and without the keys of its `action`.
+pub(super) fn create_fault(at_s: f64, action: ActionKind, duration_s: f64) -> FaultConfig {
+    FaultConfig {
+        at_s,
+        action,
+        duration_s: Some(duration_s),
+        repeat: None,
+        every_s: None,
+        select: None,
+        count: None,
+        area_km: None,
+        disk: None,
+        one_way: None,
+        loss: None,
+        offset_ms: None,
+        heading_deg: None,
+        offset_m: None,
+    }
 }
 
 struct Generator {
@@ -71,7 +101,7 @@ impl Generator {
     }
 
     fn choose<T: Copy>(&mut self, values: &[T]) -> T {
-        *values.choose(&mut self.rng).expect("every list of values is non-empty")
+        choose(&mut self.rng, values)
     }
 
     fn get_sector(&self) -> Area {
@@ -162,22 +192,13 @@ impl Generator {
             Kill, Kill, Kill, Pause, Pause, Partition, Partition, Jam, ClockSkew, DiskFull,
         ]);
         let duration_s = self.choose(&[0.2, 0.7, 1.5, 3.0, 6.0, 10.0, 15.0]);
+        let at_s = (self.rng.random_range(4.0..last_end_s - duration_s) * 100.0).round() / 100.0;
         let mut fault = FaultConfig {
-            at_s: (self.rng.random_range(4.0..last_end_s - duration_s) * 100.0).round() / 100.0,
-            action,
-            duration_s: Some(duration_s),
-            repeat: None,
-            every_s: None,
-            select: None,
-            count: None,
-            area_km: None,
-            disk: None,
-            heading_deg: None,
-            offset_m: None,
             one_way: (action == Partition).then(|| self.rng.random_bool(0.3)),
             loss: (action == Jam).then(|| self.choose(&[0.15, 0.5, 0.9, 1.0])),
             offset_ms: (action == ClockSkew)
                 .then(|| self.choose(&[400.0, 2500.0, 3_600_000.0]) * self.choose(&[-1.0, 1.0])),
+            ..create_fault(at_s, action, duration_s)
         };
         let hits_roots = match action {
             DiskFull => true,
@@ -185,9 +206,7 @@ impl Generator {
             _ => self.rng.random(),
         };
         if !matches!(action, DiskFull | ClockSkew) && self.rng.random_bool(0.3) {
-            let split_km = (self.size_km[0] * self.rng.random_range(0.2..0.8)).round();
-            let (west_km, east_km) = self.choose(&[(-99.0, split_km), (split_km, 999.0)]);
-            fault.area_km = Some([west_km, -99.0, east_km, 999.0]);
+            fault.area_km = Some(draw_half_plane(&mut self.rng, self.size_km[0]));
         } else if hits_roots {
             self.select_roots(&mut fault);
         } else {

@@ -1,5 +1,6 @@
 //! Simulates and checks one scenario for each seed, several at once.
 
+mod extend;
 mod generate;
 
 use std::{
@@ -11,7 +12,7 @@ use std::{
     thread,
 };
 
-pub use generate::generate_scenario;
+pub use extend::generate_scenario;
 use trackmesh_scenario::Scenario;
 use trackmesh_verify::{Report, VerifyOptions, verify_run};
 
