@@ -47,8 +47,9 @@ fn list_inner_runs<T: Copy + PartialEq>(values: &[T]) -> Vec<(T, usize)> {
 
 /// Returns the track number of each of 500 targets in each step.
 fn record_numbers(world: &mut World, step_count: usize) -> Vec<Vec<Option<u16>>> {
-    let mut numbers = vec![vec![None; step_count]; 500];
+    let mut numbers = vec![Vec::new(); 500];
     for step in 0..step_count {
+        numbers.iter_mut().for_each(|numbers| numbers.push(None));
         let sensor = advance_first_sensor(world);
         for observation in sensor.get_observations() {
             numbers[observation.target as usize][step] = Some(sensor.get_number(1, observation));
