@@ -363,6 +363,11 @@ components:
         feed_fault: { type: [string, "null"], description: "On a radar: why its feed is unusable." }
         head_load: { type: [integer, "null"] }
         neighbours: { type: array, items: { type: object, required: [id, quality] } }
+        key_id: { type: integer, description: A fingerprint of the key that the node seals with. }
+        key_mismatches:
+          type: array
+          description: The nodes in reach that seal with a key which this node lacks.
+          items: { type: integer }
         heads:
           type: array
           description: Every head on the node that runs the root merge; elsewhere those nearby.

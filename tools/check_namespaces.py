@@ -9,13 +9,9 @@ see it as one track. The script moves into namespaces of its own first, so it ch
 the host, and the kernel removes everything when it exits.
 """
 
-import argparse
 import itertools
 import json
-import os
 import socket
-import subprocess
-import sys
 import tempfile
 from pathlib import Path
 
@@ -27,6 +23,8 @@ from deployment import (
     encode_cat062,
     encode_navigation,
     encode_ttm,
+    enter_namespaces,
+    run_tool,
 )
 
 ROOT = 1
@@ -58,12 +56,7 @@ def get_prefix(node_id: int) -> str:
     return f"ip netns exec node{node_id}"
 
 
-def run_tool(command: str, text: str = "") -> str:
-    return subprocess.check_output(command.split(), input=text, text=True)
-
-
 def build_network() -> None:
-    run_tool("mount -t tmpfs tmpfs /run")
     run_tool("ip link add air up type bridge")
     # The feeds leave from the bridge itself, so the rules for forwarding do not apply to them.
     run_tool("ip address add 198.18.255.254/16 dev air")
@@ -144,20 +137,12 @@ def check_picture(deployment: Deployment) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("binary", type=Path)
-    parser.add_argument("--inside-namespaces", action="store_true", help=argparse.SUPPRESS)
-    arguments = parser.parse_args()
-    if not arguments.inside_namespaces:
-        options = ["--net", "--mount", "--pid", "--fork", "--kill-child"]
-        options += ["--map-root-user"] if os.geteuid() != 0 else []
-        command = [sys.executable, *sys.argv, "--inside-namespaces"]
-        os.execvp("unshare", ["unshare", *options, *command])
+    binary = enter_namespaces(__doc__)
     build_network()
     with (
         tempfile.TemporaryDirectory() as directory,
         socket.socket(type=socket.SOCK_DGRAM) as sender,
-        Deployment(arguments.binary, Path(directory)) as deployment,
+        Deployment(binary, Path(directory)) as deployment,
     ):
         rows = [build_row(node_id) for node_id in [ROOT, *RADARS]]
         deployment.create_fleet(rows, "--subnet 198.18.0.0/16")

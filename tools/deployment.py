@@ -1,12 +1,15 @@
-"""Runs deployed nodes and feeds them, for check_formats.py and check_namespaces.py.
+"""Runs deployed nodes and feeds them, for the check_*.py scripts.
 
 Sensor messages come from libasterix and pynmea2, and their geometry from pymap3d. Timeouts only
 stop a hang: nothing here measures speed.
 """
 
+import argparse
 import json
 import math
+import os
 import subprocess
+import sys
 import threading
 import time
 from collections.abc import Callable, Sequence
@@ -114,6 +117,25 @@ def encode_ttm(
     }
     fields = [values.get(field[1], "") for field in pynmea2.TTM.fields]
     return f"{pynmea2.TTM('RA', 'TTM', fields)}\r\n".encode()
+
+
+def run_tool(command: str, text: str = "") -> str:
+    return subprocess.check_output(command.split(), input=text, text=True)
+
+
+def enter_namespaces(description: str) -> Path:
+    """Restarts this script as process 1 of new namespaces, and returns its BINARY argument."""
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("binary", type=Path)
+    parser.add_argument("--inside-namespaces", action="store_true", help=argparse.SUPPRESS)
+    arguments = parser.parse_args()
+    if not arguments.inside_namespaces:
+        options = ["--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+        options += ["--map-root-user"] if os.geteuid() != 0 else []
+        command = [sys.executable, *sys.argv, "--inside-namespaces"]
+        os.execvp("unshare", ["unshare", *options, *command])
+    run_tool("mount -t tmpfs tmpfs /run")
+    return Path(arguments.binary)
 
 
 class Deployment(ExitStack):

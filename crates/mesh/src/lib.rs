@@ -9,6 +9,7 @@ mod counters;
 mod density;
 mod election;
 mod jamming;
+mod key_mismatch;
 mod link;
 mod medium;
 mod mesh;

@@ -33,6 +33,7 @@ use crate::{
     counters::Counters,
     election::Election,
     jamming::JamDetector,
+    key_mismatch::KeyMismatches,
     medium::Medium,
     packet::{Class, Packet, PacketId, SeenPackets},
     peer::PeerKey,
@@ -62,6 +63,7 @@ pub struct Mesh {
     clock: NetworkClock,
 
     sealer: Sealer,
+    key_mismatches: KeyMismatches,
     session: SessionId,
     last_stamp: Micros,
     radio: Medium,
@@ -116,6 +118,7 @@ impl Mesh {
             now: time,
             clock: NetworkClock::new(time, now.wall.0.saturating_sub(time)),
             sealer: Sealer::new(&config.keys),
+            key_mismatches: KeyMismatches::default(),
             session: rng.random(),
             last_stamp: 0,
             radio: Medium::new(Interface::Radio, config.radio),
@@ -333,6 +336,11 @@ impl Mesh {
     /// Returns a fingerprint of the key that this node seals with.
     pub fn get_key_id(&self) -> u32 {
         self.sealer.get_fingerprint()
+    }
+
+    /// Returns the nodes whose frames of the last 10 s were sealed with a key that this one lacks.
+    pub fn list_key_mismatches(&self) -> Vec<NodeId> {
+        self.key_mismatches.list_senders(self.now).collect()
     }
 
     /// Returns whether two running nodes were seen to use `id` in the last 10 s.

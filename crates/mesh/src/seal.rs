@@ -33,7 +33,9 @@ pub struct Header {
 pub enum OpenError {
     Truncated,
     Foreign,
-    Forged,
+    /// No key has the fingerprint in the header, which names this sender.
+    UnknownKey(NodeId),
+    Forged(NodeId),
 }
 
 struct Key {
@@ -102,7 +104,7 @@ impl Sealer {
             return Err(OpenError::Foreign);
         }
         let nonce = head[NONCE_OFFSET..].try_into().expect("the header ends in 12 nonce bytes");
-        let mut error = OpenError::Foreign;
+        let mut error = OpenError::UnknownKey(header.sender);
         // Both keys can have the same first fingerprint byte.
         let keys = std::iter::once(&self.primary).chain(&self.secondary);
         for key in keys.filter(|key| key.fingerprint as u8 == head[1]) {
@@ -110,7 +112,7 @@ impl Sealer {
             let buffer = body.as_mut_slice().into();
             match key.cipher.decrypt_inout_detached(nonce, head, buffer, tag.into()) {
                 Ok(()) => return Ok((header, body)),
-                Err(_) => error = OpenError::Forged,
+                Err(_) => error = OpenError::Forged(header.sender),
             }
         }
         Err(error)

@@ -235,6 +235,8 @@ impl Node {
             feed_fault: radar.as_ref().and_then(|radar| radar.feed.get_fault(now)),
             head_load: head.get_load(),
             neighbours: Vec::new(),
+            key_id: self.mesh.get_key_id(),
+            key_mismatches: self.mesh.list_key_mismatches(),
             heads: Vec::new(),
             radars: Vec::new(),
             replica: sink.get_replica().map(Replica::get_status),

@@ -6,11 +6,10 @@ use std::{
     fs,
     io::{self, Write},
     net::TcpStream,
-    path::Path,
     process::Command,
 };
 
-use common::{Program, wait_until};
+use common::{Program, run_command, wait_until};
 use nix::sys::signal::Signal;
 use serde_json::Value;
 
@@ -19,16 +18,6 @@ roots = [{ position_km = [0, 0] }, { position_km = [5, 0] }, { position_km = [10
 radars = [{ kind = "boat", count = 4, area_km = [0, 2, 10, 10], speed_mps = [5, 10] }]
 targets = [{ domain = "surface", count = 30, area_km = [0, 0, 10, 10], speed_mps = [1, 10] }]
 "#;
-
-/// Returns the standard output, or on a failure the exit code and the standard error.
-fn run_command(directory: &Path, arguments: &str) -> Result<String, (Option<i32>, String)> {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_trackmesh"));
-    let output = command.current_dir(directory).args(arguments.split(' ')).output().unwrap();
-    match output.status.code() {
-        Some(0) => Ok(String::from_utf8(output.stdout).unwrap()),
-        code => Err((code, String::from_utf8(output.stderr).unwrap())),
-    }
-}
 
 #[test]
 fn watch_status_and_export_agree_about_a_running_network() {

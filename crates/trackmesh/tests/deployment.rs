@@ -2,9 +2,15 @@
 
 mod common;
 
-use std::{fs, net::UdpSocket, path::Path, time::Duration};
+use std::{
+    fs,
+    net::UdpSocket,
+    os::unix::fs::{MetadataExt, PermissionsExt},
+    path::Path,
+    time::Duration,
+};
 
-use common::{Program, wait_until};
+use common::{Program, run_command, wait_until};
 use nix::sys::signal::Signal;
 use trackmesh_client::{Client, ClientConfig, NodeClient};
 use trackmesh_formats::native_feed::encode_track_list;
@@ -82,17 +88,19 @@ fn wait_for_fused_track(client: &Client) {
 fn two_radars_give_one_track_through_a_change_of_key() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
-    let run_command = |arguments| Program::start(path, arguments).wait_for_exit_code();
+    let get_exit_code = |arguments| Program::start(path, arguments).wait_for_exit_code();
     [1, 2, 3].into_iter().for_each(|id| write_config(path, id));
-    assert_eq!(run_command("validate 1.toml"), Some(2), "the key file is missing");
+    assert_eq!(get_exit_code("validate 1.toml"), Some(2), "the key file is missing");
     for arguments in [
         "keygen network.key",
         "keygen new.key",
+        "keygen third.key",
         "validate 1.toml 2.toml 3.toml",
         "root init --config 1.toml",
     ] {
-        assert_eq!(run_command(arguments), Some(0), "{arguments}");
+        assert_eq!(get_exit_code(arguments), Some(0), "{arguments}");
     }
+    fs::set_permissions(path.join("data-1/archive"), fs::Permissions::from_mode(0o755)).unwrap();
     let nodes = ["root --config 1.toml", "radar --config 2.toml", "radar --config 3.toml"]
         .map(|arguments| Program::start(path, arguments));
     let base_urls = vec![format!("http://{}:7480", get_address(ROOT_ID))];
@@ -100,6 +108,7 @@ fn two_radars_give_one_track_through_a_change_of_key() {
     let mut root = NodeClient::new(&config, Duration::from_secs(60)).unwrap();
     let client = Client::connect(config).unwrap();
     wait_for_fused_track(&client);
+    assert_eq!(fs::metadata(path.join("data-1/archive")).unwrap().mode() & 0o007, 0);
 
     let mut list_key_ids = || -> Vec<u32> {
         root.fetch_status().unwrap().radars.iter().map(|radar| radar.health.key_id).collect()
@@ -114,6 +123,18 @@ fn two_radars_give_one_track_through_a_change_of_key() {
     wait_until("both radars report the new key", || {
         matches!(list_key_ids()[..], [a, b] if a == b && a != old_key_id).then_some(())
     });
+
+    // Radar 3 is out of reach, so only its last key tells that it has missed the next change.
+    nodes[2].send_signal(Signal::SIGSTOP);
+    fs::copy(path.join("third.key"), path.join("network.key")).unwrap();
+    nodes[0].send_signal(Signal::SIGHUP);
+    wait_until("status names both radars that have missed the change", || {
+        let arguments = format!("status http://{}:7480", get_address(ROOT_ID));
+        let (_, report) = run_command(path, &arguments).err()?;
+        let expected = ["hears node 2 under a key that it lacks", "silent radar 3 last used"];
+        expected.iter().all(|text| report.contains(text)).then_some(())
+    });
+    nodes[2].send_signal(Signal::SIGCONT);
     for node in nodes {
         node.send_signal(Signal::SIGTERM);
         assert_eq!(node.wait_for_exit_code(), Some(0));

@@ -52,6 +52,12 @@ pub struct NodeStatus {
     /// The load of the last cycle, if this node is a head.
     pub head_load: Option<u32>,
     pub neighbours: Vec<NeighbourStatus>,
+    /// A fingerprint of the key that this node seals with.
+    #[serde(default)]
+    pub key_id: u32,
+    /// The nodes in reach that seal with a key which this node lacks.
+    #[serde(default)]
+    pub key_mismatches: Vec<NodeId>,
     /// On the node that runs the root merge: every head. Elsewhere: the heads nearby.
     pub heads: Vec<HeadStatus>,
     /// On the node that runs the root merge: every radar. Elsewhere: empty.

@@ -55,7 +55,15 @@ impl Mesh {
             Ok(opened) if has_interface => opened,
             Ok(_) | Err(OpenError::Foreign) => return self.counters.frames_foreign += 1,
             Err(OpenError::Truncated) => return self.counters.frames_truncated += 1,
-            Err(OpenError::Forged) => return self.counters.frames_forged += 1,
+            Err(OpenError::UnknownKey(sender)) => {
+                self.key_mismatches.record_frame(self.now, sender);
+                return self.counters.frames_foreign += 1;
+            }
+            // One in 256 other keys has the same fingerprint byte.
+            Err(OpenError::Forged(sender)) => {
+                self.key_mismatches.record_frame(self.now, sender);
+                return self.counters.frames_forged += 1;
+            }
         };
         // A broadcast can come back to its sender.
         if (header.sender, header.session) == (self.id, self.session) {

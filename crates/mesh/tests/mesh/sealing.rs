@@ -95,11 +95,20 @@ fn a_fleet_is_rekeyed_without_losing_a_message() {
     }
     assert_eq!(network.take_deliveries(0).len(), 6);
     assert_ne!(network.get_mesh(0).get_key_id(), first_key_id);
+    assert_eq!(network.get_mesh(0).list_key_mismatches(), []);
 
     network.call(1, |mesh, _| mesh.set_keys(make_keys(1, None)));
     network.run_for(3 * SECOND);
     assert!(network.get_counter(0, "frames_foreign") > 0);
     assert_ne!(network.get_scope(1), Some(Scope::Global));
+    network.run_for(5 * SECOND);
+    let ids = [0, 1].map(|index| network.stations[index].id);
+    assert_eq!(network.get_mesh(0).list_key_mismatches(), [ids[1]]);
+    assert_eq!(network.get_mesh(1).list_key_mismatches(), [ids[0]]);
+
+    network.call(1, |mesh, _| mesh.set_keys(make_keys(2, None)));
+    network.run_for(12 * SECOND);
+    assert_eq!(network.get_mesh(0).list_key_mismatches(), []);
 }
 
 #[test]

@@ -15,6 +15,7 @@ mod run_arguments;
 mod search;
 mod simulate;
 mod status;
+mod status_keys;
 mod truth;
 mod up;
 mod up_child;

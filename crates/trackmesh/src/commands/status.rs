@@ -11,7 +11,9 @@ use trackmesh_client::{ClientConfig, ClientError, NodeClient};
 use trackmesh_formats::json::get_scope_name;
 use trackmesh_types::{NodeStatus, RadarHealth, RadarStatus, ReplicaState, Scope};
 
-use super::{Outcome, connection::ConnectionArguments, output::write_stdout};
+use super::{
+    Outcome, connection::ConnectionArguments, output::write_stdout, status_keys::list_key_alarms,
+};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// A radar that misses a cycle or two is normal on a lossy radio.
@@ -99,6 +101,7 @@ fn list_node_alarms(status: &NodeStatus) -> Vec<String> {
         Some((None, ReplicaState::Recovering)) => alarms.push("is recovering".to_owned()),
         _ => {}
     }
+    alarms.extend(list_key_alarms(status, |radar| radar.age_cycles >= SILENT_CYCLE_COUNT));
     alarms.iter().map(|alarm| format!("node {} {alarm}", status.id)).collect()
 }
 

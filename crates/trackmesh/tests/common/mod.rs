@@ -51,3 +51,14 @@ pub fn wait_until<T>(condition: &str, mut poll: impl FnMut() -> Option<T>) -> T 
         thread::sleep(Duration::from_millis(50));
     }
 }
+
+/// Returns the standard output, or on a failure the exit code and both outputs.
+#[allow(dead_code, reason = "not every test program reads an output")]
+pub fn run_command(directory: &Path, arguments: &str) -> Result<String, (Option<i32>, String)> {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_trackmesh"));
+    let output = command.current_dir(directory).args(arguments.split(' ')).output().unwrap();
+    match output.status.code() {
+        Some(0) => Ok(String::from_utf8(output.stdout).unwrap()),
+        code => Err((code, String::from_utf8([output.stdout, output.stderr].concat()).unwrap())),
+    }
+}
