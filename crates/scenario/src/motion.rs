@@ -34,6 +34,27 @@ struct Segment {
     altitude_m: Ramp,
 }
 
+impl Segment {
+    /// Returns a segment without a duration. `pose` is the position and the heading.
+    fn new_straight(
+        start_s: f64,
+        pose: ([f64; 2], f64),
+        speed_mps: Ramp,
+        altitude_m: Ramp,
+    ) -> Self {
+        let (position_m, heading) = pose;
+        Self {
+            start_s,
+            duration_s: 0.0,
+            position_m,
+            heading,
+            turn_rate: 0.0,
+            speed_mps,
+            altitude_m,
+        }
+    }
+}
+
 /// The range from which each leg draws a setpoint, and the rate at which it is approached.
 #[derive(Clone, Copy, Debug)]
 struct SetpointRange {
@@ -95,15 +116,7 @@ impl SyntheticPath {
             area_m,
             lane_axis,
             max_turn_rate: group.turn_rate_deg_s.to_radians(),
-            segment: Segment {
-                start_s: 0.0,
-                duration_s: 0.0,
-                position_m,
-                heading,
-                turn_rate: 0.0,
-                speed_mps,
-                altitude_m,
-            },
+            segment: Segment::new_straight(0.0, (position_m, heading), speed_mps, altitude_m),
         };
         path.start_leg(0.0);
         path
@@ -135,20 +148,12 @@ impl SyntheticPath {
 
     fn start_next_segment(&mut self) {
         let previous = self.segment;
-        let (position_m, heading) = self.compute_pose(previous.duration_s);
+        let pose = self.compute_pose(previous.duration_s);
         let start_s = previous.start_s + previous.duration_s;
         let speed_mps = Ramp::new_constant(previous.speed_mps.compute_value(previous.duration_s));
         let initial = previous.altitude_m.compute_value(previous.duration_s);
         let altitude_m = Ramp { initial, ..previous.altitude_m };
-        self.segment = Segment {
-            start_s,
-            duration_s: 0.0,
-            position_m,
-            heading,
-            turn_rate: 0.0,
-            speed_mps,
-            altitude_m,
-        };
+        self.segment = Segment::new_straight(start_s, pose, speed_mps, altitude_m);
         if previous.turn_rate != 0.0 || self.max_turn_rate == 0.0 {
             return self.start_leg(previous.duration_s);
         }

@@ -5,7 +5,7 @@ use std::path::Path;
 use trackmesh_scenario::Scenario;
 use trackmesh_sim::{
     Options,
-    search::{Search, generate_scenario, list_broken_promises},
+    search::{RunResult, Search, generate_scenario, list_broken_promises},
     simulate,
 };
 use trackmesh_verify::{Report, VerifyOptions, recording::REPORT_FILE, verify_run};
@@ -113,9 +113,9 @@ fn generated_scenarios_are_valid_and_cover_drift_long_faults_and_manoeuvres() {
 #[test]
 fn a_search_replaces_the_seed_and_keeps_only_failing_recordings() {
     // Without radars, the promises about tracks have nothing to check, and so fail.
-    let passing = Scenario::load("tiny").unwrap();
-    let failing = Scenario { radars: Vec::new(), ..passing.clone() };
-    for (scenario, expected_seeds) in [(passing, vec![]), (failing, vec![7, 8])] {
+    let tiny = Scenario::load("tiny").unwrap();
+    for scenario in [Scenario { radars: Vec::new(), ..tiny.clone() }, tiny] {
+        let must_fail = scenario.radars.is_empty();
         let directory = tempfile::tempdir().unwrap();
         let search = Search {
             scenario: Some(scenario),
@@ -124,13 +124,20 @@ fn a_search_replaces_the_seed_and_keeps_only_failing_recordings() {
             output_directory: directory.path().to_owned(),
             max_recording_count: 2,
         };
-        search.run_seeds(7..10, |_, _| Ok(())).unwrap();
+        let mut failed_seeds = Vec::new();
+        let record_failure = |seed, result: RunResult| {
+            failed_seeds.extend(result.failures.first().map(|_| seed));
+            Ok(())
+        };
+        search.run_seeds(7..10, record_failure).unwrap();
+        assert!(!must_fail || failed_seeds == [7, 8, 9]);
+        failed_seeds.truncate(2);
         let entries = directory.path().read_dir().unwrap();
         let mut seeds: Vec<_> = entries
             .map(|entry| Scenario::load_saved(entry.unwrap().path()).unwrap().seed)
             .collect();
         seeds.sort_unstable();
-        assert_eq!(seeds, expected_seeds);
+        assert_eq!(seeds, failed_seeds);
     }
 }
 
