@@ -5,17 +5,20 @@ export interface Position {
   lon: number;
 }
 
+export type Domain = "air" | "surface";
+
 /** Radar, boot and track number. */
 export type Source = [number, number, number];
 
 export interface Track extends Position {
   id: string;
-  domain: "air" | "surface";
+  domain: Domain;
   alt_m: number | null;
   speed_mps: number;
   course_deg: number;
   accuracy_m: number;
   age_cycles: number;
+  observation_age_s: number;
   sources: Source[];
   split_from?: string;
   replaces?: string;
@@ -27,28 +30,54 @@ export interface TrackEnd {
   into?: string;
 }
 
-export interface Radar extends Position {
+/** An entry of the roster. */
+export interface RadarState {
   id: number;
-  range_km: number;
+  domains: Domain[];
   age_cycles: number;
+  never_heard?: boolean;
   feed_ok: boolean;
+  feed_fault?: string;
+  duty: "on_duty" | "off_duty";
+}
+
+export interface Radar extends RadarState, Position {
+  range_km: number;
 }
 
 export interface Picture {
+  /** Orders the pictures. It is no time. */
   cycle: number;
+  /** The Unix second of the positions. */
+  time: number;
   scope: "global" | "partial";
   tracks: Track[];
   ended: TrackEnd[];
   radars: Radar[];
+  unlocated_radars?: RadarState[];
 }
 
 export interface TrackHistory {
   points: (Track & { cycle: number })[];
 }
 
-export interface SavedRange {
+/** Unix seconds, with both ends included. */
+export interface TimeRange {
+  first: number;
+  last: number;
+}
+
+export interface Timeline {
   first: number | null;
   last: number | null;
+  gaps: TimeRange[];
+  spans: { last_cycle: number }[];
+}
+
+export interface TimeLookup {
+  cycle: number | null;
+  previous_time: number | null;
+  next_time: number | null;
 }
 
 export interface Settings {
@@ -81,42 +110,10 @@ export interface HeadStatus {
 
 export interface NodeStatus {
   id: number;
-  cycle: number;
+  time: number;
   position: { lat_deg: number; lon_deg: number } | null;
   scope: "global" | { partial: object } | null;
   heads: HeadStatus[];
   radars: RadarStatus[];
   replica: { state: "recovering" | "follower" | "candidate" | "leader" } | null;
-}
-
-export class HttpError extends Error {
-  constructor(readonly status: number) {
-    super(`the node answered with status ${status}`);
-  }
-}
-
-export async function sendRequest(url: string, token: string, signal: AbortSignal) {
-  const headers: HeadersInit = token ? { authorization: `Bearer ${token}` } : {};
-  const response = await fetch(url, { headers, signal });
-  if (!response.ok) throw new HttpError(response.status);
-  return response;
-}
-
-/** Returns the answer of the first node that has one, or throws the last error. */
-export async function fetchJson<T>(
-  baseUrls: string[],
-  path: string,
-  token: string,
-  timeoutMs: number,
-): Promise<T> {
-  let lastError: unknown = new Error("no node is known");
-  for (const baseUrl of baseUrls) {
-    try {
-      const response = await sendRequest(baseUrl + path, token, AbortSignal.timeout(timeoutMs));
-      return (await response.json()) as T;
-    } catch (error) {
-      lastError = error;
-    }
-  }
-  throw lastError;
 }

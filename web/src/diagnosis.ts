@@ -1,7 +1,6 @@
 /** Judges the health of radars and the balance of heads. */
 
-import type { HeadStatus, Radar, RadarStatus } from "./api";
-import { isHeard } from "./feed/frame";
+import type { HeadStatus, RadarState, RadarStatus } from "./api";
 import { formatDuration } from "./units";
 
 /** No head may carry more than this multiple of the mean load. */
@@ -12,18 +11,57 @@ const MAX_HEADING_BIAS_DEG = 0.2;
 const MAX_POSITION_BIAS_M = 40;
 const MAX_CLOCK_BIAS_S = 0.5;
 
+/** A radar is often unheard for a cycle or two on a lossy radio, while its tracks arrive. */
+const SILENT_CYCLE_COUNT = 3;
+
+/** The text for each `feed_fault`. Another one is shown by its name. */
+const FEED_FAULTS: Record<string, string | undefined> = {
+  no_data: "no data arrives",
+  undecodable_data: "the data is not in the configured format",
+  unsupported_data: "only unsupported categories or sentences arrive",
+  targets_rejected: "every target is rejected",
+  tracker_nogo: "the tracker reports NOGO",
+  other_sender_only: "only another sender is alive",
+  no_own_position: "own position is unknown",
+  no_own_motion: "own heading or motion is unknown",
+  stale_data: "the data is too old",
+  ambiguous_sender: "several sensors send, and none is selected",
+};
+
 export interface Problem {
-  severity: "alarm" | "warning";
+  severity: "alarm" | "warning" | "note";
   text: string;
 }
 
-export function findProblem(radar: Radar, status?: RadarStatus): Problem | undefined {
+export function isHeard(radar: RadarState): boolean {
+  return radar.age_cycles < SILENT_CYCLE_COUNT;
+}
+
+export function isWatching(radar: RadarState): boolean {
+  return isHeard(radar) && radar.feed_ok;
+}
+
+export function isOnDuty(radar: RadarState): boolean {
+  return radar.duty === "on_duty";
+}
+
+export function findProblem(radar: RadarState, status?: RadarStatus): Problem | undefined {
   if (status?.duplicate_id) return { severity: "alarm", text: "duplicate ID" };
-  if (!isHeard(radar))
-    return { severity: "alarm", text: `silent ${formatDuration(radar.age_cycles)}` };
-  if (!radar.feed_ok) return { severity: "alarm", text: "feed failed" };
+  const outage = describeOutage(radar);
+  if (!isOnDuty(radar)) return { severity: "note", text: `off duty, ${outage ?? "watching"}` };
+  if (outage) return { severity: "alarm", text: outage };
   const text = status && describeBias(status);
   return text ? { severity: "warning", text } : undefined;
+}
+
+/** Returns why `radar` is not watching, or `undefined` if it is. */
+export function describeOutage(radar: RadarState): string | undefined {
+  const { never_heard, age_cycles, feed_ok, feed_fault } = radar;
+  if (never_heard) return "never heard";
+  if (!isHeard(radar)) return `silent ${formatDuration(age_cycles)}`;
+  if (feed_ok) return undefined;
+  if (!feed_fault) return "feed failed";
+  return `feed failed: ${FEED_FAULTS[feed_fault] ?? feed_fault.replaceAll("_", " ")}`;
 }
 
 export function computeMeanLoad(heads: HeadStatus[]): number {

@@ -1,13 +1,16 @@
 /** The entry point of the console. */
 
-import { effect } from "@preact/signals";
+import { effect, untracked } from "@preact/signals";
 import { render } from "preact";
 
 import { Chart } from "./chart/chart";
 import { connectToNodes } from "./connection";
+import { startReplay } from "./replay";
+import { followPicks } from "./selection";
 import * as state from "./state";
 import { Banner, HEADLINES } from "./ui/banner";
-import { StatusLine, Timeline } from "./ui/footer";
+import { StatusLine } from "./ui/status-line";
+import { AbsenceNotice, Timeline } from "./ui/timeline";
 import { Panels } from "./ui/panels";
 import { handleKey, Toolbar, ZoomButtons } from "./ui/toolbar";
 
@@ -27,7 +30,9 @@ function TokenForm() {
     state.token.value = input.value.trim();
     sessionStorage.setItem("token", state.token.value);
   };
-  if (!state.needsToken.value) return null;
+  // A radar on loopback needs no token, although its replicas do.
+  const isReplayRefused = state.replayResult.value?.absence?.reason === "refused";
+  if (state.refusedToken.value !== state.token.value && !isReplayRefused) return null;
   return (
     <form class="panel token" onSubmit={submit}>
       <h2>
@@ -54,6 +59,7 @@ render(
       <div class="chart" />
       <ZoomButtons />
       <Panels />
+      <AbsenceNotice />
       <TokenForm />
     </main>
     <Narration />
@@ -68,4 +74,9 @@ effect(() => {
 });
 addEventListener("keydown", handleKey);
 new Chart(document.querySelector(".chart") as HTMLElement);
+effect(() => {
+  const frame = state.picture.value?.frame;
+  untracked(() => followPicks(frame));
+});
 connectToNodes();
+startReplay();

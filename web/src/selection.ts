@@ -1,9 +1,10 @@
-/** Selects tracks and radars, and keeps a selection on its target from picture to picture. */
+/** Selects tracks and radars, and keeps the selection and the ruler on their targets. */
 
 import { batch } from "@preact/signals";
 
-import { fetchJson, type Track, type TrackHistory } from "./api";
+import type { Track, TrackHistory } from "./api";
 import { findSuccessor, findTrack, type Frame } from "./feed/frame";
+import { fetchJson } from "./request";
 import * as state from "./state";
 import { formatTime } from "./units";
 
@@ -11,14 +12,17 @@ const TRAIL_CYCLE_COUNT = 600;
 const TRAIL_TIMEOUT_MS = 3000;
 /** A longer step between two pictures leaves a hole in the trail, which the archive fills. */
 const MAX_TRAIL_STEP_CYCLES = 5;
+/** Radars reuse track numbers, so sources identify a target only across a step up to this. */
+const MAX_SOURCE_STEP_S = 15;
+const NOT_IN_PICTURE = "Not in this picture.";
 
 let isFetchingTrail = false;
 
 export function selectTrack(track: Track | undefined) {
-  const cycle = state.picture.value?.frame.cycle ?? 0;
+  const { cycle = 0, time = 0 } = state.picture.value?.frame ?? {};
   batch(() => {
     state.selectedRadarId.value = undefined;
-    state.selection.value = track && { track, cycle, formerIds: [], trail: [] };
+    state.selection.value = track && { track, cycle, time, formerIds: [], trail: [] };
   });
   void fetchTrail();
 }
@@ -30,14 +34,13 @@ export function selectRadar(id: number) {
   if (center) state.viewRequest.value = { center };
 }
 
-/** Selects the track with the ID `query`, or a radar such as R17. Returns whether it exists. */
-export function selectById(query: string): boolean {
+/** Selects a track or a radar of the shown picture. Returns whether it exists. */
+export function selectById(kind: "track" | "radar", id: string): boolean {
   const frame = state.picture.value?.frame;
-  const id = query.trim().toLowerCase().replace(/^#/, "");
-  const radarId = Number(/^r\w*?\s*(\d+)$/.exec(id)?.[1]);
-  if (frame?.radars.some((radar) => radar.id === radarId)) {
-    selectRadar(radarId);
-    return true;
+  if (kind === "radar") {
+    const radar = frame?.roster.find((candidate) => candidate.id === Number(id));
+    if (radar) selectRadar(radar.id);
+    return radar !== undefined;
   }
   const track = frame && findTrack(frame, id);
   if (!track) return false;
@@ -46,18 +49,32 @@ export function selectById(query: string): boolean {
   return true;
 }
 
+export function addRulerEnd(end: state.RulerEnd) {
+  const ends = state.ruler.value ?? [];
+  state.ruler.value = ends.length === 1 ? [...ends, end] : [end];
+}
+
+/** Returns a function that restores the present selection and ruler. */
+export function savePicks(): () => void {
+  const { selection, selectedRadarId, ruler } = state;
+  const saved = [selection.value, selectedRadarId.value, ruler.value] as const;
+  return () =>
+    batch(() => {
+      [selection.value, selectedRadarId.value, ruler.value] = saved;
+      followPicks(state.picture.value?.frame);
+    });
+}
+
 /** Moves the selection and the ends of the ruler to their tracks in `frame`. */
-export function followTracks(frame: Frame) {
-  state.ruler.value = state.ruler.value?.map((end) => {
-    const track = end.track && findSuccessor(frame, end.track);
-    return { position: track ?? end.position, track };
-  });
+export function followPicks(frame: Frame | undefined) {
+  state.ruler.value = state.ruler.value?.map((end) =>
+    "track" in end ? followTrack(end, frame) : end,
+  );
   const old = state.selection.value;
   if (!old) return;
-  // Radars reuse track numbers, so the sources of a track that has ended identify nothing.
-  const track = findSuccessor(frame, old.absence ? { ...old.track, sources: [] } : old.track);
-  if (!track) {
-    state.selection.value = { ...old, absence: old.absence ?? describeAbsence(frame, old.track) };
+  const { track, time, absence } = followTrack(old, frame);
+  if (absence || !frame) {
+    state.selection.value = { ...old, absence };
     return;
   }
   const { cycle } = frame;
@@ -66,16 +83,26 @@ export function followTracks(frame: Frame) {
     (point) => point.cycle < cycle && point.cycle >= cycle - TRAIL_CYCLE_COUNT,
   );
   trail.push({ cycle, lat: track.lat, lon: track.lon });
-  state.selection.value = { track, cycle, formerIds, trail };
+  state.selection.value = { track, cycle, time, formerIds, trail };
   if (Math.abs(cycle - old.cycle) > MAX_TRAIL_STEP_CYCLES) void fetchTrail();
 }
 
-function describeAbsence(frame: Frame, track: Track): string {
-  const time = formatTime(frame.cycle);
+function followTrack(old: state.FollowedTrack, frame: Frame | undefined): state.FollowedTrack {
+  if (!frame) return { ...old, absence: NOT_IN_PICTURE };
+  const hasSources = !old.absence && Math.abs(frame.time - old.time) <= MAX_SOURCE_STEP_S;
+  const track = findSuccessor(frame, hasSources ? old.track : { ...old.track, sources: [] });
+  if (track) return { track, time: frame.time };
+  const knownEnd = frame.time > old.time ? old.absence : undefined;
+  return { ...old, absence: describeEnd(frame, old.track) ?? knownEnd ?? NOT_IN_PICTURE };
+}
+
+/** A picture lists every end since the previous one, which can be long ago: hence "by". */
+function describeEnd(frame: Frame, track: Track): string | undefined {
+  const time = formatTime(frame.time);
   const end = frame.ended.find((ended) => ended.id === track.id);
-  if (end?.reason === "lost") return `Lost at ${time}: every radar has dropped it.`;
-  if (end?.reason === "expired") return `Expired at ${time}: it was stale for too long.`;
-  return end ? `Merged into ${end.into ?? ""}, which has ended.` : "Not in this picture.";
+  if (end?.reason === "lost") return `Lost by ${time}: every radar has dropped it.`;
+  if (end?.reason === "expired") return `Expired by ${time}: it was stale for too long.`;
+  return end && `Merged into ${end.into ?? ""}, which has ended.`;
 }
 
 async function fetchTrail() {
@@ -85,16 +112,15 @@ async function fetchTrail() {
   const path = `/v1/tracks/${track.id}?from=${cycle - TRAIL_CYCLE_COUNT}&to=${cycle}`;
   isFetchingTrail = true;
   // Without a replica the trail begins at the moment of selection.
-  const history = await fetchJson<TrackHistory>(
-    state.listReplicaUrls(),
-    path,
-    state.token.value,
-    TRAIL_TIMEOUT_MS,
-  ).catch(() => undefined);
+  const history = await fetchJson<TrackHistory>(state.getReplicas(), path, TRAIL_TIMEOUT_MS).catch(
+    () => undefined,
+  );
   isFetchingTrail = false;
   const current = state.selection.value;
-  if (current && current.track.id !== track.id) return fetchTrail();
-  if (!current || !history) return;
+  if (!current) return;
+  const hasJumped = Math.abs(current.cycle - cycle) > TRAIL_CYCLE_COUNT / 10;
+  if (current.track.id !== track.id || hasJumped) return fetchTrail();
+  if (!history) return;
   const lastCycle = history.points.at(-1)?.cycle ?? 0;
   const trail = [...history.points, ...current.trail.filter((point) => point.cycle > lastCycle)];
   state.selection.value = { ...current, trail: trail.filter((p) => p.cycle <= current.cycle) };

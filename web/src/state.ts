@@ -3,65 +3,98 @@
 import { computed, signal } from "@preact/signals";
 import type { GeoJSON } from "geojson";
 
+import type { ReplayAbsence, SavedRange } from "./archive";
 import type { NodeStatus, Position, Settings, Track } from "./api";
 import type { Frame } from "./feed/frame";
+import { parseSpeed } from "./parse";
+import type { Nodes } from "./request";
 
 const FROZEN_TIMEOUT_MS = 1800;
-const MAX_LIVE_AGE_S = 3;
+export const MAX_LIVE_AGE_S = 3;
+/** A replay that takes longer than this to load says so, and dims the previous picture. */
+const LOADING_NOTICE_MS = 400;
 
 export interface ShownPicture {
   frame: Frame;
   /** On the clock of `performance.now()`. */
   receivedAt: number;
-  /** The time from the start of the cycle to `receivedAt`. Zero in a replay. */
-  ageS: number;
-  /** The node that sent it. Unset in a replay. */
-  url?: string;
+  /** The time on this computer's wall clock at `receivedAt`, in Unix seconds. */
+  receivedTime: number;
+  /** The node that sent it. */
+  url: string;
 }
 
 export interface Replay {
-  cycle: number;
-  /** Cycles each second. Zero while paused. */
+  /** The Unix second that was asked for. */
+  time: number;
+  /** Seconds each second. Zero while paused. */
   speed: number;
-  problem?: string;
 }
 
-export interface TrackSelection {
+/** The answer for one time: its picture, or the reason why there is none. */
+export interface ReplayResult {
+  time: number;
+  picture?: ShownPicture;
+  absence?: ReplayAbsence;
+}
+
+/** A track that the officer has picked, followed from picture to picture. */
+export interface FollowedTrack {
   /** The last known state, if `absence` is set. */
   track: Track;
-  cycle: number;
+  /** The time of the picture that held `track`. */
+  time: number;
+  /** Why the shown picture lacks the track. */
   absence?: string;
+}
+
+export interface TrackSelection extends FollowedTrack {
+  cycle: number;
   formerIds: string[];
   trail: (Position & { cycle: number })[];
 }
 
-/** An end of the ruler stays on `track` if it has one. */
-export interface RulerEnd {
-  position: Position;
-  track?: Track;
-}
+export type RulerEnd = FollowedTrack | { position: Position };
 
 export interface ReplicaReport {
   url: string;
-  isReachable: boolean;
+  failure?: "no answer" | "token refused";
   /** The last answer. */
   status?: NodeStatus;
 }
 
-export const ALL_TRACKS = { air: true, surface: true, single: true, stale: true, minSpeedKn: 0 };
+export const ALL_TRACKS = { air: true, surface: true, single: true, stale: true, speedText: "" };
+
+export type TrackFilter = typeof ALL_TRACKS & { minSpeedKn?: number };
 
 /** `performance.now()`, updated several times a second. */
 export const clock = signal(0);
 export const token = signal(sessionStorage.getItem("token") ?? "");
-export const needsToken = signal(false);
+/** The last token that the nodes refused; empty if they refused a request without one. */
+export const refusedToken = signal<string>();
 export const settings = signal<Settings>();
 export const coastline = signal<GeoJSON>();
 /** Shows the picture of the node that served the page, even if another has a global one. */
 export const isPinned = signal(new URLSearchParams(location.search).has("pinned"));
-export const picture = signal<ShownPicture>();
+/** Network time minus the time of this computer. Zero unless they clearly differ. */
+export const clockOffsetS = signal(0);
+/** It is kept current during a replay. */
+export const livePicture = signal<ShownPicture>();
 export const replay = signal<Replay>();
-export const savedRange = signal<{ first: number; last: number }>();
-export const filter = signal(ALL_TRACKS);
+export const replayResult = signal<ReplayResult>();
+/** Since when `replayResult` has been of another time than `replay`, on `clock`. */
+export const replayPendingSince = signal<number>();
+/** A saved picture never stands in for a live one, nor the reverse. */
+export const picture = computed(() =>
+  replay.value ? replayResult.value?.picture : livePicture.value,
+);
+export const savedRange = signal<SavedRange>();
+export const filterInput = signal(ALL_TRACKS);
+/** `minSpeedKn` is unset while `speedText` is no speed. */
+export const filter = computed<TrackFilter>(() => {
+  return { ...filterInput.value, minSpeedKn: parseSpeed(filterInput.value.speedText) };
+});
+export const showsRoster = signal(false);
 export const showsVectors = signal(true);
 export const showsNetwork = signal(false);
 /** The status of the node that runs the root merge. */
@@ -87,13 +120,35 @@ export function listReplicaUrls(): string[] {
     : [location.origin];
 }
 
-export type FeedState = "waiting" | "global" | "delayed" | "partial" | "frozen" | "replay";
+/** Returns the replicas, with the sources of the last saved and live pictures first. */
+export function getReplicas(): Nodes {
+  const urls = listReplicaUrls();
+  const sources = [replayResult.peek()?.picture, livePicture.peek()].map((shown) => shown?.url);
+  const preferred = sources.flatMap((source) => urls.filter((url) => url === source));
+  return { urls: [...new Set([...preferred, ...urls])], token: token.value };
+}
+
+export function stampPicture(event: { frame: Frame; url: string }): ShownPicture {
+  return { ...event, receivedAt: performance.now(), receivedTime: Date.now() / 1000 };
+}
+
+/** Returns the network time from the picture's `time` until it arrived. */
+export function computeArrivalAgeS({ frame, receivedTime }: ShownPicture): number {
+  return receivedTime + clockOffsetS.value - frame.time;
+}
+
+export type FeedState =
+  "waiting" | "global" | "delayed" | "partial" | "frozen" | "replay" | "loading" | "missing";
 
 export const feedState = computed<FeedState>(() => {
   const shown = picture.value;
-  if (replay.value) return "replay";
-  if (!shown?.url) return "waiting";
+  if (replay.value) {
+    const pendingMs = clock.value - (replayPendingSince.value ?? Infinity);
+    if (pendingMs > LOADING_NOTICE_MS || !replayResult.value) return "loading";
+    return shown ? "replay" : "missing";
+  }
+  if (!shown) return "waiting";
   if (clock.value - shown.receivedAt > FROZEN_TIMEOUT_MS) return "frozen";
   if (shown.frame.scope === "partial") return "partial";
-  return shown.ageS > MAX_LIVE_AGE_S ? "delayed" : "global";
+  return computeArrivalAgeS(shown) > MAX_LIVE_AGE_S ? "delayed" : "global";
 });

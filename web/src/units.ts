@@ -6,6 +6,7 @@ export const METRES_PER_NM = 1852;
 export const MPS_PER_KNOT = METRES_PER_NM / 3600;
 export const RADIANS_PER_DEGREE = Math.PI / 180;
 export const EARTH_RADIUS_M = 6_371_008.8;
+const WHOLE_KNOTS_FROM = 50;
 const METRES_PER_FOOT = 0.3048;
 const WGS84_RADIUS_M = 6_378_137;
 const WGS84_ECCENTRICITY_SQUARED = 0.00669438;
@@ -57,9 +58,15 @@ export function formatRange(metres: number): string {
   return `${miles.toFixed(miles < 10 ? 2 : 1)} NM`;
 }
 
-export function formatSpeed(metresPerSecond: number): string {
+/** Returns the speed as it is shown: in tenths of a knot below 50 kn, and in whole knots above. */
+export function roundToKnots(metresPerSecond: number): number {
   const knots = metresPerSecond / MPS_PER_KNOT;
-  return `${knots.toFixed(knots < 50 ? 1 : 0)} kn`;
+  return knots < WHOLE_KNOTS_FROM ? Math.round(10 * knots) / 10 : Math.round(knots);
+}
+
+export function formatSpeed(metresPerSecond: number): string {
+  const knots = roundToKnots(metresPerSecond);
+  return `${knots.toFixed(knots < WHOLE_KNOTS_FROM ? 1 : 0)} kn`;
 }
 
 export function formatAltitude(metres: number): string {
@@ -70,16 +77,29 @@ export function formatCount(count: number): string {
   return count.toLocaleString("en-US");
 }
 
+/** Formats the two largest units, such as 2 h 5 min. */
 export function formatDuration(seconds: number): string {
-  const [minutes, rest] = [Math.floor(seconds / 60), Math.floor(seconds % 60)];
-  if (minutes === 0) return `${rest} s`;
-  return rest === 0 ? `${minutes} min` : `${minutes} min ${rest} s`;
+  const parts = [
+    [seconds / 86_400, "d"],
+    [(seconds / 3600) % 24, "h"],
+    [(seconds / 60) % 60, "min"],
+    [seconds % 60, "s"],
+  ] as const;
+  const firstIndex = parts.findIndex(([count]) => count >= 1);
+  if (firstIndex < 0) return "0 s";
+  const shown = parts.slice(firstIndex, firstIndex + 2).filter(([count]) => count >= 1);
+  return shown.map(([count, unit]) => `${Math.floor(count)} ${unit}`).join(" ");
 }
 
-export function formatTime(cycle: number): string {
-  return `${new Date(cycle * 1000).toISOString().slice(11, 19)}Z`;
+/** `time` is in Unix seconds, here and below. */
+export function formatTime(time: number): string {
+  return `${new Date(time * 1000).toISOString().slice(-13, -5)}Z`;
 }
 
-export function formatDate(cycle: number): string {
-  return new Date(cycle * 1000).toISOString().slice(0, 10);
+export function formatDate(time: number): string {
+  return new Date(time * 1000).toISOString().slice(0, -14);
+}
+
+export function formatDateTime(time: number): string {
+  return `${formatDate(time)} ${formatTime(time)}`;
 }

@@ -1,35 +1,38 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import type { Source, Track, TrackEnd } from "../src/api";
+import type { Track, TrackEnd } from "../src/api";
 import { traceOutline } from "../src/chart/outline";
 import { View } from "../src/chart/view";
 import { findSuccessor, findTrack, packFrame } from "../src/feed/frame";
-import { formatAngle, formatBearing, measureLine } from "../src/units";
-
-function buildTrack(id: string, sources: Source[]): Track {
-  const motion = { lat: 63.5, lon: 4.25, alt_m: null, speed_mps: 5.5, course_deg: 87.1 };
-  return { id, domain: "surface", ...motion, accuracy_m: 11, age_cycles: 0, sources };
-}
+import { parseQuery, parseSpeed, parseTime } from "../src/parse";
+import { computeClosestApproach } from "../src/ruler";
+import { formatAngle, formatBearing, formatDuration, measureLine } from "../src/units";
+import { buildPicture, buildTrack } from "./support/pictures";
 
 function buildFrame(tracks: Track[], ended: TrackEnd[] = []) {
-  return packFrame({ cycle: 1, scope: "global", tracks, ended, radars: [] });
+  return packFrame({ ...buildPicture(1), tracks, ended });
 }
 
 void test("a frame returns its tracks unchanged", () => {
   const tracks = [
-    buildTrack("7", [
-      [1, 1, 5],
-      [2, 4_000_000_000, 6],
-    ]),
-    buildTrack("p65535-70368744177663", []),
+    buildTrack("7", {
+      sources: [
+        [1, 1, 5],
+        [2, 4_000_000_000, 6],
+      ],
+    }),
+    buildTrack("p65535-70368744177663", { sources: [] }),
   ];
   for (const track of tracks) assert.deepEqual(findTrack(buildFrame(tracks), track.id), track);
   assert.equal(findTrack(buildFrame(tracks), "70368744177663"), undefined);
 });
 
 void test("a selection follows merges, replacements and sources, but not an end", () => {
-  const [selected, survivor] = [buildTrack("9", [[1, 1, 5]]), buildTrack("3", [[2, 1, 8]])];
+  const [selected, survivor] = [
+    buildTrack("9", { sources: [[1, 1, 5]] }),
+    buildTrack("3", { sources: [[2, 1, 8]] }),
+  ];
   const merges: TrackEnd[] = [
     { id: "5", reason: "merged", into: "3" },
     { id: "9", reason: "merged", into: "5" },
@@ -39,10 +42,12 @@ void test("a selection follows merges, replacements and sources, but not an end"
   assert.equal(findSuccessor(replacing, { ...selected, id: "p4-1" })?.id, "3");
   const sharing = [
     survivor,
-    buildTrack("4", [
-      [2, 1, 5],
-      [1, 1, 5],
-    ]),
+    buildTrack("4", {
+      sources: [
+        [2, 1, 5],
+        [1, 1, 5],
+      ],
+    }),
   ];
   assert.equal(findSuccessor(buildFrame(sharing), selected)?.id, "4");
   assert.equal(
@@ -92,4 +97,56 @@ void test("rounding carries into degrees", () => {
   assert.equal(formatAngle(63.999_999, "NS", 2), "64°00.00′N");
   assert.equal(formatAngle(-4.1, "EW", 0), "004°06′W");
   assert.equal(formatBearing(359.7), "000°");
+});
+
+void test("a duration has its two largest units", () => {
+  const texts = [0.4, 59, 60, 125, 3600, 7325, 90_000].map(formatDuration);
+  assert.deepEqual(texts, ["0 s", "59 s", "1 min", "2 min 5 s", "1 h", "2 h 2 min", "1 d 1 h"]);
+});
+
+void test("a time is read in its usual spellings, and an impossible one is refused", () => {
+  const expected = Date.UTC(2027, 0, 15, 8, 5) / 1000;
+  const parseAtNoon = (text: string) => parseTime(text, expected + 14_100, expected + 14_100);
+  const spellings = [
+    "2027-01-15 08:05:00Z",
+    "2027-01-15t08:05:00.000z",
+    " 2027/1/15\u00a08:05 UTC",
+  ];
+  spellings.push("08:05:00Z", "8:05", "08.05", "2027-01-15T10:05:00+02:00", "02:35-0530");
+  for (const text of spellings) assert.equal(parseAtNoon(text), expected, text);
+  assert.equal(parseAtNoon("23:05"), expected - 9 * 3600);
+  const invalid = ["", "2027-02-30 08:00", "24:00", "08:61", "01/02/2027 08:00", "8:05 PM", "0805"];
+  for (const text of invalid) assert.equal(parseAtNoon(text), undefined, text);
+});
+
+void test("a speed takes either decimal separator, and refuses other text", () => {
+  const texts = ["", "12.5", "12,5", "12.", ".5", " 12.50 kn", "0"];
+  assert.deepEqual(texts.map(parseSpeed), [0, 12.5, 12.5, 12, 0.5, 12.5, 0]);
+  for (const text of ["-3", "1,000", "1e3", "12 m/s", "1.2.3", "1 2"]) {
+    assert.equal(parseSpeed(text), undefined, text);
+  }
+});
+
+void test("a query is an ID only if it is spelled as one", () => {
+  for (const text of ["63", "#63", " Track 63 "]) {
+    assert.deepEqual(parseQuery(text), { kind: "track", id: "63" });
+  }
+  assert.deepEqual(parseQuery("P17-4"), { kind: "track", id: "p17-4" });
+  assert.deepEqual(parseQuery("Radar 17"), { kind: "radar", id: "17" });
+  for (const text of ["63.0", "6.3e1", "0x3f", "+63", "63 4", "root 1", "p17-4-1", "#"]) {
+    assert.equal(parseQuery(text), undefined, text);
+  }
+});
+
+void test("the closest approach is that of the relative motion", () => {
+  // One minute of latitude is 1,842.9 m at the equator, and one of longitude 1,855.3 m.
+  const buildEnd = (course_deg: number) => ({
+    time: 0,
+    track: buildTrack("1", { lat: 0, lon: 0, speed_mps: 10, course_deg }),
+  });
+  const buoy = { position: { lat: 1 / 60, lon: 1 / 60 } };
+  const { timeS = NaN, rangeM = NaN } = computeClosestApproach(buildEnd(0), buoy) ?? {};
+  assert.ok(Math.abs(timeS - 184.29) < 0.1 && Math.abs(rangeM - 1855.3) < 1, `${timeS} ${rangeM}`);
+  assert.equal(computeClosestApproach(buildEnd(180), buoy), undefined);
+  assert.equal(computeClosestApproach(buoy, buoy), undefined);
 });

@@ -2,13 +2,17 @@
 
 import type { GeoJSON } from "geojson";
 
-import type { Radar } from "../api";
-import { isWatching } from "../feed/frame";
+import type { Domain, Radar } from "../api";
+import { isWatching } from "../diagnosis";
 import { formatAngle, METRES_PER_NM, RADIANS_PER_DEGREE, wrapLongitude } from "../units";
 import { addCircle, addLine, COLOR, type Context, drawLabel, strokeShape } from "./paint";
-import { projectToWorld, type View } from "./view";
+import { type Point, projectToWorld, type View } from "./view";
 
-const HATCH_SPACING_PIXELS = 9;
+const TILE_PIXELS = 9;
+const AIR_DOT: Point[] = [
+  [1, 2],
+  [2, 2],
+];
 const GRATICULE_STEPS_MINUTES = [0.1, 0.2, 0.5, 1, 2, 5, 10, 20, 30, 60, 120, 300, 600, 1800];
 const SCALE_CHOICES_NM = [0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 2, 5, 10, 20, 50, 100, 200, 500];
 const MIN_GRATICULE_PIXELS = 150;
@@ -20,33 +24,45 @@ export interface Land {
   lines: Path2D;
 }
 
-/** Hatches the sea, except where a radar that is heard and has a working feed watches it. */
+/** Hatches the chart where no radar watches the surface, and dots it where none watches the air. */
 export function drawCoverage(context: Context, view: View, radars: Radar[]) {
-  context.fillStyle = COLOR.unwatchedSea;
-  context.fillRect(0, 0, view.width, view.height);
-  context.fillStyle = context.createPattern(drawHatchTile(), "repeat") ?? COLOR.hatch;
-  context.fillRect(0, 0, view.width, view.height);
-  context.fillStyle = COLOR.watchedSea;
-  for (const radar of radars.filter(isWatching)) {
-    const [center, radius] = [view.project(radar), getRangePixels(view, radar)];
-    if (!view.contains(center, radius)) continue;
-    context.beginPath();
-    addCircle(context, center, radius);
-    context.fill();
-  }
+  const fillView = (style: string | CanvasPattern, operation: GlobalCompositeOperation) => {
+    Object.assign(context, { fillStyle: style, globalCompositeOperation: operation });
+    context.fillRect(0, 0, view.width, view.height);
+  };
+  const fillCircles = (domain: Domain, operation: GlobalCompositeOperation) => {
+    Object.assign(context, { fillStyle: COLOR.watchedSea, globalCompositeOperation: operation });
+    for (const radar of radars) {
+      if (!isWatching(radar) || !radar.domains.includes(domain)) continue;
+      const [center, radius] = [view.project(radar), getRangePixels(view, radar)];
+      if (!view.contains(center, radius)) continue;
+      context.beginPath();
+      addCircle(context, center, radius);
+      context.fill();
+    }
+  };
+  const diagonal = Array.from({ length: TILE_PIXELS }, (_, x): Point => [x, TILE_PIXELS - 1 - x]);
+  // From top to bottom, so that the circles can erase the dots and nothing else.
+  context.save();
+  fillView(createPattern(context, COLOR.unwatchedAir, AIR_DOT), "source-over");
+  fillCircles("air", "destination-out");
+  fillCircles("surface", "destination-over");
+  fillView(createPattern(context, COLOR.hatch, diagonal), "destination-over");
+  fillView(COLOR.unwatchedSea, "destination-over");
+  context.restore();
 }
 
 export function getRangePixels(view: View, radar: Radar): number {
   return radar.range_km * 1000 * view.getPixelsPerMetre(radar.lat);
 }
 
-function drawHatchTile(): HTMLCanvasElement {
-  const [tile, size] = [document.createElement("canvas"), HATCH_SPACING_PIXELS];
-  tile.width = tile.height = size;
-  const context = tile.getContext("2d") as Context;
-  context.fillStyle = COLOR.hatch;
-  for (let index = 0; index < size; index++) context.fillRect(index, size - 1 - index, 1, 1);
-  return tile;
+/** Returns a transparent pattern in whose tile `pixels` have `color`. */
+function createPattern(context: Context, color: string, pixels: Point[]): CanvasPattern {
+  const tile = new OffscreenCanvas(TILE_PIXELS, TILE_PIXELS);
+  const tileContext = tile.getContext("2d") as OffscreenCanvasRenderingContext2D;
+  tileContext.fillStyle = color;
+  for (const [x, y] of pixels) tileContext.fillRect(x, y, 1, 1);
+  return context.createPattern(tile, "repeat") as CanvasPattern;
 }
 
 export function projectLand(geoJson: GeoJSON, originLon: number): Land {

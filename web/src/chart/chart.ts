@@ -5,8 +5,8 @@ import { pointer, select } from "d3-selection";
 import { zoom, zoomIdentity, zoomTransform } from "d3-zoom";
 
 import type { Position } from "../api";
-import { COLUMN, type Frame, readTrack, ROW_LENGTH } from "../feed/frame";
-import { selectTrack } from "../selection";
+import { COLUMN, type Frame, packFrame, readTrack, ROW_LENGTH } from "../feed/frame";
+import { addRulerEnd, savePicks, selectTrack } from "../selection";
 import * as state from "../state";
 import { EARTH_RADIUS_M, RADIANS_PER_DEGREE } from "../units";
 import {
@@ -27,6 +27,7 @@ import { type Point, projectToWorld, View } from "./view";
 /** Pixels for each radian of longitude: from a hemisphere down to under a metre a pixel. */
 const SCALE_EXTENT: [number, number] = [600, 2e7];
 const PICK_PIXELS = 14;
+const MIN_FIT_RADIUS_KM = 1;
 const REFIT_GROWTH = 1.2;
 /** The width that an open panel covers. */
 const PANEL_PIXELS = 260;
@@ -35,6 +36,15 @@ const MAX_ADVANCE_S = 1.8;
 /** The chart is redrawn when a track of this speed has moved `MIN_STEP_PIXELS`. */
 const FAST_TRACK_MPS = 300;
 const MIN_STEP_PIXELS = 0.2;
+/** Stands in where there is no picture: no tracks, and nothing watched. */
+const EMPTY_FRAME = packFrame({
+  cycle: 0,
+  time: 0,
+  scope: "global",
+  tracks: [],
+  ended: [],
+  radars: [],
+});
 
 export class Chart {
   private readonly backgroundCanvas = document.createElement("canvas");
@@ -47,6 +57,8 @@ export class Chart {
   private pointerAt?: Point;
   private isDirty = { background: true, tracks: true, overlay: true };
   private drawnElapsedS = 0;
+  /** Restores the selection and the ruler to their state before the last click. */
+  private undoClick?: () => void;
   /** Infinite once the officer has moved the chart, which then never moves by itself. */
   private fittedRadarCount = 0;
 
@@ -60,9 +72,17 @@ export class Chart {
       this.fittedRadarCount = Infinity;
       this.invalidateAll();
     });
-    select(element)
-      .call(this.zoomBehaviour)
-      .on("click", (event) => this.handleClick(pointer(event)))
+    const target = select(element).call(this.zoomBehaviour);
+    const zoomIn = target.on("dblclick.zoom");
+    target
+      // d3-zoom also calls this listener for a double tap.
+      .on("dblclick.zoom", (event: MouseEvent, datum) => {
+        this.undoClick?.();
+        zoomIn?.call(element, event, datum);
+      })
+      .on("click", (event: MouseEvent) => {
+        if (event.detail <= 1) this.handleClick(pointer(event));
+      })
       .on("pointermove", (event) => this.handlePointer(pointer(event)))
       .on("pointerleave", () => this.handlePointer(undefined));
     new ResizeObserver(() => this.invalidateAll()).observe(element);
@@ -99,7 +119,7 @@ export class Chart {
   private fitFrame({ radars, rows, trackCount }: Frame) {
     const tracks = Array.from({ length: trackCount }, (_, index) => {
       const row = index * ROW_LENGTH;
-      return { lat: rows[row + COLUMN.lat], lon: rows[row + COLUMN.lon], range_km: 1 };
+      return { lat: rows[row + COLUMN.lat], lon: rows[row + COLUMN.lon], range_km: 0 };
     });
     const discs = [...radars, ...tracks];
     if (discs.length === 0) return;
@@ -108,7 +128,9 @@ export class Chart {
     for (const disc of discs) {
       const [x, y] = projectToWorld(disc, this.originLon);
       const radius =
-        (disc.range_km * 1000) / EARTH_RADIUS_M / Math.cos(disc.lat * RADIANS_PER_DEGREE);
+        (Math.max(MIN_FIT_RADIUS_KM, disc.range_km) * 1000) /
+        EARTH_RADIUS_M /
+        Math.cos(disc.lat * RADIANS_PER_DEGREE);
       [left, right] = [Math.min(left, x - radius), Math.max(right, x + radius)];
       [top, bottom] = [Math.min(top, y - radius), Math.max(bottom, y + radius)];
     }
@@ -133,17 +155,15 @@ export class Chart {
 
   private handlePointer(point: Point | undefined) {
     this.pointerAt = point;
-    state.cursor.value =
-      point && this.originLon !== undefined ? this.getView().unproject(point) : undefined;
     this.isDirty.overlay = true;
   }
 
   private handleClick(point: Point) {
-    const [view, track, ruler] = [this.getView(), this.findTrackAt(point), state.ruler.value];
-    if (ruler) {
-      const end = { position: track ?? view.unproject(point), track };
-      state.ruler.value = ruler.length === 1 ? [...ruler, end] : [end];
-      return;
+    const [view, track] = [this.getView(), this.findTrackAt(point)];
+    this.undoClick = savePicks();
+    if (state.ruler.value) {
+      const time = this.sprites?.frame.time ?? 0;
+      return addRulerEnd(track ? { track, time } : { position: view.unproject(point) });
     }
     const radar = this.sprites?.frame.radars.find((candidate) => {
       const [x, y] = view.project(candidate);
@@ -165,12 +185,15 @@ export class Chart {
     // A network that is still forming outgrows its first picture.
     const hasGrown = (shown?.frame.radars.length ?? 0) > REFIT_GROWTH * this.fittedRadarCount;
     if (shown && (this.originLon === undefined || hasGrown)) this.fitFrame(shown.frame);
-    if (!shown || this.originLon === undefined) return;
-    const { frame } = shown;
+    if (this.originLon === undefined) return;
+    const { frame, receivedAt } = shown ?? { frame: EMPTY_FRAME, receivedAt: 0 };
     const view = this.getView();
+    // The position under a resting pointer changes with every move of the camera.
+    if (this.isDirty.overlay) state.cursor.value = this.pointerAt && view.unproject(this.pointerAt);
+    const ageS = shown && !state.replay.value ? Math.max(0, state.computeArrivalAgeS(shown)) : 0;
     const isMoving = (state.replay.value?.speed ?? 1) === 1;
-    const advanceS = Math.min(MAX_ADVANCE_S, (performance.now() - shown.receivedAt) / 1000);
-    const elapsedS = isMoving ? Math.min(shown.ageS, MAX_ADVANCE_S) + advanceS : 0;
+    const advanceS = Math.min(MAX_ADVANCE_S, (performance.now() - receivedAt) / 1000);
+    const elapsedS = isMoving ? Math.min(ageS, MAX_ADVANCE_S) + advanceS : 0;
     const stepM = Math.abs(elapsedS - this.drawnElapsedS) * FAST_TRACK_MPS;
     if (this.sprites?.frame !== frame || this.sprites.filter !== state.filter.value) {
       this.sprites = new Sprites(frame, state.filter.value, this.originLon, this.sprites);

@@ -1,8 +1,7 @@
 /** The network layer: regions and links beneath the tracks, radars and replicas above them. */
 
 import type { HeadStatus, Radar } from "../api";
-import { computeMeanLoad, findProblem, MAX_LOAD_RATIO } from "../diagnosis";
-import { isHeard } from "../feed/frame";
+import { computeMeanLoad, findProblem, isHeard, MAX_LOAD_RATIO } from "../diagnosis";
 import * as state from "../state";
 import {
   addCircle,
@@ -11,6 +10,7 @@ import {
   type Context,
   drawLabel,
   type LabelSpace,
+  PROBLEM_COLORS,
   strokeShape,
 } from "./paint";
 import { type Rectangle, traceOutline } from "./outline";
@@ -70,7 +70,7 @@ export function drawNodes(context: Context, view: View, radars: Radar[], space: 
   for (const radar of visible) {
     const [point, head] = [view.project(radar), heads.get(radar.id)];
     const problem = findProblem(radar, statuses.get(radar.id));
-    const problemColor = problem && (problem.severity === "alarm" ? COLOR.alarm : COLOR.stale);
+    const problemColor = problem && PROBLEM_COLORS[problem.severity];
     const color = problemColor ?? (head ? getHeadColor(head) : COLOR.network);
     drawRadar(context, point, color, head ? 8 : isSparse || problem ? 4.5 : 3, Boolean(head));
     if (head) drawLoadBar(context, point, head.load / meanLoad, color);
@@ -94,8 +94,8 @@ export function drawNodes(context: Context, view: View, radars: Radar[], space: 
   }
 }
 
-export function describeReplica({ isReachable, status }: state.ReplicaReport) {
-  if (!isReachable || !status?.replica) return { label: "no answer", isWell: false };
+export function describeReplica({ failure, status }: state.ReplicaReport) {
+  if (failure || !status?.replica) return { label: failure ?? "no replica", isWell: false };
   if (status.replica.state === "recovering") return { label: "recovering", isWell: false };
   if (status.scope !== "global") return { label: "no majority", isWell: false };
   return { label: status.replica.state, isWell: true };

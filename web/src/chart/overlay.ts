@@ -2,6 +2,7 @@
 
 import type { Track } from "../api";
 import { type Frame, readTrack } from "../feed/frame";
+import { findRulerProblem } from "../ruler";
 import * as state from "../state";
 import {
   formatAltitude,
@@ -19,6 +20,7 @@ import {
   type Context,
   drawLabel,
   type LabelSpace,
+  PROBLEM_COLORS,
   strokeShape,
 } from "./paint";
 import type { Sprites } from "./sprites";
@@ -43,9 +45,9 @@ export function drawTrackLabels(context: Context, sprites: Sprites, space: Label
     if (!isStale && !showsIds) continue;
     for (let index = 0; index < Math.min(batch.length, MAX_AGE_LABEL_CANDIDATES); index++) {
       const track = readTrack(sprites.frame, batch.trackIndexes[index]);
-      const text = [showsIds && track.id, isStale && formatDuration(track.age_cycles)]
+      const text = [showsIds && track.id, isStale && formatDuration(track.observation_age_s)]
         .filter(Boolean)
-        .join(" ");
+        .join(" · ");
       const [x, y] = batch.getPosition(index);
       const start: Point = [x + sprites.sizePixels / 2 + 2, y + sprites.sizePixels / 3];
       if (
@@ -94,26 +96,31 @@ export function drawHover(context: Context, view: View, track: Track, elapsedS: 
 
 export function drawRuler(context: Context, view: View, elapsedS: number) {
   const [ends, cursor] = [state.ruler.value ?? [], state.cursor.value];
-  const points = ends.map(({ position, track }) => {
-    return track ? view.projectTrack(track, elapsedS) : view.project(position);
+  const points = ends.map((end) => {
+    if ("position" in end) return view.project(end.position);
+    return view.projectTrack(end.track, end.absence ? 0 : elapsedS);
   });
   if (points.length === 1 && cursor) points.push(view.project(cursor));
+  const problem = findRulerProblem(ends);
+  const isVoid = problem?.severity === "alarm";
+  const color = problem ? PROBLEM_COLORS[problem.severity] : COLOR.ruler;
   const addRuler = (path: CanvasPath) => {
     addLine(path, points);
     for (const point of points) addCircle(path, point, 4);
   };
   strokeShape(context, { color: COLOR.watchedSea, width: 4 }, addRuler);
-  strokeShape(context, { color: COLOR.ruler, width: 1.5 }, addRuler);
+  strokeShape(context, { color, width: 1.5, dash: isVoid ? [4, 4] : [] }, addRuler);
   if (points.length < 2) return;
   const { rangeM, bearingDeg } = measureLine(view.unproject(points[0]), view.unproject(points[1]));
-  const text = `${formatBearing(bearingDeg)}T  ${formatRange(rangeM)}`;
-  drawTag(context, text, [points[1][0] + 14, points[1][1] + 18], COLOR.ruler);
+  const reading = `${formatBearing(bearingDeg)}T  ${formatRange(rangeM)}`;
+  const text = [!isVoid && reading, problem?.text].filter(Boolean).join("  ");
+  drawTag(context, text, [points[1][0] + 14, points[1][1] + 18], color);
 }
 
 function describeTrack(track: Track): string {
   const parts = [`#${track.id}`, formatBearing(track.course_deg), formatSpeed(track.speed_mps)];
   if (track.alt_m !== null) parts.push(formatAltitude(track.alt_m));
-  if (track.age_cycles > 0) parts.push(`stale ${formatDuration(track.age_cycles)}`);
+  if (track.age_cycles > 0) parts.push(`stale ${formatDuration(track.observation_age_s)}`);
   return parts.join("  ");
 }
 

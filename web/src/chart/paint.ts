@@ -9,6 +9,7 @@ export const COLOR = {
   watchedSea: "#04162a",
   unwatchedSea: "#25282d",
   hatch: "#3d424a",
+  unwatchedAir: "#41648f",
   land: "#33332a",
   coast: "#75735a",
   graticule: "#9fb8d022",
@@ -21,6 +22,8 @@ export const COLOR = {
   network: "#c9a2ff",
   ruler: "#fff27a",
 };
+
+export const PROBLEM_COLORS = { alarm: COLOR.alarm, warning: COLOR.stale, note: COLOR.muted };
 
 /** Returns the bytes of a colour such as #3fd9ad. */
 export function parseColor(color: string, opacity = 1): [number, number, number, number] {

@@ -1,8 +1,8 @@
 /** Advances the tracks to the moment of drawing, and lists those in view in screen pixels. */
 
 import { COLUMN, type Frame, ROW_LENGTH } from "../feed/frame";
-import type { ALL_TRACKS } from "../state";
-import { EARTH_RADIUS_M, MPS_PER_KNOT, RADIANS_PER_DEGREE } from "../units";
+import type { TrackFilter } from "../state";
+import { EARTH_RADIUS_M, RADIANS_PER_DEGREE, roundToKnots } from "../units";
 import { getSymbolIndex, SYMBOLS } from "./symbols";
 import { type Point, projectToWorld, type View } from "./view";
 
@@ -84,7 +84,7 @@ export class Sprites {
 
   constructor(
     readonly frame: Frame,
-    readonly filter: typeof ALL_TRACKS,
+    readonly filter: TrackFilter,
     originLon: number,
     previous?: Sprites,
   ) {
@@ -101,7 +101,7 @@ export class Sprites {
         (isAir ? filter.air : filter.surface) &&
         (filter.stale || !isStale) &&
         (filter.single || !isSingle) &&
-        frame.rows[row + COLUMN.speedMps] >= filter.minSpeedKn * MPS_PER_KNOT;
+        roundToKnots(frame.rows[row + COLUMN.speedMps]) >= (filter.minSpeedKn ?? 0);
       if (isShown) members[getSymbolIndex(isStale, isAir, isSingle)].push(index);
     }
     this.batches = members.map((indexes) => new SpriteBatch(frame, indexes, originLon));

@@ -1,6 +1,6 @@
 /** A picture with its tracks in typed arrays, which move from the worker without a copy. */
 
-import type { Picture, Radar, Source, Track } from "../api";
+import type { Picture, RadarState, Source, Track } from "../api";
 
 /** The numbers of one track in `Frame.rows`. */
 export const COLUMN = {
@@ -16,15 +16,15 @@ export const COLUMN = {
   courseDeg: 7,
   accuracyM: 8,
   ageCycles: 9,
-  sourceStart: 10,
-  sourceCount: 11,
+  observationAgeS: 10,
+  sourceStart: 11,
+  sourceCount: 12,
 } as const;
-export const ROW_LENGTH = 12;
+export const ROW_LENGTH = 13;
 
-/** A radar is often unheard for a cycle or two on a lossy radio, while its tracks arrive. */
-const SILENT_CYCLE_COUNT = 3;
-
-export interface Frame extends Omit<Picture, "tracks"> {
+export interface Frame extends Omit<Picture, "tracks" | "unlocated_radars"> {
+  /** Every radar in order of ID, also those without a position. */
+  roster: RadarState[];
   trackCount: number;
   staleCount: number;
   rows: Float64Array<ArrayBuffer>;
@@ -34,7 +34,7 @@ export interface Frame extends Omit<Picture, "tracks"> {
   replacements: Map<string, string>;
 }
 
-export function packFrame({ tracks, ...summary }: Picture): Frame {
+export function packFrame({ tracks, unlocated_radars = [], ...summary }: Picture): Frame {
   const rows = new Float64Array(tracks.length * ROW_LENGTH);
   const sources = new Uint32Array(3 * tracks.reduce((sum, track) => sum + track.sources.length, 0));
   const replacements = new Map<string, string>();
@@ -50,13 +50,15 @@ export function packFrame({ tracks, ...summary }: Picture): Frame {
     rows[row + COLUMN.courseDeg] = track.course_deg;
     rows[row + COLUMN.accuracyM] = track.accuracy_m;
     rows[row + COLUMN.ageCycles] = track.age_cycles;
+    rows[row + COLUMN.observationAgeS] = track.observation_age_s;
     rows[row + COLUMN.sourceStart] = sourceEnd;
     rows[row + COLUMN.sourceCount] = track.sources.length;
     for (const source of track.sources) for (const value of source) sources[sourceEnd++] = value;
     if (track.age_cycles > 0) staleCount++;
     if (track.replaces) replacements.set(track.replaces, track.id);
   });
-  return { ...summary, trackCount: tracks.length, staleCount, rows, sources, replacements };
+  const roster = [...summary.radars, ...unlocated_radars].sort((a, b) => a.id - b.id);
+  return { ...summary, roster, trackCount: tracks.length, staleCount, rows, sources, replacements };
 }
 
 export function readTrack({ rows, sources }: Frame, index: number): Track {
@@ -76,6 +78,7 @@ export function readTrack({ rows, sources }: Frame, index: number): Track {
     course_deg: row[COLUMN.courseDeg],
     accuracy_m: row[COLUMN.accuracyM],
     age_cycles: row[COLUMN.ageCycles],
+    observation_age_s: row[COLUMN.observationAgeS],
     sources: Array.from({ length: row[COLUMN.sourceCount] }, readSource),
   };
 }
@@ -99,14 +102,6 @@ export function findSuccessor(frame: Frame, track: Track): Track | undefined {
   }
   // A reset or a jump in a replay hides the ends, but the sources still identify the target.
   return findTrack(frame, id) ?? findTrackWithSource(frame, track.sources);
-}
-
-export function isHeard(radar: Radar): boolean {
-  return radar.age_cycles < SILENT_CYCLE_COUNT;
-}
-
-export function isWatching(radar: Radar): boolean {
-  return isHeard(radar) && radar.feed_ok;
 }
 
 function findTrackWithSource(frame: Frame, expected: Source[]): Track | undefined {

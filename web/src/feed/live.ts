@@ -1,9 +1,10 @@
 /**
  * Follows the live picture on one stream. When that stream is late, it opens one to every node and
- * keeps the first that delivers a global picture.
+ * keeps the first that delivers a global picture. Partial pictures fill the time without one.
  */
 
-import { type Picture, sendRequest } from "../api";
+import type { Picture } from "../api";
+import { type Nodes, sendRequest } from "../request";
 
 /** Pictures come every 1,000 ms. */
 const LATE_MS = 1400;
@@ -11,97 +12,117 @@ const LATE_MS = 1400;
 const GLOBAL_TIMEOUT_MS = 2000;
 /** Nodes send a blank line at least every 600 ms. */
 const SILENCE_TIMEOUT_MS = 2500;
-const PARTIAL_TIMEOUT_MS = 3000;
+/** If nodes answer but deliver nothing for this long, `after` may be ahead of their cycles. */
+const CURSOR_TIMEOUT_MS = 5000;
 const TICK_MS = 100;
 const RETRY_DELAY_MS = 500;
-/** A partial picture further ahead comes from a wrong clock, and would block the global ones. */
-const MAX_PARTIAL_LEAD_CYCLES = 5;
 
-export interface Nodes {
-  /** The node that served the page comes first. */
-  urls: string[];
-  token: string;
+interface StreamTarget {
+  url: string;
+  scope: "global" | "any";
 }
 
-interface Stream {
+interface Stream extends StreamTarget {
   controller: AbortController;
+  openedAt: number;
   heardAt: number;
   /** The last time that a part of a picture arrived. */
   receivingAt: number;
   failedAt?: number;
 }
 
-export class LiveFeed {
-  /** The keys are the stream URLs without `after`. */
-  private readonly streams = new Map<string, Stream>();
-  private readonly timer = setInterval(() => this.updateStreams(), TICK_MS);
-  private currentUrl: string;
-  private lastCycle?: number;
-  private lastGlobal: { cycle?: number; time: number } = { time: performance.now() };
-  private partialTurn = { index: 0, time: performance.now() };
+interface Delivery {
+  url: string;
+  /** Unset once it is no valid `after`. */
+  cycle?: number;
+  receivedAt: number;
+}
 
+export class LiveFeed {
+  private streams: Stream[] = [];
+  private readonly timer = setInterval(() => this.updateStreams(), TICK_MS);
+  /** The scopes have separate cursors, because a partition can have a wrong clock. */
+  private readonly last: Record<Picture["scope"], Delivery>;
+
+  /** `nodes.urls` begins with the node that served the page. */
   constructor(
     public nodes: Nodes,
     private readonly onPicture: (picture: Picture, url: string) => void,
   ) {
-    this.currentUrl = nodes.urls[0];
+    const [url, receivedAt] = [nodes.urls[0], -Infinity];
+    this.last = { global: { url, receivedAt }, partial: { url, receivedAt } };
     this.updateStreams();
   }
 
   stop() {
     clearInterval(this.timer);
-    for (const stream of this.streams.values()) stream.controller.abort();
+    for (const stream of this.streams) stream.controller.abort();
   }
 
-  private selectStreams(now: number): Map<string, string> {
-    const { urls } = this.nodes;
-    const buildEntry = (url: string, scope: string) =>
-      [`${url}/v1/stream?format=json&scope=${scope}`, url] as const;
-    if (urls.length === 1) return new Map([buildEntry(urls[0], "any")]);
-    const current = buildEntry(this.currentUrl, "global");
-    const stream = this.streams.get(current[0]);
-    const quietMs = now - Math.max(this.lastGlobal.time, stream?.receivingAt ?? 0);
-    if (quietMs < GLOBAL_TIMEOUT_MS) this.partialTurn.time = now;
-    if (quietMs < LATE_MS && stream?.failedAt === undefined) return new Map([current]);
-    const entries = urls.map((url) => buildEntry(url, "global"));
-    if (quietMs >= GLOBAL_TIMEOUT_MS) {
-      if (now - this.partialTurn.time >= PARTIAL_TIMEOUT_MS) {
-        this.partialTurn = { index: this.partialTurn.index + 1, time: now };
-      }
-      entries.push(buildEntry(urls[this.partialTurn.index % urls.length], "any"));
-    }
-    return new Map(entries);
+  private selectTargets(now: number): StreamTarget[] {
+    const [{ urls }, { global, partial }] = [this.nodes, this.last];
+    if (urls.length === 1) return [{ url: urls[0], scope: "any" }];
+    const current: StreamTarget = { url: global.url, scope: "global" };
+    const stream = this.findStream(current);
+    const quietMs = now - Math.max(global.receivedAt, stream?.receivingAt ?? -Infinity);
+    const isUsable = urls.includes(current.url) && stream?.failedAt === undefined;
+    if (quietMs < LATE_MS && isUsable) return [current];
+    const globalTargets = urls.map((url): StreamTarget => ({ url, scope: "global" }));
+    if (quietMs < GLOBAL_TIMEOUT_MS) return globalTargets;
+    const isPartialLate = now - partial.receivedAt >= LATE_MS;
+    const partialUrls = urls.filter((url) => isPartialLate || this.isPreferred(url));
+    return [...globalTargets, ...partialUrls.map((url): StreamTarget => ({ url, scope: "any" }))];
+  }
+
+  /** Partial pictures stay with one node, and move to the one that served the page if it has any. */
+  private isPreferred(url: string): boolean {
+    return url === this.last.partial.url || url === this.nodes.urls[0];
+  }
+
+  private findStream(target: StreamTarget): Stream | undefined {
+    return this.streams.find((stream) => isSameTarget(stream, target));
   }
 
   private updateStreams() {
-    const now = performance.now();
-    const selected = this.selectStreams(now);
-    for (const [key, { controller, heardAt, failedAt = now }] of this.streams) {
+    const [now, deliveries] = [performance.now(), Object.values(this.last)];
+    const targets = this.selectTargets(now);
+    const deliveredAt = Math.max(...deliveries.map((delivery) => delivery.receivedAt));
+    const isStuck = this.streams.some(({ openedAt, receivingAt }) => {
+      return now - Math.max(openedAt, receivingAt, deliveredAt) > CURSOR_TIMEOUT_MS;
+    });
+    if (isStuck) for (const delivery of deliveries) delivery.cycle = undefined;
+    this.streams = this.streams.filter((stream) => {
+      const { heardAt, failedAt = now } = stream;
       const isBroken = now - heardAt > SILENCE_TIMEOUT_MS || now - failedAt > RETRY_DELAY_MS;
-      if (isBroken || !selected.has(key)) {
-        controller.abort();
-        this.streams.delete(key);
-      }
-    }
-    for (const [key, url] of selected) {
-      if (this.streams.has(key)) continue;
-      const stream: Stream = { controller: new AbortController(), heardAt: now, receivingAt: 0 };
+      const isKept = !isBroken && !isStuck && targets.some((t) => isSameTarget(stream, t));
+      if (!isKept) stream.controller.abort();
+      return isKept;
+    });
+    for (const target of targets.filter((candidate) => !this.findStream(candidate))) {
+      const times = { openedAt: now, heardAt: now, receivingAt: -Infinity };
+      const stream: Stream = { ...target, ...times, controller: new AbortController() };
       const markFailed = () => (stream.failedAt = performance.now());
-      this.streams.set(key, stream);
-      this.readStream(key, url, stream).then(markFailed, markFailed);
+      this.streams.push(stream);
+      this.readStream(stream).then(markFailed, markFailed);
     }
   }
 
-  private async readStream(key: string, url: string, stream: Stream) {
-    const after = this.lastCycle === undefined ? "" : `&after=${this.lastCycle}`;
-    const { body } = await sendRequest(key + after, this.nodes.token, stream.controller.signal);
+  private async readStream(stream: Stream) {
+    const { url, scope, controller } = stream;
+    const { global, partial } = this.last;
+    const continuesPartial =
+      scope === "any" && partial.url === url && partial.receivedAt > global.receivedAt;
+    const { cycle } = continuesPartial ? partial : global;
+    const after = cycle === undefined ? "" : `&after=${cycle}`;
+    const streamUrl = `${url}/v1/stream?format=json&scope=${scope}${after}`;
+    const { body } = await sendRequest(streamUrl, this.nodes.token, controller.signal);
     const reader = body?.pipeThrough(new TextDecoderStream()).getReader();
     let line = "";
     for (let chunk; (chunk = (await reader?.read())?.value) !== undefined;) {
       const [head, ...starts] = chunk.split("\n");
       line += head;
       for (const start of starts) {
-        if (line && !stream.controller.signal.aborted) this.handleLine(line, url);
+        if (line && !controller.signal.aborted) this.handleLine(line, url);
         line = start;
       }
       stream.heardAt = performance.now();
@@ -111,21 +132,21 @@ export class LiveFeed {
 
   private handleLine(line: string, url: string) {
     const picture = JSON.parse(line) as Picture;
-    const { cycle: globalCycle = Infinity, time: globalTime } = this.lastGlobal;
-    const expectedCycle = globalCycle + (performance.now() - globalTime) / 1000;
-    if (picture.scope === "partial" && picture.cycle > expectedCycle + MAX_PARTIAL_LEAD_CYCLES) {
-      return;
-    }
-    if (picture.cycle > (this.lastCycle ?? -1)) {
-      this.lastCycle = picture.cycle;
-      this.onPicture(picture, url);
-      this.partialTurn.time = performance.now();
-    }
-    // A global picture counts even if a partial one of the same cycle came first.
-    if (picture.scope === "global" && picture.cycle > (this.lastGlobal.cycle ?? -1)) {
-      this.lastGlobal = { cycle: picture.cycle, time: performance.now() };
-      this.currentUrl = url;
-      this.updateStreams();
-    }
+    if (!this.isAcceptable(picture, url)) return;
+    this.last[picture.scope] = { url, cycle: picture.cycle, receivedAt: performance.now() };
+    this.onPicture(picture, url);
+    this.updateStreams();
   }
+
+  private isAcceptable({ scope, cycle }: Picture, url: string): boolean {
+    const last = this.last[scope];
+    const isNewer = cycle > (last.cycle ?? -1);
+    if (scope === "global") return isNewer;
+    if (url === last.url) return isNewer;
+    return this.isPreferred(url) || performance.now() - last.receivedAt >= LATE_MS;
+  }
+}
+
+function isSameTarget(first: StreamTarget, second: StreamTarget): boolean {
+  return first.url === second.url && first.scope === second.scope;
 }

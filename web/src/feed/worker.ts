@@ -1,50 +1,35 @@
 /** Downloads and parses pictures off the main thread, so that the chart never stutters. */
 
-import { fetchJson, HttpError, type Picture } from "../api";
+import { fetchSavedPicture, type ReplayAbsence } from "../archive";
+import type { Nodes } from "../request";
 import { type Frame, packFrame } from "./frame";
-import { LiveFeed, type Nodes } from "./live";
+import { LiveFeed } from "./live";
 
-const REPLAY_TIMEOUT_MS = 5000;
+/** Each worker serves one kind of command, so a replay does not delay the live picture. */
+export type FeedCommand = { nodes: Nodes } & ({ kind: "live" } | { kind: "replay"; time: number });
 
-export type FeedCommand = Nodes & ({ mode: "live" } | { mode: "replay"; cycle: number });
+export interface FrameEvent {
+  frame: Frame;
+  url: string;
+}
 
-export type FeedEvent =
-  | { kind: "live"; frame: Frame; url: string }
-  | { kind: "replay"; frame: Frame }
-  | { kind: "missing"; cycle: number; isUnsaved: boolean };
+export type ReplayEvent = FrameEvent | { absence: ReplayAbsence };
 
 let liveFeed: LiveFeed | undefined;
 
-function postEvent(event: FeedEvent) {
-  const transfer = "frame" in event ? [event.frame.rows.buffer, event.frame.sources.buffer] : [];
-  postMessage(event, { transfer });
+function postFrame(frame: Frame, url: string) {
+  const transfer = [frame.rows.buffer, frame.sources.buffer];
+  postMessage({ frame, url } satisfies FrameEvent, { transfer });
 }
 
-async function postSavedPicture({ urls, token }: Nodes, cycle: number) {
-  try {
-    const picture = await fetchJson<Picture>(
-      urls,
-      `/v1/pictures/${cycle}`,
-      token,
-      REPLAY_TIMEOUT_MS,
-    );
-    postEvent({ kind: "replay", frame: packFrame(picture) });
-  } catch (error) {
-    const isUnsaved = error instanceof HttpError && error.status === 404;
-    postEvent({ kind: "missing", cycle, isUnsaved });
-  }
+async function postSavedPicture(nodes: Nodes, time: number) {
+  const answer = await fetchSavedPicture(nodes, time);
+  if ("picture" in answer) postFrame(packFrame(answer.picture), answer.url);
+  else postMessage(answer satisfies ReplayEvent);
 }
 
 addEventListener("message", ({ data: command }: MessageEvent<FeedCommand>) => {
-  if (command.mode === "replay") {
-    liveFeed?.stop();
-    liveFeed = undefined;
-    void postSavedPicture(command, command.cycle);
-  } else if (liveFeed) {
-    liveFeed.nodes = command;
-  } else {
-    liveFeed = new LiveFeed(command, (picture, url) => {
-      postEvent({ kind: "live", frame: packFrame(picture), url });
-    });
-  }
+  if (command.kind === "replay") void postSavedPicture(command.nodes, command.time);
+  else if (liveFeed) liveFeed.nodes = command.nodes;
+  else liveFeed = new LiveFeed(command.nodes, (picture, url) => postFrame(packFrame(picture), url));
 });

@@ -2,9 +2,11 @@
 
 import type { ComponentChildren } from "preact";
 
-import { isHeard } from "../feed/frame";
+import { isOnDuty, isWatching } from "../diagnosis";
 import * as state from "../state";
-import { formatCount, formatDate, formatDuration, formatTime } from "../units";
+import { formatCount, formatDate, formatDateTime, formatDuration, formatTime } from "../units";
+
+const CLOCK_WARNING_S = 10;
 
 export const HEADLINES = {
   waiting: ["NO PICTURE", "Waiting for a node to deliver one"],
@@ -13,37 +15,58 @@ export const HEADLINES = {
   partial: ["PARTIAL", "Only the radars on this side of a partition. Not saved"],
   frozen: ["FEED LOST", "The chart is frozen. Reconnecting"],
   replay: ["REPLAY", "A saved picture. This is not live"],
+  loading: ["LOADING", "Replay: waiting for the picture of"],
+  missing: ["NO REPLAY", "No picture is shown for"],
 };
 
 export function Banner() {
   const [feedState, shown] = [state.feedState.value, state.picture.value];
   const [headline, explanation] = HEADLINES[feedState];
+  const time = feedState === "missing" ? state.replayResult.value?.time : state.replay.value?.time;
+  const namesTime = time !== undefined && feedState !== "replay";
   return (
     <header class="banner">
       <h1 aria-live="assertive">{headline}</h1>
-      <p>{state.replay.value?.problem ?? explanation}</p>
+      <p>
+        {explanation} {namesTime && formatDateTime(time)}
+        <ClockWarning />
+      </p>
       {shown && <Figures shown={shown} />}
     </header>
   );
 }
 
+/** The console cannot tell which of the two clocks is wrong. */
+function ClockWarning() {
+  const offsetS = state.clockOffsetS.value;
+  if (Math.abs(offsetS) < CLOCK_WARNING_S || state.replay.value) return null;
+  return (
+    <strong class="is-warning">
+      The network's clock is {formatDuration(Math.round(Math.abs(offsetS)))}{" "}
+      {offsetS > 0 ? "ahead of" : "behind"} this computer's
+    </strong>
+  );
+}
+
 function Figures({ shown }: { shown: state.ShownPicture }) {
-  const { cycle, radars, trackCount, staleCount } = shown.frame;
-  const heardCount = radars.filter(isHeard).length;
+  const { time, roster, trackCount, staleCount } = shown.frame;
+  const onDuty = roster.filter(isOnDuty);
+  const watchingCount = onDuty.filter(isWatching).length;
+  const isWarning = watchingCount < onDuty.length || watchingCount === 0;
   return (
     <dl>
-      <Figure name="cycle" label={`Cycle ${cycle}`}>
-        {formatTime(cycle)}
+      <Figure name="time" label={formatDate(time)}>
+        {formatTime(time)}
       </Figure>
-      {state.replay.value ? (
-        <Figure name="date" label="Date">
-          {formatDate(cycle)}
-        </Figure>
-      ) : (
-        <PictureAge shown={shown} />
-      )}
-      <Figure name="radars" label="Radars heard" isWarning={heardCount < radars.length}>
-        {heardCount} / {radars.length}
+      {!state.replay.value && <PictureAge shown={shown} />}
+      <Figure name="radars" label="Radars watching" isWarning={isWarning}>
+        <button
+          title="List the radars that are not watching. Key: R"
+          aria-expanded={state.showsRoster.value}
+          onClick={() => (state.showsRoster.value = !state.showsRoster.value)}
+        >
+          {watchingCount} / {onDuty.length}
+        </button>
       </Figure>
       <Figure name="tracks" label="Tracks">
         {formatCount(trackCount)}
@@ -58,7 +81,8 @@ function Figures({ shown }: { shown: state.ShownPicture }) {
 /** Shows the age on arrival while pictures come, and counts up once they stop. */
 function PictureAge({ shown }: { shown: state.ShownPicture }) {
   const isFrozen = state.feedState.value === "frozen";
-  const ageS = shown.ageS + (isFrozen ? (state.clock.value - shown.receivedAt) / 1000 : 0);
+  const frozenS = isFrozen ? (state.clock.value - shown.receivedAt) / 1000 : 0;
+  const ageS = Math.max(0, state.computeArrivalAgeS(shown)) + frozenS;
   return (
     <Figure name="age" label="Picture age">
       {ageS < 10 ? `${ageS.toFixed(isFrozen ? 1 : 2)} s` : formatDuration(ageS)}

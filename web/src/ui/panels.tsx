@@ -1,105 +1,36 @@
-/** The panels of the selected track, the selected radar and the network. */
+/** The column of panels, and those of the selected radar, the roster and the network. */
 
-import type { ComponentChildren } from "preact";
-
-import type { HeadStatus, Radar } from "../api";
+import type { HeadStatus, Radar, RadarState, RadarStatus } from "../api";
 import { describeReplica, FULL_LOAD_RATIO, getHeadColor } from "../chart/network";
 import { computeMeanLoad, findProblem, MAX_LOAD_RATIO } from "../diagnosis";
 import { selectRadar, selectTrack } from "../selection";
 import * as state from "../state";
 import * as units from "../units";
-import { SymbolIcon } from "./toolbar";
+import { Facts, Panel, ProblemNotice } from "./panel";
+import { RulerPanel, TrackPanel } from "./track-panels";
+
+const SEVERITY_RANKS = { alarm: 0, warning: 1, note: 2 };
 
 export function Panels() {
-  const radars = state.picture.value?.frame.radars ?? [];
-  const radar = radars.find(({ id }) => id === state.selectedRadarId.value);
+  const frame = state.picture.value?.frame;
+  const radar = frame?.roster.find(({ id }) => id === state.selectedRadarId.value);
+  const showsNetwork = state.showsNetwork.value && !state.replay.value;
   return (
     <aside>
-      {state.selection.value && <TrackPanel selection={state.selection.value} radars={radars} />}
+      {state.showsRoster.value && (
+        <Panel name="Radars" title="Radars" onClose={() => (state.showsRoster.value = false)}>
+          <RadarProblems />
+        </Panel>
+      )}
+      {state.ruler.value && <RulerPanel ends={state.ruler.value} />}
+      {state.selection.value && <TrackPanel selection={state.selection.value} frame={frame} />}
       {radar && <RadarPanel radar={radar} />}
-      {state.showsNetwork.value && !state.replay.value && <NetworkPanel radars={radars} />}
+      {showsNetwork && <NetworkPanel />}
     </aside>
   );
 }
 
-function Panel(props: {
-  name: string;
-  title: ComponentChildren;
-  onClose: () => void;
-  children: ComponentChildren;
-}) {
-  return (
-    <section class="panel" aria-label={props.name}>
-      <header>
-        <h2>{props.title}</h2>
-        <button aria-label="Close" onClick={props.onClose}>
-          ×
-        </button>
-      </header>
-      {props.children}
-    </section>
-  );
-}
-
-function Facts({ facts }: { facts: Record<string, string | false | undefined> }) {
-  const entries = Object.entries(facts).filter(([, value]) => value);
-  return <dl>{entries.flatMap(([name, value]) => [<dt>{name}</dt>, <dd>{value}</dd>])}</dl>;
-}
-
-function TrackPanel({ selection, radars }: { selection: state.TrackSelection; radars: Radar[] }) {
-  const { track, cycle, absence, formerIds, trail } = selection;
-  const [isStale, isSingle] = [track.age_cycles > 0, track.sources.length < 2];
-  const title = [
-    <SymbolIcon {...{ domain: track.domain, isStale, isSingle }} />,
-    `Track ${track.id}`,
-  ];
-  const corroboration = isSingle ? "one radar only" : `confirmed by ${track.sources.length} radars`;
-  return (
-    <Panel name="Track" title={title} onClose={() => selectTrack(undefined)}>
-      <p>
-        {track.domain === "air" ? "Air" : "Surface"}, {corroboration}
-      </p>
-      {absence && <p class="notice is-alarm">{absence}</p>}
-      {isStale && !absence && (
-        <p class="notice is-warning">
-          Stale for {units.formatDuration(track.age_cycles)}. The position is dead reckoning.
-        </p>
-      )}
-      {formerIds.length > 0 && <p class="notice">Continues track {formerIds.join(", ")}.</p>}
-      <Facts
-        facts={{
-          Position: units.formatPosition(track),
-          Course: `${units.formatBearing(track.course_deg)}T`,
-          Speed: units.formatSpeed(track.speed_mps),
-          Altitude: track.alt_m !== null && units.formatAltitude(track.alt_m),
-          Accuracy: `± ${units.formatCount(track.accuracy_m)} m`,
-          Observed: units.formatTime(cycle - track.age_cycles),
-          Trail: units.formatDuration(cycle - (trail.at(0)?.cycle ?? cycle)),
-        }}
-      />
-      <h3>Sources</h3>
-      <ul class="rows">
-        {track.sources.map(([id, boot, number]) => {
-          const radar = radars.find((candidate) => candidate.id === id);
-          const line = radar && units.measureLine(radar, track);
-          return (
-            <li key={`${id}/${boot}/${number}`}>
-              <button onClick={() => selectRadar(id)}>
-                <span>
-                  R{id} <small>no. {number}</small>
-                </span>
-                {line &&
-                  `${units.formatBearing(line.bearingDeg)} ${(line.rangeM / units.METRES_PER_NM).toFixed(1)} NM`}
-              </button>
-            </li>
-          );
-        })}
-      </ul>
-    </Panel>
-  );
-}
-
-function RadarPanel({ radar }: { radar: Radar }) {
+function RadarPanel({ radar }: { radar: Radar | RadarState }) {
   const network = state.replay.value ? undefined : state.network.value;
   const status = network?.radars.find(({ id }) => id === radar.id);
   const head = network?.heads.find(({ id }) => id === radar.id);
@@ -114,11 +45,12 @@ function RadarPanel({ radar }: { radar: Radar }) {
   };
   return (
     <Panel name="Radar" title={`Radar ${radar.id}`} onClose={() => selectTrack(undefined)}>
-      {problem && <p class={`notice is-${problem.severity}`}>{problem.text}</p>}
+      <ProblemNotice problem={problem} />
       <Facts
         facts={{
-          Position: units.formatPosition(radar),
-          Range: units.formatRange(radar.range_km * 1000),
+          Position: "lat" in radar ? units.formatPosition(radar) : "unknown",
+          Range: "lat" in radar && radar.range_km > 0 && units.formatRange(radar.range_km * 1000),
+          Domains: radar.domains.join(" and ") || "none",
           "Head load": head && `${units.formatCount(head.load)} tracks`,
           ...statusFacts,
         }}
@@ -127,13 +59,42 @@ function RadarPanel({ radar }: { radar: Radar }) {
   );
 }
 
-function NetworkPanel({ radars }: { radars: Radar[] }) {
+/** Lists every radar that is not watching, is biased or is off duty, with the alarms first. */
+function RadarProblems({ statuses = [] }: { statuses?: RadarStatus[] }) {
+  const frame = state.picture.value?.frame;
+  if (!frame) return <h3 class="is-alarm">Without a picture, no radar is known to watch</h3>;
+  const statusById = new Map(statuses.map((status) => [status.id, status]));
+  const problems = frame.roster
+    .flatMap((radar) => {
+      const problem = findProblem(radar, statusById.get(radar.id));
+      return problem ? [{ id: radar.id, ...problem }] : [];
+    })
+    .sort((a, b) => SEVERITY_RANKS[a.severity] - SEVERITY_RANKS[b.severity]);
+  const problemCount = problems.filter(({ severity }) => severity !== "note").length;
+  return (
+    <>
+      <h3>
+        Radars with a problem at {units.formatTime(frame.time)}: {problemCount}
+      </h3>
+      {frame.scope === "partial" && (
+        <p class="notice is-warning">Radars beyond the partition may be missing from this list.</p>
+      )}
+      <ul class="rows problems">
+        {problems.map(({ id, severity, text }) => (
+          <li key={id}>
+            <button class={`is-${severity}`} onClick={() => selectRadar(id)}>
+              <span>R{id}</span>
+              {text}
+            </button>
+          </li>
+        ))}
+      </ul>
+    </>
+  );
+}
+
+function NetworkPanel() {
   const network = state.network.value;
-  const statuses = new Map(network?.radars.map((status) => [status.id, status]));
-  const problems = radars.flatMap((radar) => {
-    const problem = findProblem(radar, statuses.get(radar.id));
-    return problem ? [{ id: radar.id, ...problem }] : [];
-  });
   return (
     <Panel name="Network" title="Network" onClose={() => (state.showsNetwork.value = false)}>
       <ul class="rows">
@@ -154,17 +115,7 @@ function NetworkPanel({ radars }: { radars: Radar[] }) {
         })}
       </ul>
       {network?.heads.length ? <HeadLoads heads={network.heads} /> : <h3>No heads are reported</h3>}
-      <h3>Radars with a problem: {problems.length}</h3>
-      <ul class="rows">
-        {problems.map(({ id, severity, text }) => (
-          <li key={id}>
-            <button class={`is-${severity}`} onClick={() => selectRadar(id)}>
-              <span>R{id}</span>
-              {text}
-            </button>
-          </li>
-        ))}
-      </ul>
+      <RadarProblems statuses={network?.radars} />
     </Panel>
   );
 }

@@ -4,6 +4,8 @@ import { useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 
 import { SHAPES, STALE_BAR, type TrackSymbol } from "../chart/symbols";
+import { parseQuery } from "../parse";
+import { returnToLive } from "../replay";
 import { selectById, selectTrack } from "../selection";
 import * as state from "../state";
 import { formatCount } from "../units";
@@ -16,14 +18,16 @@ const ACTIONS: Record<string, (() => void) | undefined> = {
   n: () => (state.showsNetwork.value = !state.showsNetwork.value),
   m: () => (state.ruler.value = state.ruler.value ? undefined : []),
   f: () => (state.viewRequest.value = {}),
-  l: () => (state.replay.value = undefined),
+  l: returnToLive,
+  r: () => (state.showsRoster.value = !state.showsRoster.value),
   "+": () => (state.viewRequest.value = { zoomFactor: ZOOM_STEP }),
   "-": () => (state.viewRequest.value = { zoomFactor: 1 / ZOOM_STEP }),
   escape: () => (state.ruler.value ? (state.ruler.value = undefined) : selectTrack(undefined)),
 };
 
 export function handleKey(event: KeyboardEvent) {
-  const isTyping = event.target instanceof HTMLInputElement && event.target.type !== "range";
+  const isTyping =
+    event.target instanceof HTMLInputElement && !["range", "checkbox"].includes(event.target.type);
   const action = ACTIONS[event.key.toLowerCase()];
   if (!action || isTyping || event.ctrlKey || event.metaKey || event.altKey) return;
   event.preventDefault();
@@ -41,24 +45,9 @@ export function Toolbar() {
         <FilterButton name="single" label="Single radar" symbol={{ isSingle: true }} />
         <FilterButton name="stale" label="Stale" symbol={{ isStale: true }} />
       </div>
-      <label>
-        Speed ≥
-        <input
-          type="number"
-          min="0"
-          placeholder="0"
-          value={state.filter.value.minSpeedKn || ""}
-          onInput={({ currentTarget }) => {
-            state.filter.value = {
-              ...state.filter.value,
-              minSpeedKn: currentTarget.valueAsNumber || 0,
-            };
-          }}
-        />
-        kn
-      </label>
+      <SpeedFilter />
       {hiddenCount > 0 && (
-        <button class="is-warning" onClick={() => (state.filter.value = state.ALL_TRACKS)}>
+        <button class="is-warning" onClick={() => (state.filterInput.value = state.ALL_TRACKS)}>
           {formatCount(hiddenCount)} hidden · show all
         </button>
       )}
@@ -87,13 +76,37 @@ export function ZoomButtons() {
   );
 }
 
+/** The field holds the text as typed: writing a parsed number back would move the caret. */
+function SpeedFilter() {
+  const isInvalid = state.filter.value.minSpeedKn === undefined;
+  return (
+    <label>
+      Speed ≥
+      <input
+        class="speed"
+        inputMode="decimal"
+        placeholder="0"
+        aria-invalid={isInvalid}
+        value={state.filterInput.value.speedText}
+        onInput={({ currentTarget }) => {
+          state.filterInput.value = { ...state.filterInput.value, speedText: currentTarget.value };
+        }}
+      />
+      kn
+      {isInvalid && <output class="is-alarm">Not applied: type a speed such as 12.5</output>}
+    </label>
+  );
+}
+
 function Search() {
-  const isMissing = useSignal(false);
+  const error = useSignal<string>();
   const submit = (event: SubmitEvent) => {
     event.preventDefault();
     const input = (event.target as HTMLFormElement).elements[0] as HTMLInputElement;
-    isMissing.value = !selectById(input.value);
-    if (!isMissing.value) input.blur();
+    const query = parseQuery(input.value);
+    if (!query) error.value = "Not an ID: type one such as 58, p17-4 or R17";
+    else error.value = selectById(query.kind, query.id) ? undefined : "Not in this picture";
+    if (!error.value) input.blur();
   };
   return (
     <form onSubmit={submit}>
@@ -102,11 +115,11 @@ function Search() {
         required
         placeholder="Track ID, or R17 for a radar"
         aria-label="Search by ID"
-        aria-invalid={isMissing.value}
-        onInput={() => (isMissing.value = false)}
+        aria-invalid={error.value !== undefined}
+        onInput={() => (error.value = undefined)}
         onFocus={({ currentTarget }) => currentTarget.select()}
       />
-      {isMissing.value && <output class="is-alarm">Not in this picture</output>}
+      {error.value && <output class="is-alarm">{error.value}</output>}
     </form>
   );
 }
@@ -126,8 +139,8 @@ function FilterButton(props: {
   label: string;
   symbol: Partial<TrackSymbol>;
 }) {
-  const filter = state.filter.value;
-  const toggle = () => (state.filter.value = { ...filter, [props.name]: !filter[props.name] });
+  const filter = state.filterInput.value;
+  const toggle = () => (state.filterInput.value = { ...filter, [props.name]: !filter[props.name] });
   return (
     <button class="filter" aria-pressed={filter[props.name]} onClick={toggle}>
       <SymbolIcon {...props.symbol} />

@@ -1,0 +1,61 @@
+/** Reads the saved pictures of the replicas by time. Times are Unix seconds. */
+
+import type { Picture, Timeline, TimeLookup, TimeRange } from "./api";
+import { fetchJson, hasStatus, type Nodes, requestAny, sendRequest } from "./request";
+
+const PICTURE_TIMEOUT_MS = 8000;
+const TIMELINE_TIMEOUT_MS = 2000;
+
+export interface SavedRange extends TimeRange {
+  gaps: TimeRange[];
+}
+
+export interface ReplayAbsence {
+  /**
+   * `skipped` is a gap too short for the timeline to list. With `unavailable` no replica can tell,
+   * and with `refused` the token is why.
+   */
+  reason: "unsaved" | "skipped" | "unavailable" | "refused";
+  /** The nearest times on the timeline. */
+  previousTime?: number;
+  nextTime?: number;
+}
+
+export type SavedAnswer = { picture: Picture; url: string } | { absence: ReplayAbsence };
+
+/** Returns the range of the replica with the newest cycle: one that is cut off still answers. */
+export async function fetchSavedRange({ urls, token }: Nodes): Promise<SavedRange | undefined> {
+  const results = await Promise.allSettled(
+    urls.map((url) =>
+      fetchJson<Timeline>({ urls: [url], token }, "/v1/timeline", TIMELINE_TIMEOUT_MS),
+    ),
+  );
+  const getLastCycle = ({ spans }: Timeline) => spans.at(-1)?.last_cycle ?? 0;
+  const timelines = results.flatMap((result) => ("value" in result ? [result.value] : []));
+  const newest = timelines.sort((a, b) => getLastCycle(b) - getLastCycle(a)).at(0);
+  if (!newest || newest.first === null || newest.last === null) return undefined;
+  return { first: newest.first, last: newest.last, gaps: newest.gaps };
+}
+
+/** Returns the picture of exactly `time`, or why there is none. */
+export function fetchSavedPicture({ urls, token }: Nodes, time: number): Promise<SavedAnswer> {
+  const request = async (url: string, signal: AbortSignal): Promise<SavedAnswer> => {
+    const read = async <T>(path: string) =>
+      (await (await sendRequest(url + path, token, signal)).json()) as T;
+    const lookup = await read<TimeLookup>(`/v1/timeline/${time}`);
+    const neighbours = {
+      previousTime: lookup.previous_time ?? undefined,
+      nextTime: lookup.next_time ?? undefined,
+    };
+    if (lookup.cycle === null) return { absence: { reason: "unsaved", ...neighbours } };
+    try {
+      return { picture: await read<Picture>(`/v1/pictures/${lookup.cycle}`), url };
+    } catch (error) {
+      if (!hasStatus(error, 404)) throw error;
+      return { absence: { reason: "skipped", ...neighbours } };
+    }
+  };
+  return requestAny(urls, PICTURE_TIMEOUT_MS, request).catch((error: unknown) => ({
+    absence: { reason: hasStatus(error, 401) ? "refused" : "unavailable" },
+  }));
+}

@@ -1,0 +1,33 @@
+/** The parts that all panels share. */
+
+import type { ComponentChildren } from "preact";
+
+import type { Problem } from "../diagnosis";
+
+export function Panel(props: {
+  name: string;
+  title: ComponentChildren;
+  onClose: () => void;
+  children: ComponentChildren;
+}) {
+  return (
+    <section class="panel" aria-label={props.name}>
+      <header>
+        <h2>{props.title}</h2>
+        <button aria-label="Close" onClick={props.onClose}>
+          ×
+        </button>
+      </header>
+      {props.children}
+    </section>
+  );
+}
+
+export function Facts({ facts }: { facts: Record<string, string | false | undefined> }) {
+  const entries = Object.entries(facts).filter(([, value]) => value);
+  return <dl>{entries.flatMap(([name, value]) => [<dt>{name}</dt>, <dd>{value}</dd>])}</dl>;
+}
+
+export function ProblemNotice({ problem }: { problem?: Problem }) {
+  return problem ? <p class={`notice is-${problem.severity}`}>{problem.text}</p> : null;
+}

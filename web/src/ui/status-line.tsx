@@ -1,0 +1,42 @@
+/** The key of the chart, the position of the cursor, and the source of the picture. */
+
+import * as state from "../state";
+import { formatDuration, formatPosition } from "../units";
+
+export function StatusLine() {
+  const { airVectorS, surfaceVectorS } = state.chartSummary.value;
+  const url = state.picture.value?.url;
+  return (
+    <footer class="status">
+      <span>
+        <i class="swatch surface" /> Sea not watched
+      </span>
+      <span>
+        <i class="swatch air" /> Air not watched
+      </span>
+      {state.showsVectors.value && airVectorS > 0 && (
+        <span>
+          Vectors: surface {formatDuration(surfaceVectorS)}, air {formatDuration(airVectorS)}
+        </span>
+      )}
+      <CursorPosition />
+      <span data-figure="source">{url && `From ${new URL(url).host}`}</span>
+      <label title="Show this node's picture even if another node has a global one">
+        <input
+          type="checkbox"
+          checked={state.isPinned.value}
+          onChange={({ currentTarget }) => (state.isPinned.value = currentTarget.checked)}
+        />
+        This node only
+      </label>
+    </footer>
+  );
+}
+
+function CursorPosition() {
+  return (
+    <output class="trailing" aria-label="Cursor" aria-live="off">
+      {state.cursor.value && formatPosition(state.cursor.value)}
+    </output>
+  );
+}

@@ -1,0 +1,116 @@
+/** The panels of the selected track and of the ruler. */
+
+import type { Source, Track } from "../api";
+import { describeOutage, isWatching } from "../diagnosis";
+import type { Frame } from "../feed/frame";
+import { computeClosestApproach, findRulerProblem, getEndPosition } from "../ruler";
+import { selectRadar, selectTrack } from "../selection";
+import * as state from "../state";
+import * as units from "../units";
+import { Facts, Panel, ProblemNotice } from "./panel";
+import { SymbolIcon } from "./toolbar";
+
+export function TrackPanel({
+  selection,
+  frame,
+}: {
+  selection: state.TrackSelection;
+  frame?: Frame;
+}) {
+  const { track, cycle, time, absence, formerIds, trail } = selection;
+  const [isStale, isSingle] = [track.age_cycles > 0, track.sources.length < 2];
+  const title = [
+    <SymbolIcon {...{ domain: track.domain, isStale, isSingle }} />,
+    `Track ${track.id}`,
+  ];
+  const age = units.formatDuration(track.observation_age_s);
+  const observedTime = units.formatTime(time - track.observation_age_s);
+  return (
+    <Panel name="Track" title={title} onClose={() => selectTrack(undefined)}>
+      <p>
+        {track.domain === "air" ? "Air" : "Surface"},{" "}
+        {absence ? `as it was at ${units.formatTime(time)}` : describeSupport(track, frame)}
+      </p>
+      {absence && <p class="notice is-alarm">{absence}</p>}
+      {isStale && !absence && (
+        <p class="notice is-warning">
+          Stale: not observed for {age}. The position is dead reckoning.
+        </p>
+      )}
+      {formerIds.length > 0 && <p class="notice">Continues track {formerIds.join(", ")}.</p>}
+      <Facts
+        facts={{
+          Position: units.formatPosition(track),
+          Course: `${units.formatBearing(track.course_deg)}T`,
+          Speed: units.formatSpeed(track.speed_mps),
+          Altitude: track.alt_m !== null && units.formatAltitude(track.alt_m),
+          Accuracy: `± ${units.formatCount(track.accuracy_m)} m`,
+          Observed: absence ? observedTime : `${observedTime}, ${age} ago`,
+          Trail: units.formatDuration(cycle - (trail.at(0)?.cycle ?? cycle)),
+        }}
+      />
+      <h3>Sources</h3>
+      <ul class="rows">
+        {track.sources.map((source) => (
+          <SourceRow key={String(source)} {...{ source, track, frame }} />
+        ))}
+      </ul>
+    </Panel>
+  );
+}
+
+/** A radar that is not watching confirms nothing, and two sources of one radar count once. */
+function describeSupport({ sources }: Track, frame?: Frame): string {
+  const ids = new Set(sources.map(([id]) => id));
+  const count = frame?.roster.filter((radar) => ids.has(radar.id) && isWatching(radar)).length ?? 0;
+  const text = ["no radar", "one radar only"].at(count) ?? `confirmed by ${count} radars`;
+  return count < ids.size ? `${text}; ${ids.size - count} not watching` : text;
+}
+
+function SourceRow(props: { source: Source; track: Track; frame?: Frame }) {
+  const [id, , number] = props.source;
+  const radar = props.frame?.radars.find((candidate) => candidate.id === id);
+  const outage = radar ? describeOutage(radar) : "not in this picture";
+  const line = radar && units.measureLine(radar, props.track);
+  return (
+    <li>
+      <button class={outage ? "is-alarm" : ""} onClick={() => selectRadar(id)}>
+        <span>
+          R{id} <small>no. {number}</small>
+        </span>
+        {outage ??
+          (line &&
+            `${units.formatBearing(line.bearingDeg)} ${(line.rangeM / units.METRES_PER_NM).toFixed(1)} NM`)}
+      </button>
+    </li>
+  );
+}
+
+export function RulerPanel({ ends }: { ends: state.RulerEnd[] }) {
+  const problem = findRulerProblem(ends);
+  const [from, to] = ends.map((end) =>
+    "track" in end ? `Track ${end.track.id}` : units.formatPosition(end.position),
+  );
+  const hasReading = ends.length === 2 && problem?.severity !== "alarm";
+  const absence = ends.map((end) => "track" in end && end.absence).find(Boolean);
+  return (
+    <Panel name="Ruler" title="Ruler" onClose={() => (state.ruler.value = undefined)}>
+      {ends.length < 2 && <p>Click two points or tracks. Esc ends.</p>}
+      <ProblemNotice problem={problem} />
+      {absence && <p class="notice">{absence}</p>}
+      <Facts facts={{ From: from, To: to, ...(hasReading && describeReading(ends[0], ends[1])) }} />
+    </Panel>
+  );
+}
+
+function describeReading(from: state.RulerEnd, to: state.RulerEnd) {
+  const { rangeM, bearingDeg } = units.measureLine(getEndPosition(from), getEndPosition(to));
+  const approach = computeClosestApproach(from, to);
+  const hasTrack = "track" in from || "track" in to;
+  return {
+    Bearing: `${units.formatBearing(bearingDeg)}T`,
+    Range: units.formatRange(rangeM),
+    CPA: hasTrack && (approach ? units.formatRange(approach.rangeM) : "not closing"),
+    TCPA: approach && units.formatDuration(approach.timeS),
+  };
+}

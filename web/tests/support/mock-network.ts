@@ -1,0 +1,148 @@
+/** Three replicas on loopback that serve the built console and the API of docs/api.md. */
+
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { createServer, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
+import type { TestContext } from "node:test";
+
+import type { Picture, Timeline, TimeLookup, TimeRange } from "../../src/api";
+import { openPage, waitForHeadline } from "./browser";
+import { buildPicture, CYCLE_OFFSET } from "./pictures";
+
+const HISTORY_S = 3600;
+const STREAM_INTERVAL_MS = 100;
+const ASSET_TYPES: Record<string, string | undefined> = {
+  "/index.html": "text/html",
+  "/style.css": "text/css",
+  "/app.js": "text/javascript",
+  "/worker.js": "text/javascript",
+};
+
+interface Replica {
+  url: string;
+  /** A hung replica accepts connections and sends nothing. */
+  isHung: boolean;
+  /** The time of its last saved picture, if it is cut off from the majority. */
+  cutTime?: number;
+  /** The token that it requires for the history. */
+  historyToken?: string;
+}
+
+export class MockNetwork {
+  private clockErrorS = 0;
+  private cycleOffset = CYCLE_OFFSET;
+  readonly replicas: Replica[] = [];
+  readonly firstTime = this.getTime() - HISTORY_S;
+  readonly gap: TimeRange = { first: this.firstTime + 900, last: this.firstTime + 1499 };
+  /** A time without a picture that the timeline does not list as a gap. */
+  readonly skippedTime = this.firstTime + 2000;
+
+  /** `content` overrides members of every picture, and tests change it. */
+  constructor(readonly content: Partial<Picture>) {}
+
+  getTime(): number {
+    return Math.floor(Date.now() / 1000) + this.clockErrorS;
+  }
+
+  /** Cycles keep increasing when the clock goes back. */
+  shiftClock(stepS: number) {
+    this.clockErrorS += stepS;
+    this.cycleOffset += Math.max(0, -stepS);
+  }
+
+  async startReplica(context: TestContext) {
+    const server = createServer((request, response) => {
+      if (replica.isHung) return;
+      response.setHeader("access-control-allow-origin", "*");
+      response.setHeader("access-control-allow-headers", "authorization");
+      const url = new URL(request.url ?? "", replica.url);
+      const token = url.pathname.startsWith("/v1/timeline") ? replica.historyToken : undefined;
+      if (request.method === "OPTIONS") response.end();
+      else if (token && request.headers.authorization !== `Bearer ${token}`) {
+        response.writeHead(401).end();
+      } else this.handleRequest(replica, url, response);
+    });
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    const { port } = server.address() as AddressInfo;
+    const replica: Replica = { url: `http://127.0.0.1:${port}`, isHung: false };
+    this.replicas.push(replica);
+    context.after(() => server.close().closeAllConnections());
+  }
+
+  private buildPictureAt(time: number): Picture {
+    return buildPicture(time, { ...this.content, cycle: time + this.cycleOffset });
+  }
+
+  private handleRequest(replica: Replica, url: URL, response: ServerResponse) {
+    const path = url.pathname === "/" ? "/index.html" : url.pathname;
+    const assetType = ASSET_TYPES[path];
+    if (assetType) {
+      response.setHeader("content-type", assetType).end(readFileSync(`dist${path}`));
+    } else if (path === "/v1/stream") {
+      this.streamPictures(replica, url.searchParams, response);
+    } else {
+      const [, , resource, parameter] = path.split("/");
+      const answer = this.answerQuery(replica, resource, Number(parameter));
+      if (typeof answer === "number") response.writeHead(answer).end();
+      else response.end(JSON.stringify(answer));
+    }
+  }
+
+  /** Returns the body, or the status of an error. */
+  private answerQuery({ cutTime }: Replica, resource: string, parameter: number): object | number {
+    const last = cutTime ?? this.getTime();
+    if (resource === "status") return { time: this.getTime(), heads: [], radars: [] };
+    if (resource === "console") return { replica_urls: this.replicas.map(({ url }) => url) };
+    if (resource === "timeline" && Number.isNaN(parameter)) {
+      const spans = [{ last_cycle: last + this.cycleOffset }];
+      return { first: this.firstTime, last, gaps: [this.gap], spans } satisfies Timeline;
+    }
+    const time = resource === "pictures" ? parameter - this.cycleOffset : parameter;
+    if (cutTime !== undefined && time > cutTime) return 503;
+    if (resource === "timeline") return this.lookUpTime(time, last);
+    const isSaved = this.lookUpTime(time, last).cycle !== null && time !== this.skippedTime;
+    return resource === "pictures" && isSaved ? this.buildPictureAt(time) : 404;
+  }
+
+  private lookUpTime(time: number, last: number): TimeLookup {
+    const length = last - this.firstTime + 1;
+    const times = Array.from({ length }, (_, index) => this.firstTime + index).filter(
+      (saved) => saved < this.gap.first || saved > this.gap.last,
+    );
+    return {
+      cycle: times.includes(time) ? time + this.cycleOffset : null,
+      previous_time: times.findLast((saved) => saved < time) ?? null,
+      next_time: times.find((saved) => saved > time) ?? null,
+    };
+  }
+
+  private streamPictures(replica: Replica, query: URLSearchParams, response: ServerResponse) {
+    let lastCycle = Number(query.get("after"));
+    const timer = setInterval(() => {
+      if (replica.isHung) return;
+      const picture = this.buildPictureAt(this.getTime());
+      if (replica.cutTime !== undefined) picture.scope = "partial";
+      const isInScope = picture.scope === "global" || query.get("scope") === "any";
+      const isSelected = isInScope && picture.cycle > lastCycle;
+      if (isSelected) lastCycle = picture.cycle;
+      response.write(`${isSelected ? JSON.stringify(picture) : ""}\n`);
+    }, STREAM_INTERVAL_MS);
+    response.on("close", () => clearInterval(timer));
+  }
+}
+
+/** Opens the console of the first replica, and waits until it is live and has drawn the chart. */
+export async function openConsole(context: TestContext, content: Partial<Picture> = {}) {
+  const network = new MockNetwork(content);
+  for (let index = 0; index < 3; index++) await network.startReplica(context);
+  const page = await openPage(network.replicas[0].url);
+  context.after(() => page.close());
+  await waitForHeadline(page, "GLOBAL");
+  await page.getByText("Vectors: surface").waitFor();
+  // The page has learned of all replicas once the network panel lists them.
+  await page.keyboard.press("n");
+  await page.getByRole("link", { name: "Root" }).nth(2).waitFor();
+  await page.keyboard.press("n");
+  return { page, network };
+}
