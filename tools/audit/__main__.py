@@ -64,8 +64,8 @@ def main() -> int:
         recording = read_recording(arguments.run_directory / "audit")
         directories = [arguments.run_directory, *arguments.other_directories]
         truth = read_truth(arguments.binary, directories, arguments.faults)
-    except (OSError, ValueError, subprocess.CalledProcessError) as error:
-        print(f"audit: {error}", file=sys.stderr)
+    except (OSError, KeyError, ValueError, subprocess.CalledProcessError) as error:
+        print(f"audit: {type(error).__name__}: {error}", file=sys.stderr)
         return 2
     findings = check_recording(recording, truth)
     print(findings.format_summary())

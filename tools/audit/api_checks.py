@@ -1,4 +1,4 @@
-"""The guarantees of docs/api.md beyond the six promises, held against the saved pictures."""
+"""The guarantees of docs/api.md beyond the seven promises, held against the saved pictures."""
 
 import itertools
 from collections import defaultdict
@@ -14,6 +14,7 @@ from .recording import (
     Source,
     Track,
     TrackHistory,
+    get_radar,
 )
 from .topology import Topology
 from .truth import compute_distance_m
@@ -42,7 +43,7 @@ class ApiChecks:
         recording: Recording,
         topology: Topology,
         findings: Findings,
-        global_pictures: dict[int, Picture],
+        global_pictures: list[Picture],
     ) -> None:
         self.recording, self.topology, self.findings = recording, topology, findings
         self.truth, self.global_pictures = topology.truth, global_pictures
@@ -69,7 +70,7 @@ class ApiChecks:
         self.check_absent_cycles()
         self.check_histories()
         self.check_partition_ids()
-        for picture in self.global_pictures.values():
+        for picture in self.global_pictures:
             self.check_radars(picture)
 
     def check_condition(self, kind: str, is_met: bool, exchange: Exchange, detail: str) -> None:
@@ -181,14 +182,20 @@ class ApiChecks:
     def check_inherited_ids(self, since: int, exchange: Exchange, picture: Picture) -> None:
         # The cut precedes `since` by the time that the nodes need to detect it.
         cycles = [
-            c for c in self.archived if exchange.node in self.topology.connected[c] and c < since
+            cycle
+            for cycle, saved in self.archived.items()
+            if exchange.node in self.topology.connected[saved.time] and cycle < since
         ]
         pictures = [self.archived[cycle] for cycle in cycles[-2 * SETTLED_PICTURE_COUNT :: 2]]
-        established = self.topology.get_established(max(cycles, default=0), None)
+        established = self.topology.get_established(
+            self.archived[cycles[-1]].time if cycles else 0, None
+        )
         global_ids = self.list_settled_ids(pictures)
         for track in picture.tracks:
             known = {
-                global_ids[s] for s in track.sources if s in global_ids and s[0] in established
+                global_ids[s]
+                for s in track.sources
+                if s in global_ids and get_radar(s) in established
             }
             if known:
                 detail = f"track {track.id} has sources of the global tracks {sorted(known)}"
@@ -213,9 +220,9 @@ class ApiChecks:
 
     def check_radars(self, picture: Picture) -> None:
         """`radars` shows each established radar where it is, and no silent one as heard."""
-        cycle, entries = picture.cycle, {entry["id"]: entry for entry in picture.radars}
+        cycle, entries = picture.time, {entry["id"]: entry for entry in picture.radars}
         step, check = cycle - self.truth.first_cycle, self.findings.check_condition
-        if cycle >= self.truth.warm_cycle:
+        if not self.truth.is_excused(cycle):
             for radar in self.topology.get_established(cycle, None) - self.truth.roots:
                 entry, position = entries.get(radar), self.truth.cycles[cycle].positions[radar]
                 is_listed = (
@@ -225,11 +232,23 @@ class ApiChecks:
                     <= MAX_RADAR_ERROR_M
                 )
                 check("api", "radar_unlisted", is_listed, f"step {step}: radar {radar}: {entry}")
+                if entry is not None and entry["feed_ok"]:
+                    is_same = set(entry["domains"]) == set(
+                        self.truth.radar_groups[radar]["domains"]
+                    )
+                    check("api", "wrong_domains", is_same, f"step {step}: {entry}")
         for radar, entry in entries.items():
             # The age counts whole seconds, and the tables mark a whole cycle for a shorter fault.
             could_report = any(
                 self.topology.can_deliver(radar, root, past)
-                for past in range(cycle - entry["age_cycles"] - 2, cycle + 2)
+                for past in range(
+                    max(cycle - entry["age_cycles"], self.truth.first_cycle) - 2, cycle + 2
+                )
                 for root in self.truth.roots
             )
-            check("api", "wrong_radar_age", could_report, f"step {step}: {entry}")
+            check(
+                "api",
+                "wrong_radar_age",
+                could_report or entry.get("never_heard", False),
+                f"step {step}: {entry}",
+            )

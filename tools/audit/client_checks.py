@@ -23,11 +23,17 @@ class ClientChecks:
         self.polls_by_client: dict[str, Answers] = defaultdict(list)
         for exchange, picture in recording.list_answers("poll"):
             self.polls_by_client[exchange.client].append((exchange, picture))
+        self.first_receipts: dict[int, float] = {}
+        """When a client first had each global cycle."""
+        for exchange, picture in recording.list_answers("poll", "read"):
+            if picture.partition is None:
+                self.first_receipts.setdefault(picture.cycle, exchange.received_at)
 
     def run_checks(self) -> None:
         self.check_agreement()
         self.check_read_back()
         self.check_read_order()
+        self.check_cycle_offsets()
         for answers in self.polls_by_client.values():
             self.check_poll_sequence(answers)
         for root in self.truth.roots:
@@ -39,7 +45,7 @@ class ClientChecks:
         first = self.truth.first_cycle
         return (
             f"{exchange.client} asked node {exchange.node} at {exchange.sent_at - first:.3f} and "
-            f"got {'partial' if picture.partition else 'global'} step {picture.cycle - first} "
+            f"got {'partial' if picture.partition else 'global'} step {picture.time - first} "
             f"at {exchange.received_at - first:.3f}"
         )
 
@@ -59,12 +65,8 @@ class ClientChecks:
             for exchange, picture in self.recording.list_answers("saved")
             if picture.partition is None and exchange.client != "archive"
         }
-        last_cycle = self.truth.end_cycle - UNREAD_FINAL_CYCLES - 1
-        received = {
-            picture.cycle
-            for _, picture in self.recording.list_answers("poll", "read")
-            if picture.partition is None and picture.cycle <= last_cycle
-        }
+        deadline_s = self.truth.end_cycle - UNREAD_FINAL_CYCLES
+        received = [cycle for cycle, time_s in self.first_receipts.items() if time_s < deadline_s]
         for cycle, root in itertools.product(sorted(received), self.truth.roots):
             detail = f"replica {root} did not return step {cycle - self.truth.first_cycle}"
             is_saved = (root, cycle) in saved
@@ -102,20 +104,31 @@ class ClientChecks:
             detail += f", reset={picture.reset}, without the ends of {sorted(dropped)[:5]}"
             check("no_silent_drop", "end_not_delivered", not dropped, detail)
 
-    def is_in_majority(self, root: int, cycle: int) -> bool:
-        """The tables do not name the full disks, so these are taken to be the furthest behind."""
+    def has_reliable_time(self, cycle: int) -> bool:
+        """Whether global picture `cycle` was made while a majority of the clocks was right."""
+        receipts = self.first_receipts
+        nearest = (
+            cycle if cycle in receipts else min(receipts, key=lambda c: abs(c - cycle), default=0)
+        )
+        return self.truth.is_time_reliable(receipts.get(nearest, 0))
 
-        def find_newest_cycle(member: int) -> int:
-            answers = self.polls_by_client.get(f"follower-{member}", [])
-            return max(
-                (p.cycle for e, p in answers if p.partition is None and e.received_at < cycle),
-                default=0,
-            )
-
-        members = self.topology.majority[cycle]
-        if not (full_count := self.truth.count_full_disks(cycle)):
-            return root in members
-        return root in sorted(members, key=find_newest_cycle)[full_count:]
+    def check_cycle_offsets(self) -> None:
+        """The offset of `cycle` from `time` only grows, and only after a majority was ahead."""
+        answers = self.recording.list_answers("poll", "read")
+        offset = 0
+        for exchange, picture in sorted(answers, key=lambda answer: answer[1].cycle):
+            if picture.partition is None:
+                is_valid = picture.cycle_offset == offset or (
+                    picture.cycle_offset > offset
+                    and any(
+                        max(self.truth.list_clock_errors_ms(cycle), default=0) > 0
+                        for cycle in range(self.truth.first_cycle, int(exchange.received_at) + 1)
+                    )
+                )
+                detail = f"{self.describe_answer(exchange, picture)}: the offset was {offset}, "
+                detail += f"and is {picture.cycle_offset}"
+                self.findings.check_condition("api", "wrong_cycle_offset", is_valid, detail)
+                offset = picture.cycle_offset
 
     def check_delays(self, root: int) -> None:
         """While `root` is in the majority and targets are due, its follower waits at most 3 s."""
@@ -124,7 +137,10 @@ class ClientChecks:
         first, check = self.truth.first_cycle, self.findings.check_condition
         served_cycles = range(first + 3, self.truth.end_cycle)
         for is_served, group in itertools.groupby(
-            served_cycles, lambda cycle: self.is_in_majority(root, cycle)
+            served_cycles,
+            lambda cycle: (
+                root in self.topology.majority[cycle] and self.truth.is_time_reliable(cycle)
+            ),
         ):
             if not is_served:
                 continue
@@ -136,20 +152,24 @@ class ClientChecks:
                 detail = f"replica {root} from {earlier - first:.2f} to {later - first:.2f}"
                 check("exactly_once", "picture_gap", later - earlier <= MAX_WAIT_S, detail)
             for exchange, picture in inside:
-                is_timely = exchange.received_at - max(picture.cycle, start) <= MAX_WAIT_S
+                is_timely = exchange.received_at - max(picture.time, start) <= MAX_WAIT_S
                 detail = self.describe_answer(exchange, picture)
                 check("exactly_once", "picture_late", is_timely, detail)
 
     def check_global_labels(self) -> None:
         """No cycle is saved before it begins, or while no majority can exchange frames."""
         for exchange, picture in self.recording.list_answers("poll", "read"):
-            if picture.partition is not None or exchange.received_at >= self.truth.end_cycle - 1:
+            if (
+                picture.partition is not None
+                or exchange.received_at >= self.truth.end_cycle - 1
+                or not self.has_reliable_time(picture.cycle)
+            ):
                 continue
             # The tables mark a whole cycle for a fault that covers a part, hence the margins.
-            could_save = exchange.received_at >= picture.cycle - 1 and any(
+            could_save = exchange.received_at >= picture.time - 1 and any(
                 root in self.truth.cycles[cycle].running
                 and not self.topology.is_cut_off(root, cycle)
-                for cycle in range(picture.cycle - 1, int(exchange.received_at) + 2)
+                for cycle in range(picture.time - 1, int(exchange.received_at) + 2)
                 for root in self.truth.roots
             )
             detail = self.describe_answer(exchange, picture)
@@ -169,7 +189,7 @@ class ClientChecks:
                     continue
                 is_served = any(
                     picture.partition is not None
-                    and picture.cycle >= cycle - 3
+                    and (picture.time >= cycle - 3 or not self.truth.is_time_reliable(cycle))
                     and exchange.received_at < cycle + 1
                     for exchange, picture in self.polls_by_client.get(client, [])
                 )

@@ -9,10 +9,11 @@ PROMISES = (
     "stable_ids",
     "no_silent_drop",
     "partial_label",
+    "true_picture",
     "balance",
     "api",
 )
-"""The six promises, and the further guarantees of docs/api.md."""
+"""The seven promises, and the further guarantees of docs/api.md."""
 MAX_AMBIGUOUS_SHARE = 5 / 10_000
 MAX_EXAMPLES_PER_KIND = 8
 
@@ -24,6 +25,7 @@ class Findings:
     checked: Counter[str] = field(default_factory=Counter)
     ambiguous: Counter[str] = field(default_factory=Counter)
     violations: Counter[tuple[str, str]] = field(default_factory=Counter)
+    unrecognized: int = 0
     examples: dict[tuple[str, str], list[str]] = field(default_factory=dict)
 
     def add_violation(self, promise: str, kind: str, detail: str) -> None:
@@ -55,6 +57,7 @@ class Findings:
                 f"{self.checked[promise]:10}{self.count_violations(promise):12}"
                 f"{self.ambiguous[promise]:11}"
             )
+        lines.append(f"unrecognized targets: {self.unrecognized}")
         for (promise, kind), examples in sorted(self.examples.items()):
             lines.append(f"{promise}: {self.violations[promise, kind]} of {kind}")
             lines.extend(f"    {example}" for example in examples)

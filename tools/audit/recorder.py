@@ -8,6 +8,7 @@ import ssl
 import threading
 import time
 import tomllib
+from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
@@ -26,8 +27,10 @@ STATUS_PHASE_S = 0.7
 RETRY_DELAY_S = 0.1
 ARCHIVE_INTERVAL_S = 0.5
 POLLS_PER_AREA = 7
+MAX_UNSEEN_CYCLES = 60
 # Pictures are parsed after the run, so that a large one does not delay the other clients.
 CYCLE_PATTERN = re.compile(rb'"cycle":\s*(\d+)')
+GLOBAL_SCOPE_PATTERN = re.compile(rb'"scope":\s*"global"')
 POSITION_PATTERN = re.compile(rb'"lat":\s*([-.\de]+),\s*"lon":\s*([-.\de]+)')
 ID_PATTERNS = [
     re.compile(rb'"id":\s*"(\d+)",\s*' + member)
@@ -71,6 +74,8 @@ class Recorder:
         self.writer = RecordingWriter(run_directory / "audit")
         self.threads: list[threading.Thread] = []
         self.followed_radars: set[int] = set()
+        self.saved_cycles: set[int] = set()
+        """The cycles that may have been saved. Their numbers jump when clocks are ahead."""
         self.newest_body = b""
         """The last global picture that `rotating` or `roaming` received."""
 
@@ -139,6 +144,11 @@ class Recorder:
         exchange = Exchange(client, kind, node, sent_at, time.time(), status, cycle)
         exchange.bbox, exchange.track_id = bbox, track_id
         self.writer.add_exchange(exchange, body if status == 200 else None)
+        if kind == "read" and GLOBAL_SCOPE_PATTERN.search(body):
+            newest = parse_cycle(body)
+            self.saved_cycles.update(
+                range(max(self.first_cycle, newest - MAX_UNSEEN_CYCLES), newest + 1)
+            )
         if status != 200:
             time.sleep(RETRY_DELAY_S)
         return status, body
@@ -233,17 +243,19 @@ class Recorder:
 
     def read_back_cycles(self, root: int, duration_s: int) -> None:
         self.wait_until(self.end_cycle - duration_s)
-        pending = list(range(self.first_cycle, self.end_cycle))
-        while pending and self.is_running():
-            cycle = min(pending) if pending[0] + 1.5 > time.time() else pending[0]
-            if cycle + 1.5 > time.time():
+        finished: set[int] = set()
+        failure_counts: Counter[int] = Counter()
+        while self.is_running():
+            pending = self.saved_cycles.copy() - finished
+            if not pending:
                 time.sleep(RETRY_DELAY_S)
                 continue
-            pending.remove(cycle)
+            cycle = min(pending, key=lambda cycle: (failure_counts[cycle], cycle))
             path = f"/v1/pictures/{cycle}"
             status, _ = self.fetch_answer(f"read-back-{root}", "saved", root, path, cycle)
-            if status not in (200, 404):
-                pending.append(cycle)
+            if status in (200, 404):
+                finished.add(cycle)
+            failure_counts[cycle] += 1
 
     def fetch_scope(self, radar: int) -> str | None:
         """Records the radar's head load, and returns its scope as JSON text."""

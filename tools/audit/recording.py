@@ -1,15 +1,19 @@
 """What the audit's clients sent and received, and its files in DIR/audit."""
 
 import hashlib
+import itertools
 import json
+import operator
 import threading
 import zlib
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any, Literal, NamedTuple
 
-Source = tuple[int, int, int]
-"""Radar, boot and track number."""
+import msgspec
+
+Source = int
+"""Radar, boot and track number, from `pack_source`."""
 
 RequestKind = Literal["poll", "area", "read", "saved", "history", "status"]
 """A line of the stream counts as a `poll`. An `area` is a long poll with a `bbox`."""
@@ -27,7 +31,15 @@ class Track(NamedTuple):
     age_cycles: int
     stale: bool
     sources: tuple[Source, ...]
-    other_members: tuple[object, ...] = ()
+    domain: str = "surface"
+    alt_m: float | None = None
+    speed_mps: float = 0
+    course_deg: float = 0
+    accuracy_m: float = 0
+    observation_age_s: int = 0
+
+
+get_track_members = operator.itemgetter(*Track._fields)
 
 
 class End(NamedTuple):
@@ -57,9 +69,14 @@ class Picture:
     reset: bool = False
     radars: list[Any] = field(default_factory=list)
     origins: dict[str, Origin] = field(default_factory=dict)
+    cycle_offset: int = 0
+
+    @property
+    def time(self) -> int:
+        return self.cycle - self.cycle_offset
 
     def has_same_content(self, other: "Picture") -> bool:
-        return self is other or (self.tracks == other.tracks and self.radars == other.radars)
+        return (self.time, self.tracks, self.radars) == (other.time, other.tracks, other.radars)
 
 
 @dataclass
@@ -123,16 +140,24 @@ class RecordingWriter:
         (self._directory / "exchanges.jsonl").write_text("".join(lines))
 
 
-def parse_track(track: dict[str, Any]) -> Track:
-    other_names = ("domain", "alt_m", "speed_mps", "course_deg", "accuracy_m")
-    return Track(
-        track["id"],
-        track["lat"],
-        track["lon"],
-        track["age_cycles"],
-        track["stale"],
-        tuple(map(tuple, track["sources"])),
-        tuple(track[name] for name in other_names),
+def pack_source(radar: Any, boot: Any, number: Any) -> Any:
+    """Takes integers, or arrays of 64-bit integers."""
+    return radar << 48 | boot << 16 | number
+
+
+def get_radar(source: Source) -> int:
+    return source >> 48
+
+
+def format_source(source: Source) -> str:
+    return f"{get_radar(source)}/{source >> 16 & 0xFFFF_FFFF}/{source & 0xFFFF}"
+
+
+def describe_track(track: Track) -> str:
+    return (
+        f"track {track.id} with age_cycles={track.age_cycles}, stale={track.stale}, "
+        f"observation_age_s={track.observation_age_s} and the sources "
+        + " ".join(map(format_source, track.sources))
     )
 
 
@@ -140,40 +165,68 @@ def parse_end(end: dict[str, Any]) -> End:
     return End(end["reason"], end.get("into"))
 
 
-def parse_picture(document: dict[str, Any]) -> Picture:
-    partition = None
-    if document["scope"] != "global":
-        partition = (document["partition"]["root"], document["partition"]["since"])
-    return Picture(
-        document["cycle"],
-        [parse_track(track) for track in document["tracks"]],
-        {end["id"]: parse_end(end) for end in document["ended"]},
-        partition,
-        document["reset"],
-        document["radars"],
-        {
-            track["id"]: Origin(member, track[member])
-            for track in document["tracks"]
-            for member in ("split_from", "replaces")
-            if member in track
-        },
-    )
+class BodyParser:
+    """Shares equal parts between answers, most of which repeat the tracks of another."""
 
+    def __init__(self) -> None:
+        self._source_lists: dict[tuple[Source, ...], tuple[Source, ...]] = {}
+        self._tracks: dict[Track, Track] = {}
+        self._track_lists: dict[bytes, tuple[list[Track], dict[str, Origin]]] = {}
 
-def parse_history(document: dict[str, Any]) -> TrackHistory:
-    return TrackHistory(
-        [(point["cycle"], parse_track(point)) for point in document["points"]],
-        [(end["cycle"], end["id"], parse_end(end)) for end in document["ended"]],
-    )
+    def parse_track(self, document: dict[str, Any]) -> Track:
+        sources = tuple(itertools.starmap(pack_source, document["sources"]))
+        document["sources"] = self._source_lists.setdefault(sources, sources)
+        track = Track._make(get_track_members(document))
+        return self._tracks.setdefault(track, track)
+
+    def parse_tracks(self, text: msgspec.Raw) -> tuple[list[Track], dict[str, Origin]]:
+        digest = hashlib.sha256(text).digest()
+        if digest not in self._track_lists:
+            documents = msgspec.json.decode(text)
+            self._track_lists[digest] = (
+                [self.parse_track(document) for document in documents],
+                {
+                    document["id"]: Origin(member, document[member])
+                    for member in ("split_from", "replaces")
+                    for document in documents
+                    if member in document
+                },
+            )
+        return self._track_lists[digest]
+
+    def parse_body(self, body: bytes) -> Picture | TrackHistory:
+        members = msgspec.json.decode(body, type=dict[str, msgspec.Raw])
+        tracks_text = members.pop("tracks", None)
+        document = {name: msgspec.json.decode(text) for name, text in members.items()}
+        if tracks_text is None:
+            return TrackHistory(
+                [(point["cycle"], self.parse_track(point)) for point in document["points"]],
+                [(end["cycle"], end["id"], parse_end(end)) for end in document["ended"]],
+            )
+        partition = None
+        if document["scope"] != "global":
+            partition = (document["partition"]["root"], document["partition"]["since"])
+        tracks, origins = self.parse_tracks(tracks_text)
+        return Picture(
+            document["cycle"],
+            tracks,
+            {end["id"]: parse_end(end) for end in document["ended"]},
+            partition,
+            document["reset"],
+            document["radars"],
+            origins,
+            document["cycle"] - document["time"],
+        )
 
 
 def read_recording(directory: Path) -> Recording:
     with (directory / "exchanges.jsonl").open() as lines:
         recording = Recording([Exchange(**json.loads(line)) for line in lines], {})
+    parser = BodyParser()
     for path in directory.glob("*.z"):
-        document = json.loads(zlib.decompress(path.read_bytes()))
-        if "points" in document:
-            recording.histories[path.stem] = parse_history(document)
+        answer = parser.parse_body(zlib.decompress(path.read_bytes()))
+        if isinstance(answer, Picture):
+            recording.pictures[path.stem] = answer
         else:
-            recording.pictures[path.stem] = parse_picture(document)
+            recording.histories[path.stem] = answer
     return recording

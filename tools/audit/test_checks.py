@@ -1,121 +1,15 @@
 """Each test corrupts a faultless recording in one way, and expects that kind of violation."""
 
-import random
-import unittest
-from collections.abc import Callable
 from dataclasses import replace
 
 from .checks import check_recording
 from .findings import PROMISES
-from .matching import match_targets
-from .recording import End, Exchange, Origin, Picture, Recording, RequestKind, Track, TrackHistory
-from .truth import LocalTrack, Target, Truth
-
-FIRST_CYCLE = 1000
-STEP_COUNT = 30
-ROOTS = (1, 2, 3)
-RADARS = range(4, 30)
-CUT_RADAR = 29
-CUT_STEP = 8
-TARGET_COUNT = 12
+from .fixture import CUT_RADAR, CUT_STEP, FIRST_CYCLE, RADARS, ROOTS, STEP_COUNT, RecordedRun
+from .recording import End, Exchange, Origin, Recording, TrackHistory, pack_source
+from .truth import Fault
 
 
-def build_truth() -> Truth:
-    """Radar 4 holds every target but the last, which `CUT_RADAR` holds."""
-    scenario = {
-        "duration_s": STEP_COUNT,
-        "warmup_s": 4,
-        "radio": {"range_km": 25},
-        "backbone": {"enabled": True},
-        "roots": [{} for _ in ROOTS],
-        "radars": [
-            {"count": len(RADARS), "velocity_sigma_mps": 1, "scan_period_s": 1, "correlation_s": 0}
-        ],
-        "targets": [{"start_s": 0, "ramp_s": 0}],
-        "faults": [],
-    }
-    truth, noise = Truth(FIRST_CYCLE, scenario), random.Random(1)
-    for step in range(STEP_COUNT):
-        state = truth.cycles[FIRST_CYCLE + step]
-        state.running = {*ROOTS, *RADARS}
-        state.positions = dict.fromkeys(state.running, (60.0, 5.0))
-        linked = state.running - ({CUT_RADAR} if step >= CUT_STEP else set())
-        state.losses = {(first, second): 0.1 for first in linked for second in linked - {first}}
-        for target in range(TARGET_COUNT):
-            lat = 60 + target / 100
-            radar = CUT_RADAR if target == TARGET_COUNT - 1 else 4
-            state.targets[target] = Target((lat, 5.0), (0, 0), 20, "0")
-            measured = (lat + noise.gauss(0, 1e-4), 5.0)
-            state.local_tracks[radar, 1, target] = LocalTrack(target, measured)
-    return truth
-
-
-class AuditTest(unittest.TestCase):
-    def setUp(self) -> None:
-        self.truth = build_truth()
-        self.recording = Recording([], {})
-        self.pictures: list[Picture] = []
-        self.partial_pictures: list[Picture] = []
-        for step in range(STEP_COUNT):
-            self.record_step(step)
-
-    def record_step(self, step: int) -> None:
-        cycle = FIRST_CYCLE + step
-        tracks = [
-            Track(str(100 + local.target), *local.measured, 0, False, (source,))
-            for source, local in self.truth.cycles[cycle].local_tracks.items()
-        ]
-        if step >= CUT_STEP:
-            partition = (CUT_RADAR, FIRST_CYCLE + CUT_STEP)
-            partial = Picture(cycle, tracks[-1:], {}, partition, step == CUT_STEP)
-            self.partial_pictures.append(partial)
-            self.add_answer("poll", CUT_RADAR, step + 0.2, partial)
-            tracks[-1] = tracks[-1]._replace(age_cycles=step - CUT_STEP + 1, stale=True)
-        radars = [{"id": radar, "lat": 60.0, "lon": 5.0, "age_cycles": 0} for radar in RADARS]
-        radars[-1]["age_cycles"] = max(0, step - CUT_STEP)
-        self.pictures.append(Picture(cycle, tracks, radars=radars))
-        for root in ROOTS:
-            self.add_answer("poll", root, step + 0.2, self.pictures[-1])
-            self.add_answer("read", root, step + 0.5, self.pictures[-1])
-            self.add_answer("saved", root, STEP_COUNT - 0.1, self.pictures[-1])
-        for radar in RADARS:
-            load = 100 if radar < 7 else None
-            status = Exchange("status", "status", radar, cycle + 0.7, cycle + 0.8, 200)
-            self.recording.exchanges.append(replace(status, head_load=load))
-
-    def add_answer(self, kind: RequestKind, node: int, time_s: float, picture: Picture) -> Exchange:
-        digest, received_at = str(len(self.recording.pictures)), FIRST_CYCLE + time_s
-        client = f"follower-{node}" if kind == "poll" else kind
-        self.recording.pictures[digest] = picture
-        cycle = picture.cycle if kind == "saved" else picture.cycle - 1
-        exchange = Exchange(client, kind, node, received_at - 0.1, received_at, 200, cycle, digest)
-        self.recording.exchanges.append(exchange)
-        return exchange
-
-    def list_exchanges(self, kind: RequestKind, node: int) -> list[Exchange]:
-        return [item for item in self.recording.exchanges if (item.kind, item.node) == (kind, node)]
-
-    def fail_requests(self, exchanges: list[Exchange]) -> None:
-        for exchange in exchanges:
-            exchange.status, exchange.body_digest = 503, None
-
-    def edit_first_track(self, steps: range, edit: Callable[[Track], list[Track]]) -> None:
-        for step in steps:
-            self.pictures[step].tracks[:1] = edit(self.pictures[step].tracks[0])
-
-    def end_first_track(self, end: End) -> None:
-        self.edit_first_track(range(20, STEP_COUNT), lambda track: [])
-        self.pictures[20].ended["100"] = end
-
-    def assert_violation(self, promise: str, kind: str) -> None:
-        findings = check_recording(self.recording, self.truth)
-        self.assertIn((promise, kind), findings.violations)
-        self.assertFalse(findings.is_held(promise))
-
-    def assert_all_held(self) -> None:
-        findings = check_recording(self.recording, self.truth)
-        self.assertTrue(all(map(findings.is_held, PROMISES)), findings.format_summary())
-
+class ViolationTest(RecordedRun):
     def test_faultless_recording_holds_every_promise(self) -> None:
         self.assert_all_held()
 
@@ -160,14 +54,14 @@ class AuditTest(unittest.TestCase):
         self.edit_first_track(range(10, 11), lambda old: [old._replace(age_cycles=4, stale=True)])
         self.assert_violation("exactly_once", "track_too_old")
 
-    def test_double(self) -> None:
+    def test_duplicate_track(self) -> None:
         self.edit_first_track(range(26, 30), lambda track: [track, track._replace(id="900")])
-        self.assert_violation("exactly_once", "double")
+        self.assert_violation("exactly_once", "duplicate_track")
         self.assert_violation("no_silent_drop", "source_listed_twice")
 
     def test_ghost(self) -> None:
         for step in range(21, STEP_COUNT):
-            del self.truth.cycles[FIRST_CYCLE + step].local_tracks[4, 1, 0]
+            del self.observations[step][4, 1, 0]
         self.assert_violation("exactly_once", "ghost")
         self.assert_violation("no_silent_drop", "wrong_age")
 
@@ -185,16 +79,16 @@ class AuditTest(unittest.TestCase):
         for return_step, expected_count in ((20, 1), (21, 0)):
             self.setUp()
             for step in range(12, STEP_COUNT):
-                local_tracks = self.truth.cycles[FIRST_CYCLE + step].local_tracks
+                local_tracks = self.observations[step]
                 radar = CUT_RADAR if step < return_step else 5
                 local_tracks[radar, 1, 0] = local_tracks.pop((4, 1, 0))
             self.edit_first_track(range(18, return_step), lambda track: [])
             self.pictures[18].ended["100"] = End("lost")
             self.edit_first_track(
                 range(return_step, STEP_COUNT),
-                lambda track: [track._replace(id="900", sources=((5, 1, 0),))],
+                lambda track: [track._replace(id="900", sources=(pack_source(5, 1, 0),))],
             )
-            findings = check_recording(self.recording, self.truth)
+            findings = self.run_audit()
             self.assertEqual(findings.violations["stable_ids", "id_changed"], expected_count)
 
     def test_reused_id(self) -> None:
@@ -231,7 +125,9 @@ class AuditTest(unittest.TestCase):
 
     def test_predicted_tracks(self) -> None:
         for picture in self.pictures:
-            picture.tracks = [track._replace(lat=round(track.lat, 2)) for track in picture.tracks]
+            picture.tracks = [
+                track._replace(lat=round(track.lat, 2), lon=5.0) for track in picture.tracks
+            ]
         self.assert_violation("no_silent_drop", "not_fresh")
 
     def test_missing_reset(self) -> None:
@@ -257,29 +153,53 @@ class AuditTest(unittest.TestCase):
 
     def test_too_few_heads(self) -> None:
         for radar in RADARS:
-            local_tracks = self.truth.cycles[FIRST_CYCLE + 20].local_tracks
+            local_tracks = self.observations[20]
             local_tracks[radar, 1, 99] = local_tracks[4, 1, 0]
             self.list_exchanges("status", radar)[20].head_load = None
         self.assert_violation("balance", "too_few_heads")
 
     def test_ambiguous_cases_are_limited(self) -> None:
-        state = self.truth.cycles[FIRST_CYCLE + 10]
-        state.targets[99] = state.targets[0]
-        state.local_tracks[5, 1, 99] = LocalTrack(99, state.targets[0].position)
+        self.targets[10][99] = self.targets[10][0]
+        self.observations[10][5, 1, 99] = self.observations[10][4, 1, 0]._replace(target=99)
         self.edit_first_track(range(10, 11), lambda track: [track._replace(lat=60.002)])
-        findings = check_recording(self.recording, self.truth)
+        findings = self.run_audit()
         self.assertEqual(findings.ambiguous["exactly_once"], 1)
         self.assertEqual(findings.count_violations("exactly_once"), 0)
         self.assertFalse(findings.is_held("exactly_once"))
 
-    def test_full_disk_excuses_one_replica(self) -> None:
-        fault = {"action": "disk_full", "at_s": 10, "duration_s": 6, "select": "root"}
-        self.truth.scenario["faults"] = [fault]
+    def test_unwritable_replica_is_excused(self) -> None:
         self.fail_requests(self.list_exchanges("poll", 2)[10:16])
-        findings = check_recording(self.recording, self.truth)
-        self.assertEqual(findings.count_violations("exactly_once"), 0)
-        self.fail_requests(self.list_exchanges("poll", 3)[10:16])
-        self.assert_violation("exactly_once", "picture_gap")
+        for fault, expected_count in (
+            (Fault("disk_full", 2, 10, 16), 0),
+            (Fault("disk_full", 3, 10, 16), 1),
+            (Fault("slow_disk", 2, 10, 16, 600), 0),
+            (Fault("slow_disk", 2, 10, 16, 500), 1),
+        ):
+            with self.subTest(fault=fault):
+                self.truth.faults = [fault]
+                self.assert_count("exactly_once", "picture_gap", expected_count)
+
+    def test_cycle_offset_needs_a_majority_of_clocks_ahead(self) -> None:
+        for picture in self.pictures[10:]:
+            picture.cycle, picture.cycle_offset = picture.cycle + 3600, 3600
+        self.truth.faults = [Fault("clock_skew", 1, 8, 10, 3.6e6)]
+        self.assert_count("api", "wrong_cycle_offset", 1)
+        self.truth.faults.append(Fault("clock_skew", 2, 8, 10, 3.6e6))
+        self.assert_all_held()
+
+    def test_decreasing_cycle_offset(self) -> None:
+        self.truth.faults = [Fault("clock_skew", root, 8, 10, 3.6e6) for root in ROOTS]
+        for step, picture in enumerate(self.pictures[10:], start=10):
+            picture.cycle, picture.cycle_offset = picture.cycle + 3600, 3600 - (step >= 15)
+        self.assert_count("api", "wrong_cycle_offset", 1)
+
+    def test_time_may_be_wrong_until_10_s_after_a_wrong_majority(self) -> None:
+        self.truth.faults = [Fault("clock_skew", root, 8, 10, 3.6e6) for root in ROOTS]
+        for step, picture in enumerate(self.pictures[8:], start=8):
+            picture.cycle, picture.cycle_offset = picture.cycle + 3600, 3600 * (step >= 20)
+        self.assert_all_held()
+        self.pictures[20].cycle_offset = 0
+        self.assert_violation("partial_label", "false_global")
 
     def test_area(self) -> None:
         area = replace(self.pictures[9], tracks=self.pictures[9].tracks[:2])
@@ -326,7 +246,6 @@ class AuditTest(unittest.TestCase):
         self.pictures[20].radars[-1]["age_cycles"] = 0
         self.assert_violation("api", "wrong_radar_age")
 
-    def test_matching_keeps_pairs_and_maximizes_the_rest(self) -> None:
-        candidates = {1: ["a", "b"], 2: ["a"]}
-        self.assertEqual(match_targets(candidates, {}), {1: "b", 2: "a"})
-        self.assertEqual(match_targets(candidates, {1: "a"}), {1: "a"})
+    def test_wrong_domains(self) -> None:
+        self.pictures[20].radars[0]["domains"] = ["air"]
+        self.assert_violation("api", "wrong_domains")

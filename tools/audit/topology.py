@@ -71,7 +71,8 @@ class Topology:
         for root in roots:
             component = self.usable[cycle][root]
             voters = frozenset(member for member in component & roots if countdowns[member] == 0)
-            if 2 * (len(voters) - self.truth.count_full_disks(cycle)) > len(roots):
+            voters -= self.truth.list_unwritable_roots(cycle)
+            if 2 * len(voters) > len(roots):
                 self.majority[cycle], self.connected[cycle] = voters, component
         for root in roots:
             if countdowns[root] > 0:
@@ -88,6 +89,16 @@ class Topology:
         """Whether `node` runs, and no links join it both ways to over half of the replicas."""
         component = self.audible[cycle][node]
         return bool(component) and 2 * len(component & self.truth.roots) <= len(self.truth.roots)
+
+    def list_reachable(self, cycle: int, serving_node: int | None) -> frozenset[int]:
+        """Returns the nodes that exchange frames with `serving_node`, or a writable majority."""
+        if serving_node is not None:
+            return self.audible[cycle][serving_node]
+        roots = self.truth.roots - self.truth.list_unwritable_roots(cycle)
+        components = (self.audible[cycle][root] for root in roots)
+        return next(
+            (c for c in components if 2 * len(c & roots) > len(self.truth.roots)), frozenset()
+        )
 
     def is_partition_settled(self, node: int, cycle: int, cycle_count: int) -> bool:
         """Whether `node` was cut off with the same members from `cycle - cycle_count` on."""

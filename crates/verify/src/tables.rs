@@ -1,18 +1,19 @@
 //! The ground truth of a run as CSV, for outside checkers.
 
 use std::{
+    fmt::Arguments,
     io::{self, Write},
     ops::{Range, RangeInclusive},
     path::{Path, PathBuf},
 };
 
-use trackmesh_scenario::Network;
-use trackmesh_types::{Cycle, GeoPoint, Instant, Interface};
+use trackmesh_scenario::{Network, Observation, World};
+use trackmesh_types::{Cycle, Domain, GeoPoint, Instant, Interface};
 
 use crate::{
     VerifyError, checker,
     history::{History, Step},
-    recording::PictureStore,
+    recording::{FaultAction, PictureStore},
     truth::{Connectivity, Truth, Vantage, collect_link_faults},
     view::Scene,
 };
@@ -28,6 +29,14 @@ pub enum Table {
     Targets,
     /// The global pictures that the clients received.
     Pictures,
+    /// The rows of `Tracks`, with the ages, measured values and true sigmas.
+    Observations,
+    /// The true state of every target, and its largest acceleration.
+    Motion,
+    /// The scan period and latency of each radar.
+    Sensors,
+    /// One row for each node that a fault hit.
+    Faults,
 }
 
 impl Table {
@@ -56,6 +65,10 @@ pub fn write_table(
         Table::Nodes => write_nodes(&history, steps, output),
         Table::Links => write_links(&history, steps, output),
         Table::Targets => write_targets(&history, steps, output),
+        Table::Observations => write_observations(&history, steps, output),
+        Table::Motion => write_motion(&history, steps, output),
+        Table::Sensors => write_sensors(&history, output),
+        Table::Faults => write_faults(&history, output),
         Table::Pictures => PictureStore::open(run_directories)
             .and_then(|store| write_pictures(&history, store, steps, output)),
     };
@@ -79,9 +92,12 @@ fn visit_truth(
     Ok(())
 }
 
-/// `lat,lon` is the last measurement, and `true_lat,true_lon` the target at the start of the cycle.
-fn write_tracks(history: &History, steps: Range<Step>, output: &mut impl Write) -> io::Result<()> {
-    writeln!(output, "cycle,radar,boot,track,target,lat,lon,true_lat,true_lon")?;
+/// Calls `visit` with each local track that a radar process was fed, and its first five columns.
+fn visit_local_tracks(
+    history: &History,
+    steps: Range<Step>,
+    mut visit: impl FnMut(Arguments, &Truth, &Observation) -> io::Result<()>,
+) -> io::Result<()> {
     visit_truth(history, steps, |cycle, truth| {
         for sensor in truth.world.get_sensors() {
             let radar = sensor.get_id();
@@ -89,20 +105,106 @@ fn write_tracks(history: &History, steps: Range<Step>, output: &mut impl Write) 
                 for observation in sensor.get_observations() {
                     let (track, target) =
                         (sensor.get_number(boot, observation), observation.target);
-                    let state = truth.get_frame().find(target).map(|target| target.state);
-                    let true_position =
-                        state.map_or(observation.true_position, |state| state.position);
-                    let [measured, actual] = [observation.position, true_position]
-                        .map(|position| format_point(position.to_geo_point()));
-                    writeln!(
-                        output,
-                        "{cycle},{radar},{boot},{track},{target},{measured},{actual}"
+                    visit(
+                        format_args!("{cycle},{radar},{boot},{track},{target}"),
+                        truth,
+                        observation,
                     )?;
                 }
             }
         }
         Ok(())
     })
+}
+
+/// `lat,lon` is the last measurement, and `true_lat,true_lon` the target at the start of the cycle.
+fn write_tracks(history: &History, steps: Range<Step>, output: &mut impl Write) -> io::Result<()> {
+    writeln!(output, "cycle,radar,boot,track,target,lat,lon,true_lat,true_lon")?;
+    visit_local_tracks(history, steps, |key, truth, observation| {
+        let state = truth.get_frame().find(observation.target).map(|target| target.state);
+        let true_position = state.map_or(observation.true_position, |state| state.position);
+        let [measured, actual] = [observation.position, true_position]
+            .map(|position| format_point(position.to_geo_point()));
+        writeln!(output, "{key},{measured},{actual}")
+    })
+}
+
+fn write_observations(
+    history: &History,
+    steps: Range<Step>,
+    output: &mut impl Write,
+) -> io::Result<()> {
+    writeln!(
+        output,
+        "cycle,radar,boot,track,target,lat,lon,age_s,east_mps,north_mps,alt_m,sigma_m,\
+         velocity_sigma_mps,altitude_sigma_m,innovation_east_m,innovation_north_m"
+    )?;
+    visit_local_tracks(history, steps, |key, truth, observation| {
+        let position = format_point(observation.position.to_geo_point());
+        write!(output, "{key},{position}")?;
+        let values = [
+            f64::from(truth.get_frame().step) - observation.time_s,
+            observation.velocity_mps[0],
+            observation.velocity_mps[1],
+            observation.altitude_m.unwrap_or(f64::NAN),
+            observation.sigma_m,
+            observation.velocity_sigma_mps,
+            observation.altitude_sigma_m.unwrap_or(f64::NAN),
+            observation.innovation_m[0],
+            observation.innovation_m[1],
+        ];
+        values.iter().try_for_each(|value| write!(output, ",{value:.3}"))?;
+        writeln!(output)
+    })
+}
+
+fn write_motion(history: &History, steps: Range<Step>, output: &mut impl Write) -> io::Result<()> {
+    writeln!(
+        output,
+        "cycle,target,is_air,is_clutter,lat,lon,alt_m,east_mps,north_mps,max_acceleration_mps2"
+    )?;
+    visit_truth(history, steps, |cycle, truth| {
+        truth.get_frame().targets.iter().map(|target| &target.state).try_for_each(|state| {
+            let (id, [east_mps, north_mps]) = (state.id, state.velocity_mps);
+            let [is_air, is_clutter] = [state.domain == Domain::Air, state.group.is_none()].map(u8::from);
+            let position = format_point(state.position.to_geo_point());
+            let (alt_m, limit_mps2) = (state.altitude_m.unwrap_or(f64::NAN), state.max_acceleration_mps2);
+            writeln!(
+                output,
+                "{cycle},{id},{is_air},{is_clutter},{position},{alt_m:.1},{east_mps:.3},{north_mps:.3},{limit_mps2:.3}"
+            )
+        })
+    })
+}
+
+fn write_sensors(history: &History, output: &mut impl Write) -> io::Result<()> {
+    writeln!(output, "radar,scan_period_s,latency_s")?;
+    World::new(&history.scenario).get_sensors().iter().try_for_each(|sensor| {
+        let profile = sensor.get_profile();
+        writeln!(output, "{},{},{}", sensor.get_id(), profile.scan_period_s, profile.latency_s)
+    })
+}
+
+/// Times count from the start of the run. `amount_ms` is the offset of a clock or the delay of a
+/// sync.
+fn write_faults(history: &History, output: &mut impl Write) -> io::Result<()> {
+    writeln!(output, "action,node,start_s,end_s,amount_ms")?;
+    for fault in &history.faults {
+        let (action, amount_ms) = match fault.action {
+            FaultAction::Kill => ("kill", 0.0),
+            FaultAction::Pause => ("pause", 0.0),
+            FaultAction::Partition { .. } => ("partition", 0.0),
+            FaultAction::Jam { .. } => ("jam", 0.0),
+            FaultAction::ClockSkew { offset_ms } => ("clock_skew", offset_ms),
+            FaultAction::DiskFull => ("disk_full", 0.0),
+            FaultAction::Misalign { .. } => ("misalign", 0.0),
+        };
+        let (start_s, end_s) = (fault.interval.start_s, fault.interval.end_s);
+        for node in &fault.nodes {
+            writeln!(output, "{action},{node},{start_s},{end_s},{amount_ms}")?;
+        }
+    }
+    Ok(())
 }
 
 /// A node is `running` only if it ran for the whole cycle.
