@@ -197,6 +197,7 @@ fn write_faults(history: &History, output: &mut impl Write) -> io::Result<()> {
             FaultAction::Jam { .. } => ("jam", 0.0),
             FaultAction::ClockSkew { offset_ms } => ("clock_skew", offset_ms),
             FaultAction::DiskFull => ("disk_full", 0.0),
+            FaultAction::SlowDisk { delay_ms } => ("slow_disk", delay_ms),
             FaultAction::Misalign { .. } => ("misalign", 0.0),
         };
         let (start_s, end_s) = (fault.interval.start_s, fault.interval.end_s);
