@@ -21,8 +21,8 @@ pub struct EventEncoder {
 impl EventEncoder {
     /// Returns one XML document for each track, and a deletion for each that `picture` now lacks.
     pub fn encode_picture(&mut self, picture: &Picture) -> Vec<Vec<u8>> {
-        let (start, stale) =
-            (format_time(picture.cycle), format_time(picture.cycle + VALID_CYCLES));
+        let second = picture.time.to_cycle();
+        let (start, stale) = (format_time(second), format_time(second + VALID_CYCLES));
         let times = format!(r#"time="{start}" start="{start}" stale="{stale}""#);
         let ids: BTreeSet<_> = picture.tracks.iter().map(|track| track.id).collect();
         let deletions = self.previous_ids.difference(&ids).map(|&id| format_deletion(id, &times));

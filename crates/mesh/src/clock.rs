@@ -1,45 +1,68 @@
 //! Network time: an offset to the local clock, which follows the root majority.
+//!
+//! It is the Unix time plus the cycle offset, and numbers the cycles. Once confirmed, it never goes
+//! back by more than `MAX_REWIND`: a larger correction is added to the cycle offset instead.
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 
-use trackmesh_types::NodeId;
+use trackmesh_types::Cycle;
 
 use crate::{
     session::OffsetBounds,
-    time::{MILLISECOND, Micros, SECOND},
+    time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND},
+    wall_votes::{do_offsets_agree, find_agreeing_median},
 };
 
 /// The wall clock is used while it is within this of the bounds that the time source gives.
 const WALL_TOLERANCE: Micros = 2 * MILLISECOND;
-/// Two clocks agree if they differ by less than this, measurement error included.
-const AGREEMENT_TOLERANCE: Micros = 200 * MILLISECOND;
-const SAMPLE_LIFETIME: Micros = 3 * SECOND;
-/// How long a new replica waits for a majority that agrees, before it settles for a median.
-const AGREEMENT_TIMEOUT: Micros = SECOND;
+/// Repeating this many cycles delays a picture less than a failover may.
+const MAX_REWIND: Micros = 2 * SECOND;
+/// A step of the majority's wall clocks is followed once it has lasted this long.
+const STEP_HOLD_TIME: Micros = 4 * SECOND;
+/// A replica whose clock is behind its newest saved picture takes that picture to be this old,
+/// which is too old to be served as live.
+const ASSUMED_DOWNTIME: Micros = 4 * SECOND;
+/// 2026-01-01T00:00:00Z, which precedes every release. An earlier wall clock has not been set.
+const EARLIEST_UNIX_TIME: Micros = 1_767_225_600 * SECOND;
 
-/// The clocks of another replica, each minus the local clock.
+/// The network time of a peer.
 #[derive(Clone, Copy)]
-pub struct ReplicaSample {
-    pub taken_at: Micros,
-    pub wall: OffsetBounds,
-    pub confirmed_time: Option<OffsetBounds>,
+pub struct PeerTime {
+    pub bounds: OffsetBounds,
+    pub cycle_offset: Micros,
+    pub is_confirmed: bool,
 }
 
 pub struct NetworkClock {
     /// The network time minus the local time.
     pub offset: Micros,
+    /// The network time minus the Unix time: whole seconds, which only grow.
+    pub cycle_offset: Micros,
     /// The wall clock minus the local time, as last read.
     pub wall_offset: Micros,
     /// The offset derives from a majority of the replicas.
     pub is_confirmed: bool,
-    started_at: Micros,
-    samples: BTreeMap<NodeId, ReplicaSample>,
+    /// The cycles that the last step of the majority's wall clocks passed over.
+    pub skipped_cycles: Range<Cycle>,
+    /// The network time of the newest saved picture that this node holds.
+    saved_time: Micros,
+    /// The majority's wall clock minus the local time, and the local time of its last step.
+    majority_wall_offset: Option<Micros>,
+    majority_stepped_at: Micros,
 }
 
 impl NetworkClock {
-    pub fn new(now: Micros, wall_offset: Micros) -> Self {
-        let samples = BTreeMap::new();
-        Self { offset: wall_offset, wall_offset, is_confirmed: false, started_at: now, samples }
+    pub fn new(wall_offset: Micros) -> Self {
+        Self {
+            offset: wall_offset,
+            cycle_offset: 0,
+            wall_offset,
+            is_confirmed: false,
+            skipped_cycles: Cycle(0)..Cycle(0),
+            saved_time: LONG_AGO,
+            majority_wall_offset: None,
+            majority_stepped_at: LONG_AGO,
+        }
     }
 
     pub fn to_network_time(&self, time: Micros) -> Micros {
@@ -52,16 +75,16 @@ impl NetworkClock {
     }
 
     /// Moves the offset into `bounds`: to the wall clock if that lies there.
-    pub fn follow_bounds(&mut self, bounds: OffsetBounds) {
+    fn follow_bounds(&mut self, bounds: OffsetBounds) {
         let contains = |offset: Micros, margin: Micros| {
             (bounds.lower.saturating_sub(margin)..=bounds.upper.saturating_add(margin))
                 .contains(&offset)
         };
+        let wall_offset = self.wall_offset.saturating_add(self.cycle_offset);
         // Wide bounds cannot tell a correct wall clock from one that has just stepped.
-        let is_wall_near = self.wall_offset.abs_diff(self.offset) < 10 * MILLISECOND as u64;
-        if contains(self.wall_offset, WALL_TOLERANCE) && (is_wall_near || !contains(self.offset, 0))
-        {
-            self.offset = self.wall_offset;
+        let is_wall_near = wall_offset.abs_diff(self.offset) < 10 * MILLISECOND as u64;
+        if contains(wall_offset, WALL_TOLERANCE) && (is_wall_near || !contains(self.offset, 0)) {
+            self.offset = wall_offset;
         } else if !contains(self.offset, 0) || bounds.get_width() < 30 * MILLISECOND {
             self.offset = bounds.get_middle();
         }
@@ -73,7 +96,14 @@ impl NetworkClock {
     }
 
     /// Moves to the median of the neighbours' clocks and this one, if they disagree with this one.
-    pub fn follow_median(&mut self, mut offsets: Vec<OffsetBounds>) {
+    pub fn follow_median(&mut self, now: Micros, neighbours: impl Iterator<Item = PeerTime>) {
+        if !is_clock_set(now, self.offset - self.cycle_offset)
+            && is_clock_set(now, self.wall_offset)
+        {
+            self.offset = self.wall_offset.saturating_add(self.cycle_offset);
+        }
+        let mut offsets: Vec<_> = neighbours.map(|peer| self.convert_bounds(peer)).collect();
+        offsets.retain(|bounds| is_clock_set(now, bounds.upper - self.cycle_offset));
         offsets.push(OffsetBounds { lower: self.offset, upper: self.offset });
         match find_agreeing_median(&offsets, offsets.len() / 2 + 1) {
             Some(median) if !do_offsets_agree(median.get_middle(), self.offset) => {
@@ -83,60 +113,118 @@ impl NetworkClock {
         }
     }
 
-    pub fn add_sample(&mut self, replica: NodeId, sample: ReplicaSample) {
-        // A sample with a retransmission in it is kept only if there is no better one.
-        let is_worse = self.samples.get(&replica).is_some_and(|old| {
-            sample.taken_at - old.taken_at < SAMPLE_LIFETIME / 2
-                && old.wall.get_width() * 2 < sample.wall.get_width()
-        });
-        if !is_worse {
-            self.samples.insert(replica, sample);
-        }
-    }
-
-    /// On a replica: follows the wall clocks of a majority of the `replica_count` replicas.
-    /// Returns whether such a majority agrees.
-    pub fn follow_replicas(&mut self, now: Micros, replica_count: usize) -> bool {
-        if replica_count <= 1 {
-            self.is_confirmed = true;
-            self.hold_offset();
-            return true;
-        }
-        self.samples.retain(|_, sample| now - sample.taken_at < SAMPLE_LIFETIME);
-        let majority_count = replica_count / 2 + 1;
-        let mut walls: Vec<_> = self.samples.values().map(|sample| sample.wall).collect();
-        walls.push(OffsetBounds { lower: self.wall_offset, upper: self.wall_offset });
-        let agreed = find_agreeing_median(&walls, majority_count);
-        let find_fallback = || {
-            let is_overdue =
-                now - self.started_at > AGREEMENT_TIMEOUT && walls.len() >= majority_count;
-            let confirmed = self.samples.values().find_map(|sample| sample.confirmed_time);
-            confirmed.or_else(|| is_overdue.then(|| get_lower_median(walls.clone())))
-        };
-        if let Some(bounds) =
-            agreed.or_else(|| if self.is_confirmed { None } else { find_fallback() })
+    /// Follows `source`, unless it has yet to learn of a step that this node knows.
+    pub fn follow_peer(&mut self, source: PeerTime) {
+        if !self.is_confirmed {
+            self.raise_cycle_offset(source.cycle_offset);
+            self.follow_bounds(self.convert_bounds(source));
+            self.is_confirmed = source.is_confirmed;
+        } else if source.cycle_offset >= self.cycle_offset
+            && source.bounds.upper + MAX_REWIND >= self.offset
         {
-            self.follow_bounds(bounds);
-            self.is_confirmed = true;
+            self.follow_bounds(source.bounds);
         }
-        agreed.is_some()
+    }
+
+    /// Catches up with a `peer` that has a larger cycle offset, or whose clients may have had later
+    /// cycles. Returns whether it did.
+    pub fn merge_peer_time(&mut self, now: Micros, peer: PeerTime) -> bool {
+        if !(self.is_confirmed && peer.is_confirmed) {
+            return false;
+        }
+        let is_ahead = peer.bounds.lower > self.offset + MAX_REWIND;
+        let has_larger_offset = peer.cycle_offset > self.cycle_offset;
+        self.raise_cycle_offset(peer.cycle_offset);
+        if is_ahead {
+            self.step_forward(now, peer.bounds);
+        }
+        is_ahead || has_larger_offset
+    }
+
+    /// On a replica: follows `wall`, the wall clock on which a majority of the replicas agree.
+    pub fn follow_majority(&mut self, now: Micros, wall: OffsetBounds) {
+        let last_offset = self.majority_wall_offset.replace(wall.get_middle());
+        if last_offset.is_some_and(|last| !do_offsets_agree(last, wall.get_middle())) {
+            self.majority_stepped_at = now;
+        }
+        if !self.is_confirmed {
+            self.confirm_wall_clock(now, wall);
+        }
+        let bounds = wall.add_offset(self.cycle_offset);
+        let is_settled = now - self.majority_stepped_at >= STEP_HOLD_TIME;
+        if do_offsets_agree(bounds.get_middle(), self.offset) {
+            self.follow_bounds(bounds);
+        } else if !is_settled || !is_clock_set(now, wall.upper) {
+            self.hold_offset();
+        } else if self.offset > bounds.upper + MAX_REWIND {
+            let lead_s = (self.offset - bounds.get_middle() + SECOND / 2) / SECOND;
+            self.raise_cycle_offset(self.cycle_offset + lead_s * SECOND);
+            self.follow_bounds(wall.add_offset(self.cycle_offset));
+        } else {
+            self.step_forward(now, bounds);
+        }
+    }
+
+    pub fn has_heard_majority(&self) -> bool {
+        self.majority_wall_offset.is_some()
+    }
+
+    /// On a replica: takes its first confirmed time from `wall`, but not before the saved cycles.
+    pub fn confirm_wall_clock(&mut self, now: Micros, wall: OffsetBounds) {
+        self.follow_bounds(wall.add_offset(self.cycle_offset));
+        self.pass_saved_time(now);
+        self.is_confirmed = true;
+    }
+
+    /// Returns whether `wall` is set, and no earlier than the newest saved picture.
+    pub fn is_plausible(&self, now: Micros, wall: OffsetBounds) -> bool {
+        is_clock_set(now, wall.upper)
+            && !self.precedes_saved_time(now, wall.upper + self.cycle_offset)
+    }
+
+    pub fn record_saved_picture(&mut self, now: Micros, network_time: Micros, unix_time: Micros) {
+        self.saved_time = network_time.min(NEVER);
+        self.raise_cycle_offset(network_time.saturating_sub(unix_time).min(NEVER));
+        self.pass_saved_time(now);
+    }
+
+    /// Moves a network time that is behind the newest saved picture past that picture.
+    pub fn pass_saved_time(&mut self, now: Micros) {
+        if self.precedes_saved_time(now, self.offset) {
+            let offset =
+                self.saved_time - now + if self.is_confirmed { 0 } else { ASSUMED_DOWNTIME };
+            self.step_forward(now, OffsetBounds { lower: offset, upper: offset });
+        }
+    }
+
+    fn precedes_saved_time(&self, now: Micros, offset: Micros) -> bool {
+        now + offset + MAX_REWIND < self.saved_time
+    }
+
+    /// A confirmed clock keeps its network time, and another its Unix time.
+    fn raise_cycle_offset(&mut self, cycle_offset: Micros) {
+        let increase = (cycle_offset - self.cycle_offset).max(0);
+        self.cycle_offset += increase;
+        self.offset += if self.is_confirmed { 0 } else { increase };
+    }
+
+    fn step_forward(&mut self, now: Micros, bounds: OffsetBounds) {
+        let to_cycle = |offset: Micros| Cycle((now + offset).max(0) as u64 / SECOND as u64);
+        // Otherwise this node is learning how long it was down, and the cycles did pass.
+        let is_wall_step = now - self.majority_stepped_at < 2 * STEP_HOLD_TIME;
+        if is_wall_step && bounds.lower > self.offset + MAX_REWIND {
+            self.skipped_cycles = to_cycle(self.offset) + 1..to_cycle(bounds.lower) + 1;
+        }
+        self.follow_bounds(bounds);
+    }
+
+    /// Returns the network time that has the Unix time of `peer`, and the cycle offset of this node.
+    fn convert_bounds(&self, peer: PeerTime) -> OffsetBounds {
+        peer.bounds.add_offset(self.cycle_offset - peer.cycle_offset)
     }
 }
 
-fn do_offsets_agree(first: Micros, second: Micros) -> bool {
-    first.abs_diff(second) < AGREEMENT_TOLERANCE as u64
-}
-
-/// Of two clocks it takes the earlier, because saved cycle numbers can never go back.
-fn get_lower_median(mut offsets: Vec<OffsetBounds>) -> OffsetBounds {
-    offsets.sort_by_key(|bounds| bounds.get_middle());
-    offsets[(offsets.len() - 1) / 2]
-}
-
-/// Returns the median of a group of at least `min_count` clocks that agree.
-fn find_agreeing_median(offsets: &[OffsetBounds], min_count: usize) -> Option<OffsetBounds> {
-    let median = get_lower_median(offsets.to_vec());
-    let agrees = |bounds: &OffsetBounds| do_offsets_agree(bounds.get_middle(), median.get_middle());
-    let group: Vec<_> = offsets.iter().copied().filter(agrees).collect();
-    (group.len() >= min_count).then(|| get_lower_median(group))
+/// `unix_offset` is a Unix time minus the local time.
+fn is_clock_set(now: Micros, unix_offset: Micros) -> bool {
+    now.saturating_add(unix_offset) >= EARLIEST_UNIX_TIME
 }

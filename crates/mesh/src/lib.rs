@@ -21,6 +21,7 @@ mod seal;
 mod session;
 mod time;
 mod transfer;
+mod wall_votes;
 
 pub use api::*;
 pub use mesh::Mesh;

@@ -42,6 +42,7 @@ use crate::{
     seal::{Sealer, SessionId},
     time::{LocalClock, MILLISECOND, Micros, NEVER, SECOND, to_duration},
     transfer::{MAX_TRANSFER_LIFETIME, OutgoingTransfers, Reassembler},
+    wall_votes::WallVotes,
 };
 
 /// The longest encoding of an advertisement record without its payload.
@@ -61,6 +62,7 @@ pub struct Mesh {
     /// The latest local time that a call has passed.
     now: Micros,
     clock: NetworkClock,
+    wall_votes: WallVotes,
 
     sealer: Sealer,
     key_mismatches: KeyMismatches,
@@ -116,7 +118,8 @@ impl Mesh {
             is_replica,
             local_clock,
             now: time,
-            clock: NetworkClock::new(time, now.wall.0.saturating_sub(time)),
+            clock: NetworkClock::new(now.wall.0.saturating_sub(time)),
+            wall_votes: WallVotes::new(time),
             sealer: Sealer::new(&config.keys),
             key_mismatches: KeyMismatches::default(),
             session: rng.random(),
@@ -320,6 +323,7 @@ impl Mesh {
         self.describe_sink()
     }
 
+    /// Returns the time that numbers the cycles: the Unix time plus the cycle offset.
     pub fn get_network_time(&self, now: Now) -> UnixTime {
         UnixTime(self.clock.to_network_time(self.local_clock.to_local(now.monotonic)))
     }

@@ -111,6 +111,8 @@ pub struct Peer {
     pub payload: Vec<u8>,
     /// The peer's network time minus its local time.
     pub time_offset: Option<Micros>,
+    /// The peer's network time minus its Unix time.
+    pub cycle_offset: Micros,
     pub is_time_confirmed: bool,
     /// The claim that the peer is a sink of.
     pub served_claim: Option<Claim>,
@@ -140,6 +142,7 @@ impl Default for Peer {
             position: None,
             payload: Vec::new(),
             time_offset: None,
+            cycle_offset: 0,
             is_time_confirmed: false,
             served_claim: None,
             neighbour_ids: Vec::new(),

@@ -133,6 +133,8 @@ impl Hello<'_> {
 pub struct NodeState<'a> {
     /// The network time minus the frame's stamp.
     pub time_offset: Micros,
+    /// The network time minus the Unix time.
+    pub cycle_offset_s: u64,
     pub is_time_confirmed: bool,
     pub position: Option<FixedPoint>,
     /// How long frames usually queue for the sender's radio, in each slot of the cycle.

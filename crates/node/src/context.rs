@@ -1,9 +1,9 @@
 //! What every role needs while it handles one input.
 
-use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
+use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use trackmesh_mesh::{Destination, Mesh, Priority};
-use trackmesh_types::{Cycle, Instant, NodeId, Now};
+use trackmesh_types::{Cycle, Instant, NodeId, Now, Picture};
 
 use crate::{Event, Output, Stage, message::Message};
 
@@ -25,6 +25,14 @@ impl Context<'_> {
 
     pub fn get_cycle_start(&self, cycle: Cycle) -> Instant {
         self.mesh.to_instant(cycle.start_time())
+    }
+
+    /// Gives a picture of this node the Unix time of its cycle.
+    pub fn stamp_picture(&self, picture: &mut Arc<Picture>) {
+        let time = self.mesh.to_unix_time(picture.cycle.start_time());
+        if picture.time != time {
+            Arc::make_mut(picture).time = time;
+        }
     }
 
     /// Returns the cycles whose data is of use now. Clocks differ a little, so the next is one.

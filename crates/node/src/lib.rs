@@ -8,6 +8,7 @@ mod arrivals;
 mod backlog;
 mod clustering;
 mod context;
+mod continuity;
 mod dispatch;
 mod feed;
 mod head;

@@ -247,7 +247,7 @@ impl Radar {
                 ]
                 .map(|part| part.parse().unwrap_or(u8::MAX)),
                 key_id: context.mesh.get_key_id(),
-                clock_offset_ms: (context.now.wall.seconds_since(network_time) * 1e3) as i32,
+                clock_offset_ms: context.mesh.get_clock_error_ms(context.now) as i32,
                 next_hop: sink.next_hop,
             },
         });

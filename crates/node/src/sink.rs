@@ -13,6 +13,7 @@ use trackmesh_wire::{
 use crate::{
     Output, Stage,
     context::{Context, REPORT_LIFETIME},
+    continuity::Continuity,
     merge::{Job, Merge, Requester, detours::Detour},
     message::{
         Attempt, Message, Payload, is_detoured, is_report, wrap_detoured, wrap_forwarded,
@@ -43,6 +44,7 @@ pub struct Sink {
     decoder: ReportDecoder<ClusterMessage>,
     merge: Option<Merge>,
     merge_count: u64,
+    continuity: Continuity,
     /// The driver runs the jobs of the merge. Otherwise they run at once.
     pub has_worker: bool,
     /// The merge of a partition that this node still claims but does not serve. An election can
@@ -65,6 +67,7 @@ impl Sink {
             decoder: ReportDecoder::default(),
             merge: None,
             merge_count: 0,
+            continuity: Continuity::default(),
             has_worker: false,
             suspended_merge: None,
             leadership: None,
@@ -210,9 +213,11 @@ impl Sink {
         for (Requester { radar, entry }, reply) in results.replies {
             send_reply(context, entry, radar, &Message::SyncReply(reply));
         }
-        let Some(picture) = results.picture else { return };
+        let Some(mut picture) = results.picture else { return };
+        context.stamp_picture(&mut picture);
         match self.replica.as_mut().filter(|_| picture.scope == Scope::Global) {
             Some(replica) => {
+                self.continuity.link_picture(&mut picture);
                 if replica.propose(context.now.monotonic, picture).is_err() {
                     // The registry is now ahead of the log. It starts again from the saved picture.
                     self.merge = None;
@@ -242,6 +247,9 @@ impl Sink {
         }
         if let Some(token) = pictures.take_confirmation_request(context) {
             replica.request_read(now, token);
+        }
+        if let Some(saved) = replica.get_newest_saved() {
+            context.mesh.record_saved_picture(context.now, &saved);
         }
         while let Some(event) = replica.poll_event() {
             match event {
@@ -284,15 +292,21 @@ impl Sink {
             replica.and_then(|replica| Some((replica.get_leader()?, replica.get_term())));
         let leadership = leadership.filter(|&(leader, _)| leader != context.id || is_leader);
         let has_new_leader = std::mem::replace(&mut self.leadership, leadership) != leadership;
+        let needs_restart = has_new_leader
+            || self
+                .replica
+                .as_ref()
+                .is_some_and(|replica| self.continuity.needs_restart(context, replica));
         let is_obsolete = |merge: &mut Merge| {
-            Some(merge.get_scope()) != scope || (has_new_leader && scope == Some(Scope::Global))
+            Some(merge.get_scope()) != scope || (needs_restart && scope == Some(Scope::Global))
         };
         let stopped = self.merge.take_if(is_obsolete).filter(|m| m.get_scope() != Scope::Global);
         self.suspended_merge = (stopped.or(self.suspended_merge.take()))
             .filter(|merge| context.mesh.get_claimed_scope() == Some(merge.get_scope()));
         let now = context.now.monotonic;
         if let Some(scope) = scope.filter(|_| self.merge.is_none()) {
-            let saved = self.replica.as_ref().and_then(Replica::get_newest_saved);
+            let saved = (self.replica.as_ref())
+                .and_then(|replica| self.continuity.prepare_base(context, scope, replica));
             let resumed = self.suspended_merge.take_if(|merge| merge.get_scope() == scope);
             let earlier = saved.as_ref().and_then(|saved| pictures.find_previous_picture(saved));
             self.merge_count += 1;

@@ -65,7 +65,8 @@ impl PictureEncoder {
             let Some(number) = known_number.or_else(|| self.free_numbers.pop_front()) else {
                 continue;
             };
-            let mut record = SystemTrack { source, number, ..convert_track(track, picture.cycle) };
+            let mut record =
+                SystemTrack { source, number, ..convert_track(track, picture.time.to_cycle()) };
             record.status.is_first = known_number.is_none() || source != previous_source;
             self.last_records.insert(track.id, record);
             records.push(record);
@@ -77,7 +78,8 @@ impl PictureEncoder {
         let status = if is_global { 0 } else { STATUS_DEGRADED }
             | if is_overloaded { STATUS_OVERLOAD } else { 0 };
         let mut datagrams = pack_records(&records);
-        let messages = [Some(status), None].map(|s| encode_service(source, picture.cycle, s));
+        let messages =
+            [Some(status), None].map(|s| encode_service(source, picture.time.to_cycle(), s));
         datagrams.push(encode_block(CATEGORY_SERVICE, &messages.concat()));
         datagrams
     }

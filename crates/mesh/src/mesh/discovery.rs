@@ -77,6 +77,8 @@ impl Mesh {
             peer.payload.clear();
             peer.payload.extend(state.payload.iter().take(MAX_BEACON_PAYLOAD_BYTES));
             peer.time_offset = Some(state.time_offset.clamp(LONG_AGO, NEVER));
+            peer.cycle_offset =
+                state.cycle_offset_s.min((NEVER / SECOND) as u64) as Micros * SECOND;
             peer.is_time_confirmed = state.is_time_confirmed;
             peer.served_claim =
                 state.claims.first().filter(|_| state.is_sink).map(|record| record.claim);
@@ -121,8 +123,8 @@ impl Mesh {
                     record.is_established,
                 );
             }
-            if state.is_time_confirmed && !self.clock.is_confirmed {
-                self.update_clock();
+            if state.is_time_confirmed {
+                self.learn_peer_time(arrival.peer);
             }
         }
         if self.learn_routes(arrival, &hello.routes) {

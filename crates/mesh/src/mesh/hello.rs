@@ -283,6 +283,7 @@ impl Mesh {
     fn make_node_state(&self) -> NodeState<'_> {
         NodeState {
             time_offset: self.clock.offset,
+            cycle_offset_s: (self.clock.cycle_offset / SECOND) as u64,
             is_time_confirmed: self.clock.is_confirmed,
             position: self.position.map(Into::into),
             queue_profile: self.radio.queue_profile.encode(),

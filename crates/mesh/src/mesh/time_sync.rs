@@ -1,15 +1,18 @@
 //! Keeps the network time, and on a replica the contact with the other replicas.
 
-use trackmesh_types::{Interface, NodeId};
+use std::ops::Range;
+
+use trackmesh_types::{Cycle, Interface, NodeId, Now, Picture, UnixTime};
 
 use super::Mesh;
 use crate::{
     Destination, Priority,
-    clock::ReplicaSample,
+    clock::PeerTime,
     peer::{Peer, PeerKey},
     records::{HelloKind, PayloadKind, TimeProbe, encode_into},
     session::OffsetBounds,
     time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND},
+    wall_votes::{ReplicaSample, find_agreeing_median},
 };
 
 const BACKBONE_HELLO_INTERVAL: Micros = 100 * MILLISECOND;
@@ -31,11 +34,34 @@ impl ReplicaContact {
     }
 }
 
-fn get_time_bounds(peer: &Peer) -> Option<OffsetBounds> {
-    Some(peer.session.as_ref()?.offset.add_offset(peer.time_offset?))
+fn get_peer_time(peer: &Peer) -> Option<PeerTime> {
+    let bounds = peer.session.as_ref()?.offset.add_offset(peer.time_offset?);
+    Some(PeerTime { bounds, cycle_offset: peer.cycle_offset, is_confirmed: peer.is_time_confirmed })
 }
 
 impl Mesh {
+    /// Returns the Unix time that corresponds to `network_time`.
+    pub fn to_unix_time(&self, network_time: UnixTime) -> UnixTime {
+        UnixTime(network_time.0.saturating_sub(self.clock.cycle_offset))
+    }
+
+    /// Returns the wall clock of this node minus the Unix time of the network.
+    pub fn get_clock_error_ms(&self, now: Now) -> f64 {
+        now.wall.seconds_since(self.to_unix_time(self.get_network_time(now))) * 1e3
+    }
+
+    /// On a replica: returns the cycles that the last forward step of the majority's wall clocks
+    /// passed over. No time elapsed in them.
+    pub fn get_skipped_cycles(&self) -> Range<Cycle> {
+        self.clock.skipped_cycles.clone()
+    }
+
+    /// On a replica: keeps the network time and the cycle offset from falling behind `picture`.
+    pub fn record_saved_picture(&mut self, now: Now, picture: &Picture) {
+        let now = self.local_clock.to_local(now.monotonic);
+        self.clock.record_saved_picture(now, picture.cycle.start_time().0, picture.time.0);
+    }
+
     /// Returns the backbone peer `id` while the backbone to it works.
     pub(super) fn get_backbone_peer(&self, id: NodeId) -> Option<&Peer> {
         let peer = self.peers.get(&PeerKey::on_backbone(id))?;
@@ -101,8 +127,8 @@ impl Mesh {
         match probe {
             TimeProbe::Request { sent_at } => {
                 let wall = now.saturating_add(self.clock.wall_offset);
-                let confirmed_time =
-                    self.clock.is_confirmed.then(|| self.clock.to_network_time(now));
+                let unix_time = self.clock.to_network_time(now) - self.clock.cycle_offset;
+                let confirmed_time = self.clock.is_confirmed.then_some(unix_time);
                 self.send_probe(
                     origin,
                     TimeProbe::Response { request_sent_at: sent_at, wall, confirmed_time },
@@ -121,8 +147,8 @@ impl Mesh {
                     wall: to_bounds(wall),
                     confirmed_time: confirmed_time.map(to_bounds),
                 };
-                self.clock.add_sample(origin, sample);
-                if !self.clock.is_confirmed {
+                self.wall_votes.add_sample(origin, sample);
+                if !self.clock.has_heard_majority() {
                     self.update_clock();
                     self.update_sink();
                 }
@@ -130,12 +156,58 @@ impl Mesh {
         }
     }
 
+    /// Reacts at once to a hello of the peer `key`, whose time is confirmed.
+    pub(super) fn learn_peer_time(&mut self, key: PeerKey) {
+        let peer_time = self.peers.get(&key).and_then(get_peer_time);
+        let has_news = peer_time.is_some_and(|time| self.clock.merge_peer_time(self.now, time));
+        if has_news {
+            self.trigger_hello();
+        }
+        if has_news || !self.clock.is_confirmed {
+            self.update_clock();
+        }
+    }
+
     /// Follows the best source of time: the majority of the replicas, else the next hop to the
     /// sink, else the neighbours.
     pub(super) fn update_clock(&mut self) {
-        if self.is_replica && self.clock.follow_replicas(self.now, self.replicas.len() + 1) {
-            return;
+        let (old_cycle_offset, old_skipped) = (self.clock.cycle_offset, self.get_skipped_cycles());
+        if !(self.is_replica && self.follow_replicas()) {
+            self.follow_peers();
+            self.clock.pass_saved_time(self.now);
         }
+        if (old_cycle_offset, old_skipped) != (self.clock.cycle_offset, self.get_skipped_cycles()) {
+            let cycle_offset_s = self.clock.cycle_offset / SECOND;
+            tracing::warn!(
+                cycle = self.get_cycle(),
+                cycle_offset_s,
+                "the network time was corrected"
+            );
+            self.trigger_hello();
+        }
+    }
+
+    /// Returns whether the wall clocks of a majority of the replicas agree.
+    fn follow_replicas(&mut self) -> bool {
+        let (now, replica_count) = (self.now, self.replicas.len() + 1);
+        let majority_count = replica_count / 2 + 1;
+        let walls = self.wall_votes.list_walls(now, self.clock.wall_offset);
+        if let Some(wall) = find_agreeing_median(&walls, majority_count) {
+            self.clock.follow_majority(now, wall);
+            return true;
+        }
+        // The earliest plausible clock is the safest, because a later one would skip cycles for good.
+        let rank = |wall: &OffsetBounds| (!self.clock.is_plausible(now, *wall), wall.get_middle());
+        let is_overdue = self.wall_votes.is_agreement_overdue(now) && walls.len() >= majority_count;
+        let earliest = walls.into_iter().min_by_key(rank).filter(|_| is_overdue);
+        let fallback = self.wall_votes.find_confirmed_time().or(earliest);
+        if let Some(wall) = fallback.filter(|_| !self.clock.is_confirmed) {
+            self.clock.confirm_wall_clock(now, wall);
+        }
+        false
+    }
+
+    fn follow_peers(&mut self) {
         let parent = self.get_parent().and_then(|key| self.peers.get(&key));
         let is_source = |peer: &&Peer| peer.is_time_confirmed && peer.is_usable(self.now);
         let source = match parent {
@@ -143,10 +215,8 @@ impl Mesh {
             _ if self.clock.is_confirmed => None,
             _ => self.peers.values().find(is_source).or(parent),
         };
-        if let Some((source, bounds)) = source.and_then(|peer| Some((peer, get_time_bounds(peer)?)))
-        {
-            self.clock.follow_bounds(bounds);
-            self.clock.is_confirmed |= source.is_time_confirmed;
+        if let Some(source) = source.and_then(get_peer_time) {
+            self.clock.follow_peer(source);
         } else if self.clock.is_confirmed {
             self.clock.hold_offset();
         } else {
@@ -154,7 +224,7 @@ impl Mesh {
                 key.interface == Interface::Radio && peer.is_usable(self.now)
             });
             self.clock
-                .follow_median(neighbours.filter_map(|(_, peer)| get_time_bounds(peer)).collect());
+                .follow_median(self.now, neighbours.filter_map(|(_, peer)| get_peer_time(peer)));
         }
     }
 }

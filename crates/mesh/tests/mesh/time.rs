@@ -69,10 +69,19 @@ fn a_partition_root_that_boots_an_hour_off_follows_its_neighbours() {
 }
 
 #[test]
-fn a_lone_replica_ignores_a_step_of_its_wall_clock() {
+fn a_lone_replica_follows_a_step_of_its_wall_clock_once_it_has_lasted() {
     let mut network =
         Network::new_chain(Conditions { outage_share: 0.0, ..Conditions::default() }, 1, 3);
     network.run_for(2 * SECOND);
     network.stations[0].wall_error = HOUR;
-    assert_error_below(&mut network, 5 * SECOND, 1);
+    assert_error_below(&mut network, 4 * SECOND, 1);
+    network.run_for(2 * SECOND);
+    assert!(get_max_error(&network).abs_diff(HOUR as u64) < 10 * MILLISECOND);
+    network.stations[0].wall_error = 0;
+    network.run_for(6 * SECOND);
+    for index in 0..network.stations.len() {
+        let (mesh, now) = (network.get_mesh(index), network.get_now(index));
+        assert_eq!(mesh.get_clock_error_ms(now), 0.0);
+        assert_eq!(mesh.get_network_time(now).seconds_since(now.wall), 3600.0);
+    }
 }

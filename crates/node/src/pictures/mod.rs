@@ -145,7 +145,9 @@ impl Pictures {
     pub fn publish_own_picture(&mut self, context: &mut Context, picture: Picture) {
         // A scope that no other picture has makes this one and the next a reset for every client.
         let scope = context.mesh.reserve_partial_scope();
-        let publication = self.create_publication(Arc::new(Picture { scope, ..picture }));
+        let mut picture = Arc::new(Picture { scope, ..picture });
+        context.stamp_picture(&mut picture);
+        let publication = self.create_publication(picture);
         self.selection.record_own_picture(publication.picture.clone());
         context.outputs.push_back(Output::Picture(publication));
         let answers =

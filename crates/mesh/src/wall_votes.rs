@@ -1,0 +1,79 @@
+//! The wall clocks of the replicas, and the time on which a majority of them agree.
+
+use std::collections::BTreeMap;
+
+use trackmesh_types::NodeId;
+
+use crate::{
+    session::OffsetBounds,
+    time::{MILLISECOND, Micros, SECOND},
+};
+
+/// Two clocks agree if they differ by less than this, measurement error included.
+const AGREEMENT_TOLERANCE: Micros = 200 * MILLISECOND;
+const SAMPLE_LIFETIME: Micros = 3 * SECOND;
+/// How long a new replica waits for a majority that agrees, before it settles for one clock.
+const AGREEMENT_TIMEOUT: Micros = SECOND;
+
+/// The clocks of another replica, each minus the local clock.
+#[derive(Clone, Copy)]
+pub struct ReplicaSample {
+    pub taken_at: Micros,
+    pub wall: OffsetBounds,
+    /// Its network time less its cycle offset.
+    pub confirmed_time: Option<OffsetBounds>,
+}
+
+pub struct WallVotes {
+    started_at: Micros,
+    samples: BTreeMap<NodeId, ReplicaSample>,
+}
+
+impl WallVotes {
+    pub fn new(now: Micros) -> Self {
+        Self { started_at: now, samples: BTreeMap::new() }
+    }
+
+    pub fn add_sample(&mut self, replica: NodeId, sample: ReplicaSample) {
+        // A sample with a retransmission in it is kept only if there is no better one.
+        let is_worse = self.samples.get(&replica).is_some_and(|old| {
+            sample.taken_at - old.taken_at < SAMPLE_LIFETIME / 2
+                && old.wall.get_width() * 2 < sample.wall.get_width()
+        });
+        if !is_worse {
+            self.samples.insert(replica, sample);
+        }
+    }
+
+    /// Returns the recent wall clocks of the other replicas, and the local one.
+    pub fn list_walls(&mut self, now: Micros, own_offset: Micros) -> Vec<OffsetBounds> {
+        self.samples.retain(|_, sample| now - sample.taken_at < SAMPLE_LIFETIME);
+        let own = OffsetBounds { lower: own_offset, upper: own_offset };
+        self.samples.values().map(|sample| sample.wall).chain([own]).collect()
+    }
+
+    pub fn find_confirmed_time(&self) -> Option<OffsetBounds> {
+        self.samples.values().find_map(|sample| sample.confirmed_time)
+    }
+
+    pub fn is_agreement_overdue(&self, now: Micros) -> bool {
+        now - self.started_at > AGREEMENT_TIMEOUT
+    }
+}
+
+pub fn do_offsets_agree(first: Micros, second: Micros) -> bool {
+    first.abs_diff(second) < AGREEMENT_TOLERANCE as u64
+}
+
+fn get_lower_median(mut offsets: Vec<OffsetBounds>) -> OffsetBounds {
+    offsets.sort_by_key(|bounds| bounds.get_middle());
+    offsets[(offsets.len() - 1) / 2]
+}
+
+/// Returns the median of a group of at least `min_count` clocks that agree.
+pub fn find_agreeing_median(offsets: &[OffsetBounds], min_count: usize) -> Option<OffsetBounds> {
+    let median = get_lower_median(offsets.to_vec());
+    let agrees = |bounds: &OffsetBounds| do_offsets_agree(bounds.get_middle(), median.get_middle());
+    let group: Vec<_> = offsets.iter().copied().filter(agrees).collect();
+    (group.len() >= min_count).then(|| get_lower_median(group))
+}

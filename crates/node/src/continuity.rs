@@ -1,0 +1,76 @@
+//! Joins the pictures of a new global merge to the saved ones, across outages and clock steps.
+
+use std::{ops::Range, sync::Arc};
+
+use trackmesh_replication::Replica;
+use trackmesh_types::{Cycle, Picture, Scope};
+
+use crate::context::Context;
+
+/// A new leader takes over within this many cycles of the last saved picture. No restore or
+/// recovery of several replicas is as quick.
+const MAX_FAILOVER_CYCLES: u64 = 2;
+/// No cycle issues more track IDs than this.
+const RESERVED_IDS_PER_CYCLE: u64 = 100_000;
+
+#[derive(Default)]
+pub struct Continuity {
+    /// The last clock step as of the start of the global merge.
+    skipped_cycles: Range<Cycle>,
+    /// The cycle of the picture that the global merge started from: as given to it, and as saved.
+    base_cycles: Option<(Cycle, Cycle)>,
+    proposed_cycle: Option<Cycle>,
+}
+
+impl Continuity {
+    /// Returns the picture from which a new merge of `scope` continues.
+    pub fn prepare_base(
+        &mut self,
+        context: &Context,
+        scope: Scope,
+        replica: &Replica,
+    ) -> Option<Arc<Picture>> {
+        if scope != Scope::Global {
+            return replica.get_newest_saved();
+        }
+        *self = Self { skipped_cycles: context.mesh.get_skipped_cycles(), ..Self::default() };
+        let mut base = replica.get_newest_saved()?;
+        let saved_cycle = base.cycle;
+        // The tracks have not aged in the cycles that a clock step passed over.
+        let Range { start, end } = self.skipped_cycles;
+        let skipped_count = end.cycles_since(start.max(saved_cycle + 1));
+        // After a restore or a recovery, any later cycle may have been saved and lost, and the log
+        // cannot show that. Its IDs stay reserved.
+        let missing_count = context.get_cycle().cycles_since(saved_cycle + skipped_count);
+        let is_failover =
+            missing_count <= MAX_FAILOVER_CYCLES && replica.get_status().members.len() > 1;
+        if !is_failover {
+            let reserved_count = missing_count.max(1).saturating_mul(RESERVED_IDS_PER_CYCLE);
+            Arc::make_mut(&mut base).next_track_id.0 += reserved_count;
+        }
+        if skipped_count > 0 {
+            let Picture { cycle, ending, .. } = Arc::make_mut(&mut base);
+            let cycles = ending.iter_mut().map(|(_, end_cycle)| end_cycle).chain([cycle]);
+            cycles.for_each(|cycle| *cycle = *cycle + skipped_count);
+            self.base_cycles = Some((base.cycle, saved_cycle));
+        }
+        Some(base)
+    }
+
+    /// Returns whether the global merge must start again, because the clocks have stepped.
+    pub fn needs_restart(&self, context: &Context, replica: &Replica) -> bool {
+        self.skipped_cycles != context.mesh.get_skipped_cycles()
+            && self.proposed_cycle <= replica.get_newest_saved().map(|picture| picture.cycle)
+    }
+
+    /// Call it for each global picture, before its proposal.
+    pub fn link_picture(&mut self, picture: &mut Arc<Picture>) {
+        self.proposed_cycle = Some(picture.cycle);
+        if let Some((_, saved_cycle)) = self
+            .base_cycles
+            .take_if(|(given_cycle, _)| picture.previous_cycle == Some(*given_cycle))
+        {
+            Arc::make_mut(picture).previous_cycle = Some(saved_cycle);
+        }
+    }
+}

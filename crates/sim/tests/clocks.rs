@@ -1,0 +1,202 @@
+//! Runs networks in which a majority of the replicas has a wrong clock.
+
+use std::{collections::BTreeMap, path::Path, sync::Arc};
+
+use trackmesh_scenario::Scenario;
+use trackmesh_sim::{Options, search::list_broken_promises, simulate};
+use trackmesh_types::{Picture, Scope, TrackId};
+use trackmesh_verify::{
+    VerifyOptions,
+    recording::{Entry, PictureStore, read_records},
+    verify_run,
+};
+
+const FIRST_UNIX_SECOND: f64 = 1_800_000_000.0;
+const DURATION_S: f64 = 60.0;
+const TARGET_COUNT: usize = 20;
+const HOUR_S: f64 = 3600.0;
+const YEAR_S: f64 = 365.0 * 24.0 * HOUR_S;
+/// Within this time of a correction, the picture is live with its true time.
+const RECOVERY_TIMEOUT_S: f64 = 10.0;
+const CHECKED_PROMISES: [&str; 3] = ["saved_cycles", "exactly_once", "stable_ids"];
+const ALL_ROOTS: &str = "select = 'root'\ncount = 9";
+
+/// The pictures of one client, each with the true time of its receipt in the scenario.
+type Receipts = Vec<(f64, Arc<Picture>)>;
+
+fn format_skew(selection: &str, start_s: f64, end_s: f64, offset_s: f64) -> String {
+    let (duration_s, offset_ms) = (end_s - start_s, offset_s * 1e3);
+    format!(
+        "[[faults]]\naction = 'clock_skew'\n{selection}\nat_s = {start_s}\n\
+         duration_s = {duration_s}\noffset_ms = {offset_ms}\n"
+    )
+}
+
+fn format_kill(start_s: f64, duration_s: f64) -> String {
+    format!(
+        "[[faults]]\naction = 'kill'\n{ALL_ROOTS}\nat_s = {start_s}\nduration_s = {duration_s}\n"
+    )
+}
+
+/// Returns what each client received. Asserts that `CHECKED_PROMISES` held.
+fn run_network(root_count: usize, faults: &str) -> Vec<Receipts> {
+    let roots: String =
+        (0..root_count).map(|index| format!("[[roots]]\nposition_km = [{index}, 0]\n")).collect();
+    let text = format!(
+        "duration_s = {DURATION_S}\n{roots}\
+         [[radars]]\nkind = 'boat'\ncount = 6\narea_km = [0, 0, 9, 9]\nspeed_mps = [5, 5]\n\
+         [[targets]]\ndomain = 'surface'\ncount = {TARGET_COUNT}\narea_km = [0, 0, 9, 9]\nspeed_mps = [5, 5]\n\
+         {faults}"
+    );
+    let scenario = Scenario::parse(&text, Path::new("clocks.toml")).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let outcome = simulate(&scenario, Options::default(), directory.path(), |_| {}).unwrap();
+    assert_eq!(outcome.problems, [""; 0]);
+    let report = verify_run(&[directory.path()], &VerifyOptions::default()).unwrap();
+    let mut failures = list_broken_promises(&report);
+    failures.retain(|failure| CHECKED_PROMISES.iter().any(|key| failure.kind.starts_with(key)));
+    assert_eq!(failures, [], "{faults}");
+    let mut store = PictureStore::open(&[directory.path().to_owned()]).unwrap();
+    let mut clients = BTreeMap::<_, Receipts>::new();
+    read_records(directory.path(), |record| {
+        if let Entry::Received { client, digest, .. } = record.entry {
+            let time_s = record.time.0 as f64 / 1e6 - FIRST_UNIX_SECOND;
+            clients.entry(client).or_default().push((time_s, store.load(digest).unwrap()));
+        }
+    })
+    .unwrap();
+    assert!(!clients.is_empty());
+    clients.into_values().collect()
+}
+
+fn get_cycle_offset_s(picture: &Picture) -> f64 {
+    picture.cycle.start_time().seconds_since(picture.time)
+}
+
+/// Asserts that each second from `start_s` to `end_s` came in time, as a picture with fresh tracks.
+#[track_caller]
+fn assert_live(receipts: &Receipts, start_s: f64, end_s: f64) {
+    let get_time_s = |picture: &Picture| picture.time.to_seconds() as f64 - FIRST_UNIX_SECOND;
+    let log: Vec<_> = (receipts.iter())
+        .map(|(time_s, p)| {
+            format!(
+                "{time_s:.1}: {} +{} {}",
+                get_time_s(p),
+                get_cycle_offset_s(p),
+                count_fresh_tracks(p)
+            )
+        })
+        .collect();
+    for second in (start_s as u32..end_s as u32).map(f64::from) {
+        let is_live = |(time_s, picture): &(f64, Arc<Picture>)| {
+            get_time_s(picture) == second
+                && (second..second + 1.0).contains(time_s)
+                && count_fresh_tracks(picture) > 0
+        };
+        assert!(receipts.iter().any(is_live), "no live picture of second {second} in {log:?}");
+    }
+}
+
+fn count_fresh_tracks(picture: &Picture) -> usize {
+    picture.tracks.iter().filter(|track| !track.is_stale()).count()
+}
+
+fn list_ids_at(receipts: &Receipts, time_s: f64) -> Vec<TrackId> {
+    let (_, picture) = receipts.iter().find(|(received_s, _)| *received_s >= time_s).unwrap();
+    picture.tracks.iter().map(|track| track.id).collect()
+}
+
+fn get_final_offset_s(receipts: &Receipts) -> f64 {
+    get_cycle_offset_s(&receipts[receipts.len() - 1].1)
+}
+
+#[test]
+fn the_picture_recovers_from_a_wrong_majority_and_keeps_its_ids() {
+    let offsets_s = [HOUR_S, YEAR_S, -HOUR_S, 7.5, -2.5, 1.4, -0.6];
+    for (root_count, selection) in
+        [(1, ALL_ROOTS), (3, ALL_ROOTS), (3, "select = 'root'\ncount = 2")]
+    {
+        for offset_s in offsets_s {
+            eprintln!("{root_count} roots, {selection:?}, {offset_s} s");
+            for receipts in run_network(root_count, &format_skew(selection, 15.3, 27.3, offset_s)) {
+                assert_live(&receipts, 27.0 + RECOVERY_TIMEOUT_S, DURATION_S);
+                assert!(get_final_offset_s(&receipts) <= offset_s.abs() + 1.0);
+                if offset_s.abs() >= HOUR_S {
+                    let [before, after] = [14.0, 40.0].map(|time_s| list_ids_at(&receipts, time_s));
+                    assert_eq!(before.iter().filter(|id| after.contains(id)).count(), TARGET_COUNT);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn the_picture_recovers_when_every_clock_was_wrong() {
+    for offset_s in [HOUR_S, -HOUR_S] {
+        let selections = [ALL_ROOTS, "select = 'radar'\ncount = 9"];
+        let faults = selections.map(|selection| format_skew(selection, 15.3, 27.3, offset_s));
+        for receipts in run_network(3, &faults.concat()) {
+            assert_live(&receipts, 27.0 + RECOVERY_TIMEOUT_S, DURATION_S);
+        }
+    }
+}
+
+#[test]
+fn a_wrong_minority_or_a_brief_error_changes_nothing() {
+    for (selection, end_s) in [("select = 'root_leader'", 40.0), (ALL_ROOTS, 17.5)] {
+        for offset_s in [HOUR_S, -HOUR_S] {
+            for receipts in run_network(3, &format_skew(selection, 15.0, end_s, offset_s)) {
+                assert_live(&receipts, 10.0, DURATION_S);
+                assert_eq!(get_final_offset_s(&receipts), 0.0);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_lone_root_follows_a_clock_that_is_set_after_its_first_boot() {
+    for receipts in run_network(1, &format_skew(ALL_ROOTS, 0.0, 20.0, -HOUR_S)) {
+        assert_live(&receipts, 20.0 + RECOVERY_TIMEOUT_S, DURATION_S);
+        assert_eq!(get_final_offset_s(&receipts), 0.0);
+    }
+}
+
+#[test]
+fn a_root_that_reboots_with_an_unset_clock_keeps_the_time_of_its_radars() {
+    let faults = format_kill(15.0, 8.0) + &format_skew(ALL_ROOTS, 14.0, 40.0, -30.0 * YEAR_S);
+    let clients = run_network(1, &faults);
+    assert_live(&clients[0], 30.0, DURATION_S);
+    assert_eq!(get_final_offset_s(&clients[0]), 0.0);
+}
+
+/// The archives are then ahead of the time with a cycle offset of 0, and the radars are further
+/// ahead by the downtime.
+#[test]
+fn roots_that_restart_after_the_correction_continue_the_cycles_of_the_radars() {
+    for root_count in [1, 3] {
+        let faults = format_skew(ALL_ROOTS, 10.0, 21.0, HOUR_S) + &format_kill(20.0, 20.0);
+        let clients = run_network(root_count, &faults);
+        assert_live(&clients[0], 43.0, DURATION_S);
+        assert_eq!(get_final_offset_s(&clients[0]), HOUR_S);
+    }
+}
+
+#[test]
+fn a_partition_has_the_true_time_after_a_correction_and_rejoins() {
+    let partition = "[[faults]]\naction = 'partition'\nselect = 'radar'\ncount = 3\nat_s = 30\nduration_s = 15\n";
+    let clients = run_network(3, &(format_skew(ALL_ROOTS, 8.0, 18.0, HOUR_S) + partition));
+    let is_partial = |(_, picture): &(f64, Arc<Picture>)| picture.scope != Scope::Global;
+    let cut_off = clients.iter().find(|receipts| receipts.iter().any(is_partial)).unwrap();
+    assert_live(cut_off, 37.0, 44.0);
+    assert_live(&clients[0], 33.0, DURATION_S);
+}
+
+#[test]
+fn a_partition_that_missed_the_whole_error_rejoins() {
+    let partition = "[[faults]]\naction = 'partition'\nselect = 'radar'\ncount = 3\nat_s = 10\nduration_s = 30\n";
+    let clients = run_network(3, &(format_skew(ALL_ROOTS, 15.0, 25.0, HOUR_S) + partition));
+    assert_live(&clients[0], 35.0, DURATION_S);
+    assert_eq!(get_final_offset_s(&clients[0]), HOUR_S);
+    let (_, last_picture) = &clients[0][clients[0].len() - 5];
+    assert!(last_picture.radars.iter().map(|radar| radar.age_cycles).eq([0; 6]));
+}
