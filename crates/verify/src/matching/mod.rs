@@ -2,14 +2,16 @@
 
 mod assignment;
 mod resolved;
+mod reused_numbers;
 
 use assignment::{Edges, Pairs};
 use rayon::prelude::*;
 pub use resolved::ResolvedTrack;
+use reused_numbers::ReusedNumbers;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use trackmesh_scenario::TargetId;
-use trackmesh_types::{Picture, TrackId};
+use trackmesh_types::{NodeId, Picture, TrackId};
 
 use crate::truth::Truth;
 
@@ -58,7 +60,10 @@ impl TrackState {
 
 /// The state of each track in the previous picture.
 #[derive(Default)]
-pub struct PairHistory(FxHashMap<TrackId, TrackState>);
+pub struct PairHistory {
+    states: FxHashMap<TrackId, TrackState>,
+    reused_numbers: ReusedNumbers,
+}
 
 pub struct Matching {
     /// By track index.
@@ -71,15 +76,28 @@ pub struct Matching {
 }
 
 impl Matching {
-    /// Returns a maximum matching, and advances `history` to `picture`.
-    pub fn compute(picture: &Picture, truth: &Truth, history: &mut PairHistory) -> Self {
+    /// Returns a maximum matching, and advances `history` from `previous` to `picture`.
+    pub fn compute(
+        picture: &Picture,
+        previous: Option<&Picture>,
+        truth: &Truth,
+        is_established: impl Fn(NodeId) -> bool + Sync,
+        history: &mut PairHistory,
+    ) -> Self {
         let frame = truth.get_frame();
         let get_target_id = |index: usize| frame.targets[index].state.id;
         let (tracks, (previous_states, edges)): (Vec<_>, (Vec<_>, Vec<Edges>)) =
             (picture.tracks.par_iter().enumerate().with_min_len(256))
                 .map(|(track_index, track)| {
-                    let resolved = ResolvedTrack::resolve(track, truth);
-                    let state = history.0.get(&track.id).copied().unwrap_or_default();
+                    let resolved = ResolvedTrack::resolve_with(track, truth, |source| {
+                        history.reused_numbers.find_record(
+                            truth,
+                            previous,
+                            (track, source),
+                            &is_established,
+                        )
+                    });
+                    let state = history.states.get(&track.id).copied().unwrap_or_default();
                     let rank = (picture.tracks.len() - track_index) as i128;
                     let to_edge = |&index: &usize| {
                         (index, state.compute_weight(&resolved, get_target_id(index)) + rank)
@@ -89,13 +107,14 @@ impl Matching {
                 })
                 .unzip();
         let pairs = Pairs::compute(&edges, frame.targets.len());
-        history.0.clear();
+        history.reused_numbers.add_picture(truth, picture, &tracks);
+        history.states.clear();
         let mut is_settled = Vec::with_capacity(tracks.len());
         let mut extras = FxHashMap::<_, SmallVec<_>>::default();
         for (track_index, track) in tracks.iter().enumerate() {
             let paired_target = pairs.target_of_track[track_index].map(get_target_id);
             let state = previous_states[track_index].compute_next(track, paired_target);
-            history.0.insert(picture.tracks[track_index].id, state);
+            history.states.insert(picture.tracks[track_index].id, state);
             is_settled.push(state.is_settled);
             if paired_target.is_none() {
                 for target_index in track.targets.iter().filter_map(|&id| frame.find_index(id)) {

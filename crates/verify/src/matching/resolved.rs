@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 use trackmesh_scenario::{Observation, TargetId};
-use trackmesh_types::{Ecef, GeoPoint, Track};
+use trackmesh_types::{Ecef, GeoPoint, Source, Track};
 
 use crate::truth::{SourceRecord, Truth, extrapolate_position};
 
@@ -20,9 +20,17 @@ pub struct ResolvedTrack {
 }
 
 impl ResolvedTrack {
+    /// Takes each source for the newest local track with that number.
     pub fn resolve(track: &Track, truth: &Truth) -> Self {
-        let sources: SmallVec<[_; 8]> =
-            track.sources.iter().map(|&source| truth.sources.find(source)).collect();
+        Self::resolve_with(track, truth, |source| truth.sources.find(source))
+    }
+
+    pub fn resolve_with(
+        track: &Track,
+        truth: &Truth,
+        find_record: impl Fn(Source) -> Option<SourceRecord>,
+    ) -> Self {
+        let sources: SmallVec<[_; 8]> = track.sources.iter().copied().map(find_record).collect();
         let mut targets = SmallVec::<[TargetId; 2]>::new();
         for record in sources.iter().flatten() {
             if !targets.contains(&record.target) {

@@ -8,7 +8,7 @@ use super::Case;
 use crate::{
     history::History,
     matching::ResolvedTrack,
-    truth::{Holding, Vantage},
+    truth::{Holding, SourceRecord, Vantage},
     view::{MatchedPicture, Scene},
 };
 
@@ -86,12 +86,13 @@ impl Example {
     /// Adds a track of the current picture.
     pub fn with_track(mut self, matched: &MatchedPicture, track: &Track) -> Self {
         let scene = matched.scene;
-        let index = matched.picture.tracks.binary_search_by_key(&track.id, |track| track.id).ok();
-        let target_index = index.and_then(|index| matched.matching.pairs.target_of_track[index]);
+        let mut tracks = matched.picture.tracks.iter();
+        let Some(index) = tracks.position(|other| other.id == track.id) else { return self };
+        let target_index = matched.matching.pairs.target_of_track[index];
         let evidence = TrackEvidence {
             matched_target: target_index.map(|index| scene.get_target_id(index)),
-            is_settled: index.is_some_and(|index| matched.matching.is_settled[index]),
-            ..describe_track(scene, track, scene.step.into())
+            is_settled: matched.matching.is_settled[index],
+            ..describe_track(scene, track, &matched.matching.tracks[index], scene.step.into())
         };
         if !self.tracks.contains(&evidence) {
             self.tracks.push(evidence);
@@ -104,7 +105,10 @@ impl Example {
         if let Some(previous) = &matched.previous {
             let step = matched.scene.history.to_run_time_s(previous.time) as i64;
             let track = previous.find_track(id);
-            self.tracks.extend(track.map(|track| describe_track(matched.scene, track, step)));
+            self.tracks.extend(track.map(|track| {
+                let resolved = ResolvedTrack::resolve(track, matched.scene.truth);
+                describe_track(matched.scene, track, &resolved, step)
+            }));
         }
         self
     }
@@ -143,9 +147,13 @@ fn describe_target(scene: &Scene, target_index: usize) -> TargetEvidence {
     }
 }
 
-fn describe_track(scene: &Scene, track: &Track, step: i64) -> TrackEvidence {
+fn describe_track(
+    scene: &Scene,
+    track: &Track,
+    resolved: &ResolvedTrack,
+    step: i64,
+) -> TrackEvidence {
     let truth = scene.truth;
-    let resolved = ResolvedTrack::resolve(track, truth);
     let describe_distance = |&id: &TargetId| match truth.get_frame().find_index(id) {
         None => format!("target {id} has vanished"),
         Some(index) => {
@@ -155,9 +163,9 @@ fn describe_track(scene: &Scene, track: &Track, step: i64) -> TrackEvidence {
             format!("target {id}: {distance_m:.0} m, {sigmas:.1} sigma")
         }
     };
-    let describe_source = |&source: &Source| {
+    let describe_source = |(&source, record): (&Source, &Option<SourceRecord>)| {
         let name = format_source(source);
-        let Some(record) = truth.sources.find(source) else { return format!("{name} is unknown") };
+        let Some(record) = record else { return format!("{name} is unknown") };
         let steps = if record.last_step == scene.step {
             format!("since step {}", record.first_step)
         } else {
@@ -175,6 +183,6 @@ fn describe_track(scene: &Scene, track: &Track, step: i64) -> TrackEvidence {
         matched_target: None,
         is_settled: false,
         distances: resolved.targets.iter().map(describe_distance).collect(),
-        sources: track.sources.iter().map(describe_source).collect(),
+        sources: track.sources.iter().zip(&resolved.sources).map(describe_source).collect(),
     }
 }

@@ -4,22 +4,17 @@
 //! picture, and the new noise of its sources, weighted by their inverse covariances. A prediction
 //! cannot know the new noise, so its angle is uniform. The angle of a fresh track is concentrated
 //! near zero. A CUSUM of the log-likelihood ratio of these two hypotheses runs for each track, for
-//! each 25 km square and for the whole picture. `journal/freshness-test.md` has the derivation.
-
-use std::collections::BTreeMap;
+//! each square of 2 and 25 km and for the whole picture. `journal/freshness-test.md` has the derivation.
+//! Each area also has the CUSUMs of `dead_reckoning`.
 
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use trackmesh_scenario::{Observation, TargetId};
-use trackmesh_types::{GeoPoint, LocalPlane, NodeId, Track, TrackId};
+use trackmesh_types::{GeoPoint, LocalPlane, NodeId, Source, Track, TrackId};
 
-use super::{Case, Example, Tally, ViolationKind};
-use crate::{
-    figures::{Region, to_region},
-    history::Step,
-    view::MatchedPicture,
-};
+use super::{Case, Example, Tally, ViolationKind, dead_reckoning};
+use crate::{history::Step, truth::SourceRecord, view::MatchedPicture};
 
 /// The mean cosine under the hypothesis "fresh", which is a wrapped Cauchy distribution, for a
 /// track that fuses all its sources. Samples with about half this mean do not drift to an alarm.
@@ -28,6 +23,8 @@ const TRACK_CONCENTRATION: f64 = 0.6;
 const AREA_CONCENTRATION: f64 = 0.25;
 /// A fresh track raises a false alarm in fewer than e⁻²⁰ of its samples.
 const ALARM_THRESHOLD: f64 = 20.0;
+/// The tracks of one head can fill a small square, but be few in a large one.
+const SQUARE_SIDES_KM: [i32; 2] = [2, 25];
 /// Smaller noise is hidden by the rounding of positions.
 const MIN_INNOVATION_M: f64 = 2.0;
 
@@ -43,10 +40,22 @@ struct Sample {
     /// The correlation to expect between the data in the track and that of all its sources. It is
     /// below 1 if the claimed accuracy shows that only some sources arrived in time.
     coupling: f64,
-    region: Region,
+    sector_position_m: [f64; 2],
+    dead_reckoning_evidence: [f64; 2],
 }
 
 impl Sample {
+    fn list_areas(&self) -> [Area; 3] {
+        let [small, large] = SQUARE_SIDES_KM.map(|side_km| {
+            let side_m = f64::from(side_km) * 1e3;
+            (
+                side_km,
+                self.sector_position_m.map(|metres| (metres / side_m).floor() as i32 * side_km),
+            )
+        });
+        [None, Some(small), Some(large)]
+    }
+
     /// Returns the log-likelihood ratio of "predicted" over "fresh".
     fn compute_evidence(&self, full_concentration: f64) -> f64 {
         let concentration = full_concentration * self.coupling;
@@ -55,12 +64,16 @@ impl Sample {
     }
 }
 
+/// A square as its side and its south-west corner in kilometres, or `None` for the whole picture.
+type Area = Option<(i32, [i32; 2])>;
+/// One sum for the angles, then one for each of `dead_reckoning::PREDICTED_SHARES`.
+type AreaSums = [f64; 3];
+
 #[derive(Default)]
 pub struct FreshnessChecker {
     last_step: Option<Step>,
     tracks: FxHashMap<TrackId, TrackState>,
-    /// The key `None` is the whole picture.
-    area_cusums: BTreeMap<Option<Region>, f64>,
+    area_cusums: FxHashMap<Area, AreaSums>,
     cosine_sum: f64,
     sample_count: u64,
 }
@@ -74,7 +87,7 @@ impl FreshnessChecker {
             .filter_map(|(index, track)| self.measure_track(matched, index, track, is_successive))
             .collect();
         self.tracks.clear();
-        let mut area_evidence = BTreeMap::<Option<Region>, f64>::new();
+        let mut area_evidence = FxHashMap::<Area, AreaSums>::default();
         let mut report = |subject: u64, name: String, track: Option<&Track>| {
             tally.add_case(Case::new(ViolationKind::NotFresh, scene.step, subject), |case| {
                 let message = format!("{name} claimed age 0 without following the new noise");
@@ -86,9 +99,12 @@ impl FreshnessChecker {
             if let Some(sample) = sample {
                 self.cosine_sum += sample.cosine;
                 self.sample_count += 1;
-                let evidence = sample.compute_evidence(AREA_CONCENTRATION);
-                *area_evidence.entry(None).or_default() += evidence;
-                *area_evidence.entry(Some(sample.region)).or_default() += evidence;
+                let [few, many] = sample.dead_reckoning_evidence;
+                let evidence = [sample.compute_evidence(AREA_CONCENTRATION), few, many];
+                for area in sample.list_areas() {
+                    let sums = area_evidence.entry(area).or_default();
+                    sums.iter_mut().zip(evidence).for_each(|(sum, term)| *sum += term);
+                }
                 if update_cusum(&mut state.cusum, sample.compute_evidence(TRACK_CONCENTRATION)) {
                     report(track.id.0, format!("track {}", track.id), Some(track));
                 }
@@ -96,10 +112,17 @@ impl FreshnessChecker {
             self.tracks.insert(track.id, state);
         }
         for (area, evidence) in area_evidence {
-            if update_cusum(self.area_cusums.entry(area).or_default(), evidence) {
-                let name = area.map_or("the picture".into(), |region| format!("square {region:?}"));
-                report(u64::MAX - u64::from(scene.step), format!("the tracks of {name}"), None);
-            }
+            let cusums = self.area_cusums.entry(area).or_default();
+            let alarms = [0, 1, 2].map(|index| update_cusum(&mut cusums[index], evidence[index]));
+            let subject = match alarms {
+                [false, false, false] => continue,
+                [true, ..] => "the tracks",
+                [false, ..] => "dead-reckoned tracks",
+            };
+            let name = area.map_or("the picture".into(), |(side_km, corner_km)| {
+                format!("the {side_km} km square at {corner_km:?}")
+            });
+            report(u64::MAX - u64::from(scene.step), format!("{subject} of {name}"), None);
         }
     }
 
@@ -132,7 +155,13 @@ impl FreshnessChecker {
             (innovation_length_m >= MIN_INNOVATION_M).then(|| Sample {
                 cosine,
                 coupling,
-                region: to_region(target),
+                sector_position_m: target.sector_position_m,
+                dead_reckoning_evidence: find_updated_predecessor(matched, track_index).map_or(
+                    [0.0; 2],
+                    |previous| {
+                        dead_reckoning::compute_evidence(&plane, previous, innovation_length_m)
+                    },
+                ),
             })
         };
         let is_testable = is_successive && !track.is_stale();
@@ -141,6 +170,24 @@ impl FreshnessChecker {
             .and_then(measure);
         Some((track, TrackState { target: target.id, error_m, cusum }, sample))
     }
+}
+
+/// Returns the track in the last picture, unless a source that is data lacks a new observation. A
+/// track that rests on such a source is fresh, and yet lies on its prediction.
+fn find_updated_predecessor<'a>(
+    matched: &'a MatchedPicture,
+    track_index: usize,
+) -> Option<&'a Track> {
+    let (track, resolved) =
+        (&matched.picture.tracks[track_index], &matched.matching.tracks[track_index]);
+    let (truth, step) = (matched.scene.truth, matched.scene.step);
+    let is_repeated = |(source, record): (&Source, &Option<SourceRecord>)| {
+        record.filter(|record| record.has_data(step)).is_some_and(|record| {
+            truth.get_observation(source.radar, record.observation_index).innovation_m == [0.0; 2]
+        })
+    };
+    let has_repeated = track.sources.iter().zip(&resolved.sources).any(is_repeated);
+    matched.previous.as_ref().filter(|_| !has_repeated)?.find_track(track.id)
 }
 
 /// Returns the listed local tracks whose radars can deliver. If there are none, a fresh track can

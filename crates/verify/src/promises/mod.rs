@@ -3,6 +3,7 @@
 mod ambiguity;
 pub mod balance;
 pub mod coverage;
+mod dead_reckoning;
 pub mod delivery;
 mod ends;
 mod exactly_once;

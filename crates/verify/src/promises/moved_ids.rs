@@ -1,20 +1,18 @@
 //! An ID whose pair was settled does not pass to another target while one of its sources lasts.
 
-use std::sync::Arc;
-
 use rustc_hash::FxHashMap;
 use trackmesh_scenario::TargetId;
 use trackmesh_types::{Source, Track, TrackId};
 
 use super::{Case, Example, Tally, ViolationKind, ambiguity, example::format_source};
-use crate::{history::Step, view::MatchedPicture};
+use crate::{history::Step, truth::SourceRecord, view::MatchedPicture};
 
 /// The last picture of a pair that has been settled.
 struct SettledPair {
     target: TargetId,
     step: Step,
     update_step: Step,
-    sources: Arc<[Source]>,
+    sources: Vec<(Source, SourceRecord)>,
 }
 
 #[derive(Default)]
@@ -38,9 +36,13 @@ impl MovedIdChecker {
             if let Some(old) = old.as_ref().filter(|old| old.target != target) {
                 check_move(matched, track, old, target, tally);
             }
-            if matching.is_settled[track_index] || old.is_some_and(|old| old.target == target) {
-                let (update_step, sources) =
-                    (matched.get_update_step(track), track.sources.clone());
+            let is_continued = old.as_ref().is_some_and(|old| old.target == target);
+            if matching.is_settled[track_index] || is_continued {
+                let mut sources = old.map(|old| old.sources).unwrap_or_default();
+                sources.clear();
+                let records = track.sources.iter().zip(&matching.tracks[track_index].sources);
+                sources.extend(records.filter_map(|(&source, &record)| Some((source, record?))));
+                let update_step = matched.get_update_step(track);
                 let pair = SettledPair { target, step: scene.step, update_step, sources };
                 self.pairs.insert(track.id, pair);
             }
@@ -56,12 +58,8 @@ fn check_move(
     tally: &mut Tally,
 ) {
     let (scene, sources) = (matched.scene, &matched.scene.truth.sources);
-    // A number that is in use again names another local track.
-    let is_live = |source: &&Source| {
-        sources.find(**source).is_some_and(|record| record.first_step <= old.step)
-            && sources.find_end_step(**source).is_none()
-    };
-    let Some(&live_source) = old.sources.iter().find(is_live) else { return };
+    let is_live = |(source, record): &&(Source, SourceRecord)| sources.is_live(*source, record);
+    let Some(&(live_source, _)) = old.sources.iter().find(is_live) else { return };
     let ambiguous = ambiguity::list_confusable(scene, old.target, old.update_step).next().is_some();
     let case = Case { ambiguous, ..Case::new(ViolationKind::IdMoved, scene.step, track.id.0) };
     tally.add_case(case, |case| {

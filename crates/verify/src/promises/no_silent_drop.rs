@@ -60,14 +60,18 @@ fn check_sources(matched: &MatchedPicture, tally: &mut Tally) {
 /// Checks that a track with a live source lists none that ended over 3 cycles ago.
 fn check_ended_sources(matched: &MatchedPicture, tally: &mut Tally) {
     let scene = matched.scene;
-    let is_live = |&source: &Source| scene.truth.sources.find_end_step(source).is_none();
+    let is_live = |(&source, record): (&Source, &Option<SourceRecord>)| {
+        record.is_some_and(|record| scene.truth.sources.is_live(source, &record))
+    };
     for (track, resolved) in matched.picture.tracks.iter().zip(&matched.matching.tracks) {
         let ended = (track.sources.iter().zip(&resolved.sources))
             .filter(|(_, record)| record.is_none_or(|record| record.last_step < scene.step))
             .find_map(|(&source, _)| {
                 Some((source, matched.known_ends.find_end_step(scene, source, GRACE_CYCLES + 1)?))
             });
-        let Some((source, end_step)) = ended.filter(|_| track.sources.iter().any(is_live)) else {
+        let Some((source, end_step)) =
+            ended.filter(|_| track.sources.iter().zip(&resolved.sources).any(is_live))
+        else {
             continue;
         };
         let case = Case::new(ViolationKind::EndedSourceListed, scene.step, track.id.0);

@@ -41,6 +41,8 @@ impl SourceRecord {
 #[derive(Default)]
 struct RadarSources {
     records: FxHashMap<(Boot, TrackNumber), SourceRecord>,
+    /// The local track that had each number before the one in `records`.
+    replaced_records: FxHashMap<(Boot, TrackNumber), SourceRecord>,
     /// Each boot with the first and last step in which it was fed, oldest first.
     boots: Vec<(Boot, Step, Step)>,
     /// The record of each current observation under the newest boot.
@@ -69,12 +71,15 @@ impl RadarSources {
                 let data_mask = record.data_mask << 1 | new.data_mask;
                 SourceRecord { first_step: record.first_step, data_mask, ..new }
             } else {
+                self.replaced_records.extend((record.first_step < step).then_some((key, *record)));
                 new
             };
             self.current_records.push(*record);
         }
         if step.is_multiple_of(PURGE_INTERVAL_CYCLES) {
-            self.records.retain(|_, record| record.last_step + RETENTION_CYCLES > step);
+            for records in [&mut self.records, &mut self.replaced_records] {
+                records.retain(|_, record| record.last_step + RETENTION_CYCLES > step);
+            }
         }
     }
 }
@@ -120,6 +125,22 @@ impl SourceTable {
     pub fn find(&self, source: Source) -> Option<SourceRecord> {
         let radar = self.radars.get(self.to_sensor_index(source.radar))?;
         radar.records.get(&(source.boot, source.number)).copied()
+    }
+
+    /// Returns the local track that `source` named before its number was last reused.
+    pub fn find_replaced(&self, source: Source) -> Option<SourceRecord> {
+        let radar = self.radars.get(self.to_sensor_index(source.radar))?;
+        radar.replaced_records.get(&(source.boot, source.number)).copied()
+    }
+
+    /// Returns whether the number of `source` has been reused since `record`.
+    pub fn is_replaced(&self, source: Source, record: &SourceRecord) -> bool {
+        self.find(source).is_some_and(|newest| newest.first_step != record.first_step)
+    }
+
+    /// Returns whether the local track of `source` and `record` has not ended.
+    pub fn is_live(&self, source: Source, record: &SourceRecord) -> bool {
+        !self.is_replaced(source, record) && self.find_end_step(source).is_none()
     }
 
     /// Returns the boot that last got a list on `radar`.

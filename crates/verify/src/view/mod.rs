@@ -194,7 +194,15 @@ impl Matcher {
     ) -> Option<MatchedPicture<'a>> {
         self.known_ends.add_scene(scene);
         let (picture, deliveries) = picture?;
-        let matching = Matching::compute(&picture, scene.truth, &mut self.pairs);
+        let previous = self.previous.replace(picture.clone());
+        let is_established = |radar| scene.is_established(radar);
+        let matching = Matching::compute(
+            &picture,
+            previous.as_deref(),
+            scene.truth,
+            is_established,
+            &mut self.pairs,
+        );
         self.known_ends.add_picture(scene.step, &picture, &matching);
         self.unrecognizable.add_picture(scene, &picture, &matching);
         let sources =
@@ -202,7 +210,6 @@ impl Matcher {
                 track.sources.iter().copied().zip(resolved.sources.iter().copied())
             });
         let listings = ListingCounts::compute(scene.history, scene.truth, sources);
-        let previous = self.previous.replace(picture.clone());
         let previous = previous.filter(|previous| previous.scope == picture.scope);
         let Self { known_ends, unrecognizable, .. } = self;
         Some(MatchedPicture {

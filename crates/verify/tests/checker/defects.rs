@@ -2,7 +2,6 @@
 
 use std::{ops::Range, sync::Arc};
 
-use trackmesh_scenario::World;
 use trackmesh_types::{EndReason, EndedTrack, Picture, Track, TrackId};
 use trackmesh_verify::{ViolationKind::*, recording::Entry};
 
@@ -36,17 +35,6 @@ pub fn add_duplicate(
 pub fn swap_ids(run: &mut Run, [first, second]: [TrackId; 2], steps: Range<usize>) {
     for (old_id, new_id) in [(first, UNUSED_ID), (second, first), (UNUSED_ID, second)] {
         run.edit_track(old_id, steps.clone(), |track| track.id = new_id);
-    }
-}
-
-fn edit_head_loads(run: &mut Run, step: usize, factors: [f64; 3]) {
-    for (_, entry) in &mut run.events {
-        if let Entry::HeadDeclared { node, cycle, load }
-        | Entry::ReportDelivered { node, cycle, track_count: load } = entry
-            && *cycle == to_cycle(step)
-        {
-            *load = (f64::from(*load) * factors[HEADS.binary_search(node).unwrap()]) as u32;
-        }
     }
 }
 
@@ -227,57 +215,6 @@ fn a_coasting_track_may_not_claim_age_zero() {
     assert_violations(&run.verify(), &[("no_silent_drop", WrongAge)]);
 }
 
-/// Replaces the positions of the tracks that `is_faked` accepts by predictions from the truthful
-/// picture before, and leaves their ages alone.
-fn pass_off_predictions(run: &mut Run, steps: Range<usize>, is_faked: impl Fn(&Track) -> bool) {
-    for step in steps.rev() {
-        let previous = run.pictures[step - 1].clone();
-        for track in run.pictures[step].tracks.iter_mut().filter(|track| is_faked(track)) {
-            if let Some(previous_track) = previous.find_track(track.id) {
-                track.position = previous_track.position;
-                predict_track(track);
-            }
-        }
-    }
-}
-
-#[test]
-fn one_predicted_track_passed_off_as_fresh_is_caught() {
-    let mut run = Run::new(BUSY_SECTOR);
-    let id = run.find_steady_id(0);
-    pass_off_predictions(&mut run, 1..END_STEP, |track| track.id == id);
-    let report = run.verify();
-    assert_violations(&report, &[("no_silent_drop", NotFresh)]);
-    assert_eq!(report.promises.no_silent_drop.examples[0].tracks[0].id, id.to_string());
-}
-
-#[test]
-fn one_predicted_picture_passed_off_as_fresh_is_caught() {
-    let targets =
-        "{ domain = 'surface', count = 1000, area_km = [2, 2, 8, 8], speed_mps = [0, 0] }";
-    let mut run = Run::new(&describe_still_sector(targets));
-    pass_off_predictions(&mut run, 15..16, |_| true);
-    assert_violations(&run.verify(), &[("no_silent_drop", NotFresh)]);
-}
-
-#[test]
-fn a_track_that_fuses_only_one_of_its_sources_is_fresh() {
-    let mut run = Run::new(BUSY_SECTOR);
-    let mut world = World::new(&run.scenario);
-    for (step, picture) in run.pictures.iter_mut().enumerate() {
-        world.advance();
-        for track in picture.tracks.iter_mut().filter(|track| !track.is_stale()) {
-            let source = track.sources[step % track.sources.len()];
-            let sensor = world.get_sensor(source.radar).unwrap();
-            let mut observations = sensor.get_observations().iter();
-            let used = observations.find(|o| sensor.get_number(1, o) == source.number).unwrap();
-            track.position = used.position.to_geo_point().into();
-            track.accuracy_m = (used.covariance.xx + used.covariance.yy).sqrt() as u32;
-        }
-    }
-    assert_violations(&run.verify(), &[]);
-}
-
 #[test]
 fn a_repeated_cycle_is_caught() {
     let mut recording = Run::new(BUSY_SECTOR).deliver();
@@ -347,40 +284,6 @@ fn pictures_that_trail_by_over_three_seconds_are_late() {
         recording.find_receipt(0, step).time = to_time(step as f64 + delay_s);
     }
     assert_violations(&recording.verify(), &[("exactly_once", PictureLate)]);
-}
-
-#[test]
-fn an_overloaded_head_is_caught_after_ten_stable_cycles() {
-    let overload = [("balance", HeadOverloaded)];
-    for (step, factor, expected) in [(9, 1.6, &[][..]), (10, 1.4, &[]), (10, 1.6, &overload)] {
-        let mut run = Run::new(BUSY_SECTOR);
-        edit_head_loads(&mut run, step, [factor, 1.0, 2.0 - factor]);
-        assert_violations(&run.verify(), expected);
-    }
-}
-
-#[test]
-fn loads_must_agree_with_the_generator_and_the_picture() {
-    for factor in [0.01, 1.2] {
-        let mut run = Run::new(BUSY_SECTOR);
-        edit_head_loads(&mut run, 20, [factor; 3]);
-        assert_violations(&run.verify(), &[("balance", LoadsUnaccounted)]);
-    }
-}
-
-#[test]
-fn the_sum_of_loads_is_limited_before_membership_has_settled() {
-    let mut run = Run::new(BUSY_SECTOR);
-    edit_head_loads(&mut run, 5, [1.2; 3]);
-    assert_violations(&run.verify(), &[("balance", LoadsUnaccounted)]);
-}
-
-#[test]
-fn a_cycle_without_heads_is_caught() {
-    let mut run = Run::new(BUSY_SECTOR);
-    run.events
-        .retain(|(_, e)| !matches!(e, Entry::HeadDeclared { cycle, .. } if *cycle == to_cycle(20)));
-    assert_violations(&run.verify(), &[("balance", TooFewHeads), ("balance", HeadlessTracks)]);
 }
 
 #[test]

@@ -22,6 +22,8 @@ pub const FIRST_CYCLE: Cycle = Cycle(1_800_000_000);
 pub const ROOTS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 pub const HEADS: [NodeId; 3] = [NodeId(4), NodeId(5), NodeId(6)];
 pub const PARTITION_CLIENT: ClientId = 9;
+/// A picture whose `time` is this far ahead is still delivered in its own step.
+pub const CLOCK_ERROR_S: f64 = 3600.0;
 pub const SYNC_DELAY_S: f64 = 0.15;
 pub const DELIVERY_DELAY_S: f64 = 0.2;
 
@@ -83,6 +85,7 @@ pub struct Partition {
 }
 
 /// A run before its pictures are saved and delivered.
+#[derive(Clone)]
 pub struct Run {
     pub scenario: Scenario,
     /// By step.
@@ -150,15 +153,21 @@ impl Run {
         run
     }
 
-    fn add_partition_events(&mut self, partition: &Partition) {
-        let (start_s, end_s) = (partition.steps.start as f64, partition.steps.end as f64);
-        let (fault, client) = (FaultId { index: 0, repetition: 0 }, PARTITION_CLIENT);
-        let (action, nodes) = (FaultAction::Partition { one_way: false }, partition.nodes.clone());
+    fn add_partition_events(&mut self, Partition { nodes, steps }: &Partition) {
+        self.add_fault(FaultAction::Partition { one_way: false }, nodes, steps.clone());
+        let client = PARTITION_CLIENT;
         self.events.extend([
-            (start_s, Entry::ClientStarted { client, node: Some(nodes[0]) }),
-            (start_s, Entry::FaultStarted { fault, action, nodes }),
-            (end_s, Entry::FaultEnded { fault }),
-            (end_s, Entry::ClientStopped { client }),
+            (steps.start as f64, Entry::ClientStarted { client, node: Some(nodes[0]) }),
+            (steps.end as f64, Entry::ClientStopped { client }),
+        ]);
+    }
+
+    /// Logs a fault, and leaves the pictures as they are.
+    pub fn add_fault(&mut self, action: FaultAction, nodes: &[NodeId], steps: Range<usize>) {
+        let fault = FaultId { index: self.events.len() as u32, repetition: 0 };
+        self.events.extend([
+            (steps.start as f64, Entry::FaultStarted { fault, action, nodes: nodes.to_vec() }),
+            (steps.end as f64, Entry::FaultEnded { fault }),
         ]);
     }
 
@@ -196,7 +205,7 @@ impl Run {
         let mut receipts = Vec::new();
         for picture in pictures.into_iter().chain(partial_pictures).map(Arc::new) {
             let (cycle, digest) = (picture.cycle, Some(PictureDigest::compute(&picture)));
-            let start_s = picture.time.seconds_since(FIRST_CYCLE.start_time());
+            let start_s = (picture.time.seconds_since(FIRST_CYCLE.start_time())) % CLOCK_ERROR_S;
             let (clients, server) = match picture.scope {
                 Scope::Global => (0..scenario.clients, ROOTS[0]),
                 Scope::Partial { root, .. } => (PARTITION_CLIENT..PARTITION_CLIENT + 1, root),

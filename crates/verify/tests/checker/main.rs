@@ -1,8 +1,14 @@
 //! Shows that the checker accepts the recording of an ideal system, and rejects each defect.
 
+mod balance;
+mod clocks;
 mod defects;
 mod figures;
+mod freshness;
 mod fusion;
 mod ideal;
+mod identity;
 mod partitions;
 mod recordings;
+mod sensors;
+mod true_picture;

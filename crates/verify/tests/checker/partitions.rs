@@ -13,7 +13,7 @@ use crate::{
     ideal::*,
 };
 
-fn make_partitioned_run() -> Run {
+pub fn make_partitioned_run() -> Run {
     let partition = Partition { nodes: (20..30).map(NodeId).collect(), steps: 20..50 };
     Run::with_partition(BUSY_SECTOR, &partition)
 }

@@ -1,0 +1,53 @@
+//! A radar that is not established can reuse a track number without the root learning of it. A
+//! track that has listed that source since before the reuse still means the earlier local track.
+
+use rustc_hash::FxHashMap;
+use trackmesh_types::{NodeId, Picture, Source, Track, TrackId};
+
+use super::ResolvedTrack;
+use crate::{
+    history::Step,
+    truth::{SourceRecord, Truth},
+};
+
+/// The earlier local tracks that the sources of the last picture meant.
+#[derive(Default)]
+pub struct ReusedNumbers {
+    records: FxHashMap<(TrackId, Source), SourceRecord>,
+    last_step: Step,
+}
+
+impl ReusedNumbers {
+    /// Returns the local track that `source` of `track` means. `previous` is the last picture.
+    pub fn find_record(
+        &self,
+        truth: &Truth,
+        previous: Option<&Picture>,
+        (track, source): (&Track, Source),
+        is_established: impl Fn(NodeId) -> bool,
+    ) -> Option<SourceRecord> {
+        let newest = truth.sources.find(source)?;
+        let find_earlier = || {
+            let previous_track =
+                previous.filter(|_| newest.first_step > self.last_step)?.find_track(track.id)?;
+            truth.sources.find_replaced(source).filter(|_| previous_track.sources.contains(&source))
+        };
+        if is_established(source.radar) {
+            return Some(newest);
+        }
+        self.records.get(&(track.id, source)).copied().or_else(find_earlier).or(Some(newest))
+    }
+
+    pub fn add_picture(&mut self, truth: &Truth, picture: &Picture, tracks: &[ResolvedTrack]) {
+        self.last_step = truth.get_frame().step;
+        self.records.clear();
+        for (track, resolved) in picture.tracks.iter().zip(tracks) {
+            for (&source, record) in track.sources.iter().zip(&resolved.sources) {
+                let replaced = record.filter(|record| {
+                    record.last_step < self.last_step && truth.sources.is_replaced(source, record)
+                });
+                self.records.extend(replaced.map(|record| ((track.id, source), record)));
+            }
+        }
+    }
+}

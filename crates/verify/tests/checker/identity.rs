@@ -1,0 +1,209 @@
+//! Settled pairs, moved IDs, ended sources and unrecognizable targets.
+
+use std::ops::Range;
+
+use trackmesh_types::{EndReason, NodeId, Picture, Source, Track, TrackId};
+use trackmesh_verify::{ViolationKind::*, recording::FaultAction};
+
+use crate::{
+    defects::{END_STEP, UNUSED_ID, add_end},
+    ideal::*,
+};
+
+/// Returns two ships at one position, whose tracks exchange their first `swapped_count` sources
+/// in `steps`.
+fn mix_sources(steps: Range<usize>, swapped_count: usize) -> Run {
+    let mut run = Run::new(&describe_still_sector(
+        "{ domain = 'surface', count = 2, area_km = [2, 2, 2.01, 2.01], speed_mps = [0, 0] }",
+    ));
+    for Picture { tracks, .. } in &mut run.pictures[steps] {
+        let [mut first, mut second] = [0, 1].map(|index| tracks[index].sources.to_vec());
+        first[..swapped_count].swap_with_slice(&mut second[..swapped_count]);
+        (tracks[0].sources, tracks[1].sources) = (first.into(), second.into());
+    }
+    run
+}
+
+#[test]
+fn mixed_tracks_may_be_unmixed_until_their_pairs_are_settled() {
+    // Each track starts with 3 of 5 sources of the other ship, and later has only its own.
+    for (mixed_count, expected_count) in [(3, 0), (4, 4)] {
+        let mut run = mix_sources(0..4 + mixed_count, 3);
+        run.scenario.warmup_s = 0;
+        run.pictures.drain(..4);
+        let tally = run.verify().promises.stable_ids;
+        assert_eq!(tally.violations + tally.ambiguous, expected_count, "{:?}", tally.kinds);
+    }
+}
+
+#[test]
+fn a_settled_pair_is_kept_against_a_majority_of_sources() {
+    let tally = mix_sources(12..18, 4).verify().promises.stable_ids;
+    assert_eq!((tally.violations, tally.ambiguous), (0, 0));
+}
+
+#[test]
+fn a_settled_pair_is_broken_to_match_more_targets() {
+    let mut run = mix_sources(0..0, 0);
+    let [first, second] = [0, 1].map(|index| run.pictures[0].tracks[index].sources.clone());
+    run.edit_track(TrackId(1), 15..16, |track| {
+        track.sources = [&first[..1], &second[1..]].concat().into()
+    });
+    run.edit_track(TrackId(2), 15..16, |track| track.sources = first[1..].into());
+    assert_eq!(run.verify().promises.exactly_once.kinds.len(), 0);
+}
+
+#[test]
+fn a_renewed_id_is_a_change() {
+    let mut run = Run::new(BUSY_SECTOR);
+    let id = run.find_steady_id(0);
+    run.edit_track(id, 30..END_STEP, |track| track.id = UNUSED_ID);
+    add_end(&mut run.pictures[30], id, EndReason::Lost);
+    assert_violations(
+        &run.verify(),
+        &[("stable_ids", IdChanged), ("no_silent_drop", UntrueEndReason)],
+    );
+}
+
+/// Radar 4 is cut off in `steps`, and is the only one until radar 5 starts at `second_start_s`.
+fn make_two_radar_run(targets: &str, second_start_s: u32, steps: Range<usize>) -> Run {
+    let radar = "kind = 'truck', count = 1, area_km = [0, 0, 1, 1], speed_mps = [0, 0], \
+        sensor_range_km = 40, track_break_rate = 0, false_track_rate = 0";
+    let scenario = format!(
+        "duration_s = 80
+        targets = [{targets}]
+        radars = [{{ {radar} }}, {{ {radar}, start_s = {second_start_s} }}]"
+    );
+    Run::with_partition(&scenario, &Partition { nodes: vec![NodeId(4)], steps })
+}
+
+#[test]
+fn a_stale_track_may_not_take_another_target_while_its_source_lasts() {
+    let ship = "domain = 'surface', count = 1, speed_mps = [0, 0]";
+    let (first, second) = ("area_km = [2, 2, 3, 3]", "area_km = [8, 8, 9, 9], start_s = 50");
+    let mut run =
+        make_two_radar_run(&format!("{{ {ship}, {first} }}, {{ {ship}, {second} }}"), 50, 20..80);
+    // The stale track of the first ship, which radar 4 still holds, resumes on the second.
+    for picture in &mut run.pictures[50..] {
+        let [first, second] = [0, 1].map(|index| picture.tracks[index].clone());
+        picture.tracks = vec![Track { id: first.id, ..second }, Track { id: second.id, ..first }];
+    }
+    assert!(run.verify().promises.stable_ids.kinds[&IdMoved].by_step.keys().eq(&[50]));
+}
+
+/// Radar 5 finds the target in step 50, and gets a new track for it beside the stale one of radar 4.
+/// They are merged in `merge_step`, and radar 4 is established from step 63.
+fn add_track_beside_stale_one(turn_rate_deg_s: f64, merge_step: usize) -> Run {
+    let aircraft = format!(
+        "{{ domain = 'air', count = 1, area_km = [2, 2, 4, 4], speed_mps = [100, 100], turn_rate_deg_s = {turn_rate_deg_s} }}"
+    );
+    let mut run = make_two_radar_run(&aircraft, 50, 20..60);
+    let mut stale = run.pictures[49].tracks[0].clone();
+    for picture in &mut run.pictures[50..merge_step] {
+        let track = picture.tracks[0].clone();
+        let (old_sources, new_sources): (Vec<Source>, _) =
+            track.sources.iter().partition(|source| source.radar == NodeId(4));
+        (stale.age_cycles, stale.observation_age_s) = (stale.age_cycles + 1, stale.age_cycles + 1);
+        predict_track(&mut stale);
+        if !old_sources.is_empty() {
+            stale = Track { sources: old_sources.into(), ..track.clone() };
+        }
+        picture.tracks =
+            vec![stale.clone(), Track { id: UNUSED_ID, sources: new_sources.into(), ..track }];
+    }
+    add_end(&mut run.pictures[merge_step], UNUSED_ID, EndReason::Merged { into: TrackId(1) });
+    run
+}
+
+#[test]
+fn a_target_that_manoeuvred_unseen_has_two_tracks_until_its_old_radar_is_back() {
+    let tally = add_track_beside_stale_one(6.0, 66).verify().promises.exactly_once;
+    assert_eq!((tally.violations, tally.unrecognized), (0, 13), "{:?}", tally.kinds);
+    let tally = add_track_beside_stale_one(6.0, 67).verify().promises.exactly_once;
+    assert!(tally.kinds[&DuplicateTrack].by_step.keys().eq(&[66]));
+}
+
+#[test]
+fn a_target_that_kept_its_course_is_recognizable() {
+    let tally = add_track_beside_stale_one(0.001, 66).verify().promises.exactly_once;
+    assert_eq!(tally.unrecognized, 0);
+    assert!(tally.kinds[&DuplicateTrack].by_step.keys().copied().eq(53..66));
+    assert!(tally.kinds[&TrackTooOld].by_step.keys().copied().eq(53..60));
+}
+
+#[test]
+fn an_unrecognizable_target_ends_up_under_its_older_id() {
+    let mut run = add_track_beside_stale_one(6.0, 66);
+    run.edit_track(TrackId(1), 66..80, |track| track.id = UNUSED_ID);
+    run.pictures[66].ended.clear();
+    add_end(&mut run.pictures[66], TrackId(1), EndReason::Merged { into: UNUSED_ID });
+    assert!(run.verify().promises.stable_ids.kinds[&IdChanged].by_step.keys().eq(&[66]));
+}
+
+/// The only ship vanishes in step 20, but its track stands. All radars are cut off from `cut_step`,
+/// and the pictures hold their data until `last_data_step`.
+fn count_ghosts(cut_step: usize, last_data_step: usize) -> usize {
+    let ship =
+        "{ domain = 'surface', count = 1, area_km = [2, 2, 3, 3], speed_mps = [0, 0], end_s = 20 }";
+    let mut run =
+        Run::new(&describe_still_sector(ship).replace("duration_s = 20", "duration_s = 30"));
+    let radars = [4, 5, 6, 7, 8].map(NodeId);
+    run.add_fault(FaultAction::Partition { one_way: false }, &radars, cut_step..30);
+    let track = run.pictures[19].tracks[0].clone();
+    for (step, picture) in run.pictures.iter_mut().enumerate().skip(20) {
+        let age_cycles = step as u32 - 19;
+        picture.tracks = vec![Track { age_cycles, observation_age_s: age_cycles, ..track.clone() }];
+        picture.ended.clear();
+        let radar_age = step.saturating_sub(last_data_step) as u32;
+        picture.radars.iter_mut().for_each(|radar| radar.age_cycles = radar_age);
+    }
+    run.verify().promises.exactly_once.kinds.get(&Ghost).map_or(0, |kind| kind.by_step.len())
+}
+
+#[test]
+fn a_cut_excuses_a_ghost_only_within_three_cycles_and_before_a_picture_holds_the_end() {
+    assert_eq!(count_ghosts(21, 20), 2);
+    assert_eq!(count_ghosts(21, 19), 0);
+    assert_eq!(count_ghosts(23, 19), 0);
+    assert_eq!(count_ghosts(24, 19), 2);
+}
+
+#[test]
+fn a_live_track_drops_an_ended_source_within_three_cycles() {
+    for (listed_count, expected) in [(4, &[][..]), (5, &[("no_silent_drop", EndedSourceListed)])] {
+        let mut run = Run::new(BUSY_SECTOR);
+        let find_end = |step: usize| {
+            run.pictures[step].tracks.iter().filter(|t| t.sources.len() > 3).find_map(|track| {
+                let mut old_sources = run.pictures[step - 1].find_track(track.id)?.sources.iter();
+                Some((step, track.id, *old_sources.find(|source| !track.sources.contains(source))?))
+            })
+        };
+        let (step, id, source) = (20..).find_map(find_end).unwrap();
+        run.edit_track(id, step..step + listed_count, |track| {
+            let mut sources = [&track.sources[..], &[source]].concat();
+            sources.sort();
+            track.sources = sources.into();
+        });
+        assert_violations(&run.verify(), expected);
+    }
+}
+
+#[test]
+fn a_number_that_a_cut_off_radar_reuses_does_not_change_a_stale_track() {
+    let scenario = "
+        duration_s = 150
+        targets = [
+            { domain = 'surface', count = 200, area_km = [2, 2, 8, 8], speed_mps = [0, 0], end_s = 20 },
+            { domain = 'air', count = 200, area_km = [2, 2, 8, 8], speed_mps = [0, 0], start_s = 90 },
+        ]
+        radars = [{ kind = 'truck', count = 1, area_km = [0, 0, 1, 1], speed_mps = [0, 0], track_break_rate = 0, false_track_rate = 0 }]";
+    let mut run =
+        Run::with_partition(scenario, &Partition { nodes: vec![NodeId(4)], steps: 15..150 });
+    let new_tracks = &run.partial_pictures[100].tracks;
+    let is_reused = |track: &&Track| new_tracks.iter().any(|new| new.sources == track.sources);
+    let id = run.pictures[100].tracks.iter().find(is_reused).unwrap().id;
+    // Under the newest meaning of its source, this observation age would pass.
+    run.edit_track(id, 120..121, |track| track.observation_age_s = 0);
+    let kinds = run.verify().promises.no_silent_drop.kinds;
+    assert!(kinds[&WrongObservationAge].by_step.keys().eq(&[120]));
+}

@@ -1,0 +1,90 @@
+//! The coverage, velocities, altitudes and accuracies of a picture.
+
+use trackmesh_types::{NodeId, Picture, Track};
+use trackmesh_verify::{ViolationKind::*, recording::Entry};
+
+use crate::{ideal::*, partitions::make_partitioned_run};
+
+pub const RADAR: NodeId = NodeId(8);
+
+/// Removes the sources of `RADAR` from the first `track_count` tracks that have other sources too.
+pub fn remove_sources(picture: &mut Picture, track_count: usize) {
+    let is_shared = |track: &&mut Track| {
+        track.sources.len() > 1 && track.sources.iter().any(|source| source.radar == RADAR)
+    };
+    for track in picture.tracks.iter_mut().filter(is_shared).take(track_count) {
+        track.sources = track.sources.iter().copied().filter(|s| s.radar != RADAR).collect();
+    }
+}
+
+pub fn set_feed_ok(pictures: &mut [Picture], feed_ok: bool) {
+    let radars = pictures.iter_mut().flat_map(|picture| &mut picture.radars);
+    radars.filter(|radar| radar.id == RADAR).for_each(|radar| radar.feed_ok = feed_ok);
+}
+
+pub fn describe_ships(count: usize) -> String {
+    describe_still_sector(&format!(
+        "{{ domain = 'surface', count = {count}, area_km = [2, 2, 8, 8], speed_mps = [0, 0] }}"
+    ))
+}
+
+#[test]
+fn a_watching_radar_needs_nine_tenths_of_its_tracks_from_its_first_cycle() {
+    let violation = [("true_picture", FalseCoverage)];
+    for (held_count, unlisted_count, feed_ok, expected) in [
+        (40, 4, true, &[][..]),
+        (40, 5, true, &violation),
+        (10, 2, true, &[]),
+        (10, 3, true, &violation),
+        (40, 40, false, &[]),
+    ] {
+        let mut run = Run::new(&describe_ships(held_count));
+        remove_sources(&mut run.pictures[0], unlisted_count);
+        set_feed_ok(&mut run.pictures[..1], feed_ok);
+        assert_violations(&run.verify(), expected);
+    }
+}
+
+#[test]
+fn the_first_picture_of_a_partition_needs_the_tracks_of_its_watching_radars() {
+    let mut run = make_partitioned_run();
+    let tracks = run.partial_pictures[0].tracks.split_off(6);
+    assert!(tracks.len() > 50);
+    let report = run.verify();
+    assert_violations(&report, &[("true_picture", FalseCoverage)]);
+    assert_eq!(report.promises.true_picture.violations, 10);
+}
+
+#[test]
+fn a_dead_radar_is_not_watching() {
+    let mut run = Run::new(&describe_ships(4));
+    run.events.push((17.0, Entry::NodeDied { node: RADAR, is_crash: false }));
+    let kinds = run.verify().promises.true_picture.kinds;
+    assert!(kinds[&FalseCoverage].by_step.keys().eq(&[18, 19]));
+}
+
+#[test]
+fn an_established_radar_is_shown_as_watching_within_four_pictures() {
+    let violation = [("true_picture", NotWatching)];
+    for (steps, expected) in [(0..10, &[][..]), (12..15, &[]), (12..16, &violation)] {
+        let mut run = Run::new(&describe_ships(4));
+        set_feed_ok(&mut run.pictures[steps], false);
+        assert_violations(&run.verify(), expected);
+    }
+}
+
+#[test]
+fn wrong_velocities_altitudes_and_accuracies_are_caught() {
+    let mutants: [(fn(&mut Track), _); 5] = [
+        (|track| track.velocity_dm_s = track.velocity_dm_s.map(|value| -value), VelocityError),
+        (|track| track.altitude_m = track.altitude_m.map(|_| 0), AltitudeError),
+        (|track| track.altitude_m = None, MissingAltitude),
+        (|track| track.accuracy_m = track.accuracy_m * 6 / 10, AccuracyOptimistic),
+        (|track| track.accuracy_m *= 7, AccuracyPessimistic),
+    ];
+    for (mutate, kind) in mutants {
+        let mut run = Run::new(BUSY_SECTOR);
+        run.pictures.iter_mut().flat_map(|picture| &mut picture.tracks).for_each(mutate);
+        assert_violations(&run.verify(), &[("true_picture", kind)]);
+    }
+}
