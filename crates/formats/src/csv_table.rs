@@ -133,10 +133,22 @@ pub fn parse_ungrouped_number(text: &str) -> Result<f64, &'static str> {
     Ok(number)
 }
 
-/// Accepts a decimal comma and a typographic minus sign.
+/// Accepts a decimal comma, a typographic minus sign, and thousands separators that differ from
+/// the decimal separator.
 pub fn parse_number(text: &str) -> Result<f64, &'static str> {
-    let number = text.replace(',', ".").replace('\u{2212}', "-").parse::<f64>();
+    let text = text.replace('\u{2212}', "-");
+    let number =
+        remove_thousands_separators(&text).unwrap_or(text).replace(',', ".").parse::<f64>();
     number.ok().filter(|number| number.is_finite()).ok_or("expected a decimal number")
+}
+
+fn remove_thousands_separators(text: &str) -> Option<String> {
+    let (whole, fraction) = text.split_at(text.rfind(['.', ',']).unwrap_or(text.len()));
+    let separator = whole.chars().find(|c| " .,'".contains(*c) && !fraction.starts_with(*c))?;
+    let (first_group, other_groups) = whole.split_once(separator)?;
+    let is_grouped = (1..=3).contains(&first_group.trim_start_matches('-').len())
+        && other_groups.split(separator).all(|group| group.len() == 3);
+    is_grouped.then(|| whole.replace(separator, "") + fraction)
 }
 
 /// Compares two column names without case, spaces and punctuation.
@@ -177,6 +189,16 @@ mod tests {
         for (text, expected_line) in cases {
             let (line, message) = read_names(text).unwrap_err();
             assert_eq!((line, message.contains("is not closed")), (expected_line, true), "{text}");
+        }
+    }
+
+    #[test]
+    fn thousands_separators_are_read_only_where_they_are_unambiguous() {
+        for text in ["-1,200.5", "-1.200,5", "-1 200,5", "\u{2212}1'200.5", "-1200,500"] {
+            assert_eq!(parse_ungrouped_number(text), Ok(-1200.5), "{text}");
+        }
+        for text in ["1,200", "1,200,5", "63 05.5", "1.200.500"] {
+            assert!(parse_ungrouped_number(text).is_err(), "{text}");
         }
     }
 

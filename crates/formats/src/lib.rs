@@ -8,4 +8,5 @@ pub mod json;
 pub mod native_feed;
 pub mod nmea;
 pub mod sensor;
+pub mod toml_document;
 pub mod track_table;

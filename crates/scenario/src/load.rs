@@ -8,6 +8,7 @@ use std::{
 };
 
 use toml::de::{DeTable, DeValue};
+use trackmesh_formats::toml_document::{count_lines, parse_document};
 
 use crate::{Replay, Scenario, validate::InvalidKey};
 
@@ -155,17 +156,7 @@ fn read_text(path: &Path, max_bytes: u64) -> io::Result<String> {
 fn deserialize_scenario(text: &str, path: &Path) -> Result<Scenario, ScenarioError> {
     let find_line =
         |error: &toml::de::Error| count_lines(text, error.span().map_or(0, |s| s.start));
-    let mut document = DeTable::parse(text).map_err(|error| {
-        let line = find_line(&error);
-        let content: String = text
-            .lines()
-            .nth(line - 1)
-            .unwrap_or("")
-            .chars()
-            .take_while(|&c| c != '\r')
-            .take(80)
-            .collect();
-        let message = format!("{} in `{}`", error.message(), content.trim());
+    let mut document = parse_document(text).map_err(|(line, message)| {
         ScenarioError::InvalidLine { path: path.to_owned(), line, message }
     })?;
     lowercase_keywords(document.get_mut());
@@ -215,9 +206,4 @@ fn find_key_offset(text: &str, key: &str) -> usize {
         value = child.unwrap_or(value);
     }
     value.span().start
-}
-
-/// Returns the 1-based number of the line that contains the byte at `offset`.
-fn count_lines(text: &str, offset: usize) -> usize {
-    1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count()
 }

@@ -7,7 +7,7 @@ use trackmesh_types::GeoPoint;
 
 use crate::{
     ReplayColumns,
-    replay_time::{Time, infer_number_unit, parse_time},
+    replay_time::{Time, infer_date_order, infer_number_unit, parse_time},
 };
 
 pub(crate) struct Row {
@@ -30,14 +30,19 @@ pub(crate) fn read_rows(text: &str, columns: &ReplayColumns) -> Result<Vec<Row>,
     let indices = names.iter().filter_map(|name| header.find_column(name)).collect();
     let header = Header { names: names.clone(), indices };
     let parse_record = |record: csv_table::Row| {
-        header.parse_row(&record).map_err(|message| (record.line, message))
+        let (row, time) = header.parse_row(&record).map_err(|message| (record.line, message))?;
+        Ok((record.line, row, time))
     };
-    let mut records = records.peekable();
-    let first_line = records.peek().and_then(|row| row.as_ref().ok()).map_or(1, |row| row.line);
     let rows: Vec<_> = records.map(|record| parse_record(record?)).collect::<Result<_, _>>()?;
-    let unit = infer_number_unit(rows.iter().map(|(row, time)| (row.id.as_str(), *time)))
-        .map_err(|cause| (first_line, format!("column `{}` {cause}", names[1])))?;
-    Ok(rows.into_iter().map(|(row, time)| Row { time_us: time.to_unix_us(unit), ..row }).collect())
+    let describe = |line, cause| (line, format!("column `{}` {cause}", names[1]));
+    let unit = infer_number_unit(rows.iter().map(|(_, row, time)| (row.id.as_str(), *time)))
+        .map_err(|cause| describe(rows[0].0, cause))?;
+    let date_order = infer_date_order(rows.iter().map(|&(.., time)| time));
+    let set_time = |(line, row, time): (usize, Row, Time)| {
+        let time_us = time.to_unix_us(unit, date_order).map_err(|cause| describe(line, cause))?;
+        Ok(Row { time_us, ..row })
+    };
+    rows.into_iter().map(set_time).collect()
 }
 
 impl Header<'_> {

@@ -12,6 +12,9 @@ const DATE_TIME_FORMATS: [&str; 4] = [
     "%d-%b-%Y %H:%M:%S%.f",
     "%d %b %Y %H:%M:%S%.f",
 ];
+/// Day first and month first, and the clock formats that follow them.
+const SLASHED_DATE_FORMATS: [&str; 2] = ["%d/%m/%Y", "%m/%d/%Y"];
+const CLOCK_FORMATS: [&str; 2] = ["%H:%M:%S%.f", "%I:%M:%S%.f %p"];
 /// The year 5138. A larger number is in milliseconds or a finer unit.
 const MAX_UNIX_SECONDS: f64 = 1e11;
 /// The years 1954 to 2119 in a spreadsheet's days, which is also part of the first day in seconds.
@@ -30,6 +33,8 @@ pub(crate) enum Time {
     /// Seconds or days, which only the whole column tells apart.
     Number(f64),
     Date(Timestamp),
+    /// The readings under `SLASHED_DATE_FORMATS`, of which the whole column must allow only one.
+    SlashedDate([Option<Timestamp>; 2]),
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -39,16 +44,37 @@ pub(crate) enum NumberUnit {
 }
 
 impl Time {
-    pub fn to_unix_us(self, unit: NumberUnit) -> i64 {
+    /// `date_order` is the result of [`infer_date_order`].
+    pub fn to_unix_us(
+        self,
+        unit: NumberUnit,
+        date_order: Option<usize>,
+    ) -> Result<i64, &'static str> {
         match (self, unit) {
-            (Self::Date(timestamp), _) => timestamp.as_microsecond(),
-            (Self::Number(seconds), NumberUnit::Seconds) => (seconds * 1e6).round() as i64,
+            (Self::Date(timestamp), _) => Ok(timestamp.as_microsecond()),
+            (Self::SlashedDate(readings), _) => {
+                let timestamp = readings[date_order.ok_or(
+                    "holds dates whose day and month are ambiguous; format it as yyyy-mm-dd hh:mm:ss",
+                )?];
+                (timestamp.map(Timestamp::as_microsecond))
+                    .ok_or("holds dates with the day first and dates with the month first")
+            }
+            (Self::Number(seconds), NumberUnit::Seconds) => Ok((seconds * 1e6).round() as i64),
             // A spreadsheet's times have a resolution of one millisecond.
             (Self::Number(days), NumberUnit::SerialDays) => {
-                ((days - UNIX_EPOCH_SERIAL) * SECONDS_PER_DAY * 1e3).round() as i64 * 1000
+                Ok(((days - UNIX_EPOCH_SERIAL) * SECONDS_PER_DAY * 1e3).round() as i64 * 1000)
             }
         }
     }
+}
+
+/// Returns the index of the reading of slashed dates that a day above 12 proves.
+pub(crate) fn infer_date_order(mut times: impl Iterator<Item = Time>) -> Option<usize> {
+    times.find_map(|time| match time {
+        Time::SlashedDate([Some(_), None]) => Some(0),
+        Time::SlashedDate([None, Some(_)]) => Some(1),
+        _ => None,
+    })
 }
 
 /// Finds the unit of the numbers among `times`, which pairs each time with its target's ID.
@@ -62,7 +88,7 @@ pub(crate) fn infer_number_unit<'a>(
                 serials_by_id.entry(id).or_insert(Vec::new()).push(number);
             }
             Time::Number(number) if number < SERIAL_RANGE.end * 1e3 => has_seconds = true,
-            Time::Number(_) | Time::Date(_) => has_date = true,
+            _ => has_date = true,
         }
     }
     if serials_by_id.is_empty() || has_seconds {
@@ -97,14 +123,20 @@ pub(crate) fn parse_time(text: &str) -> Result<Time, &'static str> {
         return Ok(Time::Number(seconds));
     }
     let text = text.trim_end_matches("UTC").trim_end().replace(" +", "+").replace(" -", "-");
-    let parse_civil_time = || {
-        let parse_format = |format: &&str| DateTime::strptime(format, &text).ok();
-        let time = text.parse().ok().or_else(|| DATE_TIME_FORMATS.iter().find_map(parse_format))?;
-        Offset::UTC.to_timestamp(time).ok()
+    let to_utc = |time| Offset::UTC.to_timestamp(time).ok();
+    // `%Y` also matches the two digits of a day or of a short year.
+    let parse_format = |format: &str| {
+        DateTime::strptime(format, &text).ok().filter(|time| time.year() >= 1000).and_then(to_utc)
     };
-    let timestamp = text.parse::<Timestamp>().ok().or_else(parse_civil_time);
-    timestamp.map(Time::Date).ok_or(
-        "expected Unix seconds or an ISO 8601 time such as 2024-01-31 13:02:11 \
-         (a date such as 01/02/2024 is ambiguous)",
-    )
+    let parse_slashed_date = || {
+        let readings = SLASHED_DATE_FORMATS.map(|date| {
+            CLOCK_FORMATS.iter().find_map(|clock| parse_format(&format!("{date} {clock}")))
+        });
+        (readings != [None; 2]).then_some(Time::SlashedDate(readings))
+    };
+    let timestamp = (text.parse().ok())
+        .or_else(|| text.parse().ok().and_then(to_utc))
+        .or_else(|| DATE_TIME_FORMATS.into_iter().find_map(parse_format));
+    (timestamp.map(Time::Date).or_else(parse_slashed_date))
+        .ok_or("expected Unix seconds or an ISO 8601 time such as 2024-01-31 13:02:11")
 }

@@ -14,9 +14,11 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use ipnet::Ipv4Net;
 use serde::Deserialize;
+use toml::de::{DeTable, DeValue};
+use trackmesh_formats::toml_document::parse_document;
 use trackmesh_types::{ClusteringPolicy, GeoPoint, LinkConfig, NodeId, Role};
 
 pub use self::{
@@ -26,6 +28,8 @@ pub use self::{
 use crate::{feed::FeedConfig, keys::read_text_file};
 
 pub const DEFAULT_STALE_LIMIT: Duration = Duration::from_secs(600);
+/// The keys, in any table, whose value is a keyword in any letter case.
+const KEYWORD_KEYS: [&str; 5] = ["clustering", "format", "domain", "clock", "relative_course_from"];
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -99,7 +103,14 @@ impl Config {
     }
 
     fn parse(text: &str, directory: &Path) -> anyhow::Result<Self> {
-        toml::from_str::<Self>(text)?.resolve(directory)
+        let mut document =
+            parse_document(text).map_err(|(line, message)| anyhow!("line {line}: {message}"))?;
+        lowercase_keywords(document.get_mut());
+        let config = Self::deserialize(toml::Deserializer::from(document)).map_err(|mut error| {
+            error.set_input(Some(text));
+            error
+        });
+        config?.resolve(directory)
     }
 
     /// Checks the rules, and makes the paths start at `directory`.
@@ -162,6 +173,18 @@ impl RadioConfig {
 impl BackboneConfig {
     pub fn to_link_config(&self) -> LinkConfig {
         LinkConfig { rate_bit_s: self.rate_mbit_s * 1e6, mtu_bytes: self.mtu_bytes }
+    }
+}
+
+fn lowercase_keywords(table: &mut DeTable<'_>) {
+    for (key, value) in table.iter_mut() {
+        match value.get_mut() {
+            DeValue::Table(inner) => lowercase_keywords(inner),
+            DeValue::String(text) if KEYWORD_KEYS.contains(&key.get_ref().as_ref()) => {
+                *text = text.to_lowercase().into();
+            }
+            _ => {}
+        }
     }
 }
 

@@ -51,10 +51,19 @@ fn a_file_with_a_byte_order_mark_and_crlf_gives_the_same_configuration() {
 }
 
 #[test]
+fn a_keyword_may_have_any_letter_case() {
+    let text = format!("clustering = 'Balanced'{}", RADAR.replace("native", "NATIVE"));
+    assert_eq!(parse_config(&text).unwrap(), parse_config(RADAR).unwrap());
+}
+
+#[test]
 fn each_error_names_its_key() {
     let cases = [
         (RADAR.replace("rate_mbit_s", "rate"), "unknown field `rate`"),
         (RADAR.replace("listen", "port"), "unknown field `port`"),
+        (RADAR.replace("id = ", "id =\u{a0}"), "the line has a no-break space"),
+        (format!("{RADAR}[api]\ntls_proxy = '192.0.2.9'"), "api.tls_proxy needs api.token_file"),
+        (format!("{RADAR}[api]\nreplica_urls = ['http://192.0.2.1']"), "Change it to https://"),
         (RADAR.replace("/16", "/24"), "node ID 273 is not a host number"),
         (RADAR.replace("= 10\n", "= nan\n"), "radio.rate_mbit_s NaN"),
         (format!("replicas = [1]\n{RADAR}"), "takes no replicas"),

@@ -62,6 +62,9 @@ fn files_as_users_save_them_give_the_same_paths() {
         format!("{header}\n{}", reversed_rows.join("\n")),
         CLEAN_FILE.replace("2024-01-31 ", "2024-01-31T"),
         CLEAN_FILE.replace("2024-01-31", "31.01.2024"),
+        CLEAN_FILE.replace("2024-01-31", "31/01/2024"),
+        replace_times(|second| format!("1/31/2024 12:00:{second:02} PM")),
+        CLEAN_FILE.replace("2024-01-31 12:00:10", "31/1/2024 12:00:10"),
         CLEAN_FILE.replace("2024-01-31 12:00:10", "2024-01-31T14:00:10+02:00"),
         CLEAN_FILE.replace("2024-01-31 12:00:10", "1706702410"),
     ] {
@@ -117,6 +120,7 @@ fn ambiguous_and_bad_rows_are_refused_with_their_line() {
         ("63.002,", "63.002,\"", "rows.csv:4: the quote that opens field 4 is not closed"),
         ("b,", "2.57E+08,", "rows.csv:5: column `Name` holds \"2.57E+08\": a spreadsheet"),
         ("b,", "b\u{fffd}1,", "it is not UTF-8"),
+        ("2024-01-31", "31/01/24", "rows.csv:2: column `Time` holds \"31/01/24"),
         ("63.002", "north", "rows.csv:4: column `Lat` holds \"north\""),
         ("63.002", "63,002", "rows.csv:4: the row has 5 fields"),
         ("Lon", "Longitude", "no header row has all of the columns Name, Time, Lat, Lon"),

@@ -9,7 +9,7 @@ use trackmesh_formats::csv_table::{
     Header, check_encoding, is_same_name, parse_number, parse_ungrouped_number,
 };
 
-use crate::config::{ApiConfig, BackboneConfig, Config, RadioConfig};
+use crate::config::{ApiConfig, BackboneConfig, Config, KEYWORD_KEYS, RadioConfig};
 
 /// The columns that `build_node` interprets. The first name is the documented one.
 pub const ID: &[&str] = &["id"];
@@ -86,7 +86,12 @@ impl KeyColumn {
         }
         let path = find_key_path(name)?;
         let is_file_name = path.ends_with("_file") || path.ends_with("_directory");
-        let kind = if is_file_name { Kind::Text } else { Kind::Inferred };
+        let is_keyword = path.rsplit('.').next().is_some_and(|key| KEYWORD_KEYS.contains(&key));
+        let kind = match (is_file_name, is_keyword) {
+            (true, _) => Kind::Text,
+            (_, true) => Kind::Keyword,
+            _ => Kind::Inferred,
+        };
         Some(Self { name: name.into(), path, kind })
     }
 
