@@ -23,13 +23,15 @@ use tokio_rustls::{
     },
 };
 
-use crate::{StartError, TlsConfig};
+use crate::{StartError, TlsConfig, error::ApiError};
 
 const MAX_CONNECTIONS: usize = 2048;
 /// Limits the request line and headers, and the response bytes that wait in user space.
 const MAX_BUFFER_BYTES: usize = 16 << 10;
 /// Limits the TLS handshake, the request headers, and the idle time between requests.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// The content type of the first record of a TLS connection (RFC 8446, section 5.1).
+const TLS_HANDSHAKE_RECORD: u8 = 22;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub fn load_tls_acceptor(config: &TlsConfig) -> Result<TlsAcceptor, StartError> {
@@ -94,10 +96,15 @@ async fn serve_socket(
     socket.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
     limit_send_backlog(&socket)?;
-    match tls {
-        Some(tls) => serve_http(timeout(REQUEST_TIMEOUT, tls.accept(socket)).await??, router).await,
-        None => serve_http(socket, router).await,
+    let Some(tls) = tls else { return serve_http(socket, router).await };
+    let mut first_byte = [0];
+    timeout(REQUEST_TIMEOUT, socket.peek(&mut first_byte)).await??;
+    if first_byte != [TLS_HANDSHAKE_RECORD] {
+        let refuse =
+            async || ApiError::from_bad_request("this node serves only HTTPS; use https://");
+        return serve_http(socket, Router::new().fallback(refuse)).await;
     }
+    serve_http(timeout(REQUEST_TIMEOUT, tls.accept(socket)).await??, router).await
 }
 
 /// Makes a slow client skip pictures instead of queueing them, and disconnects a stuck one.

@@ -62,5 +62,10 @@ fn the_client_reads_over_tls_only_with_the_right_certificate() {
         NodeClient::new(&config, TIMEOUT)?.fetch_picture(pictures[0].cycle)
     };
     assert_eq!(fetch(Some(certificate_file)).unwrap().as_ref(), pictures.first());
-    assert!(fetch(None).is_err());
+    assert!(fetch(None).unwrap_err().to_string().contains("give the ca.crt"));
+    let plain_url = node.build_url("/v1/pictures").replace("https:", "http:");
+    let client = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    let response = client.get(plain_url).bearer_auth(TOKEN).send().unwrap();
+    assert_eq!(response.status(), 400);
+    assert!(response.text().unwrap().contains("use https://"));
 }
