@@ -384,4 +384,7 @@ components:
           required: [state, leader, members, newest_saved_cycle, history_complete, waiting_for]
           properties:
             state: { type: string, enum: [recovering, follower, candidate, leader] }
+            disk_full_in_days:
+              type: [number, "null"]
+              description: At the present growth. Null if the retention limit prevents it.
         counters: { type: object, additionalProperties: { type: integer } }

@@ -8,6 +8,7 @@ mod catalog;
 mod file_system;
 mod history;
 mod reader;
+mod retention;
 mod segment;
 mod timeline;
 mod writer;

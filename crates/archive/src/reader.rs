@@ -16,8 +16,6 @@ use crate::{
 };
 
 const SECONDS_PER_DAY: f64 = 86_400.0;
-/// The growth rate is measured over this many segments, which is about an hour.
-const GROWTH_SEGMENT_COUNT: usize = 60;
 
 /// Clones share one cache.
 #[derive(Clone)]
@@ -173,12 +171,7 @@ impl ArchiveReader {
         let free_bytes = self.store.file_system.get_free_bytes();
         let catalog = self.store.lock_catalog();
         let with_pictures = || catalog.segments.values().filter(|file| file.span.last_cycle.0 > 0);
-        let recent = || with_pictures().rev().take(GROWTH_SEGMENT_COUNT);
-        let seconds: u64 =
-            recent().map(|file| file.span.last_cycle.cycles_since(file.span.first_cycle)).sum();
-        let recent_bytes: u64 = recent().map(|file| file.length).sum();
-        let bytes_per_day =
-            (seconds > 0).then(|| recent_bytes as f64 / seconds as f64 * SECONDS_PER_DAY);
+        let bytes_per_day = catalog.compute_bytes_per_cycle().map(|bytes| bytes * SECONDS_PER_DAY);
         ArchiveStatistics {
             byte_count: catalog.segments.values().map(|file| file.length).sum(),
             oldest_cycle: with_pictures().next().map(|file| file.span.first_cycle),

@@ -4,12 +4,13 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 use trackmesh_replication::{Checkpoint, EncodedPicture, Entry};
-use trackmesh_types::Cycle;
+use trackmesh_types::{Cycle, MAX_SPAN_GAP_CYCLES};
 
 use crate::ArchiveError;
 
 const MAGIC: [u8; 8] = *b"TMARCHIV";
-const FORMAT_VERSION: u32 = 1;
+/// Version 1 differs only in lacking `Payload::Expiry` and picture encoding 2.
+const FORMAT_VERSION: u32 = 2;
 const HEADER_LENGTH: usize = 16;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -79,6 +80,20 @@ impl Span {
         Self { first_index: index, last_index: index, first_cycle: cycle, last_cycle: cycle }
     }
 
+    /// Returns whether the entries are too few for the cycles, as after an outage or a clock step.
+    pub fn has_long_gap(&self) -> bool {
+        self.last_cycle
+            > self.first_cycle + (self.last_index - self.first_index) + MAX_SPAN_GAP_CYCLES
+    }
+
+    /// Returns a number of seconds that have passed during this span, whatever the clocks showed.
+    pub fn count_saved_cycles(&self) -> u64 {
+        let entry_count = self.last_index - self.first_index;
+        // Across a gap the cycles do not bound the pictures, and some entries hold none.
+        let picture_count = if self.has_long_gap() { entry_count / 2 } else { entry_count };
+        picture_count.min(self.last_cycle.cycles_since(self.first_cycle))
+    }
+
     pub fn extend_by(&mut self, entries: &[Entry]) {
         for entry in entries {
             self.last_index = entry.position.index;
@@ -110,7 +125,7 @@ impl Segment {
             return Err(damaged());
         }
         let version = u32::from_le_bytes(version);
-        if version != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&version) {
             return Err(ArchiveError::UnsupportedVersion { path: path.to_owned(), version });
         }
         let Some((Record::Checkpoint(checkpoint), mut records)) = Record::split_first(records)

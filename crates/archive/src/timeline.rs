@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use trackmesh_types::{MAX_SPAN_GAP_CYCLES, SavedSpan, Timeline};
+use trackmesh_types::{SavedSpan, Timeline};
 use trackmesh_wire::read_picture_header;
 
 use crate::{ArchiveError, catalog::Store, segment::Span};
@@ -50,10 +50,8 @@ impl TimelineCache {
             return self.append_segments(store, later, timeline);
         }
         for &span in spans {
-            let Span { first_index, last_index, first_cycle, last_cycle } = span;
-            let has_gap =
-                last_cycle > first_cycle + (last_index - first_index) + MAX_SPAN_GAP_CYCLES;
-            if let Some(offset_s) = offset_s.filter(|_| !has_gap) {
+            let Span { first_cycle, last_cycle, .. } = span;
+            if let Some(offset_s) = offset_s.filter(|_| !span.has_long_gap()) {
                 let first_time = (first_cycle.0 as i64).wrapping_sub(offset_s);
                 timeline.append_span(SavedSpan { first_cycle, last_cycle, first_time });
             } else {

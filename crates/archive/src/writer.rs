@@ -1,9 +1,10 @@
 //! The log: the one segment that a replica appends to.
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
 use trackmesh_replication::{
-    Checkpoint, Entry, HistoryChunk, HistoryGap, HistoryProgress, Storage, StorageOrigin, StoredLog,
+    Checkpoint, Entry, HistoryChunk, HistoryGap, HistoryProgress, PendingRetention, Storage,
+    StorageOrigin, StoredLog,
 };
 use trackmesh_types::Cycle;
 
@@ -11,6 +12,7 @@ use crate::{
     ArchiveError, ArchiveReader, FileSystem,
     catalog::{MARKER_PATH, SegmentFile, Store, contains_archive, format_log_path, list_log_paths},
     history::History,
+    retention::{read_pending_retention, write_pending_retention},
     segment::{Record, Segment, Span, append_entry_records, encode_segment_start},
 };
 
@@ -72,6 +74,7 @@ impl Archive {
             checkpoint: segment.checkpoint,
             entries: segment.entries,
             committed_index: log.span.last_index,
+            pending_retention: read_pending_retention(store.file_system.as_ref())?,
         };
         let term = segment.term;
         Ok(Self { store, history, log, term, uncommitted, found_log, sync_observer: None })
@@ -210,6 +213,19 @@ impl Storage for Archive {
 
     fn maintain_history(&mut self, expired_before: Cycle) -> HistoryProgress {
         self.history.run_maintenance(self.log.span.first_index, expired_before)
+    }
+
+    fn find_expiry_cycle(&self, retention_cycles: u64) -> Cycle {
+        self.store.lock_catalog().find_expiry_cycle(retention_cycles)
+    }
+
+    fn estimate_time_until_full(&self, retention_cycles: Option<u64>) -> Option<Duration> {
+        let free_bytes = self.store.file_system.get_free_bytes()?;
+        self.store.lock_catalog().estimate_time_until_full(free_bytes, retention_cycles)
+    }
+
+    fn save_pending_retention(&mut self, pending: Option<PendingRetention>) -> io::Result<()> {
+        write_pending_retention(self.store.file_system.as_ref(), pending)
     }
 
     fn read_history(&mut self, gap: HistoryGap, max_bytes: usize) -> Option<HistoryChunk> {

@@ -185,11 +185,11 @@ fn a_backup_is_not_overwritten_by_an_older_archive() {
 #[test]
 fn a_later_format_version_is_refused_and_left_alone() {
     let disk = Arc::new(MemoryFileSystem::new());
-    let start = [&b"TMARCHIV"[..], &2u32.to_le_bytes()].concat();
+    let start = [&b"TMARCHIV"[..], &3u32.to_le_bytes()].concat();
     let bytes = [&start[..], &crc32fast::hash(&start).to_le_bytes()].concat();
     disk.write_tail(LOG_PATH, 0, &bytes).unwrap();
     let result = Archive::open(disk.clone());
-    assert!(matches!(result, Err(ArchiveError::UnsupportedVersion { version: 2, .. })));
+    assert!(matches!(result, Err(ArchiveError::UnsupportedVersion { version: 3, .. })));
     assert_eq!(disk.read_file(LOG_PATH).unwrap(), bytes);
 }
 
@@ -199,7 +199,12 @@ fn write_golden_archive(pictures: &[Picture]) -> Vec<(String, Vec<u8>)> {
     let mut archive = write_archive(disk.clone(), pictures, 3);
     let membership =
         Membership { voters: vec![Incarnation(7)], outgoing_voters: vec![Incarnation(9)] };
-    let payloads = [Payload::Empty, Payload::Membership(membership), Payload::Retention(Some(60))];
+    let payloads = [
+        Payload::Empty,
+        Payload::Membership(membership),
+        Payload::Retention(Some(60)),
+        Payload::Expiry(Cycle(9)),
+    ];
     for (index, payload) in (pictures.len() as u64 + 1..).zip(payloads) {
         let entry = Entry { position: LogPosition { term: 2, index }, payload };
         archive.append_entries(2, &[entry]).unwrap();

@@ -35,6 +35,8 @@ pub struct GroupStatus {
     /// The other replicas that this one hears and is heard by.
     pub reachable: Vec<NodeId>,
     pub retention_cycles: Option<u64>,
+    /// Full disks have kept `retention_cycles` out of the log so far.
+    pub is_retention_pending: bool,
 }
 
 /// Returns the sorted members after `Command::ReplaceMember`, or why it is invalid.

@@ -89,6 +89,8 @@ pub enum Payload {
     Membership(Membership),
     /// The number of cycles to keep. `None` keeps all.
     Retention(Option<u64>),
+    /// Earlier cycles have passed the retention limit.
+    Expiry(Cycle),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,11 +127,8 @@ impl GroupState {
             self.term_starts.drain(..self.term_starts.len().saturating_sub(TERM_HISTORY_LENGTH));
         }
         match &entry.payload {
-            Payload::Empty => {}
-            Payload::Picture(picture) => {
-                let limit = picture.cycle - self.retention_cycles.unwrap_or(u64::MAX);
-                self.expired_before = self.expired_before.max(limit);
-            }
+            Payload::Empty | Payload::Picture(_) => {}
+            Payload::Expiry(cycle) => self.expired_before = self.expired_before.max(*cycle),
             Payload::Membership(membership) => self.membership = membership.clone(),
             Payload::Retention(cycle_count) => self.retention_cycles = *cycle_count,
         }

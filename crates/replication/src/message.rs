@@ -15,7 +15,7 @@ use crate::{
     window::{convert_from_raft_entry, convert_to_raft_entry},
 };
 
-const MESSAGE_FORMAT_VERSION: u8 = 1;
+const MESSAGE_FORMAT_VERSION: u8 = 2;
 
 /// Larger terms and indexes are refused, so that arithmetic on them cannot overflow.
 pub const MAX_COUNTER: u64 = 1 << 62;
@@ -64,6 +64,8 @@ pub enum Body {
         chunk: Option<Box<HistoryChunk>>,
     },
     Command(Command),
+    /// A retention limit that the group cannot save, because its disks are full.
+    PendingRetention(Option<u64>),
 }
 
 impl Envelope {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use trackmesh_types::{Instant, NodeId};
+use trackmesh_types::{Cycle, Instant, NodeId};
 
 use crate::{
     Incarnation,
@@ -37,6 +37,8 @@ pub struct Status {
     pub majority_age: Option<Duration>,
     /// From a leader: see `Replica::is_leader_backlogged`.
     pub is_backlogged: bool,
+    /// For a replica whose full disk keeps it from learning this from the log.
+    pub expired_before: Cycle,
     /// See `Replica::set_jammed`.
     pub is_jammed: bool,
     /// The recovery round for which the sender became this incarnation.

@@ -1,6 +1,6 @@
 //! What a replica needs of its disk.
 
-use std::io;
+use std::{io, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use trackmesh_types::Cycle;
@@ -29,6 +29,16 @@ pub trait Storage {
     /// Does a bounded step of checking history, and of deleting cycles before `expired_before`.
     fn maintain_history(&mut self, expired_before: Cycle) -> HistoryProgress;
 
+    /// Returns a cycle from which on the history holds at least `retention_cycles` saved cycles, as
+    /// late as whole segments allow, or 0. Cycles that were skipped do not count.
+    fn find_expiry_cycle(&self, retention_cycles: u64) -> Cycle;
+
+    /// Returns the time until the disk is full, unless `retention_cycles` prevents that.
+    fn estimate_time_until_full(&self, retention_cycles: Option<u64>) -> Option<Duration>;
+
+    /// Stores or removes `pending` without using a block of the disk.
+    fn save_pending_retention(&mut self, pending: Option<PendingRetention>) -> io::Result<()>;
+
     /// Returns the first committed entries that it holds within `gap`: at least one, and no more
     /// once they reach `max_bytes`.
     fn read_history(&mut self, gap: HistoryGap, max_bytes: usize) -> Option<HistoryChunk>;
@@ -55,6 +65,17 @@ pub struct StoredLog {
     pub checkpoint: Checkpoint,
     pub entries: Vec<Entry>,
     pub committed_index: u64,
+    pub pending_retention: Option<PendingRetention>,
+}
+
+/// A retention limit that an operator set while the log could not be written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PendingRetention {
+    pub retention_cycles: Option<u64>,
+    /// This replica has deleted the earlier cycles.
+    pub expired_before: Cycle,
+    /// The last applied entry at the time of the request.
+    pub applied_index: u64,
 }
 
 /// The missing entries `after_index + 1..=last_index`.

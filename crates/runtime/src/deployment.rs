@@ -32,7 +32,11 @@ pub fn run_node(config: &Config) -> anyhow::Result<()> {
     let api = load_api_config(config)?;
     // The ports also keep a second process from opening the data directory of this node.
     let link = UdpLink::bind(config.id, &config.radio, config.backbone.as_ref())?;
-    let boot = boot::advance_boot(&config.data_directory, clock::read_wall_clock())?;
+    // A root has no sources to number, and must start on a full disk.
+    let boot = match config.get_role() {
+        Role::Radar => boot::advance_boot(&config.data_directory, clock::read_wall_clock())?,
+        Role::Root => 0,
+    };
     let role = match &config.feed {
         Some(feed) => RoleSetup::Radar { feed: feed::open_feed(feed)? },
         None => {

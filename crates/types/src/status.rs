@@ -133,4 +133,6 @@ pub struct ReplicaStatus {
     pub history_complete: bool,
     /// What recovery is waiting for, in one sentence.
     pub waiting_for: Option<String>,
+    /// At the present growth of the archive. `None` if the retention limit prevents it.
+    pub disk_full_in_days: Option<f64>,
 }

@@ -19,6 +19,17 @@ pub struct MemoryFileSystem(Arc<Mutex<Disk>>);
 struct Disk {
     files: BTreeMap<String, File>,
     is_full: bool,
+    capacity_bytes: Option<u64>,
+}
+
+impl Disk {
+    fn count_bytes(&self) -> u64 {
+        self.files.values().map(|file| file.bytes.len() as u64).sum()
+    }
+
+    fn count_free_bytes(&self) -> Option<u64> {
+        Some(self.capacity_bytes?.saturating_sub(self.count_bytes()))
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -36,7 +47,7 @@ impl MemoryFileSystem {
     /// Returns an independent disk with the present contents, which is not full.
     pub fn copy_disk(&self) -> Self {
         let files = self.lock_disk().files.clone();
-        Self(Arc::new(Mutex::new(Disk { files, is_full: false })))
+        Self(Arc::new(Mutex::new(Disk { files, ..Disk::default() })))
     }
 
     /// Drops the unsynced writes. With `torn_seed`, a random part of each stays and may be garbled.
@@ -64,6 +75,11 @@ impl MemoryFileSystem {
         self.lock_disk().is_full = is_full;
     }
 
+    /// Makes a write fail if it has more bytes than are free.
+    pub fn set_capacity(&self, capacity_bytes: u64) {
+        self.lock_disk().capacity_bytes = Some(capacity_bytes);
+    }
+
     /// Inverts one random byte of the disk, if it has any.
     pub fn corrupt_byte(&self, seed: u64) {
         let mut offset = Pcg64Mcg::seed_from_u64(seed).random_range(0..self.count_bytes().max(1));
@@ -77,7 +93,7 @@ impl MemoryFileSystem {
     }
 
     pub fn count_bytes(&self) -> u64 {
-        self.lock_disk().files.values().map(|file| file.bytes.len() as u64).sum()
+        self.lock_disk().count_bytes()
     }
 
     fn lock_disk(&self) -> MutexGuard<'_, Disk> {
@@ -107,7 +123,7 @@ impl FileSystem for MemoryFileSystem {
 
     fn write_tail(&self, path: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut disk = self.lock_disk();
-        if disk.is_full {
+        if disk.is_full || disk.count_free_bytes().is_some_and(|free| free < bytes.len() as u64) {
             return Err(io::ErrorKind::StorageFull.into());
         }
         if offset == 0 {
@@ -144,6 +160,6 @@ impl FileSystem for MemoryFileSystem {
     }
 
     fn get_free_bytes(&self) -> Option<u64> {
-        None
+        self.lock_disk().count_free_bytes()
     }
 }

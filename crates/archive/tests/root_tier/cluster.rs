@@ -76,6 +76,8 @@ pub struct Cluster {
     pub now: Instant,
     pub rng: Pcg64Mcg,
     pub network: Network,
+    /// The cycle at time 0.
+    pub first_cycle: Cycle,
     pub cycle_length: Duration,
     pub track_count: usize,
     pub members: Vec<NodeId>,
@@ -101,6 +103,7 @@ impl Cluster {
             now: Instant(0),
             rng: Pcg64Mcg::seed_from_u64(seed),
             network,
+            first_cycle: Cycle(FIRST_CYCLE),
             cycle_length: seconds(1),
             track_count: 10,
             members: (0..station_count as u16).map(NodeId).collect(),
@@ -302,7 +305,7 @@ impl Cluster {
 
     /// Every leader proposes its own picture for the present cycle, so a split brain shows.
     fn propose_picture(&mut self, index: usize) {
-        let cycle = Cycle(FIRST_CYCLE + self.now.0 / self.cycle_length.as_micros() as u64);
+        let cycle = self.first_cycle + self.now.0 / self.cycle_length.as_micros() as u64;
         let station = &mut self.stations[index];
         let replica = station.replica.as_mut().unwrap();
         if !replica.is_leader() {

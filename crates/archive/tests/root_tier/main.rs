@@ -4,3 +4,4 @@ mod administration;
 mod cluster;
 mod faults;
 mod random_faults;
+mod retention;

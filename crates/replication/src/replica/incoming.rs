@@ -39,6 +39,7 @@ impl Replica {
                 self.refill.handle_response(now, storage, chunk.as_deref(), bytes.len());
             }
             Body::Command(command) => self.execute_command(now, &command),
+            Body::PendingRetention(cycle_count) => self.accept_pending_retention(cycle_count),
         }
         self.process_output(now);
     }
@@ -94,9 +95,15 @@ impl Replica {
     }
 
     fn handle_status(&mut self, now: Instant, sender: Incarnation, status: Status) {
-        let Status { standing, promise, majority_age, .. } = status;
+        let Status { standing, promise, majority_age, expired_before, .. } = status;
         if standing.incarnation != sender || standing.term >= MAX_COUNTER {
             return;
+        }
+        if self.write_error.is_some()
+            && majority_age.is_some()
+            && !self.get_standing().has_diverged_from(standing.term)
+        {
+            self.retention.announced_expiry = self.retention.announced_expiry.max(expired_before);
         }
         let node = sender.get_node();
         if self.peers.record_status(now, self.consensus.get_incarnation(), status) {

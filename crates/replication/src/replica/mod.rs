@@ -3,6 +3,7 @@
 mod incoming;
 mod operation;
 mod outgoing;
+mod retention;
 mod timers;
 
 use std::{
@@ -14,6 +15,7 @@ use std::{
 use bytes::Bytes;
 use trackmesh_types::{Cycle, Instant, NodeId, Picture};
 
+use self::retention::RetentionState;
 use crate::{
     Incarnation, NotReady, Storage, StorageOrigin,
     consensus::Consensus,
@@ -74,6 +76,7 @@ pub struct Replica {
     /// The requests of the present election.
     vote_requests: Vec<raft::eraftpb::Message>,
     refill: Refill,
+    retention: RetentionState,
     recovery: RecoveryState,
     /// On a leader: the members that an operator has asked for, and when that request expires.
     requested_members: Option<(Vec<NodeId>, Instant)>,
@@ -125,6 +128,7 @@ impl Replica {
             storage,
             is_initialized: log.origin != StorageOrigin::Unmarked,
             write_error: None,
+            retention: RetentionState { pending: log.pending_retention, ..Default::default() },
             consensus: Consensus::new(incarnation, log, &members),
             nonce,
             peers: Peers::new(),

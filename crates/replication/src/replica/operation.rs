@@ -7,7 +7,7 @@ use trackmesh_types::{Instant, ReplicaState, ReplicaStatus};
 
 use super::Replica;
 use crate::{
-    AdminRequest, AdminResponse, Command, GroupStatus, Payload,
+    AdminRequest, AdminResponse, Command, GroupStatus,
     admin::replace_member,
     message::Body,
     recovery::{Obstacle, RecoveryMode},
@@ -15,10 +15,16 @@ use crate::{
 
 /// A leader drops a change of members that is not repeated within this time.
 const MEMBER_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const SECONDS_PER_DAY: f64 = 86_400.0;
 
 impl Replica {
     pub fn get_status(&self) -> ReplicaStatus {
         let is_voter = self.consensus.is_voter() && self.is_running();
+        let members = self.consensus.applied.group.membership.list_nodes();
+        // No other replica can save a cycle that a lone one lacks, even while it cannot write.
+        let is_lone =
+            self.is_initialized && members == [self.consensus.get_incarnation().get_node()];
+        let knows_log = is_voter || (is_lone && self.write_error.is_some());
         ReplicaStatus {
             state: match self.consensus.node.raft.state {
                 _ if !is_voter => ReplicaState::Recovering,
@@ -27,15 +33,17 @@ impl Replica {
                 StateRole::PreCandidate | StateRole::Candidate => ReplicaState::Candidate,
             },
             leader: self.get_leader(),
-            members: self.consensus.applied.group.membership.list_nodes(),
+            members,
             newest_saved_cycle: self
                 .consensus
                 .applied
                 .picture
                 .as_ref()
                 .map(|picture| picture.cycle),
-            history_complete: is_voter && self.refill.is_complete(),
+            history_complete: knows_log && self.refill.is_complete(),
             waiting_for: self.describe_wait(),
+            disk_full_in_days: (self.retention.time_until_full)
+                .map(|time| time.as_secs_f64() / SECONDS_PER_DAY),
         }
     }
 
@@ -75,7 +83,8 @@ impl Replica {
         AdminResponse::Accepted(GroupStatus {
             replica: self.get_status(),
             reachable: self.peers.list_standings(now).iter().map(|peer| peer.get_node()).collect(),
-            retention_cycles: self.consensus.applied.group.retention_cycles,
+            retention_cycles: self.get_retention_cycles(),
+            is_retention_pending: self.retention.pending.is_some(),
         })
     }
 
@@ -87,6 +96,8 @@ impl Replica {
             self.execute_command(now, &command);
         } else if let Some(leader) = self.get_leader() {
             self.send_body(leader, Body::Command(command));
+        } else if let Command::SetRetention(cycle_count) = command {
+            self.request_pending_retention(now, cycle_count);
         }
         Ok(())
     }
@@ -101,11 +112,7 @@ impl Replica {
                 self.requested_members =
                     members.map(|members| (members, now + MEMBER_REQUEST_TIMEOUT));
             }
-            Command::SetRetention(cycle_count) => {
-                if cycle_count != self.consensus.applied.group.retention_cycles {
-                    self.consensus.propose_payload(Payload::Retention(cycle_count));
-                }
-            }
+            Command::SetRetention(cycle_count) => self.propose_retention(cycle_count),
         }
     }
 

@@ -61,6 +61,8 @@ impl Replica {
             self.save_checkpoint();
         }
         if self.refill.get_deadline() <= now {
+            self.update_retention();
+            self.process_output(now);
             self.refill_history(now);
         }
     }
@@ -200,6 +202,7 @@ impl Replica {
             distances: self.peers.list_distances(now),
             majority_age: self.majority_at.filter(|_| self.is_leader()).map(|at| now - at),
             is_backlogged: self.is_backlogged(now),
+            expired_before: self.consensus.applied.group.expired_before,
             is_jammed: self.is_jammed,
             promise: self.recovery.promise,
         };
@@ -232,7 +235,7 @@ impl Replica {
             self.peers.iterate_reachable(now).filter(|_| can_refill).map(get_cost).collect();
         costs.sort_unstable();
         let peers: Vec<NodeId> = costs.into_iter().map(|(_, _, node)| node).collect();
-        let expired_before = self.consensus.applied.group.expired_before;
+        let expired_before = self.get_expired_before();
         let request = self.refill.run_step(now, self.storage.as_mut(), expired_before, &peers);
         if let Some((peer, body)) = request {
             self.send_body(peer, body);

@@ -10,12 +10,16 @@ use std::{
 
 use anyhow::Context;
 use clap::ValueEnum;
-use jiff::{Timestamp, civil::DateTime, tz::TimeZone};
 use trackmesh_client::NodeClient;
 use trackmesh_formats::{geojson::CollectionWriter, track_table::TableWriter};
 use trackmesh_types::{BoundingBox, Cycle, EndReason, Picture, TrackId};
 
-use super::{Outcome, connection::ConnectionArguments, output::write_stdout};
+use super::{
+    Outcome,
+    connection::ConnectionArguments,
+    export_range::{Bound, parse_bound, select_cycles},
+    output::write_stdout,
+};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const TRACK_CYCLES_PER_REQUEST: u64 = 3600;
@@ -26,11 +30,11 @@ pub struct Arguments {
     connection: ConnectionArguments,
     /// The first cycle: a number, or a time such as 2027-01-15T08:00:00, in UTC unless it has an
     /// offset [default: the oldest saved cycle]
-    #[arg(long, value_parser = parse_cycle)]
-    from: Option<Cycle>,
+    #[arg(long, value_parser = parse_bound)]
+    from: Option<Bound>,
     /// The last cycle, in the same form [default: the newest saved cycle]
-    #[arg(long, value_parser = parse_cycle)]
-    to: Option<Cycle>,
+    #[arg(long, value_parser = parse_bound)]
+    to: Option<Bound>,
     /// Only the tracks of this area, in degrees
     #[arg(long, value_name = "W,S,E,N", allow_hyphen_values = true)]
     bbox: Option<BoundingBox>,
@@ -64,31 +68,14 @@ fn select_format(format: Option<Format>, path: Option<&Path>) -> anyhow::Result<
     }
 }
 
-fn parse_cycle(text: &str) -> Result<Cycle, String> {
-    if let Ok(number) = text.parse() {
-        return Ok(Cycle(number));
-    }
-    let parse_as_utc = |_| TimeZone::UTC.to_timestamp(text.parse::<DateTime>()?);
-    let time = (text.parse::<Timestamp>().or_else(parse_as_utc))
-        .map_err(|_| "expected a cycle number or a time such as 2027-01-15T08:00:00")?;
-    Ok(Cycle(time.as_second().max(0) as u64))
-}
-
 pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     let format = select_format(arguments.format, arguments.out.as_deref())?;
     let config = arguments.connection.build_config(arguments.bbox)?;
     let mut client = NodeClient::new(&config, REQUEST_TIMEOUT)?;
-    let saved = client.fetch_saved_range().context("cannot list the saved cycles")?;
-    let (oldest, newest) = saved.context("the replica has no saved cycles")?.into_inner();
-    let (from, to) = (arguments.from.unwrap_or(oldest), arguments.to.unwrap_or(newest));
-    let cycles = from.max(oldest)..=to.min(newest);
-    anyhow::ensure!(
-        !cycles.is_empty(),
-        "no cycle from {from} to {to} is saved; the saved cycles are {oldest} to {newest}"
-    );
-    let mut write = |output: &mut dyn Write| {
-        write_export(output, format, &arguments, &mut client, cycles.clone())
-    };
+    let timeline = client.fetch_timeline().context("cannot list the saved cycles")?;
+    let ranges = select_cycles(&timeline, arguments.from, arguments.to)?;
+    let mut write =
+        |output: &mut dyn Write| write_export(output, format, &arguments, &mut client, &ranges);
     match &arguments.out {
         Some(path) => {
             let file = File::create_new(path)
@@ -106,18 +93,18 @@ fn write_export(
     format: Format,
     arguments: &Arguments,
     client: &mut NodeClient,
-    cycles: RangeInclusive<Cycle>,
+    ranges: &[RangeInclusive<Cycle>],
 ) -> anyhow::Result<()> {
     let row_count;
     match format {
         Format::Csv => {
             let mut writer = TableWriter::new(output)?;
-            row_count = visit_selection(arguments, client, cycles, |p| writer.write_picture(p))?;
+            row_count = visit_selection(arguments, client, ranges, |p| writer.write_picture(p))?;
             writer.finish()?;
         }
         Format::Geojson => {
             let mut writer = CollectionWriter::new(output)?;
-            row_count = visit_selection(arguments, client, cycles, |p| writer.write_picture(p))?;
+            row_count = visit_selection(arguments, client, ranges, |p| writer.write_picture(p))?;
             writer.finish()?;
         }
     }
@@ -129,17 +116,16 @@ fn write_export(
 fn visit_selection(
     arguments: &Arguments,
     client: &mut NodeClient,
-    cycles: RangeInclusive<Cycle>,
+    ranges: &[RangeInclusive<Cycle>],
     mut write: impl FnMut(&Picture) -> io::Result<()>,
 ) -> anyhow::Result<usize> {
-    let (first, last) = cycles.into_inner();
     let mut row_count = 0;
     let mut visit = |picture: &Picture| {
         row_count += picture.tracks.len();
         write(picture)
     };
     if arguments.ids.is_empty() {
-        for cycle in (first.0..=last.0).map(Cycle) {
+        for cycle in ranges.iter().flat_map(|range| range.start().0..=range.end().0).map(Cycle) {
             let picture = client
                 .fetch_picture(cycle)
                 .with_context(|| format!("cannot read cycle {cycle}"))?;
@@ -147,8 +133,7 @@ fn visit_selection(
         }
     }
     for mut id in arguments.ids.iter().copied() {
-        for from in (first.0..=last.0).step_by(TRACK_CYCLES_PER_REQUEST as usize).map(Cycle) {
-            let cycles = from..=last.min(from + (TRACK_CYCLES_PER_REQUEST - 1));
+        for cycles in ranges.iter().flat_map(split_range) {
             let pictures = client
                 .fetch_track(id, cycles)
                 .with_context(|| format!("cannot read track {id}"))?;
@@ -164,6 +149,13 @@ fn visit_selection(
     Ok(row_count)
 }
 
+/// Splits `range` into those of the requests for one track.
+fn split_range(range: &RangeInclusive<Cycle>) -> impl Iterator<Item = RangeInclusive<Cycle>> {
+    let (first, last) = range.clone().into_inner();
+    let starts = (first.0..=last.0).step_by(TRACK_CYCLES_PER_REQUEST as usize).map(Cycle);
+    starts.map(move |from| from..=last.min(from + (TRACK_CYCLES_PER_REQUEST - 1)))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -175,15 +167,5 @@ mod tests {
         assert_eq!(select(None, "a.GeoJSON"), Some(Format::Geojson));
         assert_eq!(["a.kml", "a.xlsx", "a.csv.gz"].map(|path| select(None, path)), [None; 3]);
         assert_eq!(select(Some(Format::Geojson), "a.dat"), Some(Format::Geojson));
-    }
-
-    #[test]
-    fn every_spelling_of_a_time_gives_the_same_cycle() {
-        for text in
-            ["1800000000", "2027-01-15T08:00:00Z", "2027-01-15 08:00", "2027-01-15T09:00:00+01:00"]
-        {
-            assert_eq!(parse_cycle(text), Ok(Cycle(1_800_000_000)), "{text}");
-        }
-        assert!(parse_cycle("01/02/2027").is_err());
     }
 }

@@ -17,6 +17,8 @@ use super::Outcome;
 
 const CYCLES_PER_DAY: u64 = 86_400;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Deleting history frees enough space for a log entry within this time, or not at all.
+const PENDING_RETENTION_TIMEOUT: Duration = Duration::from_secs(5);
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Subcommand)]
@@ -40,7 +42,7 @@ pub enum Command {
     },
     /// Show or set for how long all replicas keep saved cycles
     Retention {
-        /// Delete cycles that are older than this many days, now and from now on
+        /// Keep this many days of saved cycles, and delete older ones, now and from now on
         #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
         days: Option<u32>,
         /// Keep all cycles, which is the default
@@ -156,8 +158,13 @@ fn set_retention(config: &Config, days: Option<u32>, is_off: bool) -> anyhow::Re
     let cycle_count = days.map(|days| u64::from(days) * CYCLES_PER_DAY);
     let status = if days.is_some() || is_off {
         let request = AdminRequest::Submit(GroupCommand::SetRetention(cycle_count));
+        let start_time = Instant::now();
         repeat_request(config, &request, |status| {
-            status.replica.leader.is_some() && status.retention_cycles == cycle_count
+            let is_final = match status.is_retention_pending {
+                true => start_time.elapsed() > PENDING_RETENTION_TIMEOUT,
+                false => status.replica.leader.is_some(),
+            };
+            is_final && status.retention_cycles == cycle_count
         })?
     } else {
         request_status(config, &AdminRequest::GetStatus)?
@@ -165,6 +172,12 @@ fn set_retention(config: &Config, days: Option<u32>, is_off: bool) -> anyhow::Re
     match status.retention_cycles {
         Some(count) => println!("Saved cycles are deleted after {} days.", count / CYCLES_PER_DAY),
         None => println!("Saved cycles are never deleted."),
+    }
+    if status.is_retention_pending {
+        eprintln!(
+            "warning: the disks are still full, so no cycle is being saved. Lower the limit or add \
+             space; the replicas log the limit as soon as they can write."
+        );
     }
     Ok(())
 }
@@ -181,7 +194,6 @@ fn force_recovery(config: &Config, accepts_data_loss: bool) -> anyhow::Result<()
     println!("Its newest saved cycle: {newest_cycle}. Reachable members: {}.", join_ids(&present));
     println!("Risks:");
     println!("- Saved cycles that no reachable member holds are lost for good.");
-    println!("- The track IDs that those cycles issued are issued again.");
     if !absent.is_empty() {
         let absent = join_ids(&absent);
         println!("- If replicas {absent} still run elsewhere, two global pictures can exist.");

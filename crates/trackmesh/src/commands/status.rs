@@ -18,6 +18,7 @@ use super::{
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// A radar that misses a cycle or two is normal on a lossy radio.
 const SILENT_CYCLE_COUNT: u32 = 3;
+const DISK_ALARM_DAYS: f64 = 7.0;
 const MAX_CLOCK_OFFSET_MS: u32 = 1000;
 const MAX_LISTED_IDS: usize = 12;
 
@@ -100,6 +101,12 @@ fn list_node_alarms(status: &NodeStatus) -> Vec<String> {
         Some((Some(reason), _)) => alarms.push(format!("is waiting: {reason}")),
         Some((None, ReplicaState::Recovering)) => alarms.push("is recovering".to_owned()),
         _ => {}
+    }
+    let days_left = status.replica.as_ref().and_then(|replica| replica.disk_full_in_days);
+    if let Some(days) = days_left.filter(|&days| days <= DISK_ALARM_DAYS) {
+        alarms.push(format!(
+            "will fill its disk in {days:.1} days: add space, or run `root retention`"
+        ));
     }
     alarms.extend(list_key_alarms(status, |radar| radar.age_cycles >= SILENT_CYCLE_COUNT));
     alarms.iter().map(|alarm| format!("node {} {alarm}", status.id)).collect()

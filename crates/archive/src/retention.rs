@@ -1,0 +1,94 @@
+//! Measures the history for the retention limit, and stores a limit that the log cannot take.
+
+use std::{io, time::Duration};
+
+use trackmesh_replication::PendingRetention;
+use trackmesh_types::Cycle;
+
+use crate::{FileSystem, catalog::Catalog};
+
+/// An empty file with this prefix holds the fields of `PendingRetention` in its name.
+const PENDING_PREFIX: &str = "pending-retention-";
+/// The growth rate is measured over this many segments, which is about an hour.
+const GROWTH_SEGMENT_COUNT: usize = 60;
+/// A shorter history says more about its first keyframe than about its growth.
+const MIN_GROWTH_CYCLES: u64 = 5;
+/// The log segment and the oldest segment can each exceed the retention limit by a minute.
+const RETENTION_EXCESS_CYCLES: u64 = 120;
+
+impl Catalog {
+    pub fn find_expiry_cycle(&self, retention_cycles: u64) -> Cycle {
+        let mut saved_count = 0;
+        let oldest_needed = self.segments.values().rev().find(|file| {
+            saved_count += file.span.count_saved_cycles();
+            saved_count >= retention_cycles
+        });
+        // The first picture of a segment is also the last one of the segment before it.
+        oldest_needed.map_or(Cycle(0), |file| file.span.first_cycle + 1)
+    }
+
+    /// Returns the growth of the last hour, before any deletion.
+    pub fn compute_bytes_per_cycle(&self) -> Option<f64> {
+        let recent = || self.segments.values().rev().take(GROWTH_SEGMENT_COUNT);
+        let cycle_count: u64 = recent().map(|file| file.span.count_saved_cycles()).sum();
+        let byte_count: u64 = recent().map(|file| file.length).sum();
+        (cycle_count >= MIN_GROWTH_CYCLES).then(|| byte_count as f64 / cycle_count as f64)
+    }
+
+    pub fn estimate_time_until_full(
+        &self,
+        free_bytes: u64,
+        retention_cycles: Option<u64>,
+    ) -> Option<Duration> {
+        let bytes_per_cycle = self.compute_bytes_per_cycle().filter(|_| self.is_listed())?;
+        let fits_disk = |cycle_count: u64| {
+            let used_bytes: u64 = self.segments.values().map(|file| file.length).sum();
+            let kept_bytes =
+                cycle_count.saturating_add(RETENTION_EXCESS_CYCLES) as f64 * bytes_per_cycle;
+            kept_bytes < used_bytes as f64 + free_bytes as f64
+        };
+        let time = Duration::try_from_secs_f64(free_bytes as f64 / bytes_per_cycle).ok();
+        time.filter(|_| !retention_cycles.is_some_and(fits_disk))
+    }
+}
+
+fn list_pending_names(file_system: &dyn FileSystem) -> io::Result<Vec<String>> {
+    let names = file_system.list_directory("")?.into_iter().map(|entry| entry.name);
+    Ok(names.filter(|name| name.starts_with(PENDING_PREFIX)).collect())
+}
+
+pub fn read_pending_retention(
+    file_system: &dyn FileSystem,
+) -> io::Result<Option<PendingRetention>> {
+    let parse_name = |name: &String| {
+        let fields = name[PENDING_PREFIX.len()..].split('-').map(|field| field.parse().ok());
+        let [cycle_count, expired_before, applied_index] =
+            fields.collect::<Option<Vec<u64>>>()?.try_into().ok()?;
+        let retention_cycles = Some(cycle_count).filter(|&count| count > 0);
+        Some(PendingRetention {
+            retention_cycles,
+            expired_before: Cycle(expired_before),
+            applied_index,
+        })
+    };
+    Ok(list_pending_names(file_system)?.iter().find_map(parse_name))
+}
+
+pub fn write_pending_retention(
+    file_system: &dyn FileSystem,
+    pending: Option<PendingRetention>,
+) -> io::Result<()> {
+    let new_name =
+        pending.map(|PendingRetention { retention_cycles, expired_before, applied_index }| {
+            format!(
+                "{PENDING_PREFIX}{}-{expired_before}-{applied_index}",
+                retention_cycles.unwrap_or(0)
+            )
+        });
+    match (list_pending_names(file_system)?.first(), new_name) {
+        (Some(old_name), Some(new_name)) => file_system.rename_file(old_name, &new_name),
+        (Some(old_name), None) => file_system.remove_file(old_name),
+        (None, Some(new_name)) => file_system.write_file_atomically(&new_name, &[]),
+        (None, None) => Ok(()),
+    }
+}

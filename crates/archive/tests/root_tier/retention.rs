@@ -1,0 +1,142 @@
+//! The retention limit under clock steps and on full disks.
+
+use trackmesh_replication::{AdminRequest, AdminResponse, Command, GroupStatus};
+use trackmesh_types::Cycle;
+
+use crate::cluster::{BACKBONE, Cluster, seconds};
+
+const YEAR_S: u64 = 365 * 86_400;
+
+fn send_request(cluster: &mut Cluster, index: usize, request: AdminRequest) -> GroupStatus {
+    match cluster.send_admin_request(index, request) {
+        AdminResponse::Accepted(status) => status,
+        AdminResponse::Refused(reason) => panic!("refused: {reason}"),
+    }
+}
+
+fn set_retention(cluster: &mut Cluster, index: usize, cycle_count: Option<u64>) -> GroupStatus {
+    send_request(cluster, index, AdminRequest::Submit(Command::SetRetention(cycle_count)))
+}
+
+fn get_oldest_cycle(cluster: &Cluster, index: usize) -> Option<Cycle> {
+    cluster.stations[index].reader.as_ref().unwrap().get_statistics().oldest_cycle
+}
+
+fn fill_disks(cluster: &mut Cluster, indexes: &[usize]) {
+    for disk in indexes.iter().map(|&index| &cluster.stations[index].disk) {
+        disk.set_capacity(disk.count_bytes());
+    }
+    cluster.run_for(seconds(5));
+    for &index in indexes {
+        assert!(cluster.get_status(index).waiting_for.unwrap().contains("disk"));
+    }
+}
+
+fn restart_stations(cluster: &mut Cluster, indexes: &[usize]) {
+    indexes.iter().for_each(|&index| cluster.kill_station(index));
+    indexes.iter().for_each(|&index| cluster.restart_station(index));
+    cluster.run_for(seconds(3));
+}
+
+/// Asserts that the replicas save cycles, and that each holds at least the last `cycle_count`.
+fn expect_history(cluster: &mut Cluster, indexes: &[usize], cycle_count: usize) {
+    cluster.expect_progress(seconds(10));
+    cluster.run_for(seconds(5));
+    let oldest_cycle = *cluster.saved.keys().rev().take(cycle_count).next_back().unwrap();
+    cluster.saved.retain(|&cycle, _| cycle >= oldest_cycle);
+    cluster.expect_convergence(indexes, seconds(5));
+}
+
+#[test]
+fn cycles_that_a_clock_step_skips_do_not_count_towards_the_limit() {
+    let mut cluster = Cluster::new(3, BACKBONE, 1);
+    cluster.run_for(seconds(5));
+    set_retention(&mut cluster, 0, Some(400));
+    cluster.run_for(seconds(200));
+    let oldest_cycle = get_oldest_cycle(&cluster, 0);
+    cluster.first_cycle = cluster.first_cycle + YEAR_S;
+    cluster.run_for(seconds(180));
+    cluster.expect_convergence(&[0, 1, 2], seconds(3));
+    cluster.run_for(seconds(200));
+    expect_history(&mut cluster, &[0, 1, 2], 400);
+    assert!((0..3).all(|index| get_oldest_cycle(&cluster, index) > oldest_cycle));
+}
+
+#[test]
+fn a_limit_frees_disks_that_are_all_full() {
+    for (indexes, restarts) in
+        [(&[0][..], false), (&[0], true), (&[0, 1, 2], false), (&[0, 1, 2], true)]
+    {
+        let mut cluster = Cluster::new(indexes.len(), BACKBONE, 1);
+        cluster.run_for(seconds(400));
+        fill_disks(&mut cluster, indexes);
+        if restarts {
+            restart_stations(&mut cluster, indexes);
+        }
+        assert!(set_retention(&mut cluster, indexes.len() - 1, Some(100)).is_retention_pending);
+        expect_history(&mut cluster, indexes, 100);
+        cluster.run_for(seconds(400));
+        restart_stations(&mut cluster, indexes);
+        expect_history(&mut cluster, indexes, 100);
+        for &index in indexes {
+            let status = send_request(&mut cluster, index, AdminRequest::GetStatus);
+            assert_eq!((status.retention_cycles, status.is_retention_pending), (Some(100), false));
+        }
+    }
+}
+
+#[test]
+fn a_limit_that_the_majority_saves_frees_the_one_full_disk() {
+    let mut cluster = Cluster::new(3, BACKBONE, 1);
+    cluster.run_for(seconds(400));
+    fill_disks(&mut cluster, &[2]);
+    set_retention(&mut cluster, 0, Some(100));
+    expect_history(&mut cluster, &[0, 1, 2], 100);
+}
+
+#[test]
+fn a_pending_limit_outlasts_a_restart_and_is_saved_once_there_is_space() {
+    let mut cluster = Cluster::new(3, BACKBONE, 1);
+    cluster.run_for(seconds(20));
+    fill_disks(&mut cluster, &[0, 1, 2]);
+    set_retention(&mut cluster, 0, Some(5000));
+    cluster.run_for(seconds(1));
+    restart_stations(&mut cluster, &[0, 1, 2]);
+    cluster.stations.iter().for_each(|station| station.disk.set_capacity(u64::MAX));
+    expect_history(&mut cluster, &[0, 1, 2], 5000);
+    let status = send_request(&mut cluster, 2, AdminRequest::GetStatus);
+    assert_eq!((status.retention_cycles, status.is_retention_pending), (Some(5000), false));
+}
+
+#[test]
+fn a_pending_limit_does_not_undo_a_later_one() {
+    let mut cluster = Cluster::new(3, BACKBONE, 1);
+    cluster.run_for(seconds(20));
+    fill_disks(&mut cluster, &[0, 1, 2]);
+    set_retention(&mut cluster, 0, Some(5000));
+    cluster.run_for(seconds(1));
+    cluster.cuts.extend([(0, 1), (0, 2), (1, 0), (2, 0)]);
+    cluster.stations.iter().for_each(|station| station.disk.set_capacity(u64::MAX));
+    cluster.run_for(seconds(10));
+    set_retention(&mut cluster, 1, None);
+    cluster.run_for(seconds(30));
+    cluster.cuts.clear();
+    cluster.expect_convergence(&[0, 1, 2], seconds(5));
+    restart_stations(&mut cluster, &[0, 1, 2]);
+    assert_eq!(cluster.find_leader(), Some(0));
+    assert_eq!(send_request(&mut cluster, 0, AdminRequest::GetStatus).retention_cycles, None);
+}
+
+#[test]
+fn the_status_forecasts_a_full_disk_unless_the_limit_prevents_it() {
+    let mut cluster = Cluster::new(1, BACKBONE, 1);
+    cluster.run_for(seconds(120));
+    let disk = &cluster.stations[0].disk;
+    disk.set_capacity(disk.count_bytes() / 120 * 86_400 * 5);
+    for (retention_days, is_filling) in [(None, true), (Some(6), true), (Some(4), false)] {
+        set_retention(&mut cluster, 0, retention_days.map(|days| days * 86_400));
+        cluster.run_for(seconds(3));
+        let days = cluster.get_status(0).disk_full_in_days;
+        assert_eq!(days.map(f64::round), is_filling.then_some(5.0));
+    }
+}

@@ -1,0 +1,91 @@
+//! Turns `--from` and `--to` of `trackmesh export` into saved cycles.
+
+use std::ops::RangeInclusive;
+
+use anyhow::{Context, ensure};
+use jiff::{Timestamp, civil::DateTime, tz::TimeZone};
+use trackmesh_types::{Cycle, SavedSpan, Timeline};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Bound {
+    Cycle(Cycle),
+    /// In Unix seconds.
+    Time(i64),
+}
+
+pub fn parse_bound(text: &str) -> Result<Bound, String> {
+    if let Ok(number) = text.parse() {
+        return Ok(Bound::Cycle(Cycle(number)));
+    }
+    let parse_as_utc = |_| TimeZone::UTC.to_timestamp(text.parse::<DateTime>()?);
+    let time = (text.parse::<Timestamp>().or_else(parse_as_utc))
+        .map_err(|_| "expected a cycle number or a time such as 2027-01-15T08:00:00")?;
+    Ok(Bound::Time(time.as_second()))
+}
+
+/// Returns the cycles within both bounds: in order of time if a bound is a time, else of cycle.
+pub fn select_cycles(
+    timeline: &Timeline,
+    from: Option<Bound>,
+    to: Option<Bound>,
+) -> anyhow::Result<Vec<RangeInclusive<Cycle>>> {
+    let (oldest, newest) = (timeline.spans.first().zip(timeline.spans.last()))
+        .context("the replica has no saved cycles")?;
+    let has_time = [from, to].iter().any(|bound| matches!(bound, Some(Bound::Time(_))));
+    let spans = if has_time { timeline.sort_by_time() } else { timeline.spans.clone() };
+    let crop_span = |span: &SavedSpan| {
+        let to_time = |bound| match bound {
+            Bound::Time(time) => time,
+            Bound::Cycle(cycle) => {
+                i64::try_from(cycle.0).unwrap_or(i64::MAX).saturating_sub(span.get_cycle_offset_s())
+            }
+        };
+        let span = span.crop_to(from.map_or(i64::MIN, to_time)..=to.map_or(i64::MAX, to_time))?;
+        Some(span.first_cycle..=span.last_cycle)
+    };
+    let ranges: Vec<_> = spans.iter().filter_map(crop_span).collect();
+    ensure!(
+        !ranges.is_empty(),
+        "no cycle between --from and --to is saved; the saved cycles are {} ({}) to {} ({})",
+        oldest.first_cycle,
+        Timestamp::from_second(oldest.first_time)?,
+        newest.last_cycle,
+        Timestamp::from_second(newest.get_last_time())?,
+    );
+    Ok(ranges)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_spelling_of_a_time_gives_the_same_bound() {
+        for text in ["2027-01-15T08:00:00Z", "2027-01-15 08:00", "2027-01-15T09:00:00+01:00"] {
+            assert_eq!(parse_bound(text), Ok(Bound::Time(1_800_000_000)), "{text}");
+        }
+        assert_eq!(parse_bound("1800000000"), Ok(Bound::Cycle(Cycle(1_800_000_000))));
+        assert!(parse_bound("01/02/2027").is_err());
+    }
+
+    #[test]
+    fn times_select_their_cycles_across_a_clock_error() {
+        let spans = [(100, 200, 100), (1201, 1208, 1201), (1209, 3000, 209)].map(
+            |(first, last, first_time)| SavedSpan {
+                first_cycle: Cycle(first),
+                last_cycle: Cycle(last),
+                first_time,
+            },
+        );
+        let timeline = Timeline { spans: spans.to_vec() };
+        let select = |from, to| {
+            let ranges = select_cycles(&timeline, from, to).ok()?;
+            Some(ranges.iter().map(|range| (range.start().0, range.end().0)).collect::<Vec<_>>())
+        };
+        let select_times = |from, to| select(Some(Bound::Time(from)), Some(Bound::Time(to)));
+        assert_eq!(select_times(190, 1300), Some(vec![(190, 200), (1209, 2300)]));
+        assert_eq!(select_times(202, 207), None);
+        let expected = vec![(100, 200), (1201, 1208), (1209, 1300)];
+        assert_eq!(select(None, Some(Bound::Cycle(Cycle(1300)))), Some(expected));
+    }
+}
