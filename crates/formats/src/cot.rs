@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use jiff::Timestamp;
-use trackmesh_types::{Cycle, Domain, GeoPoint, Picture, Scope, Track, TrackId};
+use trackmesh_types::{Domain, GeoPoint, Picture, Scope, Track, TrackId, UnixTime};
 
 use crate::json::get_scope_name;
 
-/// An event that is not renewed expires after this many cycles, so a dead feed shows.
-const VALID_CYCLES: u64 = 5;
+/// An event that is not renewed expires after this time, so a dead feed shows.
+const VALID_TIME_S: f64 = 5.0;
 /// The value of a height or an error that is not known.
 const UNKNOWN: i32 = 9_999_999;
 
@@ -21,8 +21,8 @@ pub struct EventEncoder {
 impl EventEncoder {
     /// Returns one XML document for each track, and a deletion for each that `picture` now lacks.
     pub fn encode_picture(&mut self, picture: &Picture) -> Vec<Vec<u8>> {
-        let second = picture.time.to_cycle();
-        let (start, stale) = (format_time(second), format_time(second + VALID_CYCLES));
+        let (start, stale) =
+            (format_time(picture.time), format_time(picture.time.add_seconds(VALID_TIME_S)));
         let times = format!(r#"time="{start}" start="{start}" stale="{stale}""#);
         let ids: BTreeSet<_> = picture.tracks.iter().map(|track| track.id).collect();
         let deletions = self.previous_ids.difference(&ids).map(|&id| format_deletion(id, &times));
@@ -36,12 +36,12 @@ impl EventEncoder {
     }
 }
 
-fn format_time(cycle: Cycle) -> String {
-    format!("{:.3}", Timestamp::from_microsecond(cycle.start_time().0).unwrap_or(Timestamp::MAX))
+fn format_time(time: UnixTime) -> String {
+    format!("{:.3}", Timestamp::from_microsecond(time.0).unwrap_or(Timestamp::MAX))
 }
 
 fn format_track(track: &Track, scope: Scope, times: &str) -> String {
-    let Track { id, accuracy_m, age_cycles, .. } = track;
+    let Track { id, accuracy_m, observation_age_s, .. } = track;
     let GeoPoint { lat_deg, lon_deg } = track.position.into();
     let event_type = match track.domain {
         Domain::Surface => "a-u-S",
@@ -59,8 +59,8 @@ fn format_track(track: &Track, scope: Scope, times: &str) -> String {
         format!(r#"{times}><point lat="{lat_deg}" lon="{lon_deg}" hae="{height_m}" "#),
         format!(r#"ce="{accuracy_m}" le="{UNKNOWN}"/><detail>"#),
         format!(r#"<contact callsign="{id}{stale_label}{scope_label}"/>"#),
-        format!(r#"<track course="{course_deg:.1}" speed="{speed_mps:.1}"/>"#),
-        format!("<remarks>{scope_name} picture; age {age_cycles} s; sources {source_count}"),
+        format!(r#"<track course="{course_deg:.1}" speed="{speed_mps:.2}"/>"#),
+        format!("<remarks>{scope_name} picture; age {observation_age_s} s; sources {source_count}"),
         "</remarks></detail></event>".to_owned(),
     ]
     .concat()

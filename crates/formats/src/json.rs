@@ -122,15 +122,14 @@ impl<'a> TrackJson<'a> {
             Some(TrackOrigin::Replaces(id)) => (None, Some(IdText(id))),
             None => (None, None),
         };
-        let to_tenths = |value: f64| (value * 10.0 + 0.5) as u32;
         Self {
             id: IdText(track.id),
             domain: track.domain,
             lat: position.lat_deg,
             lon: position.lon_deg,
             alt_m: track.altitude_m,
-            speed_mps: f64::from(to_tenths(track.speed_mps())) / 10.0,
-            course_deg: f64::from(to_tenths(track.course_deg()) % 3600) / 10.0,
+            speed_mps: (track.speed_mps() * 100.0).round() / 100.0,
+            course_deg: f64::from((track.course_deg() * 10.0 + 0.5) as u32 % 3600) / 10.0,
             accuracy_m: track.accuracy_m,
             stale: track.is_stale(),
             age_cycles: track.age_cycles,

@@ -1,12 +1,14 @@
 //! ASTERIX, NMEA, Cursor on Target, GeoJSON and CSV. Nothing here opens a socket or reads a clock.
 
 pub mod asterix;
+mod continuity;
 pub mod cot;
 pub mod csv_table;
 pub mod geojson;
 pub mod json;
 pub mod native_feed;
 pub mod nmea;
+mod profile;
 pub mod sensor;
 pub mod toml_document;
 pub mod track_table;

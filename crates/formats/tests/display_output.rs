@@ -3,7 +3,7 @@
 //! `tools/check_formats.py` checks the encodings themselves with independent decoders.
 
 use trackmesh_formats::{
-    asterix::{DataSource, PictureEncoder, decode_datagram},
+    asterix::{DataSource, PictureEncoder, Record, SystemTrack, decode_datagram},
     cot::EventEncoder,
 };
 use trackmesh_types::*;
@@ -41,12 +41,21 @@ fn create_encoder() -> PictureEncoder {
     PictureEncoder::new(DataSource { sac: 0, sic: 1 }, DataSource { sac: 0, sic: 2 })
 }
 
+fn decode_records(datagrams: &[Vec<u8>]) -> impl Iterator<Item = Record> {
+    datagrams.iter().flat_map(|datagram| decode_datagram(datagram).unwrap())
+}
+
+fn decode_tracks(datagrams: &[Vec<u8>]) -> Vec<SystemTrack> {
+    let get_track = |record| if let Record::Track(track) = record { Some(*track) } else { None };
+    decode_records(datagrams).filter_map(get_track).collect()
+}
+
 /// Describes each record of the batch as `SIC/number`, with `+` if first and `-` if last.
 fn describe_batch(encoder: &mut PictureEncoder, picture: &Picture) -> Vec<String> {
     let datagrams = encoder.encode_picture(picture);
     assert!(datagrams.iter().all(|datagram| datagram.len() <= 1400));
-    let records = datagrams.iter().flat_map(|datagram| decode_datagram(datagram).unwrap());
-    records
+    decode_tracks(&datagrams)
+        .into_iter()
         .map(|record| {
             let first = if record.status.is_first { "+" } else { "" };
             let last = if record.status.is_last { "-" } else { "" };
@@ -72,7 +81,7 @@ fn tracks_beyond_the_last_number_wait_and_are_flagged_as_overload() {
     let mut encoder = create_encoder();
     let datagrams = encoder.encode_picture(&build_picture(Scope::Global, 1..=65_536));
     let status_byte = datagrams.last().unwrap()[11];
-    assert_eq!(status_byte, 0x20);
+    assert_eq!(status_byte, 0x22);
     let picture = build_picture(Scope::Global, 2..=65_536);
     let batch = describe_batch(&mut encoder, &picture);
     assert_eq!((batch.len(), batch[0].as_str()), (65_535, "1/1-"));
@@ -88,6 +97,43 @@ fn a_change_of_scope_moves_each_track_to_the_other_source_under_its_number() {
 }
 
 #[test]
+fn sttn_changes_before_the_first_record_and_never_again() {
+    let mut encoder = create_encoder();
+    let picture = build_picture(Scope::Global, [10]);
+    let datagrams = [encoder.encode_picture(&picture), encoder.encode_picture(&picture)].concat();
+    let describe = |record| match record {
+        Record::Track(_) => Some("track"),
+        Record::Service(status) => status.renumbering_bit.map(|bit| if bit { "1" } else { "0" }),
+    };
+    let sequence: Vec<_> = decode_records(&datagrams).filter_map(describe).collect();
+    assert_eq!(sequence, ["0", "1", "track", "1", "track", "1"]);
+}
+
+#[test]
+fn trk_is_the_age_of_the_track_and_psr_that_of_its_observation() {
+    let mut encoder = create_encoder();
+    // Returns TRK in quarters of a second, for a picture with one surface track.
+    let mut encode_track_age = |seconds: u32, id| {
+        let mut picture = build_picture(Scope::Global, [id]);
+        picture.time = picture.time.add_seconds(seconds.into());
+        (picture.next_track_id, picture.tracks[0].observation_age_s) = (TrackId(id + 1), 3);
+        let datagrams = encoder.encode_picture(&picture);
+        let record = *decode_tracks(&datagrams).last().unwrap();
+        assert_eq!(record.observation_age_s, Some(3.0));
+        assert_eq!(record.time_of_day_s, Some(f64::from(8 * 3600 + 42 + seconds)));
+        // I062/290 is followed only by the five bytes of I062/500.
+        let datagram = &datagrams[datagrams.len() - 2];
+        match datagram[..datagram.len() - 5] {
+            [.., 0xc0, track_age, 12] => Some(track_age),
+            _ => None,
+        }
+    };
+    let ages =
+        [(0, 10), (1, 10), (64, 10), (65, 11), (70, 11)].map(|(s, id)| encode_track_age(s, id));
+    assert_eq!(ages, [None, None, Some(255), Some(0), Some(20)]);
+}
+
+#[test]
 fn events_show_stale_and_partial_and_delete_a_missing_track_once() {
     let mut encoder = EventEncoder::default();
     let mut encode = |picture: &Picture| -> Vec<String> {
@@ -96,7 +142,9 @@ fn events_show_stale_and_partial_and_delete_a_missing_track_once() {
     };
     assert!(encode(&build_picture(Scope::Global, [10, 20]))[1].contains(r#"callsign="20"/>"#));
     let mut picture = build_picture(PARTIAL, [20]);
-    picture.tracks[0].age_cycles = 12;
+    picture.tracks[0].age_cycles = 9;
+    picture.tracks[0].observation_age_s = 12;
+    picture.cycle = picture.cycle + 3600;
     let [deletion, update] = encode(&picture).try_into().unwrap();
     assert!(deletion.contains(r#"<link uid="trackmesh.10" "#), "{deletion}");
     for expected in [r#""20 STALE PARTIAL""#, "age 12 s", r#"stale="2027-01-15T08:00:47.000Z""#] {

@@ -37,7 +37,7 @@ fn released_files_keep_their_values() {
     assert_eq!((root.api.listen.port(), root.api.tls_key_file), (7490, None));
     assert_eq!(root.backbone.unwrap().rate_mbit_s, 100.0);
     let Some(FeedConfig::Cat062(feed)) = load("radar-17.toml").feed else { panic!("not CAT062") };
-    assert_eq!((feed.sensor.domain, feed.sensor.heading_deg), (Domain::Air, Some(12.5)));
+    assert_eq!((feed.sensor.domain, feed.sensor.heading_deg), (Some(Domain::Air), Some(12.5)));
     assert_eq!(feed.sensor.errors.bearing_sigma_deg, 0.4);
 }
 

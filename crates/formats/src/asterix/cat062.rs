@@ -3,9 +3,10 @@
 use trackmesh_types::{Covariance, GeoPoint};
 
 use super::{
-    AsterixError, BLOCK_HEADER_BYTES, CATEGORY_TRACKS, DataSource, TIME_UNIT_S,
-    layout::{ACCURACIES, Fields, RECORD, join_fields},
+    AsterixError, DataSource, TIME_UNIT_S,
+    layout::{ACCURACIES, AGES, Fields, join_fields},
 };
+use crate::continuity::METRES_PER_DEGREE;
 
 // Field reference numbers of a record.
 const SOURCE_010: usize = 1;
@@ -23,29 +24,36 @@ const ACCURACIES_500: usize = 27;
 
 // Subfield numbers of I062/290 and I062/500.
 const TRACK_AGE: usize = 1;
+const PRIMARY_RADAR_AGE: usize = 2;
 const POSITION_SIGMAS: usize = 1;
 const POSITION_COVARIANCE: usize = 2;
 const GEODETIC_SIGMAS: usize = 3;
 const GEOMETRIC_ALTITUDE_SIGMA: usize = 4;
+const BAROMETRIC_ALTITUDE_SIGMA: usize = 5;
 const VELOCITY_SIGMAS: usize = 6;
 
 // The byte index and the mask of the flags of I062/080.
 const MON: (usize, u8) = (0, 0x80);
+const MRH: (usize, u8) = (0, 0x20);
 const CNF: (usize, u8) = (0, 0x02);
 const SIM: (usize, u8) = (1, 0x80);
 const TSE: (usize, u8) = (1, 0x40);
 const TSB: (usize, u8) = (1, 0x20);
 const CST: (usize, u8) = (3, 0x80);
+const FPLT: (usize, u8) = (4, 0x02);
 const SFC: (usize, u8) = (5, 0x10);
+/// The source of I062/130, in the first byte.
+const SRC_MASK: u8 = 0x1c;
 
 const ANGLE_UNIT_DEG: f64 = 180.0 / (1 << 25) as f64;
 const LENGTH_UNIT_M: f64 = 0.5;
 const SPEED_UNIT_MPS: f64 = 0.25;
 const AGE_UNIT_S: f64 = 0.25;
+/// The value of an age that is this large or larger.
+pub const MAX_AGE_S: f64 = 63.75;
+const ALTITUDE_RANGE_M: [f64; 2] = [-1500.0 * 0.3048, 150_000.0 * 0.3048];
 const GEOMETRIC_ALTITUDE_UNIT_M: f64 = 6.25 * 0.3048;
 const FLIGHT_LEVEL_UNIT_M: f64 = 25.0 * 0.3048;
-/// Within 0.6% everywhere, which is enough for a standard deviation.
-const METRES_PER_DEGREE: f64 = 111_200.0;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TrackStatus {
@@ -56,6 +64,37 @@ pub struct TrackStatus {
     pub is_last: bool,
     pub is_coasting: bool,
     pub is_surface: bool,
+    /// Only decoded.
+    pub is_from_flight_plan: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AltitudeKind {
+    /// I062/130 from GNSS.
+    Gnss,
+    /// I062/130 from another measurement, or with no stated source.
+    Geometric,
+    /// I062/130 from a default, a table of speeds or the coverage of the sensors.
+    Assumed,
+    /// I062/135 or I062/136.
+    Barometric,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Altitude {
+    pub kind: AltitudeKind,
+    pub value_m: f64,
+}
+
+impl Altitude {
+    /// Trackers without a height finder fill I062/130 with 0.
+    pub fn is_measured(self) -> bool {
+        match self.kind {
+            AltitudeKind::Assumed => false,
+            AltitudeKind::Geometric => self.value_m != 0.0,
+            AltitudeKind::Gnss | AltitudeKind::Barometric => true,
+        }
+    }
 }
 
 /// One CAT062 record.
@@ -70,9 +109,11 @@ pub struct SystemTrack {
     /// East and north of the reference point of the sender. Only decoded.
     pub cartesian_position_m: Option<[f64; 2]>,
     pub velocity_mps: Option<[f64; 2]>,
-    pub altitude_m: Option<f64>,
-    /// Only encoded, and saturates at 63.75 s.
-    pub age_s: Option<f64>,
+    pub altitude: Option<Altitude>,
+    /// The time since the track began. Only encoded.
+    pub track_age_s: Option<f64>,
+    /// The time from the newest plot to `time_of_day_s`. It is encoded as that of a primary radar.
+    pub observation_age_s: Option<f64>,
     /// Only the diagonal is encoded.
     pub position_covariance: Option<Covariance>,
     /// Only decoded.
@@ -81,25 +122,7 @@ pub struct SystemTrack {
     pub altitude_sigma_m: Option<f64>,
 }
 
-/// Returns the records of all CAT062 data blocks of `datagram`, and skips other categories.
-pub fn decode_datagram(mut datagram: &[u8]) -> Result<Vec<SystemTrack>, AsterixError> {
-    let mut tracks = Vec::new();
-    loop {
-        let &[category, high, low] = datagram.first_chunk().ok_or(AsterixError::BlockLength)?;
-        let block = datagram.split_off(..usize::from(u16::from_be_bytes([high, low])));
-        let records = block.and_then(|block| block.get(BLOCK_HEADER_BYTES..));
-        let mut records = records.ok_or(AsterixError::BlockLength)?;
-        while category == CATEGORY_TRACKS && !records.is_empty() {
-            let fields = Fields::take(&mut records, RECORD).map_err(AsterixError::Layout)?;
-            tracks.push(decode_record(&fields)?);
-        }
-        if datagram.is_empty() {
-            return Ok(tracks);
-        }
-    }
-}
-
-fn decode_record(fields: &Fields<'_>) -> Result<SystemTrack, AsterixError> {
+pub(super) fn decode_record(fields: &Fields<'_>) -> Result<SystemTrack, AsterixError> {
     let [sac, sic] = fields.get_array(SOURCE_010).ok_or(AsterixError::MissingItem("010"))?;
     let number = fields.get_array(NUMBER_040).ok_or(AsterixError::MissingItem("040"))?;
     let get_pair = |number, unit| Some(split_pair(fields.get_slice(number)?, read_signed, unit));
@@ -110,6 +133,11 @@ fn decode_record(fields: &Fields<'_>) -> Result<SystemTrack, AsterixError> {
     let get_accuracy = |number| accuracies.as_ref()?.get_slice(number);
     // Senders write a standard deviation of zero for an unknown one.
     let is_known = |sigma: &f64| *sigma > 0.0;
+    let altitude = decode_altitude(fields);
+    let (altitude_sigma_number, altitude_unit_m) = match altitude.map(|altitude| altitude.kind) {
+        Some(AltitudeKind::Barometric) => (BAROMETRIC_ALTITUDE_SIGMA, FLIGHT_LEVEL_UNIT_M),
+        _ => (GEOMETRIC_ALTITUDE_SIGMA, GEOMETRIC_ALTITUDE_UNIT_M),
+    };
     Ok(SystemTrack {
         source: DataSource { sac, sic },
         number: u16::from_be_bytes(number),
@@ -118,15 +146,16 @@ fn decode_record(fields: &Fields<'_>) -> Result<SystemTrack, AsterixError> {
         position,
         cartesian_position_m: get_pair(CARTESIAN_POSITION_100, LENGTH_UNIT_M),
         velocity_mps: get_pair(VELOCITY_185, SPEED_UNIT_MPS),
-        altitude_m: decode_altitude_m(fields),
-        age_s: None,
+        altitude,
+        track_age_s: None,
+        observation_age_s: decode_observation_age_s(fields),
         position_covariance: accuracies.as_ref().and_then(|a| decode_covariance(a, position)),
         velocity_sigma_mps: get_accuracy(VELOCITY_SIGMAS)
             .map(|bytes| split_pair(bytes, read_unsigned, SPEED_UNIT_MPS))
             .map(|[east, north]| east.max(north))
             .filter(is_known),
-        altitude_sigma_m: get_accuracy(GEOMETRIC_ALTITUDE_SIGMA)
-            .map(|bytes| read_unsigned(bytes) * GEOMETRIC_ALTITUDE_UNIT_M)
+        altitude_sigma_m: get_accuracy(altitude_sigma_number)
+            .map(|bytes| read_unsigned(bytes) * altitude_unit_m)
             .filter(is_known),
     })
 }
@@ -141,16 +170,35 @@ fn decode_status(bytes: &[u8]) -> TrackStatus {
         is_last: is_set(TSE),
         is_coasting: is_set(CST),
         is_surface: is_set(SFC),
+        is_from_flight_plan: is_set(FPLT),
     }
 }
 
-fn decode_altitude_m(fields: &Fields<'_>) -> Option<f64> {
+/// Returns the smallest age of any kind of sensor. Senders saturate those of the kinds they lack.
+fn decode_observation_age_s(fields: &Fields<'_>) -> Option<f64> {
+    let ages = Fields::take(&mut fields.get_slice(AGES_290)?, AGES).ok()?;
+    (PRIMARY_RADAR_AGE..=AGES.len())
+        .filter_map(|number| Some(read_unsigned(ages.get_slice(number)?) * AGE_UNIT_S))
+        .filter(|&age_s| age_s < MAX_AGE_S)
+        .min_by(f64::total_cmp)
+}
+
+/// Prefers a measured geometric altitude, and then a barometric one.
+fn decode_altitude(fields: &Fields<'_>) -> Option<Altitude> {
     let get_value = |number, unit| Some(read_signed(fields.get_slice(number)?) * unit);
     // The top bit of I062/135 is the QNH flag.
     let barometric_m = (fields.get_array(BAROMETRIC_ALTITUDE_135))
         .map(|bytes| f64::from((i16::from_be_bytes(bytes) << 1) >> 1) * FLIGHT_LEVEL_UNIT_M);
-    (get_value(GEOMETRIC_ALTITUDE_130, GEOMETRIC_ALTITUDE_UNIT_M).or(barometric_m))
-        .or(get_value(FLIGHT_LEVEL_136, FLIGHT_LEVEL_UNIT_M))
+    let barometric = (barometric_m.or(get_value(FLIGHT_LEVEL_136, FLIGHT_LEVEL_UNIT_M)))
+        .map(|value_m| Altitude { kind: AltitudeKind::Barometric, value_m });
+    let kind = match fields.get_slice(STATUS_080).map(|bytes| (bytes[0] & SRC_MASK) >> 2) {
+        Some(1) => AltitudeKind::Gnss,
+        Some(4..=6) => AltitudeKind::Assumed,
+        _ => AltitudeKind::Geometric,
+    };
+    let geometric = get_value(GEOMETRIC_ALTITUDE_130, GEOMETRIC_ALTITUDE_UNIT_M)
+        .map(|value_m| Altitude { kind, value_m });
+    geometric.filter(|altitude| altitude.is_measured()).or(barometric).or(geometric)
 }
 
 fn decode_covariance(accuracies: &Fields<'_>, position: Option<GeoPoint>) -> Option<Covariance> {
@@ -196,10 +244,15 @@ pub(super) fn encode_record(track: &SystemTrack) -> Vec<u8> {
         [point.lat_deg, lon_deg].map(encode_angle).concat()
     };
     let encode_speed = |speed_mps: f64| ((speed_mps / SPEED_UNIT_MPS).round() as i16).to_be_bytes();
-    let encode_altitude = |altitude_m: f64| {
-        ((altitude_m / GEOMETRIC_ALTITUDE_UNIT_M).round() as i16).to_be_bytes().to_vec()
+    let encode_altitude = |is_barometric: bool, unit_m: f64, mask: u16| {
+        let altitude =
+            track.altitude.filter(|a| (a.kind == AltitudeKind::Barometric) == is_barometric)?;
+        let value_m = altitude.value_m.clamp(ALTITUDE_RANGE_M[0], ALTITUDE_RANGE_M[1]);
+        Some(((value_m / unit_m).round() as i16 as u16 & mask).to_be_bytes().to_vec())
     };
-    let encode_age = |age_s| join_fields(&[(TRACK_AGE, Some(vec![(age_s / AGE_UNIT_S) as u8]))]);
+    let geometric_altitude = encode_altitude(false, GEOMETRIC_ALTITUDE_UNIT_M, 0xffff);
+    let ages = [(TRACK_AGE, track.track_age_s), (PRIMARY_RADAR_AGE, track.observation_age_s)]
+        .map(|(number, age_s)| (number, age_s.map(|age_s| vec![(age_s / AGE_UNIT_S) as u8])));
     let encode_sigma =
         |variance: f64| ((variance.sqrt() / LENGTH_UNIT_M).ceil() as u16).to_be_bytes();
     let encode_accuracies = |Covariance { xx, yy, .. }| {
@@ -211,16 +264,19 @@ pub(super) fn encode_record(track: &SystemTrack) -> Vec<u8> {
         (POSITION_105, track.position.map(encode_position)),
         (VELOCITY_185, track.velocity_mps.map(|velocity| velocity.map(encode_speed).concat())),
         (NUMBER_040, Some(track.number.to_be_bytes().to_vec())),
-        (STATUS_080, Some(encode_status(track.status))),
-        (AGES_290, track.age_s.map(encode_age)),
-        (GEOMETRIC_ALTITUDE_130, track.altitude_m.map(encode_altitude)),
+        (STATUS_080, Some(encode_status(track.status, geometric_altitude.is_some()))),
+        (AGES_290, ages.iter().any(|age| age.1.is_some()).then(|| join_fields(&ages))),
+        (GEOMETRIC_ALTITUDE_130, geometric_altitude),
+        // The top bit is the QNH flag.
+        (BAROMETRIC_ALTITUDE_135, encode_altitude(true, FLIGHT_LEVEL_UNIT_M, 0x7fff)),
         (ACCURACIES_500, track.position_covariance.map(encode_accuracies)),
     ])
 }
 
-fn encode_status(status: TrackStatus) -> Vec<u8> {
+fn encode_status(status: TrackStatus, is_altitude_geometric: bool) -> Vec<u8> {
     let flags = [
         (MON, status.is_single_sensor),
+        (MRH, is_altitude_geometric),
         (CNF, status.is_tentative),
         (SIM, status.is_simulated),
         (TSE, status.is_last),

@@ -1,6 +1,6 @@
-//! The lengths of the CAT062 items. A record has no length field, so a decoder must know them all.
+//! The lengths of the items. A record has no length field, so a decoder must know them all.
 //!
-//! Editions 1.16 to 1.21 have the same lengths, so the edition needs no configuration.
+//! CAT062 editions 1.16 to 1.21 have the same lengths, so the edition needs no configuration.
 
 use Layout::{Compound, Explicit, Extended, Fixed, Repetitive, Spare};
 
@@ -34,6 +34,13 @@ pub const RECORD: &[Layout] = &[
     Spare, Spare, Spare, Spare, Spare, Explicit, Explicit,
 ];
 
+/// That of CAT065: 010, 000, 015, 030, 020, 040, 050, five spares, RE, SP.
+#[rustfmt::skip]
+pub const SERVICE_RECORD: &[Layout] = &[
+    Fixed(2), Fixed(1), Fixed(1), Fixed(3), Fixed(1), Fixed(1), Fixed(1),
+    Spare, Spare, Spare, Spare, Spare, Explicit, Explicit,
+];
+
 #[rustfmt::skip]
 const AIRCRAFT_DATA: &[Layout] = &[
     Fixed(3), Fixed(6), Fixed(2), Fixed(2), Fixed(2), Fixed(2), Fixed(2),
@@ -43,7 +50,7 @@ const AIRCRAFT_DATA: &[Layout] = &[
 ];
 
 #[rustfmt::skip]
-const AGES: &[Layout] = &[
+pub const AGES: &[Layout] = &[
     Fixed(1), Fixed(1), Fixed(1), Fixed(1), Fixed(2), Fixed(1), Fixed(1),
     Fixed(1), Fixed(1), Fixed(1),
 ];

@@ -1,12 +1,16 @@
 //! ASTERIX CAT062 system tracks and CAT065 service status. `docs/formats.md` lists the items.
 
 mod cat062;
+mod cat065;
+mod decoder;
 mod layout;
 mod output;
 
 use std::fmt;
 
-pub use cat062::{SystemTrack, TrackStatus, decode_datagram};
+pub use cat062::{Altitude, AltitudeKind, SystemTrack, TrackStatus};
+pub use cat065::ServiceStatus;
+pub use decoder::{Record, decode_datagram};
 pub use output::PictureEncoder;
 use serde::Deserialize;
 
@@ -37,4 +41,14 @@ pub enum AsterixError {
     Layout(usize),
     #[error("a CAT062 record lacks item I062/{0}")]
     MissingItem(&'static str),
+    #[error("a record does not follow CAT065")]
+    ServiceLayout,
+}
+
+impl AsterixError {
+    /// Returns whether this error of `datagram` has cost CAT062 records.
+    pub fn is_in_tracks(&self, datagram: &[u8]) -> bool {
+        matches!(self, Self::Layout(_) | Self::MissingItem(_))
+            || datagram.first() == Some(&CATEGORY_TRACKS)
+    }
 }

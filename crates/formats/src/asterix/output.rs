@@ -2,24 +2,24 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use trackmesh_types::{Covariance, Cycle, Domain, Picture, Scope, Track, TrackId};
+use trackmesh_types::{Covariance, Domain, Picture, Scope, Track, TrackId, UnixTime};
 
 use super::{
-    BLOCK_HEADER_BYTES, CATEGORY_SERVICE, CATEGORY_TRACKS, DataSource, SystemTrack, TrackStatus,
-    cat062::{encode_record, encode_time},
-    layout::join_fields,
+    Altitude, AltitudeKind, BLOCK_HEADER_BYTES, CATEGORY_SERVICE, CATEGORY_TRACKS, DataSource,
+    SystemTrack, TrackStatus,
+    cat062::{self, MAX_AGE_S},
+    cat065::{self, STATUS_DEGRADED, STATUS_NOT_CONNECTED, STATUS_OVERLOAD, STATUS_RENUMBERING},
 };
 
 const MAX_DATAGRAM_BYTES: usize = 1400;
-const SECONDS_PER_DAY: u64 = 86_400;
+const SECONDS_PER_DAY: i64 = 86_400;
 
-// The values of I065/000.
-const MESSAGE_STATUS: u8 = 1;
-const MESSAGE_END_OF_BATCH: u8 = 2;
-// The bits of I065/040.
-const STATUS_DEGRADED: u8 = 0x40;
-const STATUS_NOT_CONNECTED: u8 = 0x80;
-const STATUS_OVERLOAD: u8 = 0x20;
+struct SentTrack {
+    last_record: SystemTrack,
+    /// When the track was first sent, and whether it began then. Otherwise it is older.
+    first_time: UnixTime,
+    is_start_known: bool,
+}
 
 /// Encodes successive pictures. A track keeps its 16-bit number for as long as they hold it.
 pub struct PictureEncoder {
@@ -27,7 +27,9 @@ pub struct PictureEncoder {
     partial_source: DataSource,
     /// The source of the previous batch.
     current_source: DataSource,
-    last_records: BTreeMap<TrackId, SystemTrack>,
+    /// The scope, the time and `next_track_id` of the previous picture.
+    previous: Option<(Scope, UnixTime, TrackId)>,
+    sent_tracks: BTreeMap<TrackId, SentTrack>,
     /// The number that has been free longest is first.
     free_numbers: VecDeque<u16>,
 }
@@ -39,7 +41,8 @@ impl PictureEncoder {
             global_source,
             partial_source,
             current_source: global_source,
-            last_records: BTreeMap::new(),
+            previous: None,
+            sent_tracks: BTreeMap::new(),
             free_numbers: (1..=u16::MAX).collect(),
         }
     }
@@ -51,7 +54,7 @@ impl PictureEncoder {
         let previous_source = std::mem::replace(&mut self.current_source, source);
         let mut records = Vec::with_capacity(picture.tracks.len());
         let mut released_numbers = Vec::new();
-        self.last_records.retain(|&id, record| {
+        self.sent_tracks.retain(|&id, SentTrack { last_record: record, .. }| {
             let is_present = picture.find_track(id).is_some();
             if !is_present || source != previous_source {
                 let status = TrackStatus { is_first: false, is_last: true, ..record.status };
@@ -61,43 +64,75 @@ impl PictureEncoder {
             is_present
         });
         for track in &picture.tracks {
-            let known_number = self.last_records.get(&track.id).map(|record| record.number);
-            let Some(number) = known_number.or_else(|| self.free_numbers.pop_front()) else {
-                continue;
-            };
-            let mut record =
-                SystemTrack { source, number, ..convert_track(track, picture.time.to_cycle()) };
-            record.status.is_first = known_number.is_none() || source != previous_source;
-            self.last_records.insert(track.id, record);
-            records.push(record);
+            records.extend(self.update_track(picture, track, source != previous_source));
         }
         // Only now, so that no number names two tracks within one batch.
         self.free_numbers.extend(released_numbers);
 
-        let is_overloaded = self.last_records.len() < picture.tracks.len();
+        let is_overloaded = self.sent_tracks.len() < picture.tracks.len();
         let status = if is_global { 0 } else { STATUS_DEGRADED }
             | if is_overloaded { STATUS_OVERLOAD } else { 0 };
-        let mut datagrams = pack_records(&records);
-        let messages =
-            [Some(status), None].map(|s| encode_service(source, picture.time.to_cycle(), s));
-        datagrams.push(encode_block(CATEGORY_SERVICE, &messages.concat()));
+        let final_status = Some(status | STATUS_RENUMBERING);
+        let mut datagrams = Vec::new();
+        // A display detects new numbers by a change of STTN. This process does not know the value
+        // that the last one sent, so it sends both before its first record.
+        if self.previous.replace((picture.scope, picture.time, picture.next_track_id)).is_none() {
+            datagrams.extend(
+                [Some(status), final_status].map(|s| encode_service(source, picture.time, &[s])),
+            );
+        }
+        datagrams.extend(pack_records(&records));
+        datagrams.push(encode_service(source, picture.time, &[final_status, None]));
         datagrams
     }
 
-    /// Returns the datagram that tells a display that no picture is arriving in `cycle`.
-    pub fn encode_outage(&self, cycle: Cycle) -> Vec<u8> {
-        let message = encode_service(self.current_source, cycle, Some(STATUS_NOT_CONNECTED));
-        encode_block(CATEGORY_SERVICE, &message)
+    /// Returns the datagram that tells a display that no picture is arriving at `time`.
+    pub fn encode_outage(&self, time: UnixTime) -> Vec<u8> {
+        encode_service(
+            self.current_source,
+            time,
+            &[Some(STATUS_NOT_CONNECTED | STATUS_RENUMBERING)],
+        )
+    }
+
+    /// Returns the record of `track`, or `None` if no number is free for it.
+    fn update_track(
+        &mut self,
+        picture: &Picture,
+        track: &Track,
+        is_new_source: bool,
+    ) -> Option<SystemTrack> {
+        let known = self.sent_tracks.get(&track.id);
+        let number =
+            known.map(|sent| sent.last_record.number).or_else(|| self.free_numbers.pop_front())?;
+        // Any other new track has entered the area, or began before this process.
+        let has_just_begun = self.previous.is_some_and(|(scope, time, next_track_id)| {
+            scope == picture.scope
+                && track.id >= next_track_id
+                && picture.time.seconds_since(time) <= 1.0
+        });
+        let (first_time, is_start_known) = known
+            .map_or((picture.time, has_just_begun), |sent| (sent.first_time, sent.is_start_known));
+        let age_s = picture.time.seconds_since(first_time);
+        let track_age_s = (is_start_known || age_s >= MAX_AGE_S).then_some(age_s);
+        let source = self.current_source;
+        let mut record =
+            SystemTrack { source, number, track_age_s, ..convert_track(track, picture) };
+        record.status.is_first = known.is_none() || is_new_source;
+        self.sent_tracks
+            .insert(track.id, SentTrack { last_record: record, first_time, is_start_known });
+        Some(record)
     }
 }
 
-fn get_time_of_day_s(cycle: Cycle) -> f64 {
-    (cycle.0 % SECONDS_PER_DAY) as f64
+fn get_time_of_day_s(time: UnixTime) -> f64 {
+    time.to_seconds().rem_euclid(SECONDS_PER_DAY) as f64
 }
 
-fn convert_track(track: &Track, cycle: Cycle) -> SystemTrack {
+fn convert_track(track: &Track, picture: &Picture) -> SystemTrack {
     // `accuracy_m` is the root of the sum of the two variances.
     let variance = f64::from(track.accuracy_m).powi(2) / 2.0;
+    let kind = AltitudeKind::Geometric;
     SystemTrack {
         status: TrackStatus {
             is_single_sensor: track.sources.windows(2).all(|pair| pair[0].radar == pair[1].radar),
@@ -105,11 +140,11 @@ fn convert_track(track: &Track, cycle: Cycle) -> SystemTrack {
             is_surface: track.domain == Domain::Surface,
             ..TrackStatus::default()
         },
-        time_of_day_s: Some(get_time_of_day_s(cycle)),
+        time_of_day_s: Some(get_time_of_day_s(picture.time)),
         position: Some(track.position.into()),
         velocity_mps: Some(track.velocity_mps()),
-        altitude_m: track.altitude_m.map(f64::from),
-        age_s: Some(track.age_cycles.into()),
+        altitude: track.altitude_m.map(|value_m| Altitude { kind, value_m: value_m.into() }),
+        observation_age_s: Some(track.observation_age_s.into()),
         position_covariance: Some(Covariance { xx: variance, xy: 0.0, yy: variance }),
         ..SystemTrack::default()
     }
@@ -117,7 +152,7 @@ fn convert_track(track: &Track, cycle: Cycle) -> SystemTrack {
 
 fn pack_records(records: &[SystemTrack]) -> Vec<Vec<u8>> {
     let mut contents: Vec<Vec<u8>> = Vec::new();
-    for bytes in records.iter().map(encode_record) {
+    for bytes in records.iter().map(cat062::encode_record) {
         let max_length = MAX_DATAGRAM_BYTES - BLOCK_HEADER_BYTES - bytes.len();
         match contents.last_mut() {
             Some(content) if content.len() <= max_length => content.extend(bytes),
@@ -132,16 +167,8 @@ fn encode_block(category: u8, content: &[u8]) -> Vec<u8> {
     [&[category][..], &length.to_be_bytes(), content].concat()
 }
 
-/// Encodes a CAT065 status message, or without `status` the end of the cycle's only batch.
-fn encode_service(source: DataSource, cycle: Cycle, status: Option<u8>) -> Vec<u8> {
-    let message_type = if status.is_some() { MESSAGE_STATUS } else { MESSAGE_END_OF_BATCH };
-    // The items are I065/010, 000, 015, 030, 020 and 040.
-    join_fields(&[
-        (1, Some(vec![source.sac, source.sic])),
-        (2, Some(vec![message_type])),
-        (3, Some(vec![0])),
-        (4, Some(encode_time(get_time_of_day_s(cycle)))),
-        (5, status.is_none().then(|| vec![0])),
-        (6, status.map(|status| vec![status])),
-    ])
+/// Encodes a CAT065 message for each of `statuses`. `None` is the end of the batch.
+fn encode_service(source: DataSource, time: UnixTime, statuses: &[Option<u8>]) -> Vec<u8> {
+    let encode = |&status| cat065::encode_record(source, get_time_of_day_s(time), status);
+    encode_block(CATEGORY_SERVICE, &statuses.iter().flat_map(encode).collect::<Vec<_>>())
 }

@@ -5,7 +5,10 @@ use std::ops::RangeInclusive;
 use serde::Deserialize;
 use trackmesh_types::{Covariance, Domain, GeoPoint, LocalPlane};
 
-use crate::asterix::DataSource;
+use crate::{
+    asterix::DataSource,
+    profile::{MAX_LATENCY_S, MAX_SCAN_PERIOD_S},
+};
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -13,19 +16,34 @@ pub struct SensorConfig {
     pub range_km: f64,
     /// The time between two updates of one track.
     pub scan_period_s: f64,
+    /// The least time from an observation to its arrival. A longer one is observed.
+    #[serde(default)]
+    pub latency_s: f64,
+    /// What the sensor watches. Without it, `domain` and the domains of its tracks.
+    pub domains: Option<Vec<Domain>>,
+    /// Without it, whether any track has had an altitude.
+    pub measures_altitude: Option<bool>,
     /// The latitude and the longitude of a fixed site. NMEA positions are then ignored.
     pub position: Option<[f64; 2]>,
     /// The true direction of relative bearing 0 at a fixed site. NMEA headings are then ignored.
     pub heading_deg: Option<f64>,
     /// The domain of a track that has neither an altitude nor the surface flag.
-    #[serde(default = "get_default_domain")]
-    pub domain: Domain,
+    pub domain: Option<Domain>,
     #[serde(default)]
     pub clock: TrackClock,
     #[serde(default)]
     pub relative_course_from: CourseReference,
-    /// The only CAT062 sender to accept. Without it, the first sender that has tracks.
+    /// The only CAT062 sender to accept. Without it, all.
     pub source: Option<DataSource>,
+    /// The only TTM sender to accept: an IP address, a tag block source or a talker.
+    pub sender: Option<String>,
+    /// The only sender of own position and velocity to accept. Without it, the first.
+    pub position_sender: Option<String>,
+    /// The only sender of own heading to accept. Without it, the first.
+    pub heading_sender: Option<String>,
+    /// Own-ship sentences on the input pass through the radar, and so show that it is running.
+    #[serde(default)]
+    pub navigation_is_heartbeat: bool,
     #[serde(default)]
     pub errors: ErrorModel,
 }
@@ -60,20 +78,61 @@ pub struct ErrorModel {
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]
-#[error("feed.sensor.{key} {value} is not in {range:?}")]
-pub struct RangeError {
-    key: &'static str,
-    value: f64,
-    range: RangeInclusive<f64>,
+pub enum ConfigError {
+    #[error("feed.sensor.{key} {value} is not in {range:?}")]
+    Range { key: &'static str, value: f64, range: RangeInclusive<f64> },
+    #[error("feed.sensor.domains is empty; expected \"surface\", \"air\" or both")]
+    NoDomains,
+}
+
+fn check_values<const N: usize>(
+    checks: [(&'static str, f64, RangeInclusive<f64>); N],
+) -> Result<(), ConfigError> {
+    let invalid = checks.into_iter().find(|(_, value, range)| !range.contains(value));
+    invalid.map_or(Ok(()), |(key, value, range)| Err(ConfigError::Range { key, value, range }))
+}
+
+/// The `[feed.sensor]` table of a native feed. A value replaces the stated or observed one.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NativeConfig {
+    pub scan_period_s: Option<f64>,
+    pub latency_s: Option<f64>,
+    pub domains: Option<Vec<Domain>>,
+    pub measures_altitude: Option<bool>,
+    pub clock: TrackClock,
+}
+
+impl NativeConfig {
+    pub fn check_ranges(&self) -> Result<(), ConfigError> {
+        check_profile(
+            self.scan_period_s.unwrap_or(1.0),
+            self.latency_s.unwrap_or(0.0),
+            self.domains.as_deref(),
+        )
+    }
+}
+
+fn check_profile(
+    scan_period_s: f64,
+    latency_s: f64,
+    domains: Option<&[Domain]>,
+) -> Result<(), ConfigError> {
+    if domains.is_some_and(<[_]>::is_empty) {
+        return Err(ConfigError::NoDomains);
+    }
+    check_values([
+        ("scan_period_s", scan_period_s, 0.05..=MAX_SCAN_PERIOD_S),
+        ("latency_s", latency_s, 0.0..=MAX_LATENCY_S),
+    ])
 }
 
 impl SensorConfig {
-    pub fn check_ranges(&self) -> Result<(), RangeError> {
+    pub fn check_ranges(&self) -> Result<(), ConfigError> {
+        check_profile(self.scan_period_s, self.latency_s, self.domains.as_deref())?;
         let [lat_deg, lon_deg] = self.position.unwrap_or_default();
-        let checks = [
+        check_values([
             ("range_km", self.range_km, 0.1..=1000.0),
-            // Fusion predicts over at most 36 s, which is three scans of 12 s.
-            ("scan_period_s", self.scan_period_s, 0.05..=12.0),
             ("position latitude", lat_deg, -90.0..=90.0),
             ("position longitude", lon_deg, -180.0..=180.0),
             ("heading_deg", self.heading_deg.unwrap_or(0.0), 0.0..=360.0),
@@ -81,9 +140,14 @@ impl SensorConfig {
             ("errors.bearing_sigma_deg", self.errors.bearing_sigma_deg, 0.001..=20.0),
             ("errors.velocity_sigma_mps", self.errors.velocity_sigma_mps, 0.01..=200.0),
             ("errors.altitude_sigma_m", self.errors.altitude_sigma_m, 0.1..=1e4),
-        ];
-        let invalid = checks.into_iter().find(|(_, value, range)| !range.contains(value));
-        invalid.map_or(Ok(()), |(key, value, range)| Err(RangeError { key, value, range }))
+        ])
+    }
+
+    /// Returns the domain of a track that does not state one.
+    pub fn get_track_domain(&self) -> Domain {
+        let watches_surface =
+            self.domains.as_ref().is_none_or(|list| list.contains(&Domain::Surface));
+        self.domain.unwrap_or(if watches_surface { Domain::Surface } else { Domain::Air })
     }
 
     pub fn get_position(&self) -> Option<GeoPoint> {
@@ -118,8 +182,4 @@ impl Default for ErrorModel {
             altitude_sigma_m: 150.0,
         }
     }
-}
-
-fn get_default_domain() -> Domain {
-    Domain::Surface
 }

@@ -1,19 +1,30 @@
-//! The position, motion and heading of the platform that carries a sensor.
+//! The position, motion and heading of the platform that carries a sensor, at any recent time.
 
-use trackmesh_types::{GeoPoint, LocalPlane, UnixTime};
+use trackmesh_types::{Ecef, GeoPoint, LocalPlane, UnixTime};
 
-use super::SensorConfig;
+use super::{
+    config::SensorConfig,
+    history::{History, Origin},
+};
 use crate::nmea::Navigation;
 
-/// An older value would put targets at wrong positions.
-const NAVIGATION_TIMEOUT_S: f64 = 5.0;
+const POSITION_TOLERANCE_M: f64 = 50.0;
+const VELOCITY_TOLERANCE_MPS: f64 = 2.0;
+const HEADING_TOLERANCE_DEG: f64 = 4.0;
+/// A faster change of heading or of position is a step, and is not extrapolated.
+const MAX_TURN_RATE_DEG_S: f64 = 25.0;
+const MAX_SPEED_MPS: f64 = 150.0;
+const MAX_HEADING_EXTRAPOLATION_S: f64 = 2.5;
 
 pub struct OwnShip {
     fixed_position: Option<GeoPoint>,
     fixed_heading_deg: Option<f64>,
-    position: Option<(UnixTime, GeoPoint)>,
-    velocity_mps: Option<(UnixTime, [f64; 2])>,
-    heading_deg: Option<(UnixTime, f64)>,
+    /// Earth-centred coordinates.
+    positions_m: History<3>,
+    velocities_mps: History<2>,
+    /// Unwrapped, so that successive values differ by at most 180.
+    headings_deg: History<1>,
+    variation_deg: Option<f64>,
 }
 
 impl OwnShip {
@@ -21,43 +32,78 @@ impl OwnShip {
         Self {
             fixed_position: config.get_position(),
             fixed_heading_deg: config.heading_deg,
-            position: None,
-            velocity_mps: None,
-            heading_deg: None,
+            positions_m: History::new(POSITION_TOLERANCE_M),
+            velocities_mps: History::new(VELOCITY_TOLERANCE_MPS),
+            headings_deg: History::new(HEADING_TOLERANCE_DEG),
+            variation_deg: None,
         }
     }
 
-    pub fn add_navigation(&mut self, now: UnixTime, navigation: Navigation) {
-        self.position = navigation.position.map(|value| (now, value)).or(self.position);
-        self.velocity_mps = navigation.velocity_mps.map(|value| (now, value)).or(self.velocity_mps);
-        self.heading_deg = navigation.heading_deg.map(|value| (now, value)).or(self.heading_deg);
+    /// Adds the position and the velocity of `navigation`, which are valid at `time`.
+    pub fn add_fix(&mut self, origin: Origin<'_>, time: UnixTime, navigation: &Navigation) {
+        if let Some(position) = navigation.position {
+            self.positions_m.add_value(origin, time, position.to_ecef().0);
+        }
+        if let Some(velocity_mps) = navigation.velocity_mps {
+            self.velocities_mps.add_value(origin, time, velocity_mps);
+        }
     }
 
-    /// Returns the position at `time` by dead reckoning from a fix that is recent at `now`.
-    pub fn predict_position(&self, now: UnixTime, time: UnixTime) -> Option<GeoPoint> {
+    /// Prefers a true heading to a magnetic one, which needs a variation from any sentence.
+    pub fn add_heading(&mut self, origin: Origin<'_>, navigation: &Navigation) {
+        let corrected_deg =
+            navigation.magnetic_heading_deg.zip(self.variation_deg).map(|(a, b)| a + b);
+        let Some(heading_deg) = navigation.heading_deg.or(corrected_deg) else { return };
+        let [last_deg] = self.headings_deg.get_newest_value().unwrap_or([heading_deg]);
+        let unwrapped_deg = heading_deg - ((heading_deg - last_deg) / 360.0).round() * 360.0;
+        let origin = Origin { rank: navigation.heading_deg.is_some().into(), ..origin };
+        self.headings_deg.add_value(origin, origin.arrival, [unwrapped_deg]);
+    }
+
+    pub fn add_variation(&mut self, navigation: &Navigation) {
+        self.variation_deg = navigation.variation_deg.or(self.variation_deg);
+    }
+
+    /// Returns whether the position or the heading is unknown because two senders disagree.
+    pub fn is_ambiguous(&self) -> bool {
+        self.positions_m.is_ambiguous() || self.headings_deg.is_ambiguous()
+    }
+
+    /// Interpolates between fixes, or else dead-reckons from the nearest.
+    pub fn find_position(&self, time: UnixTime) -> Option<GeoPoint> {
         self.fixed_position.or_else(|| {
-            let (fix_time, fix) = filter_recent(self.position, now)?;
-            let velocity_mps = self.get_velocity_mps(now).unwrap_or_default();
-            let offset_m = velocity_mps.map(|speed| speed * time.seconds_since(fix_time));
-            Some(LocalPlane::new(fix).unproject(offset_m).to_geo_point())
+            let (fix_m, offset_s) = self.positions_m.find_value(time)?;
+            let plane = LocalPlane::new(Ecef(fix_m).to_geo_point());
+            let velocity_mps = self.find_velocity_mps(time).or_else(|| {
+                let rate_mps = self.positions_m.compute_rate()?;
+                let [east, north] = plane.project(Ecef([0, 1, 2].map(|i| fix_m[i] + rate_mps[i])));
+                (east.hypot(north) <= MAX_SPEED_MPS).then_some([east, north])
+            });
+            let offset_m = velocity_mps.unwrap_or_default().map(|speed| speed * offset_s);
+            Some(plane.unproject(offset_m).to_geo_point())
         })
     }
 
     /// Returns the newest position, however old.
     pub fn get_last_position(&self) -> Option<GeoPoint> {
-        self.fixed_position.or(self.position.map(|(_, position)| position))
+        let newest_m = self.positions_m.get_newest_value();
+        self.fixed_position.or_else(|| newest_m.map(|fix_m| Ecef(fix_m).to_geo_point()))
     }
 
-    pub fn get_velocity_mps(&self, now: UnixTime) -> Option<[f64; 2]> {
-        let measured = filter_recent(self.velocity_mps, now).map(|(_, velocity)| velocity);
-        self.fixed_position.map(|_| [0.0; 2]).or(measured)
+    pub fn find_velocity_mps(&self, time: UnixTime) -> Option<[f64; 2]> {
+        let measured_mps = self.velocities_mps.find_value(time).map(|(velocity, _)| velocity);
+        self.fixed_position.map(|_| [0.0; 2]).or(measured_mps)
     }
 
-    pub fn get_heading_deg(&self, now: UnixTime) -> Option<f64> {
-        self.fixed_heading_deg.or(filter_recent(self.heading_deg, now).map(|(_, heading)| heading))
+    /// Interpolates between headings, or else continues the current turn.
+    pub fn find_heading_deg(&self, time: UnixTime) -> Option<f64> {
+        self.fixed_heading_deg.or_else(|| {
+            let ([heading_deg], offset_s) = self.headings_deg.find_value(time)?;
+            let rate =
+                self.headings_deg.compute_rate().filter(|[r]| r.abs() <= MAX_TURN_RATE_DEG_S);
+            let [rate_deg_s] = rate.unwrap_or_default();
+            (offset_s >= -MAX_HEADING_EXTRAPOLATION_S)
+                .then(|| heading_deg + rate_deg_s * offset_s.min(MAX_HEADING_EXTRAPOLATION_S))
+        })
     }
-}
-
-fn filter_recent<T>(entry: Option<(UnixTime, T)>, now: UnixTime) -> Option<(UnixTime, T)> {
-    entry.filter(|(time, _)| now.seconds_since(*time).abs() <= NAVIGATION_TIMEOUT_S)
 }

@@ -52,7 +52,9 @@ pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Re
         }
     } else {
         let listen = plan.placement.get_bind_address(id, Port::Feed).into();
-        RoleSetup::Radar { feed: open_feed(&FeedConfig::Native { listen })? }
+        RoleSetup::Radar {
+            feed: open_feed(&FeedConfig::Native { listen, sensor: Default::default() })?,
+        }
     };
     let keys = keys::read_key_file(&plan.key_file)?;
     let api = ApiConfig {

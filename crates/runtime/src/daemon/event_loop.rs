@@ -174,10 +174,11 @@ impl<P: Platform> EventLoop<P> {
 
     fn poll_feed(&mut self) {
         let Some(feed) = &mut self.feed else { return };
-        let list = feed.poll_list(self.platform.read_clocks());
+        let now = self.platform.read_clocks();
+        let inputs = feed.poll_inputs(now, self.node.get_network_time(now));
         self.feed_deadline = feed.next_deadline();
-        if let Some(list) = list {
-            self.handle_input(Input::TrackList(list));
+        if !inputs.is_empty() {
+            inputs.into_iter().for_each(|input| self.handle_input(input));
             let now = self.platform.read_clocks();
             let phase_us = now.wall.0 - now.wall.to_cycle().start_time().0;
             self.beacon_deadline = now.monotonic

@@ -8,7 +8,9 @@ use std::net::SocketAddr;
 
 use anyhow::ensure;
 use serde::Deserialize;
-use trackmesh_types::{Instant, Now, TrackList};
+use trackmesh_formats::sensor::{NativeConfig, NmeaInput};
+use trackmesh_node::Input;
+use trackmesh_types::{Instant, Now, UnixTime};
 
 pub use self::sensor::SensorFeedConfig;
 use self::sensor::{Protocol, SensorFeed};
@@ -20,7 +22,11 @@ use crate::socket::Descriptors;
 #[serde(tag = "format", rename_all = "lowercase", deny_unknown_fields)]
 pub enum FeedConfig {
     /// The datagrams of `trackmesh_formats::native_feed`.
-    Native { listen: SocketAddr },
+    Native {
+        listen: SocketAddr,
+        #[serde(default)]
+        sensor: NativeConfig,
+    },
     /// ASTERIX CAT062.
     Cat062(SensorFeedConfig),
     /// NMEA 0183 TTM.
@@ -29,7 +35,10 @@ pub enum FeedConfig {
 
 impl FeedConfig {
     pub fn check_rules(&self) -> anyhow::Result<()> {
-        let (Self::Cat062(feed) | Self::Ttm(feed)) = self else { return Ok(()) };
+        let feed = match self {
+            Self::Native { sensor, .. } => return Ok(sensor.check_ranges()?),
+            Self::Cat062(feed) | Self::Ttm(feed) => feed,
+        };
         feed.sensor.check_ranges()?;
         ensure!(feed.navigation != Some(feed.input), "feed.navigation equals feed.input");
         if let Self::Cat062(_) = self {
@@ -38,6 +47,10 @@ impl FeedConfig {
                 feed.navigation.is_some() || feed.sensor.position.is_some(),
                 "a cat062 feed needs feed.navigation or feed.sensor.position"
             );
+            ensure!(
+                feed.sensor.sender.is_none(),
+                "a cat062 feed takes feed.sensor.source, not sender"
+            );
         }
         Ok(())
     }
@@ -45,23 +58,25 @@ impl FeedConfig {
 
 /// A source of track lists. No method blocks.
 pub trait Feed {
-    /// Reads the waiting input, and returns the newest list that is complete and due.
+    /// Reads the waiting input, and returns the lists that are due and the changes of the fault.
     ///
     /// The daemon calls this when a descriptor is readable or the deadline has come.
-    fn poll_list(&mut self, now: Now) -> Option<TrackList>;
+    fn poll_inputs(&mut self, now: Now, network_time: UnixTime) -> Vec<Input<'static>>;
 
     fn list_descriptors<'a>(&'a self, descriptors: &mut Descriptors<'a>);
 
-    /// A format that streams single tracks names here when it builds its next list.
-    fn next_deadline(&self) -> Instant {
-        Instant::NEVER
-    }
+    /// Returns when to poll although no input has arrived.
+    fn next_deadline(&self) -> Instant;
 }
 
 pub fn open_feed(config: &FeedConfig) -> anyhow::Result<Box<dyn Feed>> {
     match config {
-        FeedConfig::Native { listen } => Ok(Box::new(native::NativeFeed::bind(*listen)?)),
+        FeedConfig::Native { listen, sensor } => {
+            Ok(Box::new(native::NativeFeed::bind(*listen, sensor)?))
+        }
         FeedConfig::Cat062(feed) => Ok(Box::new(SensorFeed::open(Protocol::Asterix, feed)?)),
-        FeedConfig::Ttm(feed) => Ok(Box::new(SensorFeed::open(Protocol::RadarNmea, feed)?)),
+        FeedConfig::Ttm(feed) => {
+            Ok(Box::new(SensorFeed::open(Protocol::Nmea(NmeaInput::Radar), feed)?))
+        }
     }
 }

@@ -50,17 +50,27 @@ impl Port {
         Ok(Self::Udp { socket, receiver: BatchReceiver::new(MAX_DATAGRAM_BYTES), membership })
     }
 
-    /// Passes each waiting datagram, or each run of complete lines of a stream, to `handle`.
-    pub fn receive(&mut self, now: Instant, mut handle: impl FnMut(&[u8])) -> io::Result<()> {
+    /// Passes each waiting datagram, or each run of complete lines of a stream, to `handle`, with
+    /// the address of its sender.
+    pub fn receive(
+        &mut self,
+        now: Instant,
+        mut handle: impl FnMut(Option<SocketAddr>, &[u8]),
+    ) -> io::Result<()> {
         match self {
             Self::Udp { socket, receiver, membership } => {
                 if let Some(membership) = membership {
                     membership.renew_membership(now);
                 }
-                receiver.receive(socket, |datagram| handle(datagram.bytes));
+                receiver.receive(socket, |datagram| {
+                    handle(datagram.source.map(Into::into), datagram.bytes)
+                });
                 Ok(())
             }
-            Self::Tcp(stream) => stream.receive(now, handle),
+            Self::Tcp(stream) => {
+                let address = stream.address;
+                stream.receive(now, |bytes| handle(Some(address), bytes))
+            }
         }
     }
 
@@ -72,7 +82,7 @@ impl Port {
     }
 }
 
-pub fn is_line_end(byte: &u8) -> bool {
+fn is_line_end(byte: &u8) -> bool {
     b"\r\n".contains(byte)
 }
 
@@ -146,7 +156,7 @@ mod tests {
         let entry = PollFd::new(port.get_descriptor().unwrap(), PollFlags::POLLIN);
         poll(&mut [entry], PollTimeout::from(60_000u16)).unwrap();
         let mut lines = Vec::new();
-        port.receive(now, |bytes| lines.extend(bytes)).map(|()| lines)
+        port.receive(now, |_, bytes| lines.extend(bytes)).map(|()| lines)
     }
 
     #[test]
@@ -154,7 +164,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let mut port = Port::open(Endpoint::Tcp(listener.local_addr().unwrap()), None).unwrap();
         let accept_connection = |port: &mut Port, now| {
-            port.receive(now, |_| panic!("no input expected")).unwrap();
+            port.receive(now, |_, _| panic!("no input expected")).unwrap();
             listener.accept().unwrap().0
         };
         let mut now = Instant(0);
@@ -175,7 +185,7 @@ mod tests {
 
         now = now + RECONNECT_DELAY;
         let _silent_server = accept_connection(&mut port, now);
-        let result = port.receive(now + SILENCE_TIMEOUT, |_| {});
+        let result = port.receive(now + SILENCE_TIMEOUT, |_, _| {});
         assert_eq!(result.unwrap_err().kind(), ErrorKind::TimedOut);
     }
 }

@@ -1,16 +1,14 @@
-//! Receives single tracks as CAT062 or TTM, and builds a list at the start of each second.
+//! Receives single tracks as CAT062 or TTM, and builds a list at the start of each cycle.
 
 use std::{net::Ipv4Addr, time::Duration};
 
 use anyhow::Context;
 use serde::Deserialize;
-use trackmesh_formats::sensor::{Sensor, SensorConfig};
-use trackmesh_types::{Cycle, Instant, Now, TrackList};
+use trackmesh_formats::sensor::{NmeaInput, Sensor, SensorConfig};
+use trackmesh_node::Input;
+use trackmesh_types::{Cycle, Instant, Now, UnixTime};
 
-use super::{
-    Feed,
-    port::{Port, is_line_end},
-};
+use super::{Feed, port::Port};
 use crate::{endpoint::Endpoint, log_limit::LogLimit, socket::Descriptors};
 
 /// If a poll is later than this, the process was paused. The input that waits is then of unknown
@@ -31,8 +29,7 @@ pub struct SensorFeedConfig {
 #[derive(Clone, Copy)]
 pub enum Protocol {
     Asterix,
-    RadarNmea,
-    NavigationNmea,
+    Nmea(NmeaInput),
 }
 
 pub struct SensorFeed {
@@ -45,7 +42,8 @@ pub struct SensorFeed {
 
 impl SensorFeed {
     pub fn open(protocol: Protocol, config: &SensorFeedConfig) -> anyhow::Result<Self> {
-        let navigation = config.navigation.map(|endpoint| (Protocol::NavigationNmea, endpoint));
+        let navigation =
+            config.navigation.map(|endpoint| (Protocol::Nmea(NmeaInput::Navigation), endpoint));
         let open_port = |(protocol, endpoint)| {
             let port = Port::open(endpoint, config.multicast_interface);
             Ok((protocol, port.context("cannot open the feed")?))
@@ -69,34 +67,33 @@ impl SensorFeed {
             }
         };
         for (protocol, port) in &mut self.ports {
-            let mut add_message = |bytes: &[u8]| {
-                let result = match protocol {
+            let result = port.receive(now.monotonic, |address, bytes| {
+                let result = match *protocol {
                     _ if is_backlog => Ok(()),
                     Protocol::Asterix => self.sensor.add_asterix_datagram(now.wall, bytes),
-                    Protocol::RadarNmea => self.sensor.add_radar_sentence(now.wall, bytes),
-                    Protocol::NavigationNmea => {
-                        self.sensor.add_navigation_sentence(now.wall, bytes)
+                    Protocol::Nmea(input) => {
+                        self.sensor.add_nmea_bytes(now.wall, input, address, bytes)
                     }
                 };
                 result.unwrap_or_else(|error| log_error(&error));
-            };
-            let result = port.receive(now.monotonic, |bytes| match protocol {
-                Protocol::Asterix => add_message(bytes),
-                _ => bytes.split(is_line_end).filter(|l| !l.is_empty()).for_each(&mut add_message),
             });
             result.unwrap_or_else(|error| log_error(&error));
         }
+        self.sensor.flush_nmea_input(now.wall).unwrap_or_else(|error| log_error(&error));
     }
 }
 
 impl Feed for SensorFeed {
-    fn poll_list(&mut self, now: Now) -> Option<TrackList> {
+    fn poll_inputs(&mut self, now: Now, network_time: UnixTime) -> Vec<Input<'static>> {
         self.read_ports(now);
-        let cycle = now.wall.to_cycle();
-        let remaining_us = (cycle + 1).start_time().0.saturating_sub(now.wall.0);
+        let cycle = network_time.to_cycle();
+        let remaining_us = (cycle + 1).start_time().0.saturating_sub(network_time.0);
         self.deadline = now.monotonic + Duration::from_micros(remaining_us.max(0) as u64);
-        let is_new_cycle = self.last_list_cycle.replace(cycle).is_some_and(|last| last != cycle);
-        is_new_cycle.then(|| self.sensor.take_list(now.wall))?
+        if self.last_list_cycle.replace(cycle).is_none_or(|last| last == cycle) {
+            return Vec::new();
+        }
+        let list = self.sensor.take_list(now.wall).map(Input::TrackList);
+        [Input::FeedFault(self.sensor.find_fault(now.wall))].into_iter().chain(list).collect()
     }
 
     fn list_descriptors<'a>(&'a self, descriptors: &mut Descriptors<'a>) {
@@ -113,22 +110,27 @@ mod tests {
     use std::net::UdpSocket;
 
     use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
-    use trackmesh_types::UnixTime;
+    use trackmesh_types::FeedFault;
 
     use super::*;
 
-    fn poll_track_count(feed: &mut SensorFeed, time_ms: u64) -> Option<usize> {
-        let time_us = time_ms * 1000;
-        let now = Now { monotonic: Instant(time_us), wall: UnixTime(time_us as i64) };
-        feed.poll_list(now).map(|list| list.tracks.len())
+    /// The wall clock is 300 ms ahead of the network time.
+    fn poll_track_count(feed: &mut SensorFeed, time_ms: u64) -> Option<(usize, Option<FeedFault>)> {
+        let network_time = UnixTime(time_ms as i64 * 1000);
+        let now = Now { monotonic: Instant(time_ms * 1000), wall: network_time.add_seconds(0.3) };
+        match &feed.poll_inputs(now, network_time)[..] {
+            [Input::FeedFault(fault), Input::TrackList(list)] => Some((list.tracks.len(), *fault)),
+            _ => None,
+        }
     }
 
     #[test]
-    fn one_list_is_built_each_second_and_input_from_a_pause_is_discarded() {
+    fn one_list_is_built_each_cycle_and_input_from_a_pause_is_discarded() {
         let text = "input = 'udp://127.0.0.1:0'
             sensor = { range_km = 20, scan_period_s = 2, position = [63, 4] }";
         let mut feed =
-            SensorFeed::open(Protocol::RadarNmea, &toml::from_str(text).unwrap()).unwrap();
+            SensorFeed::open(Protocol::Nmea(NmeaInput::Radar), &toml::from_str(text).unwrap())
+                .unwrap();
         let send_target = |feed: &SensorFeed| {
             let (_, Port::Udp { socket, .. }) = &feed.ports[0] else { panic!("expected UDP") };
             let sentence = b"$RATTM,1,1,60,T,1,0,T,,,N,,T*43\r\n";
@@ -140,8 +142,8 @@ mod tests {
         send_target(&feed);
         assert_eq!(poll_track_count(&mut feed, 300), None);
         assert_eq!(feed.next_deadline(), Instant(1_000_000));
-        assert_eq!([1000, 1500].map(|ms| poll_track_count(&mut feed, ms)), [Some(1), None]);
+        assert_eq!([1000, 1500].map(|ms| poll_track_count(&mut feed, ms)), [Some((1, None)), None]);
         send_target(&feed);
-        assert_eq!(poll_track_count(&mut feed, 7000), Some(0));
+        assert_eq!(poll_track_count(&mut feed, 9000), Some((0, Some(FeedFault::NoData))));
     }
 }

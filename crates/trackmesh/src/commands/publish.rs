@@ -92,7 +92,7 @@ impl Encoder {
     /// Cursor on Target needs no message, because its events expire.
     fn encode_outage(&self) -> Vec<Vec<u8>> {
         let Self::Asterix(encoder) = self else { return Vec::new() };
-        vec![encoder.encode_outage(clock::read_wall_clock().to_cycle())]
+        vec![encoder.encode_outage(clock::read_wall_clock())]
     }
 }
 

@@ -1,0 +1,51 @@
+//! Tests whether two updates under one track number can be of one target.
+
+use trackmesh_types::LocalTrack;
+
+/// Within 0.6% everywhere, which is enough for a gate or a standard deviation.
+pub const METRES_PER_DEGREE: f64 = 111_200.0;
+/// Allows for the stated speed of a new track, which starts at zero.
+const SPEED_MARGIN_MPS: f64 = 5.0;
+
+/// The distance beyond which an update is of another target, before any allowance for manoeuvres.
+#[derive(Clone, Copy)]
+pub struct Gate {
+    pub margin_m: f64,
+    pub sigma_count: f64,
+}
+
+impl Gate {
+    /// Returns the distance from `next` to the prediction of `previous`, if it is within the gate.
+    pub fn measure_distance_m(self, previous: &LocalTrack, next: &LocalTrack) -> Option<f64> {
+        let elapsed_s = next.time.seconds_since(previous.time).abs();
+        let speed_mps = compute_speed_mps(previous).max(compute_speed_mps(next));
+        let manoeuvre_m = (speed_mps + SPEED_MARGIN_MPS) * elapsed_s;
+        let distance_m = compute_distance_m(previous, next);
+        (distance_m <= self.compute_radius_m(previous, next) + manoeuvre_m).then_some(distance_m)
+    }
+
+    pub fn compute_radius_m(self, first: &LocalTrack, second: &LocalTrack) -> f64 {
+        let [first, second] = [first, second].map(|track| track.position_covariance);
+        self.margin_m + self.sigma_count * (first.xx + first.yy + second.xx + second.yy).sqrt()
+    }
+}
+
+pub fn compute_speed_mps(track: &LocalTrack) -> f64 {
+    track.velocity_mps[0].hypot(track.velocity_mps[1])
+}
+
+/// Returns the distance between two tracks, predicted to one time with their mean velocity.
+pub fn compute_distance_m(first: &LocalTrack, second: &LocalTrack) -> f64 {
+    let elapsed_s = second.time.seconds_since(first.time);
+    let east_deg =
+        (second.position.lon_deg - first.position.lon_deg + 180.0).rem_euclid(360.0) - 180.0;
+    let offset_deg = [
+        east_deg * first.position.lat_deg.to_radians().cos(),
+        second.position.lat_deg - first.position.lat_deg,
+    ];
+    let [east_m, north_m] = [0, 1].map(|axis| {
+        let velocity_mps = f64::midpoint(first.velocity_mps[axis], second.velocity_mps[axis]);
+        offset_deg[axis] * METRES_PER_DEGREE - velocity_mps * elapsed_s
+    });
+    east_m.hypot(north_m)
+}

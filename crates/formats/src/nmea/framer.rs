@@ -1,0 +1,106 @@
+//! Cuts the bytes of one input into lines, wherever its datagrams begin and end.
+
+use std::net::SocketAddr;
+
+use trackmesh_types::UnixTime;
+
+use super::{parse_sentence, split_line};
+
+/// NMEA allows 82 bytes. The rest is room for tag blocks and for senders that exceed the limit.
+const MAX_LINE_BYTES: usize = 1024;
+const MAX_FRAGMENT_COUNT: usize = 32;
+/// The start of each IEC 61162-450 datagram.
+const DATAGRAM_HEADER: &[u8] = b"UdPbC\0";
+/// After this time, a fragment that parses counts as a sentence with no checksum and no line end.
+const CONTINUATION_TIMEOUT_S: f64 = 0.25;
+const FRAGMENT_TIMEOUT_S: f64 = 5.0;
+
+pub struct Line {
+    /// `None` if the transport does not tell senders apart.
+    pub address: Option<SocketAddr>,
+    /// When the first byte arrived.
+    pub arrival: UnixTime,
+    pub bytes: Vec<u8>,
+}
+
+impl Line {
+    fn has_checksum(&self) -> bool {
+        matches!(split_line(&self.bytes), Some((_, [.., b'*', _, _])))
+    }
+
+    /// Empties the last field if it could be the start of a longer number.
+    fn remove_open_field(&mut self) {
+        if !self.has_checksum() {
+            while self.bytes.pop_if(|byte| byte.is_ascii_digit() || *byte == b'.').is_some() {}
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Framer {
+    /// The incomplete lines, oldest first.
+    fragments: Vec<Line>,
+}
+
+impl Framer {
+    /// Returns the lines that `bytes` completes, and those that have timed out.
+    pub fn add_bytes(
+        &mut self,
+        now: UnixTime,
+        address: Option<SocketAddr>,
+        bytes: &[u8],
+    ) -> Vec<Line> {
+        let bytes = bytes.strip_prefix(DATAGRAM_HEADER).unwrap_or(bytes);
+        let create_line = || Line { address, arrival: now, bytes: Vec::new() };
+        let fragment = self.take_fragment(address, bytes);
+        let mut lines = self.take_expired_lines(now);
+        let mut line = fragment.unwrap_or_else(create_line);
+        for &byte in bytes {
+            let is_line_end = b"\r\n".contains(&byte);
+            let is_next_start = match byte {
+                b'$' | b'\\' => split_line(&line.bytes).is_some(),
+                b'!' => line.has_checksum(),
+                _ => false,
+            };
+            if is_next_start {
+                line.remove_open_field();
+            }
+            if is_line_end || is_next_start || line.bytes.len() >= MAX_LINE_BYTES {
+                lines.push(std::mem::replace(&mut line, create_line()));
+            }
+            line.bytes.extend((!is_line_end).then_some(byte));
+        }
+        if line.has_checksum() {
+            lines.push(line);
+        } else if !line.bytes.is_empty() {
+            self.fragments.push(Line { address, ..line });
+        }
+        if self.fragments.len() > MAX_FRAGMENT_COUNT {
+            lines.push(self.fragments.remove(0));
+        }
+        lines.retain(|line| !line.bytes.trim_ascii().is_empty());
+        lines
+    }
+
+    pub fn take_expired_lines(&mut self, now: UnixTime) -> Vec<Line> {
+        let is_expired = |line: &mut Line| {
+            let age_s = now.seconds_since(line.arrival).abs();
+            age_s > FRAGMENT_TIMEOUT_S
+                || (age_s > CONTINUATION_TIMEOUT_S && parse_sentence(&line.bytes).is_ok())
+        };
+        let mut lines: Vec<_> = self.fragments.extract_if(.., is_expired).collect();
+        lines.iter_mut().for_each(Line::remove_open_field);
+        lines
+    }
+
+    /// Some senders use a new port for each datagram, so a continuation may come from another one.
+    fn take_fragment(&mut self, address: Option<SocketAddr>, bytes: &[u8]) -> Option<Line> {
+        let is_continuation = bytes.first().is_some_and(|byte| !b"$!\\".contains(byte));
+        let is_same_host = |line: &Line| line.address.map(|a| a.ip()) == address.map(|a| a.ip());
+        let index =
+            (self.fragments.iter().position(|line| line.address == address)).or_else(|| {
+                self.fragments.iter().rposition(is_same_host).filter(|_| is_continuation)
+            })?;
+        Some(self.fragments.remove(index))
+    }
+}

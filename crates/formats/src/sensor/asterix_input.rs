@@ -1,0 +1,166 @@
+//! Applies CAT062 records and CAT065 status messages to a sensor.
+
+use trackmesh_types::{Domain, FeedFault, LocalPlane, LocalTrack, UnixTime};
+
+use super::{error::SensorError, senders::SenderKey, state::Sensor, tracks::SenderTrack};
+use crate::{
+    asterix::{self, Altitude, AltitudeKind, Record, ServiceStatus, SystemTrack},
+    continuity::compute_speed_mps,
+};
+
+/// The altitude that a tracker can state for a ship.
+const MAX_SHIP_ALTITUDE_M: f64 = 30.0;
+/// So it can if it states the height above the ellipsoid, from which the sea is up to 106 m away.
+const MAX_SHIP_ELLIPSOID_HEIGHT_M: f64 = 110.0;
+const MAX_SHIP_SPEED_MPS: f64 = 40.0;
+
+impl Sensor {
+    /// Applies each usable record of an ASTERIX datagram, and returns the first error.
+    pub fn add_asterix_datagram(&mut self, now: UnixTime, bytes: &[u8]) -> Result<(), SensorError> {
+        let records = asterix::decode_datagram(bytes).inspect_err(|error| {
+            match error.is_in_tracks(bytes) {
+                true => self.record_rejection(now, FeedFault::UndecodableData),
+                false => self.health.record_ignored_input(now, FeedFault::UndecodableData),
+            }
+        })?;
+        if records.is_empty() {
+            self.health.record_ignored_input(now, FeedFault::UnsupportedData);
+        }
+        let add_record = |record| {
+            self.add_record(now, record)
+                .inspect_err(|error| self.record_rejection(now, error.get_cause()))
+        };
+        let results: Vec<_> = records.iter().map(add_record).collect();
+        results.into_iter().collect()
+    }
+
+    fn add_record(&mut self, now: UnixTime, record: &Record) -> Result<(), SensorError> {
+        let (source, is_simulated) = match record {
+            Record::Track(track) => (track.source, track.status.is_simulated),
+            Record::Service(status) => (status.source, false),
+        };
+        let is_other_sender = self.config.source.is_some_and(|accepted| accepted != source);
+        if is_other_sender || is_simulated {
+            let cause = if is_other_sender {
+                FeedFault::OtherSenderOnly
+            } else {
+                FeedFault::UnsupportedData
+            };
+            self.health.record_ignored_input(now, cause);
+            return Ok(());
+        }
+        let sender = self.senders.record_message(now, SenderKey::Asterix(source));
+        let sender = sender.ok_or(SensorError::Capacity)?;
+        match *record {
+            Record::Service(ServiceStatus { is_nogo, renumbering_bit, .. }) => {
+                if let Some(is_nogo) = is_nogo {
+                    sender.nogo_time = is_nogo.then_some(now);
+                }
+                if let Some(bit) = renumbering_bit
+                    && sender.renumbering_bit.replace(bit) == Some(!bit)
+                {
+                    self.tracks.end_sender_tracks(sender.id);
+                }
+                Ok(())
+            }
+            Record::Track(ref track) => {
+                sender.has_sent_targets = true;
+                let (key, is_nogo) = ((sender.id, track.number), sender.is_nogo(now));
+                self.add_track(now, key, track, is_nogo)
+            }
+        }
+    }
+
+    fn add_track(
+        &mut self,
+        now: UnixTime,
+        key: SenderTrack,
+        record: &SystemTrack,
+        is_nogo: bool,
+    ) -> Result<(), SensorError> {
+        let status = record.status;
+        // Only an observation may refresh a track. A prediction keeps it under its number.
+        let is_observation =
+            !(status.is_coasting || status.is_from_flight_plan || status.is_tentative || is_nogo);
+        if status.is_last || (status.is_first && !is_observation) {
+            self.tracks.end_track(key);
+        } else if is_observation {
+            let track = self.convert_record(now, record)?;
+            if status.is_first && self.tracks.is_older(key, track.time) {
+                self.tracks.end_track(key);
+            }
+            self.update_track(now, key, track)?;
+        } else {
+            self.tracks.coast_track(now, key);
+        }
+        Ok(())
+    }
+
+    fn convert_record(
+        &self,
+        now: UnixTime,
+        record: &SystemTrack,
+    ) -> Result<LocalTrack, SensorError> {
+        let number = record.number;
+        let build_error = |quantity, cause| SensorError::Missing { number, quantity, cause };
+        let time = self.resolve_time(now, record.time_of_day_s);
+        let time = time.map_err(|offset_s| SensorError::Time { number, offset_s })?;
+        let own_position = self.own_ship.find_position(time);
+        let build_position_error = || build_error("own position", FeedFault::NoOwnPosition);
+        let sensor =
+            own_position.or(self.own_ship.get_last_position()).ok_or_else(build_position_error)?;
+        let mut position =
+            match (record.position.filter(|p| p.is_valid()), record.cartesian_position_m) {
+                (Some(position), _) => position,
+                (None, Some(offset_m)) => {
+                    let plane = LocalPlane::new(own_position.ok_or_else(build_position_error)?);
+                    plane.unproject(offset_m).to_geo_point()
+                }
+                _ => {
+                    return Err(build_error(
+                        "a position in I062/105 or I062/100",
+                        FeedFault::TargetsRejected,
+                    ));
+                }
+            };
+        let velocity_mps = (record.velocity_mps)
+            .ok_or(build_error("a velocity in I062/185", FeedFault::TargetsRejected))?;
+        // The state can be a prediction. Taken back to the last plot, it has its true age.
+        let age_s = record.observation_age_s.unwrap_or(0.0);
+        if age_s > 0.0 {
+            let offset_m = velocity_mps.map(|speed_mps| -speed_mps * age_s);
+            position = LocalPlane::new(position).unproject(offset_m).to_geo_point();
+        }
+        let track =
+            self.build_track(number, time.add_seconds(-age_s), sensor, position, velocity_mps);
+        let domain = match record.altitude {
+            _ if record.status.is_surface => Domain::Surface,
+            Some(altitude) if self.is_airborne(altitude, &track) => Domain::Air,
+            _ => track.domain,
+        };
+        let altitude = record.altitude.filter(|a| domain == Domain::Air && a.is_measured());
+        Ok(LocalTrack {
+            domain,
+            altitude_m: altitude.map(|altitude| altitude.value_m),
+            position_covariance: record.position_covariance.unwrap_or(track.position_covariance),
+            velocity_sigma_mps: record.velocity_sigma_mps.unwrap_or(track.velocity_sigma_mps),
+            altitude_sigma_m: record.altitude_sigma_m.unwrap_or(track.altitude_sigma_m),
+            ..track
+        })
+    }
+
+    fn is_airborne(&self, altitude: Altitude, track: &LocalTrack) -> bool {
+        let expects_ships = self.config.domain == Some(Domain::Surface);
+        let limit_m = match altitude.kind {
+            AltitudeKind::Gnss => MAX_SHIP_ELLIPSOID_HEIGHT_M,
+            AltitudeKind::Geometric | AltitudeKind::Assumed if expects_ships => {
+                MAX_SHIP_ELLIPSOID_HEIGHT_M
+            }
+            _ => MAX_SHIP_ALTITUDE_M,
+        };
+        // A default height is the same for every target, so only an air tracker's says anything.
+        let is_informative = altitude.kind != AltitudeKind::Assumed || !expects_ships;
+        (is_informative && altitude.value_m > limit_m)
+            || compute_speed_mps(track) > MAX_SHIP_SPEED_MPS
+    }
+}

@@ -1,0 +1,42 @@
+//! Why a sensor cannot use a message.
+
+use trackmesh_types::{FeedFault, TrackNumber};
+
+use crate::{asterix::AsterixError, nmea::NmeaError};
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum SensorError {
+    #[error(transparent)]
+    Asterix(#[from] AsterixError),
+    #[error(transparent)]
+    Nmea(#[from] NmeaError),
+    #[error("track {number} needs {quantity}, and the feed has no recent one")]
+    Missing { number: TrackNumber, quantity: &'static str, cause: FeedFault },
+    #[error(
+        "the time of track {number} is {offset_s:.1} s from the clock of this node; synchronize \
+         the clocks, or set feed.sensor.latency_s or feed.sensor.clock = \"arrival\""
+    )]
+    Time { number: TrackNumber, offset_s: f64 },
+    #[error(
+        "own position or heading alternates between two values, from senders with the same \
+         address and talker; remove one of them from the feed"
+    )]
+    AmbiguousNavigation,
+    #[error(
+        "the feed has too many senders or tracks; select one with feed.sensor.source or feed.sensor.sender"
+    )]
+    Capacity,
+}
+
+impl SensorError {
+    /// Returns the fault of a feed whose every target has this error.
+    pub fn get_cause(&self) -> FeedFault {
+        match self {
+            Self::Asterix(_) => FeedFault::UndecodableData,
+            Self::Nmea(_) => FeedFault::TargetsRejected,
+            Self::Missing { cause, .. } => *cause,
+            Self::Time { .. } => FeedFault::StaleData,
+            Self::AmbiguousNavigation | Self::Capacity => FeedFault::AmbiguousSender,
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Decides whether a feed gives usable data, and names the cause if it does not.
+
+use trackmesh_types::{FeedFault, UnixTime};
+
+use super::senders::Senders;
+
+/// The causes that ignored input can have, the most informative first.
+const IGNORED_CAUSES: [FeedFault; 3] =
+    [FeedFault::OtherSenderOnly, FeedFault::UnsupportedData, FeedFault::UndecodableData];
+
+#[derive(Default)]
+pub struct Health {
+    last_target_time: Option<UnixTime>,
+    /// The last rejection of a target while no other target was being accepted.
+    rejection: Option<(UnixTime, FeedFault)>,
+    /// When input was last ignored, for each of `IGNORED_CAUSES`.
+    ignored_times: [Option<UnixTime>; IGNORED_CAUSES.len()],
+}
+
+impl Health {
+    pub fn record_target(&mut self, now: UnixTime) {
+        (self.last_target_time, self.rejection) = (Some(now), None);
+    }
+
+    /// Records a target that cannot be used. It is a fault if none was used within `window_s`.
+    pub fn record_rejection(&mut self, now: UnixTime, cause: FeedFault, window_s: f64) {
+        if !is_recent(self.last_target_time, now, window_s) {
+            self.rejection = Some((now, cause));
+        }
+    }
+
+    /// Records input that holds no target of the sensor, and is no sign of its life.
+    pub fn record_ignored_input(&mut self, now: UnixTime, cause: FeedFault) {
+        let entries = IGNORED_CAUSES.iter().zip(&mut self.ignored_times);
+        entries.filter(|entry| *entry.0 == cause).for_each(|entry| *entry.1 = Some(now));
+    }
+
+    /// Considers the input of the last `timeout_s`.
+    pub fn find_fault(
+        &self,
+        now: UnixTime,
+        senders: &Senders,
+        timeout_s: f64,
+    ) -> Option<FeedFault> {
+        let active = senders.list_active(now, timeout_s);
+        let sensors = || active.iter().filter(|(_, is_sensor)| *is_sensor);
+        let rejection = self.rejection.filter(|&(time, _)| is_recent(Some(time), now, timeout_s));
+        let rejection_cause = rejection.map(|(_, cause)| cause);
+        if sensors().any(|(sender, _)| !sender.is_nogo(now)) {
+            return rejection_cause;
+        }
+        let mut ignored = IGNORED_CAUSES.into_iter().zip(self.ignored_times);
+        let ignored = ignored.find(|&(_, time)| is_recent(time, now, timeout_s));
+        (sensors().next().map(|_| FeedFault::TrackerNogo))
+            .or(rejection_cause)
+            .or(active.first().map(|_| FeedFault::OtherSenderOnly))
+            .or(ignored.map(|(cause, _)| cause))
+            .or(Some(FeedFault::NoData))
+    }
+}
+
+fn is_recent(time: Option<UnixTime>, now: UnixTime, timeout_s: f64) -> bool {
+    time.is_some_and(|time| now.seconds_since(time).abs() <= timeout_s)
+}

@@ -1,0 +1,169 @@
+//! The state of a sensor, and the steps that CAT062 and TTM input share.
+
+use trackmesh_types::{
+    DomainSet, FeedFault, GeoPoint, LocalTrack, SensorProfile, TrackList, TrackNumber, UnixTime,
+};
+
+use super::{
+    config::{SensorConfig, TrackClock},
+    error::SensorError,
+    health::Health,
+    own_ship::OwnShip,
+    senders::Senders,
+    tracks::{SenderTrack, Timeouts, TrackTable, Update},
+};
+use crate::{nmea::Framer, profile::ProfileObserver};
+
+const MISSED_SCAN_LIMIT: f64 = 3.0;
+/// Every track is updated within this many scans, unless the sensor has missed it.
+const UPDATE_SCAN_LIMIT: f64 = 1.5;
+/// Allows for the jitter of a sensor that scans much faster than the cycle.
+const MIN_TIMEOUT_S: f64 = 1.5;
+/// A feed is silent this long after its last track has timed out.
+const FEED_TIMEOUT_MARGIN_S: f64 = 1.5;
+/// A time stamp further in the future than this is not a prediction, but a clock that is ahead.
+const MAX_LEAD_S: f64 = 1.0;
+const SECONDS_PER_DAY: f64 = 86_400.0;
+
+/// The tracks and the health of one feed.
+pub struct Sensor {
+    pub(super) config: SensorConfig,
+    pub(super) own_ship: OwnShip,
+    pub(super) senders: Senders,
+    pub(super) tracks: TrackTable,
+    pub(super) health: Health,
+    /// One for each `NmeaInput`.
+    pub(super) framers: [Framer; 2],
+    observer: ProfileObserver,
+    /// The configured scan period, or the observed one as of the last list if that is longer.
+    scan_period_s: f64,
+}
+
+impl Sensor {
+    pub fn new(config: SensorConfig) -> Self {
+        Self {
+            own_ship: OwnShip::new(&config),
+            scan_period_s: config.scan_period_s,
+            config,
+            senders: Senders::default(),
+            tracks: TrackTable::default(),
+            health: Health::default(),
+            framers: Default::default(),
+            observer: ProfileObserver::default(),
+        }
+    }
+
+    /// Ends the tracks that three scans have not mentioned, and returns the others.
+    ///
+    /// Returns `None` until the position of the sensor is known. The list says nothing about its
+    /// area while `find_fault` returns a fault.
+    pub fn take_list(&mut self, now: UnixTime) -> Option<TrackList> {
+        let observed_s = self.observer.estimate_scan_period_s();
+        self.scan_period_s = self.config.scan_period_s.max(observed_s.unwrap_or(0.0));
+        let profile = self.build_profile();
+        let timeouts = Timeouts {
+            track_s: self.convert_scans_to_s(MISSED_SCAN_LIMIT),
+            displaced_track_s: self.convert_scans_to_s(UPDATE_SCAN_LIMIT),
+            coasting_s: profile.compute_coasting_age_s(),
+        };
+        let tracks = self.tracks.take_tracks(now, &timeouts);
+        let sensor_position =
+            self.own_ship.find_position(now).or(self.own_ship.get_last_position())?;
+        let sensor_range_m = self.config.range_km * 1e3;
+        Some(TrackList { time: now, sensor_position, sensor_range_m, profile, tracks })
+    }
+
+    /// Returns why the feed is unusable, or `None` while it works.
+    pub fn find_fault(&self, now: UnixTime) -> Option<FeedFault> {
+        let timeout_s = self.convert_scans_to_s(MISSED_SCAN_LIMIT) + FEED_TIMEOUT_MARGIN_S;
+        (self.health.find_fault(now, &self.senders, timeout_s)).or_else(|| {
+            self.own_ship.find_position(now).is_none().then_some(FeedFault::NoOwnPosition)
+        })
+    }
+
+    fn build_profile(&self) -> SensorProfile {
+        let config = &self.config;
+        let observed = self.observer.get_domains();
+        // `domain` says what the sensor is for, and counts although no such track has been seen.
+        let stated = config.domain.or(observed.is_none().then(|| config.get_track_domain()));
+        let stated = DomainSet::from_iter(stated);
+        let observed = observed.unwrap_or(stated);
+        let domains = DomainSet {
+            surface: stated.surface || observed.surface,
+            air: stated.air || observed.air,
+        };
+        SensorProfile {
+            domains: config.domains.as_ref().map_or(domains, |list| list.iter().copied().collect()),
+            scan_period_s: self.scan_period_s,
+            latency_s: config.latency_s.max(self.observer.estimate_latency_s()),
+            measures_altitude: config.measures_altitude.unwrap_or(self.observer.has_altitude),
+        }
+    }
+
+    fn convert_scans_to_s(&self, scan_count: f64) -> f64 {
+        (scan_count * self.scan_period_s).max(MIN_TIMEOUT_S)
+    }
+
+    pub(super) fn update_track(
+        &mut self,
+        now: UnixTime,
+        key: SenderTrack,
+        track: LocalTrack,
+    ) -> Result<(), SensorError> {
+        let previous_time = match self.tracks.update_track(now, key, track) {
+            Update::Started => None,
+            Update::Continued { previous_time } => Some(previous_time),
+            Update::NoSpareNumber => return Err(SensorError::Capacity),
+        };
+        self.observer.add_update(now, previous_time, &track);
+        self.health.record_target(now);
+        Ok(())
+    }
+
+    pub(super) fn record_rejection(&mut self, now: UnixTime, cause: FeedFault) {
+        self.health.record_rejection(now, cause, self.convert_scans_to_s(UPDATE_SCAN_LIMIT));
+    }
+
+    /// Returns a track with the configured domain and errors.
+    pub(super) fn build_track(
+        &self,
+        number: TrackNumber,
+        time: UnixTime,
+        sensor: GeoPoint,
+        position: GeoPoint,
+        velocity_mps: [f64; 2],
+    ) -> LocalTrack {
+        let errors = &self.config.errors;
+        LocalTrack {
+            number,
+            time,
+            domain: self.config.get_track_domain(),
+            position,
+            velocity_mps,
+            altitude_m: None,
+            position_covariance: errors.compute_covariance(sensor, position),
+            velocity_sigma_mps: errors.velocity_sigma_mps,
+            altitude_sigma_m: errors.altitude_sigma_m,
+        }
+    }
+
+    /// Neither format has a date, so this takes the day that puts the time nearest to `now`.
+    ///
+    /// The error is the offset from `now` of an implausible time, in seconds.
+    pub(super) fn resolve_time(
+        &self,
+        now: UnixTime,
+        time_of_day_s: Option<f64>,
+    ) -> Result<UnixTime, f64> {
+        let (Some(time_of_day_s), TrackClock::Sensor) = (time_of_day_s, self.config.clock) else {
+            return Ok(now);
+        };
+        let day = ((now.seconds_since(UnixTime(0)) - time_of_day_s) / SECONDS_PER_DAY).round();
+        let time = UnixTime(0).add_seconds(day * SECONDS_PER_DAY).add_seconds(time_of_day_s);
+        let offset_s = time.seconds_since(now);
+        if offset_s.abs() > self.convert_scans_to_s(MISSED_SCAN_LIMIT) + self.config.latency_s {
+            return Err(offset_s);
+        }
+        Ok(if offset_s > MAX_LEAD_S { now } else { time })
+    }
+}

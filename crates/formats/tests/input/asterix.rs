@@ -1,0 +1,150 @@
+//! Tracks, altitudes, senders and health of a CAT062 feed.
+
+use serde_json::{Value, json};
+use trackmesh_formats::sensor::Sensor;
+use trackmesh_types::{Domain, DomainSet, FeedFault};
+
+use crate::support::*;
+
+/// Adds a record at midnight that also has the items of the two field specification bytes.
+fn add_extended_record(sensor: &mut Sensor, status: u8, specification: [u8; 2], items: &[u8]) {
+    let mut bytes = build_datagram(1, 0.0, &[status]);
+    bytes[4] |= specification[0] | 1;
+    bytes.insert(5, specification[1]);
+    bytes.extend(items);
+    bytes[2] = bytes.len() as u8;
+    sensor.add_asterix_datagram(MIDNIGHT, &bytes).unwrap();
+}
+
+fn add_status(sensor: &mut Sensor, seconds: f64, sic: u8, status: u8) {
+    let bytes = [65, 0, 12, 0xf4, 0, sic, 1, 0, 0, 0, 0, status];
+    sensor.add_asterix_datagram(get_time(seconds), &bytes).unwrap();
+}
+
+#[test]
+fn a_number_that_is_reused_within_one_cycle_is_absent_from_one_list() {
+    for statuses in [&[LAST, CONFIRMED][..], &[FIRST]] {
+        let mut sensor = create_fixed_sensor();
+        add_record(&mut sensor, 0.0, FIRST);
+        add_record(&mut sensor, 0.0, FIRST);
+        assert_eq!(count_tracks(&mut sensor, 1.0), Some(1), "a duplicate is not a restart");
+        statuses.iter().for_each(|status| add_record(&mut sensor, 1.5, status));
+        assert_eq!([2.0, 3.0].map(|s| count_tracks(&mut sensor, s)), [Some(0), Some(1)]);
+    }
+}
+
+#[test]
+fn a_coasted_track_keeps_its_number_and_its_time_until_three_scans_omit_it() {
+    let mut sensor = create_fixed_sensor();
+    add_record(&mut sensor, -1.0, CONFIRMED);
+    for seconds in (1..30).step_by(2).map(f64::from) {
+        add_record(&mut sensor, seconds, COASTING);
+        let tracks = list_tracks(&mut sensor, seconds);
+        assert_eq!((tracks[0].number, tracks[0].time), (7, get_time(-1.0)));
+    }
+    add_record(&mut sensor, 31.0, CONFIRMED);
+    assert_eq!(list_positions(&mut sensor, 37.0), [(7, [500, -1000])]);
+    assert_eq!(count_tracks(&mut sensor, 38.0), Some(0));
+}
+
+#[test]
+fn a_predicted_state_is_dated_by_its_newest_plot() {
+    let mut sensor = create_fixed_sensor();
+    // TRK is 1 s, PSR is saturated, and SSR is 10 s.
+    add_extended_record(&mut sensor, 0, [0x02, 0], &[0xe0, 4, 255, 40]);
+    assert_eq!(assert_state(&mut sensor, [470.0, -960.0], [3.0, -4.0]).time, get_time(-10.0));
+}
+
+#[test]
+fn tentative_simulated_and_planned_tracks_are_not_listed() {
+    let mut sensor = create_fixed_sensor();
+    for status in [&[0x02][..], &[1, 0x80], &[1, 1, 1, 1, 0x02]] {
+        add_record(&mut sensor, 0.0, status);
+    }
+    assert_eq!(count_tracks(&mut sensor, 1.0), Some(0));
+}
+
+#[test]
+fn only_a_height_that_no_ship_has_makes_an_aircraft() {
+    use Domain::{Air, Surface};
+    let (geometric, flight_level, gnss, default_height) = (0x10, 0x20, 1 << 2, 6 << 2);
+    let cases = [
+        (Value::Null, 0, geometric, 0, (Surface, None)),
+        (Value::Null, 0, flight_level, 0, (Surface, None)),
+        (Value::Null, gnss, geometric, 22, (Surface, None)),
+        (json!("surface"), default_height, geometric, 400, (Surface, None)),
+        (Value::Null, default_height, geometric, 400, (Air, None)),
+        (json!("air"), 0, geometric, 0, (Air, None)),
+        (json!("surface"), 0, geometric, 400, (Air, Some(762))),
+        (Value::Null, 0, flight_level, 100, (Air, Some(762))),
+    ];
+    for (index, (domain, status, item, value, expected)) in cases.into_iter().enumerate() {
+        let mut sensor = create_sensor(json!({"position": [63, 4], "domain": domain}));
+        add_extended_record(&mut sensor, status, [0, item], &i16::to_be_bytes(value));
+        let list = sensor.take_list(MIDNIGHT).unwrap();
+        let altitude_m = list.tracks[0].altitude_m.map(|altitude_m| altitude_m.round() as i32);
+        assert_eq!((list.tracks[0].domain, altitude_m), expected, "case {index}");
+        assert_eq!(list.profile.measures_altitude, altitude_m.is_some(), "case {index}");
+        let surface = expected.0 == Surface || domain == "surface";
+        assert_eq!(
+            list.profile.domains,
+            DomainSet { surface, air: expected.0 == Air },
+            "case {index}"
+        );
+    }
+}
+
+#[test]
+fn the_numbers_of_two_senders_are_not_mixed() {
+    let mut sensor = create_fixed_sensor();
+    add_record(&mut sensor, 0.0, CONFIRMED);
+    sensor.add_asterix_datagram(MIDNIGHT, &build_datagram(2, 0.0, LAST)).unwrap();
+    assert_eq!(count_tracks(&mut sensor, 1.0), Some(1));
+}
+
+#[test]
+fn nogo_is_a_fault_until_it_is_revoked_and_refreshes_no_track() {
+    let mut sensor = create_fixed_sensor();
+    add_record(&mut sensor, 0.0, CONFIRMED);
+    add_status(&mut sensor, 1.0, 1, 0x80);
+    add_record(&mut sensor, 2.0, CONFIRMED);
+    assert_eq!(find_fault(&sensor, 2.0), Some(FeedFault::TrackerNogo));
+    assert_eq!(list_tracks(&mut sensor, 2.0)[0].time, MIDNIGHT);
+    add_status(&mut sensor, 3.0, 1, 0x40);
+    add_status(&mut sensor, 3.0, 2, 0x80);
+    assert_eq!(find_fault(&sensor, 3.0), None);
+}
+
+#[test]
+fn a_change_of_sttn_ends_the_sources_of_the_tracker() {
+    let mut sensor = create_fixed_sensor();
+    let counts = [(0.0, 0), (1.0, 0), (2.0, 2), (3.0, 2)].map(|(seconds, status)| {
+        add_status(&mut sensor, seconds, 1, status);
+        add_record(&mut sensor, seconds, CONFIRMED);
+        count_tracks(&mut sensor, seconds).unwrap()
+    });
+    assert_eq!(counts, [1, 1, 0, 1]);
+}
+
+#[test]
+fn other_categories_and_other_senders_are_no_sign_of_life() {
+    let cases = [
+        (vec![48, 0, 4, 0], FeedFault::UnsupportedData),
+        (vec![0, 37, 0, 0], FeedFault::UndecodableData),
+        (build_datagram(2, 0.0, CONFIRMED), FeedFault::OtherSenderOnly),
+    ];
+    for (datagram, expected) in cases {
+        let mut sensor =
+            create_sensor(json!({"position": [63, 4], "source": {"sac": 0, "sic": 1}}));
+        let _ = sensor.add_asterix_datagram(MIDNIGHT, &datagram);
+        assert_eq!(find_fault(&sensor, 1.0), Some(expected));
+        add_status(&mut sensor, 1.0, 1, 0);
+        assert_eq!(find_fault(&sensor, 1.0), None);
+        sensor.add_asterix_datagram(get_time(1.0), &[62, 0, 4, 0x40]).unwrap_err();
+        assert_eq!(find_fault(&sensor, 1.0), Some(FeedFault::UndecodableData));
+    }
+    let mut sensor = create_fixed_sensor();
+    add_record(&mut sensor, 0.0, CONFIRMED);
+    add_status(&mut sensor, 20.0, 2, 0);
+    assert_eq!(find_fault(&sensor, 20.0), Some(FeedFault::OtherSenderOnly));
+}

@@ -1,0 +1,8 @@
+//! The feeds, from bytes to track lists.
+
+mod asterix;
+mod fuzz;
+mod native;
+mod navigation;
+mod nmea;
+mod support;

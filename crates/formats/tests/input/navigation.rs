@@ -1,0 +1,119 @@
+//! Own position, heading and motion in a TTM feed.
+
+use serde_json::json;
+use trackmesh_types::FeedFault;
+
+use crate::support::*;
+
+#[test]
+fn a_relative_course_can_be_measured_from_the_heading() {
+    let mut sensor = create_sensor(json!({"relative_course_from": "heading"}));
+    let target = "RATTM,1,1.0,60.0,R,20.0,150.0,R,,,N,,T";
+    add_sentences(&mut sensor, 0.0, &[FIX, "HEHDT,30.0,T", target]).unwrap();
+    assert_state(&mut sensor, [1852.0, 0.0], [0.0, -10.0 * KNOT_MPS]);
+}
+
+#[test]
+fn own_ship_is_dead_reckoned_to_the_time_of_a_target_across_midnight() {
+    let mut sensor = create_sensor(json!({}));
+    add_sentences(&mut sensor, 0.0, &[FIX, "RATTM,1,1.0,90.0,T,0.0,,T,,,N,,T,,235958.00"]).unwrap();
+    let track = assert_state(&mut sensor, [1852.0, -20.0 * KNOT_MPS], [0.0; 2]);
+    assert_eq!(track.time, get_time(-2.0));
+}
+
+#[test]
+fn a_target_without_recent_navigation_is_rejected() {
+    let get_message = |seconds, target| {
+        let mut sensor = create_sensor(json!({}));
+        add_sentences(&mut sensor, 0.0, &["GPGLL,6300.0,N,00430.0,W,000000,A"]).unwrap();
+        let error = add_sentences(&mut sensor, seconds, &[target]).unwrap_err();
+        assert_eq!(count_tracks(&mut sensor, seconds), Some(0));
+        assert!(find_fault(&sensor, seconds).is_some());
+        error.to_string()
+    };
+    assert!(get_message(6.0, TARGET).contains("own position"));
+    assert!(get_message(0.0, "RATTM,1,1,60,R,1,0,T,,,N,,T").contains("own heading"));
+    assert!(get_message(0.0, "RATTM,1,1,60,T,1,0,R,,,N,,T").contains("own velocity"));
+    assert!(get_message(0.0, "RATTM,1,1,60,T,1,0,T,,,N,,T,,010000").contains("3600.0 s"));
+}
+
+#[test]
+fn position_and_heading_are_those_at_the_time_of_the_observation() {
+    let mut sensor = create_sensor(json!({}));
+    // Own ship turns through north at 4 degrees a second, and is at `SITE` at 1.5 s.
+    for (seconds, longitude) in [(0, "30.03"), (1, "30.01"), (2, "29.99"), (3, "29.90")] {
+        let fix = format!("GNGNS,00000{seconds},6300.0,N,004{longitude},W,NA,9,1,5,41,,,S");
+        let heading = format!("HEHDT,{},T", (354 + 4 * seconds) % 360);
+        add_sentences(&mut sensor, seconds.into(), &[&fix, &heading]).unwrap();
+    }
+    add_sentences(&mut sensor, 3.0, &["RATTM,1,10,90,R,0,0,T,,,K,,T,,000001.50"]).unwrap();
+    // Without a time, the observation is 0.5 s after the last heading of 6 degrees.
+    add_sentences(&mut sensor, 3.5, &["RATTM,2,10,82,R,0,0,T,,,K,,T"]).unwrap();
+    assert_eq!(list_positions(&mut sensor, 4.0), [(1, [10_000, 0]), (2, [10_122, 0])]);
+}
+
+#[test]
+fn a_magnetic_heading_takes_the_variation_of_rmc() {
+    for heading in ["HCHDG,40.0,,,,", "HCHDG,45.0,5.0,W,,", "HCHDM,40.0,M"] {
+        let mut sensor = create_sensor(json!({}));
+        let fix = FIX.replace(",,,A", ",10.0,W,A");
+        add_sentences(&mut sensor, 0.0, &[&fix, heading, "RATTM,1,9,60,R,0,0,T,,,K,,T"]).unwrap();
+        assert_state(&mut sensor, [9000.0, 0.0], [0.0; 2]);
+    }
+}
+
+#[test]
+fn osd_gives_own_motion_and_corrects_sea_stabilized_vectors() {
+    let (fix, moving_fix) = ("GPGGA,000000,6300.0,N,00430.0,W,1,9,1,5,M,41,M,,", FIX);
+    // Each target is a buoy, and the current sets east at 4 knots.
+    let cases = [
+        [fix, "RAOSD,0,A,0,P,10,P,,,N", "RATTM,1,1,90,T,10,180,R,,,N,,T"],
+        [fix, "RAOSD,0,A,0,B,10,B,90,4,N", "RATTM,1,1,90,T,0,0,T,,,N,,T"],
+        [fix, "RAOSD,270,A,270,W,4,W,90,4,N", "RATTM,1,1,90,T,4,270,T,,,N,,T"],
+        [moving_fix, "RAOSD,338,A,338.2,W,10.77,W,,,N", "RATTM,1,1,90,T,4,270,T,,,N,,T"],
+    ];
+    for bodies in cases {
+        let mut sensor = create_sensor(json!({}));
+        add_sentences(&mut sensor, 0.0, &bodies).unwrap();
+        assert_state(&mut sensor, [1852.0, 0.0], [0.0; 2]);
+    }
+    let mut sensor = create_sensor(json!({}));
+    add_sentences(&mut sensor, 0.0, &[fix, "RAOSD,270,A,270,W,4,W,,,N", TARGET]).unwrap_err();
+    assert_eq!(find_fault(&sensor, 0.0), Some(FeedFault::NoOwnMotion));
+}
+
+#[test]
+fn of_two_compasses_one_is_used_until_it_is_silent() {
+    for (address, body) in [
+        ("127.0.0.2:1", "HEHDT,90,T"),
+        ("127.0.0.1:1", "GPHDT,90,T"),
+        ("127.0.0.1:2", "HEHDT,90,T"),
+    ] {
+        let mut sensor = create_fixed_sensor();
+        let mut run_scan = |seconds: u16, is_first_running| {
+            if is_first_running {
+                add_sentences(&mut sensor, seconds.into(), &["HEHDT,0,T"]).unwrap();
+            }
+            add_bytes(&mut sensor, f64::from(seconds) + 0.1, address, &build_line(body)).unwrap();
+            let _ = add_sentences(
+                &mut sensor,
+                f64::from(seconds) + 0.2,
+                &["RATTM,1,5,0,R,0,0,T,,,K,,T"],
+            );
+            list_positions(&mut sensor, f64::from(seconds) + 0.5).into_iter().map(|t| t.1).collect()
+        };
+        let lists: Vec<Vec<_>> = (0..24).map(|seconds| run_scan(seconds, seconds < 12)).collect();
+        assert!(lists[5..12].iter().all(|list| list == &[[0, 5000]]), "{address}: {lists:?}");
+        assert_eq!(lists[23], [[5000, 0]]);
+    }
+}
+
+#[test]
+fn two_compasses_that_cannot_be_told_apart_are_a_fault() {
+    let mut sensor = create_fixed_sensor();
+    for (index, body) in (0..8).zip(["HEHDT,30,T", "HEHDT,40,T"].into_iter().cycle()) {
+        add_sentences(&mut sensor, f64::from(index) / 2.0, &[body]).unwrap();
+    }
+    add_sentences(&mut sensor, 4.0, &["RATTM,1,5,0,R,0,0,T,,,K,,T"]).unwrap_err();
+    assert_eq!(find_fault(&sensor, 4.0), Some(FeedFault::AmbiguousSender));
+}

@@ -1,0 +1,208 @@
+//! Framing, targets, senders and health of a TTM feed.
+
+use serde_json::json;
+use trackmesh_types::{Domain, DomainSet, FeedFault};
+
+use crate::support::*;
+
+#[test]
+fn every_spelling_of_one_target_gives_the_same_track() {
+    let cases = [
+        ["HEHDT,30.0,T", TARGET],
+        ["HEHDT,30.0,T", "RATTM,107,1.0,60.0,R,20.0,180.0,R,,,N,,T"],
+        ["HETHS,350.0,A", "RATTM,107,1.852,100.0,R,18.52,180.0,T,,,K,,T"],
+        ["HCHDG,33.0,1.0,E,4.0,W", "RATTM,107,1.15078,60.0,R,11.5078,180.0,T,,,S,,T"],
+        ["RAOSD,30.0,A,0.0,P,10.0,P,,,N", "RATTM,107,1.0,60.0,R,10.0,180.0,T,,,N,,T,,457362,A"],
+        ["HEHDT,30.0,T", "RATTM, 107,1.000000,90.000000,,10.00,180.0,, , ,N,ARPA 4,T, "],
+        ["hehdt,120.0,t", "rattm,107,1.0,-30.0,r,10.0,180.0,t,,,n,,t"],
+        ["PGRMC,000000,A,1000.000,N,00430.000,W", TARGET],
+        ["GPRMC,000000,V,1000.000,N,00430.000,W,,,,,,N", TARGET],
+        ["GNGGA,000000,1000.000,N,00430.000,W,0,,,,,,,,", TARGET],
+    ];
+    for [navigation, target] in cases {
+        let mut sensor = create_sensor(json!({}));
+        add_sentences(&mut sensor, 0.0, &[FIX, navigation, target]).unwrap();
+        let track = assert_state(&mut sensor, [1852.0, 0.0], [0.0, -10.0 * KNOT_MPS]);
+        assert_eq!((track.number, track.domain), (107, Domain::Surface));
+    }
+}
+
+#[test]
+fn the_error_model_is_aligned_with_the_line_of_sight() {
+    let errors = json!({"range_sigma_m": 10, "bearing_sigma_deg": 1});
+    let mut sensor = create_sensor(json!({"errors": errors}));
+    add_sentences(&mut sensor, 0.0, &[FIX, "RATTM,1,10,45.0,T,0,0,T,,,K,,T"]).unwrap();
+    let covariance = sensor.take_list(get_time(0.0)).unwrap().tracks[0].position_covariance;
+    let mean = (covariance.xx + covariance.yy) / 2.0;
+    assert!(((mean + covariance.xy).sqrt() - 10.0).abs() < 0.1, "{covariance:?}");
+    assert!(((mean - covariance.xy).sqrt() - 174.5).abs() < 0.1, "{covariance:?}");
+}
+
+#[test]
+fn framing_accepts_tag_blocks_and_names_each_fault() {
+    let mut sensor = create_fixed_sensor();
+    let mut add_line = |line: &[u8]| add_bytes(&mut sensor, 0.0, "", &[line, b"\r\n"].concat());
+    add_line(&[&b"UdPbC\0\\s:RA0001*40\\"[..], &build_line(TARGET)].concat()).unwrap();
+    let mut get_message = |line: &[u8]| add_line(line).unwrap_err().to_string();
+    assert!(get_message(b"$HEHDT,30.0,T*00").contains("has checksum 00"));
+    assert!(get_message(b"$HEHDT,30.0,T*0").contains("...*hh"));
+    assert!(get_message(&build_line(&TARGET.replace("90.0", "NaN"))).contains("field 3 of RATTM"));
+    assert_eq!(count_tracks(&mut sensor, 0.0), Some(1));
+}
+
+#[test]
+fn a_cut_at_any_byte_changes_nothing() {
+    let tag = b"\\s:RA0001*40\\".to_vec();
+    let lines =
+        [build_line(FIX), b"\r\n".to_vec(), tag.clone(), build_line(TARGET), b"\r\n".to_vec()];
+    let bytes = lines.concat();
+    for index in 0..bytes.len() {
+        for second_address in ["127.0.0.1:1", "127.0.0.1:2"] {
+            let mut sensor = create_sensor(json!({}));
+            add_bytes(&mut sensor, 0.0, "127.0.0.1:1", &bytes[..index]).unwrap();
+            add_bytes(&mut sensor, 0.0, "127.0.0.2:1", b"$GPGSV,1,").unwrap();
+            add_bytes(&mut sensor, 0.0, second_address, &bytes[index..]).unwrap();
+            assert_state(&mut sensor, [1852.0, 0.0], [0.0, -10.0 * KNOT_MPS]);
+        }
+    }
+}
+
+#[test]
+fn sentences_need_neither_a_checksum_nor_a_line_end() {
+    for end in ["\r\n", "\n", ""] {
+        let mut sensor = create_sensor(json!({}));
+        for body in [FIX, TARGET] {
+            add_bytes(&mut sensor, 0.0, "", format!("${body}{end}").as_bytes()).unwrap();
+        }
+        sensor.flush_nmea_input(get_time(0.5)).unwrap();
+        assert_eq!(
+            assert_state(&mut sensor, [1852.0, 0.0], [0.0, -10.0 * KNOT_MPS]).time,
+            MIDNIGHT
+        );
+    }
+}
+
+#[test]
+fn lost_and_acquiring_targets_are_not_listed() {
+    let mut sensor = create_fixed_sensor();
+    let bodies = [TARGET, "RATTM,107,,,,,,,,,,,L", "RATTM,02,3.55,297.3,T,,,T,0.13,,N,,Q,,,M"];
+    add_sentences(&mut sensor, 0.0, &bodies).unwrap();
+    assert_eq!([1.0, 2.0].map(|s| count_tracks(&mut sensor, s)), [Some(0); 2]);
+    assert_eq!(find_fault(&sensor, 2.0), None);
+}
+
+#[test]
+fn a_number_that_passes_to_another_target_is_a_new_source() {
+    let mut sensor = create_fixed_sensor();
+    add_sentences(&mut sensor, 0.0, &[&build_target(7, 1.0, 90.0)]).unwrap();
+    for seconds in [2.0, 4.0] {
+        add_sentences(&mut sensor, seconds, &[&build_target(7, 2.0, 90.0)]).unwrap();
+    }
+    assert_eq!(list_positions(&mut sensor, 4.0), [(65_535, [2000, 0])]);
+}
+
+#[test]
+fn two_radars_with_one_number_give_two_steady_tracks() {
+    let senders = [
+        [("127.0.0.1:1", "\\s:RA0001*40\\"), ("127.0.0.1:1", "\\s:RA0002*43\\")],
+        [("127.0.0.1:1", ""), ("127.0.0.2:1", "")],
+        [("127.0.0.1:1", ""), ("127.0.0.1:1", "")],
+    ];
+    for pair in senders {
+        let mut sensor = create_fixed_sensor();
+        for seconds in [0.0, 2.0, 4.0, 6.0, 8.0] {
+            for ((address, tag), bearing_deg) in pair.into_iter().zip([90.0, 0.0]) {
+                let line =
+                    [tag.as_bytes(), &build_line(&build_target(7, 3.0, bearing_deg))].concat();
+                add_bytes(&mut sensor, seconds, address, &line).unwrap();
+            }
+            let expected = [(7, [3000, 0]), (65_535, [0, 3000])];
+            assert_eq!(list_positions(&mut sensor, seconds + 1.0), expected);
+        }
+    }
+}
+
+#[test]
+fn a_target_of_two_radars_is_listed_once_and_outlives_one_of_them() {
+    let mut sensor = create_fixed_sensor();
+    let mut run_scan = |seconds, is_first_radar_running: bool| {
+        let targets = [("127.0.0.1:1", 1, 3.0), ("127.0.0.2:1", 5, 3.02), ("127.0.0.2:1", 6, 3.05)];
+        for (address, number, range_km) in &targets[usize::from(!is_first_radar_running)..] {
+            let line = build_line(&build_target(*number, *range_km, 90.0));
+            add_bytes(&mut sensor, seconds, address, &line).unwrap();
+        }
+        list_tracks(&mut sensor, seconds).iter().map(|track| track.number).collect::<Vec<_>>()
+    };
+    assert_eq!([run_scan(0.0, true), run_scan(2.0, true)], [[1, 6]; 2]);
+    run_scan(4.0, false);
+    assert_eq!(run_scan(6.0, false), [5, 6]);
+}
+
+#[test]
+fn each_unusable_feed_has_its_cause() {
+    use FeedFault::*;
+    let (status, position) = ("RARSD,,,,,,,,,,,6.0,N,N", "RATLL,07,6301.0,N,00400.0,E,,,T,");
+    let cases: [(&[&str], _); 12] = [
+        (&[], Some(NoData)),
+        (&["HEHDT,x,T"], Some(UndecodableData)),
+        (&["AIVDM,1,1,,A,0,0"], Some(UnsupportedData)),
+        (&[FIX, status, position], Some(UnsupportedData)),
+        (&[FIX, "GPGSV,1,1,0"], Some(OtherSenderOnly)),
+        (&[FIX, status, "RATTM,7,1,90,T,0,0,T,,,X,,T"], Some(TargetsRejected)),
+        (&[FIX, "RATTM,7,1,90,R,0,0,T,,,N,,T"], Some(NoOwnMotion)),
+        (&[FIX, "RATTM,7,1,90,T,0,0,T,,,N,,T,,235000"], Some(StaleData)),
+        (&[TARGET], Some(NoOwnPosition)),
+        (&[status], Some(NoOwnPosition)),
+        (&[FIX, status], None),
+        (&[FIX, TARGET, position, "RATTM,8,1,90,T,0,0,T,,,X,,T"], None),
+    ];
+    for (bodies, expected) in cases {
+        let mut sensor = create_sensor(json!({}));
+        for body in bodies {
+            let _ = add_sentences(&mut sensor, 0.0, &[body]);
+        }
+        assert_eq!(find_fault(&sensor, 1.0), expected, "{bodies:?}");
+        assert_eq!(find_fault(&sensor, 8.0), Some(NoData), "{bodies:?}");
+    }
+}
+
+#[test]
+fn another_sender_does_not_stand_in_for_the_radar() {
+    let run_feed = |settings, last_body| {
+        let mut sensor = create_sensor(settings);
+        add_sentences(&mut sensor, 0.0, &[FIX, TARGET]).unwrap();
+        for body in [FIX, last_body] {
+            add_bytes(&mut sensor, 20.0, "127.0.0.2:1", &build_line(body)).unwrap();
+        }
+        find_fault(&sensor, 20.0)
+    };
+    let expected = Some(FeedFault::OtherSenderOnly);
+    assert_eq!(run_feed(json!({}), "RARSD,,,,,,,,,,,6.0,N,N"), expected);
+    assert_eq!(run_feed(json!({"sender": "127.0.0.1"}), TARGET), expected);
+    assert_eq!(run_feed(json!({"sender": "ra"}), TARGET), None);
+    assert_eq!(run_feed(json!({"navigation_is_heartbeat": true}), FIX), None);
+}
+
+#[test]
+fn the_profile_has_the_observed_latency_and_scan_period() {
+    let mut sensor = create_fixed_sensor();
+    for seconds in [0, 3, 6, 9] {
+        let body = format!("{},,0000{seconds:02}", build_target(7, 1.0, 90.0));
+        add_sentences(&mut sensor, f64::from(seconds) + 4.0, &[&body]).unwrap();
+    }
+    let profile = sensor.take_list(get_time(13.0)).unwrap().profile;
+    assert_eq!((profile.scan_period_s, profile.latency_s), (3.0, 4.0));
+    assert_eq!(profile.domains, DomainSet { surface: true, air: false });
+    assert!(!profile.measures_altitude);
+}
+
+#[test]
+fn a_repeated_sentence_refreshes_nothing() {
+    let mut sensor = create_fixed_sensor();
+    let body = format!("{},,000000", build_target(7, 1.0, 90.0));
+    (0..6).for_each(|seconds| add_sentences(&mut sensor, seconds.into(), &[&body]).unwrap());
+    let list = sensor.take_list(get_time(6.0)).unwrap();
+    assert_eq!((list.tracks[0].time, list.profile.latency_s), (MIDNIGHT, 0.0));
+    add_sentences(&mut sensor, 9.0, &[&body]).unwrap_err();
+    assert_eq!(find_fault(&sensor, 9.0), Some(FeedFault::StaleData));
+}

@@ -1,0 +1,99 @@
+use serde_json::{Value, json};
+use trackmesh_formats::sensor::{NmeaInput, Sensor, SensorError};
+use trackmesh_types::{FeedFault, GeoPoint, LocalPlane, LocalTrack, UnixTime};
+
+/// 2027-01-16T00:00:00Z, so that tests cross midnight.
+pub const MIDNIGHT: UnixTime = UnixTime(1_800_057_600_000_000);
+pub const SITE: GeoPoint = GeoPoint { lat_deg: 63.0, lon_deg: -4.5 };
+pub const KNOT_MPS: f64 = 1852.0 / 3600.0;
+/// Own ship at `SITE`, making 10 knots to the north.
+pub const FIX: &str = "GPRMC,000000,A,6300.000,N,00430.000,W,10.0,0.0,160127,,,A";
+pub const TARGET: &str = "RATTM,107,1.0,90.0,T,10.0,180.0,T,,,N,,T,,,A";
+pub const CONFIRMED: &[u8] = &[0];
+pub const FIRST: &[u8] = &[1, 0x20];
+pub const LAST: &[u8] = &[1, 0x40];
+pub const COASTING: &[u8] = &[1, 1, 1, 0x80];
+
+pub fn get_time(seconds: f64) -> UnixTime {
+    MIDNIGHT.add_seconds(seconds)
+}
+
+pub fn create_sensor(mut settings: Value) -> Sensor {
+    settings["range_km"] = json!(20);
+    settings["scan_period_s"] = json!(2);
+    Sensor::new(serde_json::from_value(settings).unwrap())
+}
+
+pub fn create_fixed_sensor() -> Sensor {
+    create_sensor(json!({"position": [SITE.lat_deg, SITE.lon_deg]}))
+}
+
+pub fn build_line(body: &str) -> Vec<u8> {
+    format!("${body}*{:02X}", body.bytes().fold(0, |sum, byte| sum ^ byte)).into_bytes()
+}
+
+pub fn add_sentences(
+    sensor: &mut Sensor,
+    seconds: f64,
+    bodies: &[&str],
+) -> Result<(), SensorError> {
+    bodies.iter().try_for_each(|body| add_bytes(sensor, seconds, "127.0.0.1:1", &build_line(body)))
+}
+
+pub fn add_bytes(
+    sensor: &mut Sensor,
+    seconds: f64,
+    address: &str,
+    bytes: &[u8],
+) -> Result<(), SensorError> {
+    sensor.add_nmea_bytes(get_time(seconds), NmeaInput::Radar, address.parse().ok(), bytes)
+}
+
+pub fn list_tracks(sensor: &mut Sensor, seconds: f64) -> Vec<LocalTrack> {
+    sensor.take_list(get_time(seconds)).unwrap().tracks
+}
+
+/// Returns the number of each track, and its position east and north of `SITE` in whole metres.
+pub fn list_positions(sensor: &mut Sensor, seconds: f64) -> Vec<(u16, [i64; 2])> {
+    let locate = |track: LocalTrack| {
+        let position_m = LocalPlane::new(SITE).project(track.position.to_ecef());
+        (track.number, position_m.map(|value| value.round() as i64))
+    };
+    list_tracks(sensor, seconds).into_iter().map(locate).collect()
+}
+
+pub fn find_fault(sensor: &Sensor, seconds: f64) -> Option<FeedFault> {
+    sensor.find_fault(get_time(seconds))
+}
+
+/// Returns a TTM of a motionless target, with a true bearing and no time.
+pub fn build_target(number: u16, range_km: f64, bearing_deg: f64) -> String {
+    format!("RATTM,{number},{range_km},{bearing_deg},T,0,0,T,,,K,,T")
+}
+
+/// Returns items 010, 070, 100, 185, 040 and 080 of track 7, 500 m east and 1 km south.
+pub fn build_datagram(sic: u8, seconds: f64, status: &[u8]) -> Vec<u8> {
+    let time = ((seconds.rem_euclid(86_400.0) * 128.0) as u32).to_be_bytes();
+    let start = [62, 0, 22 + status.len() as u8, 0b1001_0111, 0b0000_1100, 0, sic];
+    let state = [0, 0x03, 0xe8, 0xff, 0xf8, 0x30, 0, 12, 0xff, 0xf0, 0, 7];
+    [&start[..], &time[1..], &state, status].concat()
+}
+
+pub fn add_record(sensor: &mut Sensor, seconds: f64, status: &[u8]) {
+    sensor.add_asterix_datagram(get_time(seconds), &build_datagram(1, seconds, status)).unwrap();
+}
+
+pub fn count_tracks(sensor: &mut Sensor, seconds: f64) -> Option<usize> {
+    sensor.take_list(get_time(seconds)).map(|list| list.tracks.len())
+}
+
+#[track_caller]
+pub fn assert_state(sensor: &mut Sensor, offset_m: [f64; 2], velocity_mps: [f64; 2]) -> LocalTrack {
+    let track = sensor.take_list(get_time(3.0)).unwrap().tracks[0];
+    let actual_m = LocalPlane::new(SITE).project(track.position.to_ecef());
+    for axis in 0..2 {
+        assert!((actual_m[axis] - offset_m[axis]).abs() < 0.5, "{actual_m:?}");
+        assert!((track.velocity_mps[axis] - velocity_mps[axis]).abs() < 0.01, "{track:?}");
+    }
+    track
+}
