@@ -109,3 +109,65 @@ as strict. The rule could excuse a running node only if a death were logged for 
 of a start that survives. The simulator and the launcher log a death only for a live process, and the death
 that the checker infers for a lost host ends all of its nodes. A kill and then a restart of a running node
 still count as running. The boot of no length counts as a change of membership, as any start or death does.
+
+## The stricter promises
+
+The promises were revised after field-like sensors and drifting groups had shown wrong pictures that the
+checker passed, and right ones that it failed. This section replaces the earlier rows on ghosts and on loads.
+
+### Matching
+
+The first matching kept every pair of the last picture while the gate allowed it. Two mixed tracks got an
+arbitrary first pair, and a system that later unmixed them was charged with two ID changes. The new rule ranks
+five criteria, so it is one maximum-weight matching with lexicographic weights.
+
+| option | verdict |
+|---|---|
+| Keep the settled pairs, augment greedily, then augment through them | A maximum matching, but an augmenting path can break more settled pairs than needed, and it ignores the number of agreeing sources. |
+| A dense Hungarian solver from a library, for each connected component | Cubic in the component, and a cold start in the corridor can chain thousands of mixed tracks. |
+| **Shortest augmenting paths with dual prices on the sparse graph** | Exact, and a pure track costs two heap entries. 2,000 random graphs agree with an exhaustive search. Chosen. |
+
+### Readings
+
+Where the text allowed two readings, the stricter was taken unless no system could meet it.
+
+| sentence | reading | why |
+|---|---|---|
+| Most sources "have been in 4 successive pictures" | The track need not have been paired in them. | Pairs settle sooner, so more is checked. |
+| "Where one of its live sources plots it" | Only a source of that target that is held in this cycle. | The last plot of a dead radar would widen the gate without bound. |
+| A coasting track "does not make its target due" | It must not coast in any of the 4 cycles. | Otherwise one lost report would break "within 3 cycles". |
+| "Before any saved picture held its data" | `radars` shows the radar's age, or a track with that one source does. | A track with several sources does not say whose data it holds. The second test stops a system from earning the excuse by omitting `radars`. |
+| The warm-up excuses "ID changes" | Not `id_moved`. | It excuses nothing that it does not name. |
+| An ID that moves from a due target | One `id_moved`, and one `id_changed`. | Both sentences are broken. |
+| "Established for 3 cycles" | From N−3 to N. | As for "cut off for 3 cycles". |
+| An unrecognizable target "may get a new track" | The excuse lasts while both tracks do, although the stale one is resumed or the target turns back. It covers `track_too_old` if the new track is current and within the gate. | The stale pair is settled, so the matching keeps it, and the target would always be too old. Track age still follows the matched track. |
+| `observation_age_s` against "every source" | Listed sources only, with their exact ages. | A value that is rounded down has slack to spare. |
+| "Not watching in 4 successive pictures" | Established in the last of them only. | As for duplicate tracks. |
+| Accuracy "over a run" | With the warm-up. | It is not among what the warm-up excuses. |
+| "A majority is wrong" | Any skew other than 0 on a majority of the replicas. The checks of tracks start afresh after it. | Such a picture cannot be assigned to an instant. |
+| Head load | Every delivered report counts, repeated and late ones too. | The head's own filter is part of what is checked. |
+
+Two kinds were added to enforce terms that had no violation: `wrong_cycle_offset` and `load_overstated`.
+Without the second, a head could state a constant load for as long as the true loads were even.
+
+### A wrong guess: a source is not always its newest local track
+
+On `rejoin` the first version raised 351 `missing_altitude`. The examples showed ships' tracks that listed an
+"aircraft" 18 km away. A cut-off radar had reused the track number after 60 s, which the root cannot know. The same
+lookup made the stale track extra for the new target, and hid understated observation ages. A track that has
+listed a source since before its reuse now keeps the earlier local track, until that radar is established. This
+removed all 351, and `wrong_observation_age` in global pictures rose from 46 to 150.
+
+### The released association under the stricter checker
+
+Simulated, with each scenario's own seed and separate channels.
+
+| scenario | earlier checker | stricter checker |
+|---|---|---|
+| `small` | Every promise held. | 126 `false_coverage` in steps 0 to 2, and nothing else. |
+| `reference`, 60 s | Not compared. | 1,114 `false_coverage` in steps 0 to 2, and nothing else. |
+| `rejoin` | 23 violations of `exactly_once`, and 10 of `stable_ids`. | 28 and 16, of which 6 are `id_moved`; 247 `unrecognized`; `violation_share` 9.9 × 10⁻⁵; 153 `wrong_observation_age`; 256 `false_coverage`. |
+| `field` | It could not be generated. | `violation_share` 2.5 × 10⁻², mostly 94,435 duplicate tracks; 13 `id_moved`; 761 `ended_source_listed`; 5,180 `wrong_age`; 17% of the tracks beyond 3 `accuracy_m`. |
+
+Each mutant in `crates/verify/tests/checker` alters the ideal system's recording in one way. The ideal system
+now fuses by inverse covariance and knows coasting, so that it passes `true_picture` itself.

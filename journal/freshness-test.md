@@ -51,3 +51,32 @@ A test now feeds tracks that use one source, a different one in each cycle, and 
 The verdict on both changes is in [checker-definitions.md](checker-definitions.md#independent-review).
 They stand. The review changed which sources give the noise: those that can deliver, where it had
 been only the connected ones.
+
+## A small share of predictions
+
+The angle test needs most samples of an area to be predicted. With 5% predicted, the mean cosine of the product
+falls from 0.69 to 0.66, while an honest fusion of the best two sources has 0.57. No threshold on angles separates them.
+
+A prediction has another signature: the track lies on its own last state, extrapolated. These are the shares of
+honest tracks of `reference` within 1.2 m of that point, by the length `w` of the fused new noise:
+
+| `w` | share of tracks | ideal, all sources | ideal, best two | released product |
+|---|---|---|---|---|
+| 2 to 4 m | 29% | 4.3% | 2.4% | 5.4% |
+| 4 to 6 m | 24% | 0.4% | 1.7% | 1.9% |
+| 6 to 8 m | 14% | 0.08% | 1.0% | 0.8% |
+| 8 to 11 m | 11% | 0.02% | 0.4% | 0.3% |
+
+| option | verdict |
+|---|---|
+| Compare the density at the prediction with that in a ring around it | It needs no model, but the product has a peak there (78 tracks within 0.8 m, and only 13 more within 1.2 m, for `w` of 4 to 6 m). Its reports are quantized residuals. It would fail an honest system. |
+| Compare each picture with the system's earlier ones | Blind to a steady 5%. |
+| **Allow a chance of (1 m / `w`)², and run a CUSUM of a mixture against it** | That is e times the bound for any Gaussian step, and twice the product's rate or more. Chosen. |
+
+One alternative has 2% predicted and uses `w` over 7 m. It finds scattered tracks. The other has 20% and uses `w`
+over 2.2 m. With only 25 km squares it missed 500 neighbouring tracks in the corridor, where many sources leave
+little noise and 500 are a small part of the square. Squares of 2 km find them.
+
+A track gives no such sample if one of its sources has no new observation, as between two slow scans: a track that
+rests on that source is fresh, and lies on its prediction. A system that adds random jitter to its predictions
+evades this part of the test, and is left to the angles.

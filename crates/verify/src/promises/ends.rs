@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use rustc_hash::FxHashMap;
-use trackmesh_types::{Cycle, EndReason, Picture, Track, TrackId};
+use trackmesh_types::{Cycle, EndReason, Picture, Source, Track, TrackId};
 
 use super::{Case, Example, Tally, ViolationKind, ambiguity, example::format_source};
 use crate::{
@@ -196,9 +196,17 @@ fn find_objection(
                 let has_ended_too = !is_successor(matched) && ends.contains_key(&into);
                 return (!has_ended_too).then(|| format!("the picture lacks ID {into}"));
             };
-            let [own, other] =
+            let [mut own, other] =
                 [track, survivor].map(|t| ResolvedTrack::resolve(t, scene.truth).targets);
             let update_step = scene.step.saturating_sub(age_cycles as u32);
+            // A number that was reused after the last update meant the earlier local track.
+            let sources = &scene.truth.sources;
+            let is_reused = |&&source: &&Source| {
+                sources.find(source).is_some_and(|record| record.first_step > update_step)
+            };
+            let replaced =
+                track.sources.iter().filter(is_reused).filter_map(|&s| sources.find_replaced(s));
+            own.extend(replaced.map(|record| record.target));
             let is_same_or_confusable = |&target| {
                 other.contains(&target)
                     || ambiguity::list_confusable(scene, target, update_step)

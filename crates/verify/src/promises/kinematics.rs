@@ -125,10 +125,13 @@ impl KinematicsChecker {
 fn check_altitudes(matched: &MatchedPicture, tally: &mut Tally) {
     let scene = matched.scene;
     let lacks_altitude = |(index, track): &(usize, &Track)| {
-        let mut observations =
-            matched.matching.tracks[*index].list_observations(track, scene.truth);
+        let resolved = &matched.matching.tracks[*index];
+        let is_air =
+            |&id| scene.truth.get_frame().find(id).is_some_and(|t| t.state.altitude_m.is_some());
+        let mut observations = resolved.list_observations(track, scene.truth);
         !track.is_stale()
             && track.altitude_m.is_none()
+            && resolved.targets.iter().any(is_air)
             && observations.any(|o| o.altitude_m.is_some())
     };
     let tracks = matched.picture.tracks.par_iter().enumerate().with_min_len(1024);

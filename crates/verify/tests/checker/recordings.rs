@@ -63,6 +63,30 @@ fn the_background_recorder_gives_the_report_of_the_direct_one() {
     assert_eq!(report, make_small_run().verify());
 }
 
+/// The first release recorded this run. Its own checker counted the same checks.
+#[test]
+fn a_recording_of_the_first_release_opens_whole() {
+    let recording = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/recording_1");
+    let directory = tempfile::tempdir().unwrap();
+    for name in [
+        "run.json",
+        "scenario.toml",
+        "events/simulator.0.log",
+        "events/clients.0.log",
+        "pictures/clients.0.log",
+    ] {
+        let path = directory.path().join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::copy(recording.join(name), path).unwrap();
+    }
+    let report = verify_run(&[directory.path()], &VerifyOptions::default()).unwrap();
+    let promises = &report.promises;
+    let tallies = [&promises.saved_cycles, &promises.exactly_once, &promises.balance];
+    assert!(tallies.iter().all(|tally| tally.has_held()), "{}", report.format_summary());
+    assert_eq!(tallies.map(|tally| tally.checked), [54, 36, 4]);
+    assert_eq!(report.head_count, Some(1.0));
+}
+
 #[test]
 fn a_host_whose_recording_stops_is_dead_from_then_on() {
     let [first, mut second] = split_hosts(make_small_run().deliver());
