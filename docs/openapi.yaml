@@ -374,11 +374,11 @@ components:
           items: { type: object, required: [id, load, region] }
         radars:
           type: array
-          description: Every radar on the node that runs the root merge; elsewhere empty.
+          description: The roster on the node that runs the root merge; elsewhere empty. A position may be null.
           items:
             type: object
             required:
-              [id, position, age_cycles, track_count, health, bias, residual_m, unconfirmed_share, duplicate_id]
+              [id, position, age_cycles, duty, track_count, health, bias, residual_m, unconfirmed_share, duplicate_id]
         replica:
           type: [object, "null"]
           required: [state, leader, members, newest_saved_cycle, history_complete, waiting_for]

@@ -8,7 +8,7 @@ use prometheus_client::{
     metrics::{counter::ConstCounter, gauge::ConstGauge, info::Info},
     registry::Registry,
 };
-use trackmesh_types::{NodeStatus, ReplicaState, Scope};
+use trackmesh_types::{Duty, NodeStatus, ReplicaState, Scope};
 
 use crate::{
     error::ApiError,
@@ -111,9 +111,14 @@ impl Gauges<'_> {
         let stale_count = picture.tracks.iter().filter(|track| track.is_stale()).count();
         self.add_count("picture_stale_tracks", "Stale tracks in the newest picture", stale_count);
         self.add_count("picture_radars", "Radars in the newest picture", picture.radars.len());
-        let silent_count = picture.radars.iter().filter(|radar| radar.age_cycles > 0).count();
-        self.add_count("picture_silent_radars", "Radars not heard last cycle", silent_count);
-        let failed_count = picture.radars.iter().filter(|radar| !radar.feed_ok).count();
-        self.add_count("picture_failed_feeds", "Radars whose track feed failed", failed_count);
+        let on_duty = picture.radars.iter().filter(|radar| radar.duty == Duty::OnDuty);
+        let silent_count = on_duty.clone().filter(|radar| radar.age_cycles > 0).count();
+        self.add_count(
+            "picture_silent_radars",
+            "Radars on duty not heard last cycle",
+            silent_count,
+        );
+        let failed_count = on_duty.filter(|radar| !radar.feed_ok).count();
+        self.add_count("picture_failed_feeds", "Radars on duty without a feed", failed_count);
     }
 }

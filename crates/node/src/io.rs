@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{
-    Boot, BoundingBox, ClusteringPolicy, Cycle, FeedFault, GeoPoint, Interface, KeyRing,
-    LinkConfig, NodeId, Publication, TrackList,
+    Boot, BoundingBox, ClusteringPolicy, Cycle, Edit, EditResult, FeedFault, GeoPoint, Interface,
+    KeyRing, LinkConfig, NodeId, Publication, TrackList,
 };
 
 use crate::Job;
@@ -25,6 +25,8 @@ pub struct NodeConfig {
     pub clustering: ClusteringPolicy,
     /// A track that is stale for longer than this ends as expired.
     pub stale_limit: Duration,
+    /// On a root: the radars that the roster lists before they are heard.
+    pub declared_radars: Vec<NodeId>,
 }
 
 #[derive(Debug)]
@@ -50,6 +52,12 @@ pub enum Input<'a> {
         request_id: u64,
         area: Option<BoundingBox>,
     },
+    /// An operator changes the saved picture. `request_id` must be unique across restarts. The node
+    /// answers with `Output::EditFinished` within `EDIT_TIMEOUT`.
+    Edit {
+        request_id: u64,
+        edit: Edit,
+    },
     SetKeys(KeyRing),
     /// A job of `Output::Job` has run.
     JobFinished(Job),
@@ -63,6 +71,10 @@ pub enum Output {
     /// the read began. A read that cannot be confirmed gets no answer.
     ReadReady {
         request_id: u64,
+    },
+    EditFinished {
+        request_id: u64,
+        result: EditResult,
     },
     Event(Event),
     /// The driver calls `Job::run` on another thread. Only after `Node::delegate_jobs`.

@@ -10,6 +10,7 @@ mod clustering;
 mod context;
 mod continuity;
 mod dispatch;
+mod edits;
 mod feed;
 mod head;
 mod io;
@@ -19,8 +20,10 @@ mod message;
 mod node;
 mod pictures;
 mod radar;
+mod roster;
 mod sink;
 
+pub use edits::EDIT_TIMEOUT;
 pub use io::*;
 pub use merge::Job;
 pub use node::Node;

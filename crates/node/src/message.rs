@@ -150,6 +150,7 @@ pub enum Message {
         message: ResendRequest,
         is_head: bool,
     },
+    Edit(crate::edits::EditMessage),
 }
 
 impl Message {

@@ -20,6 +20,7 @@ use crate::{
     message::{Attempt, Message, Payload, is_detoured, is_report, is_urgent},
     pictures::Pictures,
     radar::Radar,
+    roster::RosterKeeper,
     sink::{Sink, return_payload},
 };
 
@@ -73,8 +74,18 @@ impl Node {
     }
 
     fn new(config: NodeConfig, replica: Option<Replica>, now: Now) -> Self {
-        let NodeConfig { id, boot, seed, keys, radio, backbone, position, clustering, stale_limit } =
-            config;
+        let NodeConfig {
+            id,
+            boot,
+            seed,
+            keys,
+            radio,
+            backbone,
+            position,
+            clustering,
+            stale_limit,
+            declared_radars,
+        } = config;
         let is_replica = replica.is_some();
         let mut mesh = Mesh::new(MeshConfig { id, seed, keys, radio, backbone, is_replica }, now);
         if let Some(position) = position {
@@ -87,7 +98,7 @@ impl Node {
             clustering: Clustering::new(id, clustering, clustering_seed, is_replica),
             head: Head::new(id, radio.rate_bit_s),
             sink: Sink::new(replica, backbone.is_some(), stale_limit),
-            pictures: Pictures::new(id, radio.rate_bit_s),
+            pictures: Pictures::new(id, radio.rate_bit_s, RosterKeeper::new(declared_radars)),
             backlog: Backlog::default(),
             deferred_list: None,
             idle_phase_deadline: Instant::NEVER,
@@ -141,6 +152,9 @@ impl Node {
             }
             Input::Read { request_id, area } => {
                 roles.pictures.begin_read(now.monotonic, request_id, area)
+            }
+            Input::Edit { request_id, edit } => {
+                roles.sink.submit_edit(&mut context, request_id, edit)
             }
             Input::SetKeys(keys) => context.mesh.set_keys(keys),
             Input::JobFinished(job) => {
@@ -206,8 +220,9 @@ impl Node {
             .collect();
         match self.roles.sink.get_merge() {
             Some(merge) => {
-                (status.heads, status.radars) =
-                    (merge.list_heads(), merge.list_radars(status.cycle));
+                status.heads = merge.list_heads();
+                status.radars =
+                    self.roles.pictures.roster.complete_statuses(merge.list_radars(status.cycle));
             }
             None => status.heads = self.roles.clustering.get_head_statuses(),
         }
@@ -291,6 +306,7 @@ impl Roles {
             }),
             self.get_flush_deadline().max(context.now.monotonic + STEP_INTERVAL),
             self.sink.next_deadline(context),
+            self.sink.edits.next_deadline(),
             self.pictures.next_deadline(),
             self.own_picture_deadline,
             self.backlog.next_deadline(),
@@ -384,6 +400,9 @@ impl Roles {
     fn run_idle_phase(&mut self, context: &mut Context) {
         let cycle = context.get_cycle();
         self.sink.remove_old_reports(cycle);
+        if let Some(merge) = self.sink.get_merge().filter(|m| m.get_scope() == Scope::Global) {
+            self.pictures.roster.refresh_records(cycle, || merge.list_radars(cycle));
+        }
         self.head.handle_cycle(context, &self.clustering, cycle);
         self.clustering.handle_cycle(context.now, context.mesh, cycle);
         if let Some(radar) = &mut self.radar {
@@ -495,6 +514,9 @@ impl Roles {
                 if let Some(radar) = &mut self.radar {
                     radar.handle_sync_reply(context, reply);
                 }
+            }
+            Payload::Message(Message::Edit(message)) => {
+                self.sink.edits.handle_message(now.monotonic, origin, message)
             }
             Payload::Message(Message::PictureRequest(request)) => {
                 self.pictures.handle_request(now.monotonic, origin, request)

@@ -233,10 +233,12 @@ impl Radar {
         let network_time = context.mesh.get_network_time(context.now);
         let cycle = network_time.to_cycle();
         let feed_fault = self.feed.get_fault(context.now);
-        let sensor = self.last_list.as_ref().map(|(_, list)| SensorState {
-            position: list.sensor_position.into(),
-            range_m: list.sensor_range_m as u32,
-            track_count: list.tracks.len() as u32,
+        // A radar whose feed has never worked has a range of 0, and reports only its health.
+        let list = self.last_list.as_ref().map(|(_, list)| list);
+        let sensor = Some(SensorState {
+            position: list.map(|list| list.sensor_position.into()).unwrap_or_default(),
+            range_m: list.map_or(0, |list| list.sensor_range_m as u32),
+            track_count: self.count_tracks(),
             health: RadarHealth {
                 feed_ok: feed_fault.is_none(),
                 feed_fault,

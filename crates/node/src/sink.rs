@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use trackmesh_mesh::{Destination, Priority, SinkOffer};
 use trackmesh_replication::{Replica, ReplicaEvent};
-use trackmesh_types::{Cycle, Instant, NodeId, Picture, Scope};
+use trackmesh_types::{Cycle, Edit, Instant, NodeId, Picture, Scope};
 use trackmesh_wire::{
     CLUSTER_REPORT_TAG, ClusterMessage, DecodeError, MessageId, ReportDecoder, read_message_id,
 };
@@ -14,6 +14,7 @@ use crate::{
     Output, Stage,
     context::{Context, REPORT_LIFETIME},
     continuity::Continuity,
+    edits::Edits,
     merge::{Job, Merge, Requester, detours::Detour},
     message::{
         Attempt, Message, Payload, is_detoured, is_report, wrap_detoured, wrap_forwarded,
@@ -45,6 +46,7 @@ pub struct Sink {
     merge: Option<Merge>,
     merge_count: u64,
     continuity: Continuity,
+    pub edits: Edits,
     /// The driver runs the jobs of the merge. Otherwise they run at once.
     pub has_worker: bool,
     /// The merge of a partition that this node still claims but does not serve. An election can
@@ -68,6 +70,7 @@ impl Sink {
             merge: None,
             merge_count: 0,
             continuity: Continuity::default(),
+            edits: Edits::default(),
             has_worker: false,
             suspended_merge: None,
             leadership: None,
@@ -82,6 +85,10 @@ impl Sink {
 
     pub fn replica_mut(&mut self) -> Option<&mut Replica> {
         self.replica.as_mut()
+    }
+
+    pub fn submit_edit(&mut self, context: &mut Context, request_id: u64, edit: Edit) {
+        self.edits.submit_edit(context, self.replica.as_ref(), request_id, edit);
     }
 
     pub fn get_merge(&self) -> Option<&Merge> {
@@ -215,9 +222,12 @@ impl Sink {
         }
         let Some(mut picture) = results.picture else { return };
         context.stamp_picture(&mut picture);
+        let saved = self.replica.as_ref().and_then(Replica::get_newest_saved);
+        pictures.roster.complete_picture(Arc::make_mut(&mut picture), saved.as_deref());
         match self.replica.as_mut().filter(|_| picture.scope == Scope::Global) {
             Some(replica) => {
                 self.continuity.link_picture(&mut picture);
+                self.edits.apply_edits(replica, &mut picture);
                 if replica.propose(context.now.monotonic, picture).is_err() {
                     // The registry is now ahead of the log. It starts again from the saved picture.
                     self.merge = None;
@@ -273,6 +283,7 @@ impl Sink {
             self.members = replica.get_status().members;
             context.mesh.set_replicas(&self.members);
         }
+        self.edits.advance(context, replica);
         let rank = replica.get_newest_saved().map_or(0, |picture| picture.cycle.0 as u32);
         context.mesh.set_sink_offer(if replica.has_majority(now) {
             SinkOffer::Global

@@ -35,6 +35,7 @@ impl Driver {
             position: None,
             clustering: ClusteringPolicy::Balanced,
             stale_limit: Duration::from_secs(600),
+            declared_radars: Vec::new(),
         };
         let mut node = Node::new_radar(config, to_now(Instant(0)));
         node.delegate_jobs();

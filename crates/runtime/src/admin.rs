@@ -14,12 +14,25 @@ use std::{
 };
 
 use anyhow::Context;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use trackmesh_node::EDIT_TIMEOUT;
 use trackmesh_replication::{AdminRequest, AdminResponse};
+use trackmesh_types::{Edit, EditResult};
 
 use crate::request::{Request, RequestSender};
+pub use crate::roster_report::RosterReport;
 
 const MAX_REQUEST_BYTES: u64 = 4096;
 const TIMEOUT: Duration = Duration::from_secs(5);
+const ANSWER_TIMEOUT: Duration = EDIT_TIMEOUT.saturating_add(Duration::from_secs(1));
+
+#[derive(Serialize, Deserialize)]
+enum Operation {
+    GetRoster,
+    Edit(Edit),
+    #[serde(untagged)]
+    Replica(AdminRequest),
+}
 
 pub fn get_admin_socket_path(data_directory: &Path) -> PathBuf {
     data_directory.join("admin.sock")
@@ -30,10 +43,26 @@ pub fn send_admin_request(
     data_directory: &Path,
     request: &AdminRequest,
 ) -> anyhow::Result<AdminResponse> {
+    send_operation(data_directory, &Operation::Replica(request.clone()))
+}
+
+pub fn fetch_roster(data_directory: &Path) -> anyhow::Result<RosterReport> {
+    send_operation(data_directory, &Operation::GetRoster)
+}
+
+/// Returns when a majority has saved `edit`, or it has failed.
+pub fn send_edit(data_directory: &Path, edit: Edit) -> anyhow::Result<EditResult> {
+    send_operation(data_directory, &Operation::Edit(edit))
+}
+
+fn send_operation<T: DeserializeOwned>(
+    data_directory: &Path,
+    request: &Operation,
+) -> anyhow::Result<T> {
     let path = get_admin_socket_path(data_directory);
     let exchange = || {
         let stream = UnixStream::connect(&path)?;
-        stream.set_read_timeout(Some(TIMEOUT * 2))?;
+        stream.set_read_timeout(Some(ANSWER_TIMEOUT * 2))?;
         writeln!(&stream, "{}", serde_json::to_string(request)?)?;
         anyhow::Ok(serde_json::from_reader(BufReader::new(stream))?)
     };
@@ -82,8 +111,23 @@ fn serve_stream(stream: UnixStream, sender: &RequestSender) -> anyhow::Result<()
     if BufReader::new((&stream).take(MAX_REQUEST_BYTES)).read_line(&mut line)? == 0 {
         return Ok(());
     }
-    let (reply_sender, reply_receiver) = mpsc::channel();
-    sender.send_request(Request::Admin(serde_json::from_str(&line)?, reply_sender));
-    let response = serde_json::to_string(&reply_receiver.recv_timeout(TIMEOUT)?)?;
+    let response = match serde_json::from_str(&line)? {
+        Operation::Replica(request) => ask_node(sender, |reply| Request::Admin(request, reply)),
+        Operation::GetRoster => ask_node(sender, Request::Roster),
+        Operation::Edit(edit) => {
+            let request_id = getrandom::u64()?;
+            ask_node(sender, |reply| Request::Edit { request_id, edit, reply })
+        }
+    }?;
     Ok(writeln!(&stream, "{response}")?)
+}
+
+/// Returns the answer of the event loop as JSON.
+fn ask_node<T: Serialize>(
+    sender: &RequestSender,
+    build_request: impl FnOnce(mpsc::Sender<T>) -> Request,
+) -> anyhow::Result<String> {
+    let (reply_sender, reply_receiver) = mpsc::channel();
+    sender.send_request(build_request(reply_sender));
+    Ok(serde_json::to_string(&reply_receiver.recv_timeout(ANSWER_TIMEOUT)?)?)
 }

@@ -63,6 +63,7 @@ pub fn run_node(config: &Config) -> anyhow::Result<()> {
         position: config.get_position(),
         clustering: config.clustering,
         stale_limit: config.get_stale_limit(),
+        declared_radars: config.radars.clone(),
     };
     let daemon = Daemon::open(DaemonSetup { node, role, api, key_file: config.key_file.clone() })?;
     tracing::info!(

@@ -15,6 +15,7 @@ mod log_limit;
 pub mod memory;
 mod multicast;
 mod request;
+mod roster_report;
 pub mod sender;
 pub mod socket;
 mod status_log;

@@ -8,12 +8,17 @@ use std::{
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use trackmesh_api::NodeRequest;
 use trackmesh_replication::{AdminRequest, AdminResponse};
+use trackmesh_types::{Edit, EditResult};
+
+use crate::roster_report::RosterReport;
 
 const QUEUE_CAPACITY: usize = 1024;
 
 pub enum Request {
     Api(NodeRequest),
     Admin(AdminRequest, mpsc::Sender<AdminResponse>),
+    Roster(mpsc::Sender<RosterReport>),
+    Edit { request_id: u64, edit: Edit, reply: mpsc::Sender<EditResult> },
 }
 
 pub struct RequestQueue {

@@ -14,7 +14,7 @@ const MAX_ENTRY_COUNT: usize = 2 * MAX_SKIPPED_CYCLES as usize;
 /// What happened between the last picture of a client and its next one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Changes {
-    /// The new picture replaces the last one. The other fields then cover the new picture only.
+    /// The new picture replaces the last one. The other fields may then cover only the new picture.
     pub reset: bool,
     /// Sorted by ID.
     pub ended: Vec<EndedTrack>,
@@ -104,10 +104,12 @@ impl ChangeLog {
     }
 
     /// Returns the changes from cycle `after` to `picture`, or `None` if some are not in the log.
+    /// They are a reset if the scope has no picture of `after`, since the client's is then of another.
     pub fn collect_changes(&self, after: Cycle, picture: &Picture) -> Option<Changes> {
         self.has_changes(after, picture).then(|| {
             let mut changes = Changes::default();
             for entry in self.iterate_entries(after, picture) {
+                changes.reset = entry.previous_cycle != Some(after);
                 changes.ended.extend_from_slice(&entry.changes.ended);
                 changes.origins.extend_from_slice(&entry.changes.origins);
             }
@@ -166,6 +168,16 @@ mod tests {
         assert_eq!(collect_ended_ids(&pictures, 9), Some(vec![10, 13, 14]));
         assert_eq!(collect_ended_ids(&pictures, 13), Some(vec![14]));
         assert_eq!(collect_ended_ids(&pictures, 8), None);
+    }
+
+    #[test]
+    fn a_cycle_that_the_scope_skipped_gives_a_reset() {
+        let mut log = ChangeLog::default();
+        let pictures = [build_picture(9, 10), build_picture(10, 20), build_picture(20, 21)];
+        pictures.iter().for_each(|picture| log.record_picture(picture));
+        let collect_changes = |after| log.collect_changes(Cycle(after), &pictures[2]).unwrap();
+        assert_eq!([10, 15, 20].map(|after| collect_changes(after).reset), [false, true, false]);
+        assert_eq!(collect_changes(15).ended.len(), 2);
     }
 
     #[test]

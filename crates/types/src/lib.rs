@@ -1,6 +1,7 @@
 //! Identifiers, time, geodesy, tracks and pictures.
 
 mod changes;
+mod edit;
 mod feed;
 mod frame;
 mod geodesy;
@@ -13,6 +14,7 @@ mod time;
 mod timeline;
 
 pub use changes::*;
+pub use edit::*;
 pub use feed::*;
 pub use frame::*;
 pub use geodesy::*;

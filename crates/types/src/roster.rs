@@ -4,9 +4,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Bias, NodeId, RadarStatus};
 
-/// A radar that misses a cycle or two is normal on a lossy radio. From this age on it is silent.
-pub const SILENT_AGE_CYCLES: u32 = 3;
-
 /// The last `RadarStatus` of a radar that was heard, quantized so that every copy is identical.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RadarRecord {

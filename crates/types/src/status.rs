@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BiasEstimate, BoundingBox, Cycle, FeedFault, GeoPoint, NodeId, Scope};
+use crate::{
+    BiasEstimate, BoundingBox, Cycle, Duty, FeedFault, GeoPoint, NodeId, RadarCoverage, Scope,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -82,12 +84,19 @@ pub struct HeadStatus {
     pub region: Vec<BoundingBox>,
 }
 
-/// One radar, as the root merge knows it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// A radar that misses a cycle or two is normal on a lossy radio. From this age on it is silent.
+pub const SILENT_AGE_CYCLES: u32 = 3;
+
+/// One radar of the roster.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RadarStatus {
     pub id: NodeId,
-    pub position: GeoPoint,
+    /// `None` until the radar has reported a position.
+    pub position: Option<GeoPoint>,
+    /// As in `RadarCoverage`.
     pub age_cycles: u32,
+    #[serde(default)]
+    pub duty: Duty,
     pub track_count: u32,
     pub health: RadarHealth,
     pub bias: BiasEstimate,
@@ -97,6 +106,20 @@ pub struct RadarStatus {
     pub unconfirmed_share: f32,
     /// Two running nodes use this ID.
     pub duplicate_id: bool,
+}
+
+impl RadarStatus {
+    pub fn is_on_duty(&self) -> bool {
+        self.duty == Duty::OnDuty
+    }
+
+    pub fn was_heard(&self) -> bool {
+        self.age_cycles != RadarCoverage::NEVER_HEARD_AGE
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.age_cycles >= SILENT_AGE_CYCLES
+    }
 }
 
 /// What a radar reports about itself.

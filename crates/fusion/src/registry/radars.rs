@@ -216,7 +216,8 @@ impl Registry {
             let unconfirmed_count = unconfirmed_counts.get(&id).copied().unwrap_or(0);
             Some(RadarStatus {
                 id,
-                position: GeoPoint::from(sensor.position),
+                position: (sensor.range_m > 0).then(|| sensor.position.into()),
+                duty: Default::default(),
                 age_cycles: radar.compute_age_cycles(cycle),
                 track_count: sensor.track_count,
                 health: sensor.health,
@@ -265,7 +266,9 @@ impl Registry {
             let SensorState { position, range_m, health, .. } = radar.sensor?;
             Some(RadarCoverage {
                 age_cycles: radar.compute_age_cycles(cycle),
+                position: (range_m > 0).then_some(position),
                 feed_ok: health.feed_ok,
+                feed_fault: health.feed_fault,
                 ..RadarCoverage::create_watching(id, position, range_m)
             })
         });

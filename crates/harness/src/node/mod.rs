@@ -75,6 +75,7 @@ pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Re
         position: is_root.then(|| network.get_position(id)),
         clustering: plan.clustering,
         stale_limit: DEFAULT_STALE_LIMIT,
+        declared_radars: Vec::new(),
     };
     let key_file = plan.key_file.clone();
     let daemon = Daemon::open(DaemonSetup { node, role: role_setup, api, key_file })?;

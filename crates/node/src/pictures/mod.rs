@@ -15,6 +15,7 @@ use crate::{
     Output,
     context::Context,
     message::{PictureReply, PictureRequest},
+    roster::RosterKeeper,
 };
 
 /// An older picture is history, such as an entry that commits after an outage, and is not served.
@@ -69,6 +70,7 @@ pub struct Pictures {
     tokens: Tokens,
     reads: VecDeque<Read>,
     selection: Selection,
+    pub roster: RosterKeeper,
     /// The newest local picture was too old to publish, so what is published is not the newest.
     is_behind: bool,
     /// Also covers the pictures that were not published.
@@ -76,13 +78,14 @@ pub struct Pictures {
 }
 
 impl Pictures {
-    pub fn new(own_id: NodeId, radio_rate_bit_s: f64) -> Self {
+    pub fn new(own_id: NodeId, radio_rate_bit_s: f64, roster: RosterKeeper) -> Self {
         Self {
             server: Server::new(radio_rate_bit_s),
             subscriber: Subscriber::default(),
             tokens: Tokens::default(),
             reads: VecDeque::new(),
             selection: Selection::new(own_id),
+            roster,
             is_behind: true,
             change_log: ChangeLog::default(),
         }
@@ -142,7 +145,8 @@ impl Pictures {
 
     /// Cycles only increase, so such a picture hides any picture that is under way. It is
     /// therefore published only once in four cycles.
-    pub fn publish_own_picture(&mut self, context: &mut Context, picture: Picture) {
+    pub fn publish_own_picture(&mut self, context: &mut Context, mut picture: Picture) {
+        self.roster.complete_picture(&mut picture, None);
         // A scope that no other picture has makes this one and the next a reset for every client.
         let scope = context.mesh.reserve_partial_scope();
         let mut picture = Arc::new(Picture { scope, ..picture });
@@ -251,6 +255,7 @@ impl Pictures {
 
     /// Hands `publication` to the clients, unless it is too old or the selection rejects it.
     fn offer_publication(&mut self, context: &mut Context, publication: Publication) {
+        self.roster.record_picture(&publication.picture);
         let start_time = publication.picture.cycle.start_time();
         let delay_s = context.mesh.get_network_time(context.now).seconds_since(start_time);
         self.is_behind = delay_s > MAX_PICTURE_DELAY.as_secs_f64();

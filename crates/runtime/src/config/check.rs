@@ -14,7 +14,7 @@ const MTU_RANGE_BYTES: RangeInclusive<usize> = 256..=65_000;
 pub fn check_config(config: &Config) -> anyhow::Result<()> {
     check_radio(&config.radio)?;
     config.api.check_rules()?;
-    for &id in config.replicas.iter().chain([&config.id]) {
+    for &id in config.replicas.iter().chain(&config.radars).chain([&config.id]) {
         let subnet = config.radio.subnet;
         let address = config.radio.get_node_address(id);
         ensure!(address.is_some(), "node ID {id} is not a host number of radio.subnet {subnet}");
@@ -25,8 +25,11 @@ pub fn check_config(config: &Config) -> anyhow::Result<()> {
         return check_root(config);
     }
     ensure!(
-        config.replicas.is_empty() && config.position.is_none() && config.backbone.is_none(),
-        "a radar, which has [feed], takes no replicas, position or [backbone]"
+        config.replicas.is_empty()
+            && config.radars.is_empty()
+            && config.position.is_none()
+            && config.backbone.is_none(),
+        "a radar, which has [feed], takes no replicas, radars, position or [backbone]"
     );
     Ok(())
 }
@@ -91,6 +94,9 @@ fn check_root(config: &Config) -> anyhow::Result<()> {
     let replicas: BTreeSet<_> = config.replicas.iter().collect();
     ensure!(replicas.len() == replica_count, "replicas repeats an ID");
     ensure!(replicas.contains(&config.id), "replicas lacks id {}", config.id);
+    if let Some(id) = config.radars.iter().find(|id| replicas.contains(id)) {
+        anyhow::bail!("ID {id} is in both radars and replicas");
+    }
     let position = config.get_position().context("a root needs position = [lat, lon]")?;
     ensure!(position.is_valid(), "position is not a latitude and a longitude in degrees");
     let Some(backbone) = &config.backbone else { return Ok(()) };

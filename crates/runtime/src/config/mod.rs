@@ -50,6 +50,9 @@ pub struct Config {
     /// Only on a root: the IDs of all replicas when the root tier was initialized.
     #[serde(default)]
     pub replicas: Vec<NodeId>,
+    /// Only on a root: the IDs of the radars that the roster lists before they are heard.
+    #[serde(default)]
+    pub radars: Vec<NodeId>,
     /// Only on a root: latitude and longitude in degrees.
     position: Option<[f64; 2]>,
     /// Only on a root.

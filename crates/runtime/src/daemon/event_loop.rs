@@ -1,6 +1,10 @@
 //! Sleeps until there is input or a deadline, and passes it to the node.
 
-use std::{sync::atomic::Ordering, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{atomic::Ordering, mpsc},
+    time::Duration,
+};
 
 use anyhow::Context;
 use nix::{
@@ -10,12 +14,12 @@ use nix::{
 use smallvec::SmallVec;
 use trackmesh_api::NodeRequest;
 use trackmesh_node::{Input, Node, Output};
-use trackmesh_types::{Instant, Now, UnixTime};
+use trackmesh_types::{EditResult, Instant, Now, UnixTime};
 
 use super::{Platform, Services, worker::Worker};
 use crate::{
-    clock, feed::Feed, keys, link::ReceivedFrame, request::Request, socket::Descriptors,
-    status_log::StatusLog,
+    clock, feed::Feed, keys, link::ReceivedFrame, request::Request, roster_report::RosterReport,
+    socket::Descriptors, status_log::StatusLog,
 };
 
 /// A signal that another thread handles does not end the sleep, so this bounds its latency.
@@ -41,6 +45,7 @@ pub(super) struct EventLoop<P> {
     feed_deadline: Instant,
     beacon_deadline: Instant,
     status_log: StatusLog,
+    edit_replies: BTreeMap<u64, mpsc::Sender<EditResult>>,
     wake_count: u64,
     timeout_count: u64,
 }
@@ -72,6 +77,7 @@ impl<P: Platform> EventLoop<P> {
             node_deadline: now,
             is_waiting_for_acks: false,
             status_log: StatusLog::default(),
+            edit_replies: BTreeMap::new(),
             wake_count: 0,
             timeout_count: 0,
         }
@@ -233,6 +239,10 @@ impl<P: Platform> EventLoop<P> {
                 self.services.api.publish_picture(publication, encoding);
             }
             Output::ReadReady { request_id } => self.services.api.confirm_read(request_id),
+            Output::EditFinished { request_id, result } => {
+                // The operator may have disconnected.
+                let _ = self.edit_replies.remove(&request_id).map(|reply| reply.send(result));
+            }
             Output::Job(job) => self.worker.start_job(job),
             Output::Event(event) => self.platform.record_event(event),
         }
@@ -264,6 +274,15 @@ impl<P: Platform> EventLoop<P> {
                 status.counters.insert("wake_ups".into(), self.wake_count);
                 status.counters.insert("timeouts".into(), self.timeout_count);
                 reply.send_status(status);
+            }
+            Request::Roster(reply) => {
+                if let Some(replica) = self.node.replica_mut() {
+                    let _ = reply.send(RosterReport::from_replica(replica, now.monotonic));
+                }
+            }
+            Request::Edit { request_id, edit, reply } => {
+                self.edit_replies.insert(request_id, reply);
+                self.handle_input(Input::Edit { request_id, edit });
             }
             Request::Admin(request, reply) => {
                 if let Some(replica) = self.node.replica_mut() {

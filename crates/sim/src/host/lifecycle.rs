@@ -33,6 +33,7 @@ impl Host {
             position: is_root.then(|| network.get_position(id)),
             clustering: options.clustering,
             stale_limit: STALE_LIMIT,
+            declared_radars: Vec::new(),
         };
         let clocks = self.read_clocks(now);
         self.node = Some(Box::new(match &mut self.disk {

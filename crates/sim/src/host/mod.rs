@@ -254,6 +254,7 @@ fn convert_output(spec: &NodeSpec, output: Output) -> Option<Notification> {
             publication.area.is_none().then(|| Notification::Picture(Box::new(publication)))
         }
         Output::ReadReady { request_id } => Some(Notification::ReadReady { request_id }),
+        Output::EditFinished { .. } => unreachable!("the simulator submits no edits"),
         Output::Job(_) => unreachable!("the simulator does not delegate jobs"),
         Output::Event(event) => Some(Notification::Entry(convert_event(spec.id, event))),
     }

@@ -12,6 +12,7 @@ mod publish;
 mod radar;
 mod root;
 mod root_admin;
+mod roster;
 mod run_arguments;
 mod search;
 mod simulate;
@@ -54,6 +55,8 @@ pub enum Command {
     Radar(radar::Arguments),
     /// Run one root replica, or administer the root tier
     Root(root::Arguments),
+    /// Show the roster of radars, mark radars as off duty, or retire them
+    Roster(roster::Arguments),
     /// Generate the configuration of every node from one CSV file
     Fleet(fleet::Arguments),
     /// Check node configurations and scenarios without running them
@@ -78,6 +81,7 @@ impl Command {
             Self::UpChild(arguments) => up_child::run(arguments),
             Self::Radar(arguments) => radar::run(arguments),
             Self::Root(arguments) => root::run(arguments),
+            Self::Roster(arguments) => roster::run(arguments),
             Self::Validate(arguments) => validate::run(arguments),
             Self::Watch(arguments) => watch::run(arguments),
             Self::Status(arguments) => status::run(arguments),

@@ -12,12 +12,11 @@ use trackmesh_formats::json::get_scope_name;
 use trackmesh_types::{NodeStatus, RadarHealth, RadarStatus, ReplicaState, Scope};
 
 use super::{
-    Outcome, connection::ConnectionArguments, output::write_stdout, status_keys::list_key_alarms,
+    Outcome, connection::ConnectionArguments, output::write_stdout, roster::describe_age,
+    status_keys::list_key_alarms,
 };
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
-/// A radar that misses a cycle or two is normal on a lossy radio.
-const SILENT_CYCLE_COUNT: u32 = 3;
 const DISK_ALARM_DAYS: f64 = 7.0;
 const MAX_CLOCK_OFFSET_MS: u32 = 1000;
 const MAX_LISTED_IDS: usize = 12;
@@ -108,21 +107,28 @@ fn list_node_alarms(status: &NodeStatus) -> Vec<String> {
             "will fill its disk in {days:.1} days: add space, or run `root retention`"
         ));
     }
-    alarms.extend(list_key_alarms(status, |radar| radar.age_cycles >= SILENT_CYCLE_COUNT));
+    alarms.extend(list_key_alarms(status, |radar| radar.is_on_duty() && radar.is_silent()));
     alarms.iter().map(|alarm| format!("node {} {alarm}", status.id)).collect()
 }
 
 fn list_fleet_alarms(radars: &[RadarStatus]) -> Vec<String> {
     type Condition = fn(&RadarStatus) -> bool;
-    let conditions: [(&str, Condition); 4] = [
+    let conditions: [(&str, Condition); 5] = [
         ("duplicate ID, used by two running nodes", |radar| radar.duplicate_id),
-        ("silent radar", |radar| radar.age_cycles >= SILENT_CYCLE_COUNT),
-        ("failed track feed", |radar| !radar.health.feed_ok),
-        ("wrong clock", |radar| radar.health.clock_offset_ms.unsigned_abs() > MAX_CLOCK_OFFSET_MS),
+        ("declared radar that was never heard", |r| r.is_on_duty() && !r.was_heard()),
+        ("silent radar", |r| r.is_on_duty() && r.was_heard() && r.is_silent()),
+        ("failed track feed", |r| r.is_on_duty() && r.was_heard() && !r.health.feed_ok),
+        ("wrong clock", |r| {
+            !r.is_silent() && r.health.clock_offset_ms.unsigned_abs() > MAX_CLOCK_OFFSET_MS
+        }),
     ];
+    let name_radar = |radar: &RadarStatus| match radar.health.feed_fault {
+        Some(fault) => format!("{} ({fault})", radar.id),
+        None => radar.id.to_string(),
+    };
     let describe = |(title, condition): (&str, Condition)| {
         let mut ids: Vec<_> =
-            radars.iter().filter(|radar| condition(radar)).map(|r| r.id.to_string()).collect();
+            radars.iter().filter(|radar| condition(radar)).map(name_radar).collect();
         if ids.len() > MAX_LISTED_IDS {
             let omitted_count = ids.drain(MAX_LISTED_IDS..).count();
             ids.push(format!("and {omitted_count} more"));
@@ -193,18 +199,19 @@ fn write_fleet(table: &mut impl Write, status: &NodeStatus) -> io::Result<()> {
          RESIDUAL M\tHEAD LOAD"
     )?;
     for radar in &status.radars {
+        let duty = if radar.is_on_duty() { "" } else { " off duty" };
+        if !radar.was_heard() {
+            writeln!(table, "{}{duty}\tnever{}", radar.id, "\t-".repeat(9))?;
+            continue;
+        }
         let [major, minor, patch] = radar.health.version;
         let head = status.heads.iter().find(|head| head.id == radar.id);
         writeln!(
             table,
-            "{}{}\t{}\t{major}.{minor}.{patch}\t{:08x}\t{:+}\t{}\t{}\t{:.0}%\t{:+.2}°\t{:.0}\t{}",
+            "{}{}{duty}\t{}\t{major}.{minor}.{patch}\t{:08x}\t{:+}\t{}\t{}\t{:.0}%\t{:+.2}°\t{:.0}\t{}",
             radar.id,
             if radar.duplicate_id { " DUPLICATE" } else { "" },
-            if radar.age_cycles == 0 {
-                "now".into()
-            } else {
-                format!("{} s ago", radar.age_cycles)
-            },
+            describe_age(radar.age_cycles),
             radar.health.key_id,
             radar.health.clock_offset_ms,
             describe_feed(&radar.health),
@@ -225,31 +232,32 @@ fn write_fleet(table: &mut impl Write, status: &NodeStatus) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use trackmesh_types::NodeId;
+    use trackmesh_types::{Duty, FeedFault, NodeId, RadarCoverage};
 
     use super::*;
 
     #[test]
     fn each_fault_of_a_radar_raises_an_alarm_that_names_it() {
-        let mut radars = [1, 2, 3, 4, 5].map(|id| RadarStatus {
+        let mut radars = [1, 2, 3, 4, 5, 6, 7, 8].map(|id| RadarStatus {
             id: NodeId(id),
-            position: Default::default(),
             age_cycles: 2,
-            track_count: 0,
             health: RadarHealth { feed_ok: true, clock_offset_ms: 900, ..Default::default() },
-            bias: Default::default(),
-            residual_m: 0.0,
-            unconfirmed_share: 0.0,
-            duplicate_id: false,
+            ..Default::default()
         });
         radars[0].duplicate_id = true;
         radars[1].age_cycles = 3;
-        radars[2].health.feed_ok = false;
+        radars[2].health =
+            RadarHealth { feed_fault: Some(FeedFault::NoData), ..Default::default() };
+        for radar in &mut radars[5..] {
+            (radar.age_cycles, radar.health.feed_ok) = (RadarCoverage::NEVER_HEARD_AGE, false);
+        }
+        (radars[6].duty, radars[7].duty, radars[7].age_cycles) = (Duty::OffDuty, Duty::OffDuty, 9);
         radars[3].health.clock_offset_ms = i32::MIN;
         let expected = [
             "duplicate ID, used by two running nodes: 1",
+            "declared radar that was never heard: 6",
             "silent radar: 2",
-            "failed track feed: 3",
+            "failed track feed: 3 (no data arrives)",
             "wrong clock: 4",
         ];
         assert_eq!(list_fleet_alarms(&radars), expected);

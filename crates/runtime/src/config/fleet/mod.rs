@@ -100,10 +100,12 @@ impl Node {
     }
 }
 
-/// Gives each root the IDs and the backbone addresses of all roots.
+/// Gives each root the IDs of all nodes, and the backbone addresses of the roots.
 fn add_root_tier(nodes: &mut BTreeMap<u16, Node>, settings: &FleetSettings) -> anyhow::Result<()> {
     let roots = || nodes.iter().filter(|(_, node)| node.is_root);
     let replicas: Vec<i64> = roots().map(|(&id, _)| id.into()).collect();
+    let radars = nodes.iter().filter(|(_, node)| !node.is_root);
+    let radars: Vec<i64> = radars.map(|(&id, _)| id.into()).collect();
     let root_count = replicas.len();
     ensure!([1, 3, 5].contains(&root_count), "{root_count} rows are roots; expected 1, 3 or 5");
     let addresses: Table = roots()
@@ -111,6 +113,7 @@ fn add_root_tier(nodes: &mut BTreeMap<u16, Node>, settings: &FleetSettings) -> a
         .collect();
     for Node { table, .. } in nodes.values_mut().filter(|node| node.is_root) {
         set_default(table, "replicas", replicas.clone());
+        set_default(table, "radars", radars.clone());
         if !addresses.is_empty() {
             set_default(table, "backbone.addresses", addresses.clone());
             set_default(table, "backbone.rate_mbit_s", settings.backbone_rate_mbit_s);

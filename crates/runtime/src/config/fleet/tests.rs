@@ -25,6 +25,7 @@ fn a_fleet_has_one_configuration_for_each_row() {
     assert_eq!(files.len(), 6);
     let root = parse_config(&files["root-2.toml"]).unwrap();
     assert_eq!(root.replicas, [1, 2, 3].map(NodeId));
+    assert!(root.radars.len() == 3 && root.radars.contains(&NodeId(18)));
     assert_eq!(root.get_position(), Some(GeoPoint { lat_deg: 63.05, lon_deg: 4.75 }));
     assert_eq!(root.backbone.unwrap().addresses[&NodeId(3)].to_string(), "192.0.2.3:7402");
     let radar = parse_config(&files["radar-18.toml"]).unwrap();

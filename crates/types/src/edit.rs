@@ -1,0 +1,34 @@
+//! The changes that an operator makes to the saved picture.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Cycle, Duty, NodeId};
+
+/// An edit applies wholly or not at all, and applying it twice equals applying it once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Edit {
+    Roster { action: RosterAction, radars: Vec<NodeId> },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RosterAction {
+    SetDuty(Duty),
+    Retire,
+    /// Undoes `Retire`.
+    Reinstate,
+}
+
+/// On success, a cycle whose picture holds the edit and is saved on a majority.
+pub type EditResult = Result<Cycle, EditError>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum EditError {
+    #[error("nothing was changed: {0}")]
+    Invalid(String),
+    #[error("nothing was changed: this node is not a replica in a root majority")]
+    NoMajority,
+    #[error(
+        "the root tier did not confirm the change, which may yet be saved; it is safe to repeat"
+    )]
+    Unconfirmed,
+}
