@@ -142,7 +142,11 @@ impl NetworkClock {
     }
 
     /// On a replica: follows `wall`, the wall clock on which a majority of the replicas agree.
-    pub fn follow_majority(&mut self, now: Micros, wall: OffsetBounds) {
+    ///
+    /// A large backward step is either an error or the end of one, and only other clocks can tell
+    /// which. It is not followed while `radar_support`, the radars whose clocks show the present time
+    /// less those whose clocks do not, is positive.
+    pub fn follow_majority(&mut self, now: Micros, wall: OffsetBounds, radar_support: i32) {
         let last_offset = self.majority_wall_offset.replace(wall.get_middle());
         if last_offset.is_some_and(|last| !do_offsets_agree(last, wall.get_middle())) {
             self.majority_stepped_at = now;
@@ -152,17 +156,30 @@ impl NetworkClock {
         }
         let bounds = wall.add_offset(self.cycle_offset);
         let is_settled = now - self.majority_stepped_at >= STEP_HOLD_TIME;
+        let is_backward = self.offset > bounds.upper + MAX_REWIND;
         if do_offsets_agree(bounds.get_middle(), self.offset) {
             self.follow_bounds(bounds);
-        } else if !is_settled || !is_clock_set(now, wall.upper) {
+        } else if !is_settled
+            || !is_clock_set(now, wall.upper)
+            || (is_backward && radar_support > 0)
+        {
             self.hold_offset();
-        } else if self.offset > bounds.upper + MAX_REWIND {
+        } else if is_backward {
             let lead_s = (self.offset - bounds.get_middle() + SECOND / 2) / SECOND;
             self.raise_cycle_offset(self.cycle_offset + lead_s * SECOND);
             self.follow_bounds(wall.add_offset(self.cycle_offset));
         } else {
             self.step_forward(now, bounds);
         }
+    }
+
+    /// Returns whether the wall clock shows the confirmed time.
+    pub fn is_wall_correct(&self) -> bool {
+        self.is_confirmed && do_offsets_agree(self.wall_offset, self.offset - self.cycle_offset)
+    }
+
+    pub fn has_time_of(&self, peer: PeerTime) -> bool {
+        self.convert_bounds(peer).get_middle().abs_diff(self.offset) < MAX_REWIND as u64
     }
 
     pub fn has_heard_majority(&self) -> bool {
@@ -197,6 +214,7 @@ impl NetworkClock {
         }
     }
 
+    /// `offset` is a network time minus the local time.
     fn precedes_saved_time(&self, now: Micros, offset: Micros) -> bool {
         now + offset + MAX_REWIND < self.saved_time
     }

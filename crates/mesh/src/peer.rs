@@ -114,6 +114,7 @@ pub struct Peer {
     /// The peer's network time minus its Unix time.
     pub cycle_offset: Micros,
     pub is_time_confirmed: bool,
+    pub is_wall_correct: bool,
     /// The claim that the peer is a sink of.
     pub served_claim: Option<Claim>,
     /// The nodes that the peer hears well.
@@ -144,6 +145,7 @@ impl Default for Peer {
             time_offset: None,
             cycle_offset: 0,
             is_time_confirmed: false,
+            is_wall_correct: false,
             served_claim: None,
             neighbour_ids: Vec::new(),
             hub_at: LONG_AGO,

@@ -136,6 +136,8 @@ pub struct NodeState<'a> {
     /// The network time minus the Unix time.
     pub cycle_offset_s: u64,
     pub is_time_confirmed: bool,
+    /// The sender's wall clock shows the confirmed time.
+    pub is_wall_correct: bool,
     pub position: Option<FixedPoint>,
     /// How long frames usually queue for the sender's radio, in each slot of the cycle.
     pub queue_profile: SmallVec<[u8; 24]>,
@@ -286,8 +288,15 @@ pub struct TransferStatus {
 /// Compares the clocks of two replicas.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum TimeProbe {
-    Request { sent_at: Micros },
-    Response { request_sent_at: Micros, wall: Micros, confirmed_time: Option<Micros> },
+    Request {
+        sent_at: Micros,
+    },
+    Response {
+        request_sent_at: Micros,
+        wall: Micros,
+        confirmed_time: Option<Micros>,
+        radar_support: i16,
+    },
 }
 
 #[cfg(test)]

@@ -12,7 +12,7 @@ use crate::{
 /// Two clocks agree if they differ by less than this, measurement error included.
 const AGREEMENT_TOLERANCE: Micros = 200 * MILLISECOND;
 const SAMPLE_LIFETIME: Micros = 3 * SECOND;
-/// How long a new replica waits for a majority that agrees, before it settles for one clock.
+/// How long a new replica waits for a better source, before it settles for a doubtful clock.
 const AGREEMENT_TIMEOUT: Micros = SECOND;
 
 /// The clocks of another replica, each minus the local clock.
@@ -22,6 +22,8 @@ pub struct ReplicaSample {
     pub wall: OffsetBounds,
     /// Its network time less its cycle offset.
     pub confirmed_time: Option<OffsetBounds>,
+    /// See `NetworkClock::follow_majority`. It covers the neighbours of that replica.
+    pub radar_support: i16,
 }
 
 pub struct WallVotes {
@@ -54,6 +56,10 @@ impl WallVotes {
 
     pub fn find_confirmed_time(&self) -> Option<OffsetBounds> {
         self.samples.values().find_map(|sample| sample.confirmed_time)
+    }
+
+    pub fn sum_radar_support(&self) -> i32 {
+        self.samples.values().map(|sample| i32::from(sample.radar_support)).sum()
     }
 
     pub fn is_agreement_overdue(&self, now: Micros) -> bool {

@@ -120,7 +120,7 @@ fn the_picture_recovers_from_a_wrong_majority_and_keeps_its_ids() {
             eprintln!("{root_count} roots, {selection:?}, {offset_s} s");
             for receipts in run_network(root_count, &format_skew(selection, 15.3, 27.3, offset_s)) {
                 assert_live(&receipts, 27.0 + RECOVERY_TIMEOUT_S, DURATION_S);
-                assert!(get_final_offset_s(&receipts) <= offset_s.abs() + 1.0);
+                assert!(get_final_offset_s(&receipts) <= offset_s.max(0.0).ceil());
                 if offset_s.abs() >= HOUR_S {
                     let [before, after] = [14.0, 40.0].map(|time_s| list_ids_at(&receipts, time_s));
                     assert_eq!(before.iter().filter(|id| after.contains(id)).count(), TARGET_COUNT);
@@ -162,11 +162,24 @@ fn a_lone_root_follows_a_clock_that_is_set_after_its_first_boot() {
 }
 
 #[test]
-fn a_root_that_reboots_with_an_unset_clock_keeps_the_time_of_its_radars() {
-    let faults = format_kill(15.0, 8.0) + &format_skew(ALL_ROOTS, 14.0, 40.0, -30.0 * YEAR_S);
-    let clients = run_network(1, &faults);
-    assert_live(&clients[0], 30.0, DURATION_S);
-    assert_eq!(get_final_offset_s(&clients[0]), 0.0);
+fn roots_whose_clocks_fall_behind_keep_the_time_of_their_radars() {
+    for (root_count, offset_s) in
+        [(1, -30.0 * YEAR_S), (1, -HOUR_S), (3, -HOUR_S), (1, -5.0), (3, -5.0)]
+    {
+        let faults = format_skew(ALL_ROOTS, 10.0, 45.0, offset_s) + &format_kill(20.0, 8.0);
+        let clients = run_network(root_count, &faults);
+        assert_live(&clients[0], 10.0, 20.0);
+        assert_live(&clients[0], 33.0, DURATION_S);
+        assert_eq!(get_final_offset_s(&clients[0]), 0.0, "{root_count} roots, {faults}");
+    }
+}
+
+#[test]
+fn roots_that_boot_ahead_follow_the_correction() {
+    for root_count in [1, 3] {
+        let clients = run_network(root_count, &format_skew(ALL_ROOTS, 0.0, 20.0, HOUR_S));
+        assert_live(&clients[0], 20.0 + RECOVERY_TIMEOUT_S, DURATION_S);
+    }
 }
 
 /// The archives are then ahead of the time with a cycle offset of 0, and the radars are further

@@ -79,6 +79,7 @@ impl Mesh {
             peer.time_offset = Some(state.time_offset.clamp(LONG_AGO, NEVER));
             peer.cycle_offset =
                 state.cycle_offset_s.min((NEVER / SECOND) as u64) as Micros * SECOND;
+            peer.is_wall_correct = state.is_wall_correct;
             peer.is_time_confirmed = state.is_time_confirmed;
             peer.served_claim =
                 state.claims.first().filter(|_| state.is_sink).map(|record| record.claim);

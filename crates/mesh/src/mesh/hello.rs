@@ -285,6 +285,7 @@ impl Mesh {
             time_offset: self.clock.offset,
             cycle_offset_s: (self.clock.cycle_offset / SECOND) as u64,
             is_time_confirmed: self.clock.is_confirmed,
+            is_wall_correct: self.clock.is_wall_correct(),
             position: self.position.map(Into::into),
             queue_profile: self.radio.queue_profile.encode(),
             is_sink: self.is_sink(),

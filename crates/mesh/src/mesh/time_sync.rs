@@ -131,10 +131,15 @@ impl Mesh {
                 let confirmed_time = self.clock.is_confirmed.then_some(unix_time);
                 self.send_probe(
                     origin,
-                    TimeProbe::Response { request_sent_at: sent_at, wall, confirmed_time },
+                    TimeProbe::Response {
+                        request_sent_at: sent_at,
+                        wall,
+                        confirmed_time,
+                        radar_support: self.count_radar_support(),
+                    },
                 );
             }
-            TimeProbe::Response { request_sent_at, wall, confirmed_time } => {
+            TimeProbe::Response { request_sent_at, wall, confirmed_time, radar_support } => {
                 let is_recent = (now - 3 * SECOND..=now).contains(&request_sent_at);
                 let Some(contact) = self.replicas.get_mut(&origin).filter(|_| is_recent) else {
                     return;
@@ -146,6 +151,7 @@ impl Mesh {
                     taken_at: now,
                     wall: to_bounds(wall),
                     confirmed_time: confirmed_time.map(to_bounds),
+                    radar_support,
                 };
                 self.wall_votes.add_sample(origin, sample);
                 if !self.clock.has_heard_majority() {
@@ -173,8 +179,13 @@ impl Mesh {
     pub(super) fn update_clock(&mut self) {
         let (old_cycle_offset, old_skipped) = (self.clock.cycle_offset, self.get_skipped_cycles());
         if !(self.is_replica && self.follow_replicas()) {
+            let was_confirmed = self.clock.is_confirmed;
             self.follow_peers();
             self.clock.pass_saved_time(self.now);
+            // The time of a peer may predate a correction, which must come before the first picture.
+            if self.is_replica && self.clock.is_confirmed && !was_confirmed {
+                self.follow_replicas();
+            }
         }
         if (old_cycle_offset, old_skipped) != (self.clock.cycle_offset, self.get_skipped_cycles()) {
             let cycle_offset_s = self.clock.cycle_offset / SECOND;
@@ -193,8 +204,16 @@ impl Mesh {
         let majority_count = replica_count / 2 + 1;
         let walls = self.wall_votes.list_walls(now, self.clock.wall_offset);
         if let Some(wall) = find_agreeing_median(&walls, majority_count) {
-            self.clock.follow_majority(now, wall);
-            return true;
+            // Running radars can tell whether the saved cycles were ahead or these clocks are behind.
+            let awaits_radars = !self.clock.is_confirmed
+                && !self.clock.is_plausible(now, wall)
+                && !self.wall_votes.is_agreement_overdue(now);
+            if !awaits_radars {
+                let support =
+                    self.wall_votes.sum_radar_support() + i32::from(self.count_radar_support());
+                self.clock.follow_majority(now, wall, support);
+            }
+            return !awaits_radars;
         }
         // The earliest plausible clock is the safest, because a later one would skip cycles for good.
         let rank = |wall: &OffsetBounds| (!self.clock.is_plausible(now, *wall), wall.get_middle());
@@ -205,6 +224,21 @@ impl Mesh {
             self.clock.confirm_wall_clock(now, wall);
         }
         false
+    }
+
+    /// Returns the neighbouring radars whose wall clocks show the time of this node, less the others.
+    fn count_radar_support(&self) -> i16 {
+        let radars = self.peers.iter().filter(|(key, peer)| {
+            !self.replicas.contains_key(&key.id)
+                && peer.is_time_confirmed
+                && peer.is_usable(self.now)
+        });
+        let votes = radars.map(|(_, peer)| {
+            let has_same_time =
+                get_peer_time(peer).is_some_and(|time| self.clock.has_time_of(time));
+            if peer.is_wall_correct && has_same_time { 1 } else { -1 }
+        });
+        votes.fold(0, i16::saturating_add)
     }
 
     fn follow_peers(&mut self) {
