@@ -78,10 +78,7 @@ impl History {
         self.served = None;
         match self.store.list_next_shard() {
             Ok(true) => {}
-            Ok(false) => {
-                self.delete_expired(log_index, expired_before);
-                self.check_next_segment(log_index);
-            }
+            Ok(false) => self.check_next_segment(log_index),
             Err(error) => warn!(%error, "cannot list the history of the archive"),
         }
         let catalog = self.store.lock_catalog();
@@ -92,10 +89,11 @@ impl History {
         }
     }
 
-    fn delete_expired(&self, log_index: u64, expired_before: Cycle) {
+    pub fn delete_expired(&self, log_index: u64, expired_before: Cycle) {
         for _ in 0..MAX_DELETIONS_PER_STEP {
             let mut catalog = self.store.lock_catalog();
-            let Some(oldest) = catalog.segments.first_entry() else { return };
+            let is_listed = catalog.is_listed();
+            let Some(oldest) = catalog.segments.first_entry().filter(|_| is_listed) else { return };
             if *oldest.key() >= log_index || oldest.get().span.last_cycle >= expired_before {
                 return;
             }

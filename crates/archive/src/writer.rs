@@ -215,6 +215,10 @@ impl Storage for Archive {
         self.history.run_maintenance(self.log.span.first_index, expired_before)
     }
 
+    fn delete_history_before(&mut self, cycle: Cycle) {
+        self.history.delete_expired(self.log.span.first_index, cycle);
+    }
+
     fn find_expiry_cycle(&self, retention_cycles: u64) -> Cycle {
         self.store.lock_catalog().find_expiry_cycle(retention_cycles)
     }

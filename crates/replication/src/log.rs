@@ -113,7 +113,7 @@ impl Entry {
 pub struct GroupState {
     pub membership: Membership,
     pub retention_cycles: Option<u64>,
-    /// Earlier cycles have passed a retention limit. Never decreases.
+    /// Earlier cycles have passed a retention limit, and are not refilled. Never decreases.
     pub expired_before: Cycle,
     /// The first entries of the latest terms. They tell a replica that receives a checkpoint which
     /// of its own entries were committed, so that it keeps them.
@@ -127,6 +127,11 @@ impl GroupState {
             self.term_starts.drain(..self.term_starts.len().saturating_sub(TERM_HISTORY_LENGTH));
         }
         match &entry.payload {
+            // The version that wrote encoding 1 expired history by cycle number, and logged nothing.
+            Payload::Picture(picture) if picture.bytes.starts_with(&[1]) => {
+                let limit = picture.cycle - self.retention_cycles.unwrap_or(u64::MAX);
+                self.expired_before = self.expired_before.max(limit);
+            }
             Payload::Empty | Payload::Picture(_) => {}
             Payload::Expiry(cycle) => self.expired_before = self.expired_before.max(*cycle),
             Payload::Membership(membership) => self.membership = membership.clone(),

@@ -38,7 +38,7 @@ pub struct Status {
     /// From a leader: see `Replica::is_leader_backlogged`.
     pub is_backlogged: bool,
     /// For a replica whose full disk keeps it from learning this from the log.
-    pub expired_before: Cycle,
+    pub deletion_limit: Cycle,
     /// See `Replica::set_jammed`.
     pub is_jammed: bool,
     /// The recovery round for which the sender became this incarnation.

@@ -26,8 +26,11 @@ pub trait Storage {
     /// Replaces the log with a later `checkpoint`. The committed entries become history.
     fn install_checkpoint(&mut self, checkpoint: &Checkpoint) -> io::Result<()>;
 
-    /// Does a bounded step of checking history, and of deleting cycles before `expired_before`.
+    /// Does a bounded step of checking history. Missing cycles before `expired_before` are no gap.
     fn maintain_history(&mut self, expired_before: Cycle) -> HistoryProgress;
+
+    /// Deletes a bounded number of the oldest segments, if they end before `cycle`.
+    fn delete_history_before(&mut self, cycle: Cycle);
 
     /// Returns a cycle from which on the history holds at least `retention_cycles` saved cycles, as
     /// late as whole segments allow, or 0. Cycles that were skipped do not count.

@@ -1,6 +1,12 @@
 //! The retention limit under clock steps and on full disks.
 
-use trackmesh_replication::{AdminRequest, AdminResponse, Command, GroupStatus};
+use std::sync::Arc;
+
+use trackmesh_archive::Archive;
+use trackmesh_replication::{
+    AdminRequest, AdminResponse, Command, Entry, GroupStatus, LogPosition, Payload, Storage,
+    StoredLog,
+};
 use trackmesh_types::Cycle;
 
 use crate::cluster::{BACKBONE, Cluster, seconds};
@@ -60,6 +66,23 @@ fn cycles_that_a_clock_step_skips_do_not_count_towards_the_limit() {
     cluster.run_for(seconds(200));
     expect_history(&mut cluster, &[0, 1, 2], 400);
     assert!((0..3).all(|index| get_oldest_cycle(&cluster, index) > oldest_cycle));
+}
+
+#[test]
+fn an_expiry_that_a_wrong_clock_left_in_the_archive_deletes_nothing() {
+    let mut cluster = Cluster::new(1, BACKBONE, 1);
+    cluster.run_for(seconds(5));
+    set_retention(&mut cluster, 0, Some(400));
+    cluster.run_for(seconds(200));
+    cluster.kill_station(0);
+    let mut archive = Archive::open(Arc::new(cluster.stations[0].disk.clone())).unwrap();
+    let StoredLog { term, entries, .. } = archive.take_log();
+    let position = LogPosition { term, index: entries[entries.len() - 1].position.index + 1 };
+    let payload = Payload::Expiry(cluster.first_cycle + YEAR_S);
+    archive.append_entries(term, &[Entry { position, payload }]).unwrap();
+    cluster.restart_station(0);
+    cluster.run_for(seconds(10));
+    cluster.expect_convergence(&[0], seconds(3));
 }
 
 #[test]

@@ -95,7 +95,7 @@ impl Replica {
     }
 
     fn handle_status(&mut self, now: Instant, sender: Incarnation, status: Status) {
-        let Status { standing, promise, majority_age, expired_before, .. } = status;
+        let Status { standing, promise, majority_age, deletion_limit, .. } = status;
         if standing.incarnation != sender || standing.term >= MAX_COUNTER {
             return;
         }
@@ -103,7 +103,7 @@ impl Replica {
             && majority_age.is_some()
             && !self.get_standing().has_diverged_from(standing.term)
         {
-            self.retention.announced_expiry = self.retention.announced_expiry.max(expired_before);
+            self.retention.announced_expiry = self.retention.announced_expiry.max(deletion_limit);
         }
         let node = sender.get_node();
         if self.peers.record_status(now, self.consensus.get_incarnation(), status) {

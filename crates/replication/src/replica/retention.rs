@@ -13,7 +13,9 @@ use crate::{Payload, PendingRetention, message::Body};
 #[derive(Default)]
 pub(super) struct RetentionState {
     pub pending: Option<PendingRetention>,
-    /// The `expired_before` of the leader, as heard while this replica could not write.
+    /// This replica deletes the earlier cycles.
+    pub deletion_limit: Cycle,
+    /// The `deletion_limit` of the leader, as heard while this replica could not write.
     pub announced_expiry: Cycle,
     pub time_until_full: Option<Duration>,
 }
@@ -24,15 +26,14 @@ impl Replica {
         self.retention.pending.map_or(saved, |pending| pending.retention_cycles)
     }
 
-    /// Returns the cycle before which this replica deletes its history.
+    /// Returns the cycle before which this replica does not refill its history.
     pub(super) fn get_expired_before(&self) -> Cycle {
+        self.consensus.applied.group.expired_before.max(self.get_unlogged_expiry())
+    }
+
+    fn get_unlogged_expiry(&self) -> Cycle {
         let pending = self.retention.pending.map_or(Cycle(0), |pending| pending.expired_before);
-        self.consensus
-            .applied
-            .group
-            .expired_before
-            .max(pending)
-            .max(self.retention.announced_expiry)
+        pending.max(self.retention.announced_expiry)
     }
 
     /// Takes the request of an operator while there is no leader. If full disks are the cause, every
@@ -56,7 +57,7 @@ impl Replica {
     pub(super) fn accept_pending_retention(&mut self, retention_cycles: Option<u64>) {
         if self.get_leader().is_none() {
             let expired_before =
-                self.find_expiry_cycle(retention_cycles).max(self.get_expired_before());
+                self.find_expiry_cycle(retention_cycles).max(self.get_unlogged_expiry());
             let applied_index = self.consensus.applied.position.index;
             self.set_pending_retention(Some(PendingRetention {
                 retention_cycles,
@@ -79,12 +80,17 @@ impl Replica {
 
     pub(super) fn update_retention(&mut self) {
         let retention_cycles = self.get_retention_cycles();
-        self.retention.time_until_full = self.storage.estimate_time_until_full(retention_cycles);
         let applied = &self.consensus.applied;
         let (applied_index, saved_expiry) = (applied.position.index, applied.group.expired_before);
+        let own_expiry = self.find_expiry_cycle(retention_cycles);
+        // `saved_expiry` alone is not enough: in an archive of version 1 it can stem from a wrong clock.
+        self.retention.deletion_limit =
+            saved_expiry.min(own_expiry).max(self.get_unlogged_expiry());
+        self.storage.delete_history_before(self.retention.deletion_limit);
+        self.retention.time_until_full = self.storage.estimate_time_until_full(retention_cycles);
         // An entry that is not applied yet may change the limit.
         if self.is_leader() && self.consensus.node.raft.raft_log.last_index() == applied_index {
-            let expiry = self.find_expiry_cycle(retention_cycles).max(self.get_expired_before());
+            let expiry = own_expiry.max(self.get_expired_before());
             if retention_cycles == applied.group.retention_cycles && expiry == saved_expiry {
                 self.set_pending_retention(None);
             }

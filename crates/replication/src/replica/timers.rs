@@ -202,7 +202,7 @@ impl Replica {
             distances: self.peers.list_distances(now),
             majority_age: self.majority_at.filter(|_| self.is_leader()).map(|at| now - at),
             is_backlogged: self.is_backlogged(now),
-            expired_before: self.consensus.applied.group.expired_before,
+            deletion_limit: self.retention.deletion_limit,
             is_jammed: self.is_jammed,
             promise: self.recovery.promise,
         };
