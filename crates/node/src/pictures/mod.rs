@@ -139,8 +139,13 @@ impl Pictures {
         let is_global = context.mesh.get_sink().is_some_and(|sink| sink.scope == Scope::Global);
         let is_under_way = is_global && context.mesh.is_receiving_long_message();
         let timeout = if is_under_way { TRANSFER_TIMEOUT } else { FIRST_PICTURE_TIMEOUT };
-        self.subscriber.get_subscription_age(context.now.monotonic) >= Some(timeout)
-            && self.selection.is_overdue(context.get_cycle(), is_global)
+        let now = context.now.monotonic;
+        self.subscriber.get_subscription_age(now) >= Some(timeout)
+            && self.selection.is_overdue(
+                context.get_cycle(),
+                is_global,
+                self.subscriber.subscribed_at,
+            )
     }
 
     /// Cycles only increase, so such a picture hides any picture that is under way. It is
@@ -152,7 +157,7 @@ impl Pictures {
         let mut picture = Arc::new(Picture { scope, ..picture });
         context.stamp_picture(&mut picture);
         let publication = self.create_publication(picture);
-        self.selection.record_own_picture(publication.picture.clone());
+        self.selection.record_own_picture(context.now.monotonic, publication.picture.clone());
         context.outputs.push_back(Output::Picture(publication));
         let answers =
             self.reads.drain(..).map(|read| Output::ReadReady { request_id: read.request_id });

@@ -13,8 +13,9 @@ use trackmesh_types::{
 
 /// A picture or a track is overdue when it is older than this.
 const MAX_AGE_CYCLES: u64 = 3;
-/// Clients learn at once that the global picture is out of reach.
-const MAX_LOST_GLOBAL_AGE_CYCLES: u64 = 1;
+/// The limit if the global picture is out of reach, which clients learn at once. It is also the limit
+/// for a picture from before the clients came, since a new client gets only a live one.
+const MAX_LIVE_AGE_CYCLES: u64 = 1;
 /// A picture lacks the tracks of a radar if it lists less than this share of them.
 const MIN_LISTED_SHARE: f64 = 0.9;
 /// A partition that still lacks the local tracks after this many cycles is not forming, but
@@ -29,6 +30,7 @@ pub struct Selection {
     own_positions: Vec<GeoPoint>,
     own_positions_expiry: Instant,
     published: Option<(Arc<Picture>, Option<BoundingBox>)>,
+    published_at: Instant,
     /// The scope whose pictures are being withheld, and the cycle of the first of them.
     withheld: Option<(Scope, Cycle)>,
 }
@@ -40,6 +42,7 @@ impl Selection {
             own_positions: Vec::new(),
             own_positions_expiry: Instant(0),
             published: None,
+            published_at: Instant(0),
             withheld: None,
         }
     }
@@ -55,11 +58,12 @@ impl Selection {
         self.published.as_ref().map(|(picture, _)| &**picture)
     }
 
-    /// Returns whether the clients lack a recent picture in `cycle`.
-    pub fn is_overdue(&self, cycle: Cycle, is_sink_global: bool) -> bool {
+    /// Returns whether the clients lack a recent picture in `cycle`. They came at `subscribed_at`.
+    pub fn is_overdue(&self, cycle: Cycle, is_sink_global: bool, subscribed_at: Instant) -> bool {
         self.get_published_picture().is_none_or(|last| {
             let has_lost_global = last.scope == Scope::Global && !is_sink_global;
-            let limit = if has_lost_global { MAX_LOST_GLOBAL_AGE_CYCLES } else { MAX_AGE_CYCLES };
+            let needs_live_picture = has_lost_global || self.published_at < subscribed_at;
+            let limit = if needs_live_picture { MAX_LIVE_AGE_CYCLES } else { MAX_AGE_CYCLES };
             cycle.cycles_since(last.cycle) > limit
         })
     }
@@ -82,17 +86,19 @@ impl Selection {
             }
         }
         (self.published, self.withheld) = (Some((picture.clone(), area)), None);
+        self.published_at = now;
         true
     }
 
-    pub fn record_own_picture(&mut self, picture: Arc<Picture>) {
-        self.published = Some((picture, None));
+    pub fn record_own_picture(&mut self, now: Instant, picture: Arc<Picture>) {
+        (self.published, self.published_at) = (Some((picture, None)), now);
     }
 
     fn lacks_tracks(&self, now: Instant, picture: &Picture, area: Option<BoundingBox>) -> bool {
         // The last picture counts while the next one of the partition would still be in time.
-        let last =
-            self.get_published_picture().filter(|_| !self.is_overdue(picture.cycle + 1, false));
+        let last = self
+            .get_published_picture()
+            .filter(|_| !self.is_overdue(picture.cycle + 1, false, Instant(0)));
         let mut expected_counts =
             last.map_or_else(BTreeMap::new, |last| count_sources(last, area, 0));
         if now < self.own_positions_expiry {
@@ -125,4 +131,92 @@ fn count_sources(
         *counts.entry(source.radar).or_default() += 1;
     }
     counts
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_types::{ChangeLog, Domain, Source, Track, TrackId};
+
+    use super::*;
+
+    const OWN_ID: NodeId = NodeId(1);
+
+    fn to_scope(root: u16) -> Scope {
+        Scope::Partial { root: NodeId(root), since: Cycle(0) }
+    }
+
+    fn to_instant(cycle: u64) -> Instant {
+        Instant(cycle * 1_000_000)
+    }
+
+    /// Offers a picture in which radars 1 and 2 have `track_counts`, while radar 1 holds 20 tracks.
+    fn offer_picture(
+        selection: &mut Selection,
+        (scope, cycle): (Scope, u64),
+        track_counts: [u16; 2],
+    ) -> bool {
+        selection.own_positions = vec![GeoPoint::default(); 20];
+        selection.own_positions_expiry = Instant::NEVER;
+        let create_track = |radar, number| Track {
+            id: TrackId(number as u64),
+            domain: Domain::Surface,
+            position: Default::default(),
+            velocity_dm_s: [0; 2],
+            altitude_m: None,
+            accuracy_m: 10,
+            age_cycles: 0,
+            observation_age_s: 0,
+            sources: [Source { radar: NodeId(radar), boot: 1, number }].into(),
+            origin: None,
+        };
+        let counts = (1..).zip(track_counts);
+        let tracks =
+            counts.flat_map(|(radar, count)| (0..count).map(move |n| create_track(radar, n)));
+        let picture =
+            Picture { tracks: tracks.collect(), ..Picture::create_empty(Cycle(cycle), scope) };
+        let publication = Publication {
+            picture: Arc::new(picture),
+            area: None,
+            change_log: ChangeLog::default(),
+            pulled_after: None,
+        };
+        selection.select_publication(to_instant(cycle), &publication)
+    }
+
+    /// Returns the first cycle after 10 in which a new partition with `track_counts` is served.
+    fn find_first_served_cycle(last_scope: Scope, track_counts: [u16; 2]) -> Option<u64> {
+        let mut selection = Selection::new(OWN_ID);
+        assert!(offer_picture(&mut selection, (last_scope, 10), [20, 20]));
+        (11..30).find(|&cycle| offer_picture(&mut selection, (to_scope(2), cycle), track_counts))
+    }
+
+    #[test]
+    fn a_new_partition_is_withheld_while_the_clients_can_have_more() {
+        for (last_scope, track_counts, expected_cycle) in [
+            (to_scope(3), [19, 19], 11),
+            (to_scope(3), [20, 5], 13),
+            (Scope::Global, [20, 5], 11),
+            (Scope::Global, [0, 20], 11 + MAX_WITHHELD_CYCLES),
+            (to_scope(2), [0, 0], 11),
+        ] {
+            let cycle = find_first_served_cycle(last_scope, track_counts);
+            assert_eq!(cycle, Some(expected_cycle), "{track_counts:?} after {last_scope}");
+        }
+    }
+
+    #[test]
+    fn a_global_picture_is_never_withheld() {
+        let mut selection = Selection::new(OWN_ID);
+        assert!(offer_picture(&mut selection, (to_scope(2), 10), [20, 20]));
+        assert!(offer_picture(&mut selection, (Scope::Global, 11), [0, 0]));
+    }
+
+    #[test]
+    fn a_picture_from_before_the_clients_came_is_overdue_once_it_is_not_live() {
+        let mut selection = Selection::new(OWN_ID);
+        assert!(offer_picture(&mut selection, (to_scope(2), 10), [20, 20]));
+        let is_overdue =
+            |subscribed| selection.is_overdue(Cycle(13), false, to_instant(subscribed));
+        assert_eq!([9, 12].map(is_overdue), [false, true]);
+    }
 }

@@ -29,7 +29,7 @@ pub struct Subscriber {
     whole_picture_until: Instant,
     area: Option<BoundingBox>,
     area_until: Instant,
-    subscribed_at: Instant,
+    pub subscribed_at: Instant,
     /// The oldest cycle since which a client needs the changes.
     pub after: Option<Cycle>,
     /// The last picture that was pulled.
