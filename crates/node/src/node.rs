@@ -392,7 +392,11 @@ impl Roles {
                 && self.pictures.is_picture_overdue(context)
                 && let Some(picture) = radar.build_own_picture(context)
             {
-                self.pictures.publish_own_picture(context, picture);
+                self.pictures.publish_own_picture(
+                    context,
+                    picture,
+                    radar.feed.get_fault(context.now),
+                );
             }
         }
     }

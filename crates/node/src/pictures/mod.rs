@@ -7,7 +7,8 @@ mod subscriber;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use trackmesh_types::{
-    BoundingBox, ChangeLog, Cycle, Instant, NodeId, Picture, Publication, Scope, TrackList,
+    BoundingBox, ChangeLog, Cycle, FeedFault, Instant, NodeId, Picture, Publication, Scope,
+    TrackList,
 };
 
 use self::{selection::Selection, server::Server, subscriber::Subscriber};
@@ -150,7 +151,13 @@ impl Pictures {
 
     /// Cycles only increase, so such a picture hides any picture that is under way. It is
     /// therefore published only once in four cycles.
-    pub fn publish_own_picture(&mut self, context: &mut Context, mut picture: Picture) {
+    pub fn publish_own_picture(
+        &mut self,
+        context: &mut Context,
+        mut picture: Picture,
+        feed_fault: Option<FeedFault>,
+    ) {
+        self.selection.limit_own_coverage(&mut picture, feed_fault);
         self.roster.complete_picture(&mut picture, None);
         // A scope that no other picture has makes this one and the next a reset for every client.
         let scope = context.mesh.reserve_partial_scope();

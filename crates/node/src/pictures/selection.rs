@@ -8,7 +8,8 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use trackmesh_types::{
-    BoundingBox, Cycle, GeoPoint, Instant, NodeId, Picture, Publication, Scope, TrackList,
+    BoundingBox, Cycle, DomainSet, FeedFault, GeoPoint, Instant, NodeId, Picture, Publication,
+    Scope, TrackList,
 };
 
 /// A picture or a track is overdue when it is older than this.
@@ -29,6 +30,7 @@ pub struct Selection {
     /// The local tracks that are not coasting.
     own_positions: Vec<GeoPoint>,
     own_positions_expiry: Instant,
+    own_domains: DomainSet,
     published: Option<(Arc<Picture>, Option<BoundingBox>)>,
     published_at: Instant,
     /// The scope whose pictures are being withheld, and the cycle of the first of them.
@@ -41,6 +43,7 @@ impl Selection {
             own_id,
             own_positions: Vec::new(),
             own_positions_expiry: Instant(0),
+            own_domains: DomainSet::ALL,
             published: None,
             published_at: Instant(0),
             withheld: None,
@@ -52,6 +55,15 @@ impl Selection {
         let tracks = list.tracks.iter().filter(|t| list.time.seconds_since(t.time) <= max_age_s);
         self.own_positions = tracks.map(|track| track.position).collect();
         self.own_positions_expiry = now + TRACK_LIST_LIFETIME;
+        self.own_domains = list.profile.domains;
+    }
+
+    /// Limits the coverage in this radar's own picture to what its sensor watches now.
+    pub fn limit_own_coverage(&self, picture: &mut Picture, feed_fault: Option<FeedFault>) {
+        for radar in picture.radars.iter_mut().filter(|radar| radar.id == self.own_id) {
+            radar.domains = self.own_domains;
+            (radar.feed_ok, radar.feed_fault) = (feed_fault.is_none(), feed_fault);
+        }
     }
 
     pub fn get_published_picture(&self) -> Option<&Picture> {
@@ -135,7 +147,9 @@ fn count_sources(
 
 #[cfg(test)]
 mod tests {
-    use trackmesh_types::{ChangeLog, Domain, Source, Track, TrackId};
+    use trackmesh_types::{
+        ChangeLog, Domain, RadarCoverage, SensorProfile, Source, Track, TrackId,
+    };
 
     use super::*;
 
@@ -202,6 +216,29 @@ mod tests {
             let cycle = find_first_served_cycle(last_scope, track_counts);
             assert_eq!(cycle, Some(expected_cycle), "{track_counts:?} after {last_scope}");
         }
+    }
+
+    #[test]
+    fn the_own_picture_shows_the_domains_and_the_fault_of_the_feed() {
+        let domains = DomainSet { surface: false, air: true };
+        let list = TrackList {
+            time: Cycle(10).start_time(),
+            sensor_position: GeoPoint::default(),
+            sensor_range_m: 9e3,
+            profile: SensorProfile { domains, ..Default::default() },
+            tracks: Vec::new(),
+        };
+        let mut selection = Selection::new(OWN_ID);
+        selection.record_track_list(to_instant(10), &list);
+        let watching = RadarCoverage::create_watching(OWN_ID, Default::default(), 9000);
+        let mut picture =
+            Picture { radars: vec![watching], ..Picture::create_empty(Cycle(10), to_scope(1)) };
+        let feed_fault = Some(FeedFault::TrackerNogo);
+        selection.limit_own_coverage(&mut picture, feed_fault);
+        assert_eq!(
+            picture.radars,
+            [RadarCoverage { domains, feed_ok: false, feed_fault, ..watching }]
+        );
     }
 
     #[test]
