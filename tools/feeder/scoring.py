@@ -50,8 +50,8 @@ class HeldTarget:
     domain: str
     sigma_m: float = 0
     errors_m: dict[Source, float] = field(default_factory=dict)
-    current_sigmas_m: dict[Source, float] = field(default_factory=dict)
-    """Of the sources that are not coasting."""
+    current_ranks: dict[Source, tuple[bool, float]] = field(default_factory=dict)
+    """Of the sources that are not coasting. The smallest is that of the best radar."""
 
 
 class Scorer:
@@ -84,7 +84,7 @@ class Scorer:
                 target.sigma_m = max(target.sigma_m, truth["sigma_m"])
                 target.errors_m[source] = compute_local_error_m(track, truth)
                 if -track["time_offset_us"] <= coasting_s * 1e6:
-                    target.current_sigmas_m[source] = truth["sigma_m"]
+                    target.current_ranks[source] = track["alt_m"] is None, truth["sigma_m"]
                     held_counts[source, name] = self.held_counts.get((source, name), 0) + 1
         self.held_counts = held_counts
         self.target_ids = {name: i for name, i in self.target_ids.items() if name in self.targets}
@@ -211,9 +211,9 @@ class Scorer:
         self.report.counts["fresh"] += 1
         self.report.counts["outliers"] += normalized_error > 3
         sums["normalized_error"] += normalized_error**2
-        if len(sigmas_m := target.current_sigmas_m) >= MIN_ACCURACY_RADARS:
+        if len(ranks := target.current_ranks) >= MIN_ACCURACY_RADARS:
             sums[f"{target.domain}_error"] += error_m**2
-            best = min(sigmas_m, key=sigmas_m.__getitem__)
+            best = min(ranks, key=ranks.__getitem__)
             sums[f"{target.domain}_best_radar_error"] += target.errors_m[best] ** 2
 
 
