@@ -99,8 +99,8 @@ class ClientChecks:
             # A radar may reset if its replica lacks the changes in memory, as docs/api.md says.
             if picture.reset and exchange.node not in self.truth.roots:
                 continue
-            dropped = {track.id for track in previous.tracks} - picture.ended.keys()
-            dropped -= {track.id for track in picture.tracks}
+            dropped = previous.collect_ids() - picture.ended.keys()
+            dropped -= picture.collect_ids()
             detail += f", reset={picture.reset}, without the ends of {sorted(dropped)[:5]}"
             check("no_silent_drop", "end_not_delivered", not dropped, detail)
 

@@ -76,7 +76,7 @@ def build_truth() -> Truth:
         "radars": [{"count": len(RADARS), "domains": DOMAINS}],
         "targets": [{"start_s": 0, "ramp_s": 0}],
     }
-    truth = Truth(FIRST_CYCLE, scenario, coasting_ages_s=dict.fromkeys(RADARS, 1.5))
+    truth = Truth(FIRST_CYCLE, scenario, scan_periods_s=dict.fromkeys(RADARS, 1))
     for step in range(STEP_COUNT):
         state = truth.cycles[FIRST_CYCLE + step]
         state.running = {*ROOTS, *RADARS}

@@ -1,4 +1,4 @@
-"""Tests that tracks of age 0 hold new data. journal/audit-freshness.md has the measurements."""
+"""Tests that tracks of age 0 hold new data; see journal/independent-promise-check.md."""
 
 import numpy as np
 
@@ -10,6 +10,7 @@ from .truth import Array, compute_offsets_m, get_velocities_mps
 MIN_SAMPLE_COUNT = 200
 MIN_SLOPE = 0.5
 MIN_INNOVATION_M = 5
+"""Of the weighted mean over the sources. Less can leave an honest track at its prediction."""
 POSITION_TOLERANCE_M = 2
 VELOCITY_TOLERANCE_MPS = 0.1
 MAX_PREDICTED_SHARE = 0.015
@@ -37,10 +38,11 @@ class FreshnessChecks:
         self.square_sum += float((abs(innovations_m[is_sample]) ** 2).sum())
         self.sample_count += int(is_sample.sum())
         if previous is not None and previous.cycle == listing.cycle - 1:
-            has_new_noise = (
-                2 * listing.count_sources(abs(innovations_m) > MIN_INNOVATION_M)
-                > listing.source_counts
-            )
+            weights = np.append(observations["sigma_m"] ** -2, 0)[listing.rows]
+            weighted_sums = np.zeros(len(listing.tracks), complex)
+            np.add.at(weighted_sums, listing.owners, weights * innovations_m)
+            weight_sums = np.bincount(listing.owners, weights, len(listing.tracks))
+            has_new_noise = abs(weighted_sums) > MIN_INNOVATION_M * weight_sums
             check_predictions(scene, listing, previous, is_fresh & has_new_noise)
 
     def check_run(self, findings: Findings) -> None:

@@ -71,7 +71,11 @@ class HoldingIndex:
         return np.isin(np.arange(self.node_count), list(nodes))
 
     def build_holdings(self, cycles: range) -> dict[int, Holdings]:
-        limits_s = np.array([self.truth.coasting_ages_s.get(n, 0) for n in range(self.node_count)])
+        periods_s, latencies_s = (
+            np.array([values.get(node, 0) for node in range(self.node_count)])
+            for values in (self.truth.scan_periods_s, self.truth.latencies_s)
+        )
+        limits_s = np.maximum(1.5, 1.5 * periods_s + latencies_s)
         held_counts, current_counts = np.zeros((2, self.source_count), np.int32)
         alive_counts, holdings = np.zeros(self.node_count, np.int32), {}
         for cycle in cycles:
@@ -82,6 +86,8 @@ class HoldingIndex:
             held_counts = extend_runs(held_counts, sources)
             current_counts = extend_runs(current_counts, sources[excess_s <= -COASTING_TOLERANCE_S])
             alive_counts = extend_runs(alive_counts, ~self.build_node_mask(state.dead))
+            # The first lists of a run are empty until the latency has passed.
+            is_first_boot = alive_counts > cycle - self.truth.first_cycle
             holdings[cycle] = Holdings(
                 sources,
                 np.searchsorted(self.target_ids, rows["target"]).astype(np.int32),
@@ -89,7 +95,8 @@ class HoldingIndex:
                 held_counts[sources],
                 current_counts[sources],
                 excess_s <= COASTING_TOLERANCE_S,
-                held_counts[sources] >= alive_counts[radars],
+                held_counts[sources]
+                >= (alive_counts - np.ceil(latencies_s) * is_first_boot)[radars],
             )
         return holdings
 

@@ -75,6 +75,9 @@ class Picture:
     def time(self) -> int:
         return self.cycle - self.cycle_offset
 
+    def collect_ids(self) -> set[str]:
+        return set(map(operator.attrgetter("id"), self.tracks))
+
     def has_same_content(self, other: "Picture") -> bool:
         return (self.time, self.tracks, self.radars) == (other.time, other.tracks, other.radars)
 

@@ -4,13 +4,11 @@ import numpy as np
 
 from .holdings import extend_runs
 from .matching import Matching
+from .neighbours import NeighbourSearch
 from .recording import End, Source, Track, describe_track
 from .scene import MAX_AGE_CYCLES, Scene
 from .source_checks import GHOST_CYCLES
-from .truth import METRES_PER_DEGREE, compute_offsets_m, get_velocities_mps
 
-AMBIGUOUS_SIGMAS = 5
-MAX_LOOKBACK_CYCLES = 15
 DUPLICATE_PICTURE_COUNT = 4
 
 
@@ -26,6 +24,7 @@ class TargetChecks:
 
     def check_picture(self, matching: Matching, previous: Matching | None) -> None:
         self.matching, self.listing, self.previous = matching, matching.listing, previous
+        self.search: NeighbourSearch | None = None
         self.last_sources.update(zip(self.listing.indices, self.listing.source_lists, strict=False))
         self.scene.findings.unrecognized += len(
             matching.unrecognized - (previous.unrecognized if previous else set())
@@ -61,29 +60,10 @@ class TargetChecks:
             scene.add_violation(promise, kind, f"target {self.index.target_ids[target]} {detail}")
 
     def is_ambiguous(self, target: int, is_shared_radar_excused: bool) -> bool:
-        """Whether another target was within 5 sigma in position, velocity and altitude together."""
         scene, track_index = self.scene, self.matching.track_indices[target]
         age_cycles = self.listing.tracks[track_index].age_cycles if track_index >= 0 else 0
-        sigma_m = float(scene.compute_sigmas_m(target, age_cycles))
-        lookback_cycles = min(max(MAX_AGE_CYCLES, age_cycles), MAX_LOOKBACK_CYCLES)
-        neighbours: set[int] = set()
-        for cycle in range(scene.cycle - lookback_cycles, scene.cycle + 1):
-            for state in self.index.find_state(target, cycle):
-                states = scene.truth.cycles[cycle].targets
-                limit_deg = AMBIGUOUS_SIGMAS * sigma_m / METRES_PER_DEGREE
-                rows = np.flatnonzero(abs(states["lat"] - state["lat"]) <= limit_deg)
-                others = states[rows]
-                velocities_mps = get_velocities_mps(others) - get_velocities_mps(state)
-                altitude_sigma_m = scene.limits["altitude_sigma_m"][target] or np.inf
-                squares = (
-                    abs(compute_offsets_m(others, state) / sigma_m) ** 2
-                    + abs(velocities_mps / max(scene.limits["velocity_sigma_mps"][target], 1e-3))
-                    ** 2
-                    + np.nan_to_num((others["alt_m"] - state["alt_m"]) / altitude_sigma_m) ** 2
-                )
-                is_near = (squares <= AMBIGUOUS_SIGMAS**2) & (others["is_air"] == state["is_air"])
-                neighbours.update(self.index.motion_targets[cycle][rows[is_near]].tolist())
-        neighbours.discard(target)
+        self.search = self.search or NeighbourSearch(scene)
+        neighbours = self.search.find_neighbours(target, age_cycles)
         if is_shared_radar_excused or not neighbours:
             return bool(neighbours)
         radars = {

@@ -64,7 +64,8 @@ class Truth:
     cycles: defaultdict[int, CycleTruth] = field(default_factory=lambda: defaultdict(CycleTruth))
     """By Unix second, which is the `time` of a picture."""
     faults: list[Fault] = field(default_factory=list)
-    coasting_ages_s: dict[int, float] = field(default_factory=dict)
+    scan_periods_s: dict[int, float] = field(default_factory=dict)
+    latencies_s: dict[int, float] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         self.end_cycle = self.first_cycle + int(self.scenario["duration_s"])
@@ -162,7 +163,8 @@ def read_truth(binary: Path, run_directories: list[Path], faults_file: Path | No
     for cycle, sender, receiver, loss in read_rows(command, "links"):
         truth.cycles[int(cycle)].losses[int(sender), int(receiver)] = float(loss)
     for radar, period_s, latency_s in read_rows(command, "sensors"):
-        truth.coasting_ages_s[int(radar)] = max(1.5, 1.5 * float(period_s) + float(latency_s))
+        truth.scan_periods_s[int(radar)] = float(period_s)
+        truth.latencies_s[int(radar)] = float(latency_s)
     for action, node, *values in read_rows(command, "faults"):
         truth.faults.append(Fault(action, int(node), *map(float, values)))
     for second, rows in read_columns(command, "observations", OBSERVATION_COLUMNS).items():
