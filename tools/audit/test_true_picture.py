@@ -17,6 +17,13 @@ class CoverageTest(RecordedRun):
         self.pictures[0].radars[0]["feed_ok"] = False
         self.assert_count("true_picture", "false_coverage", 0)
 
+    def test_first_list_after_the_latency_must_be_shown(self) -> None:
+        self.observations[0].clear()
+        self.pictures[0].tracks = self.pictures[1].tracks = []
+        self.assert_count("true_picture", "false_coverage", 0)
+        self.truth.latencies_s[4] = 0.5
+        self.assert_count("true_picture", "false_coverage", 1)
+
     def test_dead_radar_shown_as_watching(self) -> None:
         for step in (20, 21):
             self.truth.cycles[FIRST_CYCLE + step].running.remove(5)

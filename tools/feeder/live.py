@@ -44,7 +44,12 @@ def list_fleet_rows(track_lists: list[TrackList], declares_sensors: bool) -> lis
 
 def describe_sensor(profile: Json) -> Json:
     """Returns the fleet columns that an operator copies from the data sheet."""
-    return {"scan_period_s": profile["scan_period_s"]}
+    return {
+        "feed.sensor.domains": f"['{profile['domain']}']",
+        "feed.sensor.scan_period_s": profile["scan_period_s"],
+        "feed.sensor.latency_s": profile["latency_s"],
+        "feed.sensor.measures_altitude": str(profile["altitude_sigma_m"] is not None).lower(),
+    }
 
 
 def play_track_lists(

@@ -1,0 +1,49 @@
+# An independent feeder
+
+## Problem
+
+The generator and the fusion model have the same authors, and the released association mirrored the generator: its
+scenarios held, while real trajectories through realistic sensors left 36% of aircraft duplicated. More generator keys
+cannot show the assumptions that both still share. `tools/run_feeder.py` therefore has its own world, and reaches the
+nodes only through the fleet file, the native feed and `watch`.
+
+## Decisions
+
+| question | choice | why |
+|---|---|---|
+| Add noise to the truth, or track plots? | Track plots, with real association | Lag in turns, correlated errors, breaks, clutter tracks and swaps then arise by themselves. A local track that changes its target under one number does not exist in the generator. Here 0.4 to 0.8% of surface track cycles change their label, mostly among moored vessels |
+| Simulate while feeding? | Simulate first, then play | The lists depend only on the seed, a slow host cannot distort them, and the same file serves offline replay. The default takes 27 s |
+| What is the truth of a local track? | The origin of most of its last 5 plots | With the last plot alone, one stolen plot would count as a swap. This was not measured |
+| Judge vessels that are moored metres apart? | Only for completeness | 48% of due target cycles on the Solent are within 5 sigma of a neighbour. Their cases are printed as ambiguous |
+
+Two first versions were too kind:
+
+- **Independent clutter and misses.** With 4-of-5 initiation, no surface radar ever confirmed a false track, and 0.53 to
+  0.63% of track cycles were new, where the first list alone gives 0.5%. With clutter that returns and shadows that last,
+  0.2 to 2% of local tracks are false, and 0.61 to 0.81% are new.
+- **The best radar by plot error alone.** That was often the 2D radar, whose median error is 247 m through slant range. The released
+  build then had an air accuracy ratio of 0.42. Against the best 3D radar, the same pictures have 2.16.
+
+## Measurements
+
+Solent recording, 200 cycles, one run each, on a loaded host. **Default** is seed 1 with 15 radars. **Harsh** is
+`--seed 2 --offset-s 3000 --radars 24 --aircraft 50 --detection-probability 0.8 --clutter-per-scan 25
+--compass-sigma-deg 0.6 --max-error-scale 2`. Commit `74a94ca` ran with `--undeclared-sensors`. The oracle is a throwaway
+script that groups local tracks by their true label and averages them by true sigma, without any bias estimate. It shows
+that the scorer raises no false alarm, and is no floor for association.
+
+| figure | limit | `74a94ca`, default | `74a94ca`, harsh | oracle, default | oracle, harsh |
+|---|---|---|---|---|---|
+| `completeness` | 0.999 | 1 | 1 | 1 | 1 |
+| `completeness_with_ambiguous` | 0.95 | 0.993 | 0.991 | 1 | 1 |
+| `duplicate_share` | 0.005 | **0.228** | **0.257** | 0 | 0 |
+| `false_merge_share` | 0.001 | 0 | **0.0011** | 0 | 0 |
+| `id_changes_per_target_hour` | 1 | **1.96** | **2.63** | 0 | 0 |
+| `ids_moved` | 0 | 0 | **1** | 0 | 0 |
+| `surface_accuracy_ratio` | 1 | 0.69 | 0.80 | 0.63 | 0.52 |
+| `air_accuracy_ratio` | 1 | **2.16** | 0.86 | 0.65 | 0.77 |
+| `accuracy_honesty` | 0.5 to 1.5 | **3.36** | **4.30** | 0.93 | **1.53** |
+| `outlier_share` | 0.01 | **0.171** | **0.284** | 0.003 | **0.016** |
+
+The longest duplicates are aircraft whose 2D and 3D tracks stand 0.4 to 4.7 km apart for most of the run. The limits were
+set before any run, and are meant for the default conditions.
