@@ -157,3 +157,43 @@ scenarios hold on 76 of 100 runs.
 
 `reference` ran again on ten machines, with the same faults and the audit on an eleventh. The checker found no
 violation. The audit's check of those 150 cycles had not finished after 16 minutes and 18 GB, and gave no verdict.
+
+## The stricter promises, and a verdict on `reference`
+
+The audit held one Python tuple for each local track and cycle (22 million in 150 cycles), parsed every answer's copy of a
+picture, and compared each suspect target with all others. It now keeps the truth in NumPy arrays under dense indices, shares
+equal track lists between answers, and searches neighbours by latitude.
+
+One 150-cycle run of `reference` on one saturated host degraded from step 110, which made it a good test:
+
+| `check` | time | memory |
+|---|---|---|
+| before, on the ten-machine run | no verdict after 16 minutes | 18 GB |
+| arrays and shared track lists, under the profiler | 333 s: 51 for the answers, 68 for the truth, 214 for the checks, of which 85 for 56,481 neighbour scans | 4.1 GB |
+| with the sorted neighbour search, without the profiler | 264 s | 4.1 GB |
+
+The audit's rules were written from the promises, not from the checker. Their counts on the same runs, as audit / checker:
+
+| run | agreement |
+|---|---|
+| `reference` | `source_unlisted` 7,691 / 7,691; `ended_source_listed` 1,244 / 1,244; `missing_target` 66 / 66; duplicate tracks 13 / 13; `ghost` 3 / 3; `id_changed` 1 / 1; `track_too_old` 56,401 / 56,400 and 1 ambiguous |
+| `pauses-and-clocks`, `disk-faults`, `harbour-restarts` | `false_coverage` 147 / 147, 80 / 80 and 99 / 99, from cold starts and restarts |
+| 24 radars with field sensors and a misalignment | duplicate tracks 3,160 / 3,232; `wrong_observation_age` 2,424 / 2,428; `id_changed` 3 / 7; `track_too_old` 0 / 4 |
+
+Two differences were faults of the audit, and are corrected. It ignored the latency before a radar's first list (20 / 34
+cases of `false_coverage`). And it excused an observation age that had only grown since the last picture, although that age was
+already wrong (1,043 / 1,927 on `harbour-restarts`, now 1,681; it still accepts the age of a source that the track listed earlier). In the
+remaining ID changes, a target had two single-source tracks from the start, so the promises leave its first pair open.
+
+### Detecting a few predicted tracks
+
+The regression on new noise cannot: its slope falls only from 0.98 to 0.93 when 5% of the tracks are predicted. The audit also counts
+the fresh tracks within 2 m and 0.1 m/s of the last picture's dead reckoning. Their share in 37 pictures of `reference`:
+
+| tracks counted | honest | 2.5% predicted (500 tracks) | 5% predicted |
+|---|---|---|---|
+| most sources drew over 5 m of noise | 0.62 to 0.96% | 3.05 to 3.50% | 5.4 to 6.2% |
+| the weighted mean of that noise is over 5 m (chosen) | 0.25 to 0.53% | 2.53 to 3.20% | 5.0 to 5.8% |
+
+The limit is 1.5%. The first row would approach it where many sources average their noise away. A system that fuses only the
+best two sources was not measured.

@@ -53,6 +53,13 @@ class Listing:
         self.radars = scene.index.source_radars[self.sources]
         self.targets = scene.source_targets[self.sources]
         self.rows = scene.source_rows[self.sources]
+        self.observation_times_s: Array = self.carry_values(
+            previous.observation_times_s if previous else np.zeros(0), 0
+        )
+        """The newest observation of any source that the track lists, or has listed."""
+        np.maximum.at(
+            self.observation_times_s, self.owners, scene.observation_times_s[self.sources]
+        )
 
     def count_sources(self, mask: Array) -> Array:
         """Returns for each track the number of its sources that `mask` selects."""

@@ -59,18 +59,20 @@ class SourceChecks:
             "no_silent_drop", "ended_source_listed", has_ended_source & has_live_source
         )
 
-    def has_only_aged(self, column: str) -> Array:
+    def has_only_aged(self) -> Array:
         """The source of such a track's newest data may have ended, and need not be listed."""
         listing = self.listing
         if self.previous is None:
             return np.zeros(len(listing.tracks), bool)
-        expected = listing.carry_values(self.previous.columns[column] + self.elapsed_cycles, -1)
-        return np.asarray(listing.columns[column] == expected)
+        expected = listing.carry_values(
+            self.previous.columns["age_cycles"] + self.elapsed_cycles, -1
+        )
+        return np.asarray(listing.columns["age_cycles"] == expected)
 
     def check_data_ages(self) -> None:
         scene, listing = self.scene, self.listing
         ages_cycles = listing.columns["age_cycles"]
-        is_true = self.has_only_aged("age_cycles")
+        is_true = self.has_only_aged()
         if scene.serving_node is not None:
             is_true |= scene.cycle - ages_cycles < scene.first_picture_cycle
         for age_cycles in np.unique(ages_cycles[~is_true]).tolist():
@@ -103,12 +105,11 @@ class SourceChecks:
 
     def check_observation_ages(self) -> None:
         scene, listing = self.scene, self.listing
-        true_ages_s = scene.cycle - scene.observation_times_s[listing.sources]
-        stated_ages_s = listing.columns["observation_age_s"][listing.owners]
-        is_unknown = scene.last_held_cycles[listing.sources] == 0
-        is_supported = is_unknown | (stated_ages_s >= true_ages_s - OBSERVATION_AGE_TOLERANCE_S)
-        is_wrong = (listing.count_sources(is_supported) == 0) & (listing.source_counts > 0)
-        is_wrong &= ~self.has_only_aged("observation_age_s")
+        true_ages_s = scene.cycle - listing.observation_times_s
+        is_wrong = listing.columns["observation_age_s"] < true_ages_s - OBSERVATION_AGE_TOLERANCE_S
+        # A partition's first picture can list a source that ended before the scene began.
+        is_wrong &= listing.count_sources(scene.last_held_cycles[listing.sources] == 0) == 0
+        is_wrong &= listing.observation_times_s > 0
         self.add_violations("no_silent_drop", "wrong_observation_age", is_wrong)
 
     def check_ends(self, ends: dict[str, End]) -> None:

@@ -140,9 +140,11 @@ class SourceTest(RecordedRun):
 
     def test_understated_observation_age(self) -> None:
         self.coast_first_source()
-        for age_s, expected_count in ((5, 0), (4, 1)):
-            tracks = self.pictures[15].tracks
-            tracks[0] = tracks[0]._replace(observation_age_s=age_s)
+        for expected_count in (0, 3):
+            self.edit_first_track(
+                range(15, 18),
+                lambda old: [old._replace(observation_age_s=old.observation_age_s - 1)],
+            )
             self.assert_count("no_silent_drop", "wrong_observation_age", expected_count)
 
     def list_second_source(self, radar: int, end_step: int, unlisting_step: int) -> None:
