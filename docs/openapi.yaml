@@ -175,11 +175,12 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [replica_urls, narration, has_coastline]
+                required: [replica_urls, narration, has_coastline, feed_faults]
                 properties:
                   replica_urls: { type: array, items: { type: string } }
                   narration: { type: [string, "null"] }
                   has_coastline: { type: boolean }
+                  feed_faults: { type: object, additionalProperties: { type: string } }
         default: { $ref: "#/components/responses/Error" }
   /v1/coastline:
     get:

@@ -58,4 +58,7 @@ track's panel counts only the watching ones.
 - An error message placed before the time field became the form's first element, and every later time
   was refused. It also shrank the slider, and now floats.
 - A stale track's label read `19 25 s`. The list of radars opened beneath two other panels, out of view.
+- Under FEED LOST the panels kept their colours, and a track stayed "1 s ago". The age now counts on.
+- With real roots an hour ahead, the age read 0.00 s: the offset between the clocks is known only to half
+  a second. Such an age is now shown as approximate.
 - The token form said "not accepted" while the right token was still being checked.

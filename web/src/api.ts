@@ -84,6 +84,8 @@ export interface Settings {
   replica_urls: string[];
   narration: string | null;
   has_coastline: boolean;
+  /** The description of each `feed_fault`. */
+  feed_faults: Record<string, string | undefined>;
 }
 
 export interface Bias {

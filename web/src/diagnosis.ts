@@ -1,6 +1,7 @@
 /** Judges the health of radars and the balance of heads. */
 
 import type { HeadStatus, RadarState, RadarStatus } from "./api";
+import { settings } from "./state";
 import { formatDuration } from "./units";
 
 /** No head may carry more than this multiple of the mean load. */
@@ -13,20 +14,6 @@ const MAX_CLOCK_BIAS_S = 0.5;
 
 /** A radar is often unheard for a cycle or two on a lossy radio, while its tracks arrive. */
 const SILENT_CYCLE_COUNT = 3;
-
-/** The text for each `feed_fault`. Another one is shown by its name. */
-const FEED_FAULTS: Record<string, string | undefined> = {
-  no_data: "no data arrives",
-  undecodable_data: "the data is not in the configured format",
-  unsupported_data: "only unsupported categories or sentences arrive",
-  targets_rejected: "every target is rejected",
-  tracker_nogo: "the tracker reports NOGO",
-  other_sender_only: "only another sender is alive",
-  no_own_position: "own position is unknown",
-  no_own_motion: "own heading or motion is unknown",
-  stale_data: "the data is too old",
-  ambiguous_sender: "several sensors send, and none is selected",
-};
 
 export interface Problem {
   severity: "alarm" | "warning" | "note";
@@ -61,7 +48,7 @@ export function describeOutage(radar: RadarState): string | undefined {
   if (!isHeard(radar)) return `silent ${formatDuration(age_cycles)}`;
   if (feed_ok) return undefined;
   if (!feed_fault) return "feed failed";
-  return `feed failed: ${FEED_FAULTS[feed_fault] ?? feed_fault.replaceAll("_", " ")}`;
+  return `feed failed: ${settings.value?.feed_faults[feed_fault] ?? feed_fault.replaceAll("_", " ")}`;
 }
 
 export function computeMeanLoad(heads: HeadStatus[]): number {

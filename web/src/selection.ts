@@ -89,7 +89,8 @@ export function followPicks(frame: Frame | undefined) {
 
 function followTrack(old: state.FollowedTrack, frame: Frame | undefined): state.FollowedTrack {
   if (!frame) return { ...old, absence: NOT_IN_PICTURE };
-  const hasSources = !old.absence && Math.abs(frame.time - old.time) <= MAX_SOURCE_STEP_S;
+  const hasEnded = old.absence !== undefined && old.absence !== NOT_IN_PICTURE;
+  const hasSources = !hasEnded && Math.abs(frame.time - old.time) <= MAX_SOURCE_STEP_S;
   const track = findSuccessor(frame, hasSources ? old.track : { ...old.track, sources: [] });
   if (track) return { track, time: frame.time };
   const knownEnd = frame.time > old.time ? old.absence : undefined;

@@ -137,6 +137,14 @@ export function computeArrivalAgeS({ frame, receivedTime }: ShownPicture): numbe
   return receivedTime + clockOffsetS.value - frame.time;
 }
 
+/** Returns how far the shown picture lags: its age on arrival, counting up once pictures stop. */
+export function computePictureAgeS(): number {
+  const shown = picture.value;
+  if (!shown || replay.value) return 0;
+  const frozenS = feedState.value === "frozen" ? (clock.value - shown.receivedAt) / 1000 : 0;
+  return Math.max(0, computeArrivalAgeS(shown)) + frozenS;
+}
+
 export type FeedState =
   "waiting" | "global" | "delayed" | "partial" | "frozen" | "replay" | "loading" | "missing";
 

@@ -96,6 +96,15 @@ void test("a track shows the age of its observation, and marks its silent source
   assert.equal(await panel.getByText("silent 9 s").count(), 11);
 });
 
+void test("the age of an observation counts on while the feed is lost", async (t) => {
+  const { page, network } = await openConsole(t);
+  await searchFor(page, "63");
+  for (const replica of network.replicas) replica.isHung = true;
+  await page.getByText("Everything shown is as of").waitFor();
+  const panel = page.getByRole("region", { name: "Track" });
+  await waitUntil(async () => Number(/(\d+) s ago/.exec(await panel.innerText())?.[1]) >= 5);
+});
+
 void test("search does not take 63.0 for track 63", async (t) => {
   const { page } = await openConsole(t);
   await searchFor(page, "63.0");

@@ -91,6 +91,19 @@ void test("the page asks for the token, and refuses a wrong one", async () => {
   await waitForHeadline(page, "GLOBAL");
 });
 
+void test("the roster lists a radar without a feed, one never heard, and one off duty", async () => {
+  await page.getByRole("button", { name: "0 / 2" }).click();
+  const panel = page.getByRole("region", { name: "Radars" });
+  await panel.getByText(`R${UNFED_RADAR_ID}feed failed: no data arrives`).waitFor();
+  await panel.getByText(`R${ABSENT_RADAR_ID}never heard`).waitFor();
+  await waitUntil(() => {
+    runCommand(`roster off-duty ${ABSENT_RADAR_ID} --config root-2.toml`);
+    return true;
+  });
+  await panel.getByText(`R${ABSENT_RADAR_ID}off duty`).waitFor();
+  await page.getByRole("button", { name: "0 / 1" }).click();
+});
+
 void test("live and replay continue on another replica while the first hangs", async () => {
   await page.keyboard.press("n");
   await page.getByRole("link", { name: "Root 3" }).waitFor();

@@ -7,6 +7,7 @@ import { View } from "../src/chart/view";
 import { findSuccessor, findTrack, packFrame } from "../src/feed/frame";
 import { parseQuery, parseSpeed, parseTime } from "../src/parse";
 import { computeClosestApproach } from "../src/ruler";
+import { SliderScale } from "../src/slider-scale";
 import { formatAngle, formatBearing, formatDuration, measureLine } from "../src/units";
 import { buildPicture, buildTrack } from "./support/pictures";
 
@@ -97,6 +98,19 @@ void test("rounding carries into degrees", () => {
   assert.equal(formatAngle(63.999_999, "NS", 2), "64°00.00′N");
   assert.equal(formatAngle(-4.1, "EW", 0), "004°06′W");
   assert.equal(formatBearing(359.7), "000°");
+});
+
+void test("the slider reaches every saved second, also after a gap of decades", () => {
+  const start = 1_800_000_000;
+  const gaps = [
+    { first: 10, last: start - 1 },
+    { first: start + 100, last: start + 100 },
+    { first: start + 200, last: start + 229 },
+  ];
+  const scale = new SliderScale({ first: 0, last: start + 1000, gaps });
+  assert.ok(scale.toPosition(start) < 0.25 * scale.toPosition(start + 1000));
+  const times = [0, 9, 10, ...Array.from({ length: 1002 }, (_, index) => start - 1 + index)];
+  for (const time of times) assert.equal(scale.toTime(scale.toPosition(time)), time);
 });
 
 void test("a duration has its two largest units", () => {

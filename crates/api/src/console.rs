@@ -1,6 +1,6 @@
 //! Serves the console: its files, its settings and its coastline.
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
 use axum::{
     Json,
@@ -9,6 +9,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde::Serialize;
+use trackmesh_types::FeedFault;
 
 use crate::{
     Tour,
@@ -43,6 +44,8 @@ pub struct Settings {
     #[serde(flatten)]
     tour: Tour,
     has_coastline: bool,
+    /// The description of each cause that a picture can name.
+    feed_faults: HashMap<FeedFault, String>,
 }
 
 pub async fn get_settings(State(hub): State<Arc<Hub>>) -> Result<Json<Settings>, ApiError> {
@@ -52,7 +55,8 @@ pub async fn get_settings(State(hub): State<Arc<Hub>>) -> Result<Json<Settings>,
         tour = run_job(read).await.unwrap_or_default();
     }
     tour.replica_urls.extend_from_slice(&hub.config.replica_urls);
-    Ok(Json(Settings { tour, has_coastline: hub.config.coastline_file.is_some() }))
+    let feed_faults = FeedFault::ALL.into_iter().map(|fault| (fault, fault.to_string())).collect();
+    Ok(Json(Settings { tour, has_coastline: hub.config.coastline_file.is_some(), feed_faults }))
 }
 
 pub async fn get_coastline(State(hub): State<Arc<Hub>>) -> Result<Response, ApiError> {

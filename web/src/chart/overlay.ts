@@ -10,6 +10,7 @@ import {
   formatDuration,
   formatRange,
   formatSpeed,
+  formatTime,
   measureLine,
 } from "../units";
 import { getRangePixels } from "./background";
@@ -70,12 +71,13 @@ export function drawSelection(context: Context, view: View, frame: Frame, elapse
     drawBrackets(context, center, `R${radar.id}`, COLOR.text);
   }
   if (!state.selection.value) return;
-  const { track, trail, absence } = state.selection.value;
+  const { track, time, trail, absence } = state.selection.value;
   const center = view.projectTrack(track, absence ? 0 : elapsedS);
   const trailPoints = [...trail.map((point) => view.project(point)), center];
   strokeShape(context, { color: COLOR.watchedSea, width: 4 }, (path) => addLine(path, trailPoints));
   strokeShape(context, { color: COLOR.text, width: 1.5 }, (path) => addLine(path, trailPoints));
-  if (absence) return drawBrackets(context, center, `#${track.id} last position`, COLOR.alarm);
+  if (absence)
+    return drawBrackets(context, center, `#${track.id} at ${formatTime(time)}`, COLOR.alarm);
   const sources = frame.radars.filter(({ id }) => track.sources.some(([source]) => source === id));
   strokeShape(context, { color: `${COLOR.text}70`, dash: [2, 4] }, (path) => {
     for (const source of sources) addLine(path, [center, view.project(source)]);
@@ -120,7 +122,8 @@ export function drawRuler(context: Context, view: View, elapsedS: number) {
 function describeTrack(track: Track): string {
   const parts = [`#${track.id}`, formatBearing(track.course_deg), formatSpeed(track.speed_mps)];
   if (track.alt_m !== null) parts.push(formatAltitude(track.alt_m));
-  if (track.age_cycles > 0) parts.push(`stale ${formatDuration(track.observation_age_s)}`);
+  const age = formatDuration(track.observation_age_s);
+  parts.push(track.age_cycles > 0 ? `stale ${age}` : `age ${age}`);
   return parts.join("  ");
 }
 

@@ -58,7 +58,7 @@ function Figures({ shown }: { shown: state.ShownPicture }) {
       <Figure name="time" label={formatDate(time)}>
         {formatTime(time)}
       </Figure>
-      {!state.replay.value && <PictureAge shown={shown} />}
+      {!state.replay.value && <PictureAge />}
       <Figure name="radars" label="Radars watching" isWarning={isWarning}>
         <button
           title="List the radars that are not watching. Key: R"
@@ -78,14 +78,15 @@ function Figures({ shown }: { shown: state.ShownPicture }) {
   );
 }
 
-/** Shows the age on arrival while pictures come, and counts up once they stop. */
-function PictureAge({ shown }: { shown: state.ShownPicture }) {
+function PictureAge() {
   const isFrozen = state.feedState.value === "frozen";
-  const frozenS = isFrozen ? (state.clock.value - shown.receivedAt) / 1000 : 0;
-  const ageS = Math.max(0, state.computeArrivalAgeS(shown)) + frozenS;
+  const ageS = state.computePictureAgeS();
+  // The offset of the network's clock is known only to half a second.
+  const isRough = state.clockOffsetS.value !== 0;
+  const text = isRough ? `≈ ${Math.round(ageS)} s` : `${ageS.toFixed(isFrozen ? 1 : 2)} s`;
   return (
     <Figure name="age" label="Picture age">
-      {ageS < 10 ? `${ageS.toFixed(isFrozen ? 1 : 2)} s` : formatDuration(ageS)}
+      {ageS < 10 ? text : formatDuration(ageS)}
     </Figure>
   );
 }

@@ -17,6 +17,9 @@ export function Panels() {
   const showsNetwork = state.showsNetwork.value && !state.replay.value;
   return (
     <aside>
+      {frame && state.feedState.value === "frozen" && (
+        <p class="panel is-alarm">Everything shown is as of {units.formatTime(frame.time)}.</p>
+      )}
       {state.showsRoster.value && (
         <Panel name="Radars" title="Radars" onClose={() => (state.showsRoster.value = false)}>
           <RadarProblems />

@@ -5,6 +5,7 @@ import { useSignal } from "@preact/signals";
 import type { ReplayAbsence, SavedRange } from "../archive";
 import { parseTime } from "../parse";
 import { getNewestTime, getShownTime, returnToLive, seekToTime } from "../replay";
+import { SliderScale } from "../slider-scale";
 import * as state from "../state";
 import { formatDate, formatDateTime, formatDuration, formatTime } from "../units";
 
@@ -46,7 +47,9 @@ export function Timeline() {
 function Slider({ range }: { range?: SavedRange }) {
   const [first, last] = [range?.first ?? 0, (range && getNewestTime()) ?? 0];
   const formatFirst = formatDate(first) === formatDate(last) ? formatTime : formatDateTime;
-  const toPercent = (seconds: number) => `${(100 * seconds) / (last - first)}%`;
+  const scale = new SliderScale(range ?? { first, last, gaps: [] });
+  const length = scale.toPosition(last);
+  const toPercent = (position: number) => `${(100 * position) / length}%`;
   return (
     <>
       <time>{range && formatFirst(first)}</time>
@@ -56,9 +59,9 @@ function Slider({ range }: { range?: SavedRange }) {
           aria-label="Saved time"
           disabled={!range}
           min={0}
-          max={last - first}
-          value={(state.replay.value?.time ?? last) - first}
-          onInput={({ currentTarget }) => seekToTime(first + currentTarget.valueAsNumber)}
+          max={length}
+          value={scale.toPosition(state.replay.value?.time ?? last)}
+          onInput={({ currentTarget }) => seekToTime(scale.toTime(currentTarget.valueAsNumber))}
         />
         <div class="gaps">
           {range?.gaps.map((gap) => (
@@ -67,8 +70,8 @@ function Slider({ range }: { range?: SavedRange }) {
               role="img"
               aria-label={`Gap from ${formatDateTime(gap.first)} to ${formatDateTime(gap.last)}`}
               style={{
-                left: toPercent(gap.first - 0.5 - first),
-                width: toPercent(gap.last + 1 - gap.first),
+                left: toPercent(scale.toPosition(gap.first) - 0.5),
+                width: toPercent(scale.toPosition(gap.last) + 1 - scale.toPosition(gap.first)),
               }}
             />
           ))}

@@ -23,7 +23,7 @@ export function TrackPanel({
     <SymbolIcon {...{ domain: track.domain, isStale, isSingle }} />,
     `Track ${track.id}`,
   ];
-  const age = units.formatDuration(track.observation_age_s);
+  const age = units.formatDuration(track.observation_age_s + state.computePictureAgeS());
   const observedTime = units.formatTime(time - track.observation_age_s);
   return (
     <Panel name="Track" title={title} onClose={() => selectTrack(undefined)}>

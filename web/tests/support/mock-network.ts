@@ -93,7 +93,10 @@ export class MockNetwork {
   private answerQuery({ cutTime }: Replica, resource: string, parameter: number): object | number {
     const last = cutTime ?? this.getTime();
     if (resource === "status") return { time: this.getTime(), heads: [], radars: [] };
-    if (resource === "console") return { replica_urls: this.replicas.map(({ url }) => url) };
+    if (resource === "console") {
+      const feed_faults = { tracker_nogo: "the tracker reports NOGO" };
+      return { replica_urls: this.replicas.map(({ url }) => url), feed_faults };
+    }
     if (resource === "timeline" && Number.isNaN(parameter)) {
       const spans = [{ last_cycle: last + this.cycleOffset }];
       return { first: this.firstTime, last, gaps: [this.gap], spans } satisfies Timeline;
