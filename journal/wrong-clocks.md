@@ -28,6 +28,7 @@ A forward step would age every track by an hour, past its expiry. The leader ins
 - **Clocks that fall behind raised the offset.** From the replicas alone, that step looks like the end of an error that began before their boot, and the first version accepted it: wrong `time` labels and a permanent offset. The radars' clocks are independent evidence, and one bit in each hello carries it. With it, the offset stays 0 for steps back of 2.5 s, 5 s, an hour and 30 years, also across a restart. If every clock falls behind together, the offset still grows; nothing can tell that case apart.
 - **The hold also applied to a replica's first majority.** Restarted roots took the radars' time, and served 4 pictures an hour early (cycles 41 to 44 of that run) although their clocks had been right for 20 s. A replica that has seen no earlier majority now corrects at once.
 - **The fallback without an agreeing majority was a median.** With 3 of 5 replicas up and two of them ahead, a minority would have skipped cycles for good. It is now the earliest clock that is not behind the archive. Found by reading, not by a run.
+- **A radar forgot the offset at a restart.** Out of contact, it then numbered its pictures an hour below those that its clients had. It now stores the offset, but drops the stored value at its first contact, so that a unit from another network cannot raise this one's.
 - **Loops over a range of cycles.** `export` and the simulator's client asked for each cycle between two saved ones, which is 31 million requests after a step of a year.
 
 ## Retention

@@ -25,6 +25,11 @@ const ASSUMED_DOWNTIME: Micros = 4 * SECOND;
 /// 2026-01-01T00:00:00Z, which precedes every release. An earlier wall clock has not been set.
 const EARLIEST_UNIX_TIME: Micros = 1_767_225_600 * SECOND;
 
+/// Converts a cycle offset from a frame or a file.
+pub fn convert_cycle_offset(cycle_offset_s: u64) -> Micros {
+    cycle_offset_s.min((NEVER / SECOND) as u64) as Micros * SECOND
+}
+
 /// The network time of a peer.
 #[derive(Clone, Copy)]
 pub struct PeerTime {
@@ -36,7 +41,7 @@ pub struct PeerTime {
 pub struct NetworkClock {
     /// The network time minus the local time.
     pub offset: Micros,
-    /// The network time minus the Unix time: whole seconds, which only grow.
+    /// The network time minus the Unix time: whole seconds, which only grow once confirmed.
     pub cycle_offset: Micros,
     /// The wall clock minus the local time, as last read.
     pub wall_offset: Micros,
@@ -46,6 +51,7 @@ pub struct NetworkClock {
     pub skipped_cycles: Range<Cycle>,
     /// The network time of the newest saved picture that this node holds.
     saved_time: Micros,
+    saved_cycle_offset: Micros,
     /// The majority's wall clock minus the local time, and the local time of its last step.
     majority_wall_offset: Option<Micros>,
     majority_stepped_at: Micros,
@@ -60,6 +66,7 @@ impl NetworkClock {
             is_confirmed: false,
             skipped_cycles: Cycle(0)..Cycle(0),
             saved_time: LONG_AGO,
+            saved_cycle_offset: 0,
             majority_wall_offset: None,
             majority_stepped_at: LONG_AGO,
         }
@@ -116,6 +123,9 @@ impl NetworkClock {
     /// Follows `source`, unless it has yet to learn of a step that this node knows.
     pub fn follow_peer(&mut self, source: PeerTime) {
         if !self.is_confirmed {
+            if source.is_confirmed {
+                self.discard_unconfirmed_cycle_offset();
+            }
             self.raise_cycle_offset(source.cycle_offset);
             self.follow_bounds(self.convert_bounds(source));
             self.is_confirmed = source.is_confirmed;
@@ -188,6 +198,7 @@ impl NetworkClock {
 
     /// On a replica: takes its first confirmed time from `wall`, but not before the saved cycles.
     pub fn confirm_wall_clock(&mut self, now: Micros, wall: OffsetBounds) {
+        self.discard_unconfirmed_cycle_offset();
         self.follow_bounds(wall.add_offset(self.cycle_offset));
         self.pass_saved_time(now);
         self.is_confirmed = true;
@@ -201,7 +212,8 @@ impl NetworkClock {
 
     pub fn record_saved_picture(&mut self, now: Micros, network_time: Micros, unix_time: Micros) {
         self.saved_time = network_time.min(NEVER);
-        self.raise_cycle_offset(network_time.saturating_sub(unix_time).min(NEVER));
+        self.saved_cycle_offset = network_time.saturating_sub(unix_time).clamp(0, NEVER);
+        self.raise_cycle_offset(self.saved_cycle_offset);
         self.pass_saved_time(now);
     }
 
@@ -220,10 +232,16 @@ impl NetworkClock {
     }
 
     /// A confirmed clock keeps its network time, and another its Unix time.
-    fn raise_cycle_offset(&mut self, cycle_offset: Micros) {
+    pub fn raise_cycle_offset(&mut self, cycle_offset: Micros) {
         let increase = (cycle_offset - self.cycle_offset).max(0);
         self.cycle_offset += increase;
         self.offset += if self.is_confirmed { 0 } else { increase };
+    }
+
+    /// The offset that a radar has stored may be that of another network, and must not spread to this one.
+    fn discard_unconfirmed_cycle_offset(&mut self) {
+        self.offset -= self.cycle_offset - self.saved_cycle_offset;
+        self.cycle_offset = self.saved_cycle_offset;
     }
 
     fn step_forward(&mut self, now: Micros, bounds: OffsetBounds) {

@@ -118,6 +118,17 @@ impl Node {
         node
     }
 
+    /// The driver of a radar stores this, and passes it to `restore_cycle_offset` after a restart.
+    pub fn get_cycle_offset_s(&self) -> u64 {
+        self.mesh.get_cycle_offset_s()
+    }
+
+    /// Lets a radar that starts out of contact continue the cycle numbers of its clients. Call it
+    /// before the first input.
+    pub fn restore_cycle_offset(&mut self, cycle_offset_s: u64) {
+        self.mesh.restore_cycle_offset(cycle_offset_s);
+    }
+
     /// Makes the root merge emit its work as `Output::Job` instead of doing it at once.
     pub fn delegate_jobs(&mut self) {
         self.roles.sink.has_worker = true;

@@ -65,7 +65,11 @@ pub fn run_node(config: &Config) -> anyhow::Result<()> {
         stale_limit: config.get_stale_limit(),
         declared_radars: config.radars.clone(),
     };
-    let daemon = Daemon::open(DaemonSetup { node, role, api, key_file: config.key_file.clone() })?;
+    let mut daemon =
+        Daemon::open(DaemonSetup { node, role, api, key_file: config.key_file.clone() })?;
+    if config.get_role() == Role::Radar {
+        daemon.keep_cycle_offset(&config.data_directory);
+    }
     tracing::info!(
         boot,
         version = env!("CARGO_PKG_VERSION"),

@@ -5,6 +5,7 @@ pub mod boot;
 pub mod certificate;
 pub mod clock;
 pub mod config;
+mod cycle_offset;
 pub mod daemon;
 pub mod deployment;
 pub mod endpoint;

@@ -213,3 +213,17 @@ fn a_partition_that_missed_the_whole_error_rejoins() {
     let (_, last_picture) = &clients[0][clients[0].len() - 5];
     assert!(last_picture.radars.iter().map(|radar| radar.age_cycles).eq([0; 6]));
 }
+
+#[test]
+fn radars_that_restart_without_the_roots_continue_the_cycles_of_their_clients() {
+    let reboot =
+        "[[faults]]\naction = 'kill'\nselect = 'radar'\ncount = 9\nat_s = 38\nduration_s = 2\n";
+    let faults = format_skew(ALL_ROOTS, 8.0, 18.0, HOUR_S) + &format_kill(32.0, 23.0) + reboot;
+    let clients = run_network(1, &faults);
+    let pictures = clients.iter().flatten().filter(|(time_s, _)| (42.0..55.0).contains(time_s));
+    let offsets_s: Vec<f64> = pictures.map(|(_, picture)| get_cycle_offset_s(picture)).collect();
+    assert!(
+        offsets_s.len() >= 10 && offsets_s.iter().all(|&offset_s| offset_s == HOUR_S),
+        "{offsets_s:?}"
+    );
+}

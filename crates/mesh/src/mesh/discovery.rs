@@ -9,6 +9,7 @@ use super::{
 };
 use crate::{
     MAX_BEACON_PAYLOAD_BYTES,
+    clock::convert_cycle_offset,
     medium::QueueProfile,
     peer::{BEACON_INTERVAL, Peer, PeerKey},
     records::{Claim, ClaimRecord, Hello, HelloKind, Record, RouteRecord, RouteRole},
@@ -77,8 +78,7 @@ impl Mesh {
             peer.payload.clear();
             peer.payload.extend(state.payload.iter().take(MAX_BEACON_PAYLOAD_BYTES));
             peer.time_offset = Some(state.time_offset.clamp(LONG_AGO, NEVER));
-            peer.cycle_offset =
-                state.cycle_offset_s.min((NEVER / SECOND) as u64) as Micros * SECOND;
+            peer.cycle_offset = convert_cycle_offset(state.cycle_offset_s);
             peer.is_wall_correct = state.is_wall_correct;
             peer.is_time_confirmed = state.is_time_confirmed;
             peer.served_claim =

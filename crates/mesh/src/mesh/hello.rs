@@ -283,7 +283,7 @@ impl Mesh {
     fn make_node_state(&self) -> NodeState<'_> {
         NodeState {
             time_offset: self.clock.offset,
-            cycle_offset_s: (self.clock.cycle_offset / SECOND) as u64,
+            cycle_offset_s: self.get_cycle_offset_s(),
             is_time_confirmed: self.clock.is_confirmed,
             is_wall_correct: self.clock.is_wall_correct(),
             position: self.position.map(Into::into),

@@ -7,7 +7,7 @@ use trackmesh_types::{Cycle, Interface, NodeId, Now, Picture, UnixTime};
 use super::Mesh;
 use crate::{
     Destination, Priority,
-    clock::PeerTime,
+    clock::{PeerTime, convert_cycle_offset},
     peer::{Peer, PeerKey},
     records::{HelloKind, PayloadKind, TimeProbe, encode_into},
     session::OffsetBounds,
@@ -43,6 +43,15 @@ impl Mesh {
     /// Returns the Unix time that corresponds to `network_time`.
     pub fn to_unix_time(&self, network_time: UnixTime) -> UnixTime {
         UnixTime(network_time.0.saturating_sub(self.clock.cycle_offset))
+    }
+
+    pub fn get_cycle_offset_s(&self) -> u64 {
+        (self.clock.cycle_offset / SECOND) as u64
+    }
+
+    /// Sets the cycle offset that holds until this node has the time of the replicas.
+    pub fn restore_cycle_offset(&mut self, cycle_offset_s: u64) {
+        self.clock.raise_cycle_offset(convert_cycle_offset(cycle_offset_s));
     }
 
     /// Returns the wall clock of this node minus the Unix time of the network.
@@ -188,7 +197,7 @@ impl Mesh {
             }
         }
         if (old_cycle_offset, old_skipped) != (self.clock.cycle_offset, self.get_skipped_cycles()) {
-            let cycle_offset_s = self.clock.cycle_offset / SECOND;
+            let cycle_offset_s = self.get_cycle_offset_s();
             tracing::warn!(
                 cycle = self.get_cycle(),
                 cycle_offset_s,

@@ -85,3 +85,11 @@ fn a_lone_replica_follows_a_step_of_its_wall_clock_once_it_has_lasted() {
         assert_eq!(mesh.get_network_time(now).seconds_since(now.wall), 3600.0);
     }
 }
+
+#[test]
+fn the_stored_cycle_offset_of_a_radar_does_not_spread() {
+    let mut network = Network::new_grid(Conditions::default());
+    network.stations[62].mesh.as_mut().unwrap().restore_cycle_offset(3600);
+    network.run_for(3 * SECOND);
+    assert_error_below(&mut network, 3 * SECOND, 1);
+}

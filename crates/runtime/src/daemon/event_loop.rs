@@ -124,6 +124,9 @@ impl<P: Platform> EventLoop<P> {
             let now = self.platform.read_clocks();
             self.status_log.log_stall(now, now.monotonic - wake_time);
             self.status_log.log_changes(now, &self.node);
+            if let Some(file) = &mut self.services.cycle_offset_file {
+                file.store_offset(self.node.get_cycle_offset_s());
+            }
             self.platform.inspect_node(now, &self.node)?;
         }
         tracing::info!("stopped by a signal");

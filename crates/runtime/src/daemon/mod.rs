@@ -4,7 +4,7 @@ mod event_loop;
 mod worker;
 
 use std::{
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{Arc, atomic::AtomicBool},
 };
 
@@ -20,6 +20,7 @@ use self::event_loop::EventLoop;
 use crate::{
     admin::AdminServer,
     clock,
+    cycle_offset::CycleOffsetFile,
     feed::Feed,
     link::Link,
     memory,
@@ -65,6 +66,7 @@ struct Services {
     api: ApiServer,
     _admin: Option<AdminServer>,
     requests: RequestQueue,
+    cycle_offset_file: Option<CycleOffsetFile>,
     key_file: PathBuf,
     is_stop_requested: Arc<AtomicBool>,
     is_reload_requested: Arc<AtomicBool>,
@@ -97,9 +99,21 @@ impl Daemon {
             sender.send_request(Request::Api(request));
         })
         .context("cannot start the client API")?;
-        let services =
-            Services { api, _admin, requests, key_file, is_stop_requested, is_reload_requested };
+        let services = Services {
+            api,
+            _admin,
+            requests,
+            cycle_offset_file: None,
+            key_file,
+            is_stop_requested,
+            is_reload_requested,
+        };
         Ok(Self { node, role, services })
+    }
+
+    /// For a radar. A root has the cycle offset in its archive.
+    pub fn keep_cycle_offset(&mut self, data_directory: &Path) {
+        self.services.cycle_offset_file = Some(CycleOffsetFile::open(data_directory));
     }
 
     pub fn get_api_url(&self) -> &str {
@@ -110,7 +124,7 @@ impl Daemon {
     pub fn run(self, mut platform: impl Platform) -> anyhow::Result<()> {
         let Self { node: config, role, services } = self;
         let now = platform.read_clocks();
-        let (node, feed) = match role {
+        let (mut node, feed) = match role {
             RoleSetup::Radar { feed } => (Node::new_radar(config, now), Some(feed)),
             RoleSetup::Root { archive, replicas, .. } => {
                 let replica_config = ReplicaConfig {
@@ -123,6 +137,9 @@ impl Daemon {
                 (Node::new_root(config, replica, now), None)
             }
         };
+        if let Some(file) = &services.cycle_offset_file {
+            node.restore_cycle_offset(file.offset_s);
+        }
         EventLoop::new(node, platform, feed, services, now.monotonic).run()
     }
 }

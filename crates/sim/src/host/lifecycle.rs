@@ -37,7 +37,11 @@ impl Host {
         };
         let clocks = self.read_clocks(now);
         self.node = Some(Box::new(match &mut self.disk {
-            None => Node::new_radar(config, clocks),
+            None => {
+                let mut node = Node::new_radar(config, clocks);
+                node.restore_cycle_offset(self.cycle_offset_s);
+                node
+            }
             Some(disk) => {
                 let archive = (disk.open_archive(id))
                     .with_context(|| format!("replica {id} cannot open its archive"))?;
@@ -57,9 +61,8 @@ impl Host {
     }
 
     pub fn kill_node(&mut self, now: Instant, environment: &Environment, is_crash: bool) {
-        if self.node.take().is_none() {
-            return;
-        }
+        let Some(node) = self.node.take() else { return };
+        self.cycle_offset_s = node.get_cycle_offset_s();
         self.backlog = None;
         self.wake_time = Instant::NEVER;
         if let Some(disk) = &self.disk {

@@ -82,6 +82,8 @@ pub(crate) struct Host {
     pub slowest_events: [(Duration, Instant); 2],
     node: Option<Box<Node>>,
     boot: Boot,
+    /// What a radar has stored for its next start.
+    cycle_offset_s: u64,
     started_at: Instant,
     /// The inputs that wait while the node is paused. `None` while it is not.
     backlog: Option<Vec<HostInput>>,
@@ -103,6 +105,7 @@ impl Host {
             slowest_events: Default::default(),
             node: None,
             boot: 0,
+            cycle_offset_s: 0,
             started_at: Instant(0),
             backlog: None,
             events: EventQueue::new(),
