@@ -7,6 +7,8 @@ second. Real displays take 16-bit track numbers or XML events, and neither knows
 
 ## Decisions
 
+Coasting, feed health and several senders were later decided anew, in `feed-health-and-senders.md`.
+
 **Own decoders.** No Rust crate offers CAT062, and the `nmea` crate stops at target number 99. The
 risk of an own decoder is a wrong item length, which shifts every later record. So the length table
 was taken from libasterix, and a check sends a record with every item and subfield of each edition.

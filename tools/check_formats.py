@@ -33,7 +33,7 @@ from deployment import (
 
 # The process ID keeps these addresses apart from those of other runs.
 NETWORK = f"{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
-ROOT, ASTERIX_RADAR, UDP_RADAR, TCP_RADAR, CAPTURE_RADAR, DISPLAY = range(1, 7)
+ROOT, ASTERIX_RADAR, UDP_RADAR, TCP_RADAR, CAPTURE_RADAR, MODE_C_RADAR, DISPLAY = range(1, 8)
 FEED_PORT, NAVIGATION_PORT, API_PORT = 8600, 8601, 7480
 EDITIONS = [getattr(generated, f"Cat_062_1_{minor}") for minor in range(16, 22)]
 FOOT_M = 0.3048
@@ -46,6 +46,8 @@ SHIP = Vessel(41.05, 16.9, 4, -3)
 SHIP_HEADING_DEG = 130.0
 SHARED_TARGET = Vessel(41.03, 16.98, -5, 2)
 AIRCRAFT = Vessel(40.95, 17.1, 40, 3)
+# Only a radar of its own reports it, with a flight level.
+AIRLINER = Vessel(41.08, 17.4, 30, 0)
 EDITION_TARGETS = [Vessel(40.9, 17.0 - 0.05 * index) for index in range(len(EDITIONS))]
 AREA = "16.7,40.92,18.0,41.1"
 
@@ -79,6 +81,7 @@ def encode_editions(unix_time: float) -> bytes:
         specifications = edition.cv_record.cv_items_dict
         items = {name: build_filler(item) for name, item in specifications.items()}
         items |= build_track_items(100 + index, target, unix_time) | {"080": items["080"]}
+        items["290"] |= {"PSR": 0}
         blocks.append(encode_cat062([items], edition))
     return b"".join(blocks)
 
@@ -125,6 +128,7 @@ def list_rows() -> list[Json]:
     rows = [
         {"id": ROOT, "role": "root"} | site,
         build_radar(ASTERIX_RADAR, "cat062", "udp", **site),
+        build_radar(MODE_C_RADAR, "cat062", "udp", lat=41.2, lon=17.4),
         build_radar(UDP_RADAR, "ttm", "udp"),
         build_radar(TCP_RADAR, "ttm", "tcp", navigation=navigation),
         build_radar(CAPTURE_RADAR, "cat062", "udp", lat=41.3, lon=17.5, clock="arrival"),
@@ -138,10 +142,12 @@ def start_feeds(deployment: Deployment, server: socket.socket, capture: bytes | 
 
     def send_scan(now: float) -> None:
         aircraft = build_track_items(2, AIRCRAFT, now) | {"130": (3000.0, "ft")}
+        airliner = build_track_items(3, AIRLINER, now) | {"136": (100.0, "FL")}
         navigation = encode_navigation(SHIP, SHIP_HEADING_DEG, now)
         datagrams = [
             (ASTERIX_RADAR, encode_cat062([build_track_items(1, SHARED_TARGET, now), aircraft])),
             (ASTERIX_RADAR, encode_editions(now)),
+            (MODE_C_RADAR, encode_cat062([airliner])),
             (UDP_RADAR, navigation + encode_ttm(5, SHARED_TARGET, SHIP, now)),
             *([(CAPTURE_RADAR, capture)] if capture else []),
         ]
@@ -155,7 +161,7 @@ def start_feeds(deployment: Deployment, server: socket.socket, capture: bytes | 
 
 def is_complete(picture: Json) -> bool:
     shared = SHARED_TARGET.find_tracks(picture, 500)
-    others = [target.find_tracks(picture, 20) for target in [AIRCRAFT, *EDITION_TARGETS]]
+    others = [target.find_tracks(picture, 20) for target in [AIRCRAFT, AIRLINER, *EDITION_TARGETS]]
     return [len(track["sources"]) for track in shared] == [3] and all(others)
 
 
@@ -180,9 +186,11 @@ def check_capture(deployment: Deployment, capture: bytes) -> None:
     def is_shown(picture: Json, record: Any) -> bool:
         speed_mps, course_deg = convert_to_polar(*(get_value(record, f"185/V{a}") for a in "XY"))
         position = Vessel(get_value(record, "105/LAT"), get_value(record, "105/LON"))
+        # SRC marks each I062/130 of the capture as not measured.
+        altitude_m = get_value(record, "135/CTB") * 100 * FOOT_M
         return any(
             track["sources"][0][2] == get_value(record, "040")
-            and abs(track["alt_m"] - get_value(record, "130") * FOOT_M) < ALTITUDE_TOLERANCE_M
+            and abs(track["alt_m"] - altitude_m) < ALTITUDE_TOLERANCE_M
             and abs(track["speed_mps"] - speed_mps) < 3
             and abs(track["course_deg"] - course_deg) < 1
             for track in position.find_tracks(picture, 6 * speed_mps)
@@ -219,9 +227,15 @@ def receive_batch(
 
 
 def check_asterix_output(deployment: Deployment) -> None:
-    records, status = receive_batch(deployment, ROOT, lambda records, _: len(records) == 2)
+    records, status = receive_batch(deployment, ROOT, lambda records, _: len(records) == 3)
     assert [get_value(status, path) for path in ["010/SAC", "010/SIC", "040/NOGO"]] == [3, 40, 0]
-    ship, aircraft = sorted(records, key=lambda record: get_value(record, "130"))
+    assert get_value(status, "040/STTN") == 1
+    ship, airliner, aircraft = sorted(
+        records, key=lambda record: (get_value(record, "130"), get_value(record, "135/CTB"))
+    )
+    assert [get_value(record, "080/MRH") for record in [airliner, aircraft]] == [0, 1]
+    assert airliner.get_item("130") is None and aircraft.get_item("135") is None
+    assert abs(get_value(airliner, "135/CTB") - 100) * 100 * FOOT_M < ALTITUDE_TOLERANCE_M
     assert [get_value(ship, f"080/{flag}") for flag in ["SFC", "MON", "TSE"]] == [1, 0, 0]
     assert [get_value(aircraft, f"080/{flag}") for flag in ["SFC", "MON"]] == [0, 1]
     assert abs(get_value(aircraft, "130") - 3000) * FOOT_M < ALTITUDE_TOLERANCE_M
@@ -232,7 +246,7 @@ def check_asterix_output(deployment: Deployment) -> None:
         assert abs(get_value(record, "185/VX") - target.east_mps) < 1
         assert abs(get_value(record, "185/VY") - target.north_mps) < 1
         assert 0 < get_value(record, "500/APC/X") < 1000
-    print("ok: libasterix reads the two tracks of the area from CAT062 and CAT065")
+    print("ok: libasterix reads the three tracks of the area from CAT062 and CAT065")
 
 
 async def receive_event(deployment: Deployment, node_id: int, callsign: str) -> Any:
@@ -271,7 +285,7 @@ def check_cot_output(deployment: Deployment, picture: Json) -> None:
 
 def check_stale_output(deployment: Deployment) -> None:
     def is_stale(record: Any) -> bool:
-        return get_value(record, "080/CST") == 1 and get_value(record, "290/TRK") >= 1
+        return get_value(record, "080/CST") == 1 and get_value(record, "290/PSR") >= 1
 
     receive_batch(deployment, ROOT, lambda records, _: any(map(is_stale, records)))
     assert asyncio.run(receive_event(deployment, ROOT, "STALE")).get("how") == "m-p"

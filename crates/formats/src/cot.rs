@@ -26,7 +26,7 @@ impl EventEncoder {
         let times = format!(r#"time="{start}" start="{start}" stale="{stale}""#);
         let ids: BTreeSet<_> = picture.tracks.iter().map(|track| track.id).collect();
         let deletions = self.previous_ids.difference(&ids).map(|&id| format_deletion(id, &times));
-        let updates = picture.tracks.iter().map(|track| format_track(track, picture.scope, &times));
+        let updates = picture.tracks.iter().map(|track| format_track(track, picture, &times));
         let prefix = r#"<?xml version="1.0" encoding="UTF-8" standalone="yes"?>"#;
         let events =
             deletions.chain(updates).map(|event| format!("{prefix}\n{event}").into_bytes());
@@ -40,7 +40,8 @@ fn format_time(time: UnixTime) -> String {
     format!("{:.3}", Timestamp::from_microsecond(time.0).unwrap_or(Timestamp::MAX))
 }
 
-fn format_track(track: &Track, scope: Scope, times: &str) -> String {
+fn format_track(track: &Track, picture: &Picture, times: &str) -> String {
+    let scope = picture.scope;
     let Track { id, accuracy_m, observation_age_s, .. } = track;
     let GeoPoint { lat_deg, lon_deg } = track.position.into();
     let event_type = match track.domain {
@@ -51,7 +52,13 @@ fn format_track(track: &Track, scope: Scope, times: &str) -> String {
     let (how, stale_label) = if track.is_stale() { ("m-p", " STALE") } else { ("m-f", "") };
     let scope_label = if scope == Scope::Global { "" } else { " PARTIAL" };
     let scope_name = get_scope_name(scope);
-    let height_m = track.altitude_m.unwrap_or(UNKNOWN);
+    // `hae` is the height above the ellipsoid.
+    let (height_m, altitude_remark) = match track.altitude_m {
+        Some(altitude_m) if picture.is_altitude_barometric(track) => {
+            (UNKNOWN, format!("; barometric altitude {altitude_m} m"))
+        }
+        altitude_m => (altitude_m.unwrap_or(UNKNOWN), String::new()),
+    };
     let (course_deg, speed_mps) = (track.course_deg(), track.speed_mps());
     let source_count = track.sources.len();
     [
@@ -61,7 +68,7 @@ fn format_track(track: &Track, scope: Scope, times: &str) -> String {
         format!(r#"<contact callsign="{id}{stale_label}{scope_label}"/>"#),
         format!(r#"<track course="{course_deg:.1}" speed="{speed_mps:.2}"/>"#),
         format!("<remarks>{scope_name} picture; age {observation_age_s} s; sources {source_count}"),
-        "</remarks></detail></event>".to_owned(),
+        format!("{altitude_remark}</remarks></detail></event>"),
     ]
     .concat()
 }

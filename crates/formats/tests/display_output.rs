@@ -3,7 +3,7 @@
 //! `tools/check_formats.py` checks the encodings themselves with independent decoders.
 
 use trackmesh_formats::{
-    asterix::{DataSource, PictureEncoder, Record, SystemTrack, decode_datagram},
+    asterix::{AltitudeKind, DataSource, PictureEncoder, Record, SystemTrack, decode_datagram},
     cot::EventEncoder,
 };
 use trackmesh_types::*;
@@ -131,6 +131,28 @@ fn trk_is_the_age_of_the_track_and_psr_that_of_its_observation() {
     let ages =
         [(0, 10), (1, 10), (64, 10), (65, 11), (70, 11)].map(|(s, id)| encode_track_age(s, id));
     assert_eq!(ages, [None, None, Some(255), Some(0), Some(20)]);
+}
+
+#[test]
+fn a_barometric_altitude_is_not_sent_as_geometric() {
+    for (has_barometric_altitude, kind, height) in [
+        (false, AltitudeKind::Geometric, r#"hae="762""#),
+        (true, AltitudeKind::Barometric, r#"hae="9999999""#),
+    ] {
+        let mut picture = build_picture(Scope::Global, [10]);
+        picture.tracks[0].altitude_m = Some(762);
+        picture.radars = vec![RadarCoverage {
+            has_barometric_altitude,
+            ..RadarCoverage::create_unheard(NodeId(4))
+        }];
+        let altitude =
+            decode_tracks(&create_encoder().encode_picture(&picture))[0].altitude.unwrap();
+        assert_eq!((altitude.kind, altitude.value_m.round()), (kind, 762.0));
+        let event =
+            String::from_utf8(EventEncoder::default().encode_picture(&picture).remove(0)).unwrap();
+        assert!(event.contains(height), "{event}");
+        assert_eq!(event.contains("barometric altitude 762 m"), has_barometric_altitude);
+    }
 }
 
 #[test]

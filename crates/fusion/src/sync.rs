@@ -35,6 +35,8 @@ pub struct SensorState {
     pub range_m: u32,
     pub track_count: u32,
     pub health: RadarHealth,
+    /// From the `SensorProfile`, for the `RadarCoverage`.
+    pub has_barometric_altitude: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -79,6 +79,7 @@ impl Network {
                 range_m: 100_000,
                 track_count: radar.number_by_target.len() as u32,
                 health: RadarHealth { feed_ok: true, ..RadarHealth::default() },
+                has_barometric_altitude: false,
             });
             loop {
                 let request = radar.labels.create_request(cycle, radar.boot, sensor, scope);

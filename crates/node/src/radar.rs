@@ -252,6 +252,10 @@ impl Radar {
                 clock_offset_ms: context.mesh.get_clock_error_ms(context.now) as i32,
                 next_hop: sink.next_hop,
             },
+            has_barometric_altitude: self
+                .last_list
+                .iter()
+                .any(|last| last.1.profile.has_barometric_altitude),
         });
         let request = self.labels.create_request(cycle, self.boot, sensor, sink.scope);
         let is_urgent = self.lacks_many_labels();

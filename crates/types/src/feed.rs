@@ -47,6 +47,8 @@ pub struct SensorProfile {
     /// The time from an observation until it can appear in a list.
     pub latency_s: f64,
     pub measures_altitude: bool,
+    /// Some of its altitudes are derived from air pressure, and are not geometric.
+    pub has_barometric_altitude: bool,
 }
 
 impl Default for SensorProfile {
@@ -56,6 +58,7 @@ impl Default for SensorProfile {
             scan_period_s: 1.0,
             latency_s: 0.0,
             measures_altitude: true,
+            has_barometric_altitude: false,
         }
     }
 }

@@ -148,6 +148,9 @@ pub struct RadarCoverage {
     pub position: Option<FixedPoint>,
     pub range_m: u32,
     pub domains: DomainSet,
+    /// Some of its altitudes are derived from air pressure, and are not geometric.
+    #[serde(default)]
+    pub has_barometric_altitude: bool,
     /// Cycles since the root last heard the radar, 0 if it did within the past second, or
     /// [`Self::NEVER_HEARD_AGE`].
     pub age_cycles: u32,
@@ -168,6 +171,7 @@ impl RadarCoverage {
             position: None,
             range_m: 0,
             domains: DomainSet::ALL,
+            has_barometric_altitude: false,
             age_cycles: Self::NEVER_HEARD_AGE,
             feed_ok: false,
             feed_fault: None,
@@ -235,6 +239,14 @@ impl Picture {
     pub fn find_track(&self, id: TrackId) -> Option<&Track> {
         let index = self.tracks.binary_search_by_key(&id, |track| track.id).ok()?;
         Some(&self.tracks[index])
+    }
+
+    /// Returns whether a barometric altitude may have entered that of `track`.
+    pub fn is_altitude_barometric(&self, track: &Track) -> bool {
+        track.sources.iter().any(|source| {
+            let index = self.radars.binary_search_by_key(&source.radar, |radar| radar.id);
+            index.is_ok_and(|index| self.radars[index].has_barometric_altitude)
+        })
     }
 
     /// Returns a copy with only the tracks that satisfy `predicate`. All ends and radars remain.

@@ -132,7 +132,11 @@ fn get_time_of_day_s(time: UnixTime) -> f64 {
 fn convert_track(track: &Track, picture: &Picture) -> SystemTrack {
     // `accuracy_m` is the root of the sum of the two variances.
     let variance = f64::from(track.accuracy_m).powi(2) / 2.0;
-    let kind = AltitudeKind::Geometric;
+    let kind = if picture.is_altitude_barometric(track) {
+        AltitudeKind::Barometric
+    } else {
+        AltitudeKind::Geometric
+    };
     SystemTrack {
         status: TrackStatus {
             is_single_sensor: track.sources.windows(2).all(|pair| pair[0].radar == pair[1].radar),

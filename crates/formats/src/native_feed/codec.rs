@@ -14,6 +14,7 @@ const VERSION_1_HEADER_BYTES: usize = 28;
 const PROFILE_SURFACE: u8 = 1;
 const PROFILE_AIR: u8 = 2;
 const PROFILE_ALTITUDE: u8 = 4;
+const PROFILE_BAROMETRIC: u8 = 8;
 const TRACK_BYTES: usize = 47;
 const FLAG_AIR: u8 = 1;
 const FLAG_ALTITUDE: u8 = 2;
@@ -80,7 +81,8 @@ fn put_profile(datagram: &mut Vec<u8>, profile: SensorProfile) {
     datagram.put_u8(
         (u8::from(profile.domains.surface) * PROFILE_SURFACE)
             | (u8::from(profile.domains.air) * PROFILE_AIR)
-            | (u8::from(profile.measures_altitude) * PROFILE_ALTITUDE),
+            | (u8::from(profile.measures_altitude) * PROFILE_ALTITUDE)
+            | (u8::from(profile.has_barometric_altitude) * PROFILE_BAROMETRIC),
     );
     datagram.put_f32(profile.scan_period_s as f32);
     datagram.put_f32(profile.latency_s as f32);
@@ -93,8 +95,9 @@ fn decode_profile(bytes: &mut &[u8]) -> Result<SensorProfile, FeedError> {
         scan_period_s: bytes.get_f32().into(),
         latency_s: bytes.get_f32().into(),
         measures_altitude: flags & PROFILE_ALTITUDE != 0,
+        has_barometric_altitude: flags & PROFILE_BAROMETRIC != 0,
     };
-    let is_valid = flags <= PROFILE_SURFACE | PROFILE_AIR | PROFILE_ALTITUDE
+    let is_valid = flags <= PROFILE_SURFACE | PROFILE_AIR | PROFILE_ALTITUDE | PROFILE_BAROMETRIC
         && [profile.scan_period_s, profile.latency_s].iter().all(|s| (0.0..=60.0).contains(s));
     is_valid.then_some(profile).ok_or(FeedError::Profile)
 }

@@ -142,6 +142,7 @@ impl ListReceiver {
             scan_period_s: config.scan_period_s.unwrap_or(profile.scan_period_s),
             latency_s: config.latency_s.unwrap_or(profile.latency_s),
             measures_altitude: config.measures_altitude.unwrap_or(profile.measures_altitude),
+            ..profile
         };
         TrackList { time, sensor_position, sensor_range_m, profile, tracks }
     }
@@ -156,6 +157,7 @@ impl ListReceiver {
             scan_period_s,
             latency_s: (self.observer.estimate_latency_s() - list_wait_s).max(0.0),
             measures_altitude: self.observer.has_altitude,
+            has_barometric_altitude: false,
         }
     }
 }

@@ -89,6 +89,9 @@ impl Sensor {
             if status.is_first && self.tracks.is_older(key, track.time) {
                 self.tracks.end_track(key);
             }
+            let altitude = record.altitude.filter(|_| track.altitude_m.is_some());
+            self.has_barometric_altitude |=
+                altitude.is_some_and(|a| a.kind == AltitudeKind::Barometric);
             self.update_track(now, key, track)?;
         } else {
             self.tracks.coast_track(now, key);

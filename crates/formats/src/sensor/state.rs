@@ -34,6 +34,7 @@ pub struct Sensor {
     pub(super) health: Health,
     /// One for each `NmeaInput`.
     pub(super) framers: [Framer; 2],
+    pub(super) has_barometric_altitude: bool,
     observer: ProfileObserver,
     /// The configured scan period, or the observed one as of the last list if that is longer.
     scan_period_s: f64,
@@ -49,6 +50,7 @@ impl Sensor {
             tracks: TrackTable::default(),
             health: Health::default(),
             framers: Default::default(),
+            has_barometric_altitude: false,
             observer: ProfileObserver::default(),
         }
     }
@@ -97,6 +99,7 @@ impl Sensor {
             scan_period_s: self.scan_period_s,
             latency_s: config.latency_s.max(self.observer.estimate_latency_s()),
             measures_altitude: config.measures_altitude.unwrap_or(self.observer.has_altitude),
+            has_barometric_altitude: self.has_barometric_altitude,
         }
     }
 

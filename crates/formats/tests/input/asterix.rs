@@ -85,6 +85,10 @@ fn only_a_height_that_no_ship_has_makes_an_aircraft() {
         let altitude_m = list.tracks[0].altitude_m.map(|altitude_m| altitude_m.round() as i32);
         assert_eq!((list.tracks[0].domain, altitude_m), expected, "case {index}");
         assert_eq!(list.profile.measures_altitude, altitude_m.is_some(), "case {index}");
+        assert_eq!(
+            list.profile.has_barometric_altitude,
+            item == flight_level && altitude_m.is_some()
+        );
         let surface = expected.0 == Surface || domain == "surface";
         assert_eq!(
             list.profile.domains,

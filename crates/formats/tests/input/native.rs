@@ -28,6 +28,7 @@ fn build_list(time_s: i64, track_count: u16) -> TrackList {
             scan_period_s: 4.0,
             latency_s: 0.5,
             measures_altitude: false,
+            has_barometric_altitude: true,
         },
         tracks,
     }

@@ -69,6 +69,7 @@ impl RadarState {
             range_m: coverage.range_m,
             track_count: 0,
             health,
+            has_barometric_altitude: coverage.has_barometric_altitude,
         };
         let sync_cycle = cycle - (u64::from(coverage.age_cycles) + 1);
         Self { sync_cycle, sensor: Some(sensor), has_all_labels: true, ..Self::new(0, sync_cycle) }
@@ -269,6 +270,7 @@ impl Registry {
                 position: (range_m > 0).then_some(position),
                 feed_ok: health.feed_ok,
                 feed_fault: health.feed_fault,
+                has_barometric_altitude: radar.sensor?.has_barometric_altitude,
                 ..RadarCoverage::create_watching(id, position, range_m)
             })
         });

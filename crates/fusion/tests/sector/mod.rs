@@ -221,6 +221,7 @@ impl Sector {
                 range_m: lists[index].sensor_range_m as u32,
                 track_count: lists[index].tracks.len() as u32,
                 health: RadarHealth { feed_ok: true, ..RadarHealth::default() },
+                has_barometric_altitude: false,
             });
             let request = radar.labels.create_request(cycle, radar.boot, sensor, Scope::Global);
             radar.labels.apply_update(&self.registry.handle_sync(id, &request, cycle).unwrap());

@@ -40,6 +40,7 @@ impl Detector {
                 scan_period_s: config.scan_period_s.max(1.0),
                 latency_s,
                 measures_altitude: config.measures_altitude,
+                has_barometric_altitude: false,
             },
             scan_phase_s,
             detection_share: config.detection_share,

@@ -58,11 +58,21 @@ fn hash_track(track: &Track, hasher: &mut ChunkHasher) {
 }
 
 fn hash_radar(radar: &RadarCoverage, hasher: &mut ChunkHasher) {
-    let RadarCoverage { id, position, range_m, domains, age_cycles, feed_ok, feed_fault, duty } =
-        *radar;
+    let RadarCoverage {
+        id,
+        position,
+        range_m,
+        domains,
+        has_barometric_altitude,
+        age_cycles,
+        feed_ok,
+        feed_fault,
+        duty,
+    } = *radar;
     (id, position.unwrap_or_default(), range_m, age_cycles, feed_ok).hash(hasher);
     let defaults = (true, DomainSet::ALL, None, Duty::OnDuty);
     hash_unless_default((position.is_some(), domains, feed_fault, duty), defaults, hasher);
+    hash_unless_default(has_barometric_altitude, false, hasher);
 }
 
 fn hash_unless_default<T: Hash + PartialEq>(value: T, default: T, hasher: &mut ChunkHasher) {

@@ -53,12 +53,16 @@ prop_compose! {
         id in any_id(),
         position in option::of(any_position()),
         (range_m, age_cycles, feed_ok) in any::<(u32, u32, bool)>(),
+        has_barometric_altitude in any::<bool>(),
         domains in any::<(bool, bool)>().prop_map(|(surface, air)| DomainSet { surface, air }),
         feed_fault in option::of(prop::sample::select(FeedFault::ALL.to_vec())),
         duty in prop_oneof![Just(Duty::OnDuty), Just(Duty::OffDuty)],
     ) -> RadarCoverage {
         let id = NodeId(id.0 as u16);
-        RadarCoverage { id, position, range_m, domains, age_cycles, feed_ok, feed_fault, duty }
+        RadarCoverage {
+            id, position, range_m, domains, has_barometric_altitude, age_cycles, feed_ok, feed_fault,
+            duty,
+        }
     }
 }
 
