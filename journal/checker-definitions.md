@@ -166,6 +166,7 @@ Simulated, with each scenario's own seed and separate channels.
 |---|---|---|
 | `small` | Every promise held. | 126 `false_coverage` in steps 0 to 2, and nothing else. |
 | `reference`, 60 s | Not compared. | 1,114 `false_coverage` in steps 0 to 2, and nothing else. |
+| `failures` | Not compared. | 54 `ghost`, 2,182 `ended_source_listed`, 20 `wrong_observation_age` and 1,120 `false_coverage`. |
 | `rejoin` | 23 violations of `exactly_once`, and 10 of `stable_ids`. | 28 and 16, of which 6 are `id_moved`; 247 `unrecognized`; `violation_share` 9.9 × 10⁻⁵; 153 `wrong_observation_age`; 256 `false_coverage`. |
 | `field` | It could not be generated. | `violation_share` 2.5 × 10⁻², mostly 94,435 duplicate tracks; 13 `id_moved`; 761 `ended_source_listed`; 5,180 `wrong_age`; 17% of the tracks beyond 3 `accuracy_m`. |
 

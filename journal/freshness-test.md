@@ -77,6 +77,9 @@ One alternative has 2% predicted and uses `w` over 7 m. It finds scattered track
 over 2.2 m. With only 25 km squares it missed 500 neighbouring tracks in the corridor, where many sources leave
 little noise and 500 are a small part of the square. Squares of 2 km find them.
 
+On the released product's recording of `reference`, a random 5% of predicted tracks raised an alarm in 50 of 50
+pictures, and about 500 scattered ones in 5 of 5. The unaltered `reference`, `narrowband`, `failures` and `field` raised none.
+
 A track gives no such sample if one of its sources has no new observation, as between two slow scans: a track that
 rests on that source is fresh, and lies on its prediction. A system that adds random jitter to its predictions
 evades this part of the test, and is left to the angles.

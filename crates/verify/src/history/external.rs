@@ -5,7 +5,7 @@ use std::{fs, io, path::Path};
 use serde::Deserialize;
 use trackmesh_types::NodeId;
 
-use super::{Fault, Interval, Loader, timeline::NodeEvent};
+use super::{Fault, Interval, loader::Loader, timeline::NodeEvent};
 use crate::{
     VerifyError,
     recording::{ClientId, FaultAction},
