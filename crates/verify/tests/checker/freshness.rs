@@ -108,3 +108,21 @@ fn reference_fails_with_500_late_tracks_that_are_called_fresh() {
         assert_eq!(list_alarm_steps(run), [4], "{name}");
     }
 }
+
+#[test]
+fn the_best_two_sources_are_fresh_among_slow_scans_and_misses() {
+    let mut scenario = Scenario::load(Path::new("small")).unwrap();
+    for (group, scan_period_s) in
+        scenario.radars.iter_mut().zip([1.0, 2.5, 5.0].into_iter().cycle())
+    {
+        (group.scan_period_s, group.miss_probability) = (scan_period_s, 0.1);
+        (group.latency_ms, group.error_scale) = ([0.0, 300.0], [1.0, 2.0]);
+    }
+    let report = Run::from_scenario(scenario, &Partition::default(), 2).verify();
+    let kinds = &report.promises.no_silent_drop.kinds;
+    assert!(
+        report.freshness.is_some() && !kinds.contains_key(&NotFresh),
+        "{}",
+        report.format_summary()
+    );
+}
