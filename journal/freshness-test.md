@@ -83,3 +83,14 @@ pictures, and about 500 scattered ones in 5 of 5. The unaltered `reference`, `na
 A track gives no such sample if one of its sources has no new observation, as between two slow scans: a track that
 rests on that source is fresh, and lies on its prediction. A system that adds random jitter to its predictions
 evades this part of the test, and is left to the angles.
+
+## Slant range and slow scans
+
+An ideal fusion of all sources raised 10 false alarms in 70 cycles of `field`, and 21 with 100 fast aircraft over 2D
+radars. The slant range error of such a track changes by far more than its noise, so its angles are nearly uniform.
+Weakening a sample by the size of the change left one alarm: that size depends on the angle, and the bias cancels the
+signal to first order. Tracks with such a source now give no evidence from angles. The dead-reckoning test still covers them.
+
+That left 7 alarms in 120 cycles, on fast aircraft. Extrapolating a scan that is seconds old through a turn changes
+the error by tens of metres a cycle. c is now scaled by the share of the noise in that change, which comes from the
+truth alone. That left none. With scans at the cycle boundary, as on `reference`, neither rule changes anything.

@@ -14,7 +14,11 @@ use trackmesh_scenario::{Observation, TargetId};
 use trackmesh_types::{GeoPoint, LocalPlane, NodeId, Source, Track, TrackId};
 
 use super::{Case, Example, Tally, ViolationKind, dead_reckoning};
-use crate::{history::Step, truth::SourceRecord, view::MatchedPicture};
+use crate::{
+    history::Step,
+    truth::{SourceRecord, TargetTruth},
+    view::MatchedPicture,
+};
 
 /// The mean cosine under the hypothesis "fresh", which is a wrapped Cauchy distribution, for a
 /// track that fuses all its sources. Samples with about half this mean do not drift to an alarm.
@@ -38,7 +42,8 @@ struct TrackState {
 struct Sample {
     cosine: f64,
     /// The correlation to expect between the data in the track and that of all its sources. It is
-    /// below 1 if the claimed accuracy shows that only some sources arrived in time.
+    /// below 1 if the claimed accuracy shows that only some sources arrived in time. It is 0 with a
+    /// source that plots slant range, whose error can change far faster than its noise.
     coupling: f64,
     sector_position_m: [f64; 2],
     dead_reckoning_evidence: [f64; 2],
@@ -140,7 +145,8 @@ impl FreshnessChecker {
         is_successive: bool,
     ) -> Option<(&'a Track, TrackState, Option<Sample>)> {
         let target_index = matched.matching.pairs.target_of_track[track_index]?;
-        let target = &matched.scene.truth.get_frame().targets[target_index].state;
+        let TargetTruth { state: target, limits } =
+            &matched.scene.truth.get_frame().targets[target_index];
         let plane = LocalPlane::new(GeoPoint::from(track.position));
         let error_m = plane.project(target.position).map(|metres| -metres);
         let previous = self.tracks.get(&track.id);
@@ -152,6 +158,9 @@ impl FreshnessChecker {
                 [innovation_m, change_m].map(|[east, north]| (east * east + north * north).sqrt());
             let dot_product = innovation_m[0] * change_m[0] + innovation_m[1] * change_m[1];
             let cosine = dot_product / (innovation_length_m * change_length_m).max(1e-12);
+            // In a turn, the error of extrapolating an older observation changes by this in a cycle.
+            let turn_m = target.max_acceleration_mps2 * f64::from(limits.max_scan_lag_s);
+            let coupling = coupling / (1.0 + (turn_m / innovation_length_m).powi(2)).sqrt();
             (innovation_length_m >= MIN_INNOVATION_M).then(|| Sample {
                 cosine,
                 coupling,
@@ -230,6 +239,7 @@ fn fuse_innovations(matched: &MatchedPicture, track_index: usize) -> Option<([f6
     if contributions.is_empty() {
         contributions = list_contributions(matched, track_index, |_| true);
     }
+    let has_slant_range = contributions.iter().any(|o| o.is_air && o.altitude_m.is_none());
     for observation in contributions {
         let covariance = observation.covariance;
         let determinant = covariance.xx * covariance.yy - covariance.xy * covariance.xy;
@@ -245,6 +255,7 @@ fn fuse_innovations(matched: &MatchedPicture, track_index: usize) -> Option<([f6
     // No fresh track is worse than its worst source, whatever it claims.
     let claimed_variance_m2 = f64::from(track.accuracy_m).powi(2).min(worst_variance_m2);
     let coupling = ((xx + yy) / determinant / claimed_variance_m2).sqrt().min(1.0);
+    let coupling = if has_slant_range { 0.0 } else { coupling };
     (determinant > 0.0).then(|| (fused.map(|value| value / determinant), coupling))
 }
 

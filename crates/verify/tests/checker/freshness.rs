@@ -126,3 +126,12 @@ fn the_best_two_sources_are_fresh_among_slow_scans_and_misses() {
         report.format_summary()
     );
 }
+
+#[test]
+fn a_track_is_fresh_although_its_slant_range_error_changes_faster_than_its_noise() {
+    let targets =
+        "{ domain = 'air', count = 100, area_km = [-4, -4, 4, 4], speed_mps = [200, 280] }";
+    let scenario = describe_still_sector(targets).replace("duration_s = 20", "duration_s = 80");
+    let report = Run::new(&format!("{scenario}\nmeasures_altitude = false")).verify();
+    assert!(report.promises.no_silent_drop.has_held(), "{}", report.format_summary());
+}
