@@ -144,7 +144,7 @@ impl Shared {
         let elapsed = decoded_at.elapsed();
         let time = clock::read_wall_clock().add_seconds(-elapsed.as_secs_f64());
         if is_shown {
-            let age_ms = 1e3 * time.seconds_since(picture.cycle.start_time());
+            let age_ms = 1e3 * time.seconds_since(picture.time);
             let mut newest = self.newest_receipt.lock().unwrap_or_else(PoisonError::into_inner);
             *newest = Some((Arc::clone(&picture), age_ms));
         }
