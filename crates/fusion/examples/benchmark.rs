@@ -1,7 +1,7 @@
 //! Times one cycle of fusion on one core, with no labels and no history.
 //!
 //! Five radars see every target, spread over 300 × 300 km at up to 15 m/s, with errors of about
-//! 15 × 50 m and 1 m/s. The time covers `Combiner::add_report` and `Combiner::flush`.
+//! 15 × 50 m and 1 m/s. The time covers one head and the root merge, from radar reports to the picture.
 //!
 //! Usage: `cargo run --release -p trackmesh-fusion --example benchmark -- [TARGETS] [SEED]
 //! [WIDTH_KM] [HEIGHT_KM]`
@@ -14,10 +14,10 @@ use std::{error::Error, f64::consts::TAU, time::Instant};
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_distr::StandardNormal;
 use rand_pcg::Pcg64;
-use trackmesh_fusion::Combiner;
+use trackmesh_fusion::{Combiner, Registry};
 use trackmesh_types::{
-    BiasEstimate, ClusterReport, Cycle, Domain, FixedPoint, GeoPoint, LocalPlane, NodeId,
-    RadarReport, ReportedTrack, Reporter, TrackKey,
+    BiasEstimate, Cycle, Domain, FixedPoint, GeoPoint, LocalPlane, NodeId, Picture, RadarReport,
+    ReportedTrack, Reporter, Scope, SourceAges, Track, TrackKey,
 };
 
 /// The allocator of the `trackmesh` program.
@@ -65,6 +65,9 @@ fn observe_targets(
             velocity_mps: [vx + error_vx, vy + error_vy],
             altitude_m: None,
             prediction_s: 0.0,
+            acceleration_mps2: 0.0,
+            is_steady: false,
+            ages: SourceAges::default(),
             range_sigma_m: 15.0 * scale,
             cross_range_sigma_m: 50.0 * scale,
             velocity_sigma_mps: scale,
@@ -74,20 +77,26 @@ fn observe_targets(
     let mut tracks: Vec<_> = targets.iter().enumerate().map(observe_target).collect();
     tracks.shuffle(rng);
     let reporter = Reporter { radar: NodeId(radar), boot: 1, label_version: Cycle(0) };
-    RadarReport { cycle: CYCLE, reporter, origin, bias: BiasEstimate::default(), tracks }
+    RadarReport {
+        cycle: CYCLE,
+        reporter,
+        origin,
+        bias: BiasEstimate::default(),
+        tracker_lag_s: 0.0,
+        tracks,
+    }
 }
 
 /// Returns the share of targets whose tracks are all in one fused track, and their RMS error.
-fn score_report(report: &ClusterReport, world: &LocalPlane, targets: &[Target]) -> (f64, f64) {
-    let plane = LocalPlane::new(report.origin.into());
-    let errors_m: Vec<f64> = (report.tracks.iter())
-        .filter(|track| track.claims.len() == usize::from(RADAR_COUNT))
-        .filter(|track| track.claims.iter().all(|claim| claim.key == track.claims[0].key))
-        .filter_map(|track| {
-            let TrackKey::Unlabelled(index) = track.claims[0].key else { return None };
-            let truth = world.unproject(targets[usize::from(index)].position_m);
-            Some(plane.unproject(track.estimate.position_m).distance_m(truth))
-        })
+fn score_picture(picture: &Picture, world: &LocalPlane, targets: &[Target]) -> (f64, f64) {
+    let compute_error_m = |track: &Track| {
+        let truth = world.unproject(targets[usize::from(track.sources[0].number)].position_m);
+        GeoPoint::from(track.position).to_ecef().distance_m(truth)
+    };
+    let errors_m: Vec<f64> = (picture.tracks.iter())
+        .filter(|track| track.sources.len() == usize::from(RADAR_COUNT))
+        .filter(|track| track.sources.iter().all(|s| s.number == track.sources[0].number))
+        .map(compute_error_m)
         .collect();
     let mean_square =
         errors_m.iter().map(|error| error * error).sum::<f64>() / errors_m.len() as f64;
@@ -116,22 +125,23 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut times_s = Vec::new();
     let mut result = None;
     for _ in 0..REPEAT_COUNT {
-        let (inputs, mut combiner) = (reports.clone(), Combiner::new());
+        let (mut inputs, mut combiner) = (reports.clone(), Combiner::default());
+        let mut registry = Registry::new(Scope::Global, None, 600);
         let start = Instant::now();
-        inputs.into_iter().for_each(|report| combiner.add_report(report));
-        let report = combiner.flush(CYCLE);
+        inputs.iter_mut().for_each(|report| combiner.add_report(report));
+        registry.add_report(&combiner.flush(CYCLE).ok_or("TARGETS must be at least 1")?);
+        result = Some(registry.build_picture(CYCLE));
         times_s.push(start.elapsed().as_secs_f64());
-        result = report;
     }
-    let report = result.ok_or("TARGETS must be at least 1")?;
-    let (correct_share, error_m) = score_report(&report, &world, &targets);
+    let picture = result.ok_or("REPEAT_COUNT must be at least 1")?;
+    let (correct_share, error_m) = score_picture(&picture, &world, &targets);
     times_s.sort_by(f64::total_cmp);
     println!(
         r#"{{"targets": {target_count}, "median_s": {:.5}, "min_s": {:.5}, "max_s": {:.5}, "fused_tracks": {}, "correct_fraction": {correct_share:.4}, "position_rmse_m": {error_m:.1}}}"#,
         times_s[REPEAT_COUNT / 2],
         times_s[0],
         times_s[REPEAT_COUNT - 1],
-        report.tracks.len(),
+        picture.tracks.len(),
     );
     Ok(())
 }

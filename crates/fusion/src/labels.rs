@@ -2,8 +2,10 @@
 
 use std::collections::VecDeque;
 
-use rustc_hash::{FxHashMap, FxHashSet};
-use trackmesh_types::{Boot, Cycle, RadarReport, Scope, TrackId, TrackKey, TrackNumber};
+use rustc_hash::FxHashMap;
+use trackmesh_types::{
+    Boot, Cycle, RadarReport, ReportedTrack, Scope, TrackId, TrackKey, TrackNumber,
+};
 
 use crate::sync::{
     EndedSource, LabelCursor, LabelUpdate, SensorState, SyncRequest, compute_label_digest,
@@ -12,7 +14,7 @@ use crate::sync::{
 /// Older ends are dropped. The digest then reveals their bindings, and they are reported again.
 const MAX_END_COUNT: usize = 16_384;
 /// A track must be listed in the picture after this many cycles and one more.
-pub(crate) const MAX_UNBOUND_CYCLES: u64 = 2;
+const MAX_UNBOUND_CYCLES: u64 = 2;
 /// A new root merge has data of nearly every track after this many cycles.
 const JOINING_CYCLES: u64 = 3;
 /// A root merge may start from a saved picture that is this much older than the last global reply.
@@ -23,8 +25,10 @@ struct Entry {
     label: Option<TrackId>,
     /// The last cycle whose list held the track.
     listed: Cycle,
-    /// The first cycle whose list held the track, until the root merge has bound it.
-    unbound_since: Option<Cycle>,
+    first_cycle: Cycle,
+    /// The last report had no data of the track.
+    was_coasting: bool,
+    is_tentative: bool,
     /// The cycle in which the track bypasses the heads.
     direct_cycle: Cycle,
     /// No later cycle is left for the data of the track.
@@ -45,6 +49,15 @@ struct End {
     confirmed: Option<Cycle>,
 }
 
+/// The tracks of a list that do not go to their heads.
+#[derive(Debug, Default)]
+pub struct WithheldTracks {
+    /// The root merge is missing them, so they bypass the heads.
+    pub direct: Vec<ReportedTrack>,
+    /// The label and the position of each track that has begun to coast.
+    pub coasting: Vec<(TrackId, [f64; 2])>,
+}
+
 #[derive(Debug, Default)]
 pub struct LabelTable {
     entries: FxHashMap<TrackNumber, Entry>,
@@ -56,8 +69,6 @@ pub struct LabelTable {
     scope: Option<Scope>,
     /// The value of `list_cycle` at the first update from `scope`.
     scope_cycle: Cycle,
-    /// That update answered an upload of all labels.
-    has_uploaded_all: bool,
     cursor: Option<LabelCursor>,
     /// The cursor after the last update from the global scope.
     global_cursor: Option<LabelCursor>,
@@ -77,7 +88,7 @@ impl LabelTable {
     ) -> Vec<(TrackNumber, TrackId)> {
         self.list_cycle = cycle;
         for number in numbers {
-            let create_entry = || Entry { unbound_since: Some(cycle), ..Entry::default() };
+            let create_entry = || Entry { first_cycle: cycle, ..Entry::default() };
             self.entries.entry(number).or_insert_with(create_entry).listed = cycle;
         }
         let ended: Vec<_> = self.entries.extract_if(|_, entry| entry.listed != cycle).collect();
@@ -88,35 +99,44 @@ impl LabelTable {
         ended.into_iter().filter_map(|(number, entry)| Some((number, entry.label?))).collect()
     }
 
-    pub fn get_key(&self, number: TrackNumber) -> TrackKey {
-        let label = self.entries.get(&number).and_then(|entry| entry.label);
-        label.map_or(TrackKey::Unlabelled(number), TrackKey::Labelled)
+    pub fn get_label(&self, number: TrackNumber) -> Option<TrackId> {
+        self.entries.get(&number)?.label
     }
 
-    /// Returns the first cycle of the track `number`, unless the root merge has bound it.
-    pub fn find_unbound_cycle(&self, number: TrackNumber) -> Option<Cycle> {
-        self.entries.get(&number)?.unbound_since
+    pub fn get_first_cycle(&self, number: TrackNumber) -> Option<Cycle> {
+        Some(self.entries.get(&number)?.first_cycle)
     }
 
-    /// Takes the tracks that are to bypass the heads out of `report`, if there are any.
-    pub fn extract_direct_tracks(&self, report: &mut RadarReport) -> Option<RadarReport> {
-        let entries = self.entries.iter().filter(|(_, entry)| entry.direct_cycle == report.cycle);
-        let keys: FxHashSet<_> = entries.map(|(&number, _)| self.get_key(number)).collect();
-        let tracks: Vec<_> =
-            report.tracks.extract_if(.., |track| keys.contains(&track.key)).collect();
-        (!tracks.is_empty()).then_some(RadarReport { tracks, ..*report })
+    /// Gives the tracks of `report` their keys, and takes out those that the heads do not get.
+    pub fn label_report(&mut self, report: &mut RadarReport) -> WithheldTracks {
+        let mut withheld = WithheldTracks::default();
+        report.tracks.retain_mut(|track| {
+            let Some(number) = track.key.get_number() else { return true };
+            let Some(entry) = self.entries.get_mut(&number) else { return true };
+            match entry.label {
+                None => {
+                    track.ages.held_cycles = report.cycle.cycles_since(entry.first_cycle) as u32
+                }
+                Some(label) if entry.is_tentative => track.key = TrackKey::Tentative(label, number),
+                Some(label) => track.key = TrackKey::Labelled(label),
+            }
+            let is_coasting = track.ages.coasting_cycles > 0;
+            let was_coasting = std::mem::replace(&mut entry.was_coasting, is_coasting);
+            if entry.direct_cycle == report.cycle {
+                withheld.direct.push(*track);
+                return false;
+            }
+            // The root needs even a coasting track once, to list it.
+            let Some(label) = entry.label.filter(|_| is_coasting) else { return true };
+            withheld.coasting.extend((!was_coasting).then_some((label, track.position_m)));
+            false
+        });
+        withheld
     }
 
     /// Returns whether a direct track of `cycle` has no time left for a detour to a head.
     pub fn is_last_attempt(&self, cycle: Cycle) -> bool {
         self.entries.values().any(|entry| entry.direct_cycle == cycle && entry.is_last_attempt)
-    }
-
-    /// Returns whether the radar has just joined a partition whose root knew none of its labels.
-    pub fn has_new_partition_root(&self) -> bool {
-        self.has_uploaded_all
-            && self.scope != Some(Scope::Global)
-            && self.list_cycle <= self.scope_cycle + JOINING_CYCLES
     }
 
     /// The labels include every binding up to the picture of this cycle.
@@ -159,8 +179,9 @@ impl LabelTable {
             scope: self.scope,
             cursor,
             ended: ends.map(to_ended_source).collect(),
-            has_overdue_track: (self.entries.values())
-                .any(|entry| entry.unbound_since == Some(self.list_cycle - MAX_UNBOUND_CYCLES)),
+            has_overdue_track: (self.entries.values()).any(|e| {
+                e.label.is_none() && e.first_cycle + MAX_UNBOUND_CYCLES == self.list_cycle
+            }),
             upload: needs_upload.then(|| uploaded.collect()),
         }
     }
@@ -176,10 +197,13 @@ impl LabelTable {
         }
         self.confirm_ends(update);
         if self.scope.replace(update.scope) != Some(update.scope) {
-            (self.scope_cycle, self.has_uploaded_all) = (self.list_cycle, self.has_mismatch);
+            self.scope_cycle = self.list_cycle;
         }
         for &(number, label) in &update.changes {
             self.set_label(number, label, update.scope);
+        }
+        for (number, entry) in &mut self.entries {
+            entry.is_tentative = update.tentative_numbers.binary_search(number).is_ok();
         }
         if let Some(numbers) = &update.direct_numbers {
             self.mark_direct_tracks(numbers, update.version);
@@ -215,9 +239,10 @@ impl LabelTable {
             }
         }
         for entry in self.entries.values_mut() {
-            let Some(cycle) = entry.unbound_since.filter(|&cycle| cycle < version) else {
+            let cycle = entry.first_cycle;
+            if entry.label.is_some() || cycle >= version {
                 continue;
-            };
+            }
             let is_last_attempt = cycle + MAX_UNBOUND_CYCLES < next_cycle;
             // While a network forms, a late label is no sign of a lost report.
             if is_last_attempt || cycle > self.scope_cycle + JOINING_CYCLES {
@@ -253,7 +278,6 @@ impl LabelTable {
             end.label = label;
         } else if let Some(entry) = self.entries.get_mut(&number) {
             (entry.label, entry.is_from_partition) = (label, scope != Scope::Global);
-            entry.unbound_since = None;
         } else {
             self.add_end(number, label, self.list_cycle);
         }

@@ -20,20 +20,17 @@ pub fn build_own_picture(report: &RadarReport, range_m: u32, labels: &LabelTable
         let point = plane.unproject(track.position_m);
         let velocity_mps = plane.map_axes_at(point).invert().apply(track.velocity_mps);
         Some(Track {
-            id: match labels.get_key(number) {
-                TrackKey::Labelled(label) => label,
-                TrackKey::Unlabelled(_) => {
-                    let first_cycle = labels.find_unbound_cycle(number).unwrap_or(cycle);
-                    TrackId(get_end_id(first_cycle).0 - 1 - u64::from(number))
-                }
-            },
+            id: labels.get_label(number).unwrap_or_else(|| {
+                let first_cycle = labels.get_first_cycle(number).unwrap_or(cycle);
+                TrackId(get_end_id(first_cycle).0 - 1 - u64::from(number))
+            }),
             domain: track.domain,
             position: point.to_geo_point().into(),
             velocity_dm_s: velocity_mps.map(|component| (component * 10.0).round() as i16),
             altitude_m: track.altitude_m.map(|altitude_m| altitude_m.round() as i32),
             accuracy_m: libm::hypot(track.range_sigma_m, track.cross_range_sigma_m).ceil() as u32,
-            age_cycles: 0,
-            observation_age_s: 0,
+            age_cycles: track.ages.coasting_cycles,
+            observation_age_s: track.prediction_s as u32,
             sources: [Source { radar, boot, number }].into(),
             origin: None,
         })

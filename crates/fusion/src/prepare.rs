@@ -2,16 +2,17 @@
 
 use trackmesh_types::{
     AxisMap, Bias, BiasEstimate, Covariance, Cycle, Domain, Estimate, FixedPoint, LocalPlane,
-    LocalTrack, RadarReport, ReportedTrack, Reporter, TrackKey, TrackList, TrackNumber, UnixTime,
+    LocalTrack, RadarReport, ReportedTrack, Reporter, SourceAges, TrackKey, TrackList, UnixTime,
 };
 
 use crate::{
-    CovarianceExt, add_prediction_error,
-    estimate::{add_scaled, dot, split_vector, subtract},
+    estimate::{CovarianceExt, add_scaled, dot, split_vector, subtract},
+    manoeuvres::ManoeuvreMonitor,
+    model::motion::add_extrapolation_error,
 };
 
-/// A track whose last update is older is not data: three scans of the slowest supported radar.
-const MAX_PREDICTION_S: f64 = 36.0;
+/// A time stamp that is further from the start of the cycle is an error of the feed.
+const MAX_PREDICTION_S: f64 = 3600.0;
 /// The range of every stated sigma. It keeps covariances invertible in double precision.
 const MIN_POSITION_SIGMA_M: f64 = 1.0;
 const MIN_VELOCITY_SIGMA_MPS: f64 = 0.05;
@@ -19,22 +20,28 @@ const MAX_SIGMA: f64 = 1e5;
 
 /// Builds the report of `list` for `cycle`, which starts at `cycle_start` on the radar's clock.
 ///
-/// Leaves out tracks with values that are not finite, or with an update time more than 36 s from
-/// `cycle_start`.
+/// Every key is `Unlabelled`. Tracks with values that are not finite are left out.
 pub fn prepare_report(
     list: &TrackList,
     cycle_start: UnixTime,
     cycle: Cycle,
     reporter: Reporter,
     bias: &BiasEstimate,
-    key_of: impl Fn(TrackNumber) -> TrackKey,
+    manoeuvres: &ManoeuvreMonitor,
 ) -> RadarReport {
     let origin = FixedPoint::from(list.sensor_position);
-    let correction = Correction::new(LocalPlane::new(origin.into()), cycle_start, bias.mean);
-    let correct_track = |track: &LocalTrack| correction.correct_track(track, key_of(track.number));
+    let correction = Correction::new(LocalPlane::new(origin.into()), cycle_start, bias);
+    let coasting_age_s = list.profile.compute_coasting_age_s();
+    let report_track = |track: &LocalTrack| {
+        let (acceleration_mps2, is_steady) = manoeuvres.describe_track(track.number);
+        let coasting_s = cycle_start.seconds_since(track.time) - coasting_age_s;
+        let ages = SourceAges { held_cycles: 0, coasting_cycles: coasting_s.ceil() as u32 };
+        ReportedTrack { acceleration_mps2, is_steady, ages, ..correction.correct_track(track) }
+    };
     let mut tracks = Vec::with_capacity(list.tracks.len());
-    tracks.extend(list.tracks.iter().map(correct_track).filter(is_usable));
-    RadarReport { cycle, reporter, origin, bias: *bias, tracks }
+    tracks.extend(list.tracks.iter().map(report_track).filter(is_usable));
+    let tracker_lag_s = manoeuvres.get_tracker_lag_s();
+    RadarReport { cycle, reporter, origin, bias: *bias, tracker_lag_s, tracks }
 }
 
 struct Correction {
@@ -42,20 +49,23 @@ struct Correction {
     cycle_start: UnixTime,
     rotation: AxisMap,
     offset_m: [f64; 2],
+    /// Of the sigmas of position and velocity.
+    error_scales: [f64; 2],
 }
 
 impl Correction {
-    fn new(plane: LocalPlane, cycle_start: UnixTime, bias: Bias) -> Self {
-        let (sin, cos) = libm::sincos(f64::from(bias.heading_deg).to_radians());
+    fn new(plane: LocalPlane, cycle_start: UnixTime, bias: &BiasEstimate) -> Self {
+        let (sin, cos) = libm::sincos(f64::from(bias.mean.heading_deg).to_radians());
         Self {
             plane,
-            cycle_start: cycle_start.add_seconds(bias.clock_s.into()),
+            cycle_start: cycle_start.add_seconds(bias.mean.clock_s.into()),
             rotation: AxisMap([[cos, -sin], [sin, cos]]),
-            offset_m: bias.position_m.map(f64::from),
+            offset_m: bias.mean.position_m.map(f64::from),
+            error_scales: bias.log_error_scale.map(|log_scale| libm::exp(log_scale.into())),
         }
     }
 
-    fn correct_track(&self, track: &LocalTrack, key: TrackKey) -> ReportedTrack {
+    fn correct_track(&self, track: &LocalTrack) -> ReportedTrack {
         let point = track.position.to_ecef();
         let axis_map = self.plane.map_axes_at(point);
         let observed_m = self.plane.project(point);
@@ -65,22 +75,27 @@ impl Correction {
         let corrected_m = subtract(self.rotation.apply(observed_m), self.offset_m);
         let velocity_mps = self.rotation.apply(axis_map.apply(track.velocity_mps));
         let prediction_s = self.cycle_start.seconds_since(track.time);
+        let [position_scale, velocity_scale] = self.error_scales;
         ReportedTrack {
-            key,
+            key: TrackKey::Unlabelled(track.number),
             domain: track.domain,
             position_m: add_scaled(corrected_m, prediction_s, velocity_mps),
             velocity_mps,
             altitude_m: track.altitude_m.filter(|_| track.domain == Domain::Air),
             prediction_s,
-            range_sigma_m: range_variance.max(0.0).sqrt(),
-            cross_range_sigma_m: (covariance.trace() - range_variance).max(0.0).sqrt(),
-            velocity_sigma_mps: track.velocity_sigma_mps,
-            altitude_sigma_m: track.altitude_sigma_m,
+            acceleration_mps2: 0.0,
+            is_steady: false,
+            ages: SourceAges::default(),
+            range_sigma_m: position_scale * range_variance.max(0.0).sqrt(),
+            cross_range_sigma_m: position_scale
+                * (covariance.trace() - range_variance).max(0.0).sqrt(),
+            velocity_sigma_mps: velocity_scale * track.velocity_sigma_mps,
+            altitude_sigma_m: position_scale * track.altitude_sigma_m,
         }
     }
 }
 
-/// Returns whether the state of `track` is finite and recent. `widen_track` bounds its sigmas.
+/// Returns whether the state of `track` is finite and plausible. `widen_track` bounds its sigmas.
 #[inline]
 pub(crate) fn is_usable(track: &ReportedTrack) -> bool {
     dot(track.position_m, track.position_m) < 4e12
@@ -100,7 +115,7 @@ fn to_variance(sigma: f64, minimum: f64) -> f64 {
 /// The variances of the bias that remains after a radar's correction.
 #[derive(Clone, Copy)]
 pub(crate) struct BiasVariance {
-    heading_rad2: f64,
+    pub heading_rad2: f64,
     position_m2: f64,
     clock_s2: f64,
 }
@@ -114,7 +129,7 @@ impl BiasVariance {
         }
     }
 
-    /// Returns the estimate of `track` with all of its errors: noise, bias and prediction.
+    /// Returns the estimate of `track` with the errors of noise, bias and a straight prediction.
     #[inline(always)]
     pub fn widen_track(&self, track: &ReportedTrack) -> Estimate {
         let (range_m, line_of_sight) = split_vector(track.position_m);
@@ -137,10 +152,10 @@ impl BiasVariance {
             velocity_variance: to_variance(track.velocity_sigma_mps, MIN_VELOCITY_SIGMA_MPS)
                 + self.heading_rad2 * velocity_product.trace(),
             altitude_variance: to_variance(track.altitude_sigma_m, MIN_POSITION_SIGMA_M),
+            observation_age_s: track.prediction_s,
+            is_steady: track.is_steady,
+            ..Estimate::default()
         };
-        if track.prediction_s == 0.0 {
-            return estimate;
-        }
-        add_prediction_error(&estimate, track.prediction_s)
+        add_extrapolation_error(&estimate, track.prediction_s)
     }
 }

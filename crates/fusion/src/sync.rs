@@ -4,7 +4,9 @@
 //! the two tables still differ, their digests do, and the radar uploads its table.
 
 use serde::{Deserialize, Serialize};
-use trackmesh_types::{Boot, Cycle, FixedPoint, RadarHealth, Scope, TrackId, TrackNumber};
+use trackmesh_types::{
+    Boot, Cycle, DomainSet, FixedPoint, RadarHealth, Scope, TrackId, TrackNumber,
+};
 
 /// A position in the sequence of one radar's bindings, ordered by their last change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -33,7 +35,12 @@ pub struct EndedSource {
 pub struct SensorState {
     pub position: FixedPoint,
     pub range_m: u32,
+    pub domains: DomainSet,
     pub track_count: u32,
+    /// The radar has had only its first few lists, so its next may hold many more tracks.
+    pub is_starting: bool,
+    /// Of the oldest observation in the list, rounded up.
+    pub max_observation_age_s: u32,
     pub health: RadarHealth,
     /// From the `SensorProfile`, for the `RadarCoverage`.
     pub has_barometric_altitude: bool,
@@ -67,6 +74,9 @@ pub struct LabelUpdate {
     /// The sender packs these separately.
     #[serde(skip)]
     pub changes: Vec<(TrackNumber, TrackId)>,
+    /// The sources to send with their own estimates from now on, sorted. Packed like `changes`.
+    #[serde(skip)]
+    pub tentative_numbers: Vec<TrackNumber>,
     /// Set if more changes follow the last one in `changes`.
     pub continuation: Option<LabelCursor>,
     /// The digest of all labels after `changes`, unless a later change is pending.

@@ -12,7 +12,6 @@ const SEEDS: std::ops::Range<u64> = 0..20;
 fn create_sector(seed: u64, targets: &[Target], hidden_count: usize) -> Sector {
     let buoys = (1..30).map(|index| Target::new([400.0 * f64::from(index) - 6e3, -3e3], [0.0; 2]));
     let mut sector = Sector::new(seed, 6, targets.iter().copied().chain(buoys).collect());
-    sector.reports_ranges = true;
     for radar in &mut sector.radars {
         radar.hidden_targets.extend(targets.len() - hidden_count..targets.len());
     }

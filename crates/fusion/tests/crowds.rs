@@ -19,15 +19,11 @@ fn draw_huddle(seed: u64, count: usize, spread_mps: f64) -> Vec<Target> {
     (0..count).map(|_| Target::new(draw_vector(40.0), draw_vector(spread_mps))).collect()
 }
 
-/// Returns the target of each track of the first picture, which names a single source of each.
+/// Runs until every track holds one target only, and returns the ID of each target.
 #[track_caller]
-fn find_first_targets(sector: &mut Sector) -> BTreeMap<TrackId, usize> {
-    let picture = sector.run_cycle();
-    assert!(picture.tracks.iter().all(|track| track.sources.len() == 1));
-    let targets: BTreeMap<_, _> =
-        picture.tracks.iter().map(|track| (track.id, sector.list_targets(track)[0])).collect();
-    assert_eq!(targets.values().collect::<BTreeSet<_>>().len(), sector.targets.len());
-    targets
+fn wait_for_pure_ids(sector: &mut Sector, cycle_count: usize) -> BTreeMap<TrackId, usize> {
+    let picture = sector.run_cycles(cycle_count);
+    sector.get_pure_ids(&picture).into_iter().zip(0..).collect()
 }
 
 #[track_caller]
@@ -48,11 +44,13 @@ fn create_sector(seed: u64, radar_count: usize, mut boats: Vec<Target>) -> Secto
 }
 
 #[test]
-fn boats_that_start_within_their_errors_keep_their_ids_as_they_part() {
+fn boats_that_start_within_their_errors_are_unmixed_without_a_new_id() {
     for seed in SEEDS {
         let mut sector = create_sector(seed, 8, draw_huddle(seed, 5, 1.5));
-        let expected = find_first_targets(&mut sector);
-        for _ in 0..250 {
+        let first_ids: BTreeSet<_> = sector.run_cycle().tracks.iter().map(|t| t.id).collect();
+        let expected = wait_for_pure_ids(&mut sector, 200);
+        assert!(expected.keys().eq(&first_ids), "seed {seed}");
+        for _ in 0..50 {
             let picture = sector.run_cycle();
             assert_targets_listed(&sector, &picture, &expected);
         }
@@ -60,21 +58,21 @@ fn boats_that_start_within_their_errors_keep_their_ids_as_they_part() {
 }
 
 #[test]
-fn a_track_lists_its_broken_anchor_until_the_radar_restarts_it() {
+fn breaks_among_boats_that_no_radar_can_separate_make_no_new_id() {
     for seed in SEEDS {
         let mut sector = create_sector(seed, 2, draw_huddle(seed, 3, 0.0));
-        let expected = find_first_targets(&mut sector);
+        let list_ids = |picture: Picture| picture.tracks.iter().map(|t| t.id).collect::<Vec<_>>();
+        let expected = list_ids(sector.run_cycle());
         for (radar, cycle_index) in (0..2).flat_map(|radar| (0..10).map(move |i| (radar, i))) {
             sector.radars[radar].hidden_targets =
                 (4..7).contains(&cycle_index).then_some(0).into_iter().collect();
-            let picture = sector.run_cycle();
-            assert_targets_listed(&sector, &picture, &expected);
+            assert_eq!(list_ids(sector.run_cycle()), expected, "seed {seed}");
         }
     }
 }
 
 #[test]
-fn averaged_samples_unmix_boats_that_one_cycle_cannot() {
+fn accumulated_evidence_unmixes_boats_that_one_cycle_cannot() {
     for seed in SEEDS {
         let boats = [0.0, 45.0, 90.0].map(|north| Target::new([0.0, north], [0.0; 2]));
         let mut sector = create_sector(seed, 8, boats.into());
@@ -118,7 +116,7 @@ fn a_target_that_turns_hard_during_a_break_resumes_its_id() {
 }
 
 #[test]
-fn a_crowd_on_the_edge_between_heads_settles_without_samples() {
+fn a_crowd_on_the_edge_between_heads_settles() {
     for seed in 0..5 {
         let mut rng = Pcg64::seed_from_u64(seed);
         let draw_boat = |_| {
@@ -126,7 +124,6 @@ fn a_crowd_on_the_edge_between_heads_settles_without_samples() {
             Target::new(position_m, [rng.random_range(-2.0..2.0), rng.random_range(-20.0..20.0)])
         };
         let mut sector = Sector::new(seed, 8, (0..300).map(draw_boat).collect());
-        sector.loses_samples = true;
         assert_eq!(sector.run_cycles(8).tracks.len(), 300, "seed {seed}");
     }
 }
@@ -137,7 +134,6 @@ fn clutter_of_two_radars_stays_apart_where_a_third_sees_nothing() {
         let clutter = [-2.5, 2.5].map(|east| Target::new([0.0; 2], [east, 0.0]));
         let mut sector = create_sector(seed, 3, clutter.into());
         sector.radars.iter_mut().for_each(|radar| radar.hidden_targets.extend([0, 1]));
-        sector.reports_ranges = true;
         sector.run_cycles(5);
         sector.targets.iter_mut().for_each(|target| target.position_m = [-1000.0, 0.0]);
         for index in 0..2 {
@@ -151,17 +147,14 @@ fn clutter_of_two_radars_stays_apart_where_a_third_sees_nothing() {
 }
 
 #[test]
-fn a_late_maintenance_delays_no_sample_request() {
-    let [expected_count, actual_count] = [false, true].map(|delays_maintenance| {
-        let count_samples = |seed| {
-            let mut sector = create_sector(seed, 8, draw_huddle(seed, 5, 0.0));
-            sector.run_cycle();
-            (sector.delays_maintenance, sector.sample_count) = (delays_maintenance, 0);
-            sector.run_cycle();
-            sector.sample_count
-        };
-        SEEDS.map(count_samples).sum::<usize>()
+fn only_sources_with_a_close_rival_stay_tentative() {
+    let [apart_count, close_count] = [2000.0, 10.0].map(|distance_m| {
+        let boats = [0.0, distance_m].map(|north| Target::new([0.0, north], [0.0; 2]));
+        let mut sector = create_sector(1, 4, boats.into());
+        sector.run_cycles(10);
+        sector.tentative_count = 0;
+        sector.run_cycle();
+        sector.tentative_count
     });
-    assert!(expected_count > 0);
-    assert_eq!(actual_count, expected_count);
+    assert_eq!((apart_count, close_count), (0, 8));
 }

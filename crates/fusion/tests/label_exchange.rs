@@ -53,21 +53,22 @@ impl Network {
     fn run_cycle(&mut self) -> Picture {
         self.cycle = self.cycle + 1;
         let (cycle, scope) = (self.cycle, self.registry.get_scope());
-        let mut combiner = Combiner::new();
+        let mut combiner = Combiner::default();
         for (index, radar) in self.radars.iter_mut().enumerate() {
             radar.labels.update_numbers(cycle, radar.number_by_target.values().copied());
             if !radar.is_cut_off && !self.rng.random_bool(self.loss) {
                 let mut report = create_report(NodeId(index as u16), radar, cycle);
-                let direct_report = radar.labels.extract_direct_tracks(&mut report);
+                let direct = radar.labels.label_report(&mut report).direct;
+                let direct_report = Some(RadarReport { tracks: direct, ..report });
                 let reports =
                     direct_report.into_iter().chain((!radar.has_dead_head).then_some(report));
-                reports.for_each(|report| combiner.add_report(report));
+                reports.for_each(|mut report| combiner.add_report(&mut report));
             }
         }
         self.registry.begin_cycle(cycle);
         combiner.flush(cycle).iter().for_each(|report| self.registry.add_report(report));
         let picture = self.registry.build_picture(cycle);
-        while self.registry.prepare_next_cycle() {}
+        self.registry.reassociate(cycle);
         for (index, radar) in self
             .radars
             .iter_mut()
@@ -77,6 +78,9 @@ impl Network {
             let sensor = Some(SensorState {
                 position: ORIGIN,
                 range_m: 100_000,
+                domains: DomainSet::ALL,
+                is_starting: false,
+                max_observation_age_s: 0,
                 track_count: radar.number_by_target.len() as u32,
                 health: RadarHealth { feed_ok: true, ..RadarHealth::default() },
                 has_barometric_altitude: false,
@@ -99,15 +103,13 @@ impl Network {
     fn assert_consistent(&self, picture: &Picture) {
         let fresh_tracks = picture.tracks.iter().filter(|track| !track.is_stale());
         let actual: BTreeSet<_> = fresh_tracks
-            .flat_map(|track| {
-                track.sources.iter().map(|&source| (source, TrackKey::Labelled(track.id)))
-            })
+            .flat_map(|track| track.sources.iter().map(|&source| (source, Some(track.id))))
             .collect();
         let expected = self.radars.iter().enumerate().flat_map(|(index, radar)| {
             radar.number_by_target.values().map(move |&number| {
                 (
                     Source { radar: NodeId(index as u16), boot: radar.boot, number },
-                    radar.labels.get_key(number),
+                    radar.labels.get_label(number),
                 )
             })
         });
@@ -117,12 +119,15 @@ impl Network {
 
 fn create_report(id: NodeId, radar: &Radar, cycle: Cycle) -> RadarReport {
     let tracks = radar.number_by_target.iter().map(|(&target, &number)| ReportedTrack {
-        key: radar.labels.get_key(number),
+        key: TrackKey::Unlabelled(number),
         domain: Domain::Surface,
         position_m: [f64::from(target % 50 + 1) * 1000.0, f64::from(target / 50) * 1000.0],
         velocity_mps: [0.0; 2],
         altitude_m: None,
         prediction_s: 0.0,
+        acceleration_mps2: 0.0,
+        is_steady: false,
+        ages: SourceAges::default(),
         range_sigma_m: 15.0,
         cross_range_sigma_m: 20.0,
         velocity_sigma_mps: 1.0,
@@ -135,6 +140,7 @@ fn create_report(id: NodeId, radar: &Radar, cycle: Cycle) -> RadarReport {
         reporter,
         origin: ORIGIN,
         bias: BiasEstimate::default(),
+        tracker_lag_s: 0.0,
         tracks: tracks.collect(),
     }
 }
@@ -162,7 +168,8 @@ fn ids_survive_loss_track_breaks_and_failovers() {
         let picture = network.run_cycle();
         network.radars[index].number_by_target.insert(target, 100 + round);
         if round % 17 == 0 {
-            network.registry = Registry::new(Scope::Global, Some(&picture), STALE_LIMIT_CYCLES);
+            network.registry =
+                Registry::new(Scope::Global, Some((&picture, None)), STALE_LIMIT_CYCLES);
         }
     }
     network.loss = 0.0;
@@ -213,7 +220,7 @@ fn a_partition_keeps_global_ids_and_the_root_replaces_its_own() {
     assert!(partial.tracks[5].id.is_partial());
     network.assert_consistent(&partial);
 
-    network.registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
+    network.registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
     let healed = network.run_cycles(2);
     assert_eq!(list_ids(&healed)[..5], list_ids(&saved));
     assert_eq!(healed.tracks[5].origin, Some(TrackOrigin::Replaces(partial.tracks[5].id)));
@@ -226,7 +233,7 @@ fn a_failover_does_not_delay_the_loss_of_a_track() {
     let ids = list_ids(&network.run_cycles(3));
     network.radars[0].number_by_target.remove(&0);
     let saved = network.run_cycles(5);
-    network.registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
+    network.registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
     network.radars[0].is_cut_off = true;
     assert_eq!(network.run_cycle().ended, [EndedTrack { id: ids[0], reason: EndReason::Lost }]);
 }
@@ -246,7 +253,7 @@ fn healing_uploads_only_the_ends_and_labels_of_the_partition() {
     let request = network.radars[0].labels.create_request(network.cycle, 0, None, Scope::Global);
     assert_eq!(request.upload, Some(vec![(400, saved.tracks[4].id)]));
     assert!(request.ended.iter().map(|end| end.number).eq([4]));
-    network.registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
+    network.registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
     let healed = network.run_cycles(2);
     assert_eq!(list_ids(&healed), list_ids(&saved));
     network.assert_consistent(&healed);
@@ -259,8 +266,8 @@ fn a_new_leader_sends_only_the_labels_of_the_last_saved_picture() {
     let request = network.radars[0].labels.create_request(network.cycle, 0, None, Scope::Global);
     network.radars[0].number_by_target.insert(60, 60);
     let saved = network.run_cycle();
-    let mut registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
-    registry.backdate_bindings(&saved, &earlier);
+    let mut registry =
+        Registry::new(Scope::Global, Some((&saved, Some(&earlier))), STALE_LIMIT_CYCLES);
     let request = SyncRequest { cycle: saved.cycle, ..request };
     let update = registry.handle_sync(NodeId(0), &request, saved.cycle).unwrap();
     assert_eq!(update.changes, [(60, saved.tracks[50].id)]);
@@ -289,7 +296,7 @@ fn a_track_that_broke_during_an_outage_of_the_root_resumes_its_id() {
     network.radars[0].number_by_target.insert(0, 100);
     network.run_cycles(8);
     // The end arrives one picture before the data of the restarted track.
-    network.registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
+    network.registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
     (network.radars[0].is_cut_off, network.radars[0].has_dead_head) = (false, true);
     network.run_cycles(2);
     network.radars[0].has_dead_head = false;
@@ -335,8 +342,8 @@ fn a_new_leader_merges_a_restart_that_its_predecessor_had_just_published() {
     let earlier = network.run_cycles(3);
     let saved = network.run_cycle();
     assert_eq!((earlier.tracks.len(), saved.tracks.len()), (2, 3));
-    network.registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
-    network.registry.backdate_bindings(&saved, &earlier);
+    network.registry =
+        Registry::new(Scope::Global, Some((&saved, Some(&earlier))), STALE_LIMIT_CYCLES);
     network.radars[0].loses_requests = false;
     assert_eq!(list_ids(&network.run_cycles(3)), expected_ids);
 }
@@ -350,8 +357,8 @@ fn new_tracks_whose_first_picture_is_long_delayed_leave_no_double() {
     for (index, radar) in network.radars.iter_mut().enumerate() {
         radar.number_by_target.insert(5, 5);
         radar.labels.update_numbers(network.cycle, radar.number_by_target.values().copied());
-        let mut combiner = Combiner::new();
-        combiner.add_report(create_report(NodeId(index as u16), radar, network.cycle));
+        let mut combiner = Combiner::default();
+        combiner.add_report(&mut create_report(NodeId(index as u16), radar, network.cycle));
         network.registry.add_report(&combiner.flush(network.cycle).unwrap());
     }
     network.cycle = network.cycle + 12;
@@ -393,7 +400,7 @@ fn the_ends_of_a_partition_survive_a_failover_just_after_healing() {
     saved.cycle = network.cycle;
     for _ in 0..2 {
         // The first leader takes the upload, and fails before it has saved the effect.
-        network.registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
+        network.registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
         network.run_cycle();
     }
     assert_eq!(list_ids(&network.run_cycles(3)), list_ids(&saved));
@@ -410,8 +417,8 @@ fn late_reports_of_a_new_boot_resume_the_tracks_of_the_old_one() {
     // another head.
     let request = network.radars[0].labels.create_request(network.cycle, 1, None, Scope::Global);
     network.registry.handle_sync(NodeId(0), &request, network.cycle);
-    let mut combiner = Combiner::new();
-    combiner.add_report(create_report(NodeId(0), &network.radars[0], network.cycle - 1));
+    let mut combiner = Combiner::default();
+    combiner.add_report(&mut create_report(NodeId(0), &network.radars[0], network.cycle - 1));
     network.registry.add_report(&combiner.flush(network.cycle - 1).unwrap());
     assert_eq!(list_ids(&network.run_cycle()), expected_ids);
 }
@@ -438,7 +445,7 @@ fn a_listed_source_of_an_earlier_boot_does_not_unbind_its_radar_in_a_failover() 
     let mut sources = saved.tracks[0].sources.to_vec();
     sources[0].boot = 1;
     saved.tracks[0].sources = sources.into();
-    let mut registry = Registry::new(Scope::Global, Some(&saved), STALE_LIMIT_CYCLES);
+    let mut registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
     let picture = registry.build_picture(saved.cycle + 1);
     let source_counts: Vec<_> = picture.tracks.iter().map(|track| track.sources.len()).collect();
     assert_eq!(source_counts, [1, 2, 2, 2, 2]);

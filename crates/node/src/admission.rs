@@ -1,6 +1,6 @@
 //! Paces the new tracks that a head sends while a network forms on radios that cannot carry all.
 //!
-//! At a cold start the claims and the labels are ten times the size of a steady cycle. If frames
+//! At a cold start the new sources and their labels are ten times the size of a steady cycle. If frames
 //! expire at random, each cycle repeats the whole burst and the root associates on partial data.
 //!
 //! The surface is divided into tiles, which take turns. All heads use the same tiles, so the parts
@@ -9,8 +9,8 @@
 
 use rustc_hash::FxHashMap;
 use trackmesh_types::{
-    Claim, ClusterReport, ClusterTrack, Cycle, Estimate, GeoPoint, LocalPlane, NetworkTotals,
-    NodeId, TrackKey,
+    ClusterReport, ClusterTrack, Cycle, Estimate, GeoPoint, LocalPlane, Member, NetworkTotals,
+    NodeId, TrackNumber,
 };
 
 /// The new sources that the root tier takes in each cycle, for each bit/s of its radios.
@@ -35,8 +35,8 @@ pub fn compute_share(totals: NetworkTotals, sink_rate_bit_s: f64) -> f64 {
 pub struct Admission {
     /// The number of cycles in which every tile has one turn.
     phase_count: u64,
-    /// When each source was last claimed.
-    claimed_cycles: FxHashMap<(NodeId, TrackKey), Cycle>,
+    /// When each source was last sent.
+    sent_cycles: FxHashMap<(NodeId, Option<TrackNumber>), Cycle>,
     cycle: Cycle,
 }
 
@@ -44,7 +44,7 @@ impl Admission {
     pub fn new() -> Self {
         Self {
             phase_count: INITIAL_PHASE_COUNT,
-            claimed_cycles: FxHashMap::default(),
+            sent_cycles: FxHashMap::default(),
             cycle: Cycle(0),
         }
     }
@@ -65,14 +65,14 @@ impl Admission {
     pub fn limit_report(&mut self, report: &mut ClusterReport, unlabelled_count: u32) {
         let cycle = report.cycle;
         if std::mem::replace(&mut self.cycle, cycle) != cycle {
-            self.claimed_cycles.retain(|_, claimed| *claimed + MEMORY_CYCLES > cycle);
+            self.sent_cycles.retain(|_, sent| *sent + MEMORY_CYCLES > cycle);
         }
         if !self.is_paced() || unlabelled_count <= MAX_UNPACED_COUNT {
             return;
         }
         let plane = LocalPlane::new(report.origin.into());
-        report.tracks.retain_mut(|track| {
-            track.claims.is_empty() || {
+        report.tracks.retain(|track| {
+            track.label.is_some() || {
                 let is_due = self.is_due(&plane, &track.estimate, cycle);
                 self.admit_track(track, cycle, is_due)
             }
@@ -90,31 +90,17 @@ impl Admission {
         })
     }
 
-    /// Returns whether to send `track`, and removes the claims whose labels are under way.
-    fn admit_track(&mut self, track: &mut ClusterTrack, cycle: Cycle, is_due: bool) -> bool {
-        let find_cycle = |claim: &Claim| self.claimed_cycles.get(&get_source_name(claim)).copied();
-        let is_awaited = |claim: &Claim| {
-            find_cycle(claim).is_some_and(|claimed| claimed + LABEL_DELAY_CYCLES > cycle)
-        };
-        let is_labelled = |claim: &Claim| matches!(claim.key, TrackKey::Labelled(_));
-        // Such a track has an ID already, and costs no new label.
-        if track.label.is_none() && track.claims.iter().any(is_labelled) {
-            return true;
+    /// Returns whether to send the unlabelled `track`.
+    fn admit_track(&mut self, track: &ClusterTrack, cycle: Cycle, is_due: bool) -> bool {
+        let names = track.members.iter().map(get_source_name);
+        let sent_cycles = names.clone().filter_map(|name| self.sent_cycles.get(&name));
+        let is_majority = |count: usize| 2 * count > track.members.len();
+        let awaited = sent_cycles.clone().filter(|&&sent| sent + LABEL_DELAY_CYCLES > cycle);
+        // The root may have a repeated track already, which would otherwise grow too old.
+        if is_majority(awaited.count()) || !(is_due || is_majority(sent_cycles.count())) {
+            return false;
         }
-        if track.label.is_some() {
-            track.claims.retain(|claim| !is_awaited(claim));
-        } else {
-            let is_majority = |count: usize| 2 * count > track.claims.len();
-            // The root may have this track already, which would then grow too old.
-            let is_repeated = is_majority(track.claims.iter().filter_map(find_cycle).count());
-            if is_majority(track.claims.iter().filter(|claim| is_awaited(claim)).count())
-                || !(is_repeated || is_due)
-            {
-                return false;
-            }
-        }
-        self.claimed_cycles
-            .extend(track.claims.iter().map(|claim| (get_source_name(claim), cycle)));
+        self.sent_cycles.extend(names.map(|name| (name, cycle)));
         true
     }
 }
@@ -127,8 +113,8 @@ fn compute_phase(position: GeoPoint, phase_count: u64) -> u64 {
     ((row + column) as i64).rem_euclid(phase_count as i64) as u64
 }
 
-fn get_source_name(claim: &Claim) -> (NodeId, TrackKey) {
-    (claim.reporter.radar, claim.key)
+fn get_source_name(member: &Member) -> (NodeId, Option<TrackNumber>) {
+    (member.reporter.radar, member.number)
 }
 
 #[cfg(test)]
@@ -140,26 +126,19 @@ mod tests {
     use super::*;
 
     fn create_estimate(east_m: f64) -> Estimate {
-        Estimate {
-            domain: Domain::Surface,
-            position_m: [east_m, 100.0],
-            velocity_mps: [0.0; 2],
-            altitude_m: None,
-            position_covariance: Covariance::default(),
-            velocity_variance: 1.0,
-            altitude_variance: 1.0,
-        }
+        Estimate { position_m: [east_m, 100.0], ..Estimate::default() }
     }
 
     /// Returns the numbers of the tracks that pass, out of a row of tracks 90 m apart with two
-    /// claims each.
+    /// sources each.
     fn admit_tracks(admission: &mut Admission, cycle: u64, numbers: Range<u16>) -> Vec<u16> {
         let create_track = |number: u16| ClusterTrack {
             label: None,
             estimate: create_estimate(90.0 * f64::from(number)),
-            claims: Vec::from([1, 2].map(|radar| Claim {
+            members: Vec::from([1, 2].map(|radar| Member {
                 reporter: Reporter { radar: NodeId(radar), boot: 1, label_version: Cycle(0) },
-                key: TrackKey::Unlabelled(number),
+                number: Some(number),
+                ages: SourceAges::default(),
             })),
         };
         let tracks = numbers.map(create_track).collect();

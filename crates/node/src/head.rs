@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use rustc_hash::{FxBuildHasher, FxHashSet};
+use rustc_hash::FxHashSet;
 use trackmesh_fusion::{Combiner, get_bias_prior};
 use trackmesh_mesh::{Destination, Priority};
 use trackmesh_types::{
@@ -30,7 +30,7 @@ use crate::{
 /// little accuracy, and follow in supplements only if the first report lacks their targets.
 const FIRST_REPORT_SHARE: f64 = 0.88;
 /// With more unlabelled tracks than this share, the head waits until reports stop arriving.
-/// Association on a part of the radars makes doubles that take the root many cycles to remove.
+/// A proposal from a part of the radars would miss its rivals.
 const MAX_UNLABELLED_SHARE: f64 = 0.25;
 /// Reports count as having stopped after a retransmission and the airtime of `QUIET_BITS`.
 const RETRANSMISSION_TIME: Duration = Duration::from_millis(25);
@@ -40,9 +40,9 @@ const MAX_FIRST_REPORT_TIME: Duration = Duration::from_millis(700);
 const MAX_OVERDUE_REPORT_TIME: Duration = Duration::from_millis(250);
 /// Tracks that arrive within this time share a supplement.
 const SUPPLEMENT_DELAY: Duration = Duration::from_millis(2);
-/// With more claims than this, and than 5% of its load, a report is part of a burst.
-const MIN_BURST_CLAIM_COUNT: usize = 200;
-/// The next report does not replace a burst, whose claims a paced head repeats only later.
+/// With more new sources than this, and than 5% of its load, a report is part of a burst.
+const MIN_BURST_SOURCE_COUNT: usize = 200;
+/// The next report does not replace a burst, whose sources a paced head repeats only later.
 const BURST_REPORT_LIFETIME: Duration = Duration::from_millis(2300);
 /// A paced head sends no bias statistics for this long after it has sent some.
 const STATISTICS_PAUSE_CYCLES: u64 = 2;
@@ -59,8 +59,6 @@ struct CycleState {
     has_flushed: bool,
     /// The local tracks of radars that have no estimate of their bias yet.
     uncalibrated_count: u32,
-    /// A track can arrive twice, in different messages, if a report was redirected or resent.
-    seen_tracks: FxHashSet<(NodeId, TrackKey)>,
     sent_labels: FxHashSet<TrackId>,
     ended_labels: Vec<TrackId>,
     origin: FixedPoint,
@@ -126,7 +124,7 @@ impl Head {
             quiet_time: RETRANSMISSION_TIME
                 + Duration::from_secs_f64(QUIET_BITS / radio_rate_bit_s),
             decoder: ReportDecoder::default(),
-            combiner: Combiner::new(),
+            combiner: Combiner::default(),
             admission: Admission::new(),
             encoder: ReportEncoder::new(id),
             cycles: BTreeMap::new(),
@@ -200,18 +198,13 @@ impl Head {
             has_overdue_tracks: false,
             has_flushed: false,
             uncalibrated_count: 0,
-            seen_tracks: FxHashSet::with_capacity_and_hasher(
-                previous_load.unwrap_or(0) as usize,
-                FxBuildHasher,
-            ),
             sent_labels: FxHashSet::default(),
             ended_labels: Vec::new(),
             origin: report.origin,
         });
         // A fallback head may have combined overdue tracks of its own earlier in the cycle.
         state.is_head = state.is_head || clustering.is_head(cycle);
-        let radar = report.reporter.radar;
-        report.tracks.retain(|track| state.seen_tracks.insert((radar, track.key)));
+        self.combiner.add_report(&mut report);
         let is_unlabelled = |track: &&ReportedTrack| matches!(track.key, TrackKey::Unlabelled(_));
         state.load += report.tracks.len() as u32;
         state.unlabelled_count += report.tracks.iter().filter(is_unlabelled).count() as u32;
@@ -232,7 +225,6 @@ impl Head {
                 .collect();
             clustering.record_load(cycle, &compute_positions(&report), &velocities);
         }
-        self.combiner.add_report(report);
     }
 
     /// Call it after `handle_report` for overdue tracks of `cycle`.
@@ -247,9 +239,6 @@ impl Head {
     pub fn handle_timeout(&mut self, context: &mut Context, clustering: &Clustering) {
         for (&cycle, state) in &mut self.cycles {
             if context.is_due(state.flush_deadline) {
-                if self.admission.is_paced() && !state.has_flushed && !state.is_labelled() {
-                    self.combiner.align_radars(cycle);
-                }
                 let empty_report =
                     || ClusterReport { cycle, origin: state.origin, tracks: Vec::new() };
                 let mut report = self.combiner.flush(cycle).unwrap_or_else(empty_report);
@@ -328,14 +317,10 @@ fn send_report(
     context: &mut Context,
     encoder: &mut ReportEncoder<ClusterMessage>,
     state: &mut CycleState,
-    mut report: ClusterReport,
+    report: ClusterReport,
 ) {
-    // Sorted claims take fewer bits.
-    for track in &mut report.tracks {
-        track.claims.sort_unstable_by_key(|claim| claim.reporter.radar);
-    }
     let cycle = report.cycle;
-    if count_claims(&report) > MIN_BURST_CLAIM_COUNT.max(state.load as usize / 20) {
+    if count_new_sources(&report) > MIN_BURST_SOURCE_COUNT.max(state.load as usize / 20) {
         // A network that is forming overloads the root radios, so the base would likely be lost.
         encoder.suspend_bases(None, cycle + 1);
     }
@@ -360,13 +345,14 @@ fn send_message(
     let mut parts = encoder.encode(None, message, max_bytes);
     tracing::trace!(cycle = %message.report.cycle, track_count = message.report.tracks.len(), part_count = parts.len(), "sending a report");
     rotate_for_cycle(&mut parts, message.report.cycle);
-    let is_burst = count_claims(&message.report) > MIN_BURST_CLAIM_COUNT;
+    let is_burst = count_new_sources(&message.report) > MIN_BURST_SOURCE_COUNT;
     let lifetime = if is_burst { BURST_REPORT_LIFETIME } else { REPORT_LIFETIME };
     for bytes in parts {
         context.mesh.send(context.now, Destination::Sink, Priority::Tracks, lifetime, bytes);
     }
 }
 
-fn count_claims(report: &ClusterReport) -> usize {
-    report.tracks.iter().map(|track| track.claims.len()).sum()
+fn count_new_sources(report: &ClusterReport) -> usize {
+    let new_tracks = report.tracks.iter().filter(|track| track.label.is_none());
+    new_tracks.map(|track| track.members.len()).sum()
 }

@@ -129,7 +129,7 @@ pub fn wrap_detoured(head: NodeId, attempt: Attempt, payload: &[u8]) -> Vec<u8> 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
     SyncRequest(SyncRequest),
-    SyncReply(SyncReply),
+    SyncReply(Box<SyncReply>),
     HeadSummary(HeadSummary),
     PictureRequest(PictureRequest),
     PictureReply(PictureReply),
@@ -139,9 +139,6 @@ pub enum Message {
     ResendClusterReport(ResendRequest),
     /// Asks a head for full tracks in the next cycle, when a resend would be of no use.
     ResetClusterBase,
-    /// Answers `SyncReply::sample_request`: one message of a radar report without a base.
-    /// With one ended label, it is instead the last sample of that track, for a partition root.
-    Samples(Vec<u8>),
     /// Tells a radar that its message has not been taken in by the head that it was sent to.
     RedirectRadarReport(ResendRequest, Attempt),
     /// To the sink: a report of `radar` has arrived through the root tier.
@@ -193,8 +190,8 @@ pub struct SyncReply {
     /// `None` until the root merge has evidence, so that the radar keeps its estimate.
     pub bias: Option<BiasEstimate>,
     pub totals: Option<NetworkTotals>,
-    /// The local tracks that the root merge needs for its review, from `encode_track_numbers`.
-    pub sample_request: Vec<u8>,
+    /// `labels.tentative_numbers`, from `encode_track_numbers`.
+    pub packed_tentative_numbers: Vec<u8>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -502,10 +502,7 @@ impl Roles {
             Payload::ClusterReport
             | Payload::Detoured { .. }
             | Payload::Message(
-                Message::SyncRequest(_)
-                | Message::HeadSummary(_)
-                | Message::Samples(_)
-                | Message::DetourReceipt { .. },
+                Message::SyncRequest(_) | Message::HeadSummary(_) | Message::DetourReceipt { .. },
             ) => {
                 self.sink.handle_payload(context, origin, &bytes);
             }
@@ -527,7 +524,7 @@ impl Roles {
                     self.head.set_totals(context, totals);
                 }
                 if let Some(radar) = &mut self.radar {
-                    radar.handle_sync_reply(context, reply);
+                    radar.handle_sync_reply(context, *reply);
                 }
             }
             Payload::Message(Message::Edit(message)) => {

@@ -4,21 +4,21 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use trackmesh_fusion::{
-    LabelTable, SensorState, TurnMonitor, build_own_picture, get_bias_prior, prepare_report,
+    LabelTable, ManoeuvreMonitor, SensorState, build_own_picture, get_bias_prior, prepare_report,
 };
 use trackmesh_mesh::{Destination, Priority};
 use trackmesh_types::{
-    BiasEstimate, Boot, Cycle, Ecef, GeoPoint, Instant, NodeId, Picture, RadarHealth, RadarReport,
-    Reporter, TrackId, TrackKey, TrackList, TrackNumber, UnixTime,
+    BiasEstimate, Boot, Cycle, DomainSet, Ecef, GeoPoint, Instant, LocalPlane, NodeId, Picture,
+    RadarHealth, RadarReport, Reporter, TrackId, TrackList, UnixTime,
 };
-use trackmesh_wire::{RadarMessage, ReportEncoder, decode_label_changes, decode_track_numbers};
+use trackmesh_wire::{decode_label_changes, decode_track_numbers};
 
 use crate::{
     Stage,
     admission::compute_share,
     clustering::Clustering,
     context::Context,
-    dispatch::{Dispatcher, get_max_report_bytes, withhold_report},
+    dispatch::{Dispatcher, withhold_report},
     feed::{CycleList, Feed},
     message::{Message, SyncReply},
 };
@@ -34,10 +34,6 @@ const URGENT_REPLY_TIMEOUT: Duration = Duration::from_millis(1300);
 const SECOND_SYNC_TIME: Duration = Duration::from_millis(930);
 /// While a paced network lacks labels, radios are congested for this long after each list.
 const BURST_DURATION: Duration = Duration::from_secs(1);
-/// The root merge takes no older samples.
-const MAX_SAMPLE_AGE_CYCLES: u64 = 2;
-/// The most ended tracks of one list whose last samples are kept.
-const MAX_LAST_SAMPLE_COUNT: usize = 8;
 /// For this many lists a radar sends nothing that has no head. When a whole network starts at
 /// once, its raw tracks would congest the root radios and delay the first election.
 const ELECTION_LIST_COUNT: u64 = 2;
@@ -47,7 +43,7 @@ pub struct Radar {
     pub dispatcher: Dispatcher,
     labels: LabelTable,
     bias: BiasEstimate,
-    turns: TurnMonitor,
+    manoeuvres: ManoeuvreMonitor,
     sync_deadline: Instant,
     /// Until when the reply to an urgent request may still arrive.
     reply_deadline: Instant,
@@ -63,8 +59,6 @@ pub struct Radar {
     /// The start of the cycle of `last_list`, on the clock of the sensor.
     cycle_start: UnixTime,
     pub feed: Feed,
-    /// One message for each labelled track that has just ended, with its label.
-    last_samples: Vec<RadarMessage>,
 }
 
 impl Radar {
@@ -74,7 +68,7 @@ impl Radar {
             dispatcher: Dispatcher::new(id),
             labels: LabelTable::default(),
             bias: get_bias_prior(),
-            turns: TurnMonitor::default(),
+            manoeuvres: ManoeuvreMonitor::default(),
             sync_deadline: Instant::NEVER,
             reply_deadline: Instant(0),
             has_skipped_request: false,
@@ -84,7 +78,6 @@ impl Radar {
             last_list: None,
             cycle_start: UnixTime(0),
             feed: Feed::default(),
-            last_samples: Vec::new(),
         }
     }
 
@@ -101,16 +94,20 @@ impl Radar {
         &mut self,
         context: &mut Context,
         clustering: &mut Clustering,
-        CycleList { cycle, mut list, cycle_start }: CycleList,
+        CycleList { cycle, list, cycle_start }: CycleList,
     ) -> Option<RadarReport> {
         context.mesh.set_position(list.sensor_position);
-        self.turns.widen_list(&mut list);
-        let ended_tracks = self.update_labels(context, cycle, &list);
-        self.send_last_samples(context);
+        self.manoeuvres.observe_list(&list, self.bias.log_error_scale[1]);
+        let mut ended_tracks = self.update_labels(cycle, &list);
         self.cycle_start = cycle_start;
-        let mut report =
-            self.create_report(context, cycle, &list, |number| self.labels.get_key(number));
-        let direct_report = self.labels.extract_direct_tracks(&mut report);
+        let mut report = self.create_report(context, cycle, &list);
+        let withheld = self.labels.label_report(&mut report);
+        let plane = LocalPlane::new(report.origin.into());
+        let coasting = withheld.coasting.into_iter();
+        ended_tracks
+            .extend(coasting.map(|(label, position_m)| (label, plane.unproject(position_m))));
+        let direct_report = (!withheld.direct.is_empty())
+            .then_some(RadarReport { tracks: withheld.direct, ..report });
         self.list_count += 1;
         if self.is_paced() && self.has_election_ended(context) && self.lacks_many_labels() {
             context.mesh.expect_burst(BURST_DURATION);
@@ -143,42 +140,25 @@ impl Radar {
     /// Returns the picture of this radar alone, if it has a list of the current cycle.
     pub fn build_own_picture(&self, context: &Context) -> Option<Picture> {
         let (cycle, list) = self.last_list.as_ref().filter(|last| last.0 == context.get_cycle())?;
-        let report = self.create_report(context, *cycle, list, TrackKey::Unlabelled);
+        let report = self.create_report(context, *cycle, list);
         let range_m = list.sensor_range_m as u32;
         Some(build_own_picture(&report, range_m, &self.labels))
     }
 
-    fn create_report(
-        &self,
-        context: &Context,
-        cycle: Cycle,
-        list: &TrackList,
-        get_key: impl Fn(TrackNumber) -> TrackKey,
-    ) -> RadarReport {
+    fn create_report(&self, context: &Context, cycle: Cycle, list: &TrackList) -> RadarReport {
         let reporter = Reporter {
             radar: context.id,
             boot: self.boot,
             label_version: self.labels.get_version(),
         };
-        prepare_report(list, self.cycle_start, cycle, reporter, &self.bias, get_key)
+        prepare_report(list, self.cycle_start, cycle, reporter, &self.bias, &self.manoeuvres)
     }
 
     /// Returns the label and the last position of each labelled track that has ended.
-    fn update_labels(
-        &mut self,
-        context: &Context,
-        cycle: Cycle,
-        list: &TrackList,
-    ) -> Vec<(TrackId, Ecef)> {
+    fn update_labels(&mut self, cycle: Cycle, list: &TrackList) -> Vec<(TrackId, Ecef)> {
         let numbers = list.tracks.iter().map(|track| track.number);
         let ended: FxHashMap<_, _> =
             self.labels.update_numbers(cycle, numbers).into_iter().collect();
-        self.last_samples.retain(|sample| sample.report.cycle + MAX_SAMPLE_AGE_CYCLES >= cycle);
-        for (&number, &label) in ended.iter().take(MAX_LAST_SAMPLE_COUNT) {
-            let report = self.create_samples(context, &[number]);
-            self.last_samples
-                .extend(report.map(|report| RadarMessage { report, ended_labels: vec![label] }));
-        }
         let previous_tracks = self.last_list.iter().flat_map(|(_, list)| &list.tracks);
         previous_tracks
             .filter_map(|track| Some((*ended.get(&track.number)?, track.position.to_ecef())))
@@ -221,7 +201,7 @@ impl Radar {
 
     fn lacks_many_labels(&self) -> bool {
         let tracks = self.last_list.iter().flat_map(|(_, list)| &list.tracks);
-        let is_unlabelled = |number| matches!(self.labels.get_key(number), TrackKey::Unlabelled(_));
+        let is_unlabelled = |number| self.labels.get_label(number).is_none();
         let max_count = ((MANY_UNLABELLED_SHARE * f64::from(self.count_tracks())) as usize)
             .clamp(FEW_UNLABELLED_COUNT, MANY_UNLABELLED_COUNT);
         self.list_count > ELECTION_LIST_COUNT
@@ -239,6 +219,11 @@ impl Radar {
             position: list.map(|list| list.sensor_position.into()).unwrap_or_default(),
             range_m: list.map_or(0, |list| list.sensor_range_m as u32),
             track_count: self.count_tracks(),
+            domains: list.map_or(DomainSet::ALL, |list| list.profile.domains),
+            is_starting: self.list_count <= ELECTION_LIST_COUNT,
+            max_observation_age_s: (list.iter().flat_map(|list| &list.tracks))
+                .map(|track| self.cycle_start.seconds_since(track.time).ceil() as u32)
+                .fold(0, u32::max),
             health: RadarHealth {
                 feed_ok: feed_fault.is_none(),
                 feed_fault,
@@ -268,7 +253,8 @@ impl Radar {
 
     pub fn handle_sync_reply(&mut self, context: &mut Context, mut reply: SyncReply) {
         let Ok(changes) = decode_label_changes(&reply.packed_changes) else { return };
-        reply.labels.changes = changes;
+        let Ok(numbers) = decode_track_numbers(&reply.packed_tentative_numbers) else { return };
+        (reply.labels.changes, reply.labels.tentative_numbers) = (changes, numbers);
         self.bias = reply.bias.unwrap_or(self.bias);
         self.reply_deadline = Instant(0);
         if let Some(totals) = reply.totals {
@@ -279,35 +265,6 @@ impl Radar {
         if self.labels.apply_update(&reply.labels) || has_skipped_request {
             self.send_sync_request(context);
         }
-        self.send_last_samples(context);
-        let numbers = decode_track_numbers(&reply.sample_request).unwrap_or_default();
-        if let Some(report) = self.create_samples(context, &numbers) {
-            send_samples(context, &RadarMessage { report, ended_labels: Vec::new() });
-        }
-    }
-
-    /// A partition root without a saved picture lacks the data of the tracks that have just ended.
-    /// No restarted track could then resume their IDs.
-    fn send_last_samples(&mut self, context: &mut Context) {
-        if self.labels.has_new_partition_root() {
-            self.last_samples.drain(..).for_each(|message| send_samples(context, &message));
-        }
-    }
-
-    /// Returns the tracks of the last list that have one of the sorted `numbers`.
-    fn create_samples(&self, context: &Context, numbers: &[TrackNumber]) -> Option<RadarReport> {
-        let (cycle, list) = self.last_list.as_ref().filter(|_| !numbers.is_empty())?;
-        let tracks =
-            list.tracks.iter().filter(|track| numbers.binary_search(&track.number).is_ok());
-        let list = TrackList { tracks: tracks.cloned().collect(), ..*list };
-        Some(self.create_report(context, *cycle, &list, TrackKey::Unlabelled))
-    }
-}
-
-fn send_samples(context: &mut Context, message: &RadarMessage) {
-    let max_bytes = get_max_report_bytes(context);
-    for bytes in ReportEncoder::new(context.id).encode(None, message, max_bytes) {
-        context.send_message(Destination::Sink, &Message::Samples(bytes));
     }
 }
 

@@ -218,7 +218,7 @@ impl Sink {
         let Some(merge) = merges.find(|merge| merge.is_origin_of(&job)) else { return };
         let results = merge.finish_job(context, job);
         for (Requester { radar, entry }, reply) in results.replies {
-            send_reply(context, entry, radar, &Message::SyncReply(reply));
+            send_reply(context, entry, radar, &Message::SyncReply(Box::new(reply)));
         }
         let Some(mut picture) = results.picture else { return };
         context.stamp_picture(&mut picture);
@@ -368,7 +368,6 @@ fn merge_payload(
             merge.detours.record_head(origin);
             merge.handle_summary(context, origin, summary);
         }
-        Payload::Message(Message::Samples(bytes)) => merge.handle_samples(context, &bytes),
         Payload::Detoured { head, attempt, payload } => {
             let Ok(id) = read_message_id(payload) else { return };
             tracing::debug!(?id, %head, ?attempt, "a report takes a detour");

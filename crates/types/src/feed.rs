@@ -4,9 +4,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{GeoPoint, TrackNumber, UnixTime};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 #[serde(rename_all = "lowercase")]
 pub enum Domain {
+    #[default]
     Surface,
     Air,
 }

@@ -7,9 +7,28 @@ use crate::{Boot, Covariance, Cycle, Domain, FixedPoint, NodeId, TrackId, TrackN
 /// How a report names a local track.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum TrackKey {
-    /// The root has bound the track to this ID, and the radar has learned that.
+    /// A confirmed source of the track with this ID. A head fuses it with the others.
     Labelled(TrackId),
+    /// A source whose binding the root is still testing. A head passes it on with its own estimate.
+    Tentative(TrackId, TrackNumber),
+    /// A source whose radar has not learned an ID for it.
     Unlabelled(TrackNumber),
+}
+
+impl TrackKey {
+    pub fn get_label(self) -> Option<TrackId> {
+        match self {
+            Self::Labelled(label) | Self::Tentative(label, _) => Some(label),
+            Self::Unlabelled(_) => None,
+        }
+    }
+
+    pub fn get_number(self) -> Option<TrackNumber> {
+        match self {
+            Self::Tentative(_, number) | Self::Unlabelled(number) => Some(number),
+            Self::Labelled(_) => None,
+        }
+    }
 }
 
 /// The radar that made a report.
@@ -19,6 +38,15 @@ pub struct Reporter {
     pub boot: Boot,
     /// The radar's labels include every binding up to the picture of this cycle.
     pub label_version: Cycle,
+}
+
+/// The lifecycle of a local track, in cycles before that of its report.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SourceAges {
+    /// Since the first list that held the track. Stated only for an unlabelled track.
+    pub held_cycles: u32,
+    /// Since the last cycle in which the track was not coasting.
+    pub coasting_cycles: u32,
 }
 
 /// A local track, corrected for bias and predicted to the start of the cycle.
@@ -33,6 +61,11 @@ pub struct ReportedTrack {
     pub altitude_m: Option<f64>,
     /// The length of the prediction, from the observation to the start of the cycle.
     pub prediction_s: f64,
+    /// The magnitude of the last acceleration that stood out from the noise.
+    pub acceleration_mps2: f64,
+    /// Successive velocities agree far better than their sigma, so they are encoded finely.
+    pub is_steady: bool,
+    pub ages: SourceAges,
     /// Along the line of sight.
     pub range_sigma_m: f64,
     /// Across the line of sight.
@@ -51,10 +84,13 @@ pub struct Bias {
     pub clock_s: f32,
 }
 
+/// What the root has learned of one radar's errors.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct BiasEstimate {
     pub mean: Bias,
     pub sigma: Bias,
+    /// The natural logarithm of the true sigma over the stated one, for position and velocity.
+    pub log_error_scale: [f32; 2],
 }
 
 /// Tracks of one radar for one head. Any subset of `tracks` is a valid report.
@@ -66,11 +102,13 @@ pub struct RadarReport {
     pub origin: FixedPoint,
     /// The correction that the radar has applied, and the error that may remain.
     pub bias: BiasEstimate,
+    /// How long the velocities of the radar's tracker trail the true ones.
+    pub tracker_lag_s: f64,
     pub tracks: Vec<ReportedTrack>,
 }
 
 /// The state of one target in a `LocalPlane`, at the start of a cycle.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Estimate {
     pub domain: Domain,
     pub position_m: [f64; 2],
@@ -80,25 +118,37 @@ pub struct Estimate {
     /// Per axis, in m²/s².
     pub velocity_variance: f64,
     pub altitude_variance: f64,
+    /// The part of the position error, per axis, that all radars share and fusion does not reduce.
+    pub shared_sigma_m: f64,
+    /// The time since the newest observation.
+    pub observation_age_s: f64,
+    /// No radar has measured `altitude_m`. It follows from the slant ranges of several.
+    pub is_altitude_inferred: bool,
+    /// As for a `ReportedTrack`.
+    pub is_steady: bool,
 }
 
-/// A head's proposal to bind a local track to the cluster track that holds the claim.
-///
-/// With a labelled `key` it names a track that fits its label poorly, for the root to review.
+/// A local track that a cluster track names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Claim {
+pub struct Member {
     pub reporter: Reporter,
-    pub key: TrackKey,
+    /// `None` for a confirmed source, which the radar and the label of the cluster track identify.
+    pub number: Option<TrackNumber>,
+    pub ages: SourceAges,
 }
 
-/// The local tracks of one target, as one head has fused them.
+/// One estimate that a head sends to the root.
+///
+/// | `label` | `members` | the estimate is that of |
+/// |---|---|---|
+/// | an ID | none | several confirmed sources of that track |
+/// | an ID | one | that source alone |
+/// | none | one or more | new sources, which the head proposes as one target |
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClusterTrack {
-    /// `None` if the head knows no ID for the target. Then `claims` names every member.
     pub label: Option<TrackId>,
     pub estimate: Estimate,
-    /// The members that do not carry `label` yet.
-    pub claims: Vec<Claim>,
+    pub members: Vec<Member>,
 }
 
 /// Tracks of one head for the root. Any subset of `tracks` is a valid report.

@@ -23,6 +23,7 @@ fn generate_radar_report(track_count: u16) -> RadarReport {
         ReportedTrack {
             key: match index % 100 {
                 0 => TrackKey::Unlabelled(index),
+                1 => TrackKey::Tentative(TrackId(u64::from(index) * 20), index),
                 _ => TrackKey::Labelled(TrackId(u64::from(index) * 20 + rng.random_range(0..20))),
             },
             domain: if is_air { Domain::Air } else { Domain::Surface },
@@ -30,6 +31,9 @@ fn generate_radar_report(track_count: u16) -> RadarReport {
             velocity_mps: [(); 2].map(|()| rng.random_range(-max_speed..max_speed)),
             altitude_m: is_air.then(|| rng.random_range(100.0..1e4)),
             prediction_s: 0.0,
+            acceleration_mps2: 0.0,
+            is_steady: false,
+            ages: SourceAges::default(),
             range_sigma_m: 15.0,
             cross_range_sigma_m: (position_m[0].hypot(position_m[1]) * 0.0035).max(10.0),
             velocity_sigma_mps: 1.0,
@@ -42,6 +46,7 @@ fn generate_radar_report(track_count: u16) -> RadarReport {
         reporter,
         origin: ORIGIN,
         bias: BiasEstimate::default(),
+        tracker_lag_s: 0.0,
         tracks: tracks.collect(),
     }
 }
@@ -49,10 +54,7 @@ fn generate_radar_report(track_count: u16) -> RadarReport {
 fn generate_cluster_report(track_count: u16) -> ClusterReport {
     let RadarReport { reporter, tracks, .. } = generate_radar_report(track_count);
     let tracks = tracks.iter().map(|track| ClusterTrack {
-        label: match track.key {
-            TrackKey::Labelled(label) => Some(label),
-            TrackKey::Unlabelled(_) => None,
-        },
+        label: track.key.get_label(),
         estimate: Estimate {
             domain: track.domain,
             position_m: track.position_m,
@@ -65,9 +67,10 @@ fn generate_cluster_report(track_count: u16) -> ClusterReport {
             },
             velocity_variance: 0.25,
             altitude_variance: 900.0,
+            ..Estimate::default()
         },
-        claims: (track.position_m[0] > 7e3)
-            .then_some(Claim { reporter, key: track.key })
+        members: (track.position_m[0] > 7e3 || track.key.get_number().is_some())
+            .then_some(Member { reporter, number: track.key.get_number(), ages: track.ages })
             .into_iter()
             .collect(),
     });
@@ -155,18 +158,18 @@ fn a_message_whose_base_was_lost_is_resent_in_full_once() {
 #[test]
 fn cluster_reports_keep_labels_and_claims_with_and_without_a_base() {
     let mut expected = generate_cluster_report(1000);
-    expected.tracks.sort_by_key(|track| (track.label, track.claims.clone()));
-    expected.tracks.dedup_by_key(|track| (track.label, track.claims.clone()));
+    expected.tracks.sort_by_key(|track| (track.label, track.members.clone()));
+    expected.tracks.dedup_by_key(|track| (track.label, track.members.clone()));
     let (mut encoder, mut decoder) = (ReportEncoder::new(SENDER), ReportDecoder::default());
     for _ in 0..3 {
         let message = ClusterMessage { report: expected.clone(), ended_labels: Vec::new() };
         let decoded: Vec<ClusterMessage> =
             decode_all(&mut decoder, &encoder.encode(None, &message, MAX_BYTES));
         let mut tracks: Vec<_> = decoded.iter().flat_map(|part| &part.report.tracks).collect();
-        tracks.sort_by_key(|track| (track.label, track.claims.clone()));
+        tracks.sort_by_key(|track| (track.label, track.members.clone()));
         assert_eq!(tracks.len(), expected.tracks.len());
         for (actual, expected) in tracks.into_iter().zip(&expected.tracks) {
-            assert_eq!((actual.label, &actual.claims), (expected.label, &expected.claims));
+            assert_eq!((actual.label, &actual.members), (expected.label, &expected.members));
             assert!((actual.estimate.position_m[0] - expected.estimate.position_m[0]).abs() <= 2.5);
             let [actual, expected] =
                 [actual, expected].map(|track| track.estimate.position_covariance);
@@ -179,7 +182,7 @@ fn cluster_reports_keep_labels_and_claims_with_and_without_a_base() {
 #[test]
 fn a_cluster_track_with_flickering_variances_takes_under_10_bits() {
     let mut report = generate_cluster_report(1000);
-    report.tracks.retain(|track| track.claims.is_empty() && track.label.is_some());
+    report.tracks.retain(|track| track.members.is_empty() && track.label.is_some());
     let (mut encoder, mut decoder) = (ReportEncoder::new(SENDER), ReportDecoder::default());
     let mut rng = Pcg64::seed_from_u64(3);
     for index in 0..3 {

@@ -1,9 +1,9 @@
-//! Online estimation of each radar's heading, position and clock error from shared targets.
+//! Online estimation of each radar's heading, position and clock error, and of the true size of its
+//! noise, from shared targets.
 //!
 //! Heads sum the normal equations of each radar's tracks against their fused groups. The root
 //! solves them jointly, and each radar applies its estimate to its next report.
 
-mod alignment;
 mod solver;
 mod statistics;
 
@@ -11,20 +11,22 @@ use nalgebra::{Matrix2x4, Vector2, Vector4};
 use trackmesh_types::{Bias, BiasEstimate, Estimate};
 
 pub use self::{solver::BiasSolver, statistics::BiasStatistics};
-pub(crate) use alignment::{Alignment, is_uncalibrated};
 pub(crate) use statistics::{BiasAccumulator, are_statistics_due};
 
 /// The errors of an uncalibrated radar: a gyro compass, a satellite receiver and a feed's latency.
 const PRIOR_HEADING_SIGMA_DEG: f64 = 0.5;
 const PRIOR_POSITION_SIGMA_M: f64 = 20.0;
 const PRIOR_CLOCK_SIGMA_S: f64 = 0.1;
+/// Stated sigmas are more often too small than too large.
+const PRIOR_LOG_ERROR_SCALE: f32 = 0.1875;
 
 /// Heading, east, north and clock, each in units of its prior sigma.
 type BiasVector = Vector4<f64>;
 
 /// Returns the estimate for a radar about which nothing is known.
 pub fn get_bias_prior() -> BiasEstimate {
-    BiasEstimate { mean: Bias::default(), sigma: to_bias(BiasVector::repeat(1.0)) }
+    let sigma = to_bias(BiasVector::repeat(1.0));
+    BiasEstimate { mean: Bias::default(), sigma, log_error_scale: [PRIOR_LOG_ERROR_SCALE; 2] }
 }
 
 fn to_bias(vector: BiasVector) -> Bias {

@@ -12,7 +12,8 @@ use trackmesh_types::{BiasEstimate, Cycle, NodeId};
 
 use super::{
     BiasStatistics, BiasVector, PRIOR_POSITION_SIGMA_M, compute_heading_displacement,
-    statistics::NormalEquations, to_bias,
+    statistics::{NormalEquations, ScaleEquation},
+    to_bias,
 };
 
 /// The most statistics that wait for one solution.
@@ -30,6 +31,15 @@ const CHANGE_SIGMA_COUNT: f64 = 3.0;
 const MAX_VARIANCE_REDUCTION: f64 = 12.0;
 /// In units of the prior sigma: 20° of heading, 800 m and 4 s.
 const MAX_BIAS: f64 = 40.0;
+/// The weight of one update in the mean square of the heading's random walk.
+const DRIFT_GAIN: f64 = 0.15;
+/// The walk goes on for about this many updates before the radar's next estimate takes effect.
+const DRIFT_DELAY_UPDATES: f64 = 2.0;
+/// The share of a measured error scale that one update adopts, and the information that halves it.
+const SCALE_GAIN: f64 = 0.5;
+const SCALE_PRIOR_INFORMATION: f64 = 8.0;
+/// Sigmas are taken to be 0.5 to 12 times the stated ones.
+const LOG_SCALE_LIMITS: [f64; 2] = [-0.7, 2.5];
 
 /// Estimates the bias of every radar. A new solver resumes from what the radars have applied.
 #[derive(Default)]
@@ -42,6 +52,9 @@ pub struct BiasSolver {
 struct RadarState {
     mean: BiasVector,
     variance: BiasVector,
+    /// How much the variance of the heading grows from one update to the next.
+    drift_variance: f64,
+    log_scales: [f64; 2],
     residual_m: f32,
     updated: Cycle,
 }
@@ -70,6 +83,8 @@ impl BiasSolver {
             let state = self.radars.entry(unknown.first.radar).or_insert_with(|| RadarState {
                 mean: unknown.first.applied_mean.map(|value| value.clamp(-MAX_BIAS, MAX_BIAS)),
                 variance: unknown.first.applied_sigma.map(|sigma| (sigma * sigma).clamp(1e-6, 1.0)),
+                drift_variance: 0.0,
+                log_scales: unknown.first.scales.map(|scale| scale.applied_log_scale),
                 residual_m: 0.0,
                 updated: cycle,
             });
@@ -81,6 +96,7 @@ impl BiasSolver {
             let noise = unknown.covariance.diagonal() * SOLUTION_VARIANCE_FACTOR;
             if measured.iter().all(|value| value.abs() <= MAX_BIAS) && noise.min() > 0.0 {
                 state.update(measured, noise);
+                state.update_scales(unknown.scales);
                 state.residual_m =
                     (unknown.residual_sum_m2 / unknown.track_count.max(1.0)).sqrt() as f32;
                 state.updated = cycle;
@@ -91,9 +107,12 @@ impl BiasSolver {
     /// Returns `None` for a radar without recent statistics, which should keep its own estimate.
     pub fn get_estimate(&self, radar: NodeId) -> Option<BiasEstimate> {
         let state = self.radars.get(&radar)?;
+        let mut variance = state.variance;
+        variance[0] = (variance[0] + DRIFT_DELAY_UPDATES * state.drift_variance).min(1.0);
         Some(BiasEstimate {
             mean: to_bias(state.mean),
-            sigma: to_bias(state.variance.map(f64::sqrt)),
+            sigma: to_bias(variance.map(f64::sqrt)),
+            log_error_scale: state.log_scales.map(|log_scale| log_scale as f32),
         })
     }
 
@@ -106,6 +125,10 @@ impl BiasSolver {
 impl RadarState {
     /// One step of a fading Kalman filter for each component.
     fn update(&mut self, measured: BiasVector, noise: BiasVector) {
+        let excess = (measured[0] - self.mean[0]).powi(2) - self.variance[0] - noise[0];
+        self.drift_variance += DRIFT_GAIN * (excess.min(0.25) - self.drift_variance);
+        self.drift_variance = self.drift_variance.max(0.0);
+        self.variance[0] += self.drift_variance;
         for index in 0..4 {
             let innovation = measured[index] - self.mean[index];
             let previous_variance = self.variance[index];
@@ -118,6 +141,16 @@ impl RadarState {
                 .max(previous_variance / MAX_VARIANCE_REDUCTION)
                 .max(0.25 * step * step)
                 .min(1.0);
+        }
+    }
+
+    fn update_scales(&mut self, equations: [ScaleEquation; 2]) {
+        for (log_scale, equation) in self.log_scales.iter_mut().zip(equations) {
+            let factor = 1.0 + equation.gradient / (equation.information + 1.0);
+            let measured = equation.applied_log_scale + libm::log(factor.max(0.5)) / 2.0;
+            let weight = equation.information / (equation.information + SCALE_PRIOR_INFORMATION);
+            *log_scale += SCALE_GAIN * weight * (measured - *log_scale);
+            *log_scale = log_scale.clamp(LOG_SCALE_LIMITS[0], LOG_SCALE_LIMITS[1]);
         }
     }
 }
@@ -134,6 +167,7 @@ struct Unknown<'a> {
     covariance: Matrix4<f64>,
     residual_sum_m2: f64,
     track_count: f64,
+    scales: [ScaleEquation; 2],
 }
 
 struct Patch<'a> {
@@ -161,6 +195,7 @@ impl<'a> System<'a> {
                     covariance,
                     residual_sum_m2,
                     track_count,
+                    scales: Default::default(),
                 });
                 unknowns.len() - 1
             });
@@ -168,6 +203,11 @@ impl<'a> System<'a> {
             unknowns[index].covariance += equations.information;
             unknowns[index].residual_sum_m2 += equations.residual_sum_m2;
             unknowns[index].track_count += f64::from(equations.track_count);
+            for (sum, scale) in unknowns[index].scales.iter_mut().zip(equations.scales) {
+                sum.applied_log_scale = scale.applied_log_scale;
+                sum.gradient += scale.gradient;
+                sum.information += scale.information;
+            }
             let mut motion_map = Matrix4::identity();
             let [east, north] = compute_heading_displacement(equations.radar_position_m);
             motion_map[(1, 0)] = east / PRIOR_POSITION_SIGMA_M;

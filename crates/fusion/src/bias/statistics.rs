@@ -2,19 +2,18 @@
 
 use nalgebra::{Matrix2, Matrix4, Vector2};
 use serde::{Deserialize, Serialize};
-use trackmesh_types::{BiasEstimate, Cycle, Estimate, NodeId};
+use trackmesh_types::{BiasEstimate, Cycle, Estimate, NodeId, ReportedTrack};
 
 use super::{BiasVector, compute_jacobian, to_vector};
-use crate::{
-    CovarianceExt,
-    estimate::{dot, subtract},
-};
+use crate::estimate::{CovarianceExt, dot, negate_errors, subtract};
 
 /// Errors are correlated over about 5 s, so more frequent statistics add little information.
 const SETTLED_PERIOD_CYCLES: u64 = 4;
 /// Statistics go out in every cycle while a radar with this many shared tracks is this uncertain.
 const UNSETTLED_TRACK_COUNT: u32 = 20;
 const UNSETTLED_HEADING_SIGMA_DEG: f32 = 0.05;
+/// A chi-square of two dimensions counts as at most this, so that outliers do not set an estimate.
+const MAX_CHI_SQUARE: f64 = 14.0;
 
 /// The upper half of an `f32`, with a relative precision of 0.2%. As bytes it serializes to two.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,7 +33,7 @@ impl From<ShortFloat> for f64 {
     }
 }
 
-/// What one head has measured of one radar's bias in one cycle, in about 54 bytes.
+/// What one head has measured of one radar's bias in one cycle, in about 66 bytes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BiasStatistics {
     radar: NodeId,
@@ -47,6 +46,7 @@ pub struct BiasStatistics {
     information_factor: [ShortFloat; 10],
     gradient: [ShortFloat; 4],
     residual_m: ShortFloat,
+    scales: [[ShortFloat; 3]; 2],
 }
 
 /// `BiasStatistics` in full precision.
@@ -62,6 +62,24 @@ pub(super) struct NormalEquations {
     pub gradient: BiasVector,
     /// The sum of the squared distances from each track to the rest of its group.
     pub residual_sum_m2: f64,
+    /// Of the noise of position and of velocity.
+    pub scales: [ScaleEquation; 2],
+}
+
+/// The normal equation of the factor by which a radar's noise variance is still too small, less one.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ScaleEquation {
+    pub applied_log_scale: f64,
+    pub gradient: f64,
+    pub information: f64,
+}
+
+impl ScaleEquation {
+    /// `noise_share` is the part of the variance of the residual that the radar's noise makes up.
+    fn add_residual(&mut self, chi_square: f64, noise_share: f64, weight: f64) {
+        self.gradient += weight * noise_share * (chi_square.min(MAX_CHI_SQUARE) / 2.0 - 1.0);
+        self.information += weight * noise_share * noise_share;
+    }
 }
 
 fn get_lower_triangle() -> impl Iterator<Item = (usize, usize)> {
@@ -85,6 +103,10 @@ impl From<&BiasStatistics> for NormalEquations {
             information: factor * factor.transpose(),
             gradient: expand(statistics.gradient),
             residual_sum_m2: residual_m * residual_m * f64::from(statistics.track_count),
+            scales: statistics.scales.map(|values| {
+                let [applied_log_scale, gradient, information] = values.map(f64::from);
+                ScaleEquation { applied_log_scale, gradient, information: information.max(0.0) }
+            }),
         }
     }
 }
@@ -107,29 +129,51 @@ impl BiasAccumulator {
                 information: Matrix4::zeros(),
                 gradient: BiasVector::zeros(),
                 residual_sum_m2: 0.0,
+                scales: applied.log_error_scale.map(|log_scale| ScaleEquation {
+                    applied_log_scale: log_scale.into(),
+                    ..ScaleEquation::default()
+                }),
             },
             is_uncertain: applied.sigma.heading_deg > UNSETTLED_HEADING_SIGMA_DEG,
         }
     }
 
-    /// Adds one `track` of the radar. `group` is fused from it and at least one other track.
-    pub fn add_track(&mut self, track: &Estimate, group: &Estimate, weight: f64) {
-        let sums = &mut self.sums;
+    /// Adds the estimate `track` of `reported`. `group` is fused from it and at least one other.
+    pub fn add_track(
+        &mut self,
+        reported: &ReportedTrack,
+        track: &Estimate,
+        group: &Estimate,
+        weight: f64,
+    ) {
+        let (sums, negated) = (&mut self.sums, negate_errors(group));
+        let offset_m = subtract(track.position_m, group.position_m);
+        let offset_covariance = track.position_covariance.add(negated.position_covariance);
+        let weighted_offset = offset_covariance.invert().multiply(offset_m);
+        let chi_square = dot(offset_m, weighted_offset);
+        let residual_m = track.position_covariance.multiply(weighted_offset);
+        sums.residual_sum_m2 += dot(residual_m, residual_m);
+        sums.track_count += 1;
+
         // The state of the group, not of the track, so that noise in J is independent of e.
         let jacobian = compute_jacobian(sums.radar_position_m, group);
-        let inverse = track.position_covariance.invert().scale(weight);
+        let robust_weight = weight * (MAX_CHI_SQUARE / chi_square).min(1.0).sqrt();
+        let inverse = track.position_covariance.invert().scale(robust_weight);
         let weighted =
             jacobian.transpose() * Matrix2::new(inverse.xx, inverse.xy, inverse.xy, inverse.yy);
-        let offset_m = subtract(track.position_m, group.position_m);
         sums.information += weighted * jacobian;
         sums.gradient += weighted * Vector2::from(offset_m);
 
-        let offset_covariance =
-            track.position_covariance.add(group.position_covariance.scale(-1.0));
-        let residual_m =
-            track.position_covariance.multiply(offset_covariance.invert().multiply(offset_m));
-        sums.residual_sum_m2 += dot(residual_m, residual_m);
-        sums.track_count += 1;
+        let noise_variance = reported.range_sigma_m.powi(2) + reported.cross_range_sigma_m.powi(2);
+        let noise_share =
+            noise_variance * offset_covariance.trace() / track.position_covariance.trace().powi(2);
+        sums.scales[0].add_residual(chi_square, noise_share.min(1.0), weight);
+        let offset_mps = subtract(track.velocity_mps, group.velocity_mps);
+        let offset_variance = track.velocity_variance + negated.velocity_variance;
+        let noise_share =
+            reported.velocity_sigma_mps.powi(2) * offset_variance / track.velocity_variance.powi(2);
+        let chi_square = dot(offset_mps, offset_mps) / offset_variance;
+        sums.scales[1].add_residual(chi_square, noise_share.min(1.0), weight);
     }
 
     /// Returns `None` if the radar shares no target here.
@@ -150,6 +194,9 @@ impl BiasAccumulator {
             information_factor,
             gradient: compress(sums.gradient),
             residual_m: (sums.residual_sum_m2 / f64::from(sums.track_count)).sqrt().into(),
+            scales: sums.scales.map(|scale| {
+                [scale.applied_log_scale, scale.gradient, scale.information].map(ShortFloat::from)
+            }),
         })
     }
 }

@@ -1,235 +1,236 @@
-//! The local tracks that one head has received for one cycle, and their groups.
+//! The local tracks that one head has taken in for one cycle.
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 use trackmesh_types::{
-    BiasEstimate, Claim, Estimate, FixedPoint, LocalPlane, NodeId, RadarReport, Reporter, TrackId,
-    TrackKey,
+    BiasEstimate, ClusterTrack, Cycle, FixedPoint, LocalPlane, Member, RadarReport, ReportedTrack,
+    Reporter, TrackId, TrackKey,
 };
 
-use super::convert::Conversion;
+use super::proposals::find_isolated_groups;
 use crate::{
-    PlaneTransform, fuse_estimates,
-    grid::sort_by_position,
+    BiasStatistics,
+    bias::{BiasAccumulator, are_statistics_due},
+    estimate::{Measurement, PlaneTransform},
+    model::{
+        fuse::{Measurements, REASSOCIATION_GATE, fuse_consistent, fuse_measurements},
+        motion::add_acceleration_error,
+    },
     prepare::{BiasVariance, is_usable},
 };
 
-/// The most local tracks that one cycle takes in. Further reports are dropped.
-const MAX_TRACK_COUNT: usize = 1 << 22;
-/// A report of this many tracks is sorted by position, so that later steps read their groups in
-/// sequence. The groups of a smaller report fit in the processor's cache.
-const MIN_SORTED_COUNT: usize = 2048;
-const SORT_CELL_M: f64 = 2000.0;
+/// The weight of a tentative source in the bias statistics. It was chosen for its fit, so it tends
+/// to confirm whatever bias its radar has applied.
+const TENTATIVE_WEIGHT: f64 = 0.2;
 
-/// The indexes of a member in `Batch::radars` and in `Radar::keys`.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct MemberIndex {
-    pub radar: u16,
-    pub track: u16,
+type Indexes = SmallVec<[u32; 12]>;
+
+struct Radar {
+    reporter: Reporter,
+    bias: BiasEstimate,
+    position_m: [f64; 2],
+    tracker_lag_s: f64,
 }
 
-pub type MemberList = SmallVec<[MemberIndex; 8]>;
-
-pub struct Radar {
-    pub reporter: Reporter,
-    pub bias: BiasEstimate,
-    pub position_m: [f64; 2],
-    /// The members of this radar. Most steps read only the keys or only the estimates.
-    pub keys: Vec<TrackKey>,
-    /// In the plane of the batch.
-    pub estimates: Vec<Estimate>,
-    /// The members without a group.
-    pub free_tracks: Vec<u16>,
-    /// One bit for each unlabelled track number that has arrived.
-    received_numbers: Vec<u64>,
+struct Entry {
+    /// The index in `Batch::radars`.
+    radar: usize,
+    track: ReportedTrack,
+    /// In the plane of the batch, without the error of an acceleration.
+    measurement: Measurement,
 }
 
-impl Radar {
-    /// Adds the unlabelled members from `first_track` on to `free_tracks`, except duplicates.
-    /// Returns how many it has added.
-    fn insert_free_tracks(&mut self, first_track: usize) -> usize {
-        let previous_count = self.free_tracks.len();
-        for (track, &key) in (first_track..).zip(&self.keys[first_track..]) {
-            let TrackKey::Unlabelled(number) = key else { continue };
-            let (word, mask) = (usize::from(number / 64), 1 << (number % 64));
-            if word >= self.received_numbers.len() {
-                self.received_numbers.resize(word + 1, 0);
-            }
-            if self.received_numbers[word] & mask == 0 {
-                self.received_numbers[word] |= mask;
-                self.free_tracks.push(track as u16);
-            }
-        }
-        self.free_tracks.len() - previous_count
-    }
-}
-
-/// The members that the head takes for one target, at most one from each radar.
-#[derive(Clone, Default)]
-pub struct Group {
-    pub label: Option<TrackId>,
-    pub members: MemberList,
-    /// The first `sent_count` members were covered by an earlier flush, and never move.
-    pub sent_count: usize,
-}
-
-impl Group {
-    pub fn find_member(&self, radar: u16) -> Option<MemberIndex> {
-        self.members.iter().copied().find(|index| index.radar == radar)
-    }
-
-    pub fn get_unsent_members(&self) -> &[MemberIndex] {
-        &self.members[self.sent_count..]
-    }
+/// The entries of one label, or of one proposal.
+#[derive(Default)]
+struct Group {
+    entries: Indexes,
+    is_sent: bool,
 }
 
 pub struct Batch {
     pub origin: FixedPoint,
-    pub radars: Vec<Radar>,
-    pub groups: Vec<Group>,
-    /// For each group, fused from all of its members. The association reads only these.
-    pub group_estimates: Vec<Estimate>,
-    /// The labelled members that fit no group, and go to the root alone.
-    pub outliers: Vec<MemberIndex>,
-    pub has_unsent_tracks: bool,
     plane: LocalPlane,
-    radar_indexes: FxHashMap<NodeId, u16>,
-    group_indexes: FxHashMap<TrackId, u32>,
-    /// The labelled members that have arrived but are not in the group of their label.
-    departed_members: FxHashSet<(u16, TrackKey)>,
-    track_count: usize,
+    radars: Vec<Radar>,
+    entries: Vec<Entry>,
+    /// A track can arrive twice, in different messages, if a report was redirected or resent.
+    seen_keys: FxHashSet<(usize, TrackKey)>,
+    groups: Vec<Group>,
+    group_by_label: FxHashMap<TrackId, usize>,
+    /// The entries before this index have been handled by `take_tracks`.
+    first_unsent: u32,
 }
 
 impl Batch {
     pub fn new(origin: FixedPoint) -> Self {
         Self {
             origin,
-            radars: Vec::new(),
-            groups: Vec::new(),
-            group_estimates: Vec::new(),
-            outliers: Vec::new(),
-            has_unsent_tracks: false,
             plane: LocalPlane::new(origin.into()),
-            radar_indexes: FxHashMap::default(),
-            group_indexes: FxHashMap::default(),
-            departed_members: FxHashSet::default(),
-            track_count: 0,
+            radars: Vec::new(),
+            entries: Vec::new(),
+            seen_keys: FxHashSet::default(),
+            groups: Vec::new(),
+            group_by_label: FxHashMap::default(),
+            first_unsent: 0,
         }
     }
 
-    pub fn add_report(&mut self, mut report: RadarReport) {
-        let plane = LocalPlane::new(report.origin.into());
-        let radar_index = self.register_radar(&report, &plane);
-        let radar = &mut self.radars[usize::from(radar_index)];
-        // Keys of different label versions could name one track twice.
-        if radar.reporter != report.reporter || self.track_count >= MAX_TRACK_COUNT {
-            return;
+    pub fn add_report(&mut self, report: &mut RadarReport) {
+        let radar_plane = LocalPlane::new(report.origin.into());
+        let position_m = self.plane.project(radar_plane.unproject([0.0; 2]));
+        let RadarReport { reporter, bias, tracker_lag_s, .. } = *report;
+        let known = self.radars.iter().position(|radar| radar.reporter.radar == reporter.radar);
+        let radar = known.unwrap_or_else(|| {
+            self.radars.push(Radar { reporter, bias, position_m, tracker_lag_s });
+            self.radars.len() - 1
+        });
+        let (transform, variance) =
+            (PlaneTransform::new(&radar_plane, &self.plane), BiasVariance::new(bias.sigma));
+        report.tracks.retain(|track| self.seen_keys.insert((radar, track.key)));
+        for &track in report.tracks.iter().filter(|track| is_usable(track)) {
+            if let Some(label) = track.key.get_label() {
+                let group = *self.group_by_label.entry(label).or_insert_with(|| {
+                    self.groups.push(Group::default());
+                    self.groups.len() - 1
+                });
+                self.groups[group].entries.push(self.entries.len() as u32);
+            }
+            let estimate = transform.transform_estimate(&variance.widen_track(&track));
+            let measurement = Measurement { estimate, radar_position_m: Some(position_m) };
+            self.entries.push(Entry { radar, track, measurement });
         }
-        let first_track = radar.keys.len();
-        report.tracks.retain(is_usable);
-        report.tracks.truncate((1 << u16::BITS) - first_track);
-        self.track_count += report.tracks.len();
-        let order = if report.tracks.len() >= MIN_SORTED_COUNT {
-            sort_by_position(SORT_CELL_M, report.tracks.iter().map(|track| track.position_m))
-        } else {
-            (0..report.tracks.len() as u32).collect()
+    }
+
+    /// Returns the cluster tracks of the entries since the last call.
+    pub fn take_tracks(&mut self) -> Vec<ClusterTrack> {
+        let mut tracks = Vec::new();
+        for index in 0..self.groups.len() {
+            if self.groups[index].entries.last().is_some_and(|&last| last >= self.first_unsent) {
+                self.groups[index].is_sent |= self.write_group(&self.groups[index], &mut tracks);
+            }
+        }
+        let unsent = std::mem::replace(&mut self.first_unsent, self.entries.len() as u32);
+        let is_new = |&index: &u32| self.get_entry(index).track.key.get_label().is_none();
+        let new_entries: Vec<u32> = (unsent..self.first_unsent).filter(is_new).collect();
+        self.write_proposals(&new_entries, &mut tracks);
+        tracks
+    }
+
+    /// Returns the statistics of each radar's errors, if they are due in `cycle`.
+    pub fn compute_statistics(&self, cycle: Cycle) -> Vec<BiasStatistics> {
+        let mut accumulators: Vec<BiasAccumulator> = (self.radars.iter())
+            .map(|radar| BiasAccumulator::new(radar.reporter.radar, radar.bias, radar.position_m))
+            .collect();
+        for group in self.groups.iter().filter(|group| group.entries.len() >= 2) {
+            let fusion = fuse_measurements(&self.list_measurements(&group.entries));
+            for (&index, member) in group.entries.iter().zip(&fusion.members) {
+                let Entry { radar, track, .. } = self.get_entry(index);
+                let is_tentative = matches!(track.key, TrackKey::Tentative(..));
+                let weight = if is_tentative { TENTATIVE_WEIGHT } else { 1.0 };
+                accumulators[*radar].add_track(track, &member.estimate, &fusion.mean, weight);
+            }
+        }
+        if !are_statistics_due(cycle, &accumulators) {
+            return Vec::new();
+        }
+        accumulators.iter().filter_map(BiasAccumulator::to_statistics).collect()
+    }
+
+    fn get_entry(&self, index: u32) -> &Entry {
+        &self.entries[index as usize]
+    }
+
+    /// Returns the measurements of entries of one target. The acceleration that any of its radars
+    /// has seen widens those of all.
+    fn list_measurements(&self, indexes: &[u32]) -> Measurements {
+        let entries = indexes.iter().map(|&index| self.get_entry(index));
+        let acceleration_mps2 =
+            entries.clone().map(|e| e.track.acceleration_mps2).fold(0.0, f64::max);
+        let widen = |&Entry { radar, ref track, mut measurement }| {
+            let delay_s = track.prediction_s + self.radars[radar].tracker_lag_s;
+            add_acceleration_error(&mut measurement.estimate, acceleration_mps2, delay_s);
+            measurement
         };
-        radar.keys.extend(order.iter().map(|&index| report.tracks[index as usize].key));
-        let conversion = Conversion {
-            bias_variance: BiasVariance::new(report.bias.sigma),
-            transform: PlaneTransform::new(&plane, &self.plane),
+        entries.map(widen).collect()
+    }
+
+    /// Writes the unsent entries of one label. Returns whether that includes confirmed ones.
+    fn write_group(&self, group: &Group, tracks: &mut Vec<ClusterTrack>) -> bool {
+        let measurements = self.list_measurements(&group.entries);
+        let is_confirmed = |position: &usize| {
+            let track = &self.get_entry(group.entries[*position]).track;
+            matches!(track.key, TrackKey::Labelled(_)) && track.ages.coasting_cycles == 0
         };
-        conversion.convert_tracks(&report.tracks, &order, &mut radar.estimates);
-        let free_count = radar.insert_free_tracks(first_track);
-        self.has_unsent_tracks |= free_count > 0;
-        if free_count < order.len() {
-            for track in first_track..radar.keys.len() {
-                self.insert_labelled_member(MemberIndex {
-                    radar: radar_index,
-                    track: track as u16,
+        let mut fused: SmallVec<[usize; 12]> =
+            (0..measurements.len()).filter(is_confirmed).collect();
+        let label = self.get_entry(group.entries[0]).track.key.get_label();
+        if fused.len() >= 2 {
+            let confirmed: Measurements =
+                fused.iter().map(|&position| measurements[position]).collect();
+            let (fusion, mut outliers) = fuse_consistent(&confirmed, REASSOCIATION_GATE);
+            outliers.sort_unstable();
+            outliers.into_iter().rev().for_each(|outlier| _ = fused.remove(outlier));
+            if fusion.members.len() < 2 {
+                fused.clear();
+            } else if !group.is_sent {
+                tracks.push(ClusterTrack {
+                    label,
+                    estimate: fusion.fused.estimate,
+                    members: Vec::new(),
                 });
             }
+        } else {
+            fused.clear();
         }
-    }
-
-    fn register_radar(&mut self, report: &RadarReport, plane: &LocalPlane) -> u16 {
-        *self.radar_indexes.entry(report.reporter.radar).or_insert_with(|| {
-            self.radars.push(Radar {
-                reporter: report.reporter,
-                bias: report.bias,
-                position_m: self.plane.project(plane.unproject([0.0; 2])),
-                keys: Vec::new(),
-                estimates: Vec::new(),
-                free_tracks: Vec::new(),
-                received_numbers: Vec::new(),
-            });
-            (self.radars.len() - 1) as u16
-        })
-    }
-
-    /// Adds a member to the group of its label, unless it has no label or is a duplicate.
-    fn insert_labelled_member(&mut self, index: MemberIndex) {
-        let radar = &self.radars[usize::from(index.radar)];
-        let key = radar.keys[usize::from(index.track)];
-        let TrackKey::Labelled(label) = key else { return };
-        let estimate = &radar.estimates[usize::from(index.track)];
-        let group_index = *self.group_indexes.entry(label).or_insert(self.groups.len() as u32);
-        let Some(group) = self.groups.get_mut(group_index as usize) else {
-            self.groups.push(Group {
-                label: Some(label),
-                members: smallvec![index],
-                sent_count: 0,
-            });
-            self.group_estimates.push(*estimate);
-            self.has_unsent_tracks = true;
-            return;
-        };
-        if group.find_member(index.radar).is_none()
-            && !self.departed_members.contains(&(index.radar, key))
-        {
-            let fused = &mut self.group_estimates[group_index as usize];
-            if fused.domain == estimate.domain {
-                *fused = fuse_estimates(fused, estimate);
-                group.members.push(index);
-            } else {
-                self.departed_members.insert((index.radar, key));
-                self.outliers.push(index);
+        for (position, &index) in group.entries.iter().enumerate() {
+            if index >= self.first_unsent && !fused.contains(&position) {
+                let (estimate, members) =
+                    (measurements[position].estimate, vec![self.to_member(index)]);
+                tracks.push(ClusterTrack { label, estimate, members });
             }
-            self.has_unsent_tracks = true;
+        }
+        (0..measurements.len()).any(|position| is_confirmed(&position))
+    }
+
+    fn write_proposals(&mut self, new_entries: &[u32], tracks: &mut Vec<ClusterTrack>) {
+        let sources: Vec<_> = (new_entries.iter())
+            .map(|&index| (self.get_entry(index).radar, self.list_measurements(&[index])[0]))
+            .collect();
+        let mut is_proposed = vec![false; sources.len()];
+        for mut positions in find_isolated_groups(&sources) {
+            positions.retain(|position| {
+                self.get_entry(new_entries[*position]).track.ages.coasting_cycles == 0
+            });
+            let entries: Indexes =
+                positions.iter().map(|&position| new_entries[position]).collect();
+            if entries.len() < 2 {
+                continue;
+            }
+            let (fusion, outliers) =
+                fuse_consistent(&self.list_measurements(&entries), REASSOCIATION_GATE);
+            if fusion.members.len() < 2 {
+                continue;
+            }
+            let kept = (0..entries.len()).filter(|offset| !outliers.contains(offset));
+            kept.clone().for_each(|offset| is_proposed[positions[offset]] = true);
+            let mut members: Vec<_> = kept.map(|offset| self.to_member(entries[offset])).collect();
+            // Sorted members take fewer bits.
+            members.sort_unstable();
+            tracks.push(ClusterTrack { label: None, estimate: fusion.fused.estimate, members });
+            self.groups.push(Group { entries, is_sent: true });
+        }
+        for position in (0..sources.len()).filter(|&position| !is_proposed[position]) {
+            let members = vec![self.to_member(new_entries[position])];
+            tracks.push(ClusterTrack {
+                label: None,
+                estimate: sources[position].1.estimate,
+                members,
+            });
         }
     }
 
-    /// Leaves the estimate of the group to `update_estimate`.
-    pub fn remove_member(&mut self, group_index: usize, index: MemberIndex) {
-        self.groups[group_index].members.retain(|member| *member != index);
-        self.departed_members.insert((index.radar, self.get_key(index)));
-    }
-
-    #[inline]
-    pub fn get_key(&self, index: MemberIndex) -> TrackKey {
-        self.radars[usize::from(index.radar)].keys[usize::from(index.track)]
-    }
-
-    #[inline]
-    pub fn get_estimate(&self, index: MemberIndex) -> &Estimate {
-        &self.radars[usize::from(index.radar)].estimates[usize::from(index.track)]
-    }
-
-    #[inline]
-    pub fn build_claim(&self, index: MemberIndex) -> Claim {
-        let reporter = self.radars[usize::from(index.radar)].reporter;
-        Claim { reporter, key: self.get_key(index) }
-    }
-
-    /// `members` must not be empty.
-    pub fn fuse_members(&self, members: &[MemberIndex]) -> Estimate {
-        members[1..].iter().fold(*self.get_estimate(members[0]), |fused, &index| {
-            fuse_estimates(&fused, self.get_estimate(index))
-        })
-    }
-
-    /// Fuses the estimate of a group again after its members have changed.
-    pub fn update_estimate(&mut self, group_index: usize) {
-        self.group_estimates[group_index] = self.fuse_members(&self.groups[group_index].members);
+    fn to_member(&self, index: u32) -> Member {
+        let Entry { radar, track, .. } = self.get_entry(index);
+        let reporter = self.radars[*radar].reporter;
+        Member { reporter, number: track.key.get_number(), ages: track.ages }
     }
 }

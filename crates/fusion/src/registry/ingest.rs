@@ -1,196 +1,132 @@
-//! Takes in cluster reports: refreshes known tracks at once, and queues everything else.
+//! Takes in the reports of the heads. A new source starts a track that has no ID yet.
 
-use trackmesh_types::{Claim, ClusterReport, Cycle, LocalPlane, Source, TrackId, TrackKey};
+use smallvec::SmallVec;
+use trackmesh_types::{ClusterReport, ClusterTrack, Cycle, LocalPlane, Member, Source, TrackId};
 
 use super::{
-    Registry,
-    bindings::find_most_frequent,
-    claims::{PendingClaim, PendingTrack},
-    referrals::Referral,
-    track::{GeodeticState, TrackData},
+    store::Store,
+    track::{Handle, Input},
 };
-use crate::PlaneTransform;
+use crate::{
+    estimate::{Measurement, PlaneTransform},
+    model::motion::predict_straight,
+};
 
-/// A partition needs longer than this to bind a new source and to tell its radar.
-const MIN_GAP_CYCLES: u64 = 2;
+/// A head does not know which radars see nothing, so a smaller proposal may be two false tracks.
+const MIN_CONFIRMED_PROPOSAL_COUNT: usize = 3;
 
-/// A claim, resolved to its source.
-#[derive(Clone, Copy)]
-struct Member {
-    source: Source,
-    /// The track to which the source is bound.
-    bound_id: Option<TrackId>,
+/// Adds part of a head's report, of any recent cycle. Returns the number of new sources.
+pub fn add_report(store: &mut Store, report: &ClusterReport) -> usize {
+    let plane = store.get_or_create_plane(report.origin.into());
+    let transform = PlaneTransform::new(&LocalPlane::new(report.origin.into()), &plane);
+    let mut new_count = 0;
+    for ClusterTrack { label, estimate, members } in &report.tracks {
+        let mut measurement = Measurement::from(transform.transform_estimate(estimate));
+        let mut cycle = report.cycle;
+        if let [member] = members[..] {
+            let radar = store.radars.get(&member.reporter.radar);
+            measurement.radar_position_m = radar.and_then(|radar| radar.position_m);
+            let coasting_cycles = member.ages.coasting_cycles;
+            cycle = cycle - coasting_cycles.into();
+            let estimate = predict_straight(&measurement.estimate, -f64::from(coasting_cycles));
+            measurement.estimate.position_m = estimate.position_m;
+            measurement.estimate.observation_age_s = estimate.observation_age_s;
+        }
+        let row = Row { report_cycle: report.cycle, cycle, measurement };
+        match (*label, &members[..]) {
+            (Some(label), []) => {
+                let track = store.tracks.adopt_label(label, cycle);
+                store.add_input(track, cycle, Input { source: None, measurement });
+            }
+            (Some(label), [member, ..]) => _ = row.add_labelled_source(store, label, member),
+            (None, members) => new_count += row.add_new_sources(store, members),
+        }
+    }
+    store.fuse_changed_tracks();
+    new_count
 }
 
-impl Registry {
-    /// Takes in part of a head's report, of the open cycle or of an earlier one.
-    pub fn add_report(&mut self, report: &ClusterReport) {
-        let plane = self.get_or_create_plane(report.origin.into());
-        let transform = PlaneTransform::new(&LocalPlane::new(report.origin.into()), &plane);
-        self.prefetch_report(report);
-        for track in &report.tracks {
-            let data = TrackData::new(report.cycle, transform.transform_estimate(&track.estimate));
-            let members: Vec<Member> = track
-                .claims
-                .iter()
-                .filter_map(|claim| self.resolve_claim(claim, report.cycle))
-                .collect();
-            match (track.label, &track.claims[..]) {
-                (Some(label), _) => self.add_labelled_track(label, data, &members),
-                (None, &[Claim { key: TrackKey::Labelled(label), .. }]) => {
-                    self.queue_referral(label, data, &members);
-                }
-                (None, _) => self.add_unlabelled_track(data, &members),
-            }
-            self.pending_source_count += members.iter().filter(|m| m.bound_id.is_none()).count();
-            self.apply_excess_claims();
-        }
+/// The data of one cluster track.
+struct Row {
+    report_cycle: Cycle,
+    /// Earlier than `report_cycle` for a source that is coasting.
+    cycle: Cycle,
+    measurement: Measurement,
+}
+
+impl Row {
+    fn add_input(&self, store: &mut Store, track: Handle, source: Option<Source>) {
+        store.add_input(track, self.cycle, Input { source, measurement: self.measurement });
     }
 
-    /// Loads the tracks and the bindings that `report` names into the cache.
-    fn prefetch_report(&self, report: &ClusterReport) {
-        let labels = report.tracks.iter().filter_map(|track| track.label);
-        labels.for_each(|label| self.tracks.prefetch_track(label));
-        for claim in report.tracks.iter().flat_map(|track| &track.claims) {
-            if let TrackKey::Unlabelled(number) = claim.key {
-                let source =
-                    Source { radar: claim.reporter.radar, boot: claim.reporter.boot, number };
-                std::hint::black_box(self.find_binding(source).map(|binding| binding.id));
-            }
-        }
+    /// Returns the source that `member` names by number, unless it has ended since the report.
+    fn find_source(&self, store: &mut Store, member: &Member) -> Option<Source> {
+        let (radar, boot) = (member.reporter.radar, member.reporter.boot);
+        let state = store.observe_boot(radar, boot, self.report_cycle)?;
+        let number = member.number?;
+        let has_ended = state.recent_ends.get(&number).is_some_and(|&end| end > self.report_cycle);
+        (!has_ended).then_some(Source { radar, boot, number })
     }
 
-    /// Stops waiting for the track of `label`, because a radar has ended its source in `cycle`.
-    pub fn add_ended_label(&mut self, label: TrackId, cycle: Cycle) {
-        let id = self.resolve_label(label).filter(|_| cycle >= self.open_cycle);
-        if let Some(track) = id.and_then(|id| self.tracks.get_mut(&id)) {
-            track.stop_waiting(&mut self.progress);
+    fn add_labelled_source(
+        &self,
+        store: &mut Store,
+        label: TrackId,
+        member: &Member,
+    ) -> Option<()> {
+        if member.number.is_some() {
+            let source = self.find_source(store, member)?;
+            // The radar's upload of its labels binds a source that is unknown here.
+            let Some(binding) = store.find_binding(source) else {
+                let track = store.tracks.adopt_label(label, self.report_cycle);
+                let is_unknown = !store.tracks[track].is_published;
+                return is_unknown.then(|| self.add_input(store, track, Some(source)));
+            };
+            self.add_input(store, binding.track, Some(source));
+            store.reopen_source(source);
+            return Some(());
         }
-    }
-
-    /// Returns `None` for a claim that is obsolete.
-    fn resolve_claim(&mut self, claim: &Claim, cycle: Cycle) -> Option<Member> {
-        let (radar, boot) = (claim.reporter.radar, claim.reporter.boot);
-        self.observe_boot(radar, boot, cycle)?;
-        match claim.key {
-            TrackKey::Unlabelled(number) => {
-                let source = Source { radar, boot, number };
-                let binding = self.find_binding(source);
-                Some(Member { source, bound_id: binding.map(|binding| binding.id) })
-            }
-            TrackKey::Labelled(label) => {
-                let id = self.resolve_label(label)?;
-                let source = self.tracks[&id].find_live_source(radar)?;
-                let is_current = self.find_binding(source)?.changed <= claim.reporter.label_version;
-                is_current.then_some(Member { source, bound_id: Some(id) })
-            }
-        }
-    }
-
-    fn add_labelled_track(&mut self, label: TrackId, data: TrackData, members: &[Member]) {
-        let label = self.review.redirect_label(label, data.cycle);
-        if members.is_empty()
-            && (self.is_data_mixed(label, data.cycle) || self.defer_data(label, data.cycle))
-        {
-            return;
-        }
-        if let Some(track) = self.tracks.get_mut(&label)
-            && track.record_dispute(&data)
-        {
-            self.review.record_misfit(label, data);
-        }
-        let id = self.refresh_track(label, data);
-        self.queue_claims(id, data, members);
-    }
-
-    /// Returns whether to leave out the first data of a track after a gap. A partition may have given
-    /// the label to other sources, which the picture cannot list until their radars have synced.
-    fn defer_data(&mut self, label: TrackId, cycle: Cycle) -> bool {
-        let Some(track) = self.tracks.get_mut(&label) else { return false };
-        let Some(data) = track.data.filter(|data| data.cycle + MIN_GAP_CYCLES < cycle) else {
-            return false;
+        store.observe_boot(member.reporter.radar, member.reporter.boot, self.report_cycle)?;
+        let track = store.tracks.adopt_label(label, self.report_cycle);
+        let source = store.tracks[track].find_live_source(member.reporter.radar);
+        // Until the radar has learned of a change, its label may be that of another source.
+        let is_current = |&source: &Source| {
+            store.find_binding(source).is_some_and(|b| b.changed <= member.reporter.label_version)
         };
-        let has_synced = |source: &Source| {
-            self.radars.get(&source.radar).is_some_and(|radar| radar.sync_cycle + 1 >= cycle)
-        };
-        // After a burst, requests wait until its picture is saved.
-        if track.live_sources().iter().any(has_synced) || self.review.is_after_burst(cycle) {
-            return false;
-        }
-        track.deferred_cycle.take_if(|deferred| *deferred <= data.cycle);
-        *track.deferred_cycle.get_or_insert(cycle) >= cycle
+        (source.is_some() || !store.tracks[track].is_published)
+            .then(|| source.filter(is_current))
+            .map(|source| self.add_input(store, track, source))
     }
 
-    fn add_unlabelled_track(&mut self, data: TrackData, members: &[Member]) {
-        // A source whose label has not reached its radar yet still identifies its track.
-        let known_ids: Vec<TrackId> = members.iter().filter_map(|member| member.bound_id).collect();
-        let Some(id) = find_most_frequent(&known_ids) else {
-            if !members.is_empty() {
-                let sources = members.iter().map(|member| member.source).collect();
-                self.pending_tracks.push(PendingTrack { data, sources });
-                self.progress.new_count += 1;
-            }
-            return;
-        };
-        if self.tracks[&id].is_consistent_with(&data) {
-            self.refresh_track(id, data);
-            self.queue_claims(id, data, members);
-        } else {
-            self.queue_referral(id, data, members);
-        }
-    }
-
-    /// Queues `data` as that of those `members` that are sources of the track of `label`.
-    fn queue_referral(&mut self, label: TrackId, data: TrackData, members: &[Member]) {
-        let Some(id) = self.resolve_label(label) else { return };
-        let Some(track) = self.tracks.get_mut(&id) else { return };
-        let own_count = members.iter().filter(|member| member.bound_id == Some(id)).count();
-        let referral = Referral { id, data, is_current: own_count > 0 };
-        if data.cycle >= self.open_cycle {
-            track.add_referred_sources(own_count.max(1), &mut self.progress);
-        }
-        self.referrals.push(referral);
-    }
-
-    fn queue_claims(&mut self, id: TrackId, data: TrackData, members: &[Member]) {
+    /// Returns how many of `members` were not bound yet.
+    fn add_new_sources(&self, store: &mut Store, members: &[Member]) -> usize {
+        let mut new_sources = SmallVec::<[(Source, Cycle); 16]>::new();
+        let mut tracks = SmallVec::<[Handle; 2]>::new();
+        let mut last_source = None;
         for member in members {
-            let other_id =
-                member.bound_id.filter(|&other| other != id && data.cycle >= self.open_cycle);
-            if let Some(track) = other_id.and_then(|other| self.tracks.get_mut(&other)) {
-                track.add_referred_sources(1, &mut self.progress);
+            let Some(source) = self.find_source(store, member) else { continue };
+            let first_cycle = self.report_cycle - member.ages.held_cycles.into();
+            if store.find_binding(source).is_some_and(|binding| binding.first_cycle < first_cycle) {
+                // The radar has used the number again, so the source that had it has ended.
+                store.end_source(source, first_cycle, self.report_cycle);
             }
-            match member.bound_id {
-                Some(bound_id) => {
-                    if bound_id != id && self.tracks[&bound_id].is_consistent_with(&data) {
-                        self.refresh_track(bound_id, TrackData { is_borrowed: true, ..data });
-                    }
-                }
-                None => self.pending_claims.push(PendingClaim {
-                    source: member.source,
-                    from: None,
-                    to: id,
-                    cycle: data.cycle,
-                }),
+            match store.find_binding(source) {
+                Some(binding) if tracks.contains(&binding.track) => {}
+                Some(binding) => tracks.push(binding.track),
+                None if new_sources.iter().any(|(other, _)| other.radar == source.radar) => {}
+                None => new_sources.push((source, first_cycle)),
+            }
+            last_source = Some(source);
+        }
+        if !new_sources.is_empty() {
+            tracks.push(store.tracks.create_track(self.report_cycle, None));
+            store.bind_sources(tracks[tracks.len() - 1], &new_sources);
+            if new_sources.len() < MIN_CONFIRMED_PROPOSAL_COUNT {
+                new_sources.iter().for_each(|&(source, _)| store.reopen_source(source));
             }
         }
-    }
-
-    /// Adds `data` to the track of `label`. Returns its ID.
-    fn refresh_track(&mut self, label: TrackId, data: TrackData) -> TrackId {
-        let Some(track) = self.tracks.get_mut(&label) else {
-            let id = self.adopt_label(label, data.cycle);
-            return self.refresh_track(id, data);
-        };
-        track.add_data(data);
-        if data.cycle >= self.open_cycle {
-            track.stop_waiting(&mut self.progress);
-            let inputs = self.plane.as_ref().zip(track.data.as_ref());
-            track.geodetic =
-                inputs.map(|(plane, data)| GeodeticState::compute(plane, &data.estimate));
-        } else if track.data.is_some_and(|data| data.cycle + 1 == self.open_cycle) {
-            // Otherwise a track that missed one picture would never be waited for again.
-            track.start_waiting(&mut self.progress);
-        }
-        label
+        let source = last_source.filter(|_| members.len() == 1);
+        tracks.into_iter().for_each(|track| self.add_input(store, track, source));
+        new_sources.len()
     }
 }

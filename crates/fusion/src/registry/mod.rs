@@ -1,225 +1,314 @@
 //! The root merge: the single authority that binds sources to track IDs and builds the picture.
 //!
-//! The root leader and a partition root run the same code. Estimates are taken in as they arrive,
-//! bindings change when a cycle closes, and the search for doubles runs between cycles.
+//! The root leader and a partition root run the same code. Estimates are taken in as they arrive.
+//! New sources are associated when a cycle closes, and all tentative ones after its picture.
 
-mod bindings;
-mod breaks;
-mod claims;
-mod clutter;
-mod doubles;
-mod index;
+mod decisions;
+mod exchange;
 mod ingest;
-mod maintenance;
 mod overdue;
 mod picture;
-mod radars;
-mod referrals;
-mod resumption;
-mod review;
-mod table;
+mod problem;
+mod radar;
+mod restore;
+mod store;
+mod survey;
 mod track;
-
-use std::sync::Arc;
+mod tracks;
 
 use rustc_hash::FxHashMap;
 use trackmesh_types::{
-    Cycle, EndReason, EndedTrack, GeoPoint, LocalPlane, NodeId, Picture, Scope, Source, TrackId,
-    TrackOrigin,
+    BiasEstimate, ClusterReport, Cycle, Duty, NetworkTotals, NodeId, Picture, RadarStatus, Scope,
+    Source, TrackId,
 };
 
+pub use self::tracks::Progress;
 use self::{
-    breaks::Break,
-    claims::{PendingClaim, PendingTrack},
-    doubles::Pair,
-    index::TrackIndex,
-    maintenance::Maintenance,
-    overdue::DirectBudget,
-    radars::RadarState,
-    referrals::Referral,
-    review::Review,
-    table::TrackTable,
-    track::TrackState,
+    overdue::{MAX_DIRECT_TRACKS_PER_CYCLE, OverdueTracks},
+    problem::Problem,
+    radar::RadarState,
+    store::Store,
+    survey::Survey,
+    track::Handle,
+};
+use crate::{
+    association::gater::Gate,
+    sync::{LabelUpdate, SyncRequest},
 };
 
-/// How many of the tracks that had data in the last cycle have no newer data yet.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Progress {
-    pub expected_count: usize,
-    pub missing_count: usize,
-    /// Cluster tracks without a known ID since the last picture.
-    pub new_count: usize,
-}
-
-/// What a label that names no track stands for.
-#[derive(Clone, Copy, Debug)]
-struct Alias {
-    /// `None` if the track was lost or has expired.
-    target: Option<TrackId>,
-    created: Cycle,
-}
+/// The tentative sources that the radios carry in a cycle, for each bit/s of their rate.
+const TENTATIVE_SOURCES_PER_BIT_S: f64 = 0.002;
+/// No track expires until a root merge has run for this long, since its radars may still hold it.
+const MIN_UPTIME_CYCLES: u64 = 10;
+/// The labels of many new sources are under way for this many cycles after the last one is bound.
+const LABEL_DELAY_CYCLES: u64 = 2;
 
 #[derive(Debug)]
 pub struct Registry {
-    scope: Scope,
+    store: Store,
+    survey: Survey,
+    overdue: OverdueTracks,
     stale_limit_cycles: u64,
-    /// The plane of all estimates, at the first position that the registry was given.
-    plane: Option<LocalPlane>,
+    max_tentative_count: usize,
     last_picture_cycle: Option<Cycle>,
-    /// The earliest cycle that the next picture can have.
-    open_cycle: Cycle,
-    next_track_id: TrackId,
-    tracks: TrackTable,
-    radars: FxHashMap<NodeId, RadarState>,
-    aliases: FxHashMap<TrackId, Alias>,
-    /// Published tracks that have ended since the last picture, with their sources in it.
-    ended: Vec<(EndedTrack, Arc<[Source]>)>,
-    pending_claims: Vec<PendingClaim>,
-    pending_tracks: Vec<PendingTrack>,
-    /// The unbound sources in `pending_claims` and `pending_tracks`.
-    pending_source_count: usize,
-    referrals: Vec<Referral>,
-    review: Review,
-    /// When each track last lost a source of each radar, while that radar may still restart it.
-    breaks: FxHashMap<(TrackId, NodeId), Break>,
-    /// The tracks that have not been searched for a double yet.
-    new_ids: Vec<TrackId>,
-    /// The new tracks that the last picture left out. They are compared again before the next.
-    held_ids: Vec<TrackId>,
-    /// The pairs of new tracks that may resume a coasting one. They are decided when the cycle closes.
-    deferred_pairs: Vec<Pair>,
-    index: TrackIndex,
-    maintenance: Maintenance,
-    progress: Progress,
-    direct_budget: DirectBudget,
-    /// The radars that were asked for an overdue claim, each with the cycle that waits for it.
-    awaited_radars: FxHashMap<NodeId, Cycle>,
-    /// Many sources are unbound, as on a cold start. Their claims congest the radios, so late data
-    /// and late syncs are no sign of a fault.
-    is_forming: bool,
+    picture_count: u64,
+    expected_count: usize,
+    /// Since the last picture.
+    new_source_count: usize,
+    /// The mean number of sources of a track in the last picture.
+    sources_per_track: usize,
+    /// The last cycle with many unbound sources, as on a cold start. They congest the radios, so
+    /// late data is no sign of a fault.
+    forming_cycle: Cycle,
 }
 
 impl Registry {
-    /// Starts a registry of `scope` from the tracks of `saved`, or empty.
-    pub fn new(scope: Scope, saved: Option<&Picture>, stale_limit_cycles: u64) -> Self {
-        let (last_picture_cycle, next_track_id) = match (scope, saved) {
+    /// Starts a registry of `scope`, from the tracks of `saved` if there is one. The second picture
+    /// in `saved` is the one before the first, if it is at hand.
+    pub fn new(
+        scope: Scope,
+        saved: Option<(&Picture, Option<&Picture>)>,
+        stale_limit_cycles: u64,
+    ) -> Self {
+        let (last_picture_cycle, next_id) = match (scope, saved) {
             (Scope::Partial { root, since }, _) => (None, TrackId::first_partial(root, since)),
-            (Scope::Global, Some(picture)) => (Some(picture.cycle), picture.next_track_id),
+            (Scope::Global, Some((picture, _))) => (Some(picture.cycle), picture.next_track_id),
             (Scope::Global, None) => (None, TrackId(1)),
         };
-        let mut registry = Self {
-            scope,
-            stale_limit_cycles,
-            plane: None,
-            last_picture_cycle,
-            open_cycle: saved.map_or(Cycle(0), |picture| picture.cycle + 1),
-            next_track_id,
-            tracks: TrackTable::default(),
-            radars: FxHashMap::default(),
-            aliases: FxHashMap::default(),
-            ended: Vec::new(),
-            pending_claims: Vec::new(),
-            pending_tracks: Vec::new(),
-            pending_source_count: 0,
-            referrals: Vec::new(),
-            review: Review::new(next_track_id),
-            breaks: FxHashMap::default(),
-            new_ids: Vec::new(),
-            held_ids: Vec::new(),
-            deferred_pairs: Vec::new(),
-            index: TrackIndex::default(),
-            maintenance: Maintenance::Done,
-            progress: Progress::default(),
-            direct_budget: DirectBudget::default(),
-            awaited_radars: FxHashMap::default(),
-            is_forming: false,
-        };
-        if let Some(picture) = saved {
-            registry.restore_picture(picture);
+        let open_cycle = saved.map_or(Cycle(0), |(picture, _)| picture.cycle + 1);
+        let mut store = Store::new(scope, open_cycle, next_id);
+        if let Some((picture, earlier)) = saved {
+            restore::restore_picture(&mut store, picture, earlier);
         }
+        let mut registry = Self {
+            expected_count: store.tracks.awaited_count,
+            store,
+            survey: Survey::default(),
+            overdue: OverdueTracks::default(),
+            stale_limit_cycles,
+            max_tentative_count: usize::MAX,
+            last_picture_cycle,
+            picture_count: 0,
+            new_source_count: 0,
+            sources_per_track: 1,
+            forming_cycle: Cycle(0),
+        };
+        registry.update_sources_per_track();
         registry
     }
 
+    /// Limits the tentative sources that the radars are asked to send with their own estimates.
+    pub fn set_radio_rate(&mut self, rate_bit_s: f64) {
+        self.max_tentative_count = (TENTATIVE_SOURCES_PER_BIT_S * rate_bit_s) as usize;
+    }
+
     pub fn get_scope(&self) -> Scope {
-        self.scope
+        self.store.scope
     }
 
     pub fn count_tracks(&self) -> usize {
-        self.tracks.len()
+        self.store.tracks.published.len()
     }
 
     pub fn get_progress(&self) -> Progress {
-        let missing_count = self.progress.missing_count + self.count_awaited_radars();
-        Progress { missing_count, ..self.progress }
+        let missing_count =
+            self.store.tracks.awaited_count + self.overdue.count_awaited_radars(&self.store);
+        let expected_count = self.expected_count.max(missing_count);
+        let new_count = self.new_source_count.div_ceil(self.sources_per_track);
+        Progress { expected_count, missing_count, new_count }
     }
 
     /// Makes data before `cycle` count as late, also if the cycles before it had no picture.
     pub fn begin_cycle(&mut self, cycle: Cycle) {
-        self.open_cycle = self.open_cycle.max(cycle);
+        self.store.open_cycle = self.store.open_cycle.max(cycle);
     }
 
-    fn get_or_create_plane(&mut self, origin: GeoPoint) -> LocalPlane {
-        *self.plane.get_or_insert_with(|| LocalPlane::new(origin))
+    /// Takes in part of a head's report, of the open cycle or of an earlier one.
+    pub fn add_report(&mut self, report: &ClusterReport) {
+        self.new_source_count += ingest::add_report(&mut self.store, report);
     }
 
-    /// Returns the track that `label` stands for, through any merges.
-    fn resolve_label(&self, mut label: TrackId) -> Option<TrackId> {
-        // An alias names a track that existed when it was made and is never reused, so this ends.
-        while !self.tracks.contains_key(&label) {
-            label = self.aliases.get(&label)?.target?;
+    /// Stops waiting for the track of `label`, because a radar has no data of it in `cycle`.
+    pub fn add_ended_label(&mut self, label: TrackId, cycle: Cycle) {
+        if let Some(track) = self.store.tracks.resolve_label(label)
+            && cycle >= self.store.open_cycle
+        {
+            self.store.tracks.set_awaited(track, false);
         }
-        Some(label)
     }
 
-    /// Resolves a label that another scope may have issued, and creates its track if needed.
-    ///
-    /// A partition keeps foreign IDs. The global scope issues all of its own.
-    fn adopt_label(&mut self, label: TrackId, cycle: Cycle) -> TrackId {
-        if let Some(id) = self.resolve_label(label) {
-            return id;
+    /// Closes `cycle`, which must be later than the cycle of the last picture.
+    pub fn build_picture(&mut self, cycle: Cycle) -> Picture {
+        self.store.open_cycle = cycle;
+        if self.survey.cycle.is_none_or(|surveyed| surveyed + 1 < cycle) {
+            self.survey.examine_tracks(&mut self.store, cycle);
+        } else {
+            self.survey.update_coverage(&self.store, cycle);
         }
-        if self.scope != Scope::Global && !self.aliases.contains_key(&label) {
-            self.tracks.insert(label, TrackState::new(cycle, None));
-            self.new_ids.push(label);
-            return label;
-        }
-        if !label.is_partial() {
-            // After a recovery that lost saved cycles, radars hold IDs that must not be issued again.
-            self.next_track_id = self.next_track_id.max(TrackId(label.0 + 1));
-        }
-        let id =
-            self.create_track(cycle, label.is_partial().then_some(TrackOrigin::Replaces(label)));
-        self.aliases.insert(label, Alias { target: Some(id), created: cycle });
-        id
+        let tracks = &self.store.tracks;
+        let is_new = |&&handle: &&Handle| tracks.states.get(handle).is_some_and(|t| t.id.is_none());
+        let selected: Vec<_> =
+            tracks.unpublished.iter().filter(is_new).map(|&h| (h, true)).collect();
+        self.associate_tracks(&selected, cycle, false);
+        self.picture_count += 1;
+        let may_expire = self.picture_count > MIN_UPTIME_CYCLES.min(self.stale_limit_cycles);
+        let expiry_cycle = if may_expire { cycle - self.stale_limit_cycles } else { Cycle(0) };
+        let picture = picture::build_picture(&mut self.store, expiry_cycle);
+        (self.expected_count, self.new_source_count) = (self.store.tracks.awaited_count, 0);
+        self.store.open_cycle = cycle + 1;
+        Picture { previous_cycle: self.last_picture_cycle.replace(cycle), ..picture }
     }
 
-    fn create_track(&mut self, cycle: Cycle, origin: Option<TrackOrigin>) -> TrackId {
-        // A partition root that restarts within a cycle can adopt IDs of its own range.
-        while self.resolve_label(self.next_track_id).is_some() {
-            self.next_track_id.0 += 1;
+    /// Tests every tentative source and every suspect track. Call it after the picture of `cycle`.
+    pub fn reassociate(&mut self, cycle: Cycle) {
+        self.remove_obsolete_state();
+        self.survey.examine_tracks(&mut self.store, cycle);
+        let mut selected: FxHashMap<Handle, bool> =
+            self.survey.suspects.iter().map(|&handle| (handle, true)).collect();
+        for radar in self.store.radars.values() {
+            for binding in radar.tentative.keys().filter_map(|number| radar.bindings.get(number)) {
+                selected.entry(binding.track).or_insert(false);
+            }
         }
-        let id = self.next_track_id;
-        self.next_track_id = TrackId(id.0 + 1);
-        self.tracks.insert(id, TrackState::new(cycle, origin));
-        self.new_ids.push(id);
-        id
+        let mut selected: Vec<_> = selected.into_iter().collect();
+        selected.sort_unstable();
+        self.associate_tracks(&selected, cycle, true);
+        let unbound_count = self.count_unbound_sources(cycle);
+        if unbound_count > MAX_DIRECT_TRACKS_PER_CYCLE {
+            self.forming_cycle = cycle;
+        }
+        self.request_tentative_sources(cycle, unbound_count);
+        self.update_sources_per_track();
+        if cfg!(debug_assertions) {
+            self.store.assert_invariants();
+        }
     }
 
-    /// Removes a track whose sources are unbound, and records why if clients have seen it.
-    fn remove_track(&mut self, id: TrackId, reason: EndReason) -> Option<TrackState> {
-        let mut track = self.tracks.remove(&id)?;
-        track.stop_waiting(&mut self.progress);
-        let target = match reason {
-            EndReason::Merged { into } => Some(into),
-            EndReason::Lost | EndReason::Expired => None,
-        };
-        if track.is_published {
-            let sources = track.published_sources.take().unwrap_or_else(|| track.sources.clone());
-            self.ended.push((EndedTrack { id, reason }, sources));
+    /// Takes in a request of `radar`. The reply discloses only IDs of pictures up to `version`.
+    pub fn handle_sync(
+        &mut self,
+        radar: NodeId,
+        request: &SyncRequest,
+        version: Cycle,
+    ) -> Option<LabelUpdate> {
+        exchange::record_request(&mut self.store, radar, request)?;
+        let state = self.store.radars.get(&radar)?;
+        let update = exchange::create_update(state, request, self.store.scope, version);
+        if self.store.scope != Scope::Global && request.scope != Some(self.store.scope) {
+            // The radar has just joined, and its next report refreshes these tracks.
+            let bindings = state.stale_numbers.iter().filter_map(|n| state.bindings.get(n));
+            let tracks: Vec<_> = bindings.map(|binding| binding.track).collect();
+            tracks.into_iter().for_each(|track| self.store.await_track(track, request.cycle + 1));
         }
-        if track.is_published || target.is_some() {
-            self.aliases.insert(id, Alias { target, created: self.open_cycle });
+        if request.cycle <= self.forming_cycle + LABEL_DELAY_CYCLES {
+            return Some(update);
         }
-        Some(track)
+        let direct_numbers = self.overdue.request_direct_tracks(&mut self.store, radar, request);
+        Some(LabelUpdate { direct_numbers, ..update })
+    }
+
+    /// Returns the totals of the radars that were heard lately. The caller counts the heads.
+    pub fn compute_totals(&self, cycle: Cycle) -> NetworkTotals {
+        let counts = self.list_active_radars(cycle).map(|radar| radar.count_tracks() as u32);
+        let counts = counts.filter(|&count| count > 0);
+        NetworkTotals {
+            radar_count: counts.clone().count() as u32,
+            track_count: counts.fold(0, u32::saturating_add),
+            head_count: 0,
+        }
+    }
+
+    /// Returns how many tracks of the radars that were heard lately are bound to no track.
+    pub fn count_unbound_sources(&self, cycle: Cycle) -> usize {
+        self.list_active_radars(cycle).map(RadarState::count_unbound).sum()
+    }
+
+    /// Returns the status of each radar. The caller adds the bias and the residual.
+    pub fn list_radar_statuses(&self, cycle: Cycle) -> Vec<RadarStatus> {
+        let statuses = self.store.radars.iter().filter_map(|(&id, radar)| {
+            let sensor = radar.sensor?;
+            Some(RadarStatus {
+                id,
+                position: (sensor.range_m > 0).then(|| sensor.position.into()),
+                duty: Duty::OnDuty,
+                age_cycles: radar.compute_age_cycles(cycle),
+                track_count: sensor.track_count,
+                health: sensor.health,
+                bias: BiasEstimate::default(),
+                residual_m: 0.0,
+                unconfirmed_share: radar.unconfirmed_count as f32
+                    / radar.count_tracks().max(1) as f32,
+                duplicate_id: cycle < radar.duplicate_alarm_until,
+            })
+        });
+        let mut statuses: Vec<_> = statuses.collect();
+        statuses.sort_unstable_by_key(|status| status.id);
+        statuses
+    }
+
+    fn list_active_radars(&self, cycle: Cycle) -> impl Iterator<Item = &RadarState> + Clone {
+        self.store.radars.values().filter(move |radar| radar.is_active(cycle))
+    }
+
+    fn associate_tracks(&mut self, selected: &[(Handle, bool)], cycle: Cycle, adds_history: bool) {
+        let mut problem = Problem::build(&mut self.store, &self.survey, selected, cycle);
+        problem.associator.assign_rows();
+        if adds_history {
+            problem.associator.update_histories(cycle);
+        }
+        let changed = decisions::apply_decisions(&mut self.store, problem);
+        for handle in changed.into_iter().filter(|_| adds_history) {
+            if let Some(data) = self.store.tracks.states.get(handle).and_then(|track| track.data) {
+                self.survey.gater.insert_gate(Gate::new(&data.predict_to(cycle), 1.0), handle);
+            }
+        }
+    }
+
+    /// Asks for as many tentative sources as the radios carry: the most doubtful ones, and those
+    /// that have waited longest. Unbound sources use the same airtime first.
+    fn request_tentative_sources(&mut self, cycle: Cycle, unbound_count: usize) {
+        let radars = self.store.radars.values_mut().filter(|radar| radar.is_active(cycle));
+        let mut sources: Vec<_> = radars.flat_map(|radar| radar.tentative.values_mut()).collect();
+        let count = self.max_tentative_count.saturating_sub(unbound_count).min(sources.len());
+        if count < sources.len() {
+            sources.select_nth_unstable_by_key(count, |source| {
+                (1e3 * source.margin) as i64 - 1000 * source.history.count_idle_cycles(cycle) as i64
+            });
+        }
+        sources.into_iter().enumerate().for_each(|(index, s)| s.is_requested = index < count);
+    }
+
+    /// Forgets a radar that has been silent for the stale limit, except as a track's last source.
+    fn remove_obsolete_state(&mut self) {
+        if self.picture_count <= MIN_UPTIME_CYCLES.min(self.stale_limit_cycles) {
+            return;
+        }
+        let store = &mut self.store;
+        let oldest_cycle = store.open_cycle - self.stale_limit_cycles;
+        store.tracks.remove_old_labels(oldest_cycle);
+        let mut silent_sources = Vec::new();
+        for (&radar, state) in &mut store.radars {
+            // Otherwise each radar keeps the capacity for the largest crowd that it ever passed.
+            state.bindings.shrink_to(2 * state.bindings.len());
+            state.tentative.shrink_to(2 * state.tentative.len() + 8);
+            if state.heard_cycle < oldest_cycle {
+                let to_source = |&number| Source { radar, boot: state.boot, number };
+                silent_sources.extend(state.bindings.keys().map(to_source));
+            }
+        }
+        for source in silent_sources {
+            if store.find_binding(source).is_some_and(|b| store.tracks[b.track].sources.len() > 1) {
+                store.end_source(source, oldest_cycle, oldest_cycle);
+            }
+        }
+        store
+            .radars
+            .retain(|_, state| state.heard_cycle >= oldest_cycle || !state.bindings.is_empty());
+    }
+
+    fn update_sources_per_track(&mut self) {
+        let source_count: usize =
+            self.store.radars.values().map(|radar| radar.bindings.len()).sum();
+        self.sources_per_track = (source_count / self.store.tracks.states.len().max(1)).max(1);
     }
 }

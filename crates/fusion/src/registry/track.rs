@@ -1,57 +1,52 @@
-//! The state of one fused track.
+//! One track of the root merge: its sources, and the data of its newest cycle.
 
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use trackmesh_types::{Cycle, Estimate, FixedPoint, LocalPlane, NodeId, Source, TrackOrigin};
-
-use super::Progress;
-use crate::{
-    CovarianceExt, compute_distance_squared,
-    estimate::{SEPARATION_GATE, add_hard_turn_error},
-    fuse_estimates, predict_estimate,
+use trackmesh_types::{
+    Cycle, Estimate, FixedPoint, LocalPlane, NodeId, Source, TrackId, TrackOrigin,
 };
 
-/// A track that is stale for longer than this is coasting.
-pub const MAX_RECENT_AGE_CYCLES: u64 = 2;
+use crate::{
+    association::evidence::History,
+    estimate::Measurement,
+    model::{
+        fuse::{Measurements, REASSOCIATION_GATE, fuse_consistent},
+        motion::predict_straight,
+    },
+};
 
-/// Two parts of one track exceed this chi-square with a probability of about 10⁻⁵.
-const DISPUTE_GATE: f64 = 30.0;
+/// A track coasts once it has had no data for more cycles than a lost report explains.
+pub const MAX_LATE_CYCLES: u64 = 2;
+/// An input with a larger chi-square from the others does not count in the picture.
+const EXCLUSION_GATE: f64 = 60.0;
 
-/// The newest radar data of a track.
+slotmap::new_key_type! {
+    /// Names a track inside one registry, also before it has an ID.
+    pub struct Handle;
+}
+
+/// One estimate that a head has sent for a track.
+#[derive(Clone, Copy, Debug)]
+pub struct Input {
+    /// `None` if the head has fused it from several sources.
+    pub source: Option<Source>,
+    pub measurement: Measurement,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct TrackData {
     pub cycle: Cycle,
-    pub estimate: Estimate,
-    /// The estimate is that of a cluster track in which this track's sources were a minority.
-    pub is_borrowed: bool,
+    pub fused: Measurement,
 }
 
 impl TrackData {
-    pub fn new(cycle: Cycle, estimate: Estimate) -> Self {
-        Self { cycle, estimate, is_borrowed: false }
-    }
-
-    /// Returns the determinant of the covariance of position and velocity.
-    fn compute_volume(&self) -> f64 {
-        self.estimate.position_covariance.determinant() * self.estimate.velocity_variance.powi(2)
-    }
-
-    pub fn predict_to(&self, cycle: Cycle) -> Estimate {
-        match cycle.0 as f64 - self.cycle.0 as f64 {
-            0.0 => self.estimate,
-            seconds => predict_estimate(&self.estimate, seconds),
-        }
-    }
-
-    /// Like `predict_to`, but allows for a hard turn in the first seconds. A new track that appears
-    /// beside one whose data has just stopped is far more likely that target than another.
-    pub fn predict_for_resumption(&self, cycle: Cycle) -> Estimate {
-        add_hard_turn_error(&self.predict_to(cycle), cycle.cycles_since(self.cycle) as f64)
+    pub fn predict_to(&self, cycle: Cycle) -> Measurement {
+        let seconds = cycle.0 as f64 - self.cycle.0 as f64;
+        Measurement { estimate: predict_straight(&self.fused.estimate, seconds), ..self.fused }
     }
 }
 
-/// Position and velocity as a picture holds them.
 #[derive(Clone, Copy, Debug)]
 pub struct GeodeticState {
     pub position: FixedPoint,
@@ -69,157 +64,112 @@ impl GeodeticState {
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct TrackState {
-    /// `None` while only an upload of labels has named the track.
-    pub data: Option<TrackData>,
-    /// The conversion of `data`, made on arrival so that closing the cycle is quick.
-    pub geodetic: Option<GeodeticState>,
-    /// Sorted, with at most one source of each radar.
-    pub sources: Arc<[Source]>,
-    /// Set if `sources` holds only the last source, which ended in this cycle.
-    pub sources_ended: Option<Cycle>,
-    /// How long before `sources_ended` the source really ended.
-    pub end_delay_cycles: u8,
-    /// The cycle whose data was left out, because the sources might have been out of date.
-    pub deferred_cycle: Option<Cycle>,
-    /// The sources in the last picture, if they have changed since.
-    pub published_sources: Option<Arc<[Source]>>,
-    pub created: Cycle,
-    /// The cycle of the saved picture that the track is from, or zero.
-    pub restored: Cycle,
+    /// `None` until its first picture, unless another scope has issued it.
+    pub id: Option<TrackId>,
+    /// The other labels that stand for it, each with the cycle since which it does.
+    pub aliases: Vec<(TrackId, Cycle)>,
     pub origin: Option<TrackOrigin>,
     pub is_published: bool,
-    /// The track has had sources of two radars at once, or was stale when it was restored.
-    pub was_confirmed: bool,
-    /// The track had data in the last cycle and counts as missing in `Progress`.
+    /// It may be a duplicate, so its first picture waits for more evidence.
+    pub is_doubtful: bool,
+    /// Sorted, with at most one source of each radar. With `has_ended`, the last that it had.
+    pub sources: Arc<[Source]>,
+    pub has_ended: bool,
+    /// The last cycle in which one of its sources ended, or the one in which it was created.
+    pub end_cycle: Cycle,
+    /// With `has_ended`, the cycle in which the last source that it lists was observed at the earliest.
+    pub observed_cycle: Option<Cycle>,
+    /// `None` while only an upload of labels has named the track.
+    pub data: Option<TrackData>,
+    /// What `data` is fused from.
+    pub inputs: SmallVec<[Input; 1]>,
+    /// The conversion of `data`, made on arrival so that closing the cycle is quick.
+    pub geodetic: Option<GeodeticState>,
+    /// Since when it has had data without coasting.
+    pub fresh_since: Cycle,
+    /// The cycle of its last data before that.
+    pub absent_since: Cycle,
+    /// The evidence that its confirmed sources belong to other tracks.
+    pub history: History<Handle>,
+    /// The open cycle waits for its data.
     pub is_awaited: bool,
-    /// A cycle in which the track is awaited even if it is stale.
+    /// The cycle for which a radar was asked to send its data directly.
     pub awaited_cycle: Cycle,
-    /// How many sources have arrived apart from the label since the last picture.
-    pub referred_count: usize,
-    /// The last cycle in which two parts of the track disagreed.
-    pub conflict_cycle: Option<Cycle>,
 }
 
 impl TrackState {
-    pub fn new(created: Cycle, origin: Option<TrackOrigin>) -> Self {
-        Self {
-            data: None,
-            geodetic: None,
-            sources: Arc::default(),
-            sources_ended: None,
-            end_delay_cycles: 0,
-            deferred_cycle: None,
-            published_sources: None,
-            created,
-            restored: Cycle(0),
-            origin,
-            is_published: false,
-            was_confirmed: false,
-            is_awaited: false,
-            awaited_cycle: Cycle(0),
-            referred_count: 0,
-            conflict_cycle: None,
-        }
-    }
-
-    pub fn live_sources(&self) -> &[Source] {
-        if self.sources_ended.is_some() { &[] } else { &self.sources }
-    }
-
-    /// A coasting track merges only with a new one: its target may have gone, and any older track
-    /// nearby was another target while both had data.
-    pub fn is_coasting(&self, cycle: Cycle) -> bool {
-        self.sources_ended.is_some()
-            || self.data.is_none_or(|data| cycle.cycles_since(data.cycle) > MAX_RECENT_AGE_CYCLES)
-    }
-
-    pub fn has_borrowed_data(&self) -> bool {
-        self.data.is_some_and(|data| data.is_borrowed)
+    pub fn get_live_sources(&self) -> &[Source] {
+        if self.has_ended { &[] } else { &self.sources }
     }
 
     pub fn find_live_source(&self, radar: NodeId) -> Option<Source> {
-        self.live_sources().iter().copied().find(|source| source.radar == radar)
+        self.get_live_sources().iter().find(|source| source.radar == radar).copied()
     }
 
-    /// Adds live `sources` of radars that the track lacks.
-    pub fn add_sources(&mut self, sources: impl Iterator<Item = Source>) {
-        let mut sources: SmallVec<[Source; 32]> =
-            self.live_sources().iter().copied().chain(sources).collect();
-        self.was_confirmed |= sources.len() > 1;
+    pub fn is_coasting(&self, cycle: Cycle) -> bool {
+        self.has_ended || self.data.is_none_or(|data| data.cycle + MAX_LATE_CYCLES < cycle)
+    }
+
+    pub fn add_sources(&mut self, added: &[Source]) {
+        let mut sources: SmallVec<[Source; 16]> = self.get_live_sources().into();
+        sources.extend_from_slice(added);
         sources.sort_unstable();
-        self.replace_sources(&sources);
-        self.sources_ended = None;
+        debug_assert!(sources.windows(2).all(|pair| pair[0].radar != pair[1].radar));
+        (self.sources, self.has_ended) = (sources[..].into(), false);
     }
 
-    pub fn remove_source(&mut self, source: Source) {
-        let sources: SmallVec<[Source; 32]> =
-            self.sources.iter().copied().filter(|&other| other != source).collect();
-        self.replace_sources(&sources);
+    pub fn remove_sources(&mut self, removed: &[Source]) {
+        self.sources = self.sources.iter().filter(|s| !removed.contains(s)).copied().collect();
     }
 
-    fn replace_sources(&mut self, sources: &[Source]) {
-        let previous = std::mem::replace(&mut self.sources, sources.into());
-        self.published_sources.get_or_insert(previous);
-    }
-
-    /// Keeps the newer data, and fuses data of one cycle. If the two conflict, it keeps the more
-    /// precise one, which has more sources.
-    pub fn add_data(&mut self, mut data: TrackData) {
-        if let Some(current) = &self.data {
-            if data.cycle < current.cycle || (data.cycle == current.cycle && data.is_borrowed) {
-                return;
+    /// Keeps `input` if it is of the newest cycle. Returns whether it does.
+    ///
+    /// The first input of a cycle becomes `data`. Further ones need `fuse_inputs`.
+    pub fn add_input(&mut self, cycle: Cycle, input: Input) -> bool {
+        let last_cycle = self.data.map(|data| data.cycle);
+        if last_cycle > Some(cycle) {
+            return false;
+        }
+        if last_cycle < Some(cycle) {
+            if last_cycle.is_none_or(|last| last + MAX_LATE_CYCLES + 1 < cycle) {
+                (self.fresh_since, self.history) = (cycle, History::default());
+                self.absent_since = last_cycle.unwrap_or_default();
             }
-            if data.cycle == current.cycle && !current.is_borrowed {
-                if self.is_consistent_with(&data) {
-                    data.estimate = fuse_estimates(&current.estimate, &data.estimate);
-                } else if current.compute_volume() <= data.compute_volume() {
-                    return;
+            self.inputs.clear();
+            self.data = Some(TrackData { cycle, fused: input.measurement });
+        }
+        self.inputs.retain(|other| other.source.is_none() || other.source != input.source);
+        self.inputs.push(input);
+        self.geodetic = None;
+        true
+    }
+
+    /// Updates `data` from `inputs`, and returns the sources of those that do not fit the others.
+    pub fn fuse_inputs(&mut self, plane: &LocalPlane) -> SmallVec<[Source; 4]> {
+        let mut misfits = SmallVec::new();
+        let Some(data) = &mut self.data else { return misfits };
+        if let [input] = self.inputs[..] {
+            data.fused = input.measurement;
+        } else if !self.inputs.is_empty() {
+            // Of two that disagree the first is kept, which is the better supported one.
+            self.inputs.sort_by_key(|input| input.source.is_some());
+            let measurements: Measurements = self.inputs.iter().map(|i| i.measurement).collect();
+            let (mut fusion, outliers) = fuse_consistent(&measurements, REASSOCIATION_GATE);
+            for &outlier in &outliers {
+                match self.inputs[outlier].source {
+                    Some(source) => misfits.push(source),
+                    None if self.has_ended => {}
+                    None => misfits.extend_from_slice(&self.sources),
                 }
             }
+            if !outliers.is_empty() {
+                fusion = fuse_consistent(&measurements, EXCLUSION_GATE).0;
+            }
+            data.fused = fusion.fused;
         }
-        self.data = Some(data);
-        self.geodetic = None;
-    }
-
-    /// Notes whether `data` disagrees with another part of its cycle. Returns true if parts have
-    /// also disagreed in one of the two cycles before.
-    pub fn record_dispute(&mut self, data: &TrackData) -> bool {
-        let other_part =
-            self.data.as_ref().filter(|part| part.cycle == data.cycle && !part.is_borrowed);
-        let is_disputed = other_part.is_some_and(|part| {
-            compute_distance_squared(&part.estimate, &data.estimate) > DISPUTE_GATE
-        });
-        is_disputed
-            && (self.conflict_cycle.replace(data.cycle))
-                .is_some_and(|previous| (1..=2).contains(&data.cycle.cycles_since(previous)))
-    }
-
-    /// Returns whether `data` could be of the target that this track has followed.
-    pub fn is_consistent_with(&self, data: &TrackData) -> bool {
-        self.data.is_none_or(|current| {
-            compute_distance_squared(&current.predict_to(data.cycle), &data.estimate)
-                <= SEPARATION_GATE
-        })
-    }
-
-    pub fn start_waiting(&mut self, progress: &mut Progress) {
-        if !std::mem::replace(&mut self.is_awaited, true) {
-            progress.expected_count += 1;
-            progress.missing_count += 1;
-        }
-    }
-
-    /// Notes that the data of `count` sources has arrived apart from the track's label.
-    pub fn add_referred_sources(&mut self, count: usize, progress: &mut Progress) {
-        self.referred_count += count;
-        if 2 * self.referred_count > self.sources.len() {
-            self.stop_waiting(progress);
-        }
-    }
-
-    pub fn stop_waiting(&mut self, progress: &mut Progress) {
-        progress.missing_count -= usize::from(std::mem::take(&mut self.is_awaited));
+        self.geodetic = Some(GeodeticState::compute(plane, &data.fused.estimate));
+        misfits
     }
 }

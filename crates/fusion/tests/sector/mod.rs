@@ -46,6 +46,7 @@ pub struct Radar {
     pub hidden_targets: BTreeSet<usize>,
     boot: Boot,
     labels: LabelTable,
+    manoeuvres: ManoeuvreMonitor,
     next_number: TrackNumber,
     /// The number and the unit errors of the track of each target.
     tracks: BTreeMap<usize, (TrackNumber, [f64; 5])>,
@@ -56,6 +57,7 @@ impl Radar {
     pub fn reboot(&mut self) {
         (self.boot, self.next_number) = (self.boot + 1, 1);
         (self.labels, self.bias) = (LabelTable::default(), get_bias_prior());
+        self.manoeuvres = ManoeuvreMonitor::default();
         self.tracks.clear();
     }
 
@@ -88,7 +90,7 @@ impl Radar {
             time: cycle.start_time(),
             sensor_position,
             sensor_range_m: 50e3,
-            profile: Default::default(),
+            profile: SensorProfile { latency_s: self.lag_s, ..Default::default() },
             tracks,
         }
     }
@@ -145,12 +147,8 @@ pub struct Sector {
     pub targets: Vec<Target>,
     pub radars: Vec<Radar>,
     pub solver: BiasSolver,
-    pub loses_samples: bool,
-    /// The radars sync before the maintenance has run.
-    pub delays_maintenance: bool,
-    pub sample_count: usize,
-    /// The radars tell the root their positions and ranges.
-    pub reports_ranges: bool,
+    /// The sources that the heads have passed on singly although they had a label.
+    pub tentative_count: usize,
     heads: [Combiner; 2],
     registry: Registry,
     plane: LocalPlane,
@@ -172,6 +170,7 @@ impl Sector {
                 hidden_targets: BTreeSet::new(),
                 boot: 1,
                 labels: LabelTable::default(),
+                manoeuvres: ManoeuvreMonitor::default(),
                 next_number: 0,
                 tracks: BTreeMap::new(),
             }
@@ -180,10 +179,7 @@ impl Sector {
             targets,
             radars: (0..radar_count).map(create_radar).collect(),
             solver: BiasSolver::new(),
-            loses_samples: false,
-            delays_maintenance: false,
-            sample_count: 0,
-            reports_ranges: false,
+            tentative_count: 0,
             heads: Default::default(),
             registry: Registry::new(Scope::Global, None, 600),
             // On the equator the axes of the plane point east and north everywhere nearby.
@@ -212,13 +208,16 @@ impl Sector {
             self.solver.add_statistics(&head.take_bias_statistics(cycle));
         }
         let picture = self.registry.build_picture(cycle);
-        while !self.delays_maintenance && self.registry.prepare_next_cycle() {}
+        self.registry.reassociate(cycle);
         self.solver.solve(cycle);
         for (index, radar) in self.radars.iter_mut().enumerate() {
             let id = NodeId(index as u16);
-            let sensor = self.reports_ranges.then(|| SensorState {
+            let sensor = Some(SensorState {
                 position: lists[index].sensor_position.into(),
                 range_m: lists[index].sensor_range_m as u32,
+                domains: DomainSet::ALL,
+                is_starting: false,
+                max_observation_age_s: 0,
                 track_count: lists[index].tracks.len() as u32,
                 health: RadarHealth { feed_ok: true, ..RadarHealth::default() },
                 has_barometric_altitude: false,
@@ -226,23 +225,7 @@ impl Sector {
             let request = radar.labels.create_request(cycle, radar.boot, sensor, Scope::Global);
             radar.labels.apply_update(&self.registry.handle_sync(id, &request, cycle).unwrap());
             radar.bias = self.solver.get_estimate(id).unwrap_or(radar.bias);
-            let numbers = self.registry.take_sample_request(id);
-            self.sample_count += numbers.len();
-            let mut list = lists[index].clone();
-            list.tracks.retain(|track| numbers.contains(&track.number) && !self.loses_samples);
-            let reporter = Reporter { radar: id, boot: radar.boot, label_version: cycle };
-            let get_key = TrackKey::Unlabelled;
-            self.registry.add_samples(&prepare_report(
-                &list,
-                list.time,
-                cycle,
-                reporter,
-                &radar.bias,
-                get_key,
-            ));
         }
-        while self.registry.prepare_next_cycle() {}
-        while self.registry.review_associations() {}
         picture
     }
 
@@ -255,12 +238,16 @@ impl Sector {
             self.target_by_source.insert(Source { radar: id, boot, number }, target);
         }
         let reporter = Reporter { radar: id, boot, label_version: radar.labels.get_version() };
-        let get_key = |number| radar.labels.get_key(number);
-        let report = prepare_report(&list, list.time, cycle, reporter, &radar.bias, get_key);
+        radar.manoeuvres.observe_list(&list, radar.bias.log_error_scale[1]);
+        let mut report =
+            prepare_report(&list, list.time, cycle, reporter, &radar.bias, &radar.manoeuvres);
+        radar.labels.label_report(&mut report);
+        let is_tentative = |track: &&ReportedTrack| matches!(track.key, TrackKey::Tentative(..));
+        self.tentative_count += report.tracks.iter().filter(is_tentative).count();
         let (west, east) = (report.tracks.iter())
             .partition(|track| track.position_m[0] + radar.position_m[0] < 0.0);
         for (head, tracks) in self.heads.iter_mut().zip([west, east]) {
-            head.add_report(RadarReport { tracks, ..report.clone() });
+            head.add_report(&mut RadarReport { tracks, ..report.clone() });
         }
         list
     }

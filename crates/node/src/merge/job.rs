@@ -7,7 +7,7 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use trackmesh_fusion::{BiasSolver, BiasStatistics, Progress, Registry, SyncRequest};
 use trackmesh_types::{Cycle, Instant, NetworkTotals, NodeId, Picture, RadarStatus, Scope};
-use trackmesh_wire::{ClusterMessage, RadarMessage, encode_label_changes, encode_track_numbers};
+use trackmesh_wire::{ClusterMessage, encode_label_changes, encode_track_numbers};
 
 use crate::message::SyncReply;
 
@@ -41,29 +41,15 @@ pub enum Task {
         requester: Requester,
         request: SyncRequest,
     },
-    Samples(RadarMessage),
     BiasStatistics(Vec<BiasStatistics>),
-    /// One step of the work that follows the picture of `cycle`.
-    Maintain {
-        cycle: Cycle,
-        /// The next cycle closes after this step.
-        is_last_step: bool,
-    },
-    /// One step of the review of associations.
-    Review,
+    /// The work that follows the picture of this cycle.
+    Maintain(Cycle),
     Close(Cycle),
 }
 
 pub enum Outcome {
-    Reply(Requester, SyncReply),
-    /// The statuses of the radars are set after the last step.
-    Maintained {
-        cycle: Cycle,
-        radars: Option<Vec<RadarStatus>>,
-    },
-    Reviewed {
-        has_more: bool,
-    },
+    Reply(Requester, Box<SyncReply>),
+    Maintained { cycle: Cycle, radars: Vec<RadarStatus> },
     Picture(Arc<Picture>),
 }
 
@@ -132,25 +118,13 @@ impl Fuser {
             Task::Report { message, arrival_cycle } => self.add_report(&message, arrival_cycle),
             Task::Sync { requester, request } => {
                 let reply = self.create_reply(requester.radar, &request, released_cycle)?;
-                return Some(Outcome::Reply(requester, reply));
+                return Some(Outcome::Reply(requester, Box::new(reply)));
             }
-            Task::Samples(RadarMessage { report, ended_labels }) => match ended_labels[..] {
-                [label] => self.registry.add_last_sample(label, &report),
-                _ => self.registry.add_samples(&report),
-            },
             Task::BiasStatistics(statistics) => self.solver.add_statistics(&statistics),
-            Task::Maintain { cycle, is_last_step } => {
-                if is_last_step {
-                    self.registry.skip_to_last_step();
-                }
-                let radars = (!self.registry.prepare_next_cycle()).then(|| {
-                    self.solver.solve(cycle);
-                    self.list_radars(cycle)
-                });
-                return Some(Outcome::Maintained { cycle, radars });
-            }
-            Task::Review => {
-                return Some(Outcome::Reviewed { has_more: self.registry.review_associations() });
+            Task::Maintain(cycle) => {
+                self.registry.reassociate(cycle);
+                self.solver.solve(cycle);
+                return Some(Outcome::Maintained { cycle, radars: self.list_radars(cycle) });
             }
             Task::Close(cycle) => {
                 return Some(Outcome::Picture(Arc::new(self.registry.build_picture(cycle))));
@@ -160,11 +134,9 @@ impl Fuser {
     }
 
     fn restore_picture(&mut self, saved: &Picture, earlier: Option<&Picture>) {
-        self.registry = Registry::new(self.scope, Some(saved), self.stale_limit.as_secs());
+        self.registry =
+            Registry::new(self.scope, Some((saved, earlier)), self.stale_limit.as_secs());
         self.registry.set_radio_rate(self.radio_rate_bit_s);
-        if let Some(earlier) = earlier {
-            self.registry.backdate_bindings(saved, earlier);
-        }
     }
 
     fn add_report(&mut self, message: &ClusterMessage, arrival_cycle: Cycle) {
@@ -186,10 +158,10 @@ impl Fuser {
         tracing::debug!(%radar, upload = ?request.upload.as_ref().map(Vec::len), end_count = request.ended.len(), change_count = labels.changes.len(), "sync");
         Some(SyncReply {
             packed_changes: encode_label_changes(&labels.changes),
+            packed_tentative_numbers: encode_track_numbers(&labels.tentative_numbers),
             labels,
             bias: self.solver.get_estimate(radar),
             totals: None,
-            sample_request: encode_track_numbers(&self.registry.take_sample_request(radar)),
         })
     }
 }

@@ -16,13 +16,12 @@ use trackmesh_fusion::{Progress, SyncRequest};
 use trackmesh_types::{
     Cycle, HeadStatus, Instant, NetworkTotals, NodeId, Picture, RadarStatus, Scope,
 };
-use trackmesh_wire::{ClusterMessage, MessageId, RadarMessage, ReportDecoder};
+use trackmesh_wire::{ClusterMessage, MessageId};
 
 pub use self::job::{Job, Requester};
 use self::{
     job::{Fuser, Task},
     queue::TaskQueue,
-    scheduling::compute_review_time,
 };
 use crate::{arrivals::ArrivalTimes, context::Context, message::HeadSummary};
 
@@ -75,7 +74,6 @@ pub struct Merge {
     /// When a release last ended that wait.
     hold_ended_at: Option<Instant>,
     maintenance_deadline: Instant,
-    review_deadline: Instant,
     heads: BTreeMap<NodeId, (Cycle, HeadStatus)>,
     pub detours: detours::Detours,
     totals: Option<NetworkTotals>,
@@ -124,7 +122,6 @@ impl Merge {
             completed_at: None,
             closed_at: context.now.monotonic,
             maintenance_deadline: Instant::NEVER,
-            review_deadline: Instant::NEVER,
             heads: BTreeMap::new(),
             detours: match context.mesh.is_replica() {
                 true => detours::Detours::new_on_replica(context.mesh.get_radio_rate_bit_s()),
@@ -201,24 +198,6 @@ impl Merge {
     ) {
         if context.get_valid_cycles().contains(&request.cycle) {
             self.queue.push_task(context.now.monotonic, Task::Sync { requester, request });
-        }
-    }
-
-    pub fn handle_samples(&mut self, context: &mut Context, bytes: &[u8]) {
-        let message = ReportDecoder::<RadarMessage>::default().decode(bytes).ok();
-        let is_valid =
-            |message: &RadarMessage| context.get_valid_cycles().contains(&message.report.cycle);
-        if let Some(message) = message.filter(is_valid) {
-            let (cycle, track_count) = (message.report.cycle, message.report.tracks.len() as u32);
-            let is_global = self.scope == Scope::Global;
-            context.emit_event(crate::Event::RootInput { cycle, is_global, track_count });
-            self.queue.push_task(context.now.monotonic, Task::Samples(message));
-            // Samples that are too late for their review are reviewed after the next picture.
-            let review_time = context.get_cycle_start(context.get_cycle())
-                + compute_review_time(context.mesh.get_radio_rate_bit_s());
-            if !context.is_due(review_time) {
-                self.review_deadline = review_time;
-            }
         }
     }
 

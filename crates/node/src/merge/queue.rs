@@ -61,19 +61,19 @@ mod tests {
     #[test]
     fn requests_leave_first_unless_they_are_held() {
         let mut queue = TaskQueue::default();
-        for task in [Task::Review, create_sync_task()] {
+        for task in [Task::Close(Cycle(1)), create_sync_task()] {
             queue.push_task(Instant(0), task);
         }
-        assert!(matches!(queue.take_batch(true)[..], [Task::Review]));
-        queue.push_task(Instant(0), Task::Review);
-        assert!(matches!(queue.take_batch(false)[..], [Task::Sync { .. }, Task::Review]));
+        assert!(matches!(queue.take_batch(true)[..], [Task::Close(_)]));
+        queue.push_task(Instant(0), Task::Close(Cycle(1)));
+        assert!(matches!(queue.take_batch(false)[..], [Task::Sync { .. }, Task::Close(_)]));
     }
 
     #[test]
     fn expired_tasks_are_dropped_and_counted() {
         let mut queue = TaskQueue::default();
-        queue.push_task(Instant(0), Task::Review);
-        queue.push_task(Instant(0) + MAX_WAIT, Task::Review);
+        queue.push_task(Instant(0), Task::Close(Cycle(1)));
+        queue.push_task(Instant(0) + MAX_WAIT, Task::Close(Cycle(1)));
         assert_eq!((queue.take_batch(false).len(), queue.get_dropped_count()), (1, 1));
     }
 }

@@ -17,16 +17,8 @@ const START_DELAY: Duration = Duration::from_millis(30);
 const URGENT_CLOSING_TIME: Duration = Duration::from_millis(150);
 /// The work between cycles starts this long after the closing, when most late reports have arrived.
 const MAINTENANCE_DELAY: Duration = Duration::from_millis(40);
-/// The time between the starts of two steps of that work, or of a review.
-const STEP_PAUSE: Duration = Duration::from_millis(1);
-/// For this long after a picture, such steps wait for the queued tasks. Then the two take turns.
-const MAX_STEP_POSTPONEMENT: Duration = Duration::from_millis(500);
-/// By this time in a cycle, fast radios have delivered the samples for the review of associations.
-const REVIEW_TIME: Duration = Duration::from_millis(800);
-/// A review that has not finished by this time goes on after the next picture.
-const REVIEW_END_TIME: Duration = Duration::from_millis(990);
-/// From this radio rate on, a review starts at `REVIEW_TIME`.
-const FULL_REVIEW_RATE_BIT_S: f64 = 10e6;
+/// For this long after a picture, that work waits for the queued tasks.
+const MAX_MAINTENANCE_POSTPONEMENT: Duration = Duration::from_millis(500);
 /// Radars ask for labels just after the latest closing time. If the picture is not saved by then,
 /// their requests wait up to this long for it, or its labels would leave a whole cycle later.
 const MAX_REQUEST_HOLD: Duration = Duration::from_millis(450);
@@ -34,19 +26,13 @@ const MIN_HOLD_GAP: Duration = Duration::from_millis(20);
 /// A picture with more new tracks than this can take over a second to save without a backbone.
 const MIN_BURST_TRACK_COUNT: usize = 1000;
 const MAX_BURST_REQUEST_HOLD: Duration = Duration::from_millis(1400);
-/// The entry, the labels and the repeated claims of such a picture take up to this many more cycles.
+/// The entry, the labels and the repeated sources of such a picture take up to this many more cycles.
 const BURST_CYCLES: u64 = 5;
 /// The typical arrival time counts as at most this multiple of that of the open cycle.
 const MAX_TYPICAL_TIME_RATIO: f64 = 1.25;
 /// A paced start lasts while more than this share of the sources are unbound.
 const MIN_UNBOUND_SHARE: f64 = 0.5;
 const HEAD_TIMEOUT_CYCLES: u64 = 2;
-
-/// Slower radios deliver the samples later, and so few that their review is shorter.
-pub(super) fn compute_review_time(radio_rate_bit_s: f64) -> Duration {
-    let rate_share = (radio_rate_bit_s / FULL_REVIEW_RATE_BIT_S).min(1.0);
-    REVIEW_END_TIME - (REVIEW_END_TIME - REVIEW_TIME).mul_f64(rate_share)
-}
 
 /// What a finished job has for other nodes.
 #[derive(Default)]
@@ -62,7 +48,6 @@ impl Merge {
             None => Instant::NEVER,
             Some(_) => (self.get_closing_deadline(context))
                 .min(self.maintenance_deadline)
-                .min(self.review_deadline)
                 .min(self.hold_deadline.unwrap_or(Instant::NEVER)),
         };
         job_deadline.min(self.detours.next_deadline())
@@ -94,8 +79,6 @@ impl Merge {
         let now = context.now.monotonic;
         self.completed_at =
             self.completed_at.or(Some(now)).filter(|_| is_nearly_complete(self.progress));
-        let schedule_step =
-            |has_more| if has_more { job.start_time + STEP_PAUSE } else { Instant::NEVER };
         let mut results = JobResults::default();
         for outcome in job.outcomes {
             match outcome {
@@ -103,19 +86,11 @@ impl Merge {
                     if self.totals.is_none() {
                         self.update_totals(context, context.get_cycle());
                     }
-                    results.replies.push((requester, SyncReply { totals: self.totals, ..reply }));
+                    results.replies.push((requester, SyncReply { totals: self.totals, ..*reply }));
                 }
                 Outcome::Maintained { cycle, radars } => {
-                    self.maintenance_deadline = schedule_step(radars.is_none());
-                    if let Some(radars) = radars {
-                        self.last_radars = radars;
-                        self.finish_cycle(context, cycle);
-                    }
-                }
-                Outcome::Reviewed { has_more } => {
-                    let elapsed = now + STEP_PAUSE - context.get_cycle_start(context.get_cycle());
-                    let is_idle = (REVIEW_TIME..REVIEW_END_TIME).contains(&elapsed);
-                    self.review_deadline = schedule_step(has_more && is_idle);
+                    (self.maintenance_deadline, self.last_radars) = (Instant::NEVER, radars);
+                    self.finish_cycle(context, cycle);
                 }
                 Outcome::Picture(picture) => {
                     tracing::debug!(cycle = %picture.cycle, scope = ?picture.scope, track_count = picture.tracks.len(), "built a picture");
@@ -140,10 +115,10 @@ impl Merge {
         } else {
             self.queue.take_batch(self.hold_deadline.is_some())
         };
-        if tasks.is_empty() || context.is_due(self.closed_at + MAX_STEP_POSTPONEMENT) {
-            let task = Task::Maintain { cycle: self.next_cycle - 1, is_last_step: is_closing };
-            tasks.extend(context.is_due(self.maintenance_deadline).then_some(task));
-            tasks.extend(context.is_due(self.review_deadline).then_some(Task::Review));
+        if (tasks.is_empty() || context.is_due(self.closed_at + MAX_MAINTENANCE_POSTPONEMENT))
+            && context.is_due(self.maintenance_deadline)
+        {
+            tasks.push(Task::Maintain(self.next_cycle - 1));
         }
         if is_closing {
             // The restoration may have lasted into the next cycle, whose reports are still to come.
@@ -193,7 +168,7 @@ impl Merge {
         (cycle_start + closing_time).max(self.started + START_DELAY).min(limit)
     }
 
-    /// Follows the last step of the work after the picture of `cycle`.
+    /// Follows the work after the picture of `cycle`.
     fn finish_cycle(&mut self, context: &mut Context, cycle: Cycle) {
         let track_count = self.arrival_times.count_tracks(cycle - 1) as u32;
         if track_count > 0 {

@@ -7,8 +7,8 @@ use trackmesh_types::{AxisMap, FixedPoint, LocalPlane, TrackId};
 
 use super::kinematics::Kinematics;
 
-/// The quantized variances of a cluster track.
-pub type VarianceCodes = [i16; 5];
+/// The quantized errors and the observation age of a cluster track.
+pub type VarianceCodes = [i16; 8];
 
 #[derive(Clone, Copy, Debug)]
 pub struct BaseRow {
@@ -51,7 +51,9 @@ impl Base {
         let rows = self.parts.iter().flat_map(|mapped| &mapped.part.rows);
         let mut indices = FxHashMap::default();
         indices.reserve(self.parts.iter().map(|mapped| mapped.part.rows.len()).sum());
-        indices.extend(rows.enumerate().map(|(index, row)| (row.label, index)));
+        for (index, row) in rows.enumerate() {
+            indices.entry(row.label).or_insert(index);
+        }
         indices
     }
 

@@ -68,9 +68,8 @@ impl<M: Report> ReportDecoder<M> {
 }
 
 fn to_base_row<M: Report>(track: &M::Track) -> Option<BaseRow> {
-    let TrackKey::Labelled(label) = M::get_key(track) else { return None };
     Some(BaseRow {
-        label,
+        label: M::get_key(track).get_label()?,
         kinematics: M::get_kinematics(track),
         variance_codes: M::get_variance_codes(track),
     })
@@ -188,10 +187,7 @@ fn order_tracks<'a, M: Report>(
     base: &Base,
 ) -> (Vec<&'a M::Track>, Vec<u64>, Vec<BaseRow>) {
     let indices = base.index_labels();
-    let find_index = |key| match key {
-        TrackKey::Labelled(label) => indices.get(&label).copied(),
-        TrackKey::Unlabelled(_) => None,
-    };
+    let find_index = |key: TrackKey| indices.get(&key.get_label()?).copied();
     let mut order: Vec<_> = (message.get_tracks().iter())
         .map(|track| {
             (find_index(M::get_key(track)).unwrap_or(usize::MAX), M::get_key(track), track)
@@ -215,7 +211,10 @@ fn order_tracks<'a, M: Report>(
             None => others.push(track),
         }
     }
-    others.sort_by_key(|track| M::get_key(track));
+    others.sort_by_key(|track| {
+        let key = M::get_key(track);
+        (key.get_label().is_none(), key.get_label(), key)
+    });
     tracks.extend(others);
     (tracks, base_indices, predictions)
 }

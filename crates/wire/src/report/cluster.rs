@@ -1,21 +1,21 @@
 //! The message from a head to the root merge.
 
 use trackmesh_types::{
-    Claim, ClusterReport, ClusterTrack, Covariance, Cycle, Estimate, FixedPoint, NodeId, Reporter,
-    TrackId, TrackKey, TrackNumber,
+    ClusterReport, ClusterTrack, Covariance, Cycle, Estimate, FixedPoint, TrackId, TrackKey,
 };
 
 use super::{
-    MAX_ROW_COUNT,
     base::{BaseRow, VarianceCodes},
     codec::{Codec, Preamble},
-    column::{Distribution, Scale, read_column, read_sorted, write_column, write_sorted},
+    column::{Distribution, Scale, read_column, write_column},
+    decode_duration, decode_magnitude, encode_duration, encode_magnitude,
     kinematics::{Kinematics, MinSigmas, find_min, read_kinematics, write_kinematics},
+    members::{read_members, write_members},
     read_labels, read_row_count, write_labels,
 };
 use crate::{
     DecodeError,
-    bits::{BitReader, BitWriter, count_significant_bits},
+    bits::{BitReader, BitWriter},
 };
 
 pub const CLUSTER_REPORT_TAG: u8 = 0xB0;
@@ -29,7 +29,13 @@ const MAX_ECCENTRICITY: f64 = 0.9;
 /// at most 8% to their variance.
 const COARSE_STEP_FACTOR: f64 = 2.0;
 
-const ALTITUDE_CODE_INDEX: usize = 4;
+const SHARED_SIGMA_UNIT_M: f64 = 8.0;
+
+/// The indexes in `VarianceCodes` of the codes that are no variance of position or velocity.
+const SHARED_CODE_INDEX: usize = 4;
+const AGE_CODE_INDEX: usize = 5;
+const INFERRED_CODE_INDEX: usize = 6;
+const ALTITUDE_CODE_INDEX: usize = 7;
 
 type Variance = Scale<2>;
 
@@ -61,12 +67,17 @@ impl Codec for ClusterMessage {
     }
 
     fn get_key(track: &ClusterTrack) -> TrackKey {
-        track.label.map_or(TrackKey::Unlabelled(0), TrackKey::Labelled)
+        match (track.label, track.members.first().and_then(|member| member.number)) {
+            (Some(label), None) => TrackKey::Labelled(label),
+            (Some(label), Some(number)) => TrackKey::Tentative(label, number),
+            (None, _) => TrackKey::Unlabelled(0),
+        }
     }
 
     fn get_kinematics(track: &ClusterTrack) -> Kinematics {
-        let Estimate { domain, position_m, velocity_mps, altitude_m, .. } = track.estimate;
-        Kinematics { domain, position_m, velocity_mps, altitude_m }
+        let Estimate { domain, position_m, velocity_mps, altitude_m, is_steady, .. } =
+            track.estimate;
+        Kinematics { domain, position_m, velocity_mps, altitude_m, is_steady }
     }
 
     fn get_variance_codes(track: &ClusterTrack) -> VarianceCodes {
@@ -80,6 +91,9 @@ impl Codec for ClusterMessage {
             quantize_shape((covariance.xx - covariance.yy) / 2.0),
             quantize_shape(covariance.xy),
             Variance::encode(track.estimate.velocity_variance) as i16,
+            encode_magnitude(track.estimate.shared_sigma_m, SHARED_SIGMA_UNIT_M) as i16,
+            encode_duration(track.estimate.observation_age_s) as i16,
+            track.estimate.is_altitude_inferred.into(),
             altitude_m.map_or(0, |_| Variance::encode(track.estimate.altitude_variance) as i16),
         ]
     }
@@ -93,7 +107,7 @@ impl Codec for ClusterMessage {
         write_labels(writer, tracks[predictions.len()..].iter().filter_map(|track| track.label));
         writer.write_exp_golomb(tracks.iter().filter(|track| track.label.is_none()).count() as u64);
         write_estimates(writer, tracks, predictions);
-        write_claims(writer, self.report.cycle, tracks);
+        write_members(writer, self.report.cycle, tracks);
     }
 
     fn read_body(reader: &mut BitReader, preamble: Preamble) -> Result<Self, DecodeError> {
@@ -101,9 +115,9 @@ impl Codec for ClusterMessage {
         let labels = predictions.iter().map(|row| row.label).chain(read_labels(reader)?);
         let labels: Vec<_> = labels.map(Some).chain(vec![None; read_row_count(reader)?]).collect();
         let estimates = read_estimates(reader, &predictions, labels.len())?;
-        let claim_lists = read_claims(reader, id.cycle, labels.len())?;
-        let tracks = (labels.into_iter().zip(estimates).zip(claim_lists))
-            .map(|((label, estimate), claims)| ClusterTrack { label, estimate, claims })
+        let member_lists = read_members(reader, id.cycle, labels.len())?;
+        let tracks = (labels.into_iter().zip(estimates).zip(member_lists))
+            .map(|((label, estimate), members)| ClusterTrack { label, estimate, members })
             .collect();
         Ok(Self { report: ClusterReport { cycle: id.cycle, origin, tracks }, ended_labels })
     }
@@ -121,7 +135,7 @@ fn list_variance_columns(
     [0..predicted_count, predicted_count..rows.len()].into_iter().flat_map(move |group| {
         (0..=ALTITUDE_CODE_INDEX).map(move |code_index| {
             let has_code = |&index: &usize| {
-                code_index != ALTITUDE_CODE_INDEX || rows[index].altitude_m.is_some()
+                code_index < INFERRED_CODE_INDEX || rows[index].altitude_m.is_some()
             };
             (code_index, group.clone().filter(has_code).collect())
         })
@@ -166,7 +180,12 @@ fn keep_similar_codes(codes: &mut VarianceCodes, predicted: VarianceCodes) {
     };
     let may_keep_shape = is_round(codes) && is_round(&predicted);
     for (index, (code, predicted)) in codes.iter_mut().zip(predicted).enumerate() {
-        if code.abs_diff(predicted) <= 1 && (may_keep_shape || !matches!(index, 1 | 2)) {
+        let may_keep = match index {
+            1 | 2 => may_keep_shape,
+            AGE_CODE_INDEX | INFERRED_CODE_INDEX => false,
+            _ => true,
+        };
+        if may_keep && code.abs_diff(predicted) <= 1 {
             *code = predicted;
         }
     }
@@ -208,96 +227,9 @@ fn build_estimate(row: Kinematics, codes: VarianceCodes) -> Estimate {
         },
         velocity_variance,
         altitude_variance,
+        shared_sigma_m: decode_magnitude(codes[SHARED_CODE_INDEX].into(), SHARED_SIGMA_UNIT_M),
+        observation_age_s: decode_duration(codes[AGE_CODE_INDEX].into()),
+        is_altitude_inferred: row.altitude_m.is_some() && codes[INFERRED_CODE_INDEX] != 0,
+        is_steady: row.is_steady,
     }
-}
-
-/// Writes a table of the distinct reporters, then each claim as an index into it and a key.
-///
-/// An index is the cyclic gap from the previous one. The track numbers of a reporter share a width.
-fn write_claims(writer: &mut BitWriter, cycle: Cycle, tracks: &[&ClusterTrack]) {
-    let claims = || tracks.iter().flat_map(|track| &track.claims);
-    let mut reporters: Vec<Reporter> = claims().map(|claim| claim.reporter).collect();
-    reporters.sort_unstable();
-    reporters.dedup();
-    write_sorted(writer, reporters.iter().map(|reporter| reporter.radar.0.into()));
-    write_column(
-        writer,
-        Distribution::Geometric,
-        reporters.iter().map(|reporter| reporter.boot.into()),
-    );
-    let version_lags =
-        reporters.iter().map(|reporter| cycle.cycles_since(reporter.label_version) as i64);
-    write_column(writer, Distribution::Geometric, version_lags);
-    write_column(
-        writer,
-        Distribution::Geometric,
-        tracks.iter().map(|track| track.claims.len() as i64),
-    );
-    let indices: Vec<usize> =
-        claims().map(|claim| reporters.partition_point(|other| *other < claim.reporter)).collect();
-    let previous_indices = std::iter::once(&0).chain(&indices);
-    let gaps = (indices.iter().zip(previous_indices)).map(|(index, previous)| {
-        ((index + reporters.len() - previous - 1) % reporters.len()) as i64
-    });
-    write_column(writer, Distribution::Geometric, gaps);
-    let mut widths = vec![0; reporters.len()];
-    for (claim, &index) in claims().zip(&indices) {
-        if let TrackKey::Unlabelled(number) = claim.key {
-            widths[index] = count_significant_bits(number.into()).max(widths[index]);
-        }
-    }
-    write_column(writer, Distribution::Peaked, widths.iter().map(|&width| width.into()));
-    let kinds = claims().map(|claim| matches!(claim.key, TrackKey::Labelled(_)).into());
-    write_column(writer, Distribution::Geometric, kinds);
-    for (claim, &index) in claims().zip(&indices) {
-        match claim.key {
-            TrackKey::Labelled(label) => writer.write_exp_golomb(label.0),
-            TrackKey::Unlabelled(number) => writer.write_bits(number.into(), widths[index]),
-        }
-    }
-}
-
-fn read_claims(
-    reader: &mut BitReader,
-    cycle: Cycle,
-    row_count: usize,
-) -> Result<Vec<Vec<Claim>>, DecodeError> {
-    let radars = read_sorted(reader)?;
-    let boots = read_column(reader, Distribution::Geometric, radars.len())?;
-    let version_lags = read_column(reader, Distribution::Geometric, radars.len())?;
-    let claim_counts = read_column(reader, Distribution::Geometric, row_count)?;
-    let total_count =
-        claim_counts.iter().fold(0usize, |sum, &count| sum.saturating_add(count as usize));
-    if total_count > MAX_ROW_COUNT {
-        return Err(DecodeError::InvalidField("claim count"));
-    }
-    let gaps = read_column(reader, Distribution::Geometric, total_count)?;
-    let widths = read_column(reader, Distribution::Peaked, radars.len())?;
-    let kinds = read_column(reader, Distribution::Geometric, total_count)?;
-    if gaps.iter().any(|&gap| gap as u64 >= radars.len() as u64) {
-        return Err(DecodeError::InvalidField("reporter index"));
-    }
-    if widths.iter().any(|&width| width as u64 > TrackNumber::BITS.into()) {
-        return Err(DecodeError::InvalidField("track number width"));
-    }
-    let mut rows = gaps.into_iter().zip(kinds);
-    let mut index = 0;
-    let mut read_claim = |(gap, kind): (i64, i64)| {
-        index = (index + gap as usize + 1) % radars.len();
-        let radar = NodeId(radars[index] as u16);
-        let reporter = Reporter {
-            radar,
-            boot: boots[index] as u32,
-            label_version: cycle - version_lags[index] as u64,
-        };
-        let key = if kind != 0 {
-            TrackKey::Labelled(TrackId(reader.read_exp_golomb()?))
-        } else {
-            TrackKey::Unlabelled(reader.read_bits(widths[index] as u32)? as TrackNumber)
-        };
-        Ok(Claim { reporter, key })
-    };
-    (claim_counts.into_iter())
-        .map(|count| rows.by_ref().take(count as usize).map(&mut read_claim).collect())
-        .collect()
 }

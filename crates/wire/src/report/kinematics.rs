@@ -14,6 +14,8 @@ use crate::{
 /// The largest magnitude of east and north position, east and north velocity, and altitude.
 const LIMITS: [f64; 5] = [3e6, 3e6, 3e3, 3e3, 1e6];
 const ALTITUDE_FIELD: usize = 4;
+/// The velocity step of a steady track. At 2 kn it costs under 1° of course.
+const STEADY_VELOCITY_STEP_MPS: f64 = 1.0 / 64.0;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Kinematics {
@@ -21,6 +23,7 @@ pub struct Kinematics {
     pub position_m: [f64; 2],
     pub velocity_mps: [f64; 2],
     pub altitude_m: Option<f64>,
+    pub is_steady: bool,
 }
 
 impl Kinematics {
@@ -44,6 +47,7 @@ impl Kinematics {
             position_m: [0.0; 2],
             velocity_mps: [0.0; 2],
             altitude_m: matches!(kind, 1 | 3).then_some(0.0),
+            is_steady: false,
         }
     }
 
@@ -73,32 +77,38 @@ pub fn find_min(values: impl Iterator<Item = f64>) -> f64 {
     values.fold(f64::INFINITY, f64::min)
 }
 
-/// Writes the largest step up to `sigma / 2` that has 2 mantissa bits, and returns its inverse.
+/// Writes the largest step up to `sigma / 2` that has 2 mantissa bits, and returns it.
 ///
 /// Rounding to that step adds at most 2% to the variance.
 fn write_step(writer: &mut BitWriter, sigma: f64) -> f64 {
     let code = (Scale::<8>::encode(sigma / 2.0) >> 6).clamp(-24, 39);
     writer.write_bits((code + 24) as u64, 6);
-    1.0 / Scale::<2>::decode(code)
+    Scale::<2>::decode(code)
 }
 
 fn read_step(reader: &mut BitReader) -> Result<f64, DecodeError> {
     Ok(Scale::<2>::decode(reader.read_bits(6)? as i64 - 24))
 }
 
-/// Returns the row indices that share a column: predicted or not, and surface or air, since the
-/// values of each of the four differ in size by a factor of ten.
-fn group_rows(rows: &[Kinematics], predicted_count: usize) -> [(Distribution, Vec<usize>); 4] {
-    let mut groups =
-        [Distribution::Peaked, Distribution::Peaked, Distribution::Uniform, Distribution::Uniform]
-            .map(|distribution| (distribution, Vec::new()));
+/// Returns the row indices that share a column: predicted or not, and surface, air or steady, since
+/// the codes of these groups differ in size by a factor of ten.
+fn group_rows(rows: &[Kinematics], predicted_count: usize) -> [(Distribution, Vec<usize>); 6] {
+    let mut groups: [_; 6] = std::array::from_fn(|group| {
+        (if group < 3 { Distribution::Peaked } else { Distribution::Uniform }, Vec::new())
+    });
     for (index, row) in rows.iter().enumerate() {
-        let group =
-            2 * usize::from(index >= predicted_count) + usize::from(row.domain == Domain::Air);
-        groups[group].1.reserve(rows.len() - index);
-        groups[group].1.push(index);
+        let class = if row.is_steady { 2 } else { usize::from(row.domain == Domain::Air) };
+        let indices = &mut groups[3 * usize::from(index >= predicted_count) + class].1;
+        indices.reserve(rows.len() - index);
+        indices.push(index);
     }
     groups
+}
+
+/// Returns the step of each field of `row`, from those of position, velocity and altitude.
+fn select_steps(row: &Kinematics, [position, velocity, altitude]: [f64; 3]) -> [f64; 5] {
+    let velocity = if row.is_steady { velocity.min(STEADY_VELOCITY_STEP_MPS) } else { velocity };
+    [position, position, velocity, velocity, altitude]
 }
 
 /// Writes `rows`. The first of them are stored as residuals against `predictions`.
@@ -113,15 +123,14 @@ pub fn write_kinematics(
         Distribution::Uniform,
         rows[predictions.len()..].iter().map(Kinematics::get_kind),
     );
-    let [position, velocity, altitude] =
-        [sigmas.position_m, sigmas.velocity_mps, sigmas.altitude_m]
-            .map(|sigma| write_step(writer, sigma));
-    let scales = [position, position, velocity, velocity, altitude];
+    write_column(writer, Distribution::Geometric, rows.iter().map(|row| row.is_steady.into()));
+    let steps = [sigmas.position_m, sigmas.velocity_mps, sigmas.altitude_m]
+        .map(|sigma| write_step(writer, sigma));
     let quantize = |(index, row): (usize, &Kinematics)| -> [i64; 5] {
         let predicted = predictions.get(index).map_or([0.0; 5], |row| row.kinematics.to_values());
-        let values = row.to_values();
+        let (values, steps) = (row.to_values(), select_steps(row, steps));
         std::array::from_fn(|field| {
-            round_to_integer((values[field] - predicted[field]) * scales[field])
+            round_to_integer((values[field] - predicted[field]) / steps[field])
         })
     };
     let codes: Vec<[i64; 5]> = rows.iter().enumerate().map(quantize).collect();
@@ -152,9 +161,9 @@ pub fn read_kinematics(
         .map(|row| row.kinematics)
         .chain(kinds.into_iter().map(Kinematics::create_zero))
         .collect();
-    let [position, velocity, altitude] =
-        [read_step(reader)?, read_step(reader)?, read_step(reader)?];
-    let steps = [position, position, velocity, velocity, altitude];
+    let flags = read_column(reader, Distribution::Geometric, rows.len())?;
+    rows.iter_mut().zip(flags).for_each(|(row, flag)| row.is_steady = flag != 0);
+    let steps = [read_step(reader)?, read_step(reader)?, read_step(reader)?];
     for (distribution, mut indices) in group_rows(&rows, predictions.len()) {
         for (field, limit) in LIMITS.into_iter().enumerate() {
             if field == ALTITUDE_FIELD {
@@ -163,8 +172,9 @@ pub fn read_kinematics(
             for (&index, code) in
                 indices.iter().zip(read_column(reader, distribution, indices.len())?)
             {
+                let step = select_steps(&rows[index], steps)[field];
                 if let Some(value) = rows[index].get_value_mut(field) {
-                    *value = (*value + code as f64 * steps[field]).clamp(-limit, limit);
+                    *value = (*value + code as f64 * step).clamp(-limit, limit);
                 }
             }
         }

@@ -13,6 +13,7 @@ mod column;
 mod header;
 mod kinematics;
 mod labels;
+mod members;
 mod radar;
 
 pub use channel::{ReportDecoder, ReportEncoder};
@@ -23,10 +24,11 @@ pub use labels::{
     encode_track_numbers,
 };
 pub use radar::{RADAR_REPORT_TAG, RadarMessage};
-use trackmesh_types::{Cycle, FixedPoint, TrackId, TrackKey};
+use trackmesh_types::{Cycle, FixedPoint, SourceAges, TrackId, TrackKey};
 
 use self::{
     base::{Base, BaseRow},
+    column::{Distribution, Scale, read_column, write_column},
     kinematics::Kinematics,
 };
 use crate::{
@@ -36,6 +38,8 @@ use crate::{
 
 /// Bounds the allocation of a decoder, since a column of equal values takes no bits per row.
 const MAX_ROW_COUNT: usize = 4096;
+const DURATION_STEP_S: f64 = 0.25;
+const MAX_DURATION_S: f64 = 3600.0;
 
 /// A kind of report. Only `RadarMessage` and `ClusterMessage` implement it.
 pub trait Report: codec::Codec {}
@@ -100,9 +104,34 @@ fn read_labels(reader: &mut BitReader) -> Result<Vec<TrackId>, DecodeError> {
     Ok(column::read_sorted(reader)?.into_iter().map(TrackId).collect())
 }
 
-fn get_key_value(key: TrackKey) -> u64 {
-    match key {
-        TrackKey::Labelled(label) => label.0,
-        TrackKey::Unlabelled(number) => number.into(),
-    }
+fn write_ages(writer: &mut BitWriter, ages: impl Iterator<Item = SourceAges> + Clone) {
+    write_column(writer, Distribution::Geometric, ages.clone().map(|ages| ages.held_cycles.into()));
+    write_column(writer, Distribution::Geometric, ages.map(|ages| ages.coasting_cycles.into()));
+}
+
+fn read_ages(reader: &mut BitReader, row_count: usize) -> Result<Vec<SourceAges>, DecodeError> {
+    let held = read_column(reader, Distribution::Geometric, row_count)?;
+    let coasting = read_column(reader, Distribution::Geometric, row_count)?;
+    let to_ages = |(held, coasting)| SourceAges {
+        held_cycles: held as u32,
+        coasting_cycles: coasting as u32,
+    };
+    Ok(held.into_iter().zip(coasting).map(to_ages).collect())
+}
+
+fn encode_duration(seconds: f64) -> i64 {
+    (seconds.clamp(-MAX_DURATION_S, MAX_DURATION_S) / DURATION_STEP_S).round() as i64
+}
+
+fn decode_duration(code: i64) -> f64 {
+    (code as f64 * DURATION_STEP_S).clamp(-MAX_DURATION_S, MAX_DURATION_S)
+}
+
+/// Rounds a magnitude that is mostly zero to one of two steps an octave, from `unit` upward.
+fn encode_magnitude(value: f64, unit: f64) -> i64 {
+    Scale::<1>::encode(1.0 + value / unit)
+}
+
+fn decode_magnitude(code: i64, unit: f64) -> f64 {
+    (Scale::<1>::decode(code.max(0)) - 1.0) * unit
 }

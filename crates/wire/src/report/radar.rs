@@ -8,9 +8,9 @@ use super::{
     base::{BaseRow, VarianceCodes},
     codec::{Codec, Preamble},
     column::{Distribution, Scale, read_column, read_sorted, write_column, write_sorted},
-    get_key_value,
+    decode_duration, decode_magnitude, encode_duration, encode_magnitude,
     kinematics::{Kinematics, MinSigmas, find_min, read_kinematics, write_kinematics},
-    read_labels,
+    read_ages, read_labels, write_ages, write_labels,
 };
 use crate::{
     DecodeError,
@@ -19,8 +19,8 @@ use crate::{
 
 pub const RADAR_REPORT_TAG: u8 = 0xA0;
 
-const PREDICTION_STEP_S: f64 = 0.25;
-const MAX_PREDICTION_S: f64 = 600.0;
+const ACCELERATION_UNIT_MPS2: f64 = 0.5;
+const LOG_ERROR_SCALE_STEP: f32 = 1.0 / 32.0;
 /// The resolution of heading in degrees, of east and north in metres, and of clock in seconds.
 const BIAS_STEPS: [f32; 4] = [0.001, 0.25, 0.25, 0.001];
 
@@ -29,7 +29,7 @@ type Sigma = Scale<3>;
 #[derive(Clone, Debug, PartialEq)]
 pub struct RadarMessage {
     pub report: RadarReport,
-    /// The labels of the local tracks that ended in this cycle.
+    /// The labels of the local tracks that ended or began to coast in this cycle.
     pub ended_labels: Vec<TrackId>,
 }
 
@@ -58,8 +58,8 @@ impl Codec for RadarMessage {
     }
 
     fn get_kinematics(track: &ReportedTrack) -> Kinematics {
-        let ReportedTrack { domain, position_m, velocity_mps, altitude_m, .. } = *track;
-        Kinematics { domain, position_m, velocity_mps, altitude_m }
+        let ReportedTrack { domain, position_m, velocity_mps, altitude_m, is_steady, .. } = *track;
+        Kinematics { domain, position_m, velocity_mps, altitude_m, is_steady }
     }
 
     /// The sigmas of a radar are nearly constant, and need no prediction.
@@ -76,6 +76,7 @@ impl Codec for RadarMessage {
         writer.write_exp_golomb(self.report.reporter.boot.into());
         writer.write_exp_golomb(self.report.cycle.cycles_since(self.report.reporter.label_version));
         write_bias(writer, &self.report.bias);
+        writer.write_signed(encode_duration(self.report.tracker_lag_s));
         write_tracks(writer, tracks, predictions);
     }
 
@@ -87,9 +88,10 @@ impl Codec for RadarMessage {
             label_version: id.cycle - reader.read_exp_golomb()?,
         };
         let bias = read_bias(reader)?;
+        let tracker_lag_s = decode_duration(reader.read_signed()?);
         let tracks = read_tracks(reader, &predictions)?;
         Ok(Self {
-            report: RadarReport { cycle: id.cycle, reporter, origin, bias, tracks },
+            report: RadarReport { cycle: id.cycle, reporter, origin, bias, tracker_lag_s, tracks },
             ended_labels,
         })
     }
@@ -104,6 +106,9 @@ fn write_bias(writer: &mut BitWriter, estimate: &BiasEstimate) {
         writer.write_rice(encode_zigzag((mean / step).round() as i64), 4);
         writer.write_bits(Sigma::encode((sigma / step).into()).clamp(0, 127) as u64, 7);
     }
+    for log_scale in estimate.log_error_scale {
+        writer.write_signed((log_scale / LOG_ERROR_SCALE_STEP).round() as i64);
+    }
 }
 
 fn read_bias(reader: &mut BitReader) -> Result<BiasEstimate, DecodeError> {
@@ -117,7 +122,9 @@ fn read_bias(reader: &mut BitReader) -> Result<BiasEstimate, DecodeError> {
         position_m: [east, north],
         clock_s,
     });
-    Ok(BiasEstimate { mean, sigma })
+    let mut read_scale =
+        || reader.read_signed().map(|code| code.clamp(-128, 128) as f32 * LOG_ERROR_SCALE_STEP);
+    Ok(BiasEstimate { mean, sigma, log_error_scale: [read_scale()?, read_scale()?] })
 }
 
 /// The cross-range sigma of an ordinary radar: in proportion to the range, above a floor.
@@ -150,12 +157,39 @@ fn compute_range_m([east, north]: [f64; 2]) -> f64 {
     (east * east + north * north).sqrt()
 }
 
-fn write_tracks(writer: &mut BitWriter, tracks: &[&ReportedTrack], predictions: &[BaseRow]) {
-    let others = &tracks[predictions.len()..];
-    let labelled_count = others.partition_point(|track| matches!(track.key, TrackKey::Labelled(_)));
-    for group in [&others[..labelled_count], &others[labelled_count..]] {
-        write_sorted(writer, group.iter().map(|track| get_key_value(track.key)));
+/// Writes the labels that the base lacks, the unlabelled numbers, and the tentative rows.
+fn write_keys(writer: &mut BitWriter, tracks: &[&ReportedTrack], predicted_count: usize) {
+    let (labelled, unlabelled) =
+        tracks.split_at(tracks.partition_point(|track| track.key.get_label().is_some()));
+    let list_numbers = |tracks: &[&ReportedTrack]| -> Vec<_> {
+        (0..).zip(tracks).filter_map(|(row, track)| Some((row, track.key.get_number()?))).collect()
+    };
+    write_labels(writer, labelled[predicted_count..].iter().filter_map(|t| t.key.get_label()));
+    write_sorted(writer, list_numbers(unlabelled).into_iter().map(|(_, number)| number.into()));
+    let tentative = list_numbers(labelled);
+    write_sorted(writer, tentative.iter().map(|&(row, _)| row));
+    write_column(writer, Distribution::Uniform, tentative.iter().map(|&(_, number)| number.into()));
+}
+
+fn read_keys(
+    reader: &mut BitReader,
+    predictions: &[BaseRow],
+) -> Result<Vec<TrackKey>, DecodeError> {
+    let labels = predictions.iter().map(|row| row.label).chain(read_labels(reader)?);
+    let mut keys: Vec<TrackKey> = labels.map(TrackKey::Labelled).collect();
+    keys.extend(read_sorted(reader)?.into_iter().map(|number| TrackKey::Unlabelled(number as u16)));
+    let rows = read_sorted(reader)?;
+    for (&row, number) in rows.iter().zip(read_column(reader, Distribution::Uniform, rows.len())?) {
+        let Some(&TrackKey::Labelled(label)) = keys.get(row as usize) else {
+            return Err(DecodeError::InvalidField("tentative row"));
+        };
+        keys[row as usize] = TrackKey::Tentative(label, number as u16);
     }
+    Ok(keys)
+}
+
+fn write_tracks(writer: &mut BitWriter, tracks: &[&ReportedTrack], predictions: &[BaseRow]) {
+    write_keys(writer, tracks, predictions.len());
     let with_altitude = || tracks.iter().filter(|track| track.altitude_m.is_some());
     let sigmas = MinSigmas {
         position_m: find_min(
@@ -166,9 +200,13 @@ fn write_tracks(writer: &mut BitWriter, tracks: &[&ReportedTrack], predictions: 
     };
     let rows: Vec<_> = tracks.iter().map(|track| RadarMessage::get_kinematics(track)).collect();
     write_kinematics(writer, &rows, predictions, &sigmas);
-    let durations =
-        tracks.iter().map(|track| (track.prediction_s / PREDICTION_STEP_S).round() as i64);
+    let durations = tracks.iter().map(|track| encode_duration(track.prediction_s));
     write_column(writer, Distribution::Uniform, durations);
+    let accelerations = tracks
+        .iter()
+        .map(|track| encode_magnitude(track.acceleration_mps2, ACCELERATION_UNIT_MPS2));
+    write_column(writer, Distribution::Geometric, accelerations);
+    write_ages(writer, tracks.iter().map(|track| track.ages));
     let model = CrossRangeModel::fit(tracks);
     writer.write_bits(model.floor_code as u64, 12);
     writer.write_bits(model.slope_code as u64, 12);
@@ -185,11 +223,11 @@ fn read_tracks(
     reader: &mut BitReader,
     predictions: &[BaseRow],
 ) -> Result<Vec<ReportedTrack>, DecodeError> {
-    let labels = predictions.iter().map(|row| row.label).chain(read_labels(reader)?);
-    let mut keys: Vec<TrackKey> = labels.map(TrackKey::Labelled).collect();
-    keys.extend(read_sorted(reader)?.into_iter().map(|number| TrackKey::Unlabelled(number as u16)));
+    let keys = read_keys(reader, predictions)?;
     let rows = read_kinematics(reader, predictions, keys.len() - predictions.len())?;
     let durations = read_column(reader, Distribution::Uniform, keys.len())?;
+    let accelerations = read_column(reader, Distribution::Geometric, keys.len())?;
+    let ages = read_ages(reader, keys.len())?;
     let mut read_code = || reader.read_bits(12).map(|bits| (bits as i64) << 52 >> 52);
     let model = CrossRangeModel { floor_code: read_code()?, slope_code: read_code()? };
     let cross_range_ratios = Sigma::read_column(reader, keys.len())?;
@@ -203,8 +241,10 @@ fn read_tracks(
         position_m: row.position_m,
         velocity_mps: row.velocity_mps,
         altitude_m: row.altitude_m,
-        prediction_s: (durations[index] as f64 * PREDICTION_STEP_S)
-            .clamp(-MAX_PREDICTION_S, MAX_PREDICTION_S),
+        prediction_s: decode_duration(durations[index]),
+        acceleration_mps2: decode_magnitude(accelerations[index], ACCELERATION_UNIT_MPS2),
+        is_steady: row.is_steady,
+        ages: ages[index],
         range_sigma_m: range_sigmas[index],
         cross_range_sigma_m: cross_range_ratios[index] * model.predict_sigma_m(row.position_m),
         velocity_sigma_mps: velocity_sigmas[index],

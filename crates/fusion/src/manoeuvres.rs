@@ -1,0 +1,150 @@
+//! What a radar learns from successive updates of its own tracks: which of them manoeuvre, and how
+//! far its tracker trails them.
+
+use rustc_hash::FxHashMap;
+use trackmesh_types::{Domain, LocalPlane, LocalTrack, TrackList, TrackNumber};
+
+use crate::estimate::{add_scaled, dot, subtract};
+
+/// A change of velocity up to this many of its sigmas may be noise.
+const NOISE_SIGMA_COUNT: f64 = 3.5;
+/// How much of an acceleration remains after an update without one.
+const ACCELERATION_DECAY_FACTOR: f64 = 0.4;
+/// A track is steady while its velocity changes by less than this from one update to the next.
+const STEADY_CHANGE_MPS: f64 = 0.15;
+/// The weight of a lag of `PRIOR_LAG_S`, in (m/s²)², and how much of the evidence each list keeps.
+const PRIOR_LAG_WEIGHT: f64 = 30.0;
+const PRIOR_LAG_S: f64 = 1.0;
+const LAG_DECAY_FACTOR: f64 = 0.998;
+const MAX_LAG_S: f64 = 10.0;
+
+#[derive(Clone, Copy, Debug)]
+struct TrackMotion {
+    last_update: LocalTrack,
+    acceleration_mps2: f64,
+    /// The smoothed change of velocity in an update. `None` until the second update.
+    velocity_change_mps: Option<f64>,
+    is_listed: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct ManoeuvreMonitor {
+    tracks: FxHashMap<TrackNumber, TrackMotion>,
+    /// The sums of the regression that gives the lag.
+    lag_numerator: f64,
+    lag_denominator: f64,
+}
+
+impl ManoeuvreMonitor {
+    /// `log_velocity_scale` is that of the radar's `BiasEstimate`.
+    pub fn observe_list(&mut self, list: &TrackList, log_velocity_scale: f32) {
+        self.lag_numerator *= LAG_DECAY_FACTOR;
+        self.lag_denominator *= LAG_DECAY_FACTOR;
+        let noise_factor = NOISE_SIGMA_COUNT * libm::exp(log_velocity_scale.into());
+        for track in &list.tracks {
+            let motion = self.tracks.entry(track.number).or_insert(TrackMotion {
+                last_update: *track,
+                acceleration_mps2: 0.0,
+                velocity_change_mps: None,
+                is_listed: true,
+            });
+            motion.is_listed = true;
+            if let Some((numerator, denominator)) = motion.add_update(track, noise_factor) {
+                self.lag_numerator += numerator;
+                self.lag_denominator += denominator;
+            }
+        }
+        self.tracks.retain(|_, motion| std::mem::take(&mut motion.is_listed));
+    }
+
+    /// Returns how long the velocities of the tracker trail the true ones.
+    pub fn get_tracker_lag_s(&self) -> f64 {
+        let numerator = self.lag_numerator + PRIOR_LAG_WEIGHT * PRIOR_LAG_S;
+        (numerator / (self.lag_denominator + PRIOR_LAG_WEIGHT)).clamp(0.0, MAX_LAG_S)
+    }
+
+    /// Returns the acceleration of a track, and whether it is steady.
+    pub(crate) fn describe_track(&self, number: TrackNumber) -> (f64, bool) {
+        self.tracks.get(&number).map_or((0.0, false), |motion| {
+            let is_steady = motion.velocity_change_mps.is_some_and(|mps| mps < STEADY_CHANGE_MPS);
+            (motion.acceleration_mps2, is_steady)
+        })
+    }
+}
+
+impl TrackMotion {
+    /// Returns the terms of the lag's regression if the track manoeuvres.
+    fn add_update(&mut self, track: &LocalTrack, noise_factor: f64) -> Option<(f64, f64)> {
+        let seconds = Some(track.time.seconds_since(self.last_update.time)).filter(|&s| s > 0.0)?;
+        let last = std::mem::replace(&mut self.last_update, *track);
+        let change_mps = subtract(track.velocity_mps, last.velocity_mps);
+        let squared_change = Some(dot(change_mps, change_mps)).filter(|value| *value < 1e8)?;
+        let smoothed_mps = self.velocity_change_mps.get_or_insert(squared_change.sqrt());
+        *smoothed_mps += 0.5 * (squared_change.sqrt() - *smoothed_mps);
+        let excess = squared_change - (noise_factor * track.velocity_sigma_mps).powi(2);
+        let acceleration_mps2 = if excess > 0.0 { squared_change.sqrt() / seconds } else { 0.0 };
+        self.acceleration_mps2 =
+            acceleration_mps2.max(ACCELERATION_DECAY_FACTOR * self.acceleration_mps2);
+        // The plot of a slant range does not move with the velocity of its aircraft.
+        if excess <= 0.0 || (track.domain == Domain::Air && track.altitude_m.is_none()) {
+            return None;
+        }
+        // The displacement shows the true velocity, which leads the reported one by lag × acceleration.
+        let displacement_m = LocalPlane::new(last.position).project(track.position.to_ecef());
+        let mean_velocity_mps = add_scaled(last.velocity_mps, 0.5, change_mps);
+        let lead_m = add_scaled(displacement_m, -seconds, mean_velocity_mps);
+        let denominator = acceleration_mps2.powi(2);
+        let lag_s = dot(lead_m, change_mps) / squared_change;
+        (lag_s.abs() < 3.0 * MAX_LAG_S).then_some((lag_s * denominator, denominator))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_types::{Covariance, GeoPoint, UnixTime};
+
+    use super::*;
+
+    /// Follows an aircraft for 20 s of a constant acceleration, through a tracker with `lag_s`.
+    fn observe_aircraft(acceleration_mps2: f64, lag_s: f64) -> ManoeuvreMonitor {
+        let (mut monitor, plane) =
+            (ManoeuvreMonitor::default(), LocalPlane::new(GeoPoint::default()));
+        for seconds in (0..20).map(f64::from) {
+            let north_m = acceleration_mps2 * seconds * seconds / 2.0;
+            let track = LocalTrack {
+                number: 1,
+                time: UnixTime(0).add_seconds(seconds),
+                domain: Domain::Air,
+                position: plane.unproject([200.0 * seconds, north_m]).to_geo_point(),
+                velocity_mps: [200.0, acceleration_mps2 * (seconds - lag_s)],
+                altitude_m: Some(900.0),
+                position_covariance: Covariance::default(),
+                velocity_sigma_mps: 1.0,
+                altitude_sigma_m: 60.0,
+            };
+            let list = TrackList {
+                time: track.time,
+                sensor_position: GeoPoint::default(),
+                sensor_range_m: 1e4,
+                profile: Default::default(),
+                tracks: vec![track],
+            };
+            monitor.observe_list(&list, 0.0);
+        }
+        monitor
+    }
+
+    #[test]
+    fn a_turn_gives_the_acceleration_and_the_lag() {
+        for lag_s in [0.0, 3.0] {
+            let monitor = observe_aircraft(10.0, lag_s);
+            assert!((monitor.get_tracker_lag_s() - lag_s).abs() < 0.1);
+            assert_eq!(monitor.describe_track(1), (10.0, false));
+        }
+    }
+
+    #[test]
+    fn a_constant_velocity_is_steady() {
+        assert_eq!(observe_aircraft(0.0, 3.0).describe_track(1), (0.0, true));
+    }
+}

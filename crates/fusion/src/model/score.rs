@@ -1,0 +1,211 @@
+//! The scorer: the likelihood that two measurements are of one target.
+//!
+//! Their difference is a mixture of three Student-t distributions: noise alone, noise with a
+//! manoeuvre since the older observation, and noise with a long hull.
+
+use std::f64::consts::TAU;
+
+use trackmesh_types::{Covariance, Domain, Estimate};
+
+use super::{
+    hull::{LONG_HULL_SHARE, compute_hull_covariance},
+    motion::{compute_manoeuvre_error, compute_manoeuvre_probability},
+    slant::{SlantPlot, SquaredAltitude, infer_altitude},
+};
+use crate::estimate::{CovarianceExt, Measurement, compute_distance_squared, dot, subtract};
+
+/// The degrees of freedom of the Student-t distributions. Fewer give heavier tails.
+const TAIL_DEGREES_OF_FREEDOM: f64 = 26.0;
+/// The typical speeds on the surface and in the air, and the range of altitudes, in the prior.
+const SPEED_SCALES_MPS: [f64; 2] = [10.0, 120.0];
+const ALTITUDE_SPAN_M: f64 = 8000.0;
+/// A target that has manoeuvred unseen for longer cannot be told from a newcomer. It is then
+/// recognized only within about `RECOGNITION_SIGMA_M` of its straight prediction.
+pub const MAX_MANOEUVRE_GAP_S: f64 = 22.0;
+const RECOGNITION_SIGMA_M: f64 = 150.0;
+/// The width of the kernel that estimates the local density of targets, in sigmas of the noise.
+const KERNEL_SIGMA_COUNT: f64 = 6.0;
+
+/// How well two measurements agree. Densities are per m², relative to the prior of velocity and
+/// altitude, so they compare with a density of targets.
+#[derive(Clone, Copy, Debug)]
+pub struct Fit {
+    /// The logarithm of the density of the first measurement, if it is of the second's target.
+    pub log_density: f64,
+    /// How far that is below the density of a perfect agreement. It is about half a chi-square.
+    pub cost: f64,
+    /// What the second target adds to the local density of targets like the first.
+    pub kernel_density: f64,
+}
+
+/// Returns a chi-square that ranks candidates before they are scored.
+#[inline]
+pub fn compute_rough_distance(a: &Measurement, b: &Measurement) -> f64 {
+    let has_slant_plot = SlantPlot::find(a).or_else(|| SlantPlot::find(b)).is_some();
+    let position_m = if has_slant_plot { a.estimate.position_m } else { b.estimate.position_m };
+    compute_distance_squared(&a.estimate, &Estimate { position_m, ..b.estimate })
+}
+
+/// `crowding` is the number of other targets within about a hull's length, which rule a long hull out.
+pub fn compute_fit(a: &Measurement, b: &Measurement, crowding: usize) -> Fit {
+    let (a, b, altitude_factor) = bring_to_ground(a, b);
+    let difference = Difference::new(&a, &b);
+    let peak = difference.compute_peak_density(Covariance::default(), 0.0);
+    let mut density = difference.compute_density(Covariance::default(), 0.0);
+    let older = if a.observation_age_s > b.observation_age_s { &a } else { &b };
+    let probability = compute_manoeuvre_probability(older.observation_age_s);
+    if probability > 0.0 {
+        let (covariance, variance) = compute_unseen_error(older);
+        density += probability * (difference.compute_density(covariance, variance) - density);
+    }
+    if a.domain == Domain::Surface && b.domain == Domain::Surface {
+        let share = LONG_HULL_SHARE / (1 + crowding * crowding) as f64;
+        let covariance = compute_hull_covariance(&b);
+        // No hull is longer than a limit, so this term has no heavy tail.
+        density += share
+            * difference.compute_peak_density(covariance, 0.0)
+            * libm::exp(-0.5 * difference.compute_distance(covariance, 0.0));
+    }
+    let scale = altitude_factor / compute_velocity_prior(&a);
+    let distance = difference.compute_distance(Covariance::default(), 0.0);
+    let kernel = libm::exp(-0.5 * distance / KERNEL_SIGMA_COUNT.powi(2))
+        / KERNEL_SIGMA_COUNT.powi(difference.count_dimensions());
+    let log_density = libm::log(density * scale);
+    Fit {
+        log_density,
+        cost: libm::log(peak * scale) - log_density,
+        kernel_density: peak * scale * kernel,
+    }
+}
+
+/// Returns the errors of position and velocity that a manoeuvre since the observation adds.
+pub fn compute_unseen_error(estimate: &Estimate) -> (Covariance, f64) {
+    let seconds = estimate.observation_age_s.max(0.0);
+    let error = compute_manoeuvre_error(estimate.velocity_mps, seconds);
+    let covariance = if seconds > MAX_MANOEUVRE_GAP_S {
+        Covariance::default().add_isotropic(RECOGNITION_SIGMA_M.powi(2))
+    } else {
+        error.position_covariance
+    };
+    (covariance, error.velocity_variance)
+}
+
+/// Moves slant plots to the ground. The factor is the price of an altitude that was fitted for it.
+fn bring_to_ground(a: &Measurement, b: &Measurement) -> (Estimate, Estimate, f64) {
+    let plots = [a, b].map(SlantPlot::find);
+    if plots.iter().all(Option::is_none) {
+        return (a.estimate, b.estimate, 1.0);
+    }
+    let known = [a, b].into_iter().find_map(|Measurement { estimate, .. }| {
+        Some(SquaredAltitude::new(estimate.altitude_m?, estimate.altitude_variance))
+    });
+    let (altitude, reduction) = known.map(|altitude| (altitude, 1.0)).unwrap_or_else(|| {
+        let (altitude, reduction) = infer_altitude(&[*a, *b]);
+        (SquaredAltitude { variance: 0.0, ..altitude }, reduction)
+    });
+    let project = |plot: Option<SlantPlot>, Measurement { estimate, .. }: &Measurement| {
+        plot.map_or(*estimate, |plot| plot.project_to_ground(estimate, altitude))
+    };
+    (project(plots[0], a), project(plots[1], b), 1.0 / reduction.sqrt())
+}
+
+/// Returns the prior density of the velocity of `estimate`, a bivariate Cauchy distribution.
+fn compute_velocity_prior(estimate: &Estimate) -> f64 {
+    let scale = SPEED_SCALES_MPS[estimate.domain as usize].powi(2);
+    let base = 1.0 + dot(estimate.velocity_mps, estimate.velocity_mps) / scale;
+    1.0 / (TAU * scale * base * base.sqrt())
+}
+
+/// The difference of two estimates, and the variances of its noise.
+struct Difference {
+    position_m: [f64; 2],
+    position_covariance: Covariance,
+    squared_velocity: f64,
+    velocity_variance: f64,
+    /// The squared difference and its variance.
+    altitude: Option<(f64, f64)>,
+}
+
+impl Difference {
+    fn new(a: &Estimate, b: &Estimate) -> Self {
+        let velocity_mps = subtract(a.velocity_mps, b.velocity_mps);
+        let altitude_variance = a.altitude_variance + b.altitude_variance;
+        Self {
+            position_m: subtract(a.position_m, b.position_m),
+            position_covariance: a.position_covariance.add(b.position_covariance),
+            squared_velocity: dot(velocity_mps, velocity_mps),
+            velocity_variance: a.velocity_variance + b.velocity_variance,
+            altitude: (a.altitude_m.zip(b.altitude_m))
+                .map(|(a, b)| ((a - b).powi(2), altitude_variance)),
+        }
+    }
+
+    fn count_dimensions(&self) -> i32 {
+        4 + i32::from(self.altitude.is_some())
+    }
+
+    /// Like the next two, it adds `covariance` and `variance` to those of position and velocity.
+    fn compute_distance(&self, covariance: Covariance, variance: f64) -> f64 {
+        self.position_covariance.add(covariance).compute_chi_square(self.position_m)
+            + self.squared_velocity / (self.velocity_variance + variance)
+            + self.altitude.map_or(0.0, |(square, variance)| square / variance)
+    }
+
+    fn compute_peak_density(&self, covariance: Covariance, variance: f64) -> f64 {
+        let area = self.position_covariance.add(covariance).determinant().sqrt();
+        let altitude_factor =
+            self.altitude.map_or(1.0, |(_, variance)| ALTITUDE_SPAN_M / (TAU * variance).sqrt());
+        altitude_factor / (TAU * TAU * area * (self.velocity_variance + variance))
+    }
+
+    fn compute_density(&self, covariance: Covariance, variance: f64) -> f64 {
+        let base = 1.0 + self.compute_distance(covariance, variance) / TAIL_DEGREES_OF_FREEDOM;
+        let exponent = TAIL_DEGREES_OF_FREEDOM as i32 + self.count_dimensions();
+        self.compute_peak_density(covariance, variance) / base.sqrt().powi(exponent)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        estimate::tests::create_estimate,
+        model::{motion::predict_straight, slant::tests::create_plot},
+    };
+
+    fn compute_cost(a: Estimate, b: Estimate, crowding: usize) -> f64 {
+        compute_fit(&a.into(), &b.into(), crowding).cost
+    }
+
+    #[test]
+    fn a_hull_explains_a_distance_along_the_course_in_open_sea_only() {
+        let [ship, ahead, abeam] = [[0.0, 0.0], [280.0, 0.0], [0.0, 280.0]]
+            .map(|position_m| create_estimate(position_m, [10.0, 0.0]));
+        assert!(compute_cost(ahead, ship, 0) < 8.0);
+        assert!(compute_cost(ahead, ship, 6) > 10.0);
+        assert!(compute_cost(abeam, ship, 0) > 14.0);
+    }
+
+    #[test]
+    fn a_turn_is_recognized_after_a_short_gap_and_not_after_a_long_one() {
+        let start = create_estimate([0.0; 2], [200.0, 0.0]);
+        let [short_gap, long_gap] = [10.0, 60.0].map(|seconds| {
+            let (sin, cos) = libm::sincos(0.05 * seconds);
+            let position_m = [sin, 1.0 - cos].map(|value| value * 200.0 / 0.05);
+            let turned = create_estimate(position_m, [200.0 * cos, 200.0 * sin]);
+            compute_cost(turned, predict_straight(&start, seconds), 0)
+        });
+        assert!(short_gap < 16.0 && long_gap > 45.0, "{short_gap}, {long_gap}");
+    }
+
+    #[test]
+    fn a_slant_plot_fits_the_aircraft_at_its_altitude_only() {
+        let plot = create_plot([30e3, 0.0], 10e3);
+        let [right, wrong] = [10e3, 5e3].map(|altitude_m| {
+            let estimate =
+                Estimate { position_m: [0.0; 2], altitude_m: Some(altitude_m), ..plot.estimate };
+            compute_fit(&plot, &estimate.into(), 0).cost
+        });
+        assert!(right < 0.1 && wrong > 30.0, "{right}, {wrong}");
+    }
+}

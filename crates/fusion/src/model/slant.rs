@@ -1,0 +1,176 @@
+//! The model of a radar without altitude, which plots the slant range of an aircraft as its ground
+//! range: slant² = ground² + altitude².
+
+use trackmesh_types::{Covariance, Domain, Estimate};
+
+use crate::estimate::{CovarianceExt, Measurement, add_scaled, dot, split_vector, subtract};
+
+/// The altitude of an aircraft is taken to be uniform up to this, and never above the ceiling.
+const USUAL_MAX_ALTITUDE_M: f64 = 10_000.0;
+const CEILING_M: f64 = 14_000.0;
+const ITERATION_COUNT: usize = 6;
+
+/// The observation of an aircraft by a radar without altitude.
+#[derive(Clone, Copy)]
+pub struct SlantPlot {
+    slant_range_m: f64,
+    line_of_sight: [f64; 2],
+}
+
+/// The square of an altitude. Slant ranges are linear in it.
+#[derive(Clone, Copy)]
+pub struct SquaredAltitude {
+    pub mean_m2: f64,
+    pub variance: f64,
+}
+
+impl SquaredAltitude {
+    pub fn new(altitude_m: f64, variance: f64) -> Self {
+        let mean_m2 = altitude_m * altitude_m;
+        Self { mean_m2, variance: (4.0 * mean_m2 + 2.0 * variance) * variance }
+    }
+
+    /// Returns the altitude and its variance.
+    pub fn to_altitude(self) -> (f64, f64) {
+        (self.mean_m2.sqrt(), self.variance / (4.0 * self.mean_m2 + self.variance.sqrt()))
+    }
+}
+
+impl SlantPlot {
+    /// Returns `None` unless `measurement` is one radar's air track without an altitude.
+    #[inline]
+    pub fn find(measurement: &Measurement) -> Option<Self> {
+        let Measurement { estimate, radar_position_m } = measurement;
+        if estimate.domain != Domain::Air || estimate.altitude_m.is_some() {
+            return None;
+        }
+        let observed_m =
+            add_scaled(estimate.position_m, -estimate.observation_age_s, estimate.velocity_mps);
+        let (slant_range_m, line_of_sight) =
+            split_vector(subtract(observed_m, (*radar_position_m)?));
+        Some(Self { slant_range_m, line_of_sight })
+    }
+
+    /// Returns how far the aircraft can be from its plot.
+    pub fn compute_max_displacement_m(self) -> f64 {
+        self.slant_range_m - self.compute_ground_range_m(CEILING_M * CEILING_M)
+    }
+
+    /// Returns the mean square of the distance from the plot to the aircraft.
+    pub fn compute_displacement_variance(self) -> f64 {
+        let max_altitude_m = self.slant_range_m.min(USUAL_MAX_ALTITUDE_M);
+        let squares = [0.125, 0.375, 0.625, 0.875].map(|share: f64| {
+            let ground_range_m = self.compute_ground_range_m((share * max_altitude_m).powi(2));
+            (self.slant_range_m - ground_range_m).powi(2)
+        });
+        squares.iter().sum::<f64>() / squares.len() as f64
+    }
+
+    /// Returns the sigma of the ground range that the error of `altitude` causes.
+    pub fn compute_ground_sigma_m(self, altitude: SquaredAltitude) -> f64 {
+        let ground_range_m = self.compute_ground_range_m(altitude.mean_m2);
+        (altitude.variance / (4.0 * ground_range_m.powi(2) + altitude.variance.sqrt() + 1.0)).sqrt()
+    }
+
+    /// Returns `plot` at the ground range that `altitude` gives.
+    pub fn project_to_ground(self, plot: &Estimate, altitude: SquaredAltitude) -> Estimate {
+        let direction = self.line_of_sight;
+        let range_variance = dot(direction, plot.position_covariance.multiply(direction));
+        let variance = altitude.variance + 4.0 * self.slant_range_m.powi(2) * range_variance;
+        let ground_sigma_m = self.compute_ground_sigma_m(SquaredAltitude { variance, ..altitude });
+        let added_variance = (ground_sigma_m.powi(2) - range_variance).max(0.0);
+        let shift_m = self.compute_ground_range_m(altitude.mean_m2) - self.slant_range_m;
+        Estimate {
+            position_m: add_scaled(plot.position_m, shift_m, direction),
+            position_covariance: plot.position_covariance.add(Covariance::from_axes(
+                direction,
+                added_variance,
+                0.0,
+            )),
+            ..*plot
+        }
+    }
+
+    fn compute_ground_range_m(self, squared_altitude_m2: f64) -> f64 {
+        (self.slant_range_m.powi(2) - squared_altitude_m2).max(0.0).sqrt()
+    }
+}
+
+/// Returns the altitude at which `measurements` agree best, by Gauss-Newton iteration, and the
+/// factor by which they have reduced its variance.
+pub fn infer_altitude(measurements: &[Measurement]) -> (SquaredAltitude, f64) {
+    let plots = measurements.iter().filter_map(SlantPlot::find);
+    let limit_m2 = plots.fold(CEILING_M, |limit, plot| limit.min(plot.slant_range_m)).powi(2);
+    let prior =
+        SquaredAltitude { mean_m2: limit_m2 / 4.0, variance: (limit_m2 / 2.0 + 1.0).powi(2) };
+    let mut altitude = prior;
+    for _ in 0..ITERATION_COUNT {
+        let (information, gradient) = sum_normal_equations(measurements, altitude.mean_m2);
+        let variance = 1.0 / (information + 1.0 / prior.variance);
+        let step = variance * (gradient + (altitude.mean_m2 - prior.mean_m2) / prior.variance);
+        altitude.mean_m2 = (altitude.mean_m2 - step).clamp(0.0, 0.995 * limit_m2);
+        altitude.variance = variance;
+    }
+    (altitude, prior.variance / altitude.variance)
+}
+
+/// Returns the information and the gradient of the squared altitude, with the position eliminated.
+fn sum_normal_equations(measurements: &[Measurement], mean_m2: f64) -> (f64, f64) {
+    let origin_m = measurements[0].estimate.position_m;
+    let mut weight_sum = Covariance::default();
+    let (mut position_sum, mut slope_sum) = ([0.0; 2], [0.0; 2]);
+    let (mut information, mut gradient) = (0.0, 0.0);
+    for measurement in measurements {
+        let (estimate, slope) = match SlantPlot::find(measurement) {
+            Some(plot) => (
+                plot.project_to_ground(
+                    &measurement.estimate,
+                    SquaredAltitude { mean_m2, variance: 0.0 },
+                ),
+                plot.line_of_sight
+                    .map(|x| -0.5 * x / plot.compute_ground_range_m(mean_m2).max(1.0)),
+            ),
+            None => (measurement.estimate, [0.0; 2]),
+        };
+        let weight = estimate.position_covariance.invert();
+        let (offset_m, weighted_slope) =
+            (subtract(estimate.position_m, origin_m), weight.multiply(slope));
+        weight_sum = weight_sum.add(weight);
+        position_sum = add_scaled(position_sum, 1.0, weight.multiply(offset_m));
+        slope_sum = add_scaled(slope_sum, 1.0, weighted_slope);
+        information += dot(weighted_slope, slope);
+        gradient += dot(weighted_slope, offset_m);
+    }
+    let mean_slope = weight_sum.invert().multiply(slope_sum);
+    ((information - dot(mean_slope, slope_sum)).max(0.0), gradient - dot(mean_slope, position_sum))
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+    use crate::estimate::tests::create_estimate;
+
+    /// Returns the plot of an aircraft above the origin by a radar at `radar_m`.
+    pub fn create_plot(radar_m: [f64; 2], altitude_m: f64) -> Measurement {
+        let (range_m, direction) = split_vector(radar_m);
+        let plot_m = add_scaled(radar_m, -libm::hypot(range_m, altitude_m), direction);
+        let estimate = Estimate { domain: Domain::Air, ..create_estimate(plot_m, [200.0, 0.0]) };
+        Measurement { estimate, radar_position_m: Some(radar_m) }
+    }
+
+    #[test]
+    fn two_bearings_give_the_altitude() {
+        for altitude_m in [1500.0, 6000.0, 11_000.0] {
+            let plots = [[3000.0, 0.0], [0.0, 9000.0]].map(|radar| create_plot(radar, altitude_m));
+            let (inferred_m, variance) = infer_altitude(&plots).0.to_altitude();
+            assert!((inferred_m - altitude_m).abs() < 10.0, "{inferred_m} for {altitude_m}");
+            assert!(variance.sqrt() < 100.0);
+        }
+    }
+
+    #[test]
+    fn two_radars_at_one_position_give_no_altitude() {
+        let plots = [create_plot([8000.0, 0.0], 5000.0); 2];
+        assert!(infer_altitude(&plots).1 < 1.01);
+    }
+}

@@ -1,0 +1,170 @@
+//! Applies the groups of the associator to the tracks, by the one identity rule: an ID stays with
+//! the sources that have been bound to it longest, and of two IDs in one group the older survives.
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use trackmesh_types::{Cycle, Source, TrackOrigin};
+
+use super::{
+    problem::{Origin, Problem},
+    store::Store,
+    track::{Handle, Input},
+};
+use crate::association::associator::{CONFIRMATION_MARGIN, Row};
+
+/// A doubtful new source waits for more evidence until it has been held for this many cycles.
+pub const MAX_DOUBT_CYCLES: u64 = 2;
+
+/// Changes the bindings as `problem` has decided. Returns the tracks that have gained sources.
+pub fn apply_decisions(store: &mut Store, mut problem: Problem) -> Vec<Handle> {
+    let rows = std::mem::take(&mut problem.associator.rows);
+    rows.iter().for_each(|row| postpone_doubtful_resumption(store, &mut problem, row));
+    let owners = assign_identities(store, &problem);
+    let mut moves = Vec::new();
+    let mut destinations = vec![Handle::default(); problem.origins.len()];
+    for (group, owners) in problem.associator.groups.iter().zip(&owners) {
+        let Some(&first) = group.elements.first() else { continue };
+        let survivor = owners.first().copied().unwrap_or_else(|| {
+            let parent = &store.tracks[problem.origins[first].track];
+            let origin = parent.id.filter(|_| parent.is_published).map(TrackOrigin::SplitFrom);
+            store.tracks.create_track(problem.cycle, origin)
+        });
+        for &element in &group.elements {
+            destinations[element] = survivor;
+            if problem.origins[element].track != survivor {
+                moves.push(detach_element(store, &problem.origins[element], survivor));
+            }
+        }
+    }
+    // All sources leave before any arrives, because two of one radar may change places.
+    moves.iter().for_each(|change| attach_element(store, change));
+    for owners in owners.iter().filter(|owners| owners.len() > 1) {
+        owners[1..]
+            .iter()
+            .for_each(|&track| store.tracks.merge_track(track, owners[0], problem.cycle));
+    }
+    for row in rows {
+        let track = destinations[row.element];
+        record_evidence(store, &problem, row, track);
+    }
+    store.fuse_changed_tracks();
+    let mut changed: Vec<Handle> = moves.iter().map(|change| change.destination).collect();
+    changed.dedup();
+    changed
+}
+
+/// Takes a new source back out of a coasting track that is not clearly its own. A false merge hides
+/// a target, and the true restart may still come.
+fn postpone_doubtful_resumption(store: &Store, problem: &mut Problem, row: &Row<Handle>) {
+    let associator = &mut problem.associator;
+    let Some(group) = row.group.filter(|_| row.margin < CONFIRMATION_MARGIN) else { return };
+    let (members, elements) = (&associator.groups[group].elements, &associator.elements);
+    let is_new = store.tracks[problem.origins[row.element].track].id.is_none()
+        && problem.cycle < elements[row.element].first_cycle + MAX_DOUBT_CYCLES;
+    let is_coasting = |&other: &usize| other == row.element || elements[other].is_coasting;
+    if is_new && members.len() > 1 && members.iter().all(is_coasting) {
+        associator.groups[group].elements.retain(|other| *other != row.element);
+        let group = associator.add_group(None);
+        associator.groups[group].elements.push(row.element);
+    }
+}
+
+/// Returns for each group the tracks whose identity goes to it, the survivor first.
+fn assign_identities(store: &Store, problem: &Problem) -> Vec<SmallVec<[Handle; 2]>> {
+    let groups = &problem.associator.groups;
+    // For each track, the group with the largest sum of the ages of its bindings, and that sum.
+    let mut winners = FxHashMap::<Handle, (usize, u64)>::default();
+    for (index, group) in groups.iter().enumerate() {
+        let mut votes = SmallVec::<[(Handle, u64); 4]>::new();
+        for Origin { track, sources, .. } in group.elements.iter().map(|&e| &problem.origins[e]) {
+            let is_whole = sources.len() == store.tracks[*track].sources.len();
+            let vote = if is_whole { 1 } else { sum_binding_ages(store, sources) };
+            match votes.iter_mut().find(|(other, _)| other == track) {
+                Some((_, sum)) => *sum += vote,
+                None => votes.push((*track, vote)),
+            }
+        }
+        for (track, vote) in votes {
+            let winner = winners.entry(track).or_insert((index, vote));
+            *winner = if vote > winner.1 { (index, vote) } else { *winner };
+        }
+    }
+    let mut owners = vec![SmallVec::<[Handle; 2]>::new(); groups.len()];
+    winners.into_iter().for_each(|(track, (group, _))| owners[group].push(track));
+    for tracks in owners.iter_mut().filter(|tracks| tracks.len() > 1) {
+        tracks.sort_unstable_by_key(|&handle| {
+            let track = &store.tracks[handle];
+            (!track.is_published, track.id.is_none(), track.id, track.origin.is_none(), handle)
+        });
+    }
+    owners
+}
+
+fn sum_binding_ages(store: &Store, sources: &[Source]) -> u64 {
+    let bindings = sources.iter().filter_map(|&source| store.find_binding(source));
+    bindings.map(|binding| 1 + store.open_cycle.cycles_since(binding.bound_cycle)).sum()
+}
+
+/// The live sources of an element and their data, between two tracks.
+struct Move {
+    destination: Handle,
+    sources: SmallVec<[Source; 2]>,
+    inputs: SmallVec<[Input; 1]>,
+    cycle: Cycle,
+}
+
+fn detach_element(store: &mut Store, origin: &Origin, destination: Handle) -> Move {
+    let track = &mut store.tracks[origin.track];
+    let cycle = track.data.map_or(Cycle(0), |data| data.cycle);
+    if track.has_ended {
+        return Move { destination, sources: SmallVec::new(), inputs: SmallVec::new(), cycle };
+    }
+    let is_own = |input: &Input| match input.source {
+        Some(source) => origin.sources.contains(&source),
+        None => origin.tentative.is_none(),
+    };
+    let mut inputs: SmallVec<[Input; 1]> = track.inputs.iter().copied().filter(is_own).collect();
+    track.inputs.retain(|input| !is_own(input));
+    if inputs.is_empty() {
+        // A restored track has no inputs.
+        inputs.extend(track.data.map(|data| Input { source: None, measurement: data.fused }));
+    }
+    track.remove_sources(&origin.sources);
+    store.mark_changed(origin.track);
+    Move { destination, sources: origin.sources.clone(), inputs, cycle }
+}
+
+fn attach_element(store: &mut Store, change: &Move) {
+    if !change.sources.is_empty() {
+        store.rebind_sources(change.destination, &change.sources);
+    }
+    change
+        .inputs
+        .iter()
+        .for_each(|&input| store.add_input(change.destination, change.cycle, input));
+}
+
+/// Confirms the source of `row` or keeps its evidence, and reopens the sources that block it.
+fn record_evidence(store: &mut Store, problem: &Problem, row: Row<Handle>, track: Handle) {
+    let (origin, associator) = (&problem.origins[row.element], &problem.associator);
+    let is_doubtful = row.margin < CONFIRMATION_MARGIN;
+    let state = &mut store.tracks[track];
+    state.is_doubtful = is_doubtful && state.sources.len() == origin.sources.len();
+    match origin.tentative {
+        Some(source) if is_doubtful => {
+            if let Some(tentative) = store.find_tentative(source) {
+                (tentative.history, tentative.margin) = (row.history, row.margin as f32);
+            }
+        }
+        Some(source) => store.confirm_source(source),
+        None if track == origin.track => state.history = row.history,
+        None => {}
+    }
+    let radars = &associator.elements[row.element].radars;
+    for &group in &row.blocked_groups {
+        let others = associator.groups[group].elements.iter().map(|&e| &problem.origins[e]);
+        let blockers = others.flat_map(|other| &other.sources);
+        let blockers = blockers.filter(|source| radars.contains(&source.radar));
+        blockers.chain(&origin.sources).for_each(|&source| store.reopen_source(source));
+    }
+}

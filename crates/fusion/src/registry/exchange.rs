@@ -1,0 +1,123 @@
+//! The root's side of the exchange in which a radar reports its ends and learns its labels.
+
+use rustc_hash::FxHashMap;
+use trackmesh_types::{Cycle, EndReason, GeoPoint, NodeId, Scope, Source, TrackId, TrackNumber};
+
+use super::{radar::RadarState, store::Store};
+use crate::sync::{LabelCursor, LabelUpdate, SyncRequest, compute_label_digest};
+
+/// The radar asks for the rest at once, so a large table flows at the pace of its links.
+const MAX_CHANGES_PER_UPDATE: usize = 2000;
+/// How long a sign of two nodes with one ID keeps the alarm raised.
+const DUPLICATE_ALARM_CYCLES: u64 = 30;
+
+/// Records the state, the ends and the uploaded labels of `radar`, unless `request` is obsolete.
+pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -> Option<()> {
+    if request.scope != Some(store.scope) && request.upload.is_none() {
+        return None;
+    }
+    if let Some(state) = store.radars.get_mut(&radar).filter(|state| state.is_other_node(request)) {
+        state.duplicate_alarm_until = request.cycle + DUPLICATE_ALARM_CYCLES;
+    }
+    let position_m = request.sensor.filter(|sensor| sensor.range_m > 0).map(|sensor| {
+        let position = GeoPoint::from(sensor.position);
+        store.get_or_create_plane(position).project(position.to_ecef())
+    });
+    let state = store.observe_boot(radar, request.boot, request.cycle)?;
+    if (request.cycle, request.sequence) < (state.sync_cycle, state.sync_sequence) {
+        return None;
+    }
+    if !state.is_active(request.cycle) {
+        state.synced_since = request.cycle;
+    }
+    (state.sync_cycle, state.sync_sequence) = (request.cycle, request.sequence);
+    (state.sensor, state.position_m) =
+        (request.sensor.or(state.sensor), position_m.or(state.position_m));
+    state.has_all_labels |= request.upload.is_some() && request.cursor.is_none();
+    let ends = request.ended.iter().map(|end| (end.number, request.cycle - end.cycles_ago.into()));
+    state.recent_ends = ends.clone().collect();
+    for (number, end_cycle) in ends {
+        let source = Source { radar, boot: request.boot, number };
+        // A source from `end_cycle` on is a new one with the same number.
+        if store.find_binding(source).is_some_and(|binding| binding.is_older_than(end_cycle)) {
+            store.end_source(source, end_cycle, request.cycle);
+        }
+    }
+    for &(number, label) in request.upload.iter().flatten() {
+        adopt_label(store, Source { radar, boot: request.boot, number }, label, request);
+    }
+    Some(())
+}
+
+/// Binds a source that the registry does not know. A partition also follows a label that is newer
+/// than the picture from which it has started.
+fn adopt_label(store: &mut Store, source: Source, label: TrackId, request: &SyncRequest) {
+    let old_track = store.find_binding(source).map(|binding| binding.track);
+    let is_newer =
+        store.scope != Scope::Global && request.scope != Some(store.scope) && !label.is_partial();
+    if old_track.is_some() && (!is_newer || old_track == store.tracks.resolve_label(label)) {
+        return;
+    }
+    let track = store.tracks.adopt_label(label, request.cycle);
+    // The radar has one source for each label, so the other one has ended or has moved.
+    for displaced in store.tracks[track].find_live_source(source.radar).into_iter().chain([source])
+    {
+        store.end_source(displaced, request.cycle, request.cycle);
+    }
+    store.bind_sources(track, &[(source, request.cycle)]);
+    if let Some(old_track) = old_track.filter(|&old| store.tracks[old].has_ended) {
+        match store.tracks[old_track].is_published {
+            true => store.tracks.merge_track(old_track, track, request.cycle),
+            false => store.tracks.end_track(old_track, EndReason::Lost, request.cycle),
+        }
+    }
+    let binding =
+        store.radars.get_mut(&source.radar).and_then(|r| r.bindings.get_mut(&source.number));
+    if let Some(binding) = binding.filter(|binding| binding.label.is_none_or(|id| id == label)) {
+        // The radar has this label already, so no update needs to repeat it.
+        (binding.label, binding.changed) = (Some(label), Cycle(0));
+    }
+    store.await_track(track, request.cycle + 1);
+}
+
+/// Returns the reply to `request`, which discloses only the IDs of pictures up to `version`.
+pub fn create_update(
+    state: &RadarState,
+    request: &SyncRequest,
+    scope: Scope,
+    version: Cycle,
+) -> LabelUpdate {
+    let uploaded: FxHashMap<_, _> = request.upload.iter().flatten().copied().collect();
+    let requested = state.tentative.iter().filter(|(_, tentative)| tentative.is_requested);
+    let mut tentative_numbers: Vec<TrackNumber> = requested.map(|(&number, _)| number).collect();
+    let (mut changes, mut is_complete) = (Vec::new(), true);
+    for (&number, binding) in &state.bindings {
+        let Some(label) = binding.label else { continue };
+        let position = LabelCursor { changed: binding.changed, number };
+        if binding.changed > version {
+            // No data of a moved source may be fused under its old label.
+            tentative_numbers.extend(binding.is_relabelled.then_some(number));
+            is_complete = false;
+        } else if uploaded.get(&number).map_or(Some(position) > request.cursor, |&id| id != label) {
+            changes.push((position, label));
+        }
+    }
+    changes.sort_unstable();
+    let is_truncated = changes.len() > MAX_CHANGES_PER_UPDATE;
+    changes.truncate(MAX_CHANGES_PER_UPDATE);
+    tentative_numbers.sort_unstable();
+    tentative_numbers.dedup();
+    tentative_numbers.truncate(2 * MAX_CHANGES_PER_UPDATE);
+    let labels = state.bindings.iter().filter_map(|(&number, b)| Some((number, b.label?)));
+    LabelUpdate {
+        sequence: request.sequence,
+        scope,
+        version,
+        continuation: changes.last().map(|&(position, _)| position).filter(|_| is_truncated),
+        changes: changes.into_iter().map(|(position, label)| (position.number, label)).collect(),
+        tentative_numbers,
+        needs_all_labels: !state.has_all_labels,
+        direct_numbers: None,
+        digest: (is_complete && !is_truncated).then(|| compute_label_digest(labels)),
+    }
+}

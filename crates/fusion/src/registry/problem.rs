@@ -1,0 +1,174 @@
+//! Turns some tracks and their neighbours into a problem for the associator.
+
+use rustc_hash::FxHashSet;
+use smallvec::{SmallVec, smallvec};
+use trackmesh_types::{Cycle, Source};
+
+use super::{
+    radar::Binding,
+    store::Store,
+    survey::Survey,
+    track::{Handle, Input, TrackData, TrackState},
+};
+use crate::{
+    association::{associator::Associator, element::Element, evidence::History, gater::Gate},
+    model::fuse::{Measurements, fuse_measurements},
+};
+
+/// A history that has had no cycle for this long says little about the present neighbours.
+const MAX_HISTORY_GAP_CYCLES: u64 = 8;
+
+/// Where an element has come from.
+pub struct Origin {
+    pub track: Handle,
+    pub sources: SmallVec<[Source; 2]>,
+    /// The tentative source whose own estimate the element has. `None` for the rest of a track.
+    pub tentative: Option<Source>,
+}
+
+pub struct Problem {
+    pub associator: Associator<Handle>,
+    /// By element.
+    pub origins: Vec<Origin>,
+    pub cycle: Cycle,
+}
+
+impl Problem {
+    /// The tentative sources of the `selected` tracks are movable. So is the rest of such a track
+    /// if its flag is set. A track must not be selected twice.
+    pub fn build(
+        store: &mut Store,
+        survey: &Survey,
+        selected: &[(Handle, bool)],
+        cycle: Cycle,
+    ) -> Self {
+        let mut problem = Self { associator: Associator::default(), origins: Vec::new(), cycle };
+        let mut loaded: FxHashSet<Handle> = selected.iter().map(|&(handle, _)| handle).collect();
+        for &(handle, is_suspect) in selected {
+            problem.add_selected_track(store, survey, handle, is_suspect);
+        }
+        let mut neighbours = Vec::new();
+        for row in &problem.associator.rows {
+            let gate = Gate::new(&problem.associator.elements[row.element].measurement, 0.0);
+            for gate in gate.list_domains(survey.has_uncertain_domain) {
+                let add_track = |handle| neighbours.extend(loaded.insert(handle).then_some(handle));
+                survey.gater.visit_candidates(&gate, add_track);
+            }
+        }
+        for handle in neighbours {
+            let track = store.tracks.states.get(handle).filter(|track| !track.sources.is_empty());
+            if let Some((track, data)) = track.and_then(|track| Some((track, track.data?))) {
+                let group = problem.associator.add_group(Some((handle, track.fresh_since)));
+                let origin =
+                    Origin { track: handle, sources: track.sources[..].into(), tentative: None };
+                problem.add_element(store, survey, origin, data, Some(group), None);
+            }
+        }
+        problem
+    }
+
+    fn add_selected_track(
+        &mut self,
+        store: &mut Store,
+        survey: &Survey,
+        handle: Handle,
+        is_suspect: bool,
+    ) {
+        let parts = split_track(store, handle, self.cycle);
+        let track = &store.tracks[handle];
+        // A new source has no group until its radar's turn, which keeps the first round small.
+        let has_group = !parts.is_empty() && (parts.len() > 1 || track.id.is_some() || !is_suspect);
+        let group = has_group.then(|| self.associator.add_group(Some((handle, track.fresh_since))));
+        for (origin, data) in parts {
+            let history = match origin.tentative {
+                Some(source) => store.find_tentative(source).map(|state| &mut state.history),
+                None => is_suspect.then(|| &mut store.tracks[handle].history),
+            };
+            let mut history = history.map(std::mem::take);
+            for history in history.iter_mut() {
+                if history.count_idle_cycles(self.cycle) > MAX_HISTORY_GAP_CYCLES {
+                    *history = History::default();
+                }
+            }
+            self.add_element(store, survey, origin, data, group, history);
+        }
+    }
+
+    /// The element is movable if it has a `history`.
+    fn add_element(
+        &mut self,
+        store: &Store,
+        survey: &Survey,
+        origin: Origin,
+        data: TrackData,
+        group: Option<usize>,
+        history: Option<History<Handle>>,
+    ) {
+        let (track, sources) = (&store.tracks[origin.track], &origin.sources);
+        let measurement = data.predict_to(self.cycle);
+        let tentative = origin.tentative.and_then(|source| store.find_binding(source));
+        let first_cycle = tentative.map_or(Cycle(0), Binding::get_earliest_cycle);
+        let bindings = sources.iter().filter_map(|&source| store.find_binding(source));
+        let lacks_air = |source: &Source| {
+            let sensor = store.radars.get(&source.radar).and_then(|radar| radar.sensor);
+            sensor.is_some_and(|sensor| !sensor.domains.air)
+        };
+        let element = Element {
+            measurement,
+            radars: sources.iter().map(|source| source.radar).collect(),
+            support: survey.sum_support(sources, measurement.estimate.domain),
+            first_cycle: bindings.map(Binding::get_earliest_cycle).min().unwrap_or(Cycle(0)),
+            absent_since: if first_cycle > track.absent_since {
+                Cycle(0)
+            } else {
+                track.absent_since
+            },
+            fresh_since: first_cycle.max(track.fresh_since),
+            data_cycle: data.cycle,
+            is_coasting: track.is_coasting(self.cycle),
+            has_ended: track.has_ended,
+            is_domain_uncertain: survey.has_uncertain_domain && sources.iter().all(lacks_air),
+        };
+        let radar = store.radars.get(&sources[0].radar);
+        let evidence = history.zip(radar).map(|(history, radar)| {
+            (survey.compute_prior(radar, &measurement.estimate, sources.len()), history)
+        });
+        self.associator.add_element(element, group, evidence);
+        self.origins.push(origin);
+    }
+}
+
+/// Returns one part for each tentative source with its own estimate, and one for the rest.
+fn split_track(store: &Store, handle: Handle, cycle: Cycle) -> SmallVec<[(Origin, TrackData); 2]> {
+    let track: &TrackState = &store.tracks[handle];
+    let Some(data) = track.data.filter(|_| !track.sources.is_empty()) else { return smallvec![] };
+    let find_tentative = |input: &Input| {
+        let source = input.source.filter(|source| track.sources.contains(source))?;
+        let is_tentative = store.radars.get(&source.radar)?.tentative.contains_key(&source.number);
+        (is_tentative && !track.is_coasting(cycle)).then_some(source)
+    };
+    let mut parts = SmallVec::<[(Origin, TrackData); 2]>::new();
+    let mut rest = Origin { track: handle, sources: track.sources[..].into(), tentative: None };
+    let mut rest_inputs = Measurements::new();
+    for input in &track.inputs {
+        let Some(source) = find_tentative(input) else {
+            rest_inputs.push(input.measurement);
+            continue;
+        };
+        rest.sources.retain(|other| *other != source);
+        let origin = Origin { track: handle, sources: smallvec![source], tentative: Some(source) };
+        parts.push((origin, TrackData { fused: input.measurement, ..data }));
+    }
+    if parts.is_empty() {
+        parts.push((rest, data));
+    } else if rest_inputs.is_empty() {
+        // Sources without data of this cycle stay with the one that has been with them longest.
+        let get_bound_cycle =
+            |origin: &Origin| store.find_binding(origin.sources[0]).map(|b| b.bound_cycle);
+        let oldest = parts.iter_mut().min_by_key(|(origin, _)| get_bound_cycle(origin));
+        oldest.into_iter().for_each(|(origin, _)| origin.sources.extend_from_slice(&rest.sources));
+    } else if !rest.sources.is_empty() {
+        parts.push((rest, TrackData { fused: fuse_measurements(&rest_inputs).fused, ..data }));
+    }
+    parts
+}

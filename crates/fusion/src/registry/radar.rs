@@ -1,0 +1,165 @@
+//! What the root merge knows of one radar: its sources with their bindings, and its sensor.
+
+use rustc_hash::FxHashMap;
+use trackmesh_types::{
+    Boot, Cycle, GeoPoint, NodeId, RadarCoverage, RadarHealth, TrackId, TrackNumber,
+};
+
+use super::track::Handle;
+use crate::{
+    association::evidence::History,
+    sensor::DetectionModel,
+    sync::{SensorState, SyncRequest},
+};
+
+/// A radar that was heard within this many cycles counts toward the totals.
+const ACTIVE_CYCLES: u64 = 2;
+/// A radar is not watching while the picture lacks more of its tracks than both of these.
+const MAX_UNLISTED_COUNT: usize = 2;
+const MAX_UNLISTED_SHARE: f64 = 0.08;
+/// A saved picture can list a source whose end, up to this long before, had not been reported.
+const RESTORED_END_CYCLES: u64 = 30;
+const MAX_MOVEMENT_PER_CYCLE_M: f64 = 1000.0;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Binding {
+    pub track: Handle,
+    /// The first cycle of the source, or a later one if the radar has not stated it.
+    pub first_cycle: Cycle,
+    /// Since when the source is bound to `track`.
+    pub bound_cycle: Cycle,
+    /// The label that its radar is to use, and the first picture that shows it.
+    pub label: Option<TrackId>,
+    pub changed: Cycle,
+    /// Its radar may still use an earlier label.
+    pub is_relabelled: bool,
+    /// It comes from a saved picture, and `first_cycle` is the cycle of that.
+    pub is_restored: bool,
+}
+
+impl Binding {
+    /// Returns the earliest cycle in which the source can have begun.
+    pub fn get_earliest_cycle(&self) -> Cycle {
+        if self.is_restored { Cycle(0) } else { self.first_cycle }
+    }
+
+    /// Returns whether an end of its track number in `end_cycle` is the end of this source.
+    pub fn is_older_than(&self, end_cycle: Cycle) -> bool {
+        self.first_cycle < end_cycle
+            || (self.is_restored && self.first_cycle < end_cycle + RESTORED_END_CYCLES)
+    }
+}
+
+/// A source whose binding is not confirmed.
+#[derive(Debug, Default)]
+pub struct Tentative {
+    pub history: History<Handle>,
+    /// As of its last association.
+    pub margin: f32,
+    /// Its radar is asked to send it with its own estimate.
+    pub is_requested: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct RadarState {
+    pub boot: Boot,
+    pub bindings: FxHashMap<TrackNumber, Binding>,
+    pub tentative: FxHashMap<TrackNumber, Tentative>,
+    /// The newest cycle of a request or a report of this boot.
+    pub heard_cycle: Cycle,
+    /// The cycle and the sequence number of the newest request. Every end up to it is known.
+    pub sync_cycle: Cycle,
+    pub sync_sequence: u32,
+    /// The first cycle of the current unbroken sequence of requests.
+    pub synced_since: Cycle,
+    /// The bindings started from a saved picture or from an upload of all labels.
+    pub has_all_labels: bool,
+    pub sensor: Option<SensorState>,
+    /// Of `sensor`, in the plane of the registry.
+    pub position_m: Option<[f64; 2]>,
+    /// By domain.
+    pub detection: [DetectionModel; 2],
+    /// The cycle of each end in the newest request, which voids reports that arrive late.
+    pub recent_ends: FxHashMap<TrackNumber, Cycle>,
+    /// The sources whose tracks were stale in the last picture.
+    pub stale_numbers: Vec<TrackNumber>,
+    /// Its sources that no other radar confirms.
+    pub unconfirmed_count: usize,
+    pub duplicate_alarm_until: Cycle,
+}
+
+impl RadarState {
+    pub fn new(boot: Boot, heard_cycle: Cycle) -> Self {
+        Self { boot, heard_cycle, ..Self::default() }
+    }
+
+    pub fn restore(coverage: &RadarCoverage, cycle: Cycle) -> Self {
+        let RadarCoverage { range_m, domains, feed_ok, feed_fault, .. } = *coverage;
+        let health = RadarHealth { feed_ok, feed_fault, ..RadarHealth::default() };
+        let sensor = (coverage.position).map(|position| SensorState {
+            position,
+            range_m,
+            domains,
+            track_count: 0,
+            has_barometric_altitude: coverage.has_barometric_altitude,
+            is_starting: false,
+            max_observation_age_s: 0,
+            health,
+        });
+        let sync_cycle = cycle - (u64::from(coverage.age_cycles) + 1);
+        Self { sync_cycle, sensor, has_all_labels: true, ..Self::new(0, sync_cycle) }
+    }
+
+    pub fn is_active(&self, cycle: Cycle) -> bool {
+        cycle.cycles_since(self.sync_cycle) <= ACTIVE_CYCLES
+    }
+
+    /// Returns how many tracks the radar holds, by its own count or by its bindings.
+    pub fn count_tracks(&self) -> usize {
+        self.sensor.map_or(0, |sensor| sensor.track_count as usize).max(self.bindings.len())
+    }
+
+    pub fn count_unbound(&self) -> usize {
+        self.count_tracks() - self.bindings.len()
+    }
+
+    /// Returns whether `request` comes from another position than the last request of its cycle.
+    pub fn is_other_node(&self, request: &SyncRequest) -> bool {
+        let to_point = |sensor: SensorState| GeoPoint::from(sensor.position).to_ecef();
+        let locate = |sensor: Option<SensorState>| sensor.filter(|s| s.range_m > 0).map(to_point);
+        let positions = locate(self.sensor).zip(locate(request.sensor));
+        request.cycle == self.sync_cycle
+            && positions.is_some_and(|(a, b)| a.distance_m(b) > MAX_MOVEMENT_PER_CYCLE_M)
+    }
+
+    pub fn compute_age_cycles(&self, cycle: Cycle) -> u32 {
+        cycle.cycles_since(self.sync_cycle + 1) as u32
+    }
+
+    /// Returns its entry in a picture that leaves out `unpublished_count` of its bound sources.
+    ///
+    /// The sea of a radar whose tracks have not all arrived must not look watched, so such a radar
+    /// has an age although it was heard.
+    pub fn to_coverage(
+        &self,
+        id: NodeId,
+        cycle: Cycle,
+        unpublished_count: usize,
+    ) -> Option<RadarCoverage> {
+        let SensorState { position, range_m, domains, health, track_count, is_starting, .. } =
+            self.sensor?;
+        let listed_count = self.bindings.len().saturating_sub(unpublished_count);
+        let unlisted_count = (track_count as usize).saturating_sub(listed_count);
+        let is_incomplete = unlisted_count > MAX_UNLISTED_COUNT
+            && unlisted_count as f64 > MAX_UNLISTED_SHARE * f64::from(track_count);
+        Some(RadarCoverage {
+            age_cycles: self.compute_age_cycles(cycle).max((is_incomplete || is_starting).into()),
+            position: (range_m > 0).then_some(position),
+            domains,
+            has_barometric_altitude: self.sensor?.has_barometric_altitude,
+            feed_ok: health.feed_ok,
+            feed_fault: health.feed_fault,
+            ..RadarCoverage::create_watching(id, position, range_m)
+        })
+    }
+}

@@ -1,0 +1,243 @@
+//! The tracks and the radars together, and the operations that keep their bindings consistent.
+
+use rustc_hash::FxHashMap;
+use trackmesh_types::{Boot, Cycle, GeoPoint, LocalPlane, NodeId, Scope, Source, TrackId};
+
+use super::{
+    radar::{Binding, RadarState, Tentative},
+    track::{Handle, Input},
+    tracks::TrackManager,
+};
+use crate::association::evidence::History;
+
+/// An end that is reported later than this has left no time for a restart to be associated, so the
+/// track counts as having ended `LATE_END_CYCLES` before the report.
+const MAX_END_DELAY_CYCLES: u64 = 4;
+const LATE_END_CYCLES: u64 = 2;
+/// A source that has been bound for longer has passed the test of its heads often enough to count.
+const MIN_SETTLED_CYCLES: u64 = 8;
+
+#[derive(Debug)]
+pub struct Store {
+    pub scope: Scope,
+    /// The earliest cycle that the next picture can have.
+    pub open_cycle: Cycle,
+    /// The plane of all estimates, at the first position that the registry was given.
+    pub plane: Option<LocalPlane>,
+    pub tracks: TrackManager,
+    pub radars: FxHashMap<NodeId, RadarState>,
+    /// The tracks whose inputs have changed since they were fused.
+    changed_tracks: Vec<Handle>,
+}
+
+impl Store {
+    pub fn new(scope: Scope, open_cycle: Cycle, next_id: TrackId) -> Self {
+        Self {
+            scope,
+            open_cycle,
+            plane: None,
+            tracks: TrackManager::new(scope, next_id),
+            radars: FxHashMap::default(),
+            changed_tracks: Vec::new(),
+        }
+    }
+
+    pub fn get_or_create_plane(&mut self, origin: GeoPoint) -> LocalPlane {
+        *self.plane.get_or_insert_with(|| LocalPlane::new(origin))
+    }
+
+    pub fn find_binding(&self, source: Source) -> Option<&Binding> {
+        let radar = self.radars.get(&source.radar).filter(|radar| radar.boot == source.boot)?;
+        radar.bindings.get(&source.number)
+    }
+
+    pub fn find_tentative(&mut self, source: Source) -> Option<&mut Tentative> {
+        self.radars.get_mut(&source.radar)?.tentative.get_mut(&source.number)
+    }
+
+    /// Makes a bound source tentative, if it is not yet.
+    pub fn reopen_source(&mut self, source: Source) {
+        if self.find_binding(source).is_some() {
+            self.get_radar_mut(source).tentative.entry(source.number).or_default();
+        }
+    }
+
+    /// Like `reopen_source`, for a source that has fitted `track` until now.
+    fn reopen_misfit(&mut self, source: Source, track: Handle) {
+        let cycle = self.open_cycle;
+        if self
+            .find_binding(source)
+            .is_some_and(|binding| binding.bound_cycle + MIN_SETTLED_CYCLES < cycle)
+        {
+            let history = History::create_confirmed(track);
+            let tentative = self.get_radar_mut(source).tentative.entry(source.number);
+            tentative.or_insert(Tentative { history, ..Tentative::default() });
+        }
+        self.reopen_source(source);
+    }
+
+    pub fn confirm_source(&mut self, source: Source) {
+        self.get_radar_mut(source).tentative.remove(&source.number);
+    }
+
+    /// Binds unbound `sources`, each with its first cycle, to a track that lacks their radars.
+    pub fn bind_sources(&mut self, track: Handle, sources: &[(Source, Cycle)]) {
+        let (label, cycle) = (self.tracks[track].id, self.open_cycle);
+        for &(source, first_cycle) in sources {
+            let binding = Binding {
+                track,
+                first_cycle,
+                bound_cycle: cycle,
+                label,
+                changed: cycle,
+                is_relabelled: false,
+                is_restored: false,
+            };
+            self.get_radar_mut(source).bindings.insert(source.number, binding);
+        }
+        let sources: smallvec::SmallVec<[Source; 16]> = sources.iter().map(|s| s.0).collect();
+        self.tracks[track].add_sources(&sources);
+    }
+
+    /// Points the bindings of `sources`, which their old track no longer lists, to `track`.
+    pub fn rebind_sources(&mut self, track: Handle, sources: &[Source]) {
+        let (label, cycle) = (self.tracks[track].id, self.open_cycle);
+        for &source in sources {
+            if let Some(binding) = self.get_radar_mut(source).bindings.get_mut(&source.number) {
+                (binding.track, binding.bound_cycle, binding.changed) = (track, cycle, cycle);
+                binding.is_relabelled = binding.label.is_some();
+                binding.label = label.or(binding.label);
+            }
+        }
+        self.tracks[track].add_sources(sources);
+    }
+
+    /// Gives the sources of `track` its ID as their label.
+    pub fn label_sources(&mut self, track: Handle, id: TrackId) {
+        let cycle = self.open_cycle;
+        for source in self.tracks[track].get_live_sources() {
+            let radar = self.radars.get_mut(&source.radar);
+            let binding = radar.and_then(|radar| radar.bindings.get_mut(&source.number));
+            if let Some(binding) = binding.filter(|binding| binding.label != Some(id)) {
+                (binding.label, binding.changed) = (Some(id), cycle);
+            }
+        }
+    }
+
+    /// Removes the binding of `source`, and returns its track, which still lists the source.
+    pub fn remove_binding(&mut self, source: Source) -> Option<Handle> {
+        let radar = self.radars.get_mut(&source.radar).filter(|radar| radar.boot == source.boot)?;
+        radar.tentative.remove(&source.number);
+        radar.bindings.remove(&source.number).map(|binding| binding.track)
+    }
+
+    /// Ends `source`, which the list of `end_cycle` lacked, as the root has learned in `cycle`.
+    pub fn end_source(&mut self, source: Source, end_cycle: Cycle, cycle: Cycle) {
+        let Some(handle) = self.remove_binding(source) else { return };
+        let sensor = self.radars.get(&source.radar).and_then(|radar| radar.sensor);
+        let observed_cycle =
+            end_cycle - sensor.map_or(1, |s| 1 + u64::from(s.max_observation_age_s));
+        let track = &mut self.tracks[handle];
+        let has_other_data = track.data.is_some_and(|data| data.cycle < track.end_cycle);
+        let is_late = end_cycle + MAX_END_DELAY_CYCLES < cycle;
+        let end_cycle = if is_late { cycle - LATE_END_CYCLES } else { end_cycle };
+        track.end_cycle = track.end_cycle.max(end_cycle);
+        if track.sources.len() > 1 {
+            track.remove_sources(&[source]);
+        } else {
+            (track.has_ended, track.observed_cycle) =
+                (true, has_other_data.then_some(observed_cycle));
+            self.tracks.set_awaited(handle, false);
+        }
+    }
+
+    /// Notes that `boot` of `radar` ran in `cycle`. Returns `None` if another boot has replaced it.
+    pub fn observe_boot(
+        &mut self,
+        radar: NodeId,
+        boot: Boot,
+        cycle: Cycle,
+    ) -> Option<&mut RadarState> {
+        let state = self.radars.entry(radar).or_insert_with(|| RadarState::new(boot, cycle));
+        if state.boot != boot {
+            if (cycle, boot) < (state.heard_cycle, state.boot) {
+                return None;
+            }
+            let to_source = |&number| Source { radar, boot: state.boot, number };
+            let sources: Vec<_> = state.bindings.keys().map(to_source).collect();
+            sources.into_iter().for_each(|source| self.end_source(source, cycle, cycle));
+            let state = self.radars.get_mut(&radar)?;
+            (state.boot, state.sync_sequence) = (boot, 0);
+            state.recent_ends.clear();
+            state.sensor.iter_mut().for_each(|sensor| sensor.is_starting = true);
+        }
+        let state = self.radars.get_mut(&radar)?;
+        state.heard_cycle = state.heard_cycle.max(cycle);
+        Some(state)
+    }
+
+    /// Adds data of `cycle` to `track`. Call `fuse_changed_tracks` before the data is read.
+    pub fn add_input(&mut self, track: Handle, cycle: Cycle, input: Input) {
+        if self.tracks[track].add_input(cycle, input) {
+            self.changed_tracks.push(track);
+            // A track that has missed one picture is waited for again.
+            let is_awaited = cycle + 1 == self.open_cycle && self.tracks[track].is_published;
+            self.tracks.set_awaited(track, is_awaited && !self.tracks[track].has_ended);
+        }
+    }
+
+    /// Makes the picture of `cycle` wait for `track`, although it is stale.
+    pub fn await_track(&mut self, track: Handle, cycle: Cycle) {
+        self.tracks[track].awaited_cycle = cycle;
+        if self.open_cycle == cycle && self.tracks[track].data.is_none_or(|data| data.cycle < cycle)
+        {
+            self.tracks.set_awaited(track, true);
+        }
+    }
+
+    pub fn mark_changed(&mut self, track: Handle) {
+        self.tracks[track].geodetic = None;
+        self.changed_tracks.push(track);
+    }
+
+    /// Fuses the tracks with new inputs, and makes the sources that do not fit tentative.
+    pub fn fuse_changed_tracks(&mut self) {
+        let Some(plane) = self.plane else { return };
+        while let Some(handle) = self.changed_tracks.pop() {
+            let track = self.tracks.states.get_mut(handle).filter(|track| track.geodetic.is_none());
+            for source in track.map(|track| track.fuse_inputs(&plane)).unwrap_or_default() {
+                self.reopen_misfit(source, handle);
+            }
+        }
+    }
+
+    /// Asserts that the tracks and the radars agree on every binding.
+    pub fn assert_invariants(&self) {
+        let mut live_count = 0;
+        for (handle, track) in &self.tracks.states {
+            assert!(track.sources.windows(2).all(|pair| pair[0].radar < pair[1].radar));
+            assert!(!track.is_published || (track.data.is_some() && !track.sources.is_empty()));
+            assert!(track.id.is_none_or(|id| self.tracks.resolve_label(id) == Some(handle)));
+            for &source in track.get_live_sources() {
+                let binding = self.find_binding(source);
+                assert_eq!(binding.map(|binding| binding.track), Some(handle), "{source:?}");
+                assert!(!track.is_published || binding.and_then(|b| b.label) == track.id);
+                live_count += 1;
+            }
+        }
+        assert_eq!(
+            live_count,
+            self.radars.values().map(|radar| radar.bindings.len()).sum::<usize>()
+        );
+        for radar in self.radars.values() {
+            assert!(radar.tentative.keys().all(|number| radar.bindings.contains_key(number)));
+        }
+        let awaited_count = self.tracks.states.values().filter(|track| track.is_awaited).count();
+        assert_eq!(awaited_count, self.tracks.awaited_count);
+    }
+
+    fn get_radar_mut(&mut self, source: Source) -> &mut RadarState {
+        let cycle = self.open_cycle;
+        self.radars.entry(source.radar).or_insert_with(|| RadarState::new(source.boot, cycle))
+    }
+}

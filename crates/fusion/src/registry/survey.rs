@@ -1,0 +1,158 @@
+//! One pass over all tracks after a picture. It indexes them, learns what each radar detects, and
+//! finds the tracks that may be duplicates.
+
+use std::f64::consts::PI;
+
+use rustc_hash::FxHashMap;
+use trackmesh_types::{Cycle, Domain, Estimate, NodeId, Source};
+
+use super::{radar::RadarState, store::Store, track::Handle};
+use crate::{
+    association::{
+        evidence::Prior,
+        gater::{Gate, Gater},
+    },
+    model::score::MAX_MANOEUVRE_GAP_S,
+    sensor::{Coverage, CoverageMap},
+};
+
+/// A track is compared with its neighbours for this many cycles after its data has begun or resumed.
+const YOUNG_CYCLES: u64 = 6;
+/// So it is while the radars that cover it and lack it weigh this share of those that hold it. The
+/// smaller of two duplicates has a share of at least 1.
+const SUSPECT_MISS_SHARE: f64 = 0.5;
+/// Assumed for a radar that has not reported its sensor yet.
+const DEFAULT_RANGE_M: f64 = 12e3;
+
+#[derive(Debug, Default)]
+pub struct Survey {
+    /// The gates hold from this cycle to the next.
+    pub cycle: Option<Cycle>,
+    pub gater: Gater<Handle>,
+    /// The tracks that may be duplicates.
+    pub suspects: Vec<Handle>,
+    /// Whether some radar reports aircraft as ships.
+    pub has_uncertain_domain: bool,
+    coverage: CoverageMap,
+    weights: FxHashMap<NodeId, [f64; 2]>,
+}
+
+impl Survey {
+    /// Follows the positions of the radars, and how many of their tracks are bound.
+    pub fn update_coverage(&mut self, store: &Store, cycle: Cycle) {
+        let to_coverage = |(&radar, state): (&NodeId, &RadarState)| {
+            let sensor = state.sensor.filter(|s| s.health.feed_ok && state.is_active(cycle))?;
+            // The root cannot know of a detection whose source has not arrived.
+            let bound_share = state.bindings.len() as f64 / state.count_tracks().max(1) as f64;
+            let weights = (state.detection)
+                .map(|model| -libm::log(1.0 - bound_share * (1.0 - model.get_miss_probability())));
+            let (range_m, domains) = (sensor.range_m.into(), sensor.domains);
+            Some(Coverage { radar, position_m: state.position_m?, range_m, domains, weights })
+        };
+        let radars: Vec<_> = store.radars.iter().filter_map(to_coverage).collect();
+        self.weights = radars.iter().map(|radar| (radar.radar, radar.weights)).collect();
+        self.has_uncertain_domain = radars.iter().any(|radar| !radar.domains.air);
+        self.coverage = CoverageMap::new(radars);
+    }
+
+    pub fn examine_tracks(&mut self, store: &mut Store, cycle: Cycle) {
+        self.update_coverage(store, cycle);
+        self.cycle = Some(cycle);
+        self.gater.clear();
+        self.suspects.clear();
+        for radar in store.radars.values_mut() {
+            radar.detection.iter_mut().for_each(|model| model.begin_cycle());
+            radar.stale_numbers.clear();
+            radar.unconfirmed_count = 0;
+        }
+        for (handle, track) in &store.tracks.states {
+            let sources = track.get_live_sources();
+            if track.data.is_none_or(|data| data.cycle < cycle) {
+                for source in sources {
+                    let radar = store.radars.get_mut(&source.radar);
+                    radar.into_iter().for_each(|radar| radar.stale_numbers.push(source.number));
+                }
+            }
+            let Some(data) = track.data else { continue };
+            let measurement = data.predict_to(cycle);
+            self.gater.insert_gate(Gate::new(&measurement, 1.0), handle);
+            let is_suspect = if track.is_coasting(cycle) {
+                !track.has_ended && measurement.estimate.observation_age_s <= MAX_MANOEUVRE_GAP_S
+            } else {
+                self.count_detections(&mut store.radars, sources, &measurement.estimate)
+                    || track.fresh_since + YOUNG_CYCLES >= cycle
+            };
+            self.suspects.extend(is_suspect.then_some(handle));
+        }
+    }
+
+    /// Returns the sum of the detection weights of the radars of `sources`.
+    pub fn sum_support(&self, sources: &[Source], domain: Domain) -> f64 {
+        let weights = sources.iter().filter_map(|source| self.weights.get(&source.radar));
+        weights.map(|weights| weights[domain as usize]).sum()
+    }
+
+    /// Returns the prior of an element with `source_count` sources, one of which is of `radar`.
+    pub fn compute_prior(
+        &self,
+        radar: &RadarState,
+        estimate: &Estimate,
+        source_count: usize,
+    ) -> Prior {
+        let model = &radar.detection[estimate.domain as usize];
+        let range_m =
+            radar.sensor.map_or(DEFAULT_RANGE_M, |sensor| f64::from(sensor.range_m).max(1e3));
+        let track_count = f64::from(model.track_count).max(radar.count_unbound() as f64 / 2.0);
+        let target_density = (track_count + 1.0) / (PI * range_m * range_m);
+        let miss_probability = model.get_miss_probability();
+        Prior {
+            target_density,
+            clutter_density: target_density * model.get_clutter_share().powi(source_count as i32),
+            detection_odds: libm::log(
+                (1.0 - miss_probability).max(0.5) / miss_probability.min(0.5),
+            ),
+            radar_position_m: radar.position_m.unwrap_or(estimate.position_m),
+            range_m,
+            expected_support: self.coverage.sum_weights(estimate.position_m, estimate.domain),
+        }
+    }
+
+    /// Counts a track in the models of the radars that cover it. Returns whether it is a suspect.
+    fn count_detections(
+        &self,
+        radars: &mut FxHashMap<NodeId, RadarState>,
+        sources: &[Source],
+        estimate: &Estimate,
+    ) -> bool {
+        let domain = estimate.domain as usize;
+        let (mut support, mut missing_support, mut missing_count) = (0.0, 0.0, 0);
+        for coverage in self.coverage.list_radars(estimate.position_m, estimate.domain) {
+            let Some(radar) = radars.get_mut(&coverage.radar) else { continue };
+            let is_missed = sources.iter().all(|source| source.radar != coverage.radar);
+            if sources.len() >= 3 - usize::from(is_missed)
+                && radar.count_unbound() <= radar.bindings.len() / 4
+            {
+                radar.detection[domain].count_shared_track(is_missed);
+            }
+            if is_missed {
+                (missing_support, missing_count) =
+                    (missing_support + coverage.weights[domain], missing_count + 1);
+            } else {
+                support += coverage.weights[domain];
+                radar.detection[domain].track_count += 1;
+                if sources.len() >= 3 {
+                    radar.detection[domain].count_covered_track(false);
+                }
+            }
+        }
+        if let [source] = sources
+            && let Some(radar) = radars.get_mut(&source.radar)
+        {
+            radar.unconfirmed_count += 1;
+            if missing_count >= 2 {
+                radar.detection[domain].count_covered_track(true);
+            }
+        }
+        sources.len() == 1 || missing_support >= SUSPECT_MISS_SHARE * support
+    }
+}

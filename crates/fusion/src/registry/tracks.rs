@@ -1,0 +1,190 @@
+//! The track manager: creates tracks, gives them their IDs, and deletes them.
+
+use std::ops::{Index, IndexMut};
+
+use rustc_hash::FxHashMap;
+use slotmap::SlotMap;
+use trackmesh_types::{Cycle, EndReason, EndedTrack, Scope, TrackId, TrackOrigin};
+
+use super::track::{Handle, TrackState};
+
+/// How many of the tracks that had data in the last cycle have no newer data yet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    pub expected_count: usize,
+    pub missing_count: usize,
+    /// About how many tracks the sources that are new since the last picture could form.
+    pub new_count: usize,
+}
+
+#[derive(Debug)]
+pub struct TrackManager {
+    scope: Scope,
+    pub states: SlotMap<Handle, TrackState>,
+    /// The track of each ID and each alias.
+    handles: FxHashMap<TrackId, Handle>,
+    /// The IDs that have ended without a successor, each with the cycle of its end.
+    retired_ids: FxHashMap<TrackId, Cycle>,
+    pub next_id: TrackId,
+    /// The tracks of the last picture, sorted by ID. Like the next, it may name deleted tracks.
+    pub published: Vec<(TrackId, Handle)>,
+    pub unpublished: Vec<Handle>,
+    /// Since the last picture.
+    pub ended: Vec<EndedTrack>,
+    /// The tracks with `is_awaited`.
+    pub awaited_count: usize,
+}
+
+impl Index<Handle> for TrackManager {
+    type Output = TrackState;
+
+    fn index(&self, handle: Handle) -> &TrackState {
+        &self.states[handle]
+    }
+}
+
+impl IndexMut<Handle> for TrackManager {
+    fn index_mut(&mut self, handle: Handle) -> &mut TrackState {
+        &mut self.states[handle]
+    }
+}
+
+impl TrackManager {
+    pub fn new(scope: Scope, next_id: TrackId) -> Self {
+        Self {
+            scope,
+            states: SlotMap::default(),
+            handles: FxHashMap::default(),
+            retired_ids: FxHashMap::default(),
+            next_id,
+            published: Vec::new(),
+            unpublished: Vec::new(),
+            ended: Vec::new(),
+            awaited_count: 0,
+        }
+    }
+
+    pub fn create_track(&mut self, cycle: Cycle, origin: Option<TrackOrigin>) -> Handle {
+        self.insert_track(TrackState { origin, end_cycle: cycle, ..TrackState::default() })
+    }
+
+    pub fn insert_track(&mut self, track: TrackState) -> Handle {
+        let (id, is_published) = (track.id, track.is_published);
+        self.awaited_count += usize::from(track.is_awaited);
+        let handle = self.states.insert(track);
+        self.handles.extend(id.map(|id| (id, handle)));
+        match id.filter(|_| is_published) {
+            Some(id) => self.published.push((id, handle)),
+            None => self.unpublished.push(handle),
+        }
+        handle
+    }
+
+    /// Returns the track that `label` stands for, through any merges.
+    pub fn resolve_label(&self, label: TrackId) -> Option<Handle> {
+        self.handles.get(&label).copied()
+    }
+
+    /// Resolves a label that another scope may have issued, and creates its track if needed.
+    ///
+    /// A partition keeps foreign IDs. The global scope issues all of its own.
+    pub fn adopt_label(&mut self, label: TrackId, cycle: Cycle) -> Handle {
+        if let Some(handle) = self.resolve_label(label) {
+            return handle;
+        }
+        if self.scope != Scope::Global && !self.retired_ids.contains_key(&label) {
+            let track = TrackState { id: Some(label), end_cycle: cycle, ..TrackState::default() };
+            return self.insert_track(track);
+        }
+        if self.scope == Scope::Global && !label.is_partial() {
+            // After a recovery that lost saved cycles, radars hold IDs that must not be issued again.
+            self.next_id = self.next_id.max(TrackId(label.0 + 1));
+        }
+        let handle =
+            self.create_track(cycle, label.is_partial().then_some(TrackOrigin::Replaces(label)));
+        self.add_alias(handle, label, cycle);
+        handle
+    }
+
+    pub fn add_alias(&mut self, handle: Handle, label: TrackId, cycle: Cycle) {
+        self.states[handle].aliases.push((label, cycle));
+        self.handles.insert(label, handle);
+    }
+
+    /// Makes a track part of the next picture, and returns its ID.
+    pub fn publish_track(&mut self, handle: Handle) -> TrackId {
+        let id = self.states[handle].id.unwrap_or_else(|| {
+            // A partition root that restarts within a cycle can adopt IDs of its own range.
+            while self.handles.contains_key(&self.next_id) {
+                self.next_id.0 += 1;
+            }
+            self.next_id.0 += 1;
+            TrackId(self.next_id.0 - 1)
+        });
+        (self.states[handle].id, self.states[handle].is_published) = (Some(id), true);
+        self.handles.insert(id, handle);
+        self.published.push((id, handle));
+        id
+    }
+
+    /// Deletes a track that has lost its sources to `survivor`, which inherits its labels.
+    pub fn merge_track(&mut self, handle: Handle, survivor: Handle, cycle: Cycle) {
+        // `take_ended_tracks` resolves this ID to that of the last survivor.
+        let into = self.states[handle].id.unwrap_or(TrackId(0));
+        for (label, since) in self.remove_track(handle, EndReason::Merged { into }, cycle) {
+            self.add_alias(survivor, label, since);
+        }
+    }
+
+    /// Deletes a track that is lost or has expired.
+    pub fn end_track(&mut self, handle: Handle, reason: EndReason, cycle: Cycle) {
+        let was_published = self.states[handle].is_published;
+        for (label, _) in self.remove_track(handle, reason, cycle) {
+            self.handles.remove(&label);
+            self.retired_ids.extend(was_published.then_some((label, cycle)));
+        }
+    }
+
+    /// Returns the ends since the last picture, sorted by ID.
+    pub fn take_ended_tracks(&mut self) -> Vec<EndedTrack> {
+        let mut ended = std::mem::take(&mut self.ended);
+        for track in &mut ended {
+            if let EndReason::Merged { into } = track.reason {
+                let into = self.resolve_label(into).and_then(|handle| self.states[handle].id);
+                track.reason = into.map_or(EndReason::Lost, |into| EndReason::Merged { into });
+            }
+        }
+        ended.sort_unstable_by_key(|track| track.id);
+        ended
+    }
+
+    /// Forgets the aliases and retired IDs from before `oldest_cycle`.
+    pub fn remove_old_labels(&mut self, oldest_cycle: Cycle) {
+        self.retired_ids.retain(|_, cycle| *cycle >= oldest_cycle);
+        for track in self.states.values_mut().filter(|track| !track.aliases.is_empty()) {
+            for (label, _) in track.aliases.extract_if(.., |(_, since)| *since < oldest_cycle) {
+                self.handles.remove(&label);
+            }
+        }
+    }
+
+    pub fn set_awaited(&mut self, handle: Handle, is_awaited: bool) {
+        let was_awaited = std::mem::replace(&mut self.states[handle].is_awaited, is_awaited);
+        self.awaited_count =
+            self.awaited_count + usize::from(is_awaited) - usize::from(was_awaited);
+    }
+
+    /// Returns the labels of the track, each with the cycle since which it is an alias.
+    fn remove_track(
+        &mut self,
+        handle: Handle,
+        reason: EndReason,
+        cycle: Cycle,
+    ) -> impl Iterator<Item = (TrackId, Cycle)> + use<> {
+        self.set_awaited(handle, false);
+        let track = self.states.remove(handle).unwrap_or_default();
+        let published_id = track.id.filter(|_| track.is_published);
+        self.ended.extend(published_id.map(|id| EndedTrack { id, reason }));
+        track.aliases.into_iter().chain(track.id.map(|id| (id, cycle)))
+    }
+}

@@ -1,0 +1,102 @@
+//! The local tracks that the rows of a head's message name.
+
+use trackmesh_types::{ClusterTrack, Cycle, Member, NodeId, Reporter, TrackNumber};
+
+use super::{
+    MAX_ROW_COUNT,
+    column::{Distribution, read_column, read_sorted, write_column, write_sorted},
+    read_ages, write_ages,
+};
+use crate::{
+    DecodeError,
+    bits::{BitReader, BitWriter, count_significant_bits},
+};
+
+/// Writes a table of the distinct reporters, then each member as an index into it and a number.
+///
+/// An index is the cyclic gap from the previous one. The track numbers of a reporter share a width.
+pub fn write_members(writer: &mut BitWriter, cycle: Cycle, tracks: &[&ClusterTrack]) {
+    let members = || tracks.iter().flat_map(|track| &track.members);
+    let mut reporters: Vec<Reporter> = members().map(|member| member.reporter).collect();
+    reporters.sort_unstable();
+    reporters.dedup();
+    write_sorted(writer, reporters.iter().map(|reporter| reporter.radar.0.into()));
+    write_column(
+        writer,
+        Distribution::Geometric,
+        reporters.iter().map(|reporter| reporter.boot.into()),
+    );
+    let version_lags =
+        reporters.iter().map(|reporter| cycle.cycles_since(reporter.label_version) as i64);
+    write_column(writer, Distribution::Geometric, version_lags);
+    write_column(
+        writer,
+        Distribution::Geometric,
+        tracks.iter().map(|track| track.members.len() as i64),
+    );
+    let indices: Vec<usize> = members()
+        .map(|member| reporters.partition_point(|other| *other < member.reporter))
+        .collect();
+    let previous_indices = std::iter::once(&0).chain(&indices);
+    let gaps = (indices.iter().zip(previous_indices)).map(|(index, previous)| {
+        ((index + reporters.len() - previous - 1) % reporters.len()) as i64
+    });
+    write_column(writer, Distribution::Geometric, gaps);
+    let mut widths = vec![0; reporters.len()];
+    for (member, &index) in members().zip(&indices) {
+        if let Some(number) = member.number {
+            widths[index] = count_significant_bits(number.into()).max(widths[index]);
+        }
+    }
+    write_column(writer, Distribution::Peaked, widths.iter().map(|&width| width.into()));
+    let flags = members().map(|member| member.number.is_none().into());
+    write_column(writer, Distribution::Geometric, flags);
+    write_ages(writer, members().map(|member| member.ages));
+    for (member, &index) in members().zip(&indices) {
+        if let Some(number) = member.number {
+            writer.write_bits(number.into(), widths[index]);
+        }
+    }
+}
+
+pub fn read_members(
+    reader: &mut BitReader,
+    cycle: Cycle,
+    row_count: usize,
+) -> Result<Vec<Vec<Member>>, DecodeError> {
+    let radars = read_sorted(reader)?;
+    let boots = read_column(reader, Distribution::Geometric, radars.len())?;
+    let version_lags = read_column(reader, Distribution::Geometric, radars.len())?;
+    let member_counts = read_column(reader, Distribution::Geometric, row_count)?;
+    let total_count =
+        member_counts.iter().fold(0usize, |sum, &count| sum.saturating_add(count as usize));
+    if total_count > MAX_ROW_COUNT {
+        return Err(DecodeError::InvalidField("member count"));
+    }
+    let gaps = read_column(reader, Distribution::Geometric, total_count)?;
+    let widths = read_column(reader, Distribution::Peaked, radars.len())?;
+    let flags = read_column(reader, Distribution::Geometric, total_count)?;
+    let ages = read_ages(reader, total_count)?;
+    if gaps.iter().any(|&gap| gap as u64 >= radars.len() as u64) {
+        return Err(DecodeError::InvalidField("reporter index"));
+    }
+    if widths.iter().any(|&width| width as u64 > TrackNumber::BITS.into()) {
+        return Err(DecodeError::InvalidField("track number width"));
+    }
+    let mut rows = gaps.into_iter().zip(flags).zip(ages);
+    let mut index = 0;
+    let mut read_member = |((gap, flag), ages): ((i64, i64), _)| {
+        index = (index + gap as usize + 1) % radars.len();
+        let radar = NodeId(radars[index] as u16);
+        let reporter = Reporter {
+            radar,
+            boot: boots[index] as u32,
+            label_version: cycle - version_lags[index] as u64,
+        };
+        let number = (flag == 0).then(|| reader.read_bits(widths[index] as u32)).transpose()?;
+        Ok(Member { reporter, number: number.map(|number| number as TrackNumber), ages })
+    };
+    (member_counts.into_iter())
+        .map(|count| rows.by_ref().take(count as usize).map(&mut read_member).collect())
+        .collect()
+}
