@@ -13,8 +13,7 @@ use trackmesh_wire::{RADAR_REPORT_TAG, RadarMessage, ReportEncoder, read_message
 use crate::{
     clustering::Clustering,
     context::Context,
-    head::Head,
-    message::{Attempt, FORWARDING_OVERHEAD_BYTES, Message, Payload, ResendRequest, wrap_detoured},
+    message::{Attempt, FORWARDING_OVERHEAD_BYTES, Message, ResendRequest, wrap_detoured},
     radar::rotate_for_cycle,
 };
 
@@ -23,6 +22,15 @@ use crate::{
 struct Share {
     tracks: Vec<ReportedTrack>,
     ended_labels: Vec<TrackId>,
+}
+
+/// An earlier transmission of the same tracks.
+#[derive(Clone, Copy)]
+struct Transmission {
+    head: NodeId,
+    attempt: Attempt,
+    /// `None` if the tracks were in no message of this cycle.
+    sequence: Option<u32>,
 }
 
 pub struct Dispatcher {
@@ -72,9 +80,9 @@ impl Dispatcher {
             return Some(report);
         }
         let message = RadarMessage { report, ended_labels: Vec::new() };
-        let (heads, attempt) =
-            (std::iter::repeat(Some(context.id)), (context.id, Attempt::Unconfirmed));
-        self.send_shares(context, clustering, message, heads, Some(attempt));
+        let heads = std::iter::repeat(Some(context.id));
+        let last = Transmission { head: context.id, attempt: Attempt::Unconfirmed, sequence: None };
+        self.send_shares(context, clustering, message, heads, Some(last));
         None
     }
 
@@ -85,9 +93,16 @@ impl Dispatcher {
         clustering: &Clustering,
         request: ResendRequest,
     ) {
-        if let Some((head, message)) = self.encoder.take_for_resend(request.cycle, request.sequence)
-        {
-            self.send_shares(context, clustering, message, std::iter::repeat(head), None);
+        let ResendRequest { cycle, sequence } = request;
+        if let Some((Some(head), message)) = self.encoder.take_for_resend(cycle, sequence) {
+            let last = Transmission { head, attempt: Attempt::None, sequence: Some(sequence) };
+            self.send_shares(
+                context,
+                clustering,
+                message,
+                std::iter::repeat(Some(head)),
+                Some(last),
+            );
         }
     }
 
@@ -116,18 +131,18 @@ impl Dispatcher {
         // The ended labels follow the last track.
         let last_head = heads.last().copied().unwrap_or(head);
         let heads = heads.into_iter().chain(std::iter::repeat(last_head)).map(Some);
-        self.send_shares(context, clustering, message, heads, Some((head, attempt)));
+        let last = Transmission { head, attempt, sequence: Some(request.sequence) };
+        self.send_shares(context, clustering, message, heads, Some(last));
     }
 
     /// `heads` holds the head of each track of `message`, and then of each ended label.
-    /// `last_attempt` is the head to which they have already been sent, with the outcome.
     fn send_shares(
         &mut self,
         context: &mut Context,
         clustering: &Clustering,
         message: RadarMessage,
         mut heads: impl Iterator<Item = Option<NodeId>>,
-        last_attempt: Option<(NodeId, Attempt)>,
+        last_transmission: Option<Transmission>,
     ) {
         let RadarMessage { mut report, ended_labels } = message;
         let mut shares = BTreeMap::<Option<NodeId>, Share>::new();
@@ -148,10 +163,11 @@ impl Dispatcher {
             }
             let message =
                 RadarMessage { report: RadarReport { tracks, ..report.clone() }, ended_labels };
-            let attempt = last_attempt.filter(|&(last_head, _)| last_head == head);
-            let attempt = attempt.map_or(Attempt::None, |(_, attempt)| attempt);
-            let parts = self.encoder.encode(Some(head), &message, max_bytes).into_iter();
-            packets.extend(parts.map(|bytes| match needs_detour {
+            let last = last_transmission.filter(|last| last.head == head);
+            let attempt = last.map_or(Attempt::None, |last| last.attempt);
+            let sequence = last_transmission.and_then(|last| last.sequence);
+            let parts = self.encoder.encode_replacement(Some(head), &message, max_bytes, sequence);
+            packets.extend(parts.into_iter().map(|bytes| match needs_detour {
                 true => (Destination::Sink, wrap_detoured(head, attempt, &bytes)),
                 false => (Destination::Node(head), bytes),
             }));
@@ -160,52 +176,6 @@ impl Dispatcher {
         for (destination, bytes) in packets {
             context.send_report(destination, bytes);
         }
-    }
-}
-
-/// Gives a radar's report to `head`, unless the radar has an outdated table.
-pub fn receive_report(
-    context: &mut Context,
-    head: &mut Head,
-    clustering: &mut Clustering,
-    origin: NodeId,
-    bytes: &[u8],
-) {
-    let Ok(id) = read_message_id(bytes) else { return };
-    let is_own = origin == context.id;
-    if is_own {
-        // The root merge sends its own node the reports for which it has found no head.
-        clustering.become_fallback_head(id.cycle);
-    }
-    if !is_own && !clustering.is_head(id.cycle) {
-        notify_radar(context, bytes, Attempt::Refused);
-    } else if let Some(message) = head.decode_report(context, bytes) {
-        head.handle_report(context, clustering, message);
-    }
-}
-
-/// Like `receive_report`, for a report that has come through the root tier. If it is still wrapped
-/// as a detour, the root merge has found no head, and makes this radar the fallback head.
-pub fn receive_detour(
-    context: &mut Context,
-    head: &mut Head,
-    clustering: &mut Clustering,
-    bytes: &[u8],
-) {
-    let (bytes, is_fallback) = match Payload::parse(bytes) {
-        Some(Payload::Detoured { payload, .. }) => (payload, true),
-        _ => (bytes, false),
-    };
-    let Ok(id) = read_message_id(bytes) else { return };
-    if is_fallback {
-        clustering.become_fallback_head(id.cycle);
-    }
-    let is_head = clustering.is_head(id.cycle);
-    let receipt = Message::DetourReceipt { radar: id.sender, message: id.into(), is_head };
-    context.send_message(Destination::Sink, &receipt);
-    if is_head && let Some(message) = head.decode_report(context, bytes) {
-        clustering.record_detour(message.report.tracks.len());
-        head.handle_report(context, clustering, message);
     }
 }
 

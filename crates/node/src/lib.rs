@@ -13,6 +13,7 @@ mod dispatch;
 mod edits;
 mod feed;
 mod head;
+mod intake;
 mod io;
 mod list_age;
 mod merge;

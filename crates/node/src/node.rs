@@ -14,9 +14,10 @@ use crate::{
     backlog::{Backlog, STEP_INTERVAL},
     clustering::Clustering,
     context::Context,
-    dispatch::{notify_radar, receive_detour, receive_report},
+    dispatch::notify_radar,
     feed::{CycleList, Feed},
     head::Head,
+    intake::Intake,
     message::{Attempt, Message, Payload, is_detoured, is_report, is_urgent},
     pictures::Pictures,
     radar::Radar,
@@ -54,6 +55,7 @@ struct Roles {
     radar: Option<Radar>,
     clustering: Clustering,
     head: Head,
+    intake: Intake,
     sink: Sink,
     pictures: Pictures,
     backlog: Backlog,
@@ -97,6 +99,7 @@ impl Node {
             radar: (!is_replica).then(|| Radar::new(id, boot)),
             clustering: Clustering::new(id, clustering, clustering_seed, is_replica),
             head: Head::new(id, radio.rate_bit_s),
+            intake: Intake::default(),
             sink: Sink::new(replica, backbone.is_some(), stale_limit),
             pictures: Pictures::new(id, radio.rate_bit_s, RosterKeeper::new(declared_radars)),
             backlog: Backlog::default(),
@@ -418,6 +421,7 @@ impl Roles {
         if let Some(merge) = self.sink.get_merge().filter(|m| m.get_scope() == Scope::Global) {
             self.pictures.roster.refresh_records(cycle, || merge.list_radars(cycle));
         }
+        self.intake.remove_old_entries(context);
         self.head.handle_cycle(context, &self.clustering, cycle);
         self.clustering.handle_cycle(context.now, context.mesh, cycle);
         if let Some(radar) = &mut self.radar {
@@ -470,13 +474,17 @@ impl Roles {
         match payload {
             Payload::Detoured { .. } | Payload::Forwarded { .. }
                 if self.is_possible_duplicate(context, &bytes) => {}
-            Payload::RadarReport => {
-                receive_report(context, &mut self.head, &mut self.clustering, origin, &bytes)
-            }
+            Payload::RadarReport => self.intake.receive_report(
+                context,
+                &mut self.head,
+                &mut self.clustering,
+                origin,
+                &bytes,
+            ),
             Payload::Returned { destination, payload }
                 if destination == context.id && is_report(payload) =>
             {
-                receive_detour(context, &mut self.head, &mut self.clustering, payload)
+                self.intake.receive_detour(context, &mut self.head, &mut self.clustering, payload)
             }
             Payload::Message(Message::ResetClusterBase) => {
                 self.head.reset_sink(context.get_cycle())

@@ -44,7 +44,7 @@ impl<M: Report> ReportDecoder<M> {
     pub fn decode(&mut self, bytes: &[u8]) -> Result<M, DecodeError> {
         let body = bytes.strip_prefix(&[M::TAG]).ok_or(DecodeError::InvalidField("tag"))?;
         let reader = &mut BitReader::new(body);
-        let Header { id, origin, base_sequences } = Header::read(reader)?;
+        let Header { id, origin, base_sequences, .. } = Header::read(reader)?;
         let find_part =
             |sequence| self.parts.get(&MessageId { cycle: id.cycle - 1, sequence, ..id }).cloned();
         let parts: Option<Vec<_>> = base_sequences.into_iter().map(find_part).collect();
@@ -111,6 +111,17 @@ impl<M: Report> ReportEncoder<M> {
         message: &M,
         max_bytes: usize,
     ) -> Vec<Vec<u8>> {
+        self.encode_replacement(receiver, message, max_bytes, None)
+    }
+
+    /// Like `encode`, and each message names `replaced_sequence` as the message that it retransmits.
+    pub fn encode_replacement(
+        &mut self,
+        receiver: Option<NodeId>,
+        message: &M,
+        max_bytes: usize,
+        replaced_sequence: Option<u32>,
+    ) -> Vec<Vec<u8>> {
         let cycle = message.get_cycle();
         if !self.cycles.contains_key(&cycle) {
             self.prepare_bases();
@@ -123,7 +134,7 @@ impl<M: Report> ReportEncoder<M> {
         let base = Base::new(parts, message.get_origin());
         let sent = self.cycles.entry(cycle).or_default();
         let id = MessageId { cycle, sender: self.sender, sequence: sent.len() as u32 };
-        let header = Header { id, origin: message.get_origin(), base_sequences };
+        let header = Header { id, replaced_sequence, origin: message.get_origin(), base_sequences };
         let messages = split_into_messages(header, message, &base, max_bytes);
         sent.extend(messages.iter().map(|bytes| SentMessage {
             receiver,

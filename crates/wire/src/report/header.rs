@@ -22,6 +22,8 @@ pub struct MessageId {
 
 pub struct Header {
     pub id: MessageId,
+    /// The sequence number of the message of this cycle whose tracks this one retransmits.
+    pub replaced_sequence: Option<u32>,
     pub origin: FixedPoint,
     /// The messages of the previous cycle that form the base, in increasing order.
     pub base_sequences: Vec<u32>,
@@ -29,8 +31,17 @@ pub struct Header {
 
 /// Returns the ID of a radar or cluster message, which needs no base to read.
 pub fn read_message_id(bytes: &[u8]) -> Result<MessageId, DecodeError> {
-    let mut reader = BitReader::new(bytes.get(1..).ok_or(DecodeError::Truncated)?);
-    Ok(Header::read(&mut reader)?.id)
+    Ok(read_header(bytes)?.id)
+}
+
+/// Returns the ID of the message whose tracks the message `bytes` retransmits, if any.
+pub fn read_replaced_id(bytes: &[u8]) -> Result<Option<MessageId>, DecodeError> {
+    let Header { id, replaced_sequence, .. } = read_header(bytes)?;
+    Ok(replaced_sequence.map(|sequence| MessageId { sequence, ..id }))
+}
+
+fn read_header(bytes: &[u8]) -> Result<Header, DecodeError> {
+    Header::read(&mut BitReader::new(bytes.get(1..).ok_or(DecodeError::Truncated)?))
 }
 
 impl Header {
@@ -38,6 +49,7 @@ impl Header {
         writer.write_bits(self.id.cycle.0, CYCLE_BITS);
         writer.write_bits(self.id.sender.0.into(), 16);
         writer.write_exp_golomb(self.id.sequence.into());
+        writer.write_exp_golomb(self.replaced_sequence.map_or(0, |other| u64::from(other) + 1));
         for coordinate in [self.origin.lat_e5, self.origin.lon_e5] {
             writer.write_bits(encode_zigzag(coordinate.into()), COORDINATE_BITS);
         }
@@ -54,6 +66,7 @@ impl Header {
             sender: NodeId(reader.read_bits(16)? as u16),
             sequence: reader.read_integer("sequence")?,
         };
+        let replaced_sequence = reader.read_integer::<u32>("replaced sequence")?.checked_sub(1);
         let mut read_coordinate =
             || reader.read_bits(COORDINATE_BITS).map(|bits| decode_zigzag(bits) as i32);
         let origin = FixedPoint { lat_e5: read_coordinate()?, lon_e5: read_coordinate()? };
@@ -65,6 +78,7 @@ impl Header {
             sequence = sequence.wrapping_add(reader.read_integer("base sequence")?);
             Ok(sequence)
         });
-        Ok(Self { id, origin, base_sequences: base_sequences.collect::<Result<_, _>>()? })
+        let base_sequences = base_sequences.collect::<Result<_, _>>()?;
+        Ok(Self { id, replaced_sequence, origin, base_sequences })
     }
 }
