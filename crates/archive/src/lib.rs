@@ -14,7 +14,7 @@ mod timeline;
 mod writer;
 
 pub use backup::{CopySummary, back_up_archive, restore_archive};
-pub use file_system::{DirectoryEntry, DiskFileSystem, FileSystem, MemoryFileSystem};
+pub use file_system::{DirectoryEntry, DiskFaults, DiskFileSystem, FileSystem, MemoryFileSystem};
 pub use reader::{ArchiveReader, ArchiveStatistics, TrackHistory};
 pub use writer::{Archive, SyncObserver, SyncedPicture};
 

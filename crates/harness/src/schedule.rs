@@ -7,6 +7,7 @@ use std::{
     fs,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::Context;
@@ -100,6 +101,11 @@ impl Schedule {
             _ => 0.0,
         };
         self.list_node_faults(id).map(get_offset_s).sum()
+    }
+
+    pub fn get_sync_delay(&self, id: NodeId, time_s: f64) -> Duration {
+        let active = self.list_node_faults(id).filter(|fault| fault.is_active(time_s));
+        active.map(|fault| fault.action.get_sync_delay()).sum()
     }
 
     pub fn build_link_faults(&self, time_s: f64) -> LinkFaults {

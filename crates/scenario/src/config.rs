@@ -299,6 +299,7 @@ pub enum ActionKind {
     Jam,
     ClockSkew,
     DiskFull,
+    SlowDisk,
     Misalign,
 }
 
@@ -344,6 +345,7 @@ pub struct FaultConfig {
     pub one_way: Option<bool>,
     pub loss: Option<f64>,
     pub offset_ms: Option<f64>,
+    pub delay_ms: Option<f64>,
     pub heading_deg: Option<f64>,
     pub offset_m: Option<[f64; 2]>,
 }

@@ -1,6 +1,6 @@
 //! The fault schedule, the selection of nodes, and the effect of faults on links.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{NodeId, Role};
@@ -21,10 +21,17 @@ pub enum FaultAction {
     Jam { loss: f64 },
     ClockSkew { offset_ms: f64 },
     DiskFull,
+    SlowDisk { delay_ms: f64 },
     Misalign { heading_deg: f64, offset_m: [f64; 2] },
 }
 
 impl FaultAction {
+    /// Returns the time that this action adds to each sync. Overlapping faults add up.
+    pub fn get_sync_delay(self) -> Duration {
+        let Self::SlowDisk { delay_ms } = self else { return Duration::ZERO };
+        Duration::from_secs_f64(delay_ms / 1e3)
+    }
+
     /// Returns the argument of `World::add_misalignment`, or `None` for any other action.
     pub fn to_misalignment(self, start_s: f64, end_s: f64) -> Option<Misalignment> {
         let Self::Misalign { heading_deg, offset_m } = self else { return None };
@@ -75,6 +82,9 @@ impl FaultConfig {
                 FaultAction::ClockSkew { offset_ms: self.offset_ms.unwrap_or(0.0) }
             }
             ActionKind::DiskFull => FaultAction::DiskFull,
+            ActionKind::SlowDisk => {
+                FaultAction::SlowDisk { delay_ms: self.delay_ms.unwrap_or(0.0) }
+            }
             ActionKind::Misalign => FaultAction::Misalign {
                 heading_deg: self.heading_deg.unwrap_or_default(),
                 offset_m: self.offset_m.unwrap_or_default(),

@@ -29,6 +29,8 @@ pub const SHIPPED_SCENARIOS: &[(&str, &str)] = embed_scenarios!(
     "scale",
     "failures",
     "blackout",
+    "slow-disks",
+    "capacity",
     "field",
     "rejoin",
     "tiny",

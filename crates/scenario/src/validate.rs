@@ -235,6 +235,7 @@ fn validate_fault(table: &Table, fault: &FaultConfig) -> Result<u32, InvalidKey>
         ("one_way", fault.one_way.is_some(), ActionKind::Partition, "partition", false),
         ("loss", fault.loss.is_some(), ActionKind::Jam, "jam", true),
         ("offset_ms", fault.offset_ms.is_some(), ActionKind::ClockSkew, "clock_skew", true),
+        ("delay_ms", fault.delay_ms.is_some(), ActionKind::SlowDisk, "slow_disk", true),
         ("heading_deg", fault.heading_deg.is_some(), ActionKind::Misalign, "misalign", false),
         ("offset_m", fault.offset_m.is_some(), ActionKind::Misalign, "misalign", false),
     ] {
@@ -261,6 +262,7 @@ fn validate_fault(table: &Table, fault: &FaultConfig) -> Result<u32, InvalidKey>
     table.check_values("every_s", fault.every_s, 0.001..=*TIME_S.end())?;
     table.check_values("count", fault.count.map(f64::from), 1.0..=f64::from(u32::MAX))?;
     table.check_values("loss", fault.loss, SHARE)?;
+    table.check_values("delay_ms", fault.delay_ms, 0.0..=1e9)?;
     table.check_values("offset_ms", fault.offset_ms, -1e12..=1e12)?;
     table.check_area(fault.area_km.unwrap_or_default())?;
     Ok(repeat)

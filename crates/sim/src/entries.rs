@@ -46,6 +46,7 @@ pub fn create_fault_started(fault: &ScheduledFault, nodes: Vec<NodeId>) -> Entry
         FaultAction::Jam { loss } => recording::FaultAction::Jam { loss },
         FaultAction::ClockSkew { offset_ms } => recording::FaultAction::ClockSkew { offset_ms },
         FaultAction::DiskFull => recording::FaultAction::DiskFull,
+        FaultAction::SlowDisk { delay_ms } => recording::FaultAction::SlowDisk { delay_ms },
         FaultAction::Misalign { heading_deg, offset_m } => {
             recording::FaultAction::Misalign { heading_deg, offset_m }
         }

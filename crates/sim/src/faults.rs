@@ -135,9 +135,14 @@ impl Simulation {
                     _ => {}
                 }
             }
+            let actions = list_active_actions(&self.faults, node);
+            let sync_delay = actions.map(FaultAction::get_sync_delay).sum();
             self.scheduler.update_host(node, |host| {
                 host.clock_offset_s = clock_offset_s;
-                host.disk.iter().for_each(|disk| disk.file_system.set_full(is_disk_full));
+                if let Some(disk) = &host.disk {
+                    disk.file_system.set_full(is_disk_full);
+                    disk.file_system.set_sync_delay(sync_delay);
+                }
             });
         }
     }

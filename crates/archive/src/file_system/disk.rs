@@ -7,27 +7,47 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
+    thread,
+    time::Duration,
 };
 
 use super::{DirectoryEntry, FileSystem};
 
+/// The faults that a test bed injects into a `DiskFileSystem`.
+#[derive(Debug, Default)]
+pub struct DiskFaults {
+    is_full: AtomicBool,
+    sync_delay_us: AtomicU64,
+}
+
+impl DiskFaults {
+    /// While `is_full`, every write fails. Each sync blocks its thread for a further `sync_delay`.
+    pub fn set_faults(&self, is_full: bool, sync_delay: Duration) {
+        self.is_full.store(is_full, Ordering::Relaxed);
+        self.sync_delay_us.store(sync_delay.as_micros() as u64, Ordering::Relaxed);
+    }
+
+    fn delay_sync(&self) {
+        thread::sleep(Duration::from_micros(self.sync_delay_us.load(Ordering::Relaxed)));
+    }
+}
+
 #[derive(Debug)]
 pub struct DiskFileSystem {
     root: PathBuf,
-    is_full: Arc<AtomicBool>,
+    faults: Arc<DiskFaults>,
     lock: OnceLock<File>,
 }
 
 impl DiskFileSystem {
     pub fn new(root: impl Into<PathBuf>) -> Self {
-        Self { root: root.into(), is_full: Arc::default(), lock: OnceLock::new() }
+        Self { root: root.into(), faults: Arc::default(), lock: OnceLock::new() }
     }
 
-    /// Makes every write fail as on a full disk while `is_full` is set. For fault injection.
-    pub fn with_full_flag(self, is_full: Arc<AtomicBool>) -> Self {
-        Self { is_full, ..self }
+    pub fn with_faults(self, faults: Arc<DiskFaults>) -> Self {
+        Self { faults, ..self }
     }
 
     /// Runs `operation` on the absolute path, and names that path in its error.
@@ -40,21 +60,26 @@ impl DiskFileSystem {
         operation(&path)
             .map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
     }
-}
 
-/// Creates `directory` and its ancestors, durably and closed to other users.
-fn create_directory(directory: &Path) -> io::Result<()> {
-    if directory.as_os_str().is_empty() || directory.is_dir() {
-        return Ok(());
+    /// Creates `directory` and its ancestors, durably and closed to other users.
+    fn create_directory(&self, directory: &Path) -> io::Result<()> {
+        if directory.as_os_str().is_empty() || directory.is_dir() {
+            return Ok(());
+        }
+        self.create_parent(directory)?;
+        fs::DirBuilder::new().recursive(true).mode(0o750).create(directory)?;
+        self.sync_parent(directory)
     }
-    directory.parent().map_or(Ok(()), create_directory)?;
-    fs::DirBuilder::new().recursive(true).mode(0o750).create(directory)?;
-    sync_parent(directory)
-}
 
-fn sync_parent(path: &Path) -> io::Result<()> {
-    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-    File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
+    fn create_parent(&self, path: &Path) -> io::Result<()> {
+        path.parent().map_or(Ok(()), |parent| self.create_directory(parent))
+    }
+
+    fn sync_parent(&self, path: &Path) -> io::Result<()> {
+        let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+        self.faults.delay_sync();
+        File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
+    }
 }
 
 impl FileSystem for DiskFileSystem {
@@ -63,7 +88,7 @@ impl FileSystem for DiskFileSystem {
             return Ok(());
         }
         self.access("", |root| {
-            create_directory(root)?;
+            self.create_directory(root)?;
             let directory = File::open(root)?;
             directory.try_lock().map_err(|error| match error {
                 TryLockError::Error(error) => error,
@@ -96,11 +121,11 @@ impl FileSystem for DiskFileSystem {
 
     fn write_tail(&self, path: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.access(path, |path| {
-            if self.is_full.load(Ordering::Relaxed) {
+            if self.faults.is_full.load(Ordering::Relaxed) {
                 return Err(io::ErrorKind::StorageFull.into());
             }
             if offset == 0 {
-                path.parent().map_or(Ok(()), create_directory)?;
+                self.create_parent(path)?;
             }
             let file =
                 File::options().write(true).create(offset == 0).truncate(false).open(path)?;
@@ -112,14 +137,15 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn sync_file(&self, path: &str) -> io::Result<()> {
+        self.faults.delay_sync();
         self.access(path, |path| File::open(path)?.sync_data())
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
         self.access(to, |to| {
-            to.parent().map_or(Ok(()), create_directory)?;
+            self.create_parent(to)?;
             fs::rename(self.root.join(from), to)?;
-            sync_parent(to)
+            self.sync_parent(to)
         })
     }
 

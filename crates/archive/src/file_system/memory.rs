@@ -4,6 +4,7 @@ use std::{
     collections::BTreeMap,
     io,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
 };
 
 use rand::{Rng, SeedableRng};
@@ -20,9 +21,22 @@ struct Disk {
     files: BTreeMap<String, File>,
     is_full: bool,
     capacity_bytes: Option<u64>,
+    sync_delay: Duration,
+    /// The files before each delayed sync of the last `run_operations`, with the end of that sync.
+    crash_points: Vec<(Duration, BTreeMap<String, File>)>,
 }
 
 impl Disk {
+    fn get_elapsed_time(&self) -> Duration {
+        self.crash_points.last().map_or(Duration::ZERO, |(end, _)| *end)
+    }
+
+    fn delay_sync(&mut self) {
+        if !self.sync_delay.is_zero() {
+            self.crash_points.push((self.get_elapsed_time() + self.sync_delay, self.files.clone()));
+        }
+    }
+
     fn count_bytes(&self) -> u64 {
         self.files.values().map(|file| file.bytes.len() as u64).sum()
     }
@@ -48,6 +62,26 @@ impl MemoryFileSystem {
     pub fn copy_disk(&self) -> Self {
         let files = self.lock_disk().files.clone();
         Self(Arc::new(Mutex::new(Disk { files, ..Disk::default() })))
+    }
+
+    /// Runs `operations` at once, and returns the virtual time that their syncs take.
+    pub fn run_operations(&self, operations: impl FnOnce()) -> Duration {
+        self.lock_disk().crash_points.clear();
+        operations();
+        self.lock_disk().get_elapsed_time()
+    }
+
+    /// Undoes what the last `run_operations` had not done after `elapsed`.
+    pub fn interrupt_operations(&self, elapsed: Duration) {
+        let mut disk = self.lock_disk();
+        let mut crash_points = std::mem::take(&mut disk.crash_points).into_iter();
+        if let Some((_, files)) = crash_points.find(|(end, _)| *end > elapsed) {
+            disk.files = files;
+        }
+    }
+
+    pub fn set_sync_delay(&self, sync_delay: Duration) {
+        self.lock_disk().sync_delay = sync_delay;
     }
 
     /// Drops the unsynced writes. With `torn_seed`, a random part of each stays and may be garbled.
@@ -139,6 +173,7 @@ impl FileSystem for MemoryFileSystem {
 
     fn sync_file(&self, path: &str) -> io::Result<()> {
         let mut disk = self.lock_disk();
+        disk.delay_sync();
         let file = disk.files.get_mut(path).ok_or(io::ErrorKind::NotFound)?;
         file.synced_length = file.bytes.len();
         Ok(())
@@ -146,6 +181,7 @@ impl FileSystem for MemoryFileSystem {
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
         let mut disk = self.lock_disk();
+        disk.delay_sync();
         let mut file = disk.files.remove(from).ok_or(io::ErrorKind::NotFound)?;
         // A renamed segment is complete, so the spare capacity of its buffer would stay unused.
         if let Some(bytes) = Arc::get_mut(&mut file.bytes) {

@@ -5,7 +5,7 @@ mod memory;
 
 use std::io;
 
-pub use disk::DiskFileSystem;
+pub use disk::{DiskFaults, DiskFileSystem};
 pub use memory::MemoryFileSystem;
 
 #[derive(Clone, Debug, PartialEq, Eq)]

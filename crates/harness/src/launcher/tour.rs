@@ -89,6 +89,10 @@ pub fn describe_fault(change: &FaultChange) -> String {
         (FaultAction::ClockSkew { .. }, false) => format!("Corrected the clocks of {nodes}."),
         (FaultAction::DiskFull, true) => format!("Filled the disks of {nodes}{role}."),
         (FaultAction::DiskFull, false) => format!("Freed the disks of {nodes}."),
+        (FaultAction::SlowDisk { delay_ms }, true) => {
+            format!("Delayed each sync of {nodes}{role} by {delay_ms} ms.")
+        }
+        (FaultAction::SlowDisk { .. }, false) => format!("Stopped delaying the syncs of {nodes}."),
         (FaultAction::Misalign { heading_deg, offset_m }, true) => {
             format!("Misaligned {nodes}{role} by {heading_deg}° and {offset_m:?} m.")
         }

@@ -4,11 +4,11 @@ mod emulator;
 mod platform;
 mod usage;
 
-use std::sync::{Arc, atomic::AtomicBool};
+use std::sync::Arc;
 
 use anyhow::Context;
 use trackmesh_api::ApiConfig;
-use trackmesh_archive::{Archive, DiskFileSystem};
+use trackmesh_archive::{Archive, DiskFaults, DiskFileSystem};
 use trackmesh_node::NodeConfig;
 use trackmesh_runtime::{
     clock,
@@ -37,7 +37,7 @@ pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Re
     let role = network.get_node(id).context("the scenario lacks this node")?.role;
     let is_root = role == Role::Root;
     let events = EventSink::create(plan, &format!("node-{id}"))?;
-    let is_disk_full = Arc::new(AtomicBool::new(false));
+    let disk_faults = Arc::new(DiskFaults::default());
     let role_setup = if is_root {
         RoleSetup::Root {
             archive: Box::new(open_archive(
@@ -45,7 +45,7 @@ pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Re
                 id,
                 start_s == 0.0 && boot == 1,
                 &events,
-                &is_disk_full,
+                &disk_faults,
             )?),
             replicas: plan.list_replicas().collect(),
             data_directory: plan.get_replica_directory(id),
@@ -85,7 +85,7 @@ pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Re
 
     let schedule = wait_for_schedule(plan)?;
     let start_time = schedule.get_schedule().to_unix_time(start_s).max(clock::read_wall_clock());
-    let platform = EmulatedPlatform::new(id, emulator, schedule, events.clone(), is_disk_full);
+    let platform = EmulatedPlatform::new(id, emulator, schedule, events.clone(), disk_faults);
     clock::sleep_until(start_time);
     events.append_entry_at(start_time, Entry::NodeStarted { node: id, boot });
     events.flush_events()?;
@@ -98,10 +98,10 @@ fn open_archive(
     id: NodeId,
     is_first_start: bool,
     events: &EventSink,
-    is_disk_full: &Arc<AtomicBool>,
+    disk_faults: &Arc<DiskFaults>,
 ) -> anyhow::Result<Archive> {
     let directory = plan.get_archive_directory(id);
-    let file_system = DiskFileSystem::new(&directory).with_full_flag(Arc::clone(is_disk_full));
+    let file_system = DiskFileSystem::new(&directory).with_faults(Arc::clone(disk_faults));
     let open = if is_first_start { Archive::create } else { Archive::open };
     let mut archive = open(Arc::new(file_system))
         .with_context(|| format!("cannot open the archive {}", directory.display()))?;

@@ -1,10 +1,8 @@
 //! Joins the emulator, the faults and the event log beneath the daemon.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
-};
+use std::sync::Arc;
 
+use trackmesh_archive::DiskFaults;
 use trackmesh_node::{Event, Node};
 use trackmesh_runtime::{
     clock,
@@ -33,7 +31,7 @@ pub struct EmulatedPlatform {
     emulator: Emulator,
     schedule: ScheduleReader,
     events: EventSink,
-    is_disk_full: Arc<AtomicBool>,
+    disk_faults: Arc<DiskFaults>,
     clock_offset_s: f64,
     /// The scenario time until which the faults above hold.
     faults_expiry: Instant,
@@ -53,7 +51,7 @@ impl EmulatedPlatform {
         emulator: Emulator,
         schedule: ScheduleReader,
         events: EventSink,
-        is_disk_full: Arc<AtomicBool>,
+        disk_faults: Arc<DiskFaults>,
     ) -> Self {
         Self {
             id,
@@ -61,7 +59,7 @@ impl EmulatedPlatform {
             emulator,
             schedule,
             events,
-            is_disk_full,
+            disk_faults,
             clock_offset_s: 0.0,
             faults_expiry: Instant(0),
             origin_us: 0,
@@ -97,7 +95,7 @@ impl EmulatedPlatform {
         self.emulator.link_faults = schedule.build_link_faults(time_s);
         self.clock_offset_s = schedule.get_clock_offset_s(self.id, time_s);
         let is_disk_full = schedule.has_active_action(self.id, FaultAction::DiskFull, time_s);
-        self.is_disk_full.store(is_disk_full, Ordering::Relaxed);
+        self.disk_faults.set_faults(is_disk_full, schedule.get_sync_delay(self.id, time_s));
         let expiry_s = schedule.find_next_change_s(time_s, time_s.floor() + 1.0);
         self.faults_expiry = Instant((expiry_s * 1e6) as u64);
         self.to_scenario_time(now)

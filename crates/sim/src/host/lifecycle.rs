@@ -64,6 +64,7 @@ impl Host {
         let Some(node) = self.node.take() else { return };
         self.cycle_offset_s = node.get_cycle_offset_s();
         self.backlog = None;
+        self.blocked_until = now;
         self.wake_time = Instant::NEVER;
         if let Some(disk) = &self.disk {
             let has_torn_writes = environment.scenario.stress.is_some_and(|s| s.has_torn_writes);

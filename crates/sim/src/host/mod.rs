@@ -91,6 +91,9 @@ pub(crate) struct Host {
     /// The deadline of the node, or the next departure from its radio if that is earlier.
     wake_time: Instant,
     expired_deadline_count: u32,
+    /// A sync blocks the node until this time, and holds back its outputs.
+    blocked_until: Instant,
+    blocked_outputs: Vec<Notification>,
     rng: Pcg64Mcg,
 }
 
@@ -111,6 +114,8 @@ impl Host {
             events: EventQueue::new(),
             wake_time: Instant::NEVER,
             expired_deadline_count: 0,
+            blocked_until: Instant(0),
+            blocked_outputs: Vec::new(),
             rng: Pcg64Mcg::seed_from_u64(scenario.seed.rotate_left(16) ^ u64::from(spec.id.0)),
         }
     }
@@ -189,6 +194,9 @@ impl Host {
             }
             return;
         }
+        if now < self.blocked_until {
+            return self.events.push(self.blocked_until, HostEvent::Input(input));
+        }
         self.expired_deadline_count = 0;
         let input = match input {
             HostInput::Datagram(Datagram { interface, ref bytes }) => {
@@ -205,6 +213,7 @@ impl Host {
     fn drive_node(&mut self, now: Instant, input: Option<Input>, environment: &Environment) {
         let clocks = self.read_clocks(now);
         let Some(node) = &mut self.node else { return };
+        self.notifications.extend(self.blocked_outputs.drain(..).map(|output| (now, output)));
         let is_timeout_due = input.is_none() && node.next_deadline() <= clocks.monotonic;
         if let Some(input) = input.or(is_timeout_due.then_some(Input::Timeout)) {
             node.handle_input(clocks, input);
@@ -222,15 +231,27 @@ impl Host {
         transmit_frames(node);
         // Polling the outputs syncs the disk, which can release more frames.
         loop {
-            while let Some(output) = node.poll_output() {
-                self.notifications.extend(convert_output(&self.spec, output).map(|n| (now, n)));
+            let mut poll_outputs = || {
+                let outputs = std::iter::from_fn(|| node.poll_output());
+                self.blocked_outputs.extend(outputs.filter_map(|o| convert_output(&self.spec, o)));
+            };
+            match &self.disk {
+                None => poll_outputs(),
+                Some(disk) => {
+                    self.blocked_until = now + disk.file_system.run_operations(poll_outputs);
+                    let syncs = disk.syncs.try_iter().map(Notification::Entry);
+                    self.blocked_outputs.splice(0..0, syncs);
+                }
             }
+            if now < self.blocked_until {
+                self.wake_time = self.blocked_until;
+                return;
+            }
+            self.notifications.extend(self.blocked_outputs.drain(..).map(|output| (now, output)));
             if transmit_frames(node) == 0 {
                 break;
             }
         }
-        let syncs = self.disk.iter().flat_map(|disk| disk.syncs.try_iter());
-        self.notifications.extend(syncs.map(|entry| (now, Notification::Entry(entry))));
 
         let wait = node.next_deadline() - clocks.monotonic;
         self.expired_deadline_count =

@@ -67,6 +67,7 @@ pub(super) fn create_fault(at_s: f64, action: ActionKind, duration_s: f64) -> Fa
         one_way: None,
         loss: None,
         offset_ms: None,
+        delay_ms: None,
         heading_deg: None,
         offset_m: None,
     }
