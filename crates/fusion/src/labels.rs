@@ -80,12 +80,8 @@ pub struct LabelTable {
 }
 
 impl LabelTable {
-    /// Takes the track numbers of the list of `cycle`, and returns the labelled tracks that ended.
-    pub fn update_numbers(
-        &mut self,
-        cycle: Cycle,
-        numbers: impl Iterator<Item = TrackNumber>,
-    ) -> Vec<(TrackNumber, TrackId)> {
+    /// Takes the track numbers of the list of `cycle`.
+    pub fn update_numbers(&mut self, cycle: Cycle, numbers: impl Iterator<Item = TrackNumber>) {
         self.list_cycle = cycle;
         for number in numbers {
             let create_entry = || Entry { first_cycle: cycle, ..Entry::default() };
@@ -96,7 +92,6 @@ impl LabelTable {
             // After a pause, the track may have ended long before this list.
             self.add_end(*number, entry.label, entry.listed + 1);
         }
-        ended.into_iter().filter_map(|(number, entry)| Some((number, entry.label?))).collect()
     }
 
     pub fn get_label(&self, number: TrackNumber) -> Option<TrackId> {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use trackmesh_cluster::StuckReport;
 use trackmesh_mesh::Destination;
-use trackmesh_types::{Ecef, LocalPlane, NodeId, RadarReport, ReportedTrack, TrackId};
+use trackmesh_types::{Absence, Ecef, LocalPlane, NodeId, RadarReport, ReportedTrack};
 use trackmesh_wire::{RADAR_REPORT_TAG, RadarMessage, ReportEncoder, read_message_id};
 
 use crate::{
@@ -21,7 +21,7 @@ use crate::{
 #[derive(Default)]
 struct Share {
     tracks: Vec<ReportedTrack>,
-    ended_labels: Vec<TrackId>,
+    absences: Vec<Absence>,
 }
 
 /// An earlier transmission of the same tracks.
@@ -53,17 +53,17 @@ impl Dispatcher {
         context: &mut Context,
         clustering: &mut Clustering,
         report: RadarReport,
-        ended_tracks: &[(TrackId, Ecef)],
+        absent_tracks: &[(Absence, Ecef)],
         fallback_head: Option<NodeId>,
     ) {
         let mut positions = compute_positions(&report);
-        positions.extend(ended_tracks.iter().map(|&(_, position)| position));
+        positions.extend(absent_tracks.iter().map(|&(_, position)| position));
         let radar = report.origin.into();
         let heads =
             clustering.assign_heads(context.now, context.mesh, report.cycle, radar, &positions);
         let heads = heads.into_iter().map(|head| head.or(fallback_head));
-        let ended_labels = ended_tracks.iter().map(|&(label, _)| label).collect();
-        let message = RadarMessage { report, ended_labels };
+        let absences = absent_tracks.iter().map(|&(absence, _)| absence).collect();
+        let message = RadarMessage { report, absences };
         self.send_shares(context, clustering, message, heads, None);
     }
 
@@ -79,7 +79,7 @@ impl Dispatcher {
         if is_last_attempt || clustering.is_head(report.cycle) {
             return Some(report);
         }
-        let message = RadarMessage { report, ended_labels: Vec::new() };
+        let message = RadarMessage { report, absences: Vec::new() };
         let heads = std::iter::repeat(Some(context.id));
         let last = Transmission { head: context.id, attempt: Attempt::Unconfirmed, sequence: None };
         self.send_shares(context, clustering, message, heads, Some(last));
@@ -128,14 +128,14 @@ impl Dispatcher {
         let heads = clustering.reassign_heads(context.now, context.mesh, report);
         tracing::debug!(%head, ?request, ?attempt, is_dropped = heads.is_none(), "redirecting a report");
         let Some(heads) = heads else { return };
-        // The ended labels follow the last track.
+        // The absences follow the last track.
         let last_head = heads.last().copied().unwrap_or(head);
         let heads = heads.into_iter().chain(std::iter::repeat(last_head)).map(Some);
         let last = Transmission { head, attempt, sequence: Some(request.sequence) };
         self.send_shares(context, clustering, message, heads, Some(last));
     }
 
-    /// `heads` holds the head of each track of `message`, and then of each ended label.
+    /// `heads` holds the head of each track of `message`, and then of each absence.
     fn send_shares(
         &mut self,
         context: &mut Context,
@@ -144,17 +144,17 @@ impl Dispatcher {
         mut heads: impl Iterator<Item = Option<NodeId>>,
         last_transmission: Option<Transmission>,
     ) {
-        let RadarMessage { mut report, ended_labels } = message;
+        let RadarMessage { mut report, absences } = message;
         let mut shares = BTreeMap::<Option<NodeId>, Share>::new();
         for (track, head) in std::mem::take(&mut report.tracks).into_iter().zip(heads.by_ref()) {
             shares.entry(head).or_default().tracks.push(track);
         }
-        for (label, head) in ended_labels.into_iter().zip(heads) {
-            shares.entry(head).or_default().ended_labels.push(label);
+        for (absence, head) in absences.into_iter().zip(heads) {
+            shares.entry(head).or_default().absences.push(absence);
         }
         let max_bytes = get_max_report_bytes(context);
         let mut packets = Vec::new();
-        for (head, Share { tracks, ended_labels }) in shares {
+        for (head, Share { tracks, absences }) in shares {
             let Some(head) = head else { continue };
             let needs_detour = clustering.needs_detour(report.cycle, head);
             if needs_detour {
@@ -162,7 +162,7 @@ impl Dispatcher {
                 self.encoder.suspend_bases(Some(head), report.cycle + 1);
             }
             let message =
-                RadarMessage { report: RadarReport { tracks, ..report.clone() }, ended_labels };
+                RadarMessage { report: RadarReport { tracks, ..report.clone() }, absences };
             let last = last_transmission.filter(|last| last.head == head);
             let attempt = last.map_or(Attempt::None, |last| last.attempt);
             let sequence = last_transmission.and_then(|last| last.sequence);

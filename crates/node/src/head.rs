@@ -8,8 +8,8 @@ use rustc_hash::FxHashSet;
 use trackmesh_fusion::{Combiner, get_bias_prior};
 use trackmesh_mesh::{Destination, Priority};
 use trackmesh_types::{
-    ClusterReport, Cycle, FixedPoint, Instant, NetworkTotals, NodeId, ReportedTrack, TrackId,
-    TrackKey,
+    Absence, ClusterReport, Cycle, FixedPoint, Instant, NetworkTotals, NodeId, ReportedTrack,
+    TrackId, TrackKey,
 };
 use trackmesh_wire::{
     ClusterMessage, DecodeError, RadarMessage, ReportDecoder, ReportEncoder, read_message_id,
@@ -60,7 +60,7 @@ struct CycleState {
     /// The local tracks of radars that have no estimate of their bias yet.
     uncalibrated_count: u32,
     sent_labels: FxHashSet<TrackId>,
-    ended_labels: Vec<TrackId>,
+    absences: Vec<Absence>,
     origin: FixedPoint,
 }
 
@@ -179,7 +179,7 @@ impl Head {
         clustering: &mut Clustering,
         message: RadarMessage,
     ) {
-        let RadarMessage { mut report, ended_labels } = message;
+        let RadarMessage { mut report, absences } = message;
         let cycle = report.cycle;
         context
             .emit_event(Event::ReportDelivered { cycle, track_count: report.tracks.len() as u32 });
@@ -199,7 +199,7 @@ impl Head {
             has_flushed: false,
             uncalibrated_count: 0,
             sent_labels: FxHashSet::default(),
-            ended_labels: Vec::new(),
+            absences: Vec::new(),
             origin: report.origin,
         });
         // A fallback head may have combined overdue tracks of its own earlier in the cycle.
@@ -211,7 +211,7 @@ impl Head {
         if report.bias.sigma.heading_deg > get_bias_prior().sigma.heading_deg / 2.0 {
             state.uncalibrated_count += report.tracks.len() as u32;
         }
-        state.ended_labels.extend(ended_labels);
+        state.absences.extend(absences);
         let stall =
             if state.is_labelled() { Duration::ZERO } else { context.mesh.get_usual_stall() };
         state.flush_deadline =
@@ -325,12 +325,14 @@ fn send_report(
         encoder.suspend_bases(None, cycle + 1);
     }
     state.sent_labels.extend(report.tracks.iter().filter_map(|track| track.label));
-    let mut ended_labels = mem::take(&mut state.ended_labels);
-    ended_labels.retain(|&label| !state.sent_labels.contains(&label));
-    ended_labels.sort_unstable();
-    ended_labels.dedup();
+    let mut absences = mem::take(&mut state.absences);
+    absences.retain(
+        |absence| !matches!(absence, Absence::Coasting(id) if state.sent_labels.contains(id)),
+    );
+    absences.sort_unstable();
+    absences.dedup();
     state.flush_deadline = Instant::NEVER;
-    send_message(context, encoder, &ClusterMessage { report, ended_labels });
+    send_message(context, encoder, &ClusterMessage { report, absences });
     if !mem::replace(&mut state.has_flushed, true) && state.is_head {
         context.emit_stage(cycle, Stage::HeadReported);
     }

@@ -358,7 +358,7 @@ impl Roles {
             tracing::debug!(track_count = report.tracks.len(), "bypassing the heads");
             let cycle = report.cycle;
             self.head.reset_sink(cycle - 1);
-            let message = RadarMessage { report, ended_labels: Vec::new() };
+            let message = RadarMessage { report, absences: Vec::new() };
             self.head.handle_report(context, &mut self.clustering, message);
             self.head.limit_report_time(context, cycle);
         }

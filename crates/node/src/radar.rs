@@ -2,14 +2,13 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use trackmesh_fusion::{
     LabelTable, ManoeuvreMonitor, SensorState, build_own_picture, get_bias_prior, prepare_report,
 };
 use trackmesh_mesh::{Destination, Priority};
 use trackmesh_types::{
-    BiasEstimate, Boot, Cycle, DomainSet, Ecef, GeoPoint, Instant, LocalPlane, NodeId, Picture,
-    RadarHealth, RadarReport, Reporter, TrackId, TrackList, UnixTime,
+    Absence, BiasEstimate, Boot, Cycle, DomainSet, Ecef, GeoPoint, Instant, LocalPlane, NodeId,
+    Picture, RadarHealth, RadarReport, Reporter, TrackList, UnixTime,
 };
 use trackmesh_wire::{decode_label_changes, decode_track_numbers};
 
@@ -98,14 +97,16 @@ impl Radar {
     ) -> Option<RadarReport> {
         context.mesh.set_position(list.sensor_position);
         self.manoeuvres.observe_list(&list, self.bias.log_error_scale[1]);
-        let mut ended_tracks = self.update_labels(cycle, &list);
+        let mut absent_tracks = self.update_labels(context.id, cycle, &list);
         self.cycle_start = cycle_start;
         let mut report = self.create_report(context, cycle, &list);
         let withheld = self.labels.label_report(&mut report);
         let plane = LocalPlane::new(report.origin.into());
         let coasting = withheld.coasting.into_iter();
-        ended_tracks
-            .extend(coasting.map(|(label, position_m)| (label, plane.unproject(position_m))));
+        absent_tracks
+            .extend(coasting.map(|(label, position_m)| {
+                (Absence::Coasting(label), plane.unproject(position_m))
+            }));
         let direct_report = (!withheld.direct.is_empty())
             .then_some(RadarReport { tracks: withheld.direct, ..report });
         self.list_count += 1;
@@ -119,7 +120,7 @@ impl Radar {
         if self.list_count <= ELECTION_LIST_COUNT && self.labels.get_version() == Cycle(0) {
             withhold_report(context, clustering, &report);
         } else {
-            self.dispatcher.send_report(context, clustering, report, &ended_tracks, fallback_head);
+            self.dispatcher.send_report(context, clustering, report, &absent_tracks, fallback_head);
         }
         context.emit_stage(cycle, Stage::RadarReported);
         self.last_list = Some((cycle, list));
@@ -154,14 +155,18 @@ impl Radar {
         prepare_report(list, self.cycle_start, cycle, reporter, &self.bias, &self.manoeuvres)
     }
 
-    /// Returns the label and the last position of each labelled track that has ended.
-    fn update_labels(&mut self, cycle: Cycle, list: &TrackList) -> Vec<(TrackId, Ecef)> {
-        let numbers = list.tracks.iter().map(|track| track.number);
-        let ended: FxHashMap<_, _> =
-            self.labels.update_numbers(cycle, numbers).into_iter().collect();
+    /// Returns the end and the last position of each track that `list` is the first to lack.
+    fn update_labels(
+        &mut self,
+        radar: NodeId,
+        cycle: Cycle,
+        list: &TrackList,
+    ) -> Vec<(Absence, Ecef)> {
+        self.labels.update_numbers(cycle, list.tracks.iter().map(|track| track.number));
         let previous_tracks = self.last_list.iter().flat_map(|(_, list)| &list.tracks);
         previous_tracks
-            .filter_map(|track| Some((*ended.get(&track.number)?, track.position.to_ecef())))
+            .filter(|track| self.labels.get_first_cycle(track.number).is_none())
+            .map(|track| (Absence::Ended { radar, number: track.number }, track.position.to_ecef()))
             .collect()
     }
 

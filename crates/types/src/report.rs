@@ -160,6 +160,15 @@ pub struct ClusterReport {
     pub tracks: Vec<ClusterTrack>,
 }
 
+/// Tells the root that a local track has no data in the cycle of a report, so that it need not wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Absence {
+    /// The list of this cycle is the first that lacks the track.
+    Ended { radar: NodeId, number: TrackNumber },
+    /// The source of this label has begun to coast.
+    Coasting(TrackId),
+}
+
 /// Sums over the radars that report to one root merge.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NetworkTotals {

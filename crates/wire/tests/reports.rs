@@ -91,7 +91,7 @@ fn advance_report(report: &mut RadarReport, rng: &mut Pcg64) {
 }
 
 fn to_message(report: &RadarReport) -> RadarMessage {
-    RadarMessage { report: report.clone(), ended_labels: Vec::new() }
+    RadarMessage { report: report.clone(), absences: Vec::new() }
 }
 
 fn decode_all<M: Report>(decoder: &mut ReportDecoder<M>, messages: &[Vec<u8>]) -> Vec<M> {
@@ -123,8 +123,11 @@ fn a_radar_track_takes_under_7_bytes_at_first_and_under_2_5_later() {
     let (mut encoder, mut decoder) = (ReportEncoder::new(SENDER), ReportDecoder::default());
     let mut rng = Pcg64::seed_from_u64(2);
     for max_bytes_per_track in [7.0, 2.5, 2.5, 2.5, 2.5, 2.5] {
-        let ended_labels = vec![TrackId(7), TrackId::first_partial(NodeId(3), CYCLE)];
-        let message = RadarMessage { report: report.clone(), ended_labels };
+        let absences = vec![
+            Absence::Ended { radar: SENDER, number: 7 },
+            Absence::Coasting(TrackId::first_partial(NodeId(3), CYCLE)),
+        ];
+        let message = RadarMessage { report: report.clone(), absences };
         let messages = encoder.encode(None, &message, MAX_BYTES);
         let bytes_per_track = messages.iter().map(Vec::len).sum::<usize>() as f64 / 3000.0;
         assert!(bytes_per_track < max_bytes_per_track, "{bytes_per_track} bytes");
@@ -133,7 +136,7 @@ fn a_radar_track_takes_under_7_bytes_at_first_and_under_2_5_later() {
             decoded.iter().all(|part| (part.report.reporter, part.report.origin)
                 == (report.reporter, report.origin))
         );
-        assert!(decoded.iter().flat_map(|part| &part.ended_labels).eq(&message.ended_labels));
+        assert!(decoded.iter().flat_map(|part| &part.absences).eq(&message.absences));
         assert_within_quarter_sigma(&decoded, &report);
         advance_report(&mut report, &mut rng);
     }
@@ -162,7 +165,7 @@ fn cluster_reports_keep_labels_and_claims_with_and_without_a_base() {
     expected.tracks.dedup_by_key(|track| (track.label, track.members.clone()));
     let (mut encoder, mut decoder) = (ReportEncoder::new(SENDER), ReportDecoder::default());
     for _ in 0..3 {
-        let message = ClusterMessage { report: expected.clone(), ended_labels: Vec::new() };
+        let message = ClusterMessage { report: expected.clone(), absences: Vec::new() };
         let decoded: Vec<ClusterMessage> =
             decode_all(&mut decoder, &encoder.encode(None, &message, MAX_BYTES));
         let mut tracks: Vec<_> = decoded.iter().flat_map(|part| &part.report.tracks).collect();
@@ -196,7 +199,7 @@ fn a_cluster_track_with_flickering_variances_takes_under_10_bits() {
                 estimate.velocity_mps[axis] += rng.random_range(-0.4..0.4);
             }
         }
-        let message = ClusterMessage { report: report.clone(), ended_labels: Vec::new() };
+        let message = ClusterMessage { report: report.clone(), absences: Vec::new() };
         let messages = encoder.encode(None, &message, MAX_BYTES);
         let byte_count: usize = messages.iter().map(Vec::len).sum();
         assert!(index == 0 || 4 * byte_count < 5 * report.tracks.len(), "{byte_count} bytes");
@@ -229,7 +232,7 @@ proptest! {
         }
         let [first, second] = [(60, CYCLE), (90, CYCLE + 1)].map(|(track_count, cycle)| ClusterMessage {
             report: ClusterReport { cycle, ..generate_cluster_report(track_count) },
-            ended_labels: Vec::new(),
+            absences: Vec::new(),
         });
         for track in decode_mutated(&first, &second, &mutations).iter().flat_map(|message| &message.report.tracks) {
             let Covariance { xx, xy, yy } = track.estimate.position_covariance;

@@ -11,6 +11,8 @@ use crate::{
 
 /// Radars miss a small target together, so their misses add up to no more than this.
 const MAX_MISS_EVIDENCE: f64 = 10.0;
+/// A false merge hides a target, so a track is resumed after a long gap only on this much evidence.
+const RECOGNITION_MARGIN: f64 = 4.0;
 /// Errors are correlated over several seconds, so a further cycle adds only this share of a fit.
 const CYCLE_WEIGHT: f64 = 0.15;
 const DECAY_FACTOR: f64 = 0.93;
@@ -83,7 +85,8 @@ impl Prior {
 
     /// Scores a track that has been coasting for `gap_s`. Other radars miss it in either case.
     pub fn score_coasting(&self, fit: Fit, local_density: f64, gap_s: f64) -> f64 {
-        let odds = self.detection_odds * if gap_s > MAX_MANOEUVRE_GAP_S { 0.5 } else { 1.0 };
+        let odds =
+            if gap_s > MAX_MANOEUVRE_GAP_S { -RECOGNITION_MARGIN } else { self.detection_odds };
         fit.log_density + odds - self.compute_log_density(local_density, f64::INFINITY)
     }
 }

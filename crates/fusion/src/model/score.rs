@@ -8,6 +8,7 @@ use std::f64::consts::TAU;
 use trackmesh_types::{Covariance, Domain, Estimate};
 
 use super::{
+    gap::compute_gap_density,
     hull::{LONG_HULL_SHARE, compute_hull_covariance},
     motion::{compute_manoeuvre_error, compute_manoeuvre_probability},
     slant::{SlantPlot, SquaredAltitude, infer_altitude},
@@ -65,6 +66,13 @@ pub fn compute_fit(a: &Measurement, b: &Measurement, crowding: usize) -> Fit {
         density += share
             * difference.compute_peak_density(covariance, 0.0)
             * libm::exp(-0.5 * difference.compute_distance(covariance, 0.0));
+    }
+    if older.observation_age_s > MAX_MANOEUVRE_GAP_S {
+        let newer = if a.observation_age_s > b.observation_age_s { &b } else { &a };
+        let altitude_factor = difference.altitude.map_or(1.0, |(square, variance)| {
+            ALTITUDE_SPAN_M * libm::exp(-0.5 * square / variance) / (TAU * variance).sqrt()
+        });
+        density = compute_gap_density(newer, older) * altitude_factor;
     }
     let scale = altitude_factor / compute_velocity_prior(&a);
     let distance = difference.compute_distance(Covariance::default(), 0.0);

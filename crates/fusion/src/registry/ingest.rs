@@ -1,9 +1,12 @@
 //! Takes in the reports of the heads. A new source starts a track that has no ID yet.
 
 use smallvec::SmallVec;
-use trackmesh_types::{ClusterReport, ClusterTrack, Cycle, LocalPlane, Member, Source, TrackId};
+use trackmesh_types::{
+    Absence, ClusterReport, ClusterTrack, Cycle, LocalPlane, Member, Source, TrackId,
+};
 
 use super::{
+    radar::Binding,
     store::Store,
     track::{Handle, Input},
 };
@@ -46,6 +49,23 @@ pub fn add_report(store: &mut Store, report: &ClusterReport) -> usize {
     new_count
 }
 
+/// Ends a source or notes that it coasts, and stops waiting for a track that no other radar refreshes.
+pub fn add_absence(store: &mut Store, absence: Absence, cycle: Cycle) -> Option<()> {
+    let track = match absence {
+        Absence::Coasting(label) => store.tracks.resolve_label(label)?,
+        Absence::Ended { radar, number } => {
+            let state = store.radars.get_mut(&radar)?;
+            state.recent_ends.insert(number, cycle);
+            let source = Source { radar, boot: state.boot, number };
+            let track = store.find_binding(source).filter(|b| b.is_older_than(cycle))?.track;
+            store.end_source(source, cycle, cycle);
+            let is_active = |source: &Source| store.radars[&source.radar].is_active(cycle);
+            (!store.tracks[track].get_live_sources().iter().any(is_active)).then_some(track)?
+        }
+    };
+    (cycle >= store.open_cycle).then(|| store.tracks.set_awaited(track, false))
+}
+
 /// The data of one cluster track.
 struct Row {
     report_cycle: Cycle,
@@ -77,10 +97,15 @@ impl Row {
         if member.number.is_some() {
             let source = self.find_source(store, member)?;
             // The radar's upload of its labels binds a source that is unknown here.
-            let Some(binding) = store.find_binding(source) else {
+            // So it does if another scope has labelled a source whose number an ended one had here.
+            let is_same_source = |binding: &&Binding| {
+                store.tracks.resolve_label(label) == Some(binding.track)
+                    || (binding.is_relabelled && binding.changed > member.reporter.label_version)
+            };
+            let Some(binding) = store.find_binding(source).filter(is_same_source) else {
                 let track = store.tracks.adopt_label(label, self.report_cycle);
                 let is_unknown = !store.tracks[track].is_published;
-                return is_unknown.then(|| self.add_input(store, track, Some(source)));
+                return is_unknown.then(|| self.add_input(store, track, None));
             };
             self.add_input(store, binding.track, Some(source));
             store.reopen_source(source);

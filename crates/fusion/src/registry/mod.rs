@@ -18,8 +18,8 @@ mod tracks;
 
 use rustc_hash::FxHashMap;
 use trackmesh_types::{
-    BiasEstimate, ClusterReport, Cycle, Duty, NetworkTotals, NodeId, Picture, RadarStatus, Scope,
-    Source, TrackId,
+    Absence, BiasEstimate, ClusterReport, Cycle, Duty, NetworkTotals, NodeId, Picture, RadarStatus,
+    Scope, Source, TrackId,
 };
 
 pub use self::tracks::Progress;
@@ -128,13 +128,11 @@ impl Registry {
         self.new_source_count += ingest::add_report(&mut self.store, report);
     }
 
-    /// Stops waiting for the track of `label`, because a radar has no data of it in `cycle`.
-    pub fn add_ended_label(&mut self, label: TrackId, cycle: Cycle) {
-        if let Some(track) = self.store.tracks.resolve_label(label)
-            && cycle >= self.store.open_cycle
-        {
-            self.store.tracks.set_awaited(track, false);
-        }
+    /// Takes in the absences of a head's report of `cycle`.
+    pub fn add_absences(&mut self, absences: &[Absence], cycle: Cycle) {
+        absences
+            .iter()
+            .for_each(|&absence| _ = ingest::add_absence(&mut self.store, absence, cycle));
     }
 
     /// Closes `cycle`, which must be later than the cycle of the last picture.
@@ -153,10 +151,12 @@ impl Registry {
         self.picture_count += 1;
         let may_expire = self.picture_count > MIN_UPTIME_CYCLES.min(self.stale_limit_cycles);
         let expiry_cycle = if may_expire { cycle - self.stale_limit_cycles } else { Cycle(0) };
-        let picture = picture::build_picture(&mut self.store, expiry_cycle);
+        let picture =
+            picture::build_picture(&mut self.store, self.last_picture_cycle, expiry_cycle);
         (self.expected_count, self.new_source_count) = (self.store.tracks.awaited_count, 0);
         self.store.open_cycle = cycle + 1;
-        Picture { previous_cycle: self.last_picture_cycle.replace(cycle), ..picture }
+        self.last_picture_cycle = Some(cycle);
+        picture
     }
 
     /// Tests every tentative source and every suspect track. Call it after the picture of `cycle`.

@@ -14,23 +14,30 @@ use crate::{
     estimate::CovarianceExt,
     model::{
         motion::{compute_manoeuvre_error, compute_manoeuvre_probability},
+        score::MAX_MANOEUVRE_GAP_S,
         slant::SlantPlot,
     },
 };
 
-/// A track whose sources have all ended is lost after this many stale cycles at the earliest.
-const MIN_STALE_CYCLES: u64 = 5;
-/// It is lost this many cycles after the last end, which leaves time to associate a restart.
-const RESUMPTION_CYCLES: u64 = 7;
+/// A track stays for this many cycles after its last source has ended, so that it can resume.
+const RESUMPTION_CYCLES: u64 = 5;
+/// The limit while a restart could not have been reported. One cycle more would make it a ghost.
+const MAX_RESUMPTION_CYCLES: u64 = 8;
+/// A radar that has been heard for this long after an end has had the time to report a restart.
+const MIN_RESTART_CYCLES: u64 = 2;
 /// A track with an ID of another scope is published only with data that is at most this old. Its
 /// sources may have ended since without the knowledge of this scope.
 const MAX_INHERITED_AGE_CYCLES: u64 = 4;
 
-/// Returns the picture of the open cycle, without `previous_cycle`. Tracks expire once their data is
+/// Returns the picture of the open cycle. Tracks expire once their data is
 /// from before `expiry_cycle`.
-pub fn build_picture(store: &mut Store, expiry_cycle: Cycle) -> Picture {
+pub fn build_picture(
+    store: &mut Store,
+    previous_cycle: Option<Cycle>,
+    expiry_cycle: Cycle,
+) -> Picture {
     let cycle = store.open_cycle;
-    let mut picture = Picture::create_empty(cycle, store.scope);
+    let mut picture = Picture { previous_cycle, ..Picture::create_empty(cycle, store.scope) };
     let unpublished_counts = publish_new_tracks(store, expiry_cycle);
     // The survivor of a merge stays for one picture, so that clients can follow the merge.
     let survivors: FxHashSet<Handle> =
@@ -40,7 +47,7 @@ pub fn build_picture(store: &mut Store, expiry_cycle: Cycle) -> Picture {
     picture.tracks.reserve(published.len());
     published.retain(|&(id, handle)| {
         let Some(track) = store.tracks.states.get(handle) else { return false };
-        let reason = find_end_reason(track, cycle, expiry_cycle);
+        let reason = find_end_reason(store, track, previous_cycle, expiry_cycle);
         if let Some(reason) = reason.filter(|_| !survivors.contains(&handle)) {
             end_track(store, handle, reason);
             return false;
@@ -70,7 +77,8 @@ fn publish_new_tracks(store: &mut Store, expiry_cycle: Cycle) -> FxHashMap<NodeI
         let Some(track) = store.tracks.states.get(handle) else { continue };
         let data_cycle = track.data.map_or(track.end_cycle, |data| data.cycle);
         let is_abandoned = track.get_live_sources().is_empty()
-            && (track.has_ended && track.id.is_none() || data_cycle + RESUMPTION_CYCLES < cycle);
+            && (track.has_ended && track.id.is_none()
+                || data_cycle + MAX_RESUMPTION_CYCLES < cycle);
         if is_abandoned || data_cycle < expiry_cycle {
             end_track(store, handle, EndReason::Lost);
         } else if is_publishable(store, track) {
@@ -93,18 +101,47 @@ fn is_publishable(store: &Store, track: &TrackState) -> bool {
     if track.id.is_some() {
         return data.cycle + MAX_INHERITED_AGE_CYCLES >= store.open_cycle;
     }
-    let mut bindings = track.sources.iter().filter_map(|&source| store.find_binding(source));
-    !track.is_doubtful
-        || bindings
-            .any(|b| b.label.is_some() || b.first_cycle + MAX_DOUBT_CYCLES <= store.open_cycle)
+    let is_due = |&source: &Source| {
+        let (binding, radar) = (store.find_binding(source)?, store.radars.get(&source.radar)?);
+        // A radar that has just been heard again has yet to report the ends that resolve a doubt.
+        let first_cycle = match radar.is_active(store.open_cycle) {
+            true => binding.first_cycle.max(radar.synced_since),
+            // A duplicate that starts out stale would last until its radar returns.
+            false if data.cycle < store.open_cycle => return None,
+            false => binding.bound_cycle + 1,
+        };
+        let is_overdue = first_cycle + MAX_DOUBT_CYCLES <= store.open_cycle;
+        Some(!track.is_doubtful || binding.label.is_some() || is_overdue)
+    };
+    track.sources.iter().any(|source| is_due(source) == Some(true))
 }
 
-fn find_end_reason(track: &TrackState, cycle: Cycle, expiry_cycle: Cycle) -> Option<EndReason> {
-    let data_cycle = track.data?.cycle;
-    let is_lost = track.has_ended
-        && track.end_cycle + RESUMPTION_CYCLES <= cycle
-        && data_cycle + MIN_STALE_CYCLES < cycle;
-    is_lost.then_some(EndReason::Lost).or((data_cycle < expiry_cycle).then_some(EndReason::Expired))
+fn find_end_reason(
+    store: &Store,
+    track: &TrackState,
+    previous_cycle: Option<Cycle>,
+    expiry_cycle: Cycle,
+) -> Option<EndReason> {
+    let (data_cycle, cycle) = (track.data?.cycle, store.open_cycle);
+    if track.has_ended && data_cycle + RESUMPTION_CYCLES < cycle {
+        let mut radars = track.sources.iter().filter_map(|source| store.radars.get(&source.radar));
+        // A root merge that has skipped cycles may have missed the restart too.
+        let was_heard = previous_cycle > Some(track.end_cycle + MIN_RESTART_CYCLES)
+            && radars
+                .all(|r| r.sync_cycle >= track.end_cycle.max(r.synced_since) + MIN_RESTART_CYCLES);
+        let cycle_count = match was_heard {
+            // The restart of a source that ended so long ago is in its radar's first report.
+            _ if cycle.cycles_since(data_cycle) as f64 > MAX_MANOEUVRE_GAP_S => MIN_RESTART_CYCLES,
+            true => RESUMPTION_CYCLES,
+            false => MAX_RESUMPTION_CYCLES,
+        };
+        if track.end_cycle + cycle_count <= cycle
+            || list_unused_names(store, track).next().is_none()
+        {
+            return Some(EndReason::Lost);
+        }
+    }
+    (data_cycle < expiry_cycle).then_some(EndReason::Expired)
 }
 
 fn end_track(store: &mut Store, handle: Handle, reason: EndReason) {
@@ -148,23 +185,20 @@ fn convert_track(store: &Store, id: TrackId, track: &TrackState) -> Option<Track
 /// If the data of `track` may be that of a source that has left it, returns the largest age that
 /// the newest observation of the other sources can have.
 fn bound_observation_age_s(store: &Store, track: &TrackState) -> Option<u32> {
-    track.data.filter(|data| data.cycle < track.end_cycle)?;
-    let radars = track.sources.iter().filter_map(|source| store.radars.get(&source.radar));
-    let ages_s = radars.map(|radar| {
+    let sources = track.get_live_sources().iter().filter(|_| !track.ended_sources.is_empty());
+    let ages_s = sources.filter_map(|source| store.radars.get(&source.radar)).map(|radar| {
         let list_age_s = store.open_cycle.cycles_since(radar.sync_cycle) as u32;
         list_age_s.saturating_add(radar.sensor.map_or(0, |sensor| sensor.max_observation_age_s))
     });
-    if track.has_ended {
-        track.observed_cycle.map(|c| store.open_cycle.cycles_since(c) as u32)
-    } else {
-        ages_s.min()
-    }
+    ages_s.min()
 }
 
-/// Leaves out an ended source whose radar has given its number to another.
+/// Returns the sources of an ended track whose radars have not given their numbers to others.
+fn list_unused_names(store: &Store, track: &TrackState) -> impl Iterator<Item = Source> {
+    track.sources.iter().copied().filter(|&source| store.find_binding(source).is_none())
+}
+
 fn list_sources(store: &Store, track: &TrackState) -> Arc<[Source]> {
-    if !track.has_ended {
-        return track.sources.clone();
-    }
-    track.sources.iter().filter(|&&source| store.find_binding(source).is_none()).copied().collect()
+    let names = track.has_ended.then(|| list_unused_names(store, track).collect::<Arc<[_]>>());
+    names.filter(|names| !names.is_empty()).unwrap_or_else(|| track.sources.clone())
 }

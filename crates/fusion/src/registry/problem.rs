@@ -113,9 +113,13 @@ impl Problem {
             let sensor = store.radars.get(&source.radar).and_then(|radar| radar.sensor);
             sensor.is_some_and(|sensor| !sensor.domains.air)
         };
+        let is_of_current_boot = |source: &&Source| {
+            !track.has_ended
+                || store.radars.get(&source.radar).is_some_and(|r| r.boot == source.boot)
+        };
         let element = Element {
             measurement,
-            radars: sources.iter().map(|source| source.radar).collect(),
+            radars: sources.iter().filter(is_of_current_boot).map(|source| source.radar).collect(),
             support: survey.sum_support(sources, measurement.estimate.domain),
             first_cycle: bindings.map(Binding::get_earliest_cycle).min().unwrap_or(Cycle(0)),
             absent_since: if first_cycle > track.absent_since {
@@ -130,9 +134,10 @@ impl Problem {
             is_domain_uncertain: survey.has_uncertain_domain && sources.iter().all(lacks_air),
         };
         let radar = store.radars.get(&sources[0].radar);
-        let evidence = history.zip(radar).map(|(history, radar)| {
-            (survey.compute_prior(radar, &measurement.estimate, sources.len()), history)
-        });
+        let evidence =
+            history.zip(radar.filter(|_| !element.radars.is_empty())).map(|(history, radar)| {
+                (survey.compute_prior(radar, &measurement.estimate, sources.len()), history)
+            });
         self.associator.add_element(element, group, evidence);
         self.origins.push(origin);
     }

@@ -27,6 +27,11 @@ pub fn restore_picture(store: &mut Store, saved: &Picture, earlier: Option<&Pict
         });
         store.radars.insert(coverage.id, radar);
     }
+    let is_live = |track: &&Track| saved.ending.binary_search_by_key(&track.id, |e| e.0).is_err();
+    for source in saved.tracks.iter().filter(is_live).flat_map(|track| track.sources.iter()) {
+        let radar = store.radars.entry(source.radar).or_default();
+        radar.boot = radar.boot.max(source.boot);
+    }
     for track in &saved.tracks {
         restore_track(store, saved, track, earlier);
     }
@@ -58,9 +63,6 @@ fn restore_track(store: &mut Store, saved: &Picture, track: &Track, earlier: Opt
     });
     for &source in track.sources.iter().filter(|_| ending.is_none()) {
         let radar = store.radars.entry(source.radar).or_default();
-        if radar.bindings.is_empty() {
-            radar.boot = source.boot;
-        }
         // A picture of archive version 1 can list an ended source beside live ones.
         if radar.boot != source.boot || radar.bindings.contains_key(&source.number) {
             match &mut store.tracks[handle] {

@@ -11,9 +11,8 @@ use super::{
 use crate::association::evidence::History;
 
 /// An end that is reported later than this has left no time for a restart to be associated, so the
-/// track counts as having ended `LATE_END_CYCLES` before the report.
+/// time to resume its track counts from the report.
 const MAX_END_DELAY_CYCLES: u64 = 4;
-const LATE_END_CYCLES: u64 = 2;
 /// A source that has been bound for longer has passed the test of its heads often enough to count.
 const MIN_SETTLED_CYCLES: u64 = 8;
 
@@ -134,19 +133,11 @@ impl Store {
     /// Ends `source`, which the list of `end_cycle` lacked, as the root has learned in `cycle`.
     pub fn end_source(&mut self, source: Source, end_cycle: Cycle, cycle: Cycle) {
         let Some(handle) = self.remove_binding(source) else { return };
-        let sensor = self.radars.get(&source.radar).and_then(|radar| radar.sensor);
-        let observed_cycle =
-            end_cycle - sensor.map_or(1, |s| 1 + u64::from(s.max_observation_age_s));
         let track = &mut self.tracks[handle];
-        let has_other_data = track.data.is_some_and(|data| data.cycle < track.end_cycle);
         let is_late = end_cycle + MAX_END_DELAY_CYCLES < cycle;
-        let end_cycle = if is_late { cycle - LATE_END_CYCLES } else { end_cycle };
-        track.end_cycle = track.end_cycle.max(end_cycle);
-        if track.sources.len() > 1 {
-            track.remove_sources(&[source]);
-        } else {
-            (track.has_ended, track.observed_cycle) =
-                (true, has_other_data.then_some(observed_cycle));
+        track.end_cycle = track.end_cycle.max(if is_late { cycle } else { end_cycle.min(cycle) });
+        track.end_source(source, end_cycle);
+        if track.has_ended {
             self.tracks.set_awaited(handle, false);
         }
     }
@@ -165,7 +156,7 @@ impl Store {
             }
             let to_source = |&number| Source { radar, boot: state.boot, number };
             let sources: Vec<_> = state.bindings.keys().map(to_source).collect();
-            sources.into_iter().for_each(|source| self.end_source(source, cycle, cycle));
+            sources.into_iter().for_each(|source| self.end_source(source, cycle + 1, cycle));
             let state = self.radars.get_mut(&radar)?;
             (state.boot, state.sync_sequence) = (boot, 0);
             state.recent_ends.clear();

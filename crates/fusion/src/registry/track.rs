@@ -74,13 +74,13 @@ pub struct TrackState {
     pub is_published: bool,
     /// It may be a duplicate, so its first picture waits for more evidence.
     pub is_doubtful: bool,
-    /// Sorted, with at most one source of each radar. With `has_ended`, the last that it had.
+    /// Sorted, with at most one source of each radar. With `has_ended`, those of its last data.
     pub sources: Arc<[Source]>,
     pub has_ended: bool,
     /// The last cycle in which one of its sources ended, or the one in which it was created.
     pub end_cycle: Cycle,
-    /// With `has_ended`, the cycle in which the last source that it lists was observed at the earliest.
-    pub observed_cycle: Option<Cycle>,
+    /// The sources that have ended since the cycle of `data`, and may be part of it.
+    pub ended_sources: SmallVec<[Source; 1]>,
     /// `None` while only an upload of labels has named the track.
     pub data: Option<TrackData>,
     /// What `data` is fused from.
@@ -124,6 +124,21 @@ impl TrackState {
         self.sources = self.sources.iter().filter(|s| !removed.contains(s)).copied().collect();
     }
 
+    /// Removes `source`, which had data until `end_cycle`. The last source ends the track.
+    pub fn end_source(&mut self, source: Source, end_cycle: Cycle) {
+        let is_last = self.sources.len() == 1;
+        if is_last || self.data.is_some_and(|data| data.cycle < end_cycle) {
+            self.ended_sources.retain(|other| other.radar != source.radar);
+            self.ended_sources.push(source);
+        }
+        if is_last {
+            self.ended_sources.sort_unstable();
+            (self.sources, self.has_ended) = (self.ended_sources[..].into(), true);
+        } else {
+            self.remove_sources(&[source]);
+        }
+    }
+
     /// Keeps `input` if it is of the newest cycle. Returns whether it does.
     ///
     /// The first input of a cycle becomes `data`. Further ones need `fuse_inputs`.
@@ -138,6 +153,7 @@ impl TrackState {
                 self.absent_since = last_cycle.unwrap_or_default();
             }
             self.inputs.clear();
+            self.ended_sources.retain(|_| cycle < self.end_cycle);
             self.data = Some(TrackData { cycle, fused: input.measurement });
         }
         self.inputs.retain(|other| other.source.is_none() || other.source != input.source);

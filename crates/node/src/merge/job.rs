@@ -142,9 +142,7 @@ impl Fuser {
     fn add_report(&mut self, message: &ClusterMessage, arrival_cycle: Cycle) {
         self.registry.begin_cycle(arrival_cycle);
         self.registry.add_report(&message.report);
-        for &label in &message.ended_labels {
-            self.registry.add_ended_label(label, message.report.cycle);
-        }
+        self.registry.add_absences(&message.absences, message.report.cycle);
     }
 
     /// The merge adds the totals.

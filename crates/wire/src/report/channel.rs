@@ -13,7 +13,7 @@ use super::{
     codec::Preamble,
     column::write_sorted,
     header::{Header, MessageId},
-    read_labels, read_predictions, write_labels,
+    read_absences, read_predictions, write_absences,
 };
 use crate::{
     DecodeError,
@@ -50,8 +50,8 @@ impl<M: Report> ReportDecoder<M> {
         let parts: Option<Vec<_>> = base_sequences.into_iter().map(find_part).collect();
         let base = Base::new(parts.ok_or(DecodeError::MissingBase)?, origin);
         let predictions = read_predictions(reader, &base)?;
-        let ended_labels = read_labels(reader)?;
-        let message = M::read_body(reader, Preamble { id, origin, ended_labels, predictions })?;
+        let absences = read_absences(reader)?;
+        let message = M::read_body(reader, Preamble { id, origin, absences, predictions })?;
         let iterate_rows = || message.get_tracks().iter().filter_map(to_base_row::<M>);
         let mut rows = Vec::with_capacity(iterate_rows().count());
         rows.extend(iterate_rows());
@@ -237,10 +237,10 @@ fn split_into_messages<M: Report>(
     max_bytes: usize,
 ) -> Vec<Vec<u8>> {
     let (tracks, base_indices, predictions) = order_tracks(message, base);
-    let mut ended_labels = message.get_ended_labels().to_vec();
-    ended_labels.sort_unstable();
-    // The rows are the tracks, followed by the ended labels.
-    let total_count = tracks.len() + ended_labels.len();
+    let mut absences = message.get_absences().to_vec();
+    absences.sort_unstable();
+    // The rows are the tracks, followed by the absences.
+    let total_count = tracks.len() + absences.len();
     let mut row_limit = if predictions.is_empty() { max_bytes / 7 } else { max_bytes / 2 };
     let (mut messages, mut start) = (Vec::new(), 0);
     while start < total_count {
@@ -255,10 +255,7 @@ fn split_into_messages<M: Report>(
         let mut writer = BitWriter::new(vec![M::TAG]);
         header.write(&mut writer);
         write_sorted(&mut writer, base_indices[predicted.clone()].iter().copied());
-        write_labels(
-            &mut writer,
-            ended_labels[clip(tracks.len(), ended_labels.len())].iter().copied(),
-        );
+        write_absences(&mut writer, &absences[clip(tracks.len(), absences.len())]);
         message.write_body(
             &mut writer,
             &tracks[clip(0, tracks.len())],

@@ -1,7 +1,7 @@
 //! The message from a head to the root merge.
 
 use trackmesh_types::{
-    ClusterReport, ClusterTrack, Covariance, Cycle, Estimate, FixedPoint, TrackId, TrackKey,
+    Absence, ClusterReport, ClusterTrack, Covariance, Cycle, Estimate, FixedPoint, TrackKey,
 };
 
 use super::{
@@ -42,8 +42,8 @@ type Variance = Scale<2>;
 #[derive(Clone, Debug, PartialEq)]
 pub struct ClusterMessage {
     pub report: ClusterReport,
-    /// Labels of which the head has seen an end and no track, so the root need not wait for them.
-    pub ended_labels: Vec<TrackId>,
+    /// Those of the radars, except for the coasting sources of labels that have other data.
+    pub absences: Vec<Absence>,
 }
 
 impl Codec for ClusterMessage {
@@ -62,8 +62,8 @@ impl Codec for ClusterMessage {
         &self.report.tracks
     }
 
-    fn get_ended_labels(&self) -> &[TrackId] {
-        &self.ended_labels
+    fn get_absences(&self) -> &[Absence] {
+        &self.absences
     }
 
     fn get_key(track: &ClusterTrack) -> TrackKey {
@@ -111,7 +111,7 @@ impl Codec for ClusterMessage {
     }
 
     fn read_body(reader: &mut BitReader, preamble: Preamble) -> Result<Self, DecodeError> {
-        let Preamble { id, origin, ended_labels, predictions } = preamble;
+        let Preamble { id, origin, absences, predictions } = preamble;
         let labels = predictions.iter().map(|row| row.label).chain(read_labels(reader)?);
         let labels: Vec<_> = labels.map(Some).chain(vec![None; read_row_count(reader)?]).collect();
         let estimates = read_estimates(reader, &predictions, labels.len())?;
@@ -119,7 +119,7 @@ impl Codec for ClusterMessage {
         let tracks = (labels.into_iter().zip(estimates).zip(member_lists))
             .map(|((label, estimate), members)| ClusterTrack { label, estimate, members })
             .collect();
-        Ok(Self { report: ClusterReport { cycle: id.cycle, origin, tracks }, ended_labels })
+        Ok(Self { report: ClusterReport { cycle: id.cycle, origin, tracks }, absences })
     }
 }
 

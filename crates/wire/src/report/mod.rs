@@ -24,7 +24,7 @@ pub use labels::{
     encode_track_numbers,
 };
 pub use radar::{RADAR_REPORT_TAG, RadarMessage};
-use trackmesh_types::{Cycle, FixedPoint, SourceAges, TrackId, TrackKey};
+use trackmesh_types::{Absence, Cycle, FixedPoint, NodeId, SourceAges, TrackId, TrackKey};
 
 use self::{
     base::{Base, BaseRow},
@@ -56,7 +56,7 @@ mod codec {
         fn get_cycle(&self) -> Cycle;
         fn get_origin(&self) -> FixedPoint;
         fn get_tracks(&self) -> &[Self::Track];
-        fn get_ended_labels(&self) -> &[TrackId];
+        fn get_absences(&self) -> &[Absence];
         fn get_key(track: &Self::Track) -> TrackKey;
         fn get_kinematics(track: &Self::Track) -> Kinematics;
         fn get_variance_codes(track: &Self::Track) -> base::VarianceCodes;
@@ -74,7 +74,7 @@ mod codec {
     pub struct Preamble {
         pub id: MessageId,
         pub origin: FixedPoint,
-        pub ended_labels: Vec<TrackId>,
+        pub absences: Vec<Absence>,
         pub predictions: Vec<BaseRow>,
     }
 }
@@ -102,6 +102,33 @@ fn write_labels(writer: &mut BitWriter, labels: impl Iterator<Item = TrackId>) {
 
 fn read_labels(reader: &mut BitReader) -> Result<Vec<TrackId>, DecodeError> {
     Ok(column::read_sorted(reader)?.into_iter().map(TrackId).collect())
+}
+
+/// `absences` must be sorted.
+fn write_absences(writer: &mut BitWriter, absences: &[Absence]) {
+    let (mut radars, mut numbers, mut labels) = (Vec::new(), Vec::new(), Vec::new());
+    for &absence in absences {
+        match absence {
+            Absence::Ended { radar, number } => {
+                radars.push(u64::from(radar.0));
+                numbers.push(i64::from(number));
+            }
+            Absence::Coasting(label) => labels.push(label),
+        }
+    }
+    column::write_sorted(writer, radars.into_iter());
+    write_column(writer, Distribution::Uniform, numbers.into_iter());
+    write_labels(writer, labels.into_iter());
+}
+
+fn read_absences(reader: &mut BitReader) -> Result<Vec<Absence>, DecodeError> {
+    let radars = column::read_sorted(reader)?;
+    let numbers = read_column(reader, Distribution::Uniform, radars.len())?;
+    let ends = (radars.into_iter().zip(numbers)).map(|(radar, number)| Absence::Ended {
+        radar: NodeId(radar as u16),
+        number: number as u16,
+    });
+    Ok(ends.chain(read_labels(reader)?.into_iter().map(Absence::Coasting)).collect())
 }
 
 fn write_ages(writer: &mut BitWriter, ages: impl Iterator<Item = SourceAges> + Clone) {

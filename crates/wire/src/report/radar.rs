@@ -1,7 +1,7 @@
 //! The message from a radar to a head.
 
 use trackmesh_types::{
-    Bias, BiasEstimate, Cycle, FixedPoint, RadarReport, ReportedTrack, Reporter, TrackId, TrackKey,
+    Absence, Bias, BiasEstimate, Cycle, FixedPoint, RadarReport, ReportedTrack, Reporter, TrackKey,
 };
 
 use super::{
@@ -29,8 +29,7 @@ type Sigma = Scale<3>;
 #[derive(Clone, Debug, PartialEq)]
 pub struct RadarMessage {
     pub report: RadarReport,
-    /// The labels of the local tracks that ended or began to coast in this cycle.
-    pub ended_labels: Vec<TrackId>,
+    pub absences: Vec<Absence>,
 }
 
 impl Codec for RadarMessage {
@@ -49,8 +48,8 @@ impl Codec for RadarMessage {
         &self.report.tracks
     }
 
-    fn get_ended_labels(&self) -> &[TrackId] {
-        &self.ended_labels
+    fn get_absences(&self) -> &[Absence] {
+        &self.absences
     }
 
     fn get_key(track: &ReportedTrack) -> TrackKey {
@@ -81,7 +80,7 @@ impl Codec for RadarMessage {
     }
 
     fn read_body(reader: &mut BitReader, preamble: Preamble) -> Result<Self, DecodeError> {
-        let Preamble { id, origin, ended_labels, predictions } = preamble;
+        let Preamble { id, origin, absences, predictions } = preamble;
         let reporter = Reporter {
             radar: id.sender,
             boot: reader.read_integer("boot")?,
@@ -92,7 +91,7 @@ impl Codec for RadarMessage {
         let tracks = read_tracks(reader, &predictions)?;
         Ok(Self {
             report: RadarReport { cycle: id.cycle, reporter, origin, bias, tracker_lag_s, tracks },
-            ended_labels,
+            absences,
         })
     }
 }
