@@ -4,6 +4,7 @@
 //! that `trackmesh-verify` checks. A run depends on the scenario and the [`Options`] alone, not on
 //! the number of threads in the current rayon pool. Computing and syncing take no virtual time.
 
+mod central;
 mod clients;
 pub mod entries;
 mod faults;

@@ -9,6 +9,17 @@ pub struct Options {
     pub clustering: ClusteringPolicy,
     /// A radar that has a recording client for the whole run, also while it is alone.
     pub client_radar: Option<NodeId>,
+    /// Runs the central reference associator in place of the nodes.
+    pub is_central: bool,
+}
+
+impl Options {
+    /// The central associator has no network, so only the contents of its pictures are judged.
+    /// `name` is that of a promise, or of a kind of failure under it.
+    pub fn is_promise_judged(&self, name: &str) -> bool {
+        let picture_promises = ["exactly_once", "stable_ids", "no_silent_drop", "true_picture"];
+        !self.is_central || picture_promises.iter().any(|promise| name.starts_with(promise))
+    }
 }
 
 /// Converts a time of the simulation, which starts at the first cycle.

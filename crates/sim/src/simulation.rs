@@ -14,6 +14,7 @@ use trackmesh_verify::recording::{
 
 use crate::{
     Options,
+    central::simulate_central,
     clients::Clients,
     faults::{Fault, list_active_actions},
     host::{Environment, Host, HostEvent, HostInput, Notification},
@@ -95,6 +96,10 @@ pub fn simulate(
     run_directory: &Path,
     mut report_progress: impl FnMut(u32),
 ) -> anyhow::Result<Outcome> {
+    if options.is_central {
+        return simulate_central(scenario, run_directory, report_progress)
+            .map(|()| Outcome::default());
+    }
     let mut simulation = Simulation::create(scenario, options, run_directory)
         .with_context(|| format!("cannot write to {}", run_directory.display()))?;
     for cycle_count in 1..=scenario.duration_s {

@@ -56,7 +56,7 @@ pub fn check_scenario(
     let report = verify_run(&[run_directory], &VerifyOptions::default())?;
     let problems = outcome.problems.into_iter().take(1);
     let failures = problems.map(|detail| Failure { kind: "simulator".to_owned(), detail });
-    let failures = failures.chain(list_broken_promises(&report)).collect();
+    let failures = failures.chain(list_failures(&report, options)).collect();
     Ok(RunResult { failures, report: Some(report) })
 }
 
@@ -122,6 +122,13 @@ impl Search {
             Ok(RunResult { failures: vec![failure], report: None })
         })
     }
+}
+
+/// Returns the broken promises that apply to a run with `options`.
+pub fn list_failures(report: &Report, options: Options) -> Vec<Failure> {
+    let mut failures = list_broken_promises(report);
+    failures.retain(|failure| options.is_promise_judged(&failure.kind));
+    failures
 }
 
 pub fn list_broken_promises(report: &Report) -> Vec<Failure> {

@@ -36,6 +36,9 @@ pub struct Arguments {
     /// How heads are elected: balanced, nu-ftg, heed or leach
     #[arg(long, value_name = "POLICY", value_parser = parse_policy)]
     clustering: Option<ClusteringPolicy>,
+    /// Runs the central reference associator in place of the nodes
+    #[arg(long, requires = "scenario", conflicts_with = "clustering")]
+    central: bool,
     /// The directory for the recordings of failing seeds [default: a new one in runs/]
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
@@ -53,6 +56,8 @@ struct Totals {
     seeds_by_kind: BTreeMap<String, Vec<u64>>,
     /// The checks, violations and ambiguous cases of each promise.
     counts_by_promise: BTreeMap<String, [u64; 3]>,
+    /// Of each run that has one.
+    impure_shares: Vec<f64>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
@@ -64,7 +69,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     }
     let search = Search {
         scenario,
-        options: Options { clustering: clustering.unwrap_or_default(), ..Options::default() },
+        options: Options {
+            clustering: clustering.unwrap_or_default(),
+            is_central: arguments.central,
+            ..Options::default()
+        },
         thread_count: arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?.get(),
         output_directory: out.unwrap_or_else(|| build_default_directory("search".as_ref())),
         max_recording_count: arguments.max_recordings.unwrap_or(usize::MAX),
@@ -73,7 +82,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     let count = seeds.end - seeds.start;
     let mut totals = Totals::default();
     search.run_seeds(seeds, |seed, result| {
-        totals.add_result(seed, &result);
+        totals.add_result(seed, &result, search.options);
         if result.failures.is_empty() {
             return Ok(());
         }
@@ -94,12 +103,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
 }
 
 impl Totals {
-    fn add_result(&mut self, seed: u64, result: &RunResult) {
+    fn add_result(&mut self, seed: u64, result: &RunResult, options: Options) {
         self.failed_count += u64::from(!result.failures.is_empty());
         for failure in &result.failures {
             self.seeds_by_kind.entry(failure.kind.clone()).or_default().push(seed);
         }
-        for (promise, tally) in result.report.iter().flat_map(|r| r.promises.list_tallies()) {
+        let figures = result.report.as_ref().map(|report| &report.siap.total);
+        self.impure_shares.extend(figures.and_then(|figures| figures.impure_share));
+        let tallies = result.report.iter().flat_map(|report| report.promises.list_tallies());
+        for (promise, tally) in tallies.filter(|(promise, _)| options.is_promise_judged(promise)) {
             let sums = self.counts_by_promise.entry(promise.to_string()).or_default();
             let counts = [tally.checked, tally.violations, tally.ambiguous];
             sums.iter_mut().zip(counts).for_each(|(sum, count)| *sum += count);
@@ -111,6 +123,10 @@ impl Totals {
             print_line(format!(
                 "{promise:<15}{checked:>12} checked{violations:>9} violations{ambiguous:>9} ambiguous"
             ))?;
+        }
+        if !self.impure_shares.is_empty() {
+            let mean = self.impure_shares.iter().sum::<f64>() / self.impure_shares.len() as f64;
+            print_line(format!("mean impure_share {mean:.5}"))?;
         }
         for (kind, seeds) in &mut self.seeds_by_kind {
             seeds.sort_unstable();

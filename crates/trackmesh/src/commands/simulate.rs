@@ -9,10 +9,10 @@ use std::{
 };
 
 use trackmesh_scenario::Scenario;
-use trackmesh_sim::{Options, SlowEvent, simulate};
-use trackmesh_verify::VerifyOptions;
+use trackmesh_sim::{Options, SlowEvent, search::list_failures, simulate};
+use trackmesh_verify::{VerifyOptions, verify_run};
 
-use super::{Outcome, run_arguments::RunArguments, verify::verify_and_print};
+use super::{Outcome, output::print_line, run_arguments::RunArguments, verify::verify_and_print};
 
 /// More threads cost processor time and gain no speed (`journal/simulator.md`).
 const MAX_DEFAULT_THREADS: usize = 8;
@@ -23,20 +23,24 @@ pub struct Arguments {
     scenario: PathBuf,
     #[command(flatten)]
     run: RunArguments,
+    /// Runs the central reference associator in place of the nodes, and judges only its pictures
+    #[arg(long, conflicts_with = "clustering")]
+    central: bool,
     /// The number of threads, which does not change the result [default: the cores, at most 8]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
-    let Arguments { scenario: name, run, threads } = arguments;
+    let Arguments { scenario: name, run, central, threads } = arguments;
     let scenario = run.apply_overrides(Scenario::load(&name)?);
     let run_directory = run.get_run_directory(&name);
     let default_thread_count = std::thread::available_parallelism()?.get().min(MAX_DEFAULT_THREADS);
     let thread_count = threads.map_or(default_thread_count, NonZeroUsize::get);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?;
 
-    let options = Options { clustering: run.get_clustering(), ..Options::default() };
+    let options =
+        Options { clustering: run.get_clustering(), is_central: central, ..Options::default() };
     let report_progress = |cycle_count| {
         if stderr().is_terminal() {
             eprint!("cycle {cycle_count} of {}\r", scenario.duration_s);
@@ -53,5 +57,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     fs::write(run_directory.join("statuses.json"), serde_json::to_vec(&outcome.statuses)?)?;
     outcome.problems.iter().for_each(|problem| eprintln!("warning: {problem}"));
 
-    pool.install(|| verify_and_print(&[run_directory], &VerifyOptions::default()))
+    if !central {
+        return pool.install(|| verify_and_print(&[run_directory], &VerifyOptions::default()));
+    }
+    let report = pool.install(|| verify_run(&[run_directory], &VerifyOptions::default()))?;
+    print_line(report.format_summary().trim_end())?;
+    let failures = list_failures(&report, options);
+    let verdict = if failures.is_empty() { "held" } else { "did not all hold" };
+    print_line(format!("Only the promises about the picture apply to --central. They {verdict}."))?;
+    Ok(if failures.is_empty() { Outcome::Success } else { Outcome::CheckFailed })
 }
