@@ -76,6 +76,11 @@ impl Plan {
         self.data_directory.join("schedule.json")
     }
 
+    /// The reservations of a shared channel.
+    pub fn get_channel_file(&self) -> PathBuf {
+        self.data_directory.join("channel.bin")
+    }
+
     pub fn get_tour_file(&self) -> PathBuf {
         self.run_directory.join("tour.json")
     }

@@ -74,6 +74,26 @@ pub struct RadioConfig {
     pub delay_ms: f64,
     pub mtu_bytes: usize,
     pub queue_frames: usize,
+    pub channel: ChannelModel,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChannelModel {
+    /// Pairs of nodes do not disturb each other.
+    Separate,
+    /// All radios use one frequency, with ideal carrier sense.
+    Shared,
+}
+
+impl ChannelModel {
+    /// Returns the sentence that accompanies every figure.
+    pub fn get_description(self) -> &'static str {
+        match self {
+            Self::Separate => "Separate channels: pairs of radios do not disturb each other.",
+            Self::Shared => "Shared channel: one frequency, with ideal carrier sense.",
+        }
+    }
 }
 
 impl Default for RadioConfig {
@@ -87,6 +107,7 @@ impl Default for RadioConfig {
             delay_ms: 5.0,
             mtu_bytes: 1200,
             queue_frames: 256,
+            channel: ChannelModel::Separate,
         }
     }
 }

@@ -6,6 +6,7 @@
 //! Scenario time starts at the first cycle. A `step` is the index of a cycle, a `time_s` is in
 //! seconds, and an [`Instant`](trackmesh_types::Instant) is in microseconds.
 
+mod channel;
 mod config;
 mod fault;
 mod grid;
@@ -28,6 +29,7 @@ mod unit;
 mod validate;
 mod world;
 
+pub use channel::SharedChannel;
 pub use config::*;
 pub use fault::{FaultAction, FaultCandidate, LinkFaults, ScheduledFault};
 pub use load::{SHIPPED_SCENARIOS, ScenarioError};

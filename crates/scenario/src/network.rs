@@ -43,7 +43,7 @@ impl Network {
     }
 
     /// Like [`Self::new`], but with a `focus` it skips the geodesy of radars far from that node,
-    /// which is most of the cost of a step. Only the links from `focus` may then be queried.
+    /// which is most of the cost of a step. Only the links of `focus` may then be queried.
     pub fn with_focus(scenario: &Scenario, focus: Option<NodeId>) -> Self {
         let nodes = scenario.list_nodes();
         let paths: Vec<_> = nodes.iter().map(|node| UnitPath::new(scenario, node)).collect();
@@ -86,8 +86,8 @@ impl Network {
         self.sector_positions_m[1] = self.paths.iter_mut().map(|p| p.advance_to(time_s)).collect();
         let focus = self.focus.map(to_index).map(|index| {
             // The margin covers the distortion of the projection, and the movement in one step.
-            let ([x, y], range_m) =
-                (self.sector_positions_m[1][index], self.nodes[index].radio_range_m);
+            let [x, y] = self.sector_positions_m[1][index];
+            let range_m = self.nodes.iter().map(|node| node.radio_range_m).fold(0.0, f64::max);
             let angle_rad = (x.abs() + y.abs() + range_m) / 6.3e6;
             ([x, y], (1.0 + angle_rad * angle_rad) * range_m + FOCUS_MARGIN_M)
         });
@@ -126,11 +126,18 @@ impl Network {
 
     /// Returns the nodes that the radio of `sender` reaches at the start or the end of the step.
     pub fn list_in_reach(&self, sender: NodeId) -> Vec<NodeId> {
+        self.nodes.iter().map(|node| node.id).filter(|&id| self.is_in_reach(sender, id)).collect()
+    }
+
+    /// Returns the nodes whose radios reach `listener` at the start or the end of the step.
+    pub fn list_audible_senders(&self, listener: NodeId) -> Vec<NodeId> {
+        self.nodes.iter().map(|node| node.id).filter(|&id| self.is_in_reach(id, listener)).collect()
+    }
+
+    fn is_in_reach(&self, sender: NodeId, listener: NodeId) -> bool {
         let reach_m = self.nodes[to_index(sender)].radio_range_m;
-        let is_in_reach = |&id: &NodeId| {
-            id != sender && self.compute_distances_m(sender, id).iter().any(|&m| m < reach_m)
-        };
-        self.nodes.iter().map(|node| node.id).filter(is_in_reach).collect()
+        sender != listener
+            && self.compute_distances_m(sender, listener).iter().any(|&m| m < reach_m)
     }
 
     /// Returns the probability that a frame sent at `time`, in or near this step, is lost.

@@ -1,11 +1,14 @@
 //! The queues and the airtime of one network interface.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use rand::Rng;
 use trackmesh_types::Instant;
 
-use crate::{BackboneConfig, RadioConfig, random::draw_uniform};
+use crate::{
+    BackboneConfig, ChannelModel, RadioConfig, SharedChannel, channel::skip_busy_intervals,
+    random::draw_uniform,
+};
 
 const FRAME_OVERHEAD_BYTES: usize = 40;
 const RADIO_JITTER_SHARE: f64 = 0.4;
@@ -37,8 +40,10 @@ pub struct Transceiver {
     mtu_bytes: usize,
     queue_frames: usize,
     is_half_duplex: bool,
-    /// By direction, the end of the airtime of each queued frame in nanoseconds, ascending.
-    queues: [VecDeque<u64>; 2],
+    channel_model: ChannelModel,
+    /// By direction, the airtime of each queued frame in nanoseconds, ascending.
+    queues: [VecDeque<Range<u64>>; 2],
+    /// By direction.
     busy_until_ns: [u64; 2],
     counters: TransceiverCounters,
 }
@@ -52,6 +57,7 @@ impl Transceiver {
             mtu_bytes: config.mtu_bytes,
             queue_frames: config.queue_frames,
             is_half_duplex: true,
+            channel_model: config.channel,
             queues: Default::default(),
             busy_until_ns: [0; 2],
             counters: TransceiverCounters::default(),
@@ -70,24 +76,29 @@ impl Transceiver {
     }
 
     /// Queues a frame. Returns the start of its airtime, or `None` if it is dropped.
-    pub fn send(&mut self, now: Instant, payload_bytes: usize) -> Option<Instant> {
-        let [start, _] = self.reserve_airtime(SEND, now, payload_bytes)?;
+    /// A radio on a shared `channel` waits for a gap.
+    pub fn send(
+        &mut self,
+        now: Instant,
+        payload_bytes: usize,
+        channel: Option<SharedChannel>,
+    ) -> Option<Instant> {
+        let [start, _] = self.reserve_airtime(SEND, now, payload_bytes, channel)?;
         self.counters.sent_bytes += (payload_bytes + FRAME_OVERHEAD_BYTES) as u64;
         Some(start)
     }
 
     /// Queues a frame that was not lost. Returns its delivery time, or `None` if it is dropped.
     pub fn receive(&mut self, arrival: Instant, payload_bytes: usize) -> Option<Instant> {
-        let [_, end] = self.reserve_airtime(RECEIVE, arrival, payload_bytes)?;
+        let [_, end] = self.reserve_airtime(RECEIVE, arrival, payload_bytes, None)?;
         self.counters.received_bytes += (payload_bytes + FRAME_OVERHEAD_BYTES) as u64;
         Some(end)
     }
 
     /// Returns what [`receive`](Self::receive) would, if no other frame is queued before that call.
     pub fn predict_delivery(&self, arrival: Instant, payload_bytes: usize) -> Instant {
-        let busy_until_ns = self.busy_until_ns[if self.is_half_duplex { SEND } else { RECEIVE }];
-        let start_ns = arrival.0.saturating_mul(1_000).max(busy_until_ns);
-        to_instant(start_ns.saturating_add(self.compute_airtime_ns(payload_bytes)))
+        let airtime_ns = self.compute_airtime_ns(payload_bytes);
+        to_instant(self.find_start_ns(RECEIVE, arrival, airtime_ns).saturating_add(airtime_ns))
     }
 
     pub fn draw_delay(&self, rng: &mut impl Rng) -> Duration {
@@ -105,7 +116,7 @@ impl Transceiver {
 
     /// Returns when the depth of the send queue next falls, or `None` if the queue is empty.
     pub fn get_next_departure(&self, now: Instant) -> Option<Instant> {
-        self.queues[SEND].get(self.count_finished_frames(SEND, now)).map(|&ns| to_instant(ns))
+        self.queues[SEND].get(self.count_finished_frames(SEND, now)).map(|ns| to_instant(ns.end))
     }
 
     pub fn get_counters(&self) -> TransceiverCounters {
@@ -113,11 +124,24 @@ impl Transceiver {
     }
 
     fn count_finished_frames(&self, direction: usize, now: Instant) -> usize {
-        self.queues[direction].partition_point(|&end_ns| to_instant(end_ns) <= now)
+        self.queues[direction].partition_point(|ns| to_instant(ns.end) <= now)
     }
 
     fn compute_airtime_ns(&self, payload_bytes: usize) -> u64 {
         ((payload_bytes + FRAME_OVERHEAD_BYTES) as f64 * self.ns_per_byte).ceil() as u64
+    }
+
+    /// Returns when the interface itself is free for a frame.
+    fn find_start_ns(&self, direction: usize, now: Instant, airtime_ns: u64) -> u64 {
+        let earliest_ns = now.0.saturating_mul(1_000).max(self.busy_until_ns[direction]);
+        if !self.is_half_duplex {
+            earliest_ns
+        } else if direction == RECEIVE && self.channel_model == ChannelModel::Shared {
+            // A radio that waits for a gap can receive meanwhile.
+            skip_busy_intervals(earliest_ns, airtime_ns, self.queues[SEND].iter().cloned())
+        } else {
+            earliest_ns.max(self.busy_until_ns[1 - direction])
+        }
     }
 
     /// Returns the start and the end of the airtime.
@@ -126,21 +150,25 @@ impl Transceiver {
         direction: usize,
         now: Instant,
         payload_bytes: usize,
+        channel: Option<SharedChannel>,
     ) -> Option<[Instant; 2]> {
         let airtime_ns = self.compute_airtime_ns(payload_bytes);
         let queue = &mut self.queues[direction];
-        while queue.pop_front_if(|end_ns| to_instant(*end_ns) <= now).is_some() {}
+        while queue.pop_front_if(|ns| to_instant(ns.end) <= now).is_some() {}
         if payload_bytes > self.mtu_bytes || queue.len() >= self.queue_frames {
             self.counters.dropped_frames += 1;
             return None;
         }
-        let busy_until_ns =
-            &mut self.busy_until_ns[if self.is_half_duplex { SEND } else { direction }];
-        let start_ns = now.0.saturating_mul(1_000).max(*busy_until_ns);
-        *busy_until_ns = start_ns.saturating_add(airtime_ns);
-        queue.push_back(*busy_until_ns);
+        let mut start_ns = self.find_start_ns(direction, now, airtime_ns);
+        if let Some(channel) = channel {
+            let start_us = channel.reserve_gap(to_instant(start_ns).0, to_instant(airtime_ns).0);
+            start_ns = start_us.saturating_mul(1_000);
+        }
+        let end_ns = start_ns.saturating_add(airtime_ns);
+        self.busy_until_ns[direction] = end_ns;
+        self.queues[direction].push_back(start_ns..end_ns);
         self.counters.airtime_ns += airtime_ns;
-        Some([start_ns, *busy_until_ns].map(to_instant))
+        Some([start_ns, end_ns].map(to_instant))
     }
 }
 

@@ -3,6 +3,9 @@
 //! A window is no longer than the shortest link delay, so nothing that a host sends in a window
 //! arrives in it. Each host has its own events and random numbers, and frames are handed over in
 //! the order of their senders. The result therefore does not depend on the threads.
+//!
+//! Carrier sense acts without delay, so on a shared channel the hosts run one after another, in
+//! windows that are about as short as a frame.
 
 use rayon::prelude::*;
 use trackmesh_types::{Instant, NodeId};
@@ -52,7 +55,7 @@ impl Scheduler {
         let mut active: Vec<&mut Host> = (self.hosts.iter_mut().zip(&self.next_times))
             .filter_map(|(host, &next_time)| (next_time < end).then_some(host))
             .collect();
-        if active.len() < MIN_PARALLEL_HOSTS {
+        if active.len() < MIN_PARALLEL_HOSTS || environment.channel_table.is_some() {
             active.iter_mut().for_each(|host| host.run_until(end, environment));
         } else {
             active.par_iter_mut().for_each(|host| host.run_until(end, environment));

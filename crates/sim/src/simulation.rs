@@ -1,11 +1,11 @@
 //! The main loop, and the timeline of everything that is not an event of a single host.
 
-use std::{collections::BTreeSet, path::Path, time::Duration};
+use std::{collections::BTreeSet, path::Path, sync::atomic::AtomicU64, time::Duration};
 
 use anyhow::Context;
 use trackmesh_scenario::{
-    DiskState, FaultAction, LinkFaults, Network, PartitionClients, Scenario, Selector, Transceiver,
-    World,
+    ChannelModel, DiskState, FaultAction, LinkFaults, Network, PartitionClients, Scenario,
+    Selector, SharedChannel, Transceiver, World,
 };
 use trackmesh_types::{Instant, NodeId, NodeStatus, Role};
 use trackmesh_verify::recording::{
@@ -136,6 +136,11 @@ impl Simulation {
                 network,
                 link_faults: LinkFaults::default(),
                 world: World::new(scenario),
+                channel_table: (scenario.radio.channel == ChannelModel::Shared).then(|| {
+                    (0..SharedChannel::count_table_words(scenario))
+                        .map(|_| AtomicU64::new(0))
+                        .collect()
+                }),
                 lookahead: compute_lookahead(scenario),
             },
             clients: Clients::create(run_directory)?,
@@ -206,12 +211,11 @@ impl Simulation {
         self.environment.network.advance_to(step);
         self.environment.world.advance();
         self.scheduler.update_hosts(|host| {
-            let node = host.spec.id;
             if step > 0 {
-                let (cycle, usage) = (FIRST_CYCLE + u64::from(step - 1), host.links.take_usage());
-                host.log_entry(now, Entry::RadioUsage { node, cycle, usage });
+                let entries = host.links.take_usage(FIRST_CYCLE + u64::from(step - 1));
+                entries.into_iter().for_each(|entry| host.log_entry(now, entry));
             }
-            host.links.in_reach = self.environment.network.list_in_reach(node);
+            host.links.update_reach(&self.environment.network);
             host.schedule_event(now + FEED_DELAY, HostEvent::Scan);
         });
         self.timeline.insert((to_instant(f64::from(step + 1)), Action::BeginStep(step + 1)));
@@ -274,6 +278,9 @@ impl Simulation {
 }
 
 fn compute_lookahead(scenario: &Scenario) -> Duration {
+    if scenario.radio.channel == ChannelModel::Shared {
+        return MIN_LOOKAHEAD;
+    }
     let mut delay = Transceiver::new_radio(&scenario.radio).get_min_delay();
     if scenario.backbone.enabled {
         delay = delay.min(Transceiver::new_backbone(&scenario.backbone).get_min_delay());

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use trackmesh_scenario::Scenario;
+use trackmesh_scenario::{ChannelModel, Scenario};
 use trackmesh_sim::{
     Options,
     search::{RunResult, Search, generate_scenario, list_broken_promises},
@@ -47,7 +47,12 @@ fn small_keeps_every_promise() {
 
 #[test]
 fn a_seed_gives_the_same_report_on_any_number_of_threads() {
-    let (scenario, options) = (generate_scenario(3), Options::default());
+    [ChannelModel::Separate, ChannelModel::Shared].into_iter().for_each(assert_deterministic);
+}
+
+fn assert_deterministic(channel: ChannelModel) {
+    let (mut scenario, options) = (generate_scenario(3), Options::default());
+    scenario.radio.channel = channel;
     let runs = [(scenario.seed, 1), (scenario.seed, 3), (scenario.seed + 1, 1)];
     let [serial, parallel, other_seed] = runs.map(|(seed, thread_count)| {
         let directory = tempfile::tempdir().unwrap();

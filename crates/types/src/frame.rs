@@ -12,7 +12,9 @@ pub enum Interface {
 }
 
 /// The purpose of a frame, for the byte counters of the drivers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// New variants go last, because recordings number them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum FrameKind {
     /// A periodic broadcast. The receiver may read it at its next wake-up instead of waking for it.
     Beacon,

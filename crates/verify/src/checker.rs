@@ -233,6 +233,7 @@ impl Checker<'_> {
         let has_held = promises.list_tallies().iter().all(|(_, tally)| tally.has_held());
         Report {
             mode: history.manifest.mode,
+            channel: history.scenario.radio.channel,
             clustering: history.manifest.clustering,
             seed: history.scenario.seed,
             first_cycle: history.manifest.first_cycle,

@@ -1,6 +1,7 @@
 //! The content of `report.json`. A figure without samples is `null`.
 
 use serde::Serialize;
+use trackmesh_scenario::ChannelModel;
 use trackmesh_types::{ClusteringPolicy, Cycle, NodeId};
 
 use crate::{
@@ -13,6 +14,7 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Report {
     pub mode: Mode,
+    pub channel: ChannelModel,
     pub clustering: ClusteringPolicy,
     pub seed: u64,
     pub first_cycle: Cycle,

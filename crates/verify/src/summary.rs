@@ -89,7 +89,8 @@ impl Report {
                 &[
                     ("kB per cycle", resources.radio_bytes_per_cycle.map(to_kilobytes), 0),
                     ("control bytes per node", resources.control_bytes_per_node, 0),
-                    ("busiest share", resources.busiest_radio_share, 3),
+                    ("busiest radio", resources.busiest_radio_share, 3),
+                    ("busiest channel", resources.airtime.busiest_channel_share, 3),
                 ],
             ),
             (
@@ -139,7 +140,7 @@ impl Report {
         if self.mode == Mode::Simulated {
             writeln!(formatter, "Simulated time does not charge for computing.")?;
         }
-        writeln!(formatter, "Interference between separate pairs of radios is not modelled.")?;
+        writeln!(formatter, "{}", self.channel.get_description())?;
         writeln!(formatter, "track age p99: {} ms", times.p99)
     }
 }

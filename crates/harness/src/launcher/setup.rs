@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use trackmesh_runtime::{clock, daemon::raise_file_limit, keys, memory};
-use trackmesh_scenario::Scenario;
+use trackmesh_scenario::{ChannelModel, Scenario};
 use trackmesh_types::UnixTime;
 use trackmesh_verify::recording::{self, Entry, Manifest, Mode};
 
@@ -161,6 +161,10 @@ fn build_plan(options: &RunOptions) -> anyhow::Result<(Plan, UdpSocket)> {
         Some(share) => {
             let (host_index, host_count) = (share.host_index, share.hosts.len());
             ensure!(host_index < host_count, "--host-index {host_index} is not below {host_count}");
+            ensure!(
+                host_count == 1 || options.scenario.radio.channel == ChannelModel::Separate,
+                "radio.channel = \"shared\" needs all nodes on one host, but --hosts names {host_count}"
+            );
             let placement = Placement { hosts: share.hosts.clone(), host_index };
             let socket = placement.reserve_ports(node_count)?;
             (placement, socket, path::absolute(&share.key_file)?)
@@ -192,6 +196,7 @@ fn clear_directories(plan: &Plan, options: &RunOptions) -> anyhow::Result<()> {
     recording::prepare_run_directory(&plan.run_directory)?;
     disks::remove_disks(plan)?;
     File::create(plan.get_log_file())?;
+    let _ = fs::remove_file(plan.get_channel_file());
     if options.share.is_none() {
         let _ = fs::remove_file(&plan.key_file);
         keys::create_key_file(&plan.key_file)?;

@@ -4,14 +4,18 @@
 //! datagram at once with its arrival time in front. The receiver holds it until then, reserves its
 //! own airtime, and delivers it when that ends. All times here are scenario times.
 
+mod channel_table;
+
 use std::{
     cmp::Reverse,
     collections::{BinaryHeap, VecDeque},
     net::UdpSocket,
     os::fd::{AsFd, BorrowedFd},
+    path::Path,
     time::Duration,
 };
 
+use anyhow::Context;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use trackmesh_runtime::{
@@ -19,10 +23,11 @@ use trackmesh_runtime::{
     link::ReceivedFrame,
     socket::{BatchReceiver, bind_socket},
 };
-use trackmesh_scenario::{LinkFaults, Network, Scenario, Transceiver};
-use trackmesh_types::{Frame, Instant, Interface, NodeId};
-use trackmesh_verify::recording::RadioUsage;
+use trackmesh_scenario::{ChannelModel, LinkFaults, Network, Scenario, SharedChannel, Transceiver};
+use trackmesh_types::{Cycle, Frame, Instant, Interface, NodeId};
+use trackmesh_verify::recording::{Entry, RadioMeter};
 
+use self::channel_table::ChannelTable;
 use crate::plan::{Placement, Port};
 
 /// One byte for the interface, and the arrival time in microseconds as a little-endian `u64`.
@@ -54,6 +59,9 @@ pub struct Emulator {
     placement: Placement,
     network: Network,
     in_reach: Vec<NodeId>,
+    audible_senders: Vec<NodeId>,
+    /// `None` with separate channels.
+    channel_table: Option<ChannelTable>,
     pub link_faults: LinkFaults,
     /// Deferrable frames cause wake-ups like all others.
     pub is_deferrable_urgent: bool,
@@ -69,8 +77,7 @@ pub struct Emulator {
     min_delay: Duration,
     last_read_time: Instant,
     received_count: u64,
-    usage: RadioUsage,
-    reported_airtime_ns: u64,
+    meter: RadioMeter,
 }
 
 impl Emulator {
@@ -78,6 +85,7 @@ impl Emulator {
         id: NodeId,
         scenario: &Scenario,
         placement: &Placement,
+        channel_file: &Path,
         start_time: Instant,
     ) -> anyhow::Result<Self> {
         let (radio, backbone) = (&scenario.radio, &scenario.backbone);
@@ -90,10 +98,16 @@ impl Emulator {
         let mut network = Network::with_focus(scenario, Some(id));
         network.advance_to((start_time.0 / 1_000_000) as u32);
         let seed = generate_random_bytes()?[..16].try_into()?;
+        let channel_table = (radio.channel == ChannelModel::Shared)
+            .then(|| ChannelTable::open(channel_file, SharedChannel::count_table_words(scenario)))
+            .transpose()
+            .with_context(|| format!("cannot map {}", channel_file.display()))?;
         Ok(Self {
             id,
             placement: placement.clone(),
             in_reach: network.list_in_reach(id),
+            audible_senders: network.list_audible_senders(id),
+            channel_table,
             network,
             link_faults: LinkFaults::default(),
             is_deferrable_urgent: false,
@@ -108,8 +122,7 @@ impl Emulator {
             start_time,
             last_read_time: Instant(0),
             received_count: 0,
-            usage: RadioUsage::default(),
-            reported_airtime_ns: 0,
+            meter: RadioMeter::default(),
         })
     }
 
@@ -121,6 +134,7 @@ impl Emulator {
         if step > self.network.get_step() {
             self.network.advance_to(step);
             self.in_reach = self.network.list_in_reach(self.id);
+            self.audible_senders = self.network.list_audible_senders(self.id);
         }
     }
 
@@ -162,10 +176,19 @@ impl Emulator {
         channel.reserve_arrivals(now);
         let transceiver = &mut channel.transceiver;
         let previous_sent_bytes = transceiver.get_counters().sent_bytes;
-        let Some(departure) = transceiver.send(now, frame.bytes.len()) else { return };
+        let table = self.channel_table.as_ref().filter(|_| frame.interface == Interface::Radio);
+        let shared_channel = table.map(|table| SharedChannel {
+            table: table.get_words(),
+            node_count: self.network.get_nodes().len(),
+            sender: self.id,
+            audible_senders: &self.audible_senders,
+        });
+        let Some(departure) = transceiver.send(now, frame.bytes.len(), shared_channel) else {
+            return;
+        };
         if frame.interface == Interface::Radio {
             let bytes_on_air = transceiver.get_counters().sent_bytes - previous_sent_bytes;
-            self.usage.add_sent_frame(frame.kind, bytes_on_air as usize);
+            self.meter.add_sent_frame(frame.kind, bytes_on_air);
         }
         let port = if frame.kind.is_deferrable() { Port::Deferrable } else { Port::Main };
         let mut datagram = [&[frame.interface as u8; HEADER_BYTES], &frame.bytes[..]].concat();
@@ -204,11 +227,9 @@ impl Emulator {
     }
 
     /// Returns what the radio did since the last call.
-    pub fn take_usage(&mut self) -> RadioUsage {
+    pub fn take_usage(&mut self, cycle: Cycle) -> [Entry; 2] {
         let airtime_ns = self.channels[0].transceiver.get_counters().airtime_ns;
-        let previous_ns = std::mem::replace(&mut self.reported_airtime_ns, airtime_ns);
-        let airtime_s = (airtime_ns - previous_ns) as f32 / 1e9;
-        RadioUsage { airtime_s, ..std::mem::take(&mut self.usage) }
+        self.meter.take_entries(self.id, cycle, airtime_ns)
     }
 }
 

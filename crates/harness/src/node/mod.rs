@@ -32,7 +32,8 @@ use crate::{
 pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Result<()> {
     let _span = tracing::info_span!("node", id = id.0).entered();
     let scenario = &plan.network;
-    let emulator = Emulator::bind(id, scenario, &plan.placement, Instant((start_s * 1e6) as u64))?;
+    let start = Instant((start_s * 1e6) as u64);
+    let emulator = Emulator::bind(id, scenario, &plan.placement, &plan.get_channel_file(), start)?;
     let network = emulator.get_network();
     let role = network.get_node(id).context("the scenario lacks this node")?.role;
     let is_root = role == Role::Root;

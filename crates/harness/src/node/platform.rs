@@ -113,8 +113,10 @@ impl EmulatedPlatform {
         let cycle = self.schedule.get_schedule().first_cycle + step.into();
         let (cpu_s, peak_rss_bytes) = (usage.cpu_s, usage.peak_rss_bytes);
         self.events.append_entry(Entry::ProcessUsage { node, cpu_s, peak_rss_bytes });
-        let radio_usage = self.emulator.take_usage();
-        self.events.append_entry(Entry::RadioUsage { node, cycle, usage: radio_usage });
+        self.emulator
+            .take_usage(cycle)
+            .into_iter()
+            .for_each(|entry| self.events.append_entry(entry));
         self.events.flush_events()?;
         let relayed_bytes = status.counters.get("relayed_bytes").copied().unwrap_or(0);
         let replica_state = status.replica.as_ref().map(|replica| replica.state);

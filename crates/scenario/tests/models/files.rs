@@ -103,7 +103,7 @@ proptest! {
 
     #[test]
     fn mutated_files_never_panic(edits in prop::collection::vec((any::<usize>(), any::<u8>()), 1..4)) {
-        let mut bytes = SHIPPED_SCENARIOS[7].1.as_bytes().to_vec();
+        let mut bytes = SHIPPED_SCENARIOS[10].1.as_bytes().to_vec();
         for (offset, byte) in edits {
             let index = offset % bytes.len();
             bytes[index] = byte;

@@ -1,5 +1,6 @@
 //! Tests the scenario format, and each model against its stated statistics.
 
+mod channel;
 mod digests;
 mod faults;
 mod field_sensors;

@@ -32,7 +32,7 @@ fn count_delivered_frames(routes: &[&[usize]]) -> usize {
                 None
             }
             Event::Ready => {
-                radio.send(now, PAYLOAD_BYTES).map(|t| (t, Event::Arrival, &route[1..]))
+                radio.send(now, PAYLOAD_BYTES, None).map(|t| (t, Event::Arrival, &route[1..]))
             }
             Event::Arrival => radio.receive(now, PAYLOAD_BYTES).map(|t| (t, Event::Ready, route)),
         };
@@ -69,8 +69,8 @@ fn many_senders_into_one_radio_share_the_rate() {
 fn the_queue_is_bounded_and_idle_airtime_is_not_saved() {
     let mut radio = Transceiver::new_radio(&RadioConfig::default());
     let now = Instant(9_000_000);
-    assert_eq!(radio.send(now, 1201), None);
-    let starts: Vec<_> = (0..300).filter_map(|_| radio.send(now, PAYLOAD_BYTES)).collect();
+    assert_eq!(radio.send(now, 1201, None), None);
+    let starts: Vec<_> = (0..300).filter_map(|_| radio.send(now, PAYLOAD_BYTES, None)).collect();
     assert_eq!(starts, (0..256).map(|index| Instant(now.0 + 800 * index)).collect::<Vec<_>>());
     assert_eq!(radio.get_next_departure(now), Some(starts[1]));
     assert_eq!([now, starts[6]].map(|time| radio.get_send_queue_depth(time)), [256, 250]);
@@ -83,7 +83,7 @@ fn the_queue_is_bounded_and_idle_airtime_is_not_saved() {
 #[test]
 fn the_backbone_is_full_duplex() {
     let mut backbone = Transceiver::new_backbone(&BackboneConfig::default());
-    assert_eq!(backbone.send(Instant(0), PAYLOAD_BYTES), Some(Instant(0)));
+    assert_eq!(backbone.send(Instant(0), PAYLOAD_BYTES, None), Some(Instant(0)));
     assert_eq!(backbone.receive(Instant(0), PAYLOAD_BYTES), Some(Instant(8)));
 }
 

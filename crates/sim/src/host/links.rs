@@ -1,13 +1,11 @@
 //! The radio and the backbone interface of a host.
 
-use std::time::Duration;
-
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use rand::Rng;
-use trackmesh_scenario::{Scenario, Transceiver};
-use trackmesh_types::{Frame, Instant, Interface, NodeId};
-use trackmesh_verify::recording::RadioUsage;
+use trackmesh_scenario::{Network, Scenario, SharedChannel, Transceiver};
+use trackmesh_types::{Cycle, Frame, FrameKind, Instant, Interface, NodeId};
+use trackmesh_verify::recording::{Entry, RadioMeter};
 
 use super::Environment;
 
@@ -29,10 +27,10 @@ pub(crate) struct Links {
     pub radio: Transceiver,
     backbone: Transceiver,
     /// The nodes that a broadcast can reach in this step.
-    pub in_reach: Vec<NodeId>,
+    in_reach: Vec<NodeId>,
+    audible_senders: Vec<NodeId>,
     pub outbox: Vec<Transmission>,
-    usage: RadioUsage,
-    reported_airtime_ns: u64,
+    meter: RadioMeter,
 }
 
 impl Links {
@@ -42,10 +40,15 @@ impl Links {
             radio: Transceiver::new_radio(&scenario.radio),
             backbone: Transceiver::new_backbone(&scenario.backbone),
             in_reach: Vec::new(),
+            audible_senders: Vec::new(),
             outbox: Vec::new(),
-            usage: RadioUsage::default(),
-            reported_airtime_ns: 0,
+            meter: RadioMeter::default(),
         }
+    }
+
+    pub fn update_reach(&mut self, network: &Network) {
+        self.in_reach = network.list_in_reach(self.id);
+        self.audible_senders = network.list_audible_senders(self.id);
     }
 
     pub fn get_transceiver(&mut self, interface: Interface) -> &mut Transceiver {
@@ -63,10 +66,11 @@ impl Links {
         rng: &mut impl Rng,
     ) {
         let Frame { interface, receiver, kind, bytes } = frame;
-        let sent_bytes_before = self.radio.get_counters().sent_bytes;
-        let Some(start) = self.get_transceiver(interface).send(now, bytes.len()) else { return };
-        let bytes_on_air = self.radio.get_counters().sent_bytes - sent_bytes_before;
-        self.usage.add_sent_frame(kind, bytes_on_air as usize);
+        let start = match interface {
+            Interface::Radio => self.send_on_radio(now, kind, bytes.len(), environment),
+            Interface::Backbone => self.backbone.send(now, bytes.len(), None),
+        };
+        let Some(start) = start else { return };
 
         let Environment { network, link_faults, lookahead, scenario, .. } = environment;
         let transceiver = if interface == Interface::Radio { &self.radio } else { &self.backbone };
@@ -95,10 +99,27 @@ impl Links {
         }
     }
 
+    fn send_on_radio(
+        &mut self,
+        now: Instant,
+        kind: FrameKind,
+        payload_bytes: usize,
+        environment: &Environment,
+    ) -> Option<Instant> {
+        let channel = environment.channel_table.as_deref().map(|table| SharedChannel {
+            table,
+            node_count: environment.network.get_nodes().len(),
+            sender: self.id,
+            audible_senders: &self.audible_senders,
+        });
+        let sent_bytes_before = self.radio.get_counters().sent_bytes;
+        let start = self.radio.send(now, payload_bytes, channel)?;
+        self.meter.add_sent_frame(kind, self.radio.get_counters().sent_bytes - sent_bytes_before);
+        Some(start)
+    }
+
     /// Returns the use of the radio since the last call.
-    pub fn take_usage(&mut self) -> RadioUsage {
-        let airtime_ns = self.radio.get_counters().airtime_ns;
-        let new_ns = airtime_ns - std::mem::replace(&mut self.reported_airtime_ns, airtime_ns);
-        RadioUsage { airtime_s: new_ns as f32 / 1e9, ..std::mem::take(&mut self.usage) }
+    pub fn take_usage(&mut self, cycle: Cycle) -> [Entry; 2] {
+        self.meter.take_entries(self.id, cycle, self.radio.get_counters().airtime_ns)
     }
 }

@@ -8,6 +8,7 @@ mod stopwatch;
 
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
+    sync::atomic::AtomicU64,
     time::Duration,
 };
 
@@ -43,6 +44,8 @@ pub(crate) struct Environment {
     pub network: Network,
     pub link_faults: LinkFaults,
     pub world: World,
+    /// The reservations of a shared channel. Hosts write to it within a window.
+    pub channel_table: Option<Box<[AtomicU64]>>,
     /// No frame arrives sooner than this after it was sent.
     pub lookahead: Duration,
 }

@@ -1,5 +1,5 @@
 //! Adds to a base scenario what tests identity over long times: manoeuvres, groups that drift out
-//! of reach, and long faults.
+//! of reach, and long faults. Also draws the channel model.
 //!
 //! These draws have their own random stream, so each can be switched off in the saved scenario
 //! without changing the rest.
@@ -9,7 +9,7 @@ use std::f64::consts::TAU;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use trackmesh_scenario::{
-    ActionKind, Area, FaultConfig, RadarGroup, Scenario, Selector, TargetGroup,
+    ActionKind, Area, ChannelModel, FaultConfig, RadarGroup, Scenario, Selector, TargetGroup,
 };
 use trackmesh_types::Domain;
 
@@ -31,6 +31,9 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     }
     if rng.random_bool(0.5) {
         scenario.targets.iter_mut().for_each(|group| add_manoeuvres(group, rng));
+    }
+    if rng.random_bool(0.5) {
+        scenario.radio.channel = ChannelModel::Shared;
     }
     scenario
 }

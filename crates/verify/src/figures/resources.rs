@@ -5,7 +5,11 @@ use std::{collections::BTreeMap, ops::Range};
 use serde::Serialize;
 use trackmesh_types::{Cycle, NodeId};
 
-use super::{Distribution, Percentiles, compute_ratio};
+use super::{
+    Distribution, Percentiles,
+    airtime::{AirtimeFigures, AirtimeLog},
+    compute_ratio,
+};
 use crate::{
     history::{History, Step},
     recording::{Entry, Stage},
@@ -18,6 +22,8 @@ pub struct ResourceFigures {
     pub control_bytes_per_node: Option<f64>,
     pub busiest_radio_share: Option<f64>,
     pub busiest_radio: Option<NodeId>,
+    #[serde(flatten)]
+    pub airtime: AirtimeFigures,
     pub cpu_cores: Option<f64>,
     /// The part of `cpu_cores` that the root replicas use.
     pub root_cpu_cores: Option<f64>,
@@ -50,12 +56,13 @@ pub struct ResourceLog {
     nodes: BTreeMap<NodeId, NodeUsage>,
     steps: BTreeMap<Step, StepUsage>,
     stages: BTreeMap<Stage, Distribution>,
+    airtime: AirtimeLog,
 }
 
 impl ResourceLog {
     pub fn new(measured_steps: Range<Step>) -> Self {
-        let (nodes, steps, stages) = Default::default();
-        Self { measured_steps, nodes, steps, stages }
+        let (nodes, steps, stages, airtime) = Default::default();
+        Self { measured_steps, nodes, steps, stages, airtime }
     }
 
     pub fn add_entry(&mut self, first_cycle: Cycle, time_s: f64, entry: &Entry) {
@@ -72,10 +79,17 @@ impl ResourceLog {
                 let control_bytes = u64::from(usage.beacon_bytes) + u64::from(usage.control_bytes);
                 let step_usage = self.steps.entry(step).or_default();
                 step_usage.control_bytes += control_bytes;
-                step_usage.radio_bytes += control_bytes + u64::from(usage.data_bytes);
+                let sent_bytes = control_bytes + u64::from(usage.data_bytes);
+                step_usage.radio_bytes += sent_bytes;
                 if is_measured(&step) {
+                    self.airtime.add_sent_bytes(step, node, sent_bytes);
                     self.nodes.entry(node).or_default().airtime_s += f64::from(usage.airtime_s);
                 }
+            }
+            Entry::RadioFrames { cycle, ref totals, .. }
+                if to_step(cycle).filter(is_measured).is_some() =>
+            {
+                self.airtime.add_totals(totals);
             }
             Entry::ProcessUsage { node, cpu_s, peak_rss_bytes } => {
                 let (usage, step) = (self.nodes.entry(node).or_default(), time_s as Step);
@@ -121,6 +135,7 @@ impl ResourceLog {
             ),
             busiest_radio_share: busiest.and_then(|(_, usage)| per_cycle(usage.airtime_s)),
             busiest_radio: busiest.map(|(&node, _)| node),
+            airtime: self.airtime.compute_figures(&history.scenario, step_count),
             cpu_cores: per_cycle(root_cpu_s + radar_cpu_s).filter(|&cores| cores > 0.0),
             root_cpu_cores: per_cycle(root_cpu_s).filter(|&cores| cores > 0.0),
             radar_peak_rss_mb: radars

@@ -147,7 +147,10 @@ impl Loader {
             | Entry::RootInput { .. }
             | Entry::Stage { .. } => {}
             Entry::FeedStarted => {}
-            Entry::RadioUsage { .. } | Entry::ProcessUsage { .. } | Entry::ArchiveSize { .. } => {
+            Entry::RadioUsage { .. }
+            | Entry::RadioFrames { .. }
+            | Entry::ProcessUsage { .. }
+            | Entry::ArchiveSize { .. } => {
                 history.resources.add_entry(history.manifest.first_cycle, time_s, &entry);
             }
         }

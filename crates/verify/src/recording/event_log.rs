@@ -1,6 +1,7 @@
 //! What the drivers observe beneath the node logic.
 
 use std::{
+    collections::BTreeMap,
     fs::File,
     io::{self, Write},
     path::Path,
@@ -10,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use trackmesh_types::{BiasEstimate, Boot, Cycle, EndedTrack, FrameKind, NodeId, Scope, UnixTime};
 
 use super::{
-    PictureDigest,
+    FrameTotals, PictureDigest,
     framing::{self, FrameReader},
 };
 
@@ -157,6 +158,12 @@ pub enum Entry {
         cycle: Cycle,
         track_count: u32,
     },
+    /// Divides the bytes of `RadioUsage` by purpose.
+    RadioFrames {
+        node: NodeId,
+        cycle: Cycle,
+        totals: BTreeMap<FrameKind, FrameTotals>,
+    },
 }
 
 /// One occurrence of a fault of the scenario.
@@ -201,18 +208,6 @@ pub struct RadioUsage {
     pub data_bytes: u32,
     /// The time that the radio spent sending and receiving.
     pub airtime_s: f32,
-}
-
-impl RadioUsage {
-    /// Counts one sent frame. `bytes_on_air` includes the overhead of the frame.
-    pub fn add_sent_frame(&mut self, kind: FrameKind, bytes_on_air: usize) {
-        let counter = match kind {
-            FrameKind::Beacon => &mut self.beacon_bytes,
-            FrameKind::Control => &mut self.control_bytes,
-            FrameKind::Data | FrameKind::Ack => &mut self.data_bytes,
-        };
-        *counter = counter.saturating_add(bytes_on_air as u32);
-    }
 }
 
 /// Writes one file of records. What has been flushed survives SIGKILL of the process.

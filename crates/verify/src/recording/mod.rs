@@ -14,12 +14,14 @@ mod event_log;
 mod framing;
 mod manifest;
 mod picture_log;
+mod radio_meter;
 mod recorder;
 
 pub use digest::PictureDigest;
 pub use event_log::*;
 pub use manifest::*;
 pub use picture_log::PictureStore;
+pub use radio_meter::{FrameTotals, RadioMeter};
 pub use recorder::{BackgroundRecorder, PictureRecorder, Receipt};
 
 /// The version of every file in a run directory.

@@ -1,7 +1,7 @@
 //! Figures of runs that are small enough to compute by hand.
 
 use trackmesh_types::{EndReason, EndedTrack, Source, TrackId};
-use trackmesh_verify::recording::{Entry, RadioUsage};
+use trackmesh_verify::recording::{Entry, FrameTotals, RadioUsage};
 
 use crate::{defects::add_duplicate, ideal::*};
 
@@ -86,10 +86,12 @@ fn resource_figures_leave_out_the_warmup() {
     let mut run = make_run();
     let (node, root) = (HEADS[0], ROOTS[0]);
     let usage = RadioUsage { beacon_bytes: 30, control_bytes: 50, data_bytes: 920, airtime_s: 0.5 };
+    let totals = [(trackmesh_types::FrameKind::Beacon, FrameTotals { frame_count: 2, bytes: 30 })];
     for step in [5, 12, 13] {
         let (time_s, cycle) = (step as f64 + 0.5, to_cycle(step));
         run.events.extend([
             (time_s, Entry::RadioUsage { node, cycle, usage }),
+            (time_s, Entry::RadioFrames { node, cycle, totals: totals.into() }),
             (time_s, Entry::ProcessUsage { node, cpu_s: 0.25, peak_rss_bytes: 8_000_000 }),
             (time_s, Entry::RootInput { node: root, cycle, is_global: true, track_count: 30 }),
         ]);
@@ -104,6 +106,9 @@ fn resource_figures_leave_out_the_warmup() {
     assert_eq!(resources.radio_bytes_per_cycle, Some(200.0));
     assert_eq!(resources.control_bytes_per_node, Some(160.0 / 80.0));
     assert_eq!(resources.busiest_radio_share, Some(0.1));
+    assert_eq!(resources.airtime.busiest_channel_share, Some(200.0 / 1.25e6));
+    let beacons = resources.airtime.on_air_per_cycle[&trackmesh_types::FrameKind::Beacon];
+    assert_eq!((beacons.frames, beacons.bytes), (0.4, 6.0));
     assert_eq!((resources.cpu_cores, resources.radar_peak_rss_mb), (Some(0.05), Some(8.0)));
     assert_eq!(resources.disk_bytes_per_track, Some(5.0));
     assert_eq!(report.root_input_per_target, Some(1.5));

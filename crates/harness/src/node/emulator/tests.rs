@@ -15,8 +15,13 @@ const AIRTIME_US: u64 = 1_000;
 
 /// Node 1 is a root, and nodes 2 to 4 are radars in reach of it and of each other.
 fn bind_emulators(loss: f64) -> ([Emulator; NODE_COUNT], UdpSocket) {
+    bind_emulators_with(&format!("loss = {loss}"))
+}
+
+fn bind_emulators_with(radio_keys: &str) -> ([Emulator; NODE_COUNT], UdpSocket) {
+    let channel_file = tempfile::NamedTempFile::new().unwrap();
     let text = format!(
-        "[radio]\nloss = {loss}\noutage_share = 0\nrate_mbit_s = 1\nqueue_frames = 100\n\
+        "[radio]\n{radio_keys}\noutage_share = 0\nrate_mbit_s = 1\nqueue_frames = 100\n\
          [[roots]]\nposition_km = [0, 0]\n\
          [[radars]]\nkind = 'boat'\ncount = 3\narea_km = [0, 0, 1, 1]\nspeed_mps = [0, 0]"
     );
@@ -24,7 +29,8 @@ fn bind_emulators(loss: f64) -> ([Emulator; NODE_COUNT], UdpSocket) {
     let (placement, reservation) = Placement::reserve_loopback(NODE_COUNT).unwrap();
     let bind = |index: usize| {
         let id = NodeId(index as u16 + 1);
-        let mut emulator = Emulator::bind(id, &scenario, &placement, Instant(0)).unwrap();
+        let mut emulator =
+            Emulator::bind(id, &scenario, &placement, channel_file.path(), Instant(0)).unwrap();
         emulator.rng = Pcg64Mcg::seed_from_u64(index as u64);
         emulator
     };
@@ -66,6 +72,18 @@ fn many_senders_cannot_beat_the_rate_of_one_receiver() {
     let times_us = list_delivery_times_us(&mut root);
     assert_eq!(times_us.len(), 90);
     assert!(times_us.windows(2).all(|pair| pair[1] - pair[0] >= AIRTIME_US));
+}
+
+#[test]
+fn separate_pairs_take_turns_only_on_a_shared_channel() {
+    for (channel, is_expected_to_wait) in [("separate", false), ("shared", true)] {
+        let ([_root, mut first, mut second, mut receiver], _reservation) =
+            bind_emulators_with(&format!("loss = 0\nchannel = '{channel}'"));
+        send_frames(&mut first, 0, Some(1), 50);
+        send_frames(&mut second, 0, Some(4), 1);
+        let [time_us] = list_delivery_times_us(&mut receiver)[..] else { panic!("expected one") };
+        assert_eq!(time_us > 51 * AIRTIME_US, is_expected_to_wait, "{channel}: {time_us}");
+    }
 }
 
 #[test]
@@ -117,7 +135,7 @@ fn a_focused_network_has_the_links_of_the_whole_one() {
                 let compute_loss =
                     |to| network.compute_loss(Interface::Radio, id, to, time, &faults);
                 let losses: Vec<_> = (1..=605).map(NodeId).map(compute_loss).collect();
-                (network.list_in_reach(id), losses)
+                (network.list_in_reach(id), network.list_audible_senders(id), losses)
             });
             assert_eq!(actual, expected);
         }

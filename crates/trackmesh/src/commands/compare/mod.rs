@@ -61,7 +61,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     let path = output_directory.join("comparison.svg");
     plot::write_plot(&path, &title, &runs)
         .with_context(|| format!("cannot write {}", path.display()))?;
-    println!("\n{title}. Interference between separate pairs of radios is not modelled.");
+    let channel = trackmesh_scenario::Scenario::load(&arguments.scenario)?.radio.channel;
+    println!("\n{title}. {}", channel.get_description());
     println!("Plot: {}", path.display());
     Ok(Outcome::Success)
 }
