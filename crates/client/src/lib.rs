@@ -16,10 +16,12 @@ mod client;
 mod driver;
 mod failover;
 mod http;
+mod load;
 mod query;
 
 pub use client::{Client, ClientConfig, Update};
 pub use failover::{Failover, Route};
 pub use http::{ClientError, is_unencrypted_remote};
+pub use load::{LoadGenerator, LoadResult, LoadStream};
 pub use query::NodeClient;
 pub use trackmesh_wire::stream::Announcement;

@@ -1,4 +1,4 @@
-//! `watch`, `status`, `export` and plain requests against a running `up`.
+//! `watch`, `status`, `load`, `export` and plain requests against a running `up`.
 
 mod common;
 
@@ -33,6 +33,10 @@ fn watch_status_and_export_agree_about_a_running_network() {
     wait_until("status lists the fleet without an alarm", || {
         run("status run").ok().filter(|report| report.contains("4 radars and"))
     });
+
+    let report = run("load run --clients 30 --square-km 5 --duration-s 4 --threads 1").unwrap();
+    assert!(report.contains("further clients, geojson"), "{report}");
+    assert!(report.contains("; 0 streams failed") && !report.contains(" 0.000 MB/s"), "{report}");
 
     let (cycle, tracks) = (&picture["cycle"], picture["tracks"].as_array().unwrap());
     let export = |options: &str| {

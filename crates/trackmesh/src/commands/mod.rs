@@ -7,6 +7,7 @@ mod export;
 mod export_range;
 mod fleet;
 mod keygen;
+mod load;
 mod output;
 mod publish;
 mod radar;
@@ -41,6 +42,8 @@ pub enum Command {
     Export(export::Arguments),
     /// Send the live picture to a display as ASTERIX CAT062 or Cursor on Target
     Publish(publish::Arguments),
+    /// Open many streams to one node, and measure the delay of a healthy client; exits 1 if one fails
+    Load(load::Arguments),
     /// Run a scenario in one process on virtual time; exits 1 if a promise broke
     Simulate(simulate::Arguments),
     /// Simulate many seeds of one scenario, or of random ones with faults; exits 1 if a promise broke
@@ -84,6 +87,7 @@ impl Command {
             Self::Roster(arguments) => roster::run(arguments),
             Self::Validate(arguments) => validate::run(arguments),
             Self::Watch(arguments) => watch::run(arguments),
+            Self::Load(arguments) => load::run(arguments),
             Self::Status(arguments) => status::run(arguments),
             Self::Export(arguments) => export::run(arguments),
             Self::Simulate(arguments) => simulate::run(arguments),
