@@ -3,7 +3,11 @@
 use std::{io, net::IpAddr, path::Path, sync::Arc, time::Duration};
 
 use axum::Router;
-use hyper::server::conn::http1;
+use hyper::{
+    Request,
+    server::conn::http1,
+    service::{Service, service_fn},
+};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
@@ -33,6 +37,12 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// The content type of the first record of a TLS connection (RFC 8446, section 5.1).
 const TLS_HANDSHAKE_RECORD: u8 = 22;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// The connection of a request, as an extension of it.
+#[derive(Clone)]
+pub struct Connection {
+    pub peer: IpAddr,
+}
 
 pub fn load_tls_acceptor(config: &TlsConfig) -> Result<TlsAcceptor, StartError> {
     let describe = |path: &Path, reason: String| StartError::Tls { path: path.into(), reason };
@@ -96,15 +106,16 @@ async fn serve_socket(
     socket.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
     limit_send_backlog(&socket)?;
-    let Some(tls) = tls else { return serve_http(socket, router).await };
+    let connection = Connection { peer: socket.peer_addr()?.ip() };
+    let Some(tls) = tls else { return serve_http(socket, connection, router).await };
     let mut first_byte = [0];
     timeout(REQUEST_TIMEOUT, socket.peek(&mut first_byte)).await??;
     if first_byte != [TLS_HANDSHAKE_RECORD] {
         let refuse =
             async || ApiError::from_bad_request("this node serves only HTTPS; use https://");
-        return serve_http(socket, Router::new().fallback(refuse)).await;
+        return serve_http(socket, connection, Router::new().fallback(refuse)).await;
     }
-    serve_http(timeout(REQUEST_TIMEOUT, tls.accept(socket)).await??, router).await
+    serve_http(timeout(REQUEST_TIMEOUT, tls.accept(socket)).await??, connection, router).await
 }
 
 /// Makes a slow client skip pictures instead of queueing them, and disconnects a stuck one.
@@ -119,13 +130,19 @@ fn limit_send_backlog(socket: &TcpStream) -> io::Result<()> {
 
 async fn serve_http(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    connection: Connection,
     router: Router,
 ) -> io::Result<()> {
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request: Request<_>| {
+        request.extensions_mut().insert(connection.clone());
+        router.call(request)
+    });
     http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(REQUEST_TIMEOUT)
         .max_buf_size(MAX_BUFFER_BYTES)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+        .serve_connection(TokioIo::new(stream), service)
         .await
         .map_err(io::Error::other)
 }

@@ -3,7 +3,6 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     io,
-    ops::RangeInclusive,
     sync::{
         Arc, Mutex, MutexGuard, PoisonError,
         atomic::{AtomicU64, Ordering},
@@ -14,14 +13,15 @@ use std::{
 use bytes::Bytes;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch},
-    time::{Instant, sleep, timeout},
+    time::{Instant, timeout},
 };
-use trackmesh_types::{ChangeLog, Changes, Cycle, MAX_SKIPPED_CYCLES, NodeStatus, Picture, Scope};
+use trackmesh_types::{Cycle, MAX_SKIPPED_CYCLES, NodeStatus, Picture, Scope};
 
 use crate::{
     ApiConfig, History, NodeRequest, StatusReply,
     area::{Area, covers_area, unite_areas},
     error::ApiError,
+    scopes::ScopeHistory,
     snapshot::{Format, Snapshot, View},
 };
 
@@ -30,9 +30,6 @@ const RECENT_PICTURE_COUNT: usize = 3;
 const SUBSCRIBE_INTERVAL: Duration = Duration::from_millis(700);
 const READ_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long a client with `after` waits for the archive to get the pictures that it skipped.
-const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(1);
-const ARCHIVE_RETRY_INTERVAL: Duration = Duration::from_millis(25);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// Text encoding and archive reads get this many threads, so that they cannot delay the streams.
 const MAX_SLOW_JOBS: usize = 4;
@@ -43,30 +40,17 @@ const MAX_BUFFERED_KIB: usize = 1 << 20;
 pub struct Hub {
     pub config: ApiConfig,
     pub history: Option<Arc<dyn History>>,
-    send_request: Box<dyn Fn(NodeRequest) + Send + Sync>,
+    pub scopes: Mutex<ScopeHistory>,
+    /// Held while changes are read from the archive for the node.
+    pub restore_mutex: tokio::sync::Mutex<()>,
+    request_sender: Box<dyn Fn(NodeRequest) + Send + Sync>,
     newest: watch::Sender<Option<Arc<Snapshot>>>,
-    past: Mutex<Past>,
+    recent_pictures: Mutex<VecDeque<Arc<Picture>>>,
     next_request_id: AtomicU64,
     pending_reads: Mutex<BTreeMap<u64, watch::Sender<Option<Arc<Snapshot>>>>>,
     subscriptions: Mutex<Subscriptions>,
     slow_job_permits: Arc<Semaphore>,
     buffer_permits: Arc<Semaphore>,
-}
-
-#[derive(Default)]
-struct Past {
-    recent_pictures: VecDeque<Arc<Picture>>,
-    /// The scope and the cycles of each recent sequence of pictures, the newest first.
-    served_scopes: VecDeque<(Scope, RangeInclusive<Cycle>)>,
-}
-
-impl Past {
-    fn record_scope(&mut self, picture: &Picture) {
-        let current = self.served_scopes.pop_front_if(|(scope, _)| *scope == picture.scope);
-        let first_cycle = current.map_or(picture.cycle, |(_, cycles)| *cycles.start());
-        self.served_scopes.push_front((picture.scope, first_cycle..=picture.cycle));
-        self.served_scopes.truncate(MAX_SKIPPED_CYCLES as usize);
-    }
 }
 
 #[derive(Default)]
@@ -92,14 +76,16 @@ impl Hub {
     pub fn new(
         config: ApiConfig,
         history: Option<Arc<dyn History>>,
-        send_request: Box<dyn Fn(NodeRequest) + Send + Sync>,
+        request_sender: Box<dyn Fn(NodeRequest) + Send + Sync>,
     ) -> Self {
         Self {
             config,
             history,
-            send_request,
+            scopes: Mutex::default(),
+            restore_mutex: Default::default(),
+            request_sender,
             newest: watch::Sender::new(None),
-            past: Mutex::default(),
+            recent_pictures: Mutex::default(),
             next_request_id: AtomicU64::new(1),
             pending_reads: Mutex::default(),
             subscriptions: Mutex::default(),
@@ -110,23 +96,20 @@ impl Hub {
 
     pub fn publish_snapshot(&self, snapshot: Snapshot) {
         let (picture, area) = (&snapshot.picture, snapshot.area);
-        let mut past = lock_mutex(&self.past);
-        past.record_scope(picture);
+        lock_mutex(&self.scopes).record_picture(picture);
+        let mut recent = lock_mutex(&self.recent_pictures);
         if picture.scope == Scope::Global && area.is_none() && self.history.is_some() {
-            past.recent_pictures.push_front(picture.clone());
+            recent.push_front(picture.clone());
         }
-        let is_full = past.recent_pictures.len() > RECENT_PICTURE_COUNT;
-        let evicted = is_full.then(|| past.recent_pictures.pop_back());
-        drop(past);
+        let evicted = (recent.len() > RECENT_PICTURE_COUNT).then(|| recent.pop_back());
+        drop(recent);
         self.newest.send_replace(Some(Arc::new(snapshot)));
         // Freeing a large picture takes a millisecond, so the clients are woken first.
         drop(evicted);
     }
 
-    /// Returns whether this node served another scope than `scope` in `cycle`.
-    pub fn has_served_other_scope(&self, scope: Scope, cycle: Cycle) -> bool {
-        let past = lock_mutex(&self.past);
-        past.served_scopes.iter().any(|(other, cycles)| *other != scope && cycles.contains(&cycle))
+    pub fn send_request(&self, request: NodeRequest) {
+        (self.request_sender)(request);
     }
 
     pub fn confirm_read(&self, request_id: u64) {
@@ -144,8 +127,7 @@ impl Hub {
     }
 
     pub fn find_recent_picture(&self, cycle: Cycle) -> Option<Arc<Picture>> {
-        let past = lock_mutex(&self.past);
-        past.recent_pictures.iter().find(|picture| picture.cycle == cycle).cloned()
+        lock_mutex(&self.recent_pictures).iter().find(|picture| picture.cycle == cycle).cloned()
     }
 
     pub fn count_subscriptions(&self) -> usize {
@@ -154,7 +136,7 @@ impl Hub {
 
     pub async fn fetch_status(&self) -> Result<NodeStatus, ApiError> {
         let (sender, receiver) = oneshot::channel();
-        (self.send_request)(NodeRequest::Status(StatusReply(sender)));
+        self.send_request(NodeRequest::Status(StatusReply(sender)));
         let status = timeout(STATUS_TIMEOUT, receiver).await.ok().and_then(Result::ok);
         status.ok_or_else(|| ApiError::from_unavailable("the node did not report its status"))
     }
@@ -171,7 +153,7 @@ impl Hub {
         let deadline = Instant::now() + READ_TIMEOUT;
         while Instant::now() < deadline {
             let area = lock_mutex(&self.subscriptions).unite_with(area);
-            (self.send_request)(NodeRequest::Read { request_id, area });
+            self.send_request(NodeRequest::Read { request_id, area });
             let answer = timeout(READ_RETRY_INTERVAL, receiver.wait_for(is_answer)).await;
             if let Some(snapshot) = answer.ok().and_then(|answer| answer.ok()?.clone()) {
                 return Ok(snapshot);
@@ -182,67 +164,8 @@ impl Hub {
         )))
     }
 
-    /// Returns the changes from cycle `after` of its scope to `snapshot`, or a reset if unknown.
-    pub async fn collect_changes(
-        &self,
-        snapshot: &Snapshot,
-        after: Cycle,
-    ) -> Result<Changes, ApiError> {
-        let picture = &snapshot.picture;
-        if picture.cycle.cycles_since(after) > MAX_SKIPPED_CYCLES {
-            return Ok(Changes::from_reset(picture));
-        }
-        if let Some(changes) = snapshot.change_log.collect_changes(after, picture) {
-            return Ok(changes);
-        }
-        let Some(history) = self.history.as_ref().filter(|_| picture.scope == Scope::Global) else {
-            return Ok(Changes::from_reset(picture));
-        };
-        // A replica that catches up publishes its newest picture before it has archived the rest.
-        let deadline = Instant::now() + ARCHIVE_TIMEOUT;
-        while Instant::now() < deadline {
-            let is_complete = self.is_archive_complete(history.clone(), picture).await?;
-            match self.read_archived_changes(history.clone(), picture.clone(), after).await? {
-                Some(changes) => return Ok(changes),
-                None if is_complete => return Ok(Changes::from_reset(picture)),
-                None => sleep(ARCHIVE_RETRY_INTERVAL).await,
-            }
-        }
-        Err(ApiError::from_unavailable(format!(
-            "this replica is still filling in its history after cycle {after}"
-        )))
-    }
-
     pub async fn is_history_complete(&self) -> Result<bool, ApiError> {
         Ok(self.fetch_status().await?.replica.is_some_and(|replica| replica.history_complete))
-    }
-
-    /// Returns whether `history` holds every saved picture before `picture`.
-    async fn is_archive_complete(
-        &self,
-        history: Arc<dyn History>,
-        picture: &Picture,
-    ) -> Result<bool, ApiError> {
-        let cycles = run_job(move || Ok(history.read_summary().cycles)).await?;
-        let newest_cycle = cycles.map(|cycles| *cycles.end());
-        Ok(newest_cycle >= picture.previous_cycle && self.is_history_complete().await?)
-    }
-
-    /// Covers the pictures that this replica saved before its start or while it was catching up.
-    async fn read_archived_changes(
-        &self,
-        history: Arc<dyn History>,
-        picture: Arc<Picture>,
-        after: Cycle,
-    ) -> Result<Option<Changes>, ApiError> {
-        let read = move || {
-            let mut log = ChangeLog::default();
-            let cycles = after + 1..=picture.cycle - 1;
-            history.visit_pictures(cycles, &mut |saved| log.record_picture(&saved))?;
-            log.record_picture(&picture);
-            Ok(log.collect_changes(after, &picture))
-        };
-        self.run_slow_job(read).await
     }
 
     /// Encodes `view` once for all clients that ask for it.
@@ -273,7 +196,7 @@ impl Hub {
         Ok(Bytes::from_owner(ChargedBytes { bytes, _permit: permit }))
     }
 
-    async fn run_slow_job<T: Send + 'static>(
+    pub async fn run_slow_job<T: Send + 'static>(
         &self,
         job: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> Result<T, ApiError> {
@@ -349,7 +272,7 @@ impl Subscription {
         let after = subscriptions.clients.values().filter_map(|&(_, after)| after).min();
         subscriptions.last_request = Some((Instant::now(), area, after));
         drop(subscriptions);
-        (self.hub.send_request)(NodeRequest::Subscribe { area, after });
+        self.hub.send_request(NodeRequest::Subscribe { area, after });
     }
 }
 

@@ -7,6 +7,7 @@
 mod access;
 mod archive;
 mod area;
+mod changes;
 mod config;
 mod connection;
 mod console;
@@ -15,6 +16,7 @@ mod history;
 mod hub;
 mod metrics;
 mod routes;
+mod scopes;
 mod server;
 mod snapshot;
 mod stream;

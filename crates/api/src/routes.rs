@@ -3,7 +3,7 @@
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     body::Body,
     extract::{
         Path, Query, State,
@@ -22,9 +22,10 @@ use trackmesh_types::{Changes, Cycle, NodeStatus, Scope, Timeline, TrackId};
 use crate::{
     History, access,
     area::Area,
+    connection::Connection,
     console,
     error::ApiError,
-    hub::{Hub, run_job},
+    hub::{Hub, lock_mutex, run_job},
     metrics,
     snapshot::{Format, View},
     stream::{Cursor, Selection, build_heartbeat_body},
@@ -164,6 +165,7 @@ async fn read_range_up_to(
 
 async fn get_picture(
     State(hub): State<Arc<Hub>>,
+    Extension(connection): Extension<Connection>,
     query: Parameters<LiveQuery>,
 ) -> Result<Response, ApiError> {
     let selection = query?.to_selection(Format::Json)?;
@@ -173,11 +175,12 @@ async fn get_picture(
         if selection.is_global_only && snapshot.picture.scope != Scope::Global {
             return Err(ApiError::from_unavailable("this node has only a partial picture"));
         }
+        lock_mutex(&hub.scopes).record_delivery((connection.peer, format), snapshot.picture.cycle);
         let view =
             View { format, area, changes: Changes::from_picture(&snapshot.picture), base: None };
         return Ok(build_response(format, hub.encode_view(&snapshot, view).await?));
     };
-    let mut cursor = Cursor::new(hub.clone(), selection, None);
+    let mut cursor = Cursor::new(hub.clone(), connection, selection, None);
     // A replica gets every saved picture unasked. A radar holds only the last one that it pulled.
     if hub.history.is_some() {
         cursor.accept_any_age();
@@ -195,6 +198,7 @@ async fn get_picture(
 
 async fn get_stream(
     State(hub): State<Arc<Hub>>,
+    Extension(connection): Extension<Connection>,
     query: Parameters<LiveQuery>,
 ) -> Result<Response, ApiError> {
     let query = query?;
@@ -202,7 +206,7 @@ async fn get_stream(
     if query.base.is_some() && query.base != query.after {
         return Err(ApiError::from_bad_request("base must equal after"));
     }
-    let body = Cursor::new(hub, selection, query.base.map(Cycle)).into_body();
+    let body = Cursor::new(hub, connection, selection, query.base.map(Cycle)).into_body();
     Ok(match selection.format {
         Format::Binary => build_response(Format::Binary, body),
         _ => ([(header::CONTENT_TYPE, "application/x-ndjson")], body).into_response(),

@@ -5,9 +5,11 @@ use std::{net::TcpListener, sync::Arc, thread};
 use bytes::Bytes;
 use socket2::{Domain, Socket, Type};
 use tokio::{runtime, sync::oneshot};
-use trackmesh_types::{BoundingBox, Cycle, NodeStatus, Publication};
+use trackmesh_types::{BoundingBox, ChangeLog, Cycle, NodeStatus, Picture, Publication};
 
-use crate::{ApiConfig, History, StartError, connection, hub::Hub, routes, snapshot::Snapshot};
+use crate::{
+    ApiConfig, History, StartError, changes, connection, hub::Hub, routes, snapshot::Snapshot,
+};
 
 const LISTEN_BACKLOG: i32 = 1024;
 const MAX_BLOCKING_THREADS: usize = 16;
@@ -27,6 +29,11 @@ pub enum NodeRequest {
         area: Option<BoundingBox>,
     },
     Status(StatusReply),
+    /// Answers [`ApiServer::read_archived_changes`] with what the archive has.
+    ArchivedChanges {
+        after: Cycle,
+        log: ChangeLog,
+    },
 }
 
 #[derive(Debug)]
@@ -43,6 +50,7 @@ impl StatusReply {
 pub struct ApiServer {
     hub: Arc<Hub>,
     base_url: String,
+    runtime: runtime::Handle,
     shutdown: Option<(oneshot::Sender<()>, thread::JoinHandle<()>)>,
 }
 
@@ -88,12 +96,13 @@ impl ApiServer {
         let hub = Arc::new(Hub::new(config, history, Box::new(send_request)));
         let router = routes::build_router(hub.clone());
         let (shutdown_sender, shutdown_receiver) = oneshot::channel();
+        let handle = runtime.handle().clone();
         let thread = thread::Builder::new().name("api".into()).spawn(move || {
             runtime.spawn(connection::accept_connections(listener, tls, tls_proxy, router));
             let _ = runtime.block_on(shutdown_receiver);
             runtime.shutdown_timeout(std::time::Duration::from_secs(1));
         })?;
-        Ok(Self { hub, base_url, shutdown: Some((shutdown_sender, thread)) })
+        Ok(Self { hub, base_url, runtime: handle, shutdown: Some((shutdown_sender, thread)) })
     }
 
     /// Returns a URL such as `http://127.0.0.1:4100`.
@@ -105,6 +114,12 @@ impl ApiServer {
     /// that streams can reuse. It is ignored unless it has the cycle and the scope of the picture.
     pub fn publish_picture(&self, publication: Publication, encoding: Option<Bytes>) {
         self.hub.publish_snapshot(Snapshot::new(publication, encoding));
+    }
+
+    /// Starts to read the changes from cycle `after` to the global `picture`, unless a read is in
+    /// progress. The result is a [`NodeRequest::ArchivedChanges`].
+    pub fn read_archived_changes(&self, after: Cycle, picture: Arc<Picture>) {
+        self.runtime.spawn(changes::restore_changes(self.hub.clone(), picture, after));
     }
 
     /// Answers [`NodeRequest::Read`] with the last published picture.

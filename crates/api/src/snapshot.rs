@@ -20,7 +20,7 @@ use crate::area::Area;
 
 const MAX_CACHED_ENCODINGS: usize = 8;
 
-#[derive(Clone, Copy, Debug, PartialEq, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Format {
     Binary,

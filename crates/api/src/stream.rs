@@ -14,8 +14,10 @@ use trackmesh_wire::stream::{StreamFrame, StreamHeader};
 
 use crate::{
     area::{Area, covers_area},
+    changes::collect_changes,
+    connection::Connection,
     error::ApiError,
-    hub::{Hub, Subscription},
+    hub::{Hub, Subscription, lock_mutex},
     snapshot::{Format, Snapshot, View},
 };
 
@@ -37,6 +39,7 @@ pub struct Selection {
 /// The position of one client in the sequence of pictures.
 pub struct Cursor {
     hub: Arc<Hub>,
+    connection: Connection,
     selection: Selection,
     subscription: Subscription,
     pictures: watch::Receiver<Option<Arc<Snapshot>>>,
@@ -47,8 +50,14 @@ pub struct Cursor {
 
 impl Cursor {
     /// Starts after `selection.after`. `base` names a global picture that the client holds.
-    pub fn new(hub: Arc<Hub>, selection: Selection, base: Option<Cycle>) -> Self {
+    pub fn new(
+        hub: Arc<Hub>,
+        connection: Connection,
+        selection: Selection,
+        base: Option<Cycle>,
+    ) -> Self {
         Self {
+            connection,
             selection,
             subscription: Subscription::new(hub.clone(), selection.area),
             pictures: hub.watch_pictures(),
@@ -92,18 +101,29 @@ impl Cursor {
     fn is_scope_change(&self, after: Cycle, snapshot: &Snapshot) -> bool {
         match self.selection.after_scope {
             Some(scope) => scope != snapshot.picture.scope,
-            None => self.hub.has_served_other_scope(snapshot.picture.scope, after),
+            None => {
+                lock_mutex(&self.hub.scopes).has_served_other_scope(snapshot.picture.scope, after)
+            }
         }
     }
 
     async fn advance_to(&mut self, snapshot: &Snapshot) -> Result<Bytes, ApiError> {
-        let Selection { format, area, after, .. } = self.selection;
+        let Selection { format, area, after, after_scope, .. } = self.selection;
         let picture = &snapshot.picture;
-        let changes = match after {
+        let mut changes = match after {
             None => Changes::from_picture(picture),
             Some(after) if self.is_scope_change(after, snapshot) => Changes::from_reset(picture),
-            Some(after) => self.hub.collect_changes(snapshot, after).await?,
+            Some(after) => collect_changes(&self.hub, snapshot, after).await?,
         };
+        {
+            let (client, mut scopes) =
+                ((self.connection.peer, format), lock_mutex(&self.hub.scopes));
+            // Such a reset keeps every end since `after`, in case the scope has not changed.
+            changes.reset |= after.filter(|_| after_scope.is_none()).is_some_and(|after| {
+                scopes.may_come_from_other_scope(client, after, picture.scope, &changes)
+            });
+            scopes.record_delivery(client, picture.cycle);
+        }
         let base = (self.last_picture.replace(picture.clone()))
             .filter(|last| format == Format::Binary && last.scope == picture.scope);
         self.selection.after = Some(picture.cycle);

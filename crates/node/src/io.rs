@@ -1,11 +1,11 @@
 //! The configuration, inputs and outputs through which a driver runs a node.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{
-    Boot, BoundingBox, ClusteringPolicy, Cycle, Edit, EditResult, FeedFault, GeoPoint, Interface,
-    KeyRing, LinkConfig, NodeId, Publication, TrackList,
+    Boot, BoundingBox, ChangeLog, ClusteringPolicy, Cycle, Edit, EditResult, FeedFault, GeoPoint,
+    Interface, KeyRing, LinkConfig, NodeId, Picture, Publication, TrackList,
 };
 
 use crate::Job;
@@ -58,6 +58,11 @@ pub enum Input<'a> {
         request_id: u64,
         edit: Edit,
     },
+    /// Answers `Output::ReadArchivedChanges` with what the archive has.
+    ArchivedChanges {
+        after: Cycle,
+        log: ChangeLog,
+    },
     SetKeys(KeyRing),
     /// A job of `Output::Job` has run.
     JobFinished(Job),
@@ -71,6 +76,12 @@ pub enum Output {
     /// the read began. A read that cannot be confirmed gets no answer.
     ReadReady {
         request_id: u64,
+    },
+    /// A radar needs the changes from cycle `after` to the global `picture`, and this replica lacks
+    /// some in memory. Repeated until the driver answers with `Input::ArchivedChanges`.
+    ReadArchivedChanges {
+        after: Cycle,
+        picture: Arc<Picture>,
     },
     EditFinished {
         request_id: u64,

@@ -220,6 +220,7 @@ pub struct PictureRequest {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PictureReply {
+    /// Without `after` if the sink is still reading those changes from its archive.
     pub request: PictureRequest,
     /// A delta against the base, or a keyframe. `None` if the base is the newest picture.
     pub picture: Option<Vec<u8>>,

@@ -164,6 +164,7 @@ impl Node {
             Input::Subscribe { area, after } => {
                 roles.pictures.subscribe(now.monotonic, area, after)
             }
+            Input::ArchivedChanges { after, log } => roles.pictures.restore_changes(after, log),
             Input::Read { request_id, area } => {
                 roles.pictures.begin_read(now.monotonic, request_id, area)
             }

@@ -9,7 +9,7 @@ use std::{
 
 use trackmesh_client::Failover;
 use trackmesh_types::{
-    ChangeLog, Changes, Cycle, Instant, MAX_SKIPPED_CYCLES, NodeId, Picture, Publication, Scope,
+    Changes, Cycle, Instant, MAX_SKIPPED_CYCLES, NodeId, Picture, Publication, Scope,
 };
 use trackmesh_verify::recording::{ClientId, Entry, PictureRecorder, Receipt};
 use trackmesh_wire::stream::Announcement;
@@ -213,12 +213,5 @@ fn read_archived_changes(
 ) -> Option<Changes> {
     let disk = scheduler.get_host(node).disk.as_ref().filter(|_| picture.scope == Scope::Global)?;
     (picture.cycle.cycles_since(after) <= MAX_SKIPPED_CYCLES).then_some(())?;
-    let mut log = ChangeLog::default();
-    for cycle in (after.0 + 1..picture.cycle.0).map(Cycle) {
-        if let Some(saved) = disk.reader.as_ref()?.read_picture(cycle).ok()? {
-            log.record_picture(&saved);
-        }
-    }
-    log.record_picture(picture);
-    log.collect_changes(after, picture)
+    disk.read_change_log(after, picture)?.collect_changes(after, picture)
 }

@@ -83,3 +83,22 @@ fn a_scope_names_one_sequence_of_pictures() {
     }
     assert!(scopes.len() > 10);
 }
+
+#[test]
+fn a_client_of_a_radar_gets_no_reset_from_a_restart_of_the_replica() {
+    let (network, _) = REPEATED_CUTS.split_once("[[faults]]").unwrap();
+    let faults = "faults = [
+        { action = 'pause', area_km = [14.5, 0, 20, 8], at_s = 15, duration_s = 12.5 },
+        { action = 'kill', select = 'root', at_s = 19, duration_s = 1 },
+    ]";
+    let text = network.replace("135", "35") + faults;
+    let mut gap_count = 0;
+    for seed in 1..=4 {
+        for pair in record_pictures(&text, seed, LONE_RADAR).windows(2) {
+            let [(last, _), (picture, is_reset)] = pair else { unreachable!() };
+            assert_eq!(*is_reset, picture.scope != last.scope, "cycle {}", picture.cycle);
+            gap_count += usize::from(!is_reset && picture.cycle.cycles_since(last.cycle) > 10);
+        }
+    }
+    assert!(gap_count > 0, "no client skipped the restart within the global scope");
+}

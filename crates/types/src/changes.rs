@@ -83,6 +83,10 @@ impl ChangeLog {
         }
     }
 
+    pub fn insert_log(&mut self, other: Self) {
+        other.entries.into_iter().for_each(|((_, scope), entry)| self.insert_entry(scope, entry));
+    }
+
     /// Iterates from the entry of `picture` back through its scope, until cycle `after` or a gap.
     pub fn iterate_entries(
         &self,
@@ -97,7 +101,7 @@ impl ChangeLog {
     }
 
     /// Returns whether the log holds all changes from cycle `after` to the later `picture`.
-    fn has_changes(&self, after: Cycle, picture: &Picture) -> bool {
+    pub fn has_changes(&self, after: Cycle, picture: &Picture) -> bool {
         let oldest = self.iterate_entries(after, picture).last();
         picture.cycle.cycles_since(after) <= MAX_SKIPPED_CYCLES
             && oldest.and_then(|entry| entry.previous_cycle).is_some_and(|cycle| cycle <= after)

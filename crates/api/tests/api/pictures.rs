@@ -1,12 +1,15 @@
 use std::{
     io::{BufRead, BufReader, Write},
     net::TcpStream,
+    sync::Arc,
     thread,
 };
 
 use serde_json::{Value, json};
 use trackmesh_api::NodeRequest;
-use trackmesh_types::{BoundingBox, Cycle, GeoPoint, NodeStatus, Publication, TrackId};
+use trackmesh_types::{
+    BoundingBox, Cycle, GeoPoint, NodeStatus, Publication, TrackId, TrackOrigin,
+};
 
 use crate::support::*;
 
@@ -118,6 +121,42 @@ fn a_client_that_skipped_the_partial_pictures_gets_every_end() {
 }
 
 #[test]
+fn a_client_from_another_node_gets_a_reset_and_every_end_if_its_scope_may_differ() {
+    let healthy = generate_pictures(4, 50);
+    let partial = healthy.iter().map(|picture| convert_to_partial(picture)).collect();
+    let [mut silent, mut rejoined] = [healthy.clone(), healthy.clone()];
+    Arc::make_mut(&mut silent[0]).radars[0].age_cycles = 5;
+    Arc::make_mut(&mut rejoined[2]).tracks[0].origin = Some(TrackOrigin::Replaces(TrackId(9)));
+    for (pictures, expected) in
+        [(healthy, false), (partial, true), (silent, true), (rejoined, true)]
+    {
+        let node = TestNode::start_root(&[]);
+        node.publish_pictures(&pictures[..3]);
+        let path =
+            format!("/v1/picture?format=geojson&after=101&after_scope={}", pictures[0].scope);
+        assert_eq!(node.fetch_json(&path).1["reset"], false);
+        let (_, body) = node.fetch_json("/v1/picture?after=100");
+        assert_eq!(body["reset"], expected);
+        assert_eq!(parse_ids(&body["ended"]), list_ended_ids(&pictures[1..3]));
+        node.publish_picture(&pictures[3]);
+        assert_eq!(node.fetch_json("/v1/picture?after=102").1["reset"], false);
+    }
+}
+
+#[test]
+fn a_restarted_replica_reads_the_changes_that_a_radar_needs_from_its_archive() {
+    let pictures = generate_pictures(6, 50);
+    let node = TestNode::start_root(&pictures);
+    node.server.read_archived_changes(Cycle(101), pictures[5].clone());
+    let changes = node.wait_for_request(|request| match request {
+        NodeRequest::ArchivedChanges { after, log } => log.collect_changes(after, &pictures[5]),
+        _ => None,
+    });
+    let ended_ids: Vec<_> = changes.ended.iter().map(|ended| ended.id).collect();
+    assert_eq!((changes.reset, ended_ids), (false, list_ended_ids(&pictures[2..])));
+}
+
+#[test]
 fn a_radar_pulls_the_ends_that_it_lacks_before_it_answers() {
     let pictures = generate_pictures(6, 50);
     for (first_index, expected_reset) in [(1, false), (5, true)] {
@@ -204,7 +243,7 @@ fn a_slow_client_skips_cycles_and_misses_no_end() {
 #[test]
 fn the_timeline_maps_times_to_cycles_and_lists_gaps() {
     let mut pictures = generate_pictures(5, 5);
-    for picture in pictures[2..].iter_mut().map(std::sync::Arc::make_mut) {
+    for picture in pictures[2..].iter_mut().map(Arc::make_mut) {
         (picture.cycle, picture.time) = (picture.cycle + 1000, (picture.cycle + 20).start_time());
     }
     let node = TestNode::start_root(&pictures);

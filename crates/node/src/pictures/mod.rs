@@ -106,6 +106,11 @@ impl Pictures {
         self.subscriber.after = after;
     }
 
+    pub fn restore_changes(&mut self, after: Cycle, log: ChangeLog) {
+        self.change_log.insert_log(log);
+        self.server.finish_archive_read(after, &self.change_log);
+    }
+
     pub fn has_clients(&self, now: Instant) -> bool {
         self.subscriber.get_subscription_age(now).is_some()
     }

@@ -8,10 +8,13 @@ use std::{
 };
 
 use trackmesh_mesh::{Destination, Priority};
-use trackmesh_types::{BoundingBox, ChangeLog, Cycle, Instant, NodeId, Picture, Scope};
+use trackmesh_types::{
+    BoundingBox, ChangeLog, Cycle, Instant, MAX_SKIPPED_CYCLES, NodeId, Picture, Scope,
+};
 use trackmesh_wire::encode_picture;
 
 use crate::{
+    Output,
     context::Context,
     message::{Message, PictureReply, PictureRequest},
 };
@@ -35,11 +38,14 @@ pub struct Server {
     /// Pictures of an earlier scope stay as bases, since a keyframe is ten times a delta.
     recent: VecDeque<Arc<Picture>>,
     requests: BTreeMap<NodeId, Request>,
+    /// The archive lacks some changes after this cycle, so it is not read again for an older one.
+    unarchived_after: Cycle,
 }
 
 impl Server {
     pub fn new(radio_rate_bit_s: f64) -> Self {
-        Self { radio_rate_bit_s, recent: VecDeque::new(), requests: BTreeMap::new() }
+        let (recent, requests) = Default::default();
+        Self { radio_rate_bit_s, recent, requests, unarchived_after: Cycle(0) }
     }
 
     pub fn add_picture(&mut self, picture: Arc<Picture>) {
@@ -71,6 +77,13 @@ impl Server {
                 origin,
                 Request { request, token, is_answered: false, expiry: now + REQUEST_LIFETIME },
             );
+        }
+    }
+
+    /// `change_log` now holds what the archive has after cycle `after`.
+    pub fn finish_archive_read(&mut self, after: Cycle, change_log: &ChangeLog) {
+        if self.recent.back().is_some_and(|newest| needs_archive(after, newest, change_log)) {
+            self.unarchived_after = self.unarchived_after.max(after);
         }
     }
 
@@ -106,7 +119,15 @@ impl Server {
             } else {
                 let base = (self.recent.iter())
                     .find(|base| Some((base.scope, base.cycle)) == request.base);
-                build_reply(request, newest, base.map(Arc::as_ref), change_log)
+                let after = select_first_cycle(&request, newest);
+                let mut reply = build_reply(request, newest, base.map(Arc::as_ref), change_log);
+                // The picture does not wait for the archive. The radar asks for the changes again.
+                if after > self.unarchived_after && needs_archive(after, newest, change_log) {
+                    let picture = newest.clone();
+                    context.outputs.push_back(Output::ReadArchivedChanges { after, picture });
+                    reply.request.after = None;
+                }
+                reply
             };
             let reply = Message::PictureReply(reply).encode();
             tracing::debug!(%origin, byte_count = reply.len(), cycle = %newest.cycle, "sending pictures");
@@ -124,16 +145,28 @@ impl Server {
     }
 }
 
+/// Returns the cycle after which the requester lacks the changes.
+fn select_first_cycle(request: &PictureRequest, newest: &Picture) -> Cycle {
+    match request.base {
+        Some((scope, cycle)) if request.has_changes_to_base && scope == newest.scope => cycle,
+        _ => request.after.unwrap_or(newest.cycle - 1),
+    }
+}
+
+/// Returns whether `change_log` lacks saved changes from cycle `after` to `newest`.
+fn needs_archive(after: Cycle, newest: &Picture, change_log: &ChangeLog) -> bool {
+    newest.scope == Scope::Global
+        && (1..=MAX_SKIPPED_CYCLES).contains(&newest.cycle.cycles_since(after))
+        && !change_log.has_changes(after, newest)
+}
+
 fn build_reply(
     request: PictureRequest,
     newest: &Picture,
     base: Option<&Picture>,
     change_log: &ChangeLog,
 ) -> PictureReply {
-    let after = match request.base {
-        Some((scope, cycle)) if request.has_changes_to_base && scope == newest.scope => cycle,
-        _ => request.after.unwrap_or(newest.cycle - 1),
-    };
+    let after = select_first_cycle(&request, newest);
     // `newest` holds its own changes, except for the origins outside the area.
     let entries = change_log.iterate_entries(after, newest).filter(|entry| {
         entry.cycle < newest.cycle || (request.area.is_some() && !entry.changes.origins.is_empty())

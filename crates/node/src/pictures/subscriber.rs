@@ -142,7 +142,7 @@ impl Subscriber {
             change_log.insert_entry(picture.scope, entry.clone());
         }
         self.base = Some(Publication {
-            pulled_after: request.after.or(Some(picture.cycle)),
+            pulled_after: reply.request.after.or(Some(picture.cycle)),
             picture,
             area: request.area,
             change_log: change_log.clone(),

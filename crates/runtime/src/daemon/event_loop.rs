@@ -242,6 +242,9 @@ impl<P: Platform> EventLoop<P> {
                 self.services.api.publish_picture(publication, encoding);
             }
             Output::ReadReady { request_id } => self.services.api.confirm_read(request_id),
+            Output::ReadArchivedChanges { after, picture } => {
+                self.services.api.read_archived_changes(after, picture);
+            }
             Output::EditFinished { request_id, result } => {
                 // The operator may have disconnected.
                 let _ = self.edit_replies.remove(&request_id).map(|reply| reply.send(result));
@@ -271,6 +274,9 @@ impl<P: Platform> EventLoop<P> {
             }
             Request::Api(NodeRequest::Read { request_id, area }) => {
                 self.handle_input(Input::Read { request_id, area });
+            }
+            Request::Api(NodeRequest::ArchivedChanges { after, log }) => {
+                self.handle_input(Input::ArchivedChanges { after, log });
             }
             Request::Api(NodeRequest::Status(reply)) => {
                 let mut status = self.node.get_status(now);

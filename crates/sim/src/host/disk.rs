@@ -3,7 +3,7 @@
 use std::sync::{Arc, mpsc};
 
 use trackmesh_archive::{Archive, ArchiveReader, MemoryFileSystem};
-use trackmesh_types::NodeId;
+use trackmesh_types::{ChangeLog, Cycle, NodeId, Picture};
 use trackmesh_verify::recording::Entry;
 
 use crate::entries::create_synced;
@@ -20,6 +20,16 @@ impl Disk {
     pub fn new() -> Self {
         let (sync_sender, syncs) = mpsc::channel();
         Self { file_system: MemoryFileSystem::new(), reader: None, sync_sender, syncs }
+    }
+
+    /// Returns the changes of the saved pictures from cycle `after` to `picture`.
+    pub fn read_change_log(&self, after: Cycle, picture: &Picture) -> Option<ChangeLog> {
+        let mut log = ChangeLog::default();
+        for saved in self.reader.as_ref()?.iterate_pictures(after + 1, picture.cycle - 1) {
+            log.record_picture(&*saved.ok()?);
+        }
+        log.record_picture(picture);
+        Some(log)
     }
 
     /// Creates the archive at the first start of the replica, and opens it at each later one.

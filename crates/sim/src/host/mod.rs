@@ -235,8 +235,15 @@ impl Host {
         // Polling the outputs syncs the disk, which can release more frames.
         loop {
             let mut poll_outputs = || {
-                let outputs = std::iter::from_fn(|| node.poll_output());
-                self.blocked_outputs.extend(outputs.filter_map(|o| convert_output(&self.spec, o)));
+                while let Some(output) = node.poll_output() {
+                    if let Output::ReadArchivedChanges { after, ref picture } = output {
+                        let log =
+                            self.disk.as_ref().and_then(|d| d.read_change_log(after, picture));
+                        let log = log.unwrap_or_default();
+                        node.handle_input(clocks, Input::ArchivedChanges { after, log });
+                    }
+                    self.blocked_outputs.extend(convert_output(&self.spec, output));
+                }
             };
             match &self.disk {
                 None => poll_outputs(),
@@ -281,6 +288,7 @@ fn convert_output(spec: &NodeSpec, output: Output) -> Option<Notification> {
             publication.area.is_none().then(|| Notification::Picture(Box::new(publication)))
         }
         Output::ReadReady { request_id } => Some(Notification::ReadReady { request_id }),
+        Output::ReadArchivedChanges { .. } => None,
         Output::EditFinished { .. } => unreachable!("the simulator submits no edits"),
         Output::Job(_) => unreachable!("the simulator does not delegate jobs"),
         Output::Event(event) => Some(Notification::Entry(convert_event(spec.id, event))),

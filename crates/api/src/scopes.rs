@@ -1,0 +1,67 @@
+//! Infers the scope of the picture that `after` names, for a request without `after_scope`.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    net::IpAddr,
+    ops::RangeInclusive,
+};
+
+use trackmesh_types::{Changes, Cycle, Duty, MAX_SKIPPED_CYCLES, Picture, Scope, TrackOrigin};
+
+use crate::snapshot::Format;
+
+/// A partition can serve its picture for this many cycles after the root hears its radars again.
+const REJOIN_CYCLE_COUNT: u64 = 3;
+
+/// Requests carry no identity, so the clients of one address and format count as one.
+pub type ClientKey = (IpAddr, Format);
+
+#[derive(Default)]
+pub struct ScopeHistory {
+    /// The scope and the cycles of each recent sequence of pictures, the newest first.
+    served_scopes: VecDeque<(Scope, RangeInclusive<Cycle>)>,
+    /// The newest cycle that each recent client got from this node.
+    delivered_cycles: HashMap<ClientKey, Cycle>,
+    /// The newest global picture with a silent radar, which may have been serving a partition.
+    last_silent_cycle: Option<Cycle>,
+}
+
+impl ScopeHistory {
+    pub fn record_picture(&mut self, picture: &Picture) {
+        let current = self.served_scopes.pop_front_if(|(scope, _)| *scope == picture.scope);
+        let first_cycle = current.map_or(picture.cycle, |(_, cycles)| *cycles.start());
+        self.served_scopes.push_front((picture.scope, first_cycle..=picture.cycle));
+        self.served_scopes.truncate(MAX_SKIPPED_CYCLES as usize);
+        self.delivered_cycles
+            .retain(|_, cycle| picture.cycle.cycles_since(*cycle) <= MAX_SKIPPED_CYCLES);
+        let mut on_duty = picture.radars.iter().filter(|radar| radar.duty == Duty::OnDuty);
+        if picture.scope == Scope::Global && on_duty.any(|radar| radar.age_cycles > 0) {
+            self.last_silent_cycle = Some(picture.cycle);
+        }
+    }
+
+    pub fn record_delivery(&mut self, client: ClientKey, cycle: Cycle) {
+        let newest = self.delivered_cycles.entry(client).or_insert(cycle);
+        *newest = cycle.max(*newest);
+    }
+
+    /// Returns whether this node served another scope than `scope` in `cycle`.
+    pub fn has_served_other_scope(&self, scope: Scope, cycle: Cycle) -> bool {
+        self.served_scopes.iter().any(|(other, cycles)| *other != scope && cycles.contains(&cycle))
+    }
+
+    /// Returns whether `client` got cycle `after` from another node, which may have served another
+    /// scope than `scope`. `changes` are those of `scope` since `after`.
+    pub fn may_come_from_other_scope(
+        &self,
+        client: ClientKey,
+        after: Cycle,
+        scope: Scope,
+        changes: &Changes,
+    ) -> bool {
+        let may_have_partition = scope != Scope::Global
+            || self.last_silent_cycle.is_some_and(|cycle| cycle + REJOIN_CYCLE_COUNT >= after)
+            || changes.origins.iter().any(|(_, origin)| matches!(origin, TrackOrigin::Replaces(_)));
+        may_have_partition && self.delivered_cycles.get(&client) < Some(&after)
+    }
+}
