@@ -37,7 +37,7 @@ pub struct SensorState {
     pub range_m: u32,
     pub domains: DomainSet,
     pub track_count: u32,
-    /// The radar has had only its first few lists, so its next may hold many more tracks.
+    /// The radar has had only its first few lists, and they were empty. Its next may hold many tracks.
     pub is_starting: bool,
     /// Of the oldest observation in the list, rounded up.
     pub max_observation_age_s: u32,

@@ -225,7 +225,7 @@ impl Radar {
             range_m: list.map_or(0, |list| list.sensor_range_m as u32),
             track_count: self.count_tracks(),
             domains: list.map_or(DomainSet::ALL, |list| list.profile.domains),
-            is_starting: self.list_count <= ELECTION_LIST_COUNT,
+            is_starting: self.list_count <= ELECTION_LIST_COUNT && self.count_tracks() == 0,
             max_observation_age_s: (list.iter().flat_map(|list| &list.tracks))
                 .map(|track| self.cycle_start.seconds_since(track.time).ceil() as u32)
                 .fold(0, u32::max),

@@ -8,7 +8,6 @@ use std::f64::consts::TAU;
 
 use trackmesh_types::Estimate;
 
-use super::motion::compute_manoeuvre_error;
 use crate::estimate::{CovarianceExt, dot, split_vector, subtract};
 
 /// The mean time for which a target keeps its velocity.
@@ -18,6 +17,8 @@ const LEG_DURATION_S: f64 = 45.0;
 const KEPT_SPEED_SHARE: f64 = 0.7;
 const SPEED_CHANGE_SHARE: f64 = 0.3;
 const MIN_SPEED_CHANGE_MPS: f64 = 4.0;
+/// The sigma per axis of the distance from the prediction, as a share of the distance travelled.
+const REACH_SHARE: f64 = 0.45;
 const RECOGNITION_RADIUS_M: f64 = 300.0;
 
 /// Returns the density of the position and the velocity of `new`, if it is the target of
@@ -43,12 +44,16 @@ pub fn compute_gap_density(new: &Estimate, predicted: &Estimate) -> f64 {
     let compute_speed_density = |variance: f64| {
         libm::exp(-0.5 * (new_speed - old_speed).powi(2) / variance) / (TAU * variance).sqrt()
     };
-    let change_variance = (SPEED_CHANGE_SHARE * old_speed).max(MIN_SPEED_CHANGE_MPS).powi(2);
-    let speed_density = KEPT_SPEED_SHARE * compute_speed_density(variance)
-        + (1.0 - KEPT_SPEED_SHARE) * compute_speed_density(variance + change_variance);
-    let reach = compute_manoeuvre_error(predicted.velocity_mps, seconds).position_covariance;
-    let turned_density = compute_position_density(covariance.add(reach)) * speed_density
-        / (TAU * new_speed.max(variance.sqrt()));
+    // The spread of the position and the density of the speed, without and with a change of speed.
+    let compute_turned_density = |change_mps: f64| {
+        let reach_m = REACH_SHARE * libm::hypot(old_speed, change_mps) * seconds;
+        compute_position_density(covariance.add_isotropic(reach_m * reach_m))
+            * compute_speed_density(variance + change_mps * change_mps)
+            / (TAU * new_speed.max(variance.sqrt()))
+    };
+    let change_mps = (SPEED_CHANGE_SHARE * old_speed).max(MIN_SPEED_CHANGE_MPS);
+    let turned_density = KEPT_SPEED_SHARE * compute_turned_density(0.0)
+        + (1.0 - KEPT_SPEED_SHARE) * compute_turned_density(change_mps);
     let straight_share = libm::exp(-seconds / LEG_DURATION_S);
     straight_share * straight_density + (1.0 - straight_share) * turned_density
 }

@@ -33,13 +33,14 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
     (state.sync_cycle, state.sync_sequence) = (request.cycle, request.sequence);
     (state.sensor, state.position_m) =
         (request.sensor.or(state.sensor), position_m.or(state.position_m));
+    state.is_inherited = false;
     state.has_all_labels |= request.upload.is_some() && request.cursor.is_none();
     let ends = request.ended.iter().map(|end| (end.number, request.cycle - end.cycles_ago.into()));
     state.recent_ends = ends.clone().collect();
     for (number, end_cycle) in ends {
         let source = Source { radar, boot: request.boot, number };
         // A source from `end_cycle` on is a new one with the same number.
-        if store.find_binding(source).is_some_and(|binding| binding.is_older_than(end_cycle)) {
+        if store.find_binding(source).is_some_and(|binding| binding.first_cycle < end_cycle) {
             store.end_source(source, end_cycle, request.cycle);
         }
     }

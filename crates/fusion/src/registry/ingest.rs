@@ -18,6 +18,9 @@ use crate::{
 /// A head does not know which radars see nothing, so a smaller proposal may be two false tracks.
 const MIN_CONFIRMED_PROPOSAL_COUNT: usize = 3;
 
+/// A radar whose reports arrive is heard at least this often.
+const MAX_SILENT_CYCLES: u64 = 5;
+
 /// Adds part of a head's report, of any recent cycle. Returns the number of new sources.
 pub fn add_report(store: &mut Store, report: &ClusterReport) -> usize {
     let plane = store.get_or_create_plane(report.origin.into());
@@ -39,7 +42,9 @@ pub fn add_report(store: &mut Store, report: &ClusterReport) -> usize {
         match (*label, &members[..]) {
             (Some(label), []) => {
                 let track = store.tracks.adopt_label(label, cycle);
-                store.add_input(track, cycle, Input { source: None, measurement });
+                if has_plausible_source(store, track, cycle) {
+                    store.add_input(track, cycle, Input { source: None, measurement });
+                }
             }
             (Some(label), [member, ..]) => _ = row.add_labelled_source(store, label, member),
             (None, members) => new_count += row.add_new_sources(store, members),
@@ -47,6 +52,21 @@ pub fn add_report(store: &mut Store, report: &ClusterReport) -> usize {
     }
     store.fuse_changed_tracks();
     new_count
+}
+
+/// Returns whether fused data of `cycle` can come from the sources of `track`. Otherwise a partition
+/// has given its label to other sources, which their radars have yet to upload.
+fn has_plausible_source(store: &Store, track: Handle, cycle: Cycle) -> bool {
+    let track = &store.tracks[track];
+    let was_heard = |source: &Source| {
+        store.radars.get(&source.radar).is_some_and(|r| r.heard_cycle + MAX_SILENT_CYCLES >= cycle)
+    };
+    let is_steady =
+        track.end_cycle + 1 < cycle && track.data.is_some_and(|data| data.cycle + 1 >= cycle);
+    is_steady
+        || !track.is_published
+        || track.get_live_sources().iter().any(was_heard)
+        || track.ended_sources.iter().any(|&(_, end_cycle)| cycle < end_cycle)
 }
 
 /// Ends a source or notes that it coasts, and stops waiting for a track that no other radar refreshes.
@@ -57,7 +77,7 @@ pub fn add_absence(store: &mut Store, absence: Absence, cycle: Cycle) -> Option<
             let state = store.radars.get_mut(&radar)?;
             state.recent_ends.insert(number, cycle);
             let source = Source { radar, boot: state.boot, number };
-            let track = store.find_binding(source).filter(|b| b.is_older_than(cycle))?.track;
+            let track = store.find_binding(source).filter(|b| b.first_cycle < cycle)?.track;
             store.end_source(source, cycle, cycle);
             let is_active = |source: &Source| store.radars[&source.radar].is_active(cycle);
             (!store.tracks[track].get_live_sources().iter().any(is_active)).then_some(track)?
@@ -131,7 +151,7 @@ impl Row {
         for member in members {
             let Some(source) = self.find_source(store, member) else { continue };
             let first_cycle = self.report_cycle - member.ages.held_cycles.into();
-            if store.find_binding(source).is_some_and(|binding| binding.first_cycle < first_cycle) {
+            if store.find_binding(source).is_some_and(|binding| binding.is_older_than(first_cycle)) {
                 // The radar has used the number again, so the source that had it has ended.
                 store.end_source(source, first_cycle, self.report_cycle);
             }

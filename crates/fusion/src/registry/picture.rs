@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use trackmesh_types::{Cycle, EndReason, NodeId, Picture, Source, Track, TrackId};
+use trackmesh_types::{Cycle, EndReason, NodeId, Picture, Scope, Source, Track, TrackId};
 
 use super::{
     decisions::MAX_DOUBT_CYCLES,
@@ -166,6 +166,7 @@ fn convert_track(store: &Store, id: TrackId, track: &TrackState) -> Option<Track
             * compute_manoeuvre_error(estimate.velocity_mps, seconds).position_covariance.trace();
     }
     let altitude_m = estimate.altitude_m.filter(|_| !estimate.is_altitude_inferred);
+    let sources = list_sources(store, track);
     Some(Track {
         id,
         domain: estimate.domain,
@@ -176,19 +177,30 @@ fn convert_track(store: &Store, id: TrackId, track: &TrackState) -> Option<Track
         age_cycles: age_cycles as u32,
         observation_age_s: (estimate.observation_age_s.round() as u32)
             .max(age_cycles as u32)
-            .max(bound_observation_age_s(store, track).unwrap_or(0)),
-        sources: list_sources(store, track),
+            .max(bound_observation_age_s(store, track, &sources).unwrap_or(0)),
+        sources,
         origin: track.origin,
     })
 }
 
-/// If the data of `track` may be that of a source that has left it, returns the largest age that
-/// the newest observation of the other sources can have.
-fn bound_observation_age_s(store: &Store, track: &TrackState) -> Option<u32> {
-    let sources = track.get_live_sources().iter().filter(|_| !track.ended_sources.is_empty());
-    let ages_s = sources.filter_map(|source| store.radars.get(&source.radar)).map(|radar| {
-        let list_age_s = store.open_cycle.cycles_since(radar.sync_cycle) as u32;
-        list_age_s.saturating_add(radar.sensor.map_or(0, |sensor| sensor.max_observation_age_s))
+/// If the data of `track` may be that of a source that it no longer lists, returns the largest age
+/// that the newest observation of those that it lists can have.
+fn bound_observation_age_s(store: &Store, track: &TrackState, listed: &[Source]) -> Option<u32> {
+    let data_cycle = track.data?.cycle;
+    let is_listed = |(source, _): &(Source, Cycle)| listed.contains(source);
+    let is_complete = |&(_, end_cycle): &(Source, Cycle)| end_cycle > data_cycle;
+    if data_cycle >= track.end_cycle
+        || (!track.ended_sources.is_empty()
+            && track.ended_sources.iter().all(|e| is_listed(e) && is_complete(e)))
+    {
+        return None;
+    }
+    let ages_s = listed.iter().filter_map(|source| {
+        let radar = store.radars.get(&source.radar)?;
+        let end = track.ended_sources.iter().find(|(ended, _)| ended == source);
+        let list_cycle = end.map_or(radar.sync_cycle, |&(_, end_cycle)| end_cycle - 1);
+        let list_age_s = store.open_cycle.cycles_since(list_cycle) as u32;
+        Some(list_age_s.saturating_add(radar.sensor.map_or(0, |s| s.max_observation_age_s)))
     });
     ages_s.min()
 }
@@ -198,7 +210,14 @@ fn list_unused_names(store: &Store, track: &TrackState) -> impl Iterator<Item = 
     track.sources.iter().copied().filter(|&source| store.find_binding(source).is_none())
 }
 
+/// A partition cannot know whether a radar outside it has ended a source, so it lists such sources
+/// only for a track that has no other.
 fn list_sources(store: &Store, track: &TrackState) -> Arc<[Source]> {
-    let names = track.has_ended.then(|| list_unused_names(store, track).collect::<Arc<[_]>>());
-    names.filter(|names| !names.is_empty()).unwrap_or_else(|| track.sources.clone())
+    let is_known = |source: &Source| store.radars.get(&source.radar).is_some_and(|r| !r.is_inherited);
+    let sources: Arc<[Source]> = match store.scope {
+        _ if track.has_ended => list_unused_names(store, track).collect(),
+        Scope::Partial { .. } => track.sources.iter().copied().filter(is_known).collect(),
+        Scope::Global => return track.sources.clone(),
+    };
+    if sources.is_empty() { track.sources.clone() } else { sources }
 }

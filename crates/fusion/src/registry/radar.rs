@@ -17,8 +17,8 @@ const ACTIVE_CYCLES: u64 = 2;
 /// A radar is not watching while the picture lacks more of its tracks than both of these.
 const MAX_UNLISTED_COUNT: usize = 2;
 const MAX_UNLISTED_SHARE: f64 = 0.08;
-/// A saved picture can list a source whose end, up to this long before, had not been reported.
-const RESTORED_END_CYCLES: u64 = 30;
+/// A saved picture can list a source that began this long after the last request of its radar.
+const RESTORED_START_CYCLES: u64 = 3;
 const MAX_MOVEMENT_PER_CYCLE_M: f64 = 1000.0;
 
 #[derive(Clone, Copy, Debug)]
@@ -33,7 +33,7 @@ pub struct Binding {
     pub changed: Cycle,
     /// Its radar may still use an earlier label.
     pub is_relabelled: bool,
-    /// It comes from a saved picture, and `first_cycle` is the cycle of that.
+    /// It comes from a saved picture, and `first_cycle` is the last request of its radar before that.
     pub is_restored: bool,
 }
 
@@ -43,10 +43,9 @@ impl Binding {
         if self.is_restored { Cycle(0) } else { self.first_cycle }
     }
 
-    /// Returns whether an end of its track number in `end_cycle` is the end of this source.
-    pub fn is_older_than(&self, end_cycle: Cycle) -> bool {
-        self.first_cycle < end_cycle
-            || (self.is_restored && self.first_cycle < end_cycle + RESTORED_END_CYCLES)
+    /// Returns whether a source with its track number that began in `first_cycle` is a later one.
+    pub fn is_older_than(&self, first_cycle: Cycle) -> bool {
+        self.first_cycle + if self.is_restored { RESTORED_START_CYCLES } else { 0 } < first_cycle
     }
 }
 
@@ -72,6 +71,8 @@ pub struct RadarState {
     pub sync_sequence: u32,
     /// The first cycle of the current unbroken sequence of requests.
     pub synced_since: Cycle,
+    /// It is in a partition only by the saved picture, and has not been heard there.
+    pub is_inherited: bool,
     /// The bindings started from a saved picture or from an upload of all labels.
     pub has_all_labels: bool,
     pub sensor: Option<SensorState>,
@@ -153,7 +154,7 @@ impl RadarState {
         let is_incomplete = unlisted_count > MAX_UNLISTED_COUNT
             && unlisted_count as f64 > MAX_UNLISTED_SHARE * f64::from(track_count);
         Some(RadarCoverage {
-            age_cycles: self.compute_age_cycles(cycle).max((is_incomplete || is_starting).into()),
+            age_cycles: self.compute_age_cycles(cycle).max((is_incomplete || is_starting || self.is_inherited).into()),
             position: (range_m > 0).then_some(position),
             domains,
             has_barometric_altitude: self.sensor?.has_barometric_altitude,

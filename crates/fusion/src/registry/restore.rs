@@ -25,6 +25,7 @@ pub fn restore_picture(store: &mut Store, saved: &Picture, earlier: Option<&Pict
             let position = GeoPoint::from(position);
             store.get_or_create_plane(position).project(position.to_ecef())
         });
+        radar.is_inherited = store.scope != Scope::Global;
         store.radars.insert(coverage.id, radar);
     }
     let is_live = |track: &&Track| saved.ending.binary_search_by_key(&track.id, |e| e.0).is_err();
@@ -76,7 +77,7 @@ fn restore_track(store: &mut Store, saved: &Picture, track: &Track, earlier: Opt
         let changed = known.map_or(saved.cycle, |(cycle, _)| cycle);
         let binding = Binding {
             track: handle,
-            first_cycle: changed,
+            first_cycle: if is_new { changed } else { changed.min(radar.sync_cycle) },
             bound_cycle: if known.is_some() { changed - 10 } else { changed },
             label: Some(track.id),
             changed,

@@ -83,6 +83,7 @@ impl Store {
     pub fn bind_sources(&mut self, track: Handle, sources: &[(Source, Cycle)]) {
         let (label, cycle) = (self.tracks[track].id, self.open_cycle);
         for &(source, first_cycle) in sources {
+            tracing::trace!(%cycle, scope = %self.scope, ?source, ?track, ?label, "binding");
             let binding = Binding {
                 track,
                 first_cycle,
@@ -101,6 +102,7 @@ impl Store {
     /// Points the bindings of `sources`, which their old track no longer lists, to `track`.
     pub fn rebind_sources(&mut self, track: Handle, sources: &[Source]) {
         let (label, cycle) = (self.tracks[track].id, self.open_cycle);
+        tracing::trace!(%cycle, scope = %self.scope, ?sources, ?track, ?label, "rebinding");
         for &source in sources {
             if let Some(binding) = self.get_radar_mut(source).bindings.get_mut(&source.number) {
                 (binding.track, binding.bound_cycle, binding.changed) = (track, cycle, cycle);
@@ -133,8 +135,13 @@ impl Store {
     /// Ends `source`, which the list of `end_cycle` lacked, as the root has learned in `cycle`.
     pub fn end_source(&mut self, source: Source, end_cycle: Cycle, cycle: Cycle) {
         let Some(handle) = self.remove_binding(source) else { return };
+        tracing::trace!(%cycle, scope = %self.scope, ?source, ?handle, %end_cycle, "ending");
         let track = &mut self.tracks[handle];
         let is_late = end_cycle + MAX_END_DELAY_CYCLES < cycle;
+        if track.end_cycle + MAX_END_DELAY_CYCLES < cycle {
+            // Clients have long known of those ends.
+            track.ended_sources.clear();
+        }
         track.end_cycle = track.end_cycle.max(if is_late { cycle } else { end_cycle.min(cycle) });
         track.end_source(source, end_cycle);
         if track.has_ended {

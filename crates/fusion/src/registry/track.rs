@@ -79,8 +79,9 @@ pub struct TrackState {
     pub has_ended: bool,
     /// The last cycle in which one of its sources ended, or the one in which it was created.
     pub end_cycle: Cycle,
-    /// The sources that have ended since the cycle of `data`, and may be part of it.
-    pub ended_sources: SmallVec<[Source; 1]>,
+    /// The sources that have ended since the cycle of `data`, and may be part of it, each with
+    /// the cycle of its end.
+    pub ended_sources: SmallVec<[(Source, Cycle); 1]>,
     /// `None` while only an upload of labels has named the track.
     pub data: Option<TrackData>,
     /// What `data` is fused from.
@@ -128,12 +129,13 @@ impl TrackState {
     pub fn end_source(&mut self, source: Source, end_cycle: Cycle) {
         let is_last = self.sources.len() == 1;
         if is_last || self.data.is_some_and(|data| data.cycle < end_cycle) {
-            self.ended_sources.retain(|other| other.radar != source.radar);
-            self.ended_sources.push(source);
+            self.ended_sources.retain(|(other, _)| other.radar != source.radar);
+            self.ended_sources.push((source, end_cycle));
         }
         if is_last {
             self.ended_sources.sort_unstable();
-            (self.sources, self.has_ended) = (self.ended_sources[..].into(), true);
+            self.sources = self.ended_sources.iter().map(|&(source, _)| source).collect();
+            self.has_ended = true;
         } else {
             self.remove_sources(&[source]);
         }
@@ -153,7 +155,7 @@ impl TrackState {
                 self.absent_since = last_cycle.unwrap_or_default();
             }
             self.inputs.clear();
-            self.ended_sources.retain(|_| cycle < self.end_cycle);
+            self.ended_sources.retain(|&mut (_, end_cycle)| cycle < end_cycle);
             self.data = Some(TrackData { cycle, fused: input.measurement });
         }
         self.inputs.retain(|other| other.source.is_none() || other.source != input.source);
