@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use trackmesh_types::{Cycle, Source, TrackOrigin};
 
 use super::{
-    problem::{Origin, Problem},
+    problem::{Granularity, Origin, Problem},
     store::Store,
     track::{Handle, Input},
 };
@@ -147,6 +147,12 @@ fn attach_element(store: &mut Store, change: &Move) {
 /// Confirms the source of `row` or keeps its evidence, and reopens the sources that block it.
 fn record_evidence(store: &mut Store, problem: &Problem, row: Row<Handle>, track: Handle) {
     let (origin, associator) = (&problem.origins[row.element], &problem.associator);
+    if problem.granularity == Granularity::Tracks {
+        if track == origin.track {
+            store.tracks[track].history = row.history;
+        }
+        return;
+    }
     let is_doubtful = row.margin < CONFIRMATION_MARGIN;
     let state = &mut store.tracks[track];
     state.is_doubtful = is_doubtful && state.sources.len() == origin.sources.len();

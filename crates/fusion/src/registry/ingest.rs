@@ -151,7 +151,8 @@ impl Row {
         for member in members {
             let Some(source) = self.find_source(store, member) else { continue };
             let first_cycle = self.report_cycle - member.ages.held_cycles.into();
-            if store.find_binding(source).is_some_and(|binding| binding.is_older_than(first_cycle)) {
+            if store.find_binding(source).is_some_and(|binding| binding.is_older_than(first_cycle))
+            {
                 // The radar has used the number again, so the source that had it has ended.
                 store.end_source(source, first_cycle, self.report_cycle);
             }

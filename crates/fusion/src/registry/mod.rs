@@ -25,7 +25,7 @@ use trackmesh_types::{
 pub use self::tracks::Progress;
 use self::{
     overdue::{MAX_DIRECT_TRACKS_PER_CYCLE, OverdueTracks},
-    problem::Problem,
+    problem::{Granularity, Problem},
     radar::RadarState,
     store::Store,
     survey::Survey,
@@ -250,17 +250,27 @@ impl Registry {
         self.store.radars.values().filter(move |radar| radar.is_active(cycle))
     }
 
+    /// Associates the sources of the `selected` tracks, and then the suspects among those as wholes.
     fn associate_tracks(&mut self, selected: &[(Handle, bool)], cycle: Cycle, adds_history: bool) {
-        let mut problem = Problem::build(&mut self.store, &self.survey, selected, cycle);
-        problem.associator.assign_rows();
-        if adds_history {
-            problem.associator.update_histories(cycle);
-        }
-        let changed = decisions::apply_decisions(&mut self.store, problem);
-        for handle in changed.into_iter().filter(|_| adds_history) {
-            if let Some(data) = self.store.tracks.states.get(handle).and_then(|track| track.data) {
-                self.survey.gater.insert_gate(Gate::new(&data.predict_to(cycle), 1.0), handle);
+        let mut selected = selected.to_vec();
+        for granularity in [Granularity::Sources, Granularity::Tracks] {
+            let mut problem =
+                Problem::build(&mut self.store, &self.survey, &selected, cycle, granularity);
+            problem.associator.assign_rows();
+            if adds_history {
+                problem.associator.update_histories(cycle);
             }
+            let split_suspects = std::mem::take(&mut problem.split_suspects);
+            let changed = decisions::apply_decisions(&mut self.store, problem);
+            let states = &self.store.tracks.states;
+            for handle in changed.into_iter().filter(|_| adds_history) {
+                if let Some(data) = states.get(handle).and_then(|track| track.data) {
+                    self.survey.gater.insert_gate(Gate::new(&data.predict_to(cycle), 1.0), handle);
+                }
+            }
+            let remaining =
+                split_suspects.into_iter().filter(|&handle| states.contains_key(handle));
+            selected = remaining.map(|handle| (handle, true)).collect();
         }
     }
 

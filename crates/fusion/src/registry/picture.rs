@@ -213,7 +213,8 @@ fn list_unused_names(store: &Store, track: &TrackState) -> impl Iterator<Item = 
 /// A partition cannot know whether a radar outside it has ended a source, so it lists such sources
 /// only for a track that has no other.
 fn list_sources(store: &Store, track: &TrackState) -> Arc<[Source]> {
-    let is_known = |source: &Source| store.radars.get(&source.radar).is_some_and(|r| !r.is_inherited);
+    let is_known =
+        |source: &Source| store.radars.get(&source.radar).is_some_and(|r| !r.is_inherited);
     let sources: Arc<[Source]> = match store.scope {
         _ if track.has_ended => list_unused_names(store, track).collect(),
         Scope::Partial { .. } => track.sources.iter().copied().filter(is_known).collect(),

@@ -31,6 +31,18 @@ pub struct Problem {
     /// By element.
     pub origins: Vec<Origin>,
     pub cycle: Cycle,
+    pub granularity: Granularity,
+    /// The suspect tracks that consist of several elements.
+    pub split_suspects: Vec<Handle>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Granularity {
+    /// Each tentative source is an element.
+    Sources,
+    /// Each track is one element. Sources that agree with each other never leave their track one
+    /// by one, so only this merges a track of tentative sources with its duplicate.
+    Tracks,
 }
 
 impl Problem {
@@ -41,8 +53,15 @@ impl Problem {
         survey: &Survey,
         selected: &[(Handle, bool)],
         cycle: Cycle,
+        granularity: Granularity,
     ) -> Self {
-        let mut problem = Self { associator: Associator::default(), origins: Vec::new(), cycle };
+        let mut problem = Self {
+            associator: Associator::default(),
+            origins: Vec::new(),
+            cycle,
+            granularity,
+            split_suspects: Vec::new(),
+        };
         let mut loaded: FxHashSet<Handle> = selected.iter().map(|&(handle, _)| handle).collect();
         for &(handle, is_suspect) in selected {
             problem.add_selected_track(store, survey, handle, is_suspect);
@@ -74,7 +93,8 @@ impl Problem {
         handle: Handle,
         is_suspect: bool,
     ) {
-        let parts = split_track(store, handle, self.cycle);
+        let parts = split_track(store, handle, self.cycle, self.granularity);
+        self.split_suspects.extend((is_suspect && parts.len() > 1).then_some(handle));
         let track = &store.tracks[handle];
         // A new source has no group until its radar's turn, which keeps the first round small.
         let has_group = !parts.is_empty() && (parts.len() > 1 || track.id.is_some() || !is_suspect);
@@ -144,13 +164,19 @@ impl Problem {
 }
 
 /// Returns one part for each tentative source with its own estimate, and one for the rest.
-fn split_track(store: &Store, handle: Handle, cycle: Cycle) -> SmallVec<[(Origin, TrackData); 2]> {
+fn split_track(
+    store: &Store,
+    handle: Handle,
+    cycle: Cycle,
+    granularity: Granularity,
+) -> SmallVec<[(Origin, TrackData); 2]> {
     let track: &TrackState = &store.tracks[handle];
     let Some(data) = track.data.filter(|_| !track.sources.is_empty()) else { return smallvec![] };
     let find_tentative = |input: &Input| {
         let source = input.source.filter(|source| track.sources.contains(source))?;
         let is_tentative = store.radars.get(&source.radar)?.tentative.contains_key(&source.number);
-        (is_tentative && !track.is_coasting(cycle)).then_some(source)
+        (is_tentative && granularity == Granularity::Sources && !track.is_coasting(cycle))
+            .then_some(source)
     };
     let mut parts = SmallVec::<[(Origin, TrackData); 2]>::new();
     let mut rest = Origin { track: handle, sources: track.sources[..].into(), tentative: None };

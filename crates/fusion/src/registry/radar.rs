@@ -154,7 +154,9 @@ impl RadarState {
         let is_incomplete = unlisted_count > MAX_UNLISTED_COUNT
             && unlisted_count as f64 > MAX_UNLISTED_SHARE * f64::from(track_count);
         Some(RadarCoverage {
-            age_cycles: self.compute_age_cycles(cycle).max((is_incomplete || is_starting || self.is_inherited).into()),
+            age_cycles: self
+                .compute_age_cycles(cycle)
+                .max((is_incomplete || is_starting || self.is_inherited).into()),
             position: (range_m > 0).then_some(position),
             domains,
             has_barometric_altitude: self.sensor?.has_barometric_altitude,
