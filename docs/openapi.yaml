@@ -364,6 +364,10 @@ components:
         feed_fault: { type: [string, "null"], description: "On a radar: why its feed is unusable." }
         head_load: { type: [integer, "null"] }
         neighbours: { type: array, items: { type: object, required: [id, quality] } }
+        channel:
+          type: object
+          description: The load of the busiest radio among the node and its neighbours, in the last second.
+          required: [busy_share, queue_delay_ms]
         key_id: { type: integer, description: A fingerprint of the key that the node seals with. }
         key_mismatches:
           type: array

@@ -69,6 +69,10 @@ impl Gauges<'_> {
         self.add_value("clock_offset_seconds", "The wall clock minus network time", offset_s);
         self.add_value("local_tracks", "Tracks of the own radar", status.local_track_count);
         self.add_count("neighbours", "Nodes in radio reach", status.neighbours.len());
+        let (channel, help) = (status.channel, "The share of time that the channel nearby is busy");
+        self.add_value("channel_busy_ratio", help, channel.busy_share);
+        let delay_s = f64::from(channel.queue_delay_ms) / 1000.0;
+        self.add_value("channel_queue_seconds", "The longest wait for the channel nearby", delay_s);
         self.add_value("head", "1 if the node is a head", status.head_load.is_some());
         let head_load = status.head_load.unwrap_or(0);
         self.add_value("head_load", "Local tracks taken in as a head last cycle", head_load);

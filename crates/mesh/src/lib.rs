@@ -11,6 +11,7 @@ mod election;
 mod jamming;
 mod key_mismatch;
 mod link;
+mod load;
 mod medium;
 mod mesh;
 mod packet;

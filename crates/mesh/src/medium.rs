@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 use trackmesh_types::{Interface, LinkConfig};
 
 use crate::{
+    load::LoadMeter,
     peer::PeerKey,
     seal::SEAL_OVERHEAD_BYTES,
     time::{LONG_AGO, MILLISECOND, Micros, SECOND},
@@ -80,10 +81,13 @@ pub struct Medium {
     pub burst_until: Micros,
     /// The wait of the frame that left last, and when it left.
     last_departure: (Micros, Micros),
+    /// The airtime of the frames that arrived since `record_queue`.
+    received_airtime: Micros,
+    pub meter: LoadMeter,
 }
 
 impl Medium {
-    pub fn new(interface: Interface, config: LinkConfig) -> Self {
+    pub fn new(now: Micros, interface: Interface, config: LinkConfig) -> Self {
         let mut medium = Self {
             interface,
             config,
@@ -101,6 +105,8 @@ impl Medium {
             load: 0,
             burst_until: LONG_AGO,
             last_departure: (0, 0),
+            received_airtime: 0,
+            meter: LoadMeter::new(now),
         };
         medium.full_airtime = medium.get_airtime(medium.get_body_capacity());
         medium
@@ -167,6 +173,7 @@ impl Medium {
     ) {
         let airtime = self.get_airtime(frame_bytes.saturating_sub(SEAL_OVERHEAD_BYTES));
         self.paced_until = self.paced_until.max(stamp) + airtime;
+        self.meter.record_occupation(stamp, self.paced_until);
         if self.queued_frames.len() == MAX_TRACKED_FRAMES {
             self.queued_frames.pop_front();
         }
@@ -178,10 +185,21 @@ impl Medium {
         self.paced_until.max(now)
     }
 
+    pub fn record_reception(&mut self, frame_bytes: usize) {
+        self.received_airtime += self.get_airtime(frame_bytes.saturating_sub(SEAL_OVERHEAD_BYTES));
+    }
+
     /// Forgets the frames that have left, given that the driver still holds `depth` frames.
-    pub fn record_queue_depth(&mut self, now: Micros, depth: usize) {
+    pub fn record_queue(&mut self, now: Micros, depth: usize, last_departure: Micros) {
         let departed_count = self.queued_frames.len().saturating_sub(depth);
-        self.queued_frames.drain(..departed_count);
+        if let Some(oldest) = self.queued_frames.front() {
+            let end = if depth > 0 { now } else { last_departure.min(now) };
+            self.meter.record_occupation(oldest.stamp, end);
+        }
+        self.meter.record_occupation(now - std::mem::take(&mut self.received_airtime), now);
+        if let Some(last) = self.queued_frames.drain(..departed_count).next_back() {
+            self.meter.record_frame_wait(last_departure.min(now) - last.stamp - last.airtime);
+        }
         if let Some(oldest) = self.queued_frames.front() {
             let wait = (now - oldest.stamp).max(0);
             let slot = self.find_slot(oldest.stamp);

@@ -23,7 +23,9 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use rustc_hash::FxHashMap;
 use sha2::{Digest, Sha256};
-use trackmesh_types::{Frame, GeoPoint, Instant, Interface, KeyRing, NodeId, Now, UnixTime};
+use trackmesh_types::{
+    ChannelLoad, Frame, GeoPoint, Instant, Interface, KeyRing, NodeId, Now, SendQueue, UnixTime,
+};
 
 use self::{hello::HelloSchedule, sink::SinkState, time_sync::ReplicaContact};
 use crate::{
@@ -47,6 +49,8 @@ use crate::{
 
 /// The longest encoding of an advertisement record without its payload.
 const MAX_ADVERTISEMENT_OVERHEAD_BYTES: usize = 32 + 9 * MAX_SCOPE_DISCS;
+/// The load of a neighbour counts for this long after it was last heard.
+const LOAD_LIFETIME: Micros = 1500 * MILLISECOND;
 const DUPLICATE_ID_ALARM_TIME: Micros = 10 * SECOND;
 
 /// One node's part of the mesh.
@@ -124,8 +128,8 @@ impl Mesh {
             key_mismatches: KeyMismatches::default(),
             session: rng.random(),
             last_stamp: 0,
-            radio: Medium::new(Interface::Radio, config.radio),
-            backbone: config.backbone.map(|link| Medium::new(Interface::Backbone, link)),
+            radio: Medium::new(time, Interface::Radio, config.radio),
+            backbone: config.backbone.map(|link| Medium::new(time, Interface::Backbone, link)),
             outbox: VecDeque::new(),
             position: None,
             beacon_payload: Vec::new(),
@@ -172,11 +176,10 @@ impl Mesh {
         self.advance_transfers();
     }
 
-    /// Returns the next frame to send. `radio_queue_depth` counts the frames that the radio has
-    /// been given and has not finished sending.
-    pub fn poll_transmit(&mut self, now: Now, radio_queue_depth: usize) -> Option<Frame> {
+    /// Returns the next frame to send.
+    pub fn poll_transmit(&mut self, now: Now, radio_queue: SendQueue) -> Option<Frame> {
         self.advance_time(now);
-        self.make_next_frame(radio_queue_depth)
+        self.make_next_frame(radio_queue)
     }
 
     pub fn next_deadline(&self) -> Instant {
@@ -235,6 +238,16 @@ impl Mesh {
     /// last cycle. Timeouts are then longer, and no copies are sent.
     pub fn expect_burst(&mut self, duration: Duration) {
         self.radio.burst_until = self.now + duration.as_micros() as Micros;
+    }
+
+    /// Returns how busy the channel around this node was in the last second. It changes twice a cycle.
+    pub fn get_channel_load(&self) -> ChannelLoad {
+        let peers = self.peers.values().filter(|peer| self.now - peer.heard_at < LOAD_LIFETIME);
+        let reports = peers.map(|peer| peer.load).chain([self.radio.meter.report]);
+        reports.fold(ChannelLoad::default(), |load, report| ChannelLoad {
+            busy_share: load.busy_share.max(f32::from(report.busy_share) / 255.0),
+            queue_delay_ms: load.queue_delay_ms.max(report.queue_delay_ms.into()),
+        })
     }
 
     pub fn get_radio_rate_bit_s(&self) -> f64 {

@@ -1,6 +1,6 @@
 //! The packets that this node is responsible for, and the names of those that it has seen.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, ops::Range};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -60,6 +60,7 @@ pub struct Packet {
     pub header: PacketHeader,
     pub payload: Bytes,
     pub cycle: i64,
+    pub accepted_at: Micros,
     pub expires_at: Micros,
     /// Counts the rounds of transmissions. Copies from earlier rounds are not sent or waited for.
     pub attempt: u16,
@@ -71,13 +72,14 @@ pub struct Packet {
 }
 
 impl Packet {
-    pub fn new(header: PacketHeader, payload: Bytes, cycle: i64, expires_at: Micros) -> Self {
+    pub fn new(header: PacketHeader, payload: Bytes, cycle: i64, life: Range<Micros>) -> Self {
         let tried_hops = SmallVec::new();
         Self {
             header,
             payload,
             cycle,
-            expires_at,
+            accepted_at: life.start,
+            expires_at: life.end,
             attempt: 0,
             pending_count: 0,
             tried_hops,

@@ -6,6 +6,7 @@ use trackmesh_types::{GeoPoint, Interface, NodeId};
 use crate::{
     jamming::MIN_LOST_COUNT,
     link::Link,
+    load::LoadReport,
     records::{Claim, Cost, Echo, LinkReport},
     routes::Offers,
     seal::{Header, SessionId},
@@ -122,6 +123,7 @@ pub struct Peer {
     /// When the peer last offered a route to itself. Every neighbour keeps a link to such a node.
     pub hub_at: Micros,
     pub offers: Offers,
+    pub load: LoadReport,
     pub link: Link,
 }
 
@@ -150,6 +152,7 @@ impl Default for Peer {
             neighbour_ids: Vec::new(),
             hub_at: LONG_AGO,
             offers: Offers::default(),
+            load: LoadReport::default(),
             link: Link::default(),
         }
     }

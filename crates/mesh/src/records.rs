@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use trackmesh_types::{Cycle, FixedPoint, NodeId, Scope};
 
-use crate::{Priority, seal::SessionId, time::Micros};
+use crate::{Priority, load::LoadReport, seal::SessionId, time::Micros};
 
 /// The most relays that a packet remembers.
 pub const MAX_PATH_LENGTH: usize = 5;
@@ -141,6 +141,7 @@ pub struct NodeState<'a> {
     pub position: Option<FixedPoint>,
     /// How long frames usually queue for the sender's radio, in each slot of the cycle.
     pub queue_profile: SmallVec<[u8; 24]>,
+    pub load: LoadReport,
     pub is_sink: bool,
     pub claims: SmallVec<[ClaimRecord; 2]>,
     pub payload: &'a [u8],

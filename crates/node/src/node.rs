@@ -5,7 +5,8 @@ use std::{collections::VecDeque, time::Duration};
 use trackmesh_mesh::{Mesh, MeshConfig, MeshEvent, SinkOffer};
 use trackmesh_replication::Replica;
 use trackmesh_types::{
-    Frame, GeoPoint, Instant, NeighbourStatus, NodeId, NodeStatus, Now, Role, Scope, UnixTime,
+    Frame, GeoPoint, Instant, NeighbourStatus, NodeId, NodeStatus, Now, Role, Scope, SendQueue,
+    UnixTime,
 };
 use trackmesh_wire::RadarMessage;
 
@@ -182,11 +183,11 @@ impl Node {
         self.advance();
     }
 
-    /// Returns the next frame to send. `radio_queue_depth` counts the frames in the radio's queue.
-    pub fn poll_transmit(&mut self, now: Now, radio_queue_depth: usize) -> Option<Frame> {
+    /// Returns the next frame to send.
+    pub fn poll_transmit(&mut self, now: Now, radio_queue: SendQueue) -> Option<Frame> {
         self.now = now;
         loop {
-            if let Some(frame) = self.mesh.poll_transmit(now, radio_queue_depth) {
+            if let Some(frame) = self.mesh.poll_transmit(now, radio_queue) {
                 return Some(frame);
             }
             // Looking for a next hop can turn a message into an event.
@@ -266,6 +267,7 @@ impl Node {
             head_load: head.get_load(),
             neighbours: Vec::new(),
             key_id: self.mesh.get_key_id(),
+            channel: self.mesh.get_channel_load(),
             key_mismatches: self.mesh.list_key_mismatches(),
             heads: Vec::new(),
             radars: Vec::new(),

@@ -48,7 +48,7 @@ impl Driver {
 
     fn send_input(&mut self, input: Input) {
         self.node.handle_input(to_now(self.time), input);
-        while self.node.poll_transmit(to_now(self.time), 0).is_some() {}
+        while self.node.poll_transmit(to_now(self.time), Default::default()).is_some() {}
         while let Some(output) = self.node.poll_output() {
             match output {
                 Output::Event(event) => self.events.push(event),

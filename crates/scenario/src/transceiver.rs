@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use rand::Rng;
-use trackmesh_types::Instant;
+use trackmesh_types::{Instant, SendQueue};
 
 use crate::{
     BackboneConfig, ChannelModel, RadioConfig, SharedChannel, channel::skip_busy_intervals,
@@ -45,6 +45,8 @@ pub struct Transceiver {
     queues: [VecDeque<Range<u64>>; 2],
     /// By direction.
     busy_until_ns: [u64; 2],
+    /// By direction, the end of the last frame that was removed from `queues`.
+    removed_end_ns: [u64; 2],
     counters: TransceiverCounters,
 }
 
@@ -60,6 +62,7 @@ impl Transceiver {
             channel_model: config.channel,
             queues: Default::default(),
             busy_until_ns: [0; 2],
+            removed_end_ns: [0; 2],
             counters: TransceiverCounters::default(),
         }
     }
@@ -109,9 +112,11 @@ impl Transceiver {
         Duration::from_micros(self.delay_bounds_us[0] as u64)
     }
 
-    /// Returns the number of frames that are waiting or being sent at `now`.
-    pub fn get_send_queue_depth(&self, now: Instant) -> usize {
-        self.queues[SEND].len() - self.count_finished_frames(SEND, now)
+    pub fn get_send_queue(&self, now: Instant) -> SendQueue {
+        let (queue, finished_count) = (&self.queues[SEND], self.count_finished_frames(SEND, now));
+        let last_finished = queue.range(..finished_count).next_back();
+        let end_ns = last_finished.map_or(self.removed_end_ns[SEND], |ns| ns.end);
+        SendQueue { depth: queue.len() - finished_count, last_departure: to_instant(end_ns) }
     }
 
     /// Returns when the depth of the send queue next falls, or `None` if the queue is empty.
@@ -154,7 +159,9 @@ impl Transceiver {
     ) -> Option<[Instant; 2]> {
         let airtime_ns = self.compute_airtime_ns(payload_bytes);
         let queue = &mut self.queues[direction];
-        while queue.pop_front_if(|ns| to_instant(ns.end) <= now).is_some() {}
+        while let Some(ns) = queue.pop_front_if(|ns| to_instant(ns.end) <= now) {
+            self.removed_end_ns[direction] = ns.end;
+        }
         if payload_bytes > self.mtu_bytes || queue.len() >= self.queue_frames {
             self.counters.dropped_frames += 1;
             return None;

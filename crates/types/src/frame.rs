@@ -43,6 +43,15 @@ pub struct Frame {
     pub bytes: Vec<u8>,
 }
 
+/// What a radio tells of the frames that it has been given.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SendQueue {
+    /// The frames that are waiting or being sent.
+    pub depth: usize,
+    /// When `depth` last fell.
+    pub last_departure: crate::Instant,
+}
+
 /// A 256-bit key that all members of a network share.
 #[derive(Clone, PartialEq, Eq)]
 pub struct NetworkKey(pub [u8; 32]);

@@ -54,6 +54,8 @@ pub struct NodeStatus {
     /// The load of the last cycle, if this node is a head.
     pub head_load: Option<u32>,
     pub neighbours: Vec<NeighbourStatus>,
+    #[serde(default)]
+    pub channel: ChannelLoad,
     /// A fingerprint of the key that this node seals with.
     #[serde(default)]
     pub key_id: u32,
@@ -67,6 +69,17 @@ pub struct NodeStatus {
     pub replica: Option<ReplicaStatus>,
     /// Totals since the start of the process, such as `frames_replayed` or `relayed_bytes`.
     pub counters: BTreeMap<String, u64>,
+}
+
+/// How busy the radio channel around a node was in the last second. Each value is the largest of
+/// the node and its neighbours.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ChannelLoad {
+    /// The share of the time in which a radio sent, received or waited for the channel. Near 1,
+    /// more is offered than the channel carries.
+    pub busy_share: f32,
+    /// The longest time that tracks waited for their first transmission.
+    pub queue_delay_ms: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

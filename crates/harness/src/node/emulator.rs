@@ -24,7 +24,7 @@ use trackmesh_runtime::{
     socket::{BatchReceiver, bind_socket},
 };
 use trackmesh_scenario::{ChannelModel, LinkFaults, Network, Scenario, SharedChannel, Transceiver};
-use trackmesh_types::{Cycle, Frame, Instant, Interface, NodeId};
+use trackmesh_types::{Cycle, Frame, Instant, Interface, NodeId, SendQueue};
 use trackmesh_verify::recording::{Entry, RadioMeter};
 
 use self::channel_table::ChannelTable;
@@ -206,8 +206,8 @@ impl Emulator {
         }
     }
 
-    pub fn get_radio_queue_depth(&self, now: Instant) -> usize {
-        self.channels[0].transceiver.get_send_queue_depth(now)
+    pub fn get_radio_queue(&self, now: Instant) -> SendQueue {
+        self.channels[0].transceiver.get_send_queue(now)
     }
 
     /// Returns the earliest time at which a known frame that needs a wake-up can be delivered.

@@ -11,7 +11,7 @@ use trackmesh_runtime::{
     socket::Descriptors,
 };
 use trackmesh_scenario::FaultAction;
-use trackmesh_types::{Frame, Instant, NodeId, NodeStatus, Now, ReplicaState};
+use trackmesh_types::{Frame, Instant, NodeId, NodeStatus, Now, ReplicaState, SendQueue};
 use trackmesh_verify::recording::Entry;
 
 use super::{emulator::Emulator, usage::UsageMeter};
@@ -146,8 +146,9 @@ impl Link for EmulatedPlatform {
         self.emulator.send_frame(now, &frame);
     }
 
-    fn get_radio_queue_depth(&mut self, now: Instant) -> usize {
-        self.emulator.get_radio_queue_depth(self.to_scenario_time(now))
+    fn get_radio_queue(&mut self, now: Instant) -> SendQueue {
+        let queue = self.emulator.get_radio_queue(self.to_scenario_time(now));
+        SendQueue { last_departure: self.to_monotonic_time(queue.last_departure), ..queue }
     }
 
     fn set_deferrable_urgent(&mut self, is_urgent: bool) {

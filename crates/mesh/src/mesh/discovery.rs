@@ -84,6 +84,7 @@ impl Mesh {
             peer.served_claim =
                 state.claims.first().filter(|_| state.is_sink).map(|record| record.claim);
             if arrival.peer.interface == Interface::Radio {
+                peer.load = state.load;
                 peer.link.peer_queue = QueueProfile::decode(&state.queue_profile);
             }
         }

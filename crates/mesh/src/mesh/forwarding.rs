@@ -69,7 +69,7 @@ impl Mesh {
             header,
             payload,
             cycle,
-            expires_at.min(self.now + MAX_PACKET_LIFETIME),
+            self.now..expires_at.min(self.now + MAX_PACKET_LIFETIME),
         ));
     }
 
@@ -120,7 +120,12 @@ impl Mesh {
         }
         let own_cycle = self.get_cycle();
         let cycle = own_cycle + i64::from(header.cycle.wrapping_sub(own_cycle as u8) as i8).min(1);
-        self.accept_packet(Packet::new(header, Bytes::copy_from_slice(payload), cycle, expires_at));
+        self.accept_packet(Packet::new(
+            header,
+            Bytes::copy_from_slice(payload),
+            cycle,
+            now..expires_at,
+        ));
     }
 
     fn is_target(&self, target: Target) -> bool {

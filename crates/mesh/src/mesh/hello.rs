@@ -135,6 +135,7 @@ impl Mesh {
         self.remove_expired_packets();
         self.duplicate_ids.retain(|_, seen_at| now - *seen_at < PEER_LIFETIME);
         self.update_clock();
+        self.radio.meter.finish_interval(now);
         let cycle = self.get_cycle();
         if std::mem::replace(&mut self.schedule.last_beacon_cycle, cycle) != cycle {
             self.radio.finish_cycle();
@@ -288,6 +289,7 @@ impl Mesh {
             is_wall_correct: self.clock.is_wall_correct(),
             position: self.position.map(Into::into),
             queue_profile: self.radio.queue_profile.encode(),
+            load: self.radio.meter.report,
             is_sink: self.is_sink(),
             claims: self.election.make_records(self.now),
             payload: &self.beacon_payload,

@@ -50,6 +50,9 @@ fn parse_records(mut body: &[u8]) -> Option<Records<'_>> {
 impl Mesh {
     pub(super) fn receive_frame(&mut self, interface: Interface, bytes: &[u8]) {
         self.counters.frames_received += 1;
+        if interface == Interface::Radio {
+            self.radio.record_reception(bytes.len());
+        }
         let has_interface = interface == Interface::Radio || self.backbone.is_some();
         let (header, body) = match self.sealer.open(self.id, interface, bytes) {
             Ok(opened) if has_interface => opened,

@@ -58,7 +58,8 @@ impl Trio {
             let now = make_now(self.time);
             for sender in 0..3 {
                 self.meshes[sender].handle_timeout(now);
-                while let Some(frame) = self.meshes[sender].poll_transmit(now, 0) {
+                while let Some(frame) = self.meshes[sender].poll_transmit(now, SendQueue::default())
+                {
                     let opened =
                         self.meshes[0].sealer.open(NodeId(0), frame.interface, &frame.bytes);
                     self.bodies.extend(opened.ok().filter(|_| sender == 1).map(|(_, body)| body));

@@ -1,7 +1,7 @@
 //! Decides which frame leaves next, and fills it with packets and acknowledgements.
 
 use smallvec::SmallVec;
-use trackmesh_types::{Frame, FrameKind, Interface, NodeId};
+use trackmesh_types::{Frame, FrameKind, Interface, NodeId, SendQueue};
 
 use super::{Mesh, select_medium};
 use crate::{
@@ -59,10 +59,10 @@ impl Mesh {
         self.sealer.seal(&header, body)
     }
 
-    pub(super) fn make_next_frame(&mut self, radio_queue_depth: usize) -> Option<Frame> {
-        self.record_queue_depth(radio_queue_depth);
+    pub(super) fn make_next_frame(&mut self, radio_queue: SendQueue) -> Option<Frame> {
+        self.record_queue(radio_queue);
         while let Some(frame) = self.outbox.pop_front() {
-            if frame.interface == Interface::Backbone || radio_queue_depth < MAX_RADIO_QUEUE_DEPTH {
+            if frame.interface == Interface::Backbone || radio_queue.depth < MAX_RADIO_QUEUE_DEPTH {
                 return Some(self.record_frame(frame, None));
             }
         }
@@ -79,15 +79,16 @@ impl Mesh {
         }
     }
 
-    fn record_queue_depth(&mut self, radio_queue_depth: usize) {
-        self.radio.record_queue_depth(self.now, radio_queue_depth);
+    fn record_queue(&mut self, queue: SendQueue) {
+        let last_departure = self.local_clock.to_local(queue.last_departure);
+        self.radio.record_queue(self.now, queue.depth, last_departure);
         for frame in self.radio.get_queued_frames() {
             if let Some(peer) = frame.peer.and_then(|key| self.peers.get_mut(&key)) {
                 peer.link.postpone_departure(self.now, frame.stamp);
             }
         }
         if let Some(backbone) = &mut self.backbone {
-            backbone.record_queue_depth(self.now, 0);
+            backbone.record_queue(self.now, 0, self.now);
         }
     }
 
@@ -297,6 +298,13 @@ impl Mesh {
             }
             if body.len() > length && body.len() <= capacity {
                 copies.push(copy);
+                let is_first = packet.attempt == 1 && entry_key.2 == 0;
+                if is_first
+                    && packet.header.priority == Priority::Tracks
+                    && key.interface == Interface::Radio
+                {
+                    self.radio.meter.record_packet_wait(self.now - packet.accepted_at);
+                }
                 taken_entries.push(entry_key);
                 spare_ids.extend(entry_key.0.is_spare().then_some(copy.packet));
                 continue;

@@ -273,3 +273,20 @@ fn a_packet_returns_to_its_origin_if_that_has_the_only_link_to_the_sink() {
     }
     assert_eq!(take_sink_deliveries(&mut network).len(), 100);
 }
+
+#[test]
+fn the_channel_load_shows_a_busy_neighbour_and_falls_when_it_is_idle() {
+    let conditions = Conditions { loss: 0.0, outage_share: 0.0, ..Conditions::default() };
+    let mut network = Network::new_chain(conditions, 1, 3);
+    network.run_for(4 * SECOND);
+    // These take half of a second.
+    for _ in 0..520 {
+        network.send(1, Destination::Sink, Priority::Tracks, vec![7; 1100]);
+    }
+    network.run_for(SECOND);
+    let load = network.get_mesh(2).get_channel_load();
+    assert!((0.45..0.65).contains(&load.busy_share) && load.queue_delay_ms > 450, "{load:?}");
+    network.run_for(2 * SECOND);
+    let load = network.get_mesh(2).get_channel_load();
+    assert!(load.busy_share < 0.01 && load.queue_delay_ms < 5, "{load:?}");
+}

@@ -11,7 +11,7 @@ use rand_pcg::Pcg64Mcg;
 use trackmesh_mesh::{Destination, Mesh, MeshConfig, MeshEvent, Priority, SinkOffer};
 use trackmesh_types::{
     Frame, GeoPoint, Instant, Interface, KeyRing, LinkConfig, NetworkKey, NodeId, Now, Scope,
-    UnixTime,
+    SendQueue, UnixTime,
 };
 
 pub const MILLISECOND: u64 = 1_000;
@@ -76,7 +76,17 @@ pub struct Station {
     backbone_busy_until: u64,
     /// The end times of the queued frames that it sends, and that it receives.
     queues: [VecDeque<u64>; 2],
+    last_departure: u64,
     deadline: u64,
+}
+
+impl Station {
+    fn read_send_queue(&mut self, time: u64) -> SendQueue {
+        while let Some(end) = self.queues[0].pop_front_if(|end| *end <= time) {
+            self.last_departure = end;
+        }
+        SendQueue { depth: self.queues[0].len(), last_departure: Instant(self.last_departure) }
+    }
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -118,6 +128,7 @@ impl Network {
             busy_until: 0,
             backbone_busy_until: 0,
             queues: Default::default(),
+            last_departure: 0,
             deadline: u64::MAX,
         };
         let mut network = Self {
@@ -238,9 +249,8 @@ impl Network {
         let Some(mut mesh) = self.stations[index].mesh.take() else { return };
         action(&mut mesh, now);
         loop {
-            let queue = &mut self.stations[index].queues[0];
-            queue.retain(|&end| end > self.time);
-            let Some(frame) = mesh.poll_transmit(now, queue.len()) else { break };
+            let queue = self.stations[index].read_send_queue(self.time);
+            let Some(frame) = mesh.poll_transmit(now, queue) else { break };
             self.transmit(index, frame);
         }
         let station = &mut self.stations[index];

@@ -259,8 +259,8 @@ impl<P: Platform> EventLoop<P> {
         let mut frame_count = 0;
         loop {
             let now = self.read_clocks();
-            let queue_depth = self.platform.get_radio_queue_depth(now.monotonic);
-            let Some(frame) = self.node.poll_transmit(now, queue_depth) else { return frame_count };
+            let queue = self.platform.get_radio_queue(now.monotonic);
+            let Some(frame) = self.node.poll_transmit(now, queue) else { return frame_count };
             self.platform.send(clock::read_monotonic_clock(), frame);
             frame_count += 1;
         }

@@ -4,7 +4,7 @@ mod pacer;
 mod udp;
 
 use crate::socket::Descriptors;
-use trackmesh_types::{Frame, Instant, Interface};
+use trackmesh_types::{Frame, Instant, Interface, SendQueue};
 pub use udp::UdpLink;
 
 pub struct ReceivedFrame {
@@ -25,7 +25,7 @@ pub trait Link {
     /// Sends or queues `frame`, or drops it if the send queue is full.
     fn send(&mut self, now: Instant, frame: Frame);
 
-    fn get_radio_queue_depth(&mut self, now: Instant) -> usize;
+    fn get_radio_queue(&mut self, now: Instant) -> SendQueue;
 
     /// While `is_urgent` is set, deferrable frames end a sleep like all others.
     fn set_deferrable_urgent(&mut self, is_urgent: bool);

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use trackmesh_types::{Frame, Instant};
+use trackmesh_types::{Frame, Instant, SendQueue};
 
 /// The IP, UDP and link headers of one frame.
 const FRAME_OVERHEAD_BYTES: usize = 40;
@@ -42,8 +42,8 @@ impl Pacer {
         Some(frame)
     }
 
-    pub fn get_queue_depth(&self) -> usize {
-        self.queue.len()
+    pub fn get_queue(&self) -> SendQueue {
+        SendQueue { depth: self.queue.len(), last_departure: self.idle_time }
     }
 
     pub fn next_deadline(&self) -> Instant {
@@ -69,7 +69,7 @@ mod tests {
         (0..150).for_each(|_| pacer.push_frame(frame.clone()));
         let start = Instant(5_000_000);
         let (mut now, mut sent_count) = (start, 0);
-        while pacer.get_queue_depth() > 0 {
+        while pacer.get_queue().depth > 0 {
             now = now.max(pacer.next_deadline());
             sent_count += std::iter::from_fn(|| pacer.poll_frame(now)).count();
         }

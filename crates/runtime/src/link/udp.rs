@@ -9,7 +9,7 @@ use std::{
 use anyhow::Context;
 use nix::sys::socket::{setsockopt, sockopt::ReceiveTimestampns};
 use socket2::SockRef;
-use trackmesh_types::{Frame, Instant, Interface, NodeId};
+use trackmesh_types::{Frame, Instant, Interface, NodeId, SendQueue};
 
 use super::{Link, ReceivedFrame, pacer::Pacer};
 use crate::{
@@ -137,9 +137,9 @@ impl Link for UdpLink {
         self.send_due_frames(now);
     }
 
-    fn get_radio_queue_depth(&mut self, now: Instant) -> usize {
+    fn get_radio_queue(&mut self, now: Instant) -> SendQueue {
         self.send_due_frames(now);
-        self.radio.pacer.get_queue_depth()
+        self.radio.pacer.get_queue()
     }
 
     fn set_deferrable_urgent(&mut self, is_urgent: bool) {

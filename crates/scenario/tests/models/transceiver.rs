@@ -73,7 +73,7 @@ fn the_queue_is_bounded_and_idle_airtime_is_not_saved() {
     let starts: Vec<_> = (0..300).filter_map(|_| radio.send(now, PAYLOAD_BYTES, None)).collect();
     assert_eq!(starts, (0..256).map(|index| Instant(now.0 + 800 * index)).collect::<Vec<_>>());
     assert_eq!(radio.get_next_departure(now), Some(starts[1]));
-    assert_eq!([now, starts[6]].map(|time| radio.get_send_queue_depth(time)), [256, 250]);
+    assert_eq!([now, starts[6]].map(|time| radio.get_send_queue(time).depth), [256, 250]);
     assert_eq!(
         (radio.get_counters().dropped_frames, radio.get_counters().sent_bytes),
         (45, 256_000)

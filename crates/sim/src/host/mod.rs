@@ -223,8 +223,7 @@ impl Host {
         }
         let mut transmit_frames = |node: &mut Node| {
             let mut frame_count = 0;
-            while let Some(frame) =
-                node.poll_transmit(clocks, self.links.radio.get_send_queue_depth(now))
+            while let Some(frame) = node.poll_transmit(clocks, self.links.radio.get_send_queue(now))
             {
                 self.links.send_frame(now, frame, environment, &mut self.rng);
                 frame_count += 1;

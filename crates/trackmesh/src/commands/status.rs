@@ -159,17 +159,22 @@ fn write_report(output: impl Write, answers: &[Answer], alarms: &[String]) -> io
     if let Some(status) = find_fleet_view(answers) {
         write_fleet(&mut table, status)?;
     }
-    writeln!(table, "NODE\tROLE\tVERSION\tSCOPE\tCLOCK MS\tNEIGHBOURS\tHOLDS\tURL")?;
+    writeln!(table, "NODE\tROLE\tVERSION\tSCOPE\tCLOCK MS\tNEIGHBOURS\tCHANNEL\tHOLDS\tURL")?;
     for (url, status) in statuses() {
         let (role, holdings) = describe_role(status);
         writeln!(
             table,
-            "{}\t{role}\t{}\t{}\t{:+.0}\t{}\t{holdings}\t{url}",
+            "{}\t{role}\t{}\t{}\t{:+.0}\t{}\t{}\t{holdings}\t{url}",
             status.id,
             status.version.escape_debug(),
             status.scope.map_or("none", get_scope_name),
             status.clock_offset_ms,
             status.neighbours.len(),
+            format_args!(
+                "{:.0}%, {} ms",
+                100.0 * status.channel.busy_share,
+                status.channel.queue_delay_ms
+            ),
         )?;
     }
     writeln!(table, "{}", if alarms.is_empty() { "\nNo alarms." } else { "" })?;

@@ -91,7 +91,7 @@ fn sending_delays_receiving_and_a_full_queue_drops() {
     let ([mut root, mut relay, mut source, _], _reservation) = bind_emulators(0.0);
     send_frames(&mut relay, 0, Some(1), 120);
     send_frames(&mut source, 0, Some(2), 1);
-    assert_eq!(relay.get_radio_queue_depth(Instant(0)), 100);
+    assert_eq!(relay.get_radio_queue(Instant(0)).depth, 100);
     assert_eq!(list_delivery_times_us(&mut relay), [101 * AIRTIME_US]);
     assert_eq!(list_delivery_times_us(&mut root).len(), 100);
 }
