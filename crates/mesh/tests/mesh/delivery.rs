@@ -279,13 +279,15 @@ fn the_channel_load_shows_a_busy_neighbour_and_falls_when_it_is_idle() {
     let conditions = Conditions { loss: 0.0, outage_share: 0.0, ..Conditions::default() };
     let mut network = Network::new_chain(conditions, 1, 3);
     network.run_for(4 * SECOND);
-    // These take half of a second.
-    for _ in 0..520 {
+    let previous_airtime = network.stations[1].airtime;
+    for _ in 0..300 {
         network.send(1, Destination::Sink, Priority::Tracks, vec![7; 1100]);
     }
     network.run_for(SECOND);
     let load = network.get_mesh(2).get_channel_load();
-    assert!((0.45..0.65).contains(&load.busy_share) && load.queue_delay_ms > 450, "{load:?}");
+    let true_share = (network.stations[1].airtime - previous_airtime) as f32 / SECOND as f32;
+    assert!((load.busy_share / true_share - 1.0).abs() < 0.1, "{load:?}, not {true_share}");
+    assert!(load.queue_delay_ms > 280, "300 frames of 1 ms each gave {load:?}");
     network.run_for(2 * SECOND);
     let load = network.get_mesh(2).get_channel_load();
     assert!(load.busy_share < 0.01 && load.queue_delay_ms < 5, "{load:?}");
