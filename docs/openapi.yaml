@@ -384,6 +384,14 @@ components:
             type: object
             required:
               [id, position, age_cycles, duty, track_count, health, bias, residual_m, unconfirmed_share, duplicate_id]
+            properties:
+              misalignment:
+                type: [object, "null"]
+                required: [heading_deg, offset_m]
+                description: The gross errors that are being corrected. The offset is east and north.
+              contradicted:
+                type: boolean
+                description: Its tracks disagree with the other radars', and no correction resolves that.
         replica:
           type: [object, "null"]
           required: [state, leader, members, newest_saved_cycle, history_complete, waiting_for]

@@ -102,6 +102,8 @@ export interface RadarStatus {
   residual_m: number;
   unconfirmed_share: number;
   duplicate_id: boolean;
+  misalignment: { heading_deg: number; offset_m: [number, number] } | null;
+  contradicted: boolean;
 }
 
 export interface HeadStatus {

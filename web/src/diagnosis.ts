@@ -37,6 +37,12 @@ export function findProblem(radar: RadarState, status?: RadarStatus): Problem | 
   const outage = describeOutage(radar);
   if (!isOnDuty(radar)) return { severity: "note", text: `off duty, ${outage ?? "watching"}` };
   if (outage) return { severity: "alarm", text: outage };
+  if (status?.contradicted) return { severity: "alarm", text: "contradicted by other radars" };
+  if (status?.misalignment) {
+    const { heading_deg, offset_m } = status.misalignment;
+    const error = `${heading_deg.toFixed(1)}° and ${Math.hypot(...offset_m).toFixed(0)} m`;
+    return { severity: "alarm", text: `misaligned by ${error}, corrected` };
+  }
   const text = status && describeBias(status);
   return text ? { severity: "warning", text } : undefined;
 }

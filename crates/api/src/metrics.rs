@@ -89,6 +89,9 @@ impl Gauges<'_> {
         if !status.radars.is_empty() {
             let count = status.radars.iter().filter(|radar| radar.duplicate_id).count();
             self.add_count("duplicate_radar_ids", "IDs that two running radars use", count);
+            let radars = status.radars.iter();
+            let count = radars.filter(|r| r.misalignment.is_some() || r.contradicted).count();
+            self.add_count("misaligned_radars", "Radars that are corrected or contradicted", count);
         }
     }
 

@@ -16,7 +16,9 @@ mod registry;
 mod sensor;
 mod sync;
 
-pub use bias::{BiasSolver, BiasStatistics, get_bias_prior};
+pub use bias::{
+    BiasSolver, BiasStatistics, correct_alignment, get_bias_prior, reset_alignment_bias,
+};
 pub use combiner::Combiner;
 pub use estimate::CovarianceExt;
 pub use labels::LabelTable;

@@ -4,7 +4,7 @@
 use rustc_hash::FxHashMap;
 use trackmesh_types::{Domain, LocalPlane, LocalTrack, TrackList, TrackNumber};
 
-use crate::estimate::{add_scaled, dot, subtract};
+use crate::estimate::{CovarianceExt, add_scaled, dot, subtract};
 
 /// A change of velocity up to this many of its sigmas may be noise.
 const NOISE_SIGMA_COUNT: f64 = 3.5;
@@ -17,6 +17,16 @@ const PRIOR_LAG_WEIGHT: f64 = 30.0;
 const PRIOR_LAG_S: f64 = 1.0;
 const LAG_DECAY_FACTOR: f64 = 0.998;
 const MAX_LAG_S: f64 = 10.0;
+/// A displacement that no lag explains within this many sigmas is a jump.
+const JUMP_SIGMA_COUNT: f64 = 5.0;
+const MIN_JUMP_COUNT: usize = 2;
+
+/// An update whose change of velocity stands out from the noise.
+struct Manoeuvre {
+    /// The terms of the lag's regression.
+    lag_terms: Option<(f64, f64)>,
+    is_jump: bool,
+}
 
 #[derive(Clone, Copy, Debug)]
 struct TrackMotion {
@@ -41,6 +51,7 @@ impl ManoeuvreMonitor {
         self.lag_numerator *= LAG_DECAY_FACTOR;
         self.lag_denominator *= LAG_DECAY_FACTOR;
         let noise_factor = NOISE_SIGMA_COUNT * libm::exp(log_velocity_scale.into());
+        let mut manoeuvres = Vec::new();
         for track in &list.tracks {
             let motion = self.tracks.entry(track.number).or_insert(TrackMotion {
                 last_update: *track,
@@ -49,12 +60,19 @@ impl ManoeuvreMonitor {
                 is_listed: true,
             });
             motion.is_listed = true;
-            if let Some((numerator, denominator)) = motion.add_update(track, noise_factor) {
-                self.lag_numerator += numerator;
-                self.lag_denominator += denominator;
-            }
+            manoeuvres.extend(motion.add_update(track, noise_factor));
         }
         self.tracks.retain(|_, motion| std::mem::take(&mut motion.is_listed));
+        let jump_count = manoeuvres.iter().filter(|manoeuvre| manoeuvre.is_jump).count();
+        if jump_count >= MIN_JUMP_COUNT.max(manoeuvres.len() / 3) {
+            // The heading of the sensor has changed, and not the courses of the targets.
+            self.tracks.values_mut().for_each(|motion| motion.acceleration_mps2 = 0.0);
+            return;
+        }
+        for (numerator, denominator) in manoeuvres.into_iter().filter_map(|m| m.lag_terms) {
+            self.lag_numerator += numerator;
+            self.lag_denominator += denominator;
+        }
     }
 
     /// Returns how long the velocities of the tracker trail the true ones.
@@ -73,8 +91,7 @@ impl ManoeuvreMonitor {
 }
 
 impl TrackMotion {
-    /// Returns the terms of the lag's regression if the track manoeuvres.
-    fn add_update(&mut self, track: &LocalTrack, noise_factor: f64) -> Option<(f64, f64)> {
+    fn add_update(&mut self, track: &LocalTrack, noise_factor: f64) -> Option<Manoeuvre> {
         let seconds = Some(track.time.seconds_since(self.last_update.time)).filter(|&s| s > 0.0)?;
         let last = std::mem::replace(&mut self.last_update, *track);
         let change_mps = subtract(track.velocity_mps, last.velocity_mps);
@@ -85,8 +102,7 @@ impl TrackMotion {
         let acceleration_mps2 = if excess > 0.0 { squared_change.sqrt() / seconds } else { 0.0 };
         self.acceleration_mps2 =
             acceleration_mps2.max(ACCELERATION_DECAY_FACTOR * self.acceleration_mps2);
-        // The plot of a slant range does not move with the velocity of its aircraft.
-        if excess <= 0.0 || (track.domain == Domain::Air && track.altitude_m.is_none()) {
+        if excess <= 0.0 {
             return None;
         }
         // The displacement shows the true velocity, which leads the reported one by lag × acceleration.
@@ -95,7 +111,15 @@ impl TrackMotion {
         let lead_m = add_scaled(displacement_m, -seconds, mean_velocity_mps);
         let denominator = acceleration_mps2.powi(2);
         let lag_s = dot(lead_m, change_mps) / squared_change;
-        (lag_s.abs() < 3.0 * MAX_LAG_S).then_some((lag_s * denominator, denominator))
+        // The plot of a slant range does not move with the velocity of its aircraft.
+        let is_slant = track.domain == Domain::Air && track.altitude_m.is_none();
+        let is_usable = !is_slant && lag_s.abs() < 3.0 * MAX_LAG_S;
+        let sigma_m = track.position_covariance.add(last.position_covariance).trace().sqrt();
+        let max_lead_m = MAX_LAG_S * squared_change.sqrt() + JUMP_SIGMA_COUNT * sigma_m;
+        Some(Manoeuvre {
+            lag_terms: is_usable.then_some((lag_s * denominator, denominator)),
+            is_jump: dot(lead_m, lead_m) > max_lead_m * max_lead_m,
+        })
     }
 }
 

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{
-    Boot, Cycle, DomainSet, FixedPoint, RadarHealth, Scope, TrackId, TrackNumber,
+    Alignment, Boot, Cycle, DomainSet, FixedPoint, RadarHealth, Scope, TrackId, TrackNumber,
 };
 
 /// A position in the sequence of one radar's bindings, ordered by their last change.
@@ -44,6 +44,8 @@ pub struct SensorState {
     pub health: RadarHealth,
     /// From the `SensorProfile`, for the `RadarCoverage`.
     pub has_barometric_altitude: bool,
+    /// The correction of the list.
+    pub alignment: Option<Alignment>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -86,6 +88,8 @@ pub struct LabelUpdate {
     /// The tracks whose data has not arrived lately. The next report bypasses the heads with them,
     /// and with the tracks that are overdue for a label. `None` forbids both.
     pub direct_numbers: Option<Vec<TrackNumber>>,
+    /// Replaces the correction of the radar's lists. `Alignment::default()` removes it.
+    pub alignment: Option<Alignment>,
 }
 
 /// Returns a digest that does not depend on the order of `labels`.

@@ -76,6 +76,7 @@ impl Network {
             .filter(|(_, radar)| !radar.is_cut_off && !radar.loses_requests)
         {
             let sensor = Some(SensorState {
+                alignment: None,
                 position: ORIGIN,
                 range_m: 100_000,
                 domains: DomainSet::ALL,

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use trackmesh_fusion::{
-    LabelTable, ManoeuvreMonitor, SensorState, build_own_picture, get_bias_prior, prepare_report,
+    LabelTable, ManoeuvreMonitor, SensorState, build_own_picture, correct_alignment,
+    get_bias_prior, prepare_report, reset_alignment_bias,
 };
 use trackmesh_mesh::{Destination, Priority};
 use trackmesh_types::{
-    Absence, BiasEstimate, Boot, Cycle, DomainSet, Ecef, GeoPoint, Instant, LocalPlane, NodeId,
-    Picture, RadarHealth, RadarReport, Reporter, TrackList, UnixTime,
+    Absence, Alignment, BiasEstimate, Boot, Cycle, DomainSet, Ecef, GeoPoint, Instant, LocalPlane,
+    NodeId, Picture, RadarHealth, RadarReport, Reporter, TrackList, UnixTime,
 };
 use trackmesh_wire::{decode_label_changes, decode_track_numbers};
 
@@ -42,6 +43,9 @@ pub struct Radar {
     pub dispatcher: Dispatcher,
     labels: LabelTable,
     bias: BiasEstimate,
+    /// The correction for the next list, and that of `last_list`.
+    alignment: Option<Alignment>,
+    list_alignment: Option<Alignment>,
     manoeuvres: ManoeuvreMonitor,
     sync_deadline: Instant,
     /// Until when the reply to an urgent request may still arrive.
@@ -67,6 +71,8 @@ impl Radar {
             dispatcher: Dispatcher::new(id),
             labels: LabelTable::default(),
             bias: get_bias_prior(),
+            alignment: None,
+            list_alignment: None,
             manoeuvres: ManoeuvreMonitor::default(),
             sync_deadline: Instant::NEVER,
             reply_deadline: Instant(0),
@@ -93,10 +99,14 @@ impl Radar {
         &mut self,
         context: &mut Context,
         clustering: &mut Clustering,
-        CycleList { cycle, list, cycle_start }: CycleList,
+        CycleList { cycle, mut list, cycle_start }: CycleList,
     ) -> Option<RadarReport> {
-        context.mesh.set_position(list.sensor_position);
         self.manoeuvres.observe_list(&list, self.bias.log_error_scale[1]);
+        self.list_alignment = self.alignment;
+        if let Some(alignment) = self.alignment {
+            correct_alignment(&mut list, alignment);
+        }
+        context.mesh.set_position(list.sensor_position);
         let mut absent_tracks = self.update_labels(context.id, cycle, &list);
         self.cycle_start = cycle_start;
         let mut report = self.create_report(context, cycle, &list);
@@ -242,6 +252,7 @@ impl Radar {
                 clock_offset_ms: context.mesh.get_clock_error_ms(context.now) as i32,
                 next_hop: sink.next_hop,
             },
+            alignment: self.list_alignment,
             has_barometric_altitude: self
                 .last_list
                 .iter()
@@ -260,6 +271,13 @@ impl Radar {
         let Ok(changes) = decode_label_changes(&reply.packed_changes) else { return };
         let Ok(numbers) = decode_track_numbers(&reply.packed_tentative_numbers) else { return };
         (reply.labels.changes, reply.labels.tentative_numbers) = (changes, numbers);
+        if let Some(alignment) = reply.labels.alignment {
+            let correction = (alignment != Alignment::default()).then_some(alignment);
+            if std::mem::replace(&mut self.alignment, correction) != correction {
+                tracing::warn!(?correction, "the correction of a misaligned sensor has changed");
+            }
+            self.bias = reset_alignment_bias(self.bias);
+        }
         self.bias = reply.bias.unwrap_or(self.bias);
         self.reply_deadline = Instant(0);
         if let Some(totals) = reply.totals {

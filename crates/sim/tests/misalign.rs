@@ -1,11 +1,11 @@
-//! A `misalign` fault must reach the nodes and the ground truth of the checker alike.
+//! A `misalign` fault reaches the nodes and the checker alike, and the nodes correct it.
 
 use std::path::Path;
 
 use trackmesh_scenario::Scenario;
 use trackmesh_sim::{Options, simulate};
 use trackmesh_types::Cycle;
-use trackmesh_verify::{Table, write_table};
+use trackmesh_verify::{Table, VerifyOptions, verify_run, write_table};
 
 /// The target is 5 km north of the only radar, which plots it 5 km south from 10 s to 20 s.
 const SCENARIO: &str = "duration_s = 30\norigin = [0, 0]\n[[roots]]\nposition_km = [0, 0]\n\
@@ -35,4 +35,41 @@ fn the_picture_and_the_truth_table_show_the_misaligned_track() {
             assert!(latitudes_deg.iter().any(is_expected), "step {step}: {latitudes_deg:?}");
         }
     }
+}
+
+/// Five radars with overlapping coverage, which all have a radio link to the roots.
+const OVERLAPPING_RADARS: &str = "duration_s = 60\n\
+    roots = [{ position_km = [10, 10] }, { position_km = [12, 10] }, { position_km = [14, 10] }]\n\
+    radars = [{ kind = 'boat', count = 5, area_km = [5, 5, 20, 15] }]\n\
+    targets = [{ domain = 'surface', count = 80, area_km = [0, 0, 25, 20], speed_mps = [1, 20] },\
+    { domain = 'air', count = 20, area_km = [0, 0, 25, 20], speed_mps = [30, 280] }]\n";
+
+fn assert_promises_hold(faults: &str) {
+    let text = format!("{OVERLAPPING_RADARS}faults = [{faults}]");
+    let scenario = Scenario::parse(&text, Path::new("misalign.toml")).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    simulate(&scenario, Options::default(), directory.path(), |_| {}).unwrap();
+    let report = verify_run(&[directory.path().to_owned()], &VerifyOptions::default()).unwrap();
+    assert!(report.promises.exactly_once.checked > 2000);
+    assert!(report.passed, "{faults}: {:#?}", report.promises);
+}
+
+#[test]
+fn a_misaligned_radar_is_corrected_at_the_start_and_at_the_end_of_its_fault() {
+    for start_s in [0, 10] {
+        for error in ["heading_deg = 10", "heading_deg = -90", "offset_m = [3000, -2000]"] {
+            assert_promises_hold(&format!(
+                "{{ at_s = {start_s}, duration_s = 27, action = 'misalign', select = 'radar', {error} }}"
+            ));
+        }
+    }
+}
+
+#[test]
+fn a_correction_outlasts_a_failover_and_a_restart_of_every_radar() {
+    assert_promises_hold(
+        "{ at_s = 10, duration_s = 50, action = 'misalign', select = 'radar', heading_deg = 90 },\
+         { at_s = 32, duration_s = 3, action = 'kill', select = 'root_leader' },\
+         { at_s = 42, duration_s = 2, action = 'kill', select = 'radar', count = 5 }",
+    );
 }

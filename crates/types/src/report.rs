@@ -84,6 +84,15 @@ pub struct Bias {
     pub clock_s: f32,
 }
 
+/// The gross errors of one radar, which it removes from its track list before any `Bias`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Alignment {
+    /// Positive if the radar reports bearings clockwise of the true ones.
+    pub heading_deg: f32,
+    /// From its true position to the reported one, east and north.
+    pub offset_m: [f32; 2],
+}
+
 /// What the root has learned of one radar's errors.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct BiasEstimate {

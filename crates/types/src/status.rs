@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BiasEstimate, BoundingBox, Cycle, Duty, FeedFault, GeoPoint, NodeId, RadarCoverage, Scope,
+    Alignment, BiasEstimate, BoundingBox, Cycle, Duty, FeedFault, GeoPoint, NodeId, RadarCoverage,
+    Scope,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,6 +120,12 @@ pub struct RadarStatus {
     pub unconfirmed_share: f32,
     /// Two running nodes use this ID.
     pub duplicate_id: bool,
+    /// The gross errors that are being corrected, if there are any.
+    #[serde(default)]
+    pub misalignment: Option<Alignment>,
+    /// Its tracks disagree with those of the other radars, and no correction has resolved that.
+    #[serde(default)]
+    pub contradicted: bool,
 }
 
 impl RadarStatus {

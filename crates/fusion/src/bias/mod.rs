@@ -4,13 +4,19 @@
 //! Heads sum the normal equations of each radar's tracks against their fused groups. The root
 //! solves them jointly, and each radar applies its estimate to its next report.
 
+mod alignment;
+pub(crate) mod registration;
 mod solver;
 mod statistics;
 
 use nalgebra::{Matrix2x4, Vector2, Vector4};
 use trackmesh_types::{Bias, BiasEstimate, Estimate};
 
-pub use self::{solver::BiasSolver, statistics::BiasStatistics};
+pub use self::{
+    alignment::{correct_alignment, reset_alignment_bias},
+    solver::BiasSolver,
+    statistics::BiasStatistics,
+};
 pub(crate) use statistics::{BiasAccumulator, are_statistics_due};
 
 /// The errors of an uncalibrated radar: a gyro compass, a satellite receiver and a feed's latency.

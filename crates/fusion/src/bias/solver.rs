@@ -8,7 +8,7 @@
 
 use nalgebra::Matrix4;
 use rustc_hash::FxHashMap;
-use trackmesh_types::{BiasEstimate, Cycle, NodeId};
+use trackmesh_types::{Bias, BiasEstimate, Cycle, NodeId};
 
 use super::{
     BiasStatistics, BiasVector, PRIOR_POSITION_SIGMA_M, compute_heading_displacement,
@@ -31,6 +31,8 @@ const CHANGE_SIGMA_COUNT: f64 = 3.0;
 const MAX_VARIANCE_REDUCTION: f64 = 12.0;
 /// In units of the prior sigma: 20° of heading, 800 m and 4 s.
 const MAX_BIAS: f64 = 40.0;
+/// 2° and 140 m. A larger step of an estimate would look like a sudden misalignment.
+const MAX_STEPS: [f64; 4] = [4.0, 7.0, 7.0, MAX_BIAS];
 /// The weight of one update in the mean square of the heading's random walk.
 const DRIFT_GAIN: f64 = 0.15;
 /// The walk goes on for about this many updates before the radar's next estimate takes effect.
@@ -70,6 +72,17 @@ impl BiasSolver {
             self.pending_count += statistics.len();
             self.patches.push(statistics.iter().map(NormalEquations::from).collect());
         }
+    }
+
+    /// Drops the queued statistics of every head that has fused tracks of `radar` with others.
+    pub(crate) fn discard_statistics(&mut self, radar: NodeId) {
+        self.patches.retain(|patch| patch.iter().all(|equations| equations.radar != radar));
+    }
+
+    /// Forgets `radar`, and returns the mean of its estimate.
+    pub(crate) fn remove_radar(&mut self, radar: NodeId) -> Bias {
+        self.discard_statistics(radar);
+        self.radars.remove(&radar).map_or_else(Bias::default, |state| to_bias(state.mean))
     }
 
     /// Updates the estimates from the queued statistics.
@@ -135,7 +148,7 @@ impl RadarState {
             let change = innovation * innovation - CHANGE_SIGMA_COUNT.powi(2) * noise[index];
             let variance = (FADING_FACTOR * previous_variance).max(change);
             let gain = variance / (variance + noise[index]);
-            let step = gain * innovation;
+            let step = (gain * innovation).clamp(-MAX_STEPS[index], MAX_STEPS[index]);
             self.mean[index] += step;
             self.variance[index] = (gain * noise[index])
                 .max(previous_variance / MAX_VARIANCE_REDUCTION)

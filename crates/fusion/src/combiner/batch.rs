@@ -13,7 +13,7 @@ use crate::{
     bias::{BiasAccumulator, are_statistics_due},
     estimate::{Measurement, PlaneTransform},
     model::{
-        fuse::{Measurements, REASSOCIATION_GATE, fuse_consistent, fuse_measurements},
+        fuse::{Measurements, REASSOCIATION_GATE, fuse_consistent},
         motion::add_acceleration_error,
     },
     prepare::{BiasVariance, is_usable},
@@ -22,6 +22,8 @@ use crate::{
 /// The weight of a tentative source in the bias statistics. It was chosen for its fit, so it tends
 /// to confirm whatever bias its radar has applied.
 const TENTATIVE_WEIGHT: f64 = 0.2;
+/// A group with a larger chi-square has a misaligned radar, which would bias all the others.
+const STATISTICS_GATE: f64 = 150.0;
 
 type Indexes = SmallVec<[u32; 12]>;
 
@@ -121,7 +123,11 @@ impl Batch {
             .map(|radar| BiasAccumulator::new(radar.reporter.radar, radar.bias, radar.position_m))
             .collect();
         for group in self.groups.iter().filter(|group| group.entries.len() >= 2) {
-            let fusion = fuse_measurements(&self.list_measurements(&group.entries));
+            let (fusion, outliers) =
+                fuse_consistent(&self.list_measurements(&group.entries), STATISTICS_GATE);
+            if !outliers.is_empty() {
+                continue;
+            }
             for (&index, member) in group.entries.iter().zip(&fusion.members) {
                 let Entry { radar, track, .. } = self.get_entry(index);
                 let is_tentative = matches!(track.key, TrackKey::Tentative(..));

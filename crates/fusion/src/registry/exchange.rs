@@ -34,6 +34,9 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
     (state.sensor, state.position_m) =
         (request.sensor.or(state.sensor), position_m.or(state.position_m));
     state.is_inherited = false;
+    if let Some(sensor) = request.sensor {
+        state.alignment.record_applied(request.boot, sensor.alignment, request.cycle);
+    }
     state.has_all_labels |= request.upload.is_some() && request.cursor.is_none();
     let ends = request.ended.iter().map(|end| (end.number, request.cycle - end.cycles_ago.into()));
     state.recent_ends = ends.clone().collect();
@@ -119,6 +122,7 @@ pub fn create_update(
         tentative_numbers,
         needs_all_labels: !state.has_all_labels,
         direct_numbers: None,
+        alignment: state.alignment.commanded,
         digest: (is_complete && !is_truncated).then(|| compute_label_digest(labels)),
     }
 }

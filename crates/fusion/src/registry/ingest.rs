@@ -6,6 +6,7 @@ use trackmesh_types::{
 };
 
 use super::{
+    jumps::defer_jump,
     radar::Binding,
     store::Store,
     track::{Handle, Input},
@@ -96,7 +97,10 @@ struct Row {
 
 impl Row {
     fn add_input(&self, store: &mut Store, track: Handle, source: Option<Source>) {
-        store.add_input(track, self.cycle, Input { source, measurement: self.measurement });
+        let input = Input { source, measurement: self.measurement };
+        if !defer_jump(store, track, self.cycle, &input) {
+            store.add_input(track, self.cycle, input);
+        }
     }
 
     /// Returns the source that `member` names by number, unless it has ended since the report.
@@ -159,6 +163,7 @@ impl Row {
             match store.find_binding(source) {
                 Some(binding) if tracks.contains(&binding.track) => {}
                 Some(binding) => tracks.push(binding.track),
+                None if store.radars[&source.radar].alignment.is_suspended() => {}
                 None if new_sources.iter().any(|(other, _)| other.radar == source.radar) => {}
                 None => new_sources.push((source, first_cycle)),
             }

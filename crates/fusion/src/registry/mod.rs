@@ -3,9 +3,12 @@
 //! The root leader and a partition root run the same code. Estimates are taken in as they arrive.
 //! New sources are associated when a cycle closes, and all tentative ones after its picture.
 
+mod alignment;
+mod alignment_state;
 mod decisions;
 mod exchange;
 mod ingest;
+mod jumps;
 mod overdue;
 mod picture;
 mod problem;
@@ -32,6 +35,7 @@ use self::{
     track::Handle,
 };
 use crate::{
+    BiasSolver,
     association::gater::Gate,
     sync::{LabelUpdate, SyncRequest},
 };
@@ -143,6 +147,7 @@ impl Registry {
         } else {
             self.survey.update_coverage(&self.store, cycle);
         }
+        jumps::resolve_jumps(&mut self.store, cycle);
         let tracks = &self.store.tracks;
         let is_new = |&&handle: &&Handle| tracks.states.get(handle).is_some_and(|t| t.id.is_none());
         let selected: Vec<_> =
@@ -182,6 +187,11 @@ impl Registry {
         if cfg!(debug_assertions) {
             self.store.assert_invariants();
         }
+    }
+
+    /// Corrects misaligned radars. Call it after `reassociate`, and before `solver` solves.
+    pub fn correct_radars(&mut self, solver: &mut BiasSolver, cycle: Cycle) {
+        alignment::correct_radars(&mut self.store, &self.survey, solver, cycle);
     }
 
     /// Takes in a request of `radar`. The reply discloses only IDs of pictures up to `version`.
@@ -239,6 +249,8 @@ impl Registry {
                 unconfirmed_share: radar.unconfirmed_count as f32
                     / radar.count_tracks().max(1) as f32,
                 duplicate_id: cycle < radar.duplicate_alarm_until,
+                misalignment: radar.alignment.applied,
+                contradicted: radar.alignment.is_contradicted(),
             })
         });
         let mut statuses: Vec<_> = statuses.collect();

@@ -36,7 +36,9 @@ impl OverdueTracks {
         request: &SyncRequest,
     ) -> Option<Vec<TrackNumber>> {
         let (state, cycle) = (store.radars.get(&radar)?, request.cycle);
-        if request.sensor.is_some_and(|sensor| !sensor.health.feed_ok) {
+        if request.sensor.is_some_and(|sensor| !sensor.health.feed_ok)
+            || state.alignment.is_suspended()
+        {
             return None;
         }
         let overdue: Vec<_> = (state.stale_numbers.iter())

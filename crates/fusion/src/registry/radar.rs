@@ -5,7 +5,7 @@ use trackmesh_types::{
     Boot, Cycle, GeoPoint, NodeId, RadarCoverage, RadarHealth, TrackId, TrackNumber,
 };
 
-use super::track::Handle;
+use super::{alignment_state::AlignmentState, track::Handle};
 use crate::{
     association::evidence::History,
     sensor::DetectionModel,
@@ -87,6 +87,7 @@ pub struct RadarState {
     /// Its sources that no other radar confirms.
     pub unconfirmed_count: usize,
     pub duplicate_alarm_until: Cycle,
+    pub alignment: AlignmentState,
 }
 
 impl RadarState {
@@ -104,6 +105,7 @@ impl RadarState {
             track_count: 0,
             has_barometric_altitude: coverage.has_barometric_altitude,
             is_starting: false,
+            alignment: None,
             max_observation_age_s: 0,
             health,
         });
@@ -154,9 +156,13 @@ impl RadarState {
         let is_incomplete = unlisted_count > MAX_UNLISTED_COUNT
             && unlisted_count as f64 > MAX_UNLISTED_SHARE * f64::from(track_count);
         Some(RadarCoverage {
-            age_cycles: self
-                .compute_age_cycles(cycle)
-                .max((is_incomplete || is_starting || self.is_inherited).into()),
+            age_cycles: self.compute_age_cycles(cycle).max(
+                (is_incomplete
+                    || is_starting
+                    || self.is_inherited
+                    || self.alignment.is_suspended())
+                .into(),
+            ),
             position: (range_m > 0).then_some(position),
             domains,
             has_barometric_altitude: self.sensor?.has_barometric_altitude,

@@ -33,7 +33,7 @@ pub struct Survey {
     pub suspects: Vec<Handle>,
     /// Whether some radar reports aircraft as ships.
     pub has_uncertain_domain: bool,
-    coverage: CoverageMap,
+    pub coverage: CoverageMap,
     weights: FxHashMap<NodeId, [f64; 2]>,
 }
 
@@ -42,6 +42,7 @@ impl Survey {
     pub fn update_coverage(&mut self, store: &Store, cycle: Cycle) {
         let to_coverage = |(&radar, state): (&NodeId, &RadarState)| {
             let sensor = state.sensor.filter(|s| s.health.feed_ok && state.is_active(cycle))?;
+            (!state.alignment.is_suspended()).then_some(())?;
             // The root cannot know of a detection whose source has not arrived.
             let bound_share = state.bindings.len() as f64 / state.count_tracks().max(1) as f64;
             let weights = (state.detection)
@@ -64,6 +65,7 @@ impl Survey {
             radar.detection.iter_mut().for_each(|model| model.begin_cycle());
             radar.stale_numbers.clear();
             radar.unconfirmed_count = 0;
+            radar.alignment.agreement = Default::default();
         }
         for (handle, track) in &store.tracks.states {
             let sources = track.get_live_sources();
@@ -134,6 +136,8 @@ impl Survey {
             {
                 radar.detection[domain].count_shared_track(is_missed);
             }
+            radar.alignment.agreement.missed_count += usize::from(is_missed);
+            radar.alignment.agreement.shared_count += usize::from(!is_missed && sources.len() > 1);
             if is_missed {
                 (missing_support, missing_count) =
                     (missing_support + coverage.weights[domain], missing_count + 1);
@@ -149,6 +153,7 @@ impl Survey {
             && let Some(radar) = radars.get_mut(&source.radar)
         {
             radar.unconfirmed_count += 1;
+            radar.alignment.agreement.disputed_count += usize::from(missing_count > 0);
             if missing_count >= 2 {
                 radar.detection[domain].count_covered_track(true);
             }

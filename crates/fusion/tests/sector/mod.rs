@@ -213,6 +213,7 @@ impl Sector {
         for (index, radar) in self.radars.iter_mut().enumerate() {
             let id = NodeId(index as u16);
             let sensor = Some(SensorState {
+                alignment: None,
                 position: lists[index].sensor_position.into(),
                 range_m: lists[index].sensor_range_m as u32,
                 domains: DomainSet::ALL,

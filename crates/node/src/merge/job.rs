@@ -123,6 +123,7 @@ impl Fuser {
             Task::BiasStatistics(statistics) => self.solver.add_statistics(&statistics),
             Task::Maintain(cycle) => {
                 self.registry.reassociate(cycle);
+                self.registry.correct_radars(&mut self.solver, cycle);
                 self.solver.solve(cycle);
                 return Some(Outcome::Maintained { cycle, radars: self.list_radars(cycle) });
             }

@@ -9,7 +9,7 @@ use std::{
 use tabwriter::TabWriter;
 use trackmesh_client::{ClientConfig, ClientError, NodeClient};
 use trackmesh_formats::json::get_scope_name;
-use trackmesh_types::{NodeStatus, RadarHealth, RadarStatus, ReplicaState, Scope};
+use trackmesh_types::{Alignment, NodeStatus, RadarHealth, RadarStatus, ReplicaState, Scope};
 
 use super::{
     Outcome, connection::ConnectionArguments, output::write_stdout, roster::describe_age,
@@ -113,18 +113,23 @@ fn list_node_alarms(status: &NodeStatus) -> Vec<String> {
 
 fn list_fleet_alarms(radars: &[RadarStatus]) -> Vec<String> {
     type Condition = fn(&RadarStatus) -> bool;
-    let conditions: [(&str, Condition); 5] = [
+    let conditions: [(&str, Condition); 7] = [
         ("duplicate ID, used by two running nodes", |radar| radar.duplicate_id),
         ("declared radar that was never heard", |r| r.is_on_duty() && !r.was_heard()),
         ("silent radar", |r| r.is_on_duty() && r.was_heard() && r.is_silent()),
         ("failed track feed", |r| r.is_on_duty() && r.was_heard() && !r.health.feed_ok),
+        ("misaligned radar, corrected until its sensor is repaired", |r| r.misalignment.is_some()),
+        ("radar that the others contradict", |r| r.is_on_duty() && r.contradicted),
         ("wrong clock", |r| {
             !r.is_silent() && r.health.clock_offset_ms.unsigned_abs() > MAX_CLOCK_OFFSET_MS
         }),
     ];
-    let name_radar = |radar: &RadarStatus| match radar.health.feed_fault {
-        Some(fault) => format!("{} ({fault})", radar.id),
-        None => radar.id.to_string(),
+    let name_radar = |radar: &RadarStatus| match (radar.health.feed_fault, radar.misalignment) {
+        (Some(fault), _) => format!("{} ({fault})", radar.id),
+        (None, Some(Alignment { heading_deg, offset_m: [east_m, north_m] })) => {
+            format!("{} ({heading_deg:.1}°, {east_m:.0} m east, {north_m:.0} m north)", radar.id)
+        }
+        (None, None) => radar.id.to_string(),
     };
     let describe = |(title, condition): (&str, Condition)| {
         let mut ids: Vec<_> =
@@ -258,11 +263,16 @@ mod tests {
         }
         (radars[6].duty, radars[7].duty, radars[7].age_cycles) = (Duty::OffDuty, Duty::OffDuty, 9);
         radars[3].health.clock_offset_ms = i32::MIN;
+        radars[4].misalignment = Some(Alignment { heading_deg: 90.0, offset_m: [2000.0, -30.0] });
+        radars[3].contradicted = true;
         let expected = [
             "duplicate ID, used by two running nodes: 1",
             "declared radar that was never heard: 6",
             "silent radar: 2",
             "failed track feed: 3 (no data arrives)",
+            "misaligned radar, corrected until its sensor is repaired: \
+             5 (90.0°, 2000 m east, -30 m north)",
+            "radar that the others contradict: 4",
             "wrong clock: 4",
         ];
         assert_eq!(list_fleet_alarms(&radars), expected);

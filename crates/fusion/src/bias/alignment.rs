@@ -1,0 +1,34 @@
+//! The radar's side of a gross correction, which precedes every other use of its track list.
+
+use trackmesh_types::{Alignment, AxisMap, BiasEstimate, LocalPlane, TrackList};
+
+use super::get_bias_prior;
+use crate::estimate::CovarianceExt;
+
+/// Removes the errors in `alignment` from the tracks and from the position of the sensor.
+pub fn correct_alignment(list: &mut TrackList, alignment: Alignment) {
+    let reported_plane = LocalPlane::new(list.sensor_position);
+    let offset_m = alignment.offset_m.map(|value| -f64::from(value));
+    list.sensor_position = reported_plane.unproject(offset_m).to_geo_point();
+    let plane = LocalPlane::new(list.sensor_position);
+    let (sin, cos) = libm::sincos(f64::from(alignment.heading_deg).to_radians());
+    let rotation = AxisMap([[cos, -sin], [sin, cos]]);
+    for track in &mut list.tracks {
+        let reported = track.position.to_ecef();
+        let point = plane.unproject(rotation.apply(reported_plane.project(reported)));
+        track.position = point.to_geo_point();
+        for map in
+            [reported_plane.map_axes_at(reported), rotation, plane.map_axes_at(point).invert()]
+        {
+            track.velocity_mps = map.apply(track.velocity_mps);
+            track.position_covariance = track.position_covariance.map_axes(&map);
+        }
+    }
+}
+
+/// Returns `bias` without its heading and position, which a new `Alignment` includes.
+pub fn reset_alignment_bias(bias: BiasEstimate) -> BiasEstimate {
+    let mut reset = BiasEstimate { log_error_scale: bias.log_error_scale, ..get_bias_prior() };
+    (reset.mean.clock_s, reset.sigma.clock_s) = (bias.mean.clock_s, bias.sigma.clock_s);
+    reset
+}
