@@ -83,6 +83,7 @@ fn observe_targets(
         origin,
         bias: BiasEstimate::default(),
         tracker_lag_s: 0.0,
+        has_slant_velocities: false,
         tracks,
     }
 }

@@ -11,6 +11,8 @@ pub trait CovarianceExt: Sized {
     fn scale(self, factor: f64) -> Self;
     /// Adds `variance` in every direction.
     fn add_isotropic(self, variance: f64) -> Self;
+    /// Adds the covariance of `vector` times a random factor with `variance`.
+    fn add_along(self, vector: [f64; 2], variance: f64) -> Self;
     fn invert(self) -> Self;
     fn multiply(self, vector: [f64; 2]) -> [f64; 2];
     /// Returns `vectorᵀ · self⁻¹ · vector`.
@@ -45,6 +47,11 @@ impl CovarianceExt for Covariance {
     #[inline]
     fn add_isotropic(self, variance: f64) -> Self {
         Self { xx: self.xx + variance, xy: self.xy, yy: self.yy + variance }
+    }
+
+    #[inline]
+    fn add_along(self, [x, y]: [f64; 2], variance: f64) -> Self {
+        self.add(Self { xx: x * x, xy: x * y, yy: y * y }.scale(variance))
     }
 
     #[inline]
@@ -100,6 +107,12 @@ pub(crate) fn add_scaled(a: [f64; 2], factor: f64, b: [f64; 2]) -> [f64; 2] {
     [a[0] + factor * b[0], a[1] + factor * b[1]]
 }
 
+/// Returns `vector` turned by 90°, which is its derivative by a clockwise rotation.
+#[inline]
+pub(crate) fn turn_clockwise([east, north]: [f64; 2]) -> [f64; 2] {
+    [north, -east]
+}
+
 /// Returns the length of `vector` and its unit vector, which points east for a zero vector.
 #[inline]
 pub(crate) fn split_vector(vector: [f64; 2]) -> (f64, [f64; 2]) {
@@ -108,6 +121,30 @@ pub(crate) fn split_vector(vector: [f64; 2]) -> (f64, [f64; 2]) {
         (length, add_scaled([0.0; 2], 1.0 / length, vector))
     } else {
         (0.0, [1.0, 0.0])
+    }
+}
+
+/// The minimum-variance combination of positions with independent errors.
+#[derive(Default)]
+pub(crate) struct PositionMean {
+    weight: Covariance,
+    sum: [f64; 2],
+}
+
+impl PositionMean {
+    /// `weight` is the inverse covariance of `position`. Returns their product.
+    #[inline]
+    pub fn add_position(&mut self, position: [f64; 2], weight: Covariance) -> [f64; 2] {
+        let weighted = weight.multiply(position);
+        (self.weight, self.sum) = (self.weight.add(weight), add_scaled(self.sum, 1.0, weighted));
+        weighted
+    }
+
+    /// Returns the mean and its covariance.
+    #[inline]
+    pub fn compute_mean(&self) -> ([f64; 2], Covariance) {
+        let covariance = self.weight.invert();
+        (covariance.multiply(self.sum), covariance)
     }
 }
 

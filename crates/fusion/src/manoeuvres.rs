@@ -1,10 +1,10 @@
-//! What a radar learns from successive updates of its own tracks: which of them manoeuvre, and how
-//! far its tracker trails them.
+//! What a radar learns from successive updates of its own tracks: which of them manoeuvre, how far
+//! its tracker trails them, and whether its velocities are those of slant plots.
 
 use rustc_hash::FxHashMap;
 use trackmesh_types::{Domain, LocalPlane, LocalTrack, TrackList, TrackNumber};
 
-use crate::estimate::{CovarianceExt, add_scaled, dot, subtract};
+use crate::estimate::{CovarianceExt, add_scaled, dot, split_vector, subtract, turn_clockwise};
 
 /// A change of velocity up to this many of its sigmas may be noise.
 const NOISE_SIGMA_COUNT: f64 = 3.5;
@@ -20,13 +20,10 @@ const MAX_LAG_S: f64 = 10.0;
 /// A displacement that no lag explains within this many sigmas is a jump.
 const JUMP_SIGMA_COUNT: f64 = 5.0;
 const MIN_JUMP_COUNT: usize = 2;
-
-/// An update whose change of velocity stands out from the noise.
-struct Manoeuvre {
-    /// The terms of the lag's regression.
-    lag_terms: Option<(f64, f64)>,
-    is_jump: bool,
-}
+/// Slant plots outrun their velocities if their self-normalized lead exceeds this.
+const GROUND_VELOCITY_SIGMA_COUNT: f64 = 3.0;
+/// The limit of one such lead, as a share of the displacement.
+const MAX_PLOT_LEAD: f64 = 0.2;
 
 #[derive(Clone, Copy, Debug)]
 struct TrackMotion {
@@ -43,6 +40,21 @@ pub struct ManoeuvreMonitor {
     /// The sums of the regression that gives the lag.
     lag_numerator: f64,
     lag_denominator: f64,
+    /// The sums of how far slant plots have led their velocities across the line of sight, and of
+    /// the squares.
+    plot_lead_sums: [f64; 2],
+}
+
+/// The change of a track from one update to the next.
+struct Step {
+    seconds: f64,
+    change_mps: [f64; 2],
+    mean_velocity_mps: [f64; 2],
+    /// The displacement less that of `mean_velocity_mps`.
+    lead_m: [f64; 2],
+    /// The change of velocity stands out from the noise.
+    is_manoeuvre: bool,
+    is_jump: bool,
 }
 
 impl ManoeuvreMonitor {
@@ -50,7 +62,11 @@ impl ManoeuvreMonitor {
     pub fn observe_list(&mut self, list: &TrackList, log_velocity_scale: f32) {
         self.lag_numerator *= LAG_DECAY_FACTOR;
         self.lag_denominator *= LAG_DECAY_FACTOR;
+        let (plane, has_slant_velocities) =
+            (LocalPlane::new(list.sensor_position), self.has_slant_velocities());
+        self.plot_lead_sums = self.plot_lead_sums.map(|sum| sum * LAG_DECAY_FACTOR);
         let noise_factor = NOISE_SIGMA_COUNT * libm::exp(log_velocity_scale.into());
+        // Each with whether its displacement follows its velocity.
         let mut manoeuvres = Vec::new();
         for track in &list.tracks {
             let motion = self.tracks.entry(track.number).or_insert(TrackMotion {
@@ -60,18 +76,26 @@ impl ManoeuvreMonitor {
                 is_listed: true,
             });
             motion.is_listed = true;
-            manoeuvres.extend(motion.add_update(track, noise_factor));
+            let is_slant_plot = track.domain == Domain::Air && track.altitude_m.is_none();
+            let Some(step) = motion.add_update(track, noise_factor, is_slant_plot) else {
+                continue;
+            };
+            if is_slant_plot {
+                self.add_plot_lead(&step, plane.project(track.position.to_ecef()));
+            }
+            if step.is_manoeuvre {
+                manoeuvres.push((step, has_slant_velocities || !is_slant_plot));
+            }
         }
         self.tracks.retain(|_, motion| std::mem::take(&mut motion.is_listed));
-        let jump_count = manoeuvres.iter().filter(|manoeuvre| manoeuvre.is_jump).count();
+        let jump_count = manoeuvres.iter().filter(|(step, _)| step.is_jump).count();
         if jump_count >= MIN_JUMP_COUNT.max(manoeuvres.len() / 3) {
             // The heading of the sensor has changed, and not the courses of the targets.
             self.tracks.values_mut().for_each(|motion| motion.acceleration_mps2 = 0.0);
             return;
         }
-        for (numerator, denominator) in manoeuvres.into_iter().filter_map(|m| m.lag_terms) {
-            self.lag_numerator += numerator;
-            self.lag_denominator += denominator;
+        for (step, _) in manoeuvres.iter().filter(|(_, follows_velocity)| *follows_velocity) {
+            self.add_lag(step);
         }
     }
 
@@ -81,6 +105,14 @@ impl ManoeuvreMonitor {
         (numerator / (self.lag_denominator + PRIOR_LAG_WEIGHT)).clamp(0.0, MAX_LAG_S)
     }
 
+    /// Returns whether the velocities of air tracks without an altitude are those of their plots.
+    ///
+    /// A plot is farther from the radar than its aircraft, so it outruns a ground velocity.
+    pub fn has_slant_velocities(&self) -> bool {
+        let [sum, square_sum] = self.plot_lead_sums;
+        sum < GROUND_VELOCITY_SIGMA_COUNT * square_sum.sqrt()
+    }
+
     /// Returns the acceleration of a track, and whether it is steady.
     pub(crate) fn describe_track(&self, number: TrackNumber) -> (f64, bool) {
         self.tracks.get(&number).map_or((0.0, false), |motion| {
@@ -88,10 +120,37 @@ impl ManoeuvreMonitor {
             (motion.acceleration_mps2, is_steady)
         })
     }
+
+    /// The displacement shows the true velocity, which leads the reported one by lag × acceleration.
+    fn add_lag(&mut self, step: &Step) {
+        let squared_change = dot(step.change_mps, step.change_mps);
+        let lag_s = dot(step.lead_m, step.change_mps) / squared_change;
+        if lag_s.abs() < 3.0 * MAX_LAG_S {
+            let weight = squared_change / step.seconds.powi(2);
+            self.lag_numerator += weight * lag_s;
+            self.lag_denominator += weight;
+        }
+    }
+
+    fn add_plot_lead(&mut self, step: &Step, position_m: [f64; 2]) {
+        let across = turn_clockwise(split_vector(position_m).1);
+        let across_m = dot(step.mean_velocity_mps, across) * step.seconds;
+        // The limit keeps a few large leads, as of an aircraft overhead, from hiding the others.
+        let lead = (dot(step.lead_m, across) / across_m).clamp(-MAX_PLOT_LEAD, MAX_PLOT_LEAD);
+        if lead.is_finite() {
+            self.plot_lead_sums = add_scaled(self.plot_lead_sums, 1.0, [lead, lead * lead]);
+        }
+    }
 }
 
 impl TrackMotion {
-    fn add_update(&mut self, track: &LocalTrack, noise_factor: f64) -> Option<Manoeuvre> {
+    /// Returns the step to `track` if that is a new update, and a manoeuvre or a slant plot.
+    fn add_update(
+        &mut self,
+        track: &LocalTrack,
+        noise_factor: f64,
+        is_slant_plot: bool,
+    ) -> Option<Step> {
         let seconds = Some(track.time.seconds_since(self.last_update.time)).filter(|&s| s > 0.0)?;
         let last = std::mem::replace(&mut self.last_update, *track);
         let change_mps = subtract(track.velocity_mps, last.velocity_mps);
@@ -102,23 +161,21 @@ impl TrackMotion {
         let acceleration_mps2 = if excess > 0.0 { squared_change.sqrt() / seconds } else { 0.0 };
         self.acceleration_mps2 =
             acceleration_mps2.max(ACCELERATION_DECAY_FACTOR * self.acceleration_mps2);
-        if excess <= 0.0 {
-            return None;
-        }
-        // The displacement shows the true velocity, which leads the reported one by lag × acceleration.
-        let displacement_m = LocalPlane::new(last.position).project(track.position.to_ecef());
-        let mean_velocity_mps = add_scaled(last.velocity_mps, 0.5, change_mps);
-        let lead_m = add_scaled(displacement_m, -seconds, mean_velocity_mps);
-        let denominator = acceleration_mps2.powi(2);
-        let lag_s = dot(lead_m, change_mps) / squared_change;
-        // The plot of a slant range does not move with the velocity of its aircraft.
-        let is_slant = track.domain == Domain::Air && track.altitude_m.is_none();
-        let is_usable = !is_slant && lag_s.abs() < 3.0 * MAX_LAG_S;
-        let sigma_m = track.position_covariance.add(last.position_covariance).trace().sqrt();
-        let max_lead_m = MAX_LAG_S * squared_change.sqrt() + JUMP_SIGMA_COUNT * sigma_m;
-        Some(Manoeuvre {
-            lag_terms: is_usable.then_some((lag_s * denominator, denominator)),
-            is_jump: dot(lead_m, lead_m) > max_lead_m * max_lead_m,
+        (excess > 0.0 || is_slant_plot).then(|| {
+            let displacement_m = LocalPlane::new(last.position).project(track.position.to_ecef());
+            let mean_velocity_mps = add_scaled(last.velocity_mps, 0.5, change_mps);
+            let lead_m = add_scaled(displacement_m, -seconds, mean_velocity_mps);
+            let sigma_m = track.position_covariance.add(last.position_covariance).trace().sqrt();
+            let max_lead_m = MAX_LAG_S * squared_change.sqrt() + JUMP_SIGMA_COUNT * sigma_m;
+            let is_jump = dot(lead_m, lead_m) > max_lead_m * max_lead_m;
+            Step {
+                seconds,
+                change_mps,
+                mean_velocity_mps,
+                lead_m,
+                is_manoeuvre: excess > 0.0,
+                is_jump,
+            }
         })
     }
 }

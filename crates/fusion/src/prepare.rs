@@ -41,7 +41,16 @@ pub fn prepare_report(
     let mut tracks = Vec::with_capacity(list.tracks.len());
     tracks.extend(list.tracks.iter().map(report_track).filter(is_usable));
     let tracker_lag_s = manoeuvres.get_tracker_lag_s();
-    RadarReport { cycle, reporter, origin, bias: *bias, tracker_lag_s, tracks }
+    let has_slant_velocities = manoeuvres.has_slant_velocities();
+    RadarReport {
+        cycle,
+        reporter,
+        origin,
+        bias: *bias,
+        tracker_lag_s,
+        has_slant_velocities,
+        tracks,
+    }
 }
 
 struct Correction {

@@ -31,6 +31,7 @@ fn create_report(radar: u16, boats: &[(TrackKey, f64)]) -> RadarReport {
         origin: FixedPoint::default(),
         bias: BiasEstimate::default(),
         tracker_lag_s: 0.0,
+        has_slant_velocities: false,
         tracks: boats.iter().map(create_track).collect(),
     }
 }
@@ -83,7 +84,9 @@ fn a_source_that_is_tentative_or_does_not_fit_keeps_its_own_estimate() {
         let reports = [(1, (LABEL, 1e3)), (2, (key, east_m)), (3, (LABEL, 1e3))];
         let tracks = combine_reports(&reports.map(|(radar, boat)| create_report(radar, &[boat])));
         let [group, single] = &tracks[..] else { panic!("expected two tracks") };
-        assert_eq!((group.label, group.estimate.position_m[0]), (Some(TrackId(7)), 1e3));
+        assert_eq!(group.label, Some(TrackId(7)));
+        // The expected centre of a hull is a few metres beyond its plots.
+        assert!((1e3..1005.0).contains(&group.estimate.position_m[0]), "{group:?}");
         assert_eq!((single.label, single.estimate.position_m[0]), (Some(TrackId(7)), east_m));
         assert_eq!(list_members(single), [(2, key.get_number())]);
     }

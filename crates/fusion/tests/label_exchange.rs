@@ -142,6 +142,7 @@ fn create_report(id: NodeId, radar: &Radar, cycle: Cycle) -> RadarReport {
         origin: ORIGIN,
         bias: BiasEstimate::default(),
         tracker_lag_s: 0.0,
+        has_slant_velocities: false,
         tracks: tracks.collect(),
     }
 }

@@ -113,6 +113,8 @@ pub struct RadarReport {
     pub bias: BiasEstimate,
     /// How long the velocities of the radar's tracker trail the true ones.
     pub tracker_lag_s: f64,
+    /// The velocities of its air tracks without an altitude are those of their slant plots.
+    pub has_slant_velocities: bool,
     pub tracks: Vec<ReportedTrack>,
 }
 
@@ -133,6 +135,8 @@ pub struct Estimate {
     pub observation_age_s: f64,
     /// No radar has measured `altitude_m`. It follows from the slant ranges of several.
     pub is_altitude_inferred: bool,
+    /// It is one radar's plot of an aircraft at its slant range, with the velocity of that plot.
+    pub has_slant_velocity: bool,
     /// As for a `ReportedTrack`.
     pub is_steady: bool,
 }

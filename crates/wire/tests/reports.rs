@@ -47,6 +47,7 @@ fn generate_radar_report(track_count: u16) -> RadarReport {
         origin: ORIGIN,
         bias: BiasEstimate::default(),
         tracker_lag_s: 0.0,
+        has_slant_velocities: false,
         tracks: tracks.collect(),
     }
 }

@@ -35,13 +35,16 @@ const MAX_BIAS: f64 = 40.0;
 const MAX_STEPS: [f64; 4] = [4.0, 7.0, 7.0, MAX_BIAS];
 /// The weight of one update in the mean square of the heading's random walk.
 const DRIFT_GAIN: f64 = 0.15;
-/// The walk goes on for about this many updates before the radar's next estimate takes effect.
-const DRIFT_DELAY_UPDATES: f64 = 2.0;
-/// The share of a measured error scale that one update adopts, and the information that halves it.
-const SCALE_GAIN: f64 = 0.5;
+/// In squared prior sigmas per second: 0.25° in 1 s.
+const MAX_DRIFT_VARIANCE: f64 = 0.25;
+/// The mean age of the heading that a radar applies.
+const DRIFT_DELAY_S: f64 = 5.0;
+/// How much of the information on an error scale each update keeps, and that of its prior.
+const SCALE_DECAY_FACTOR: f64 = 0.5;
 const SCALE_PRIOR_INFORMATION: f64 = 8.0;
-/// Sigmas are taken to be 0.5 to 12 times the stated ones.
-const LOG_SCALE_LIMITS: [f64; 2] = [-0.7, 2.5];
+/// Sigmas are taken to be 0.8 to 12 times the stated ones. A tracker's sigma allows for a manoeuvre,
+/// which the residuals of a straight flight do not show.
+const LOG_SCALE_LIMITS: [f64; 2] = [-0.22, 2.5];
 
 /// Estimates the bias of every radar. A new solver resumes from what the radars have applied.
 #[derive(Default)]
@@ -54,9 +57,10 @@ pub struct BiasSolver {
 struct RadarState {
     mean: BiasVector,
     variance: BiasVector,
-    /// How much the variance of the heading grows from one update to the next.
+    /// How much the variance of the heading grows in a second.
     drift_variance: f64,
     log_scales: [f64; 2],
+    scale_informations: [f64; 2],
     residual_m: f32,
     updated: Cycle,
 }
@@ -98,6 +102,7 @@ impl BiasSolver {
                 variance: unknown.first.applied_sigma.map(|sigma| (sigma * sigma).clamp(1e-6, 1.0)),
                 drift_variance: 0.0,
                 log_scales: unknown.first.scales.map(|scale| scale.applied_log_scale),
+                scale_informations: [0.0; 2],
                 residual_m: 0.0,
                 updated: cycle,
             });
@@ -108,7 +113,7 @@ impl BiasSolver {
             let Some(state) = self.radars.get_mut(&unknown.first.radar) else { continue };
             let noise = unknown.covariance.diagonal() * SOLUTION_VARIANCE_FACTOR;
             if measured.iter().all(|value| value.abs() <= MAX_BIAS) && noise.min() > 0.0 {
-                state.update(measured, noise);
+                state.update(measured, noise, cycle.cycles_since(state.updated).max(1) as f64);
                 state.update_scales(unknown.scales);
                 state.residual_m =
                     (unknown.residual_sum_m2 / unknown.track_count.max(1.0)).sqrt() as f32;
@@ -121,7 +126,7 @@ impl BiasSolver {
     pub fn get_estimate(&self, radar: NodeId) -> Option<BiasEstimate> {
         let state = self.radars.get(&radar)?;
         let mut variance = state.variance;
-        variance[0] = (variance[0] + DRIFT_DELAY_UPDATES * state.drift_variance).min(1.0);
+        variance[0] = (variance[0] + DRIFT_DELAY_S * state.drift_variance).min(1.0);
         Some(BiasEstimate {
             mean: to_bias(state.mean),
             sigma: to_bias(variance.map(f64::sqrt)),
@@ -137,11 +142,12 @@ impl BiasSolver {
 
 impl RadarState {
     /// One step of a fading Kalman filter for each component.
-    fn update(&mut self, measured: BiasVector, noise: BiasVector) {
+    fn update(&mut self, measured: BiasVector, noise: BiasVector, elapsed_s: f64) {
         let excess = (measured[0] - self.mean[0]).powi(2) - self.variance[0] - noise[0];
-        self.drift_variance += DRIFT_GAIN * (excess.min(0.25) - self.drift_variance);
+        self.drift_variance +=
+            DRIFT_GAIN * ((excess / elapsed_s).min(MAX_DRIFT_VARIANCE) - self.drift_variance);
         self.drift_variance = self.drift_variance.max(0.0);
-        self.variance[0] += self.drift_variance;
+        self.variance[0] += self.drift_variance * elapsed_s;
         for index in 0..4 {
             let innovation = measured[index] - self.mean[index];
             let previous_variance = self.variance[index];
@@ -158,11 +164,13 @@ impl RadarState {
     }
 
     fn update_scales(&mut self, equations: [ScaleEquation; 2]) {
-        for (log_scale, equation) in self.log_scales.iter_mut().zip(equations) {
+        let scales = self.log_scales.iter_mut().zip(&mut self.scale_informations);
+        for ((log_scale, information), equation) in scales.zip(equations) {
             let factor = 1.0 + equation.gradient / (equation.information + 1.0);
             let measured = equation.applied_log_scale + libm::log(factor.max(0.5)) / 2.0;
-            let weight = equation.information / (equation.information + SCALE_PRIOR_INFORMATION);
-            *log_scale += SCALE_GAIN * weight * (measured - *log_scale);
+            *information = SCALE_DECAY_FACTOR * *information + equation.information;
+            let gain = equation.information / (*information + SCALE_PRIOR_INFORMATION);
+            *log_scale += gain * (measured - *log_scale);
             *log_scale = log_scale.clamp(LOG_SCALE_LIMITS[0], LOG_SCALE_LIMITS[1]);
         }
     }

@@ -9,9 +9,12 @@ use crate::estimate::{CovarianceExt, dot, negate_errors, subtract};
 
 /// Errors are correlated over about 5 s, so more frequent statistics add little information.
 const SETTLED_PERIOD_CYCLES: u64 = 4;
-/// Statistics go out in every cycle while a radar with this many shared tracks is this uncertain.
+/// Statistics go out in every cycle while a radar with this many shared tracks is this uncertain of
+/// its position, or while its variances are too small by this share and by this many sigmas.
 const UNSETTLED_TRACK_COUNT: u32 = 20;
-const UNSETTLED_HEADING_SIGMA_DEG: f32 = 0.05;
+const UNSETTLED_POSITION_SIGMA_M: f32 = 10.0;
+const UNSETTLED_VARIANCE_SHARE: f64 = 0.5;
+const UNSETTLED_SIGMA_COUNT: f64 = 6.0;
 /// A chi-square of two dimensions counts as at most this, so that outliers do not set an estimate.
 const MAX_CHI_SQUARE: f64 = 14.0;
 
@@ -80,6 +83,11 @@ impl ScaleEquation {
         self.gradient += weight * noise_share * (chi_square.min(MAX_CHI_SQUARE) / 2.0 - 1.0);
         self.information += weight * noise_share * noise_share;
     }
+
+    fn is_unsettled(&self) -> bool {
+        self.gradient > UNSETTLED_VARIANCE_SHARE * self.information
+            && self.gradient > UNSETTLED_SIGMA_COUNT * self.information.sqrt()
+    }
 }
 
 fn get_lower_triangle() -> impl Iterator<Item = (usize, usize)> {
@@ -134,7 +142,7 @@ impl BiasAccumulator {
                     ..ScaleEquation::default()
                 }),
             },
-            is_uncertain: applied.sigma.heading_deg > UNSETTLED_HEADING_SIGMA_DEG,
+            is_uncertain: applied.sigma.position_m[0] > UNSETTLED_POSITION_SIGMA_M,
         }
     }
 
@@ -204,7 +212,9 @@ impl BiasAccumulator {
 /// All heads use the same cycles, so that one solution covers the whole network.
 pub(crate) fn are_statistics_due(cycle: Cycle, accumulators: &[BiasAccumulator]) -> bool {
     let is_unsettled = |accumulator: &BiasAccumulator| {
-        accumulator.is_uncertain && accumulator.sums.track_count >= UNSETTLED_TRACK_COUNT
+        let BiasAccumulator { sums, is_uncertain } = accumulator;
+        sums.track_count >= UNSETTLED_TRACK_COUNT
+            && (*is_uncertain || sums.scales.iter().any(ScaleEquation::is_unsettled))
     };
     cycle.0.is_multiple_of(SETTLED_PERIOD_CYCLES) || accumulators.iter().any(is_unsettled)
 }

@@ -5,6 +5,8 @@
 //! proposal if nothing else is near them, and otherwise singly.
 
 mod batch;
+mod entries;
+mod headings;
 mod proposals;
 
 use std::collections::BTreeMap;
@@ -51,6 +53,6 @@ impl Combiner {
     pub fn take_bias_statistics(&mut self, cycle: Cycle) -> Vec<BiasStatistics> {
         let batch = self.batches.remove(&cycle);
         self.batches.retain(|&key, _| key > cycle);
-        batch.map_or_else(Vec::new, |batch| batch.compute_statistics(cycle))
+        batch.map_or_else(Vec::new, |mut batch| batch.compute_statistics(cycle))
     }
 }

@@ -1,22 +1,23 @@
 //! Fuses the measurements of one target, and finds those that do not fit the others.
 
 use smallvec::SmallVec;
-use trackmesh_types::{Covariance, Domain, Estimate};
+use trackmesh_types::{Domain, Estimate};
 
 use super::{
-    hull::centre_members,
+    hull::{HullLikelihoods, HullShares, centre_members},
     slant::{SlantPlot, SquaredAltitude, infer_altitude},
 };
 use crate::estimate::{
-    CovarianceExt, Measurement, add_scaled, compute_distance_squared, negate_errors, subtract,
+    CovarianceExt, Measurement, PositionMean, add_scaled, compute_distance_squared, negate_errors,
+    subtract,
 };
 
 /// A confirmed source with a larger chi-square from the rest of its track becomes tentative. With
 /// Gaussian errors, a right binding exceeds it once in 5,000 cycles.
 pub const REASSOCIATION_GATE: f64 = 22.0;
-/// An inferred altitude is used if it gives the ground range to within this sigma. Otherwise the
-/// plot of one radar is the better answer, since it is at least a measurement.
-const MAX_INFERRED_SIGMA_M: f64 = 70.0;
+/// An altitude that no radar measures is used if it gives the ground range to within this many times
+/// the error of a plot. Otherwise a plot is the better answer, since it is at least a measurement.
+const MAX_INFERRED_ERROR_RATIO: f64 = 1.2;
 
 pub type Measurements = SmallVec<[Measurement; 8]>;
 
@@ -28,6 +29,8 @@ pub struct Fusion {
     pub members: Measurements,
     /// The fusion of `members` as if their errors were independent.
     pub mean: Estimate,
+    /// `None` unless `members` are several plots of a ship.
+    pub hull_likelihoods: Option<HullLikelihoods>,
 }
 
 impl Fusion {
@@ -41,28 +44,43 @@ impl Fusion {
 
 /// Fuses one or more `measurements` of one target.
 pub fn fuse_measurements(measurements: &[Measurement]) -> Fusion {
+    fuse_with_hulls(measurements, &HullShares::default())
+}
+
+/// Like `fuse_measurements`, in an area whose ships have the lengths of `hulls`.
+fn fuse_with_hulls(measurements: &[Measurement], hulls: &HullShares) -> Fusion {
     let mut members = Measurements::from_slice(measurements);
     let mut mean = compute_mean(&members);
-    let mut shared_variance = 0.0;
-    if let Some(farthest) = find_best_plot(measurements) {
+    let (mut shared_variance, mut hull_likelihoods) = (0.0, None);
+    if let Some(plot) = find_best_plot(measurements) {
         let Some(variance) = project_plots(&mut members, &mut mean) else {
-            return Fusion { fused: farthest, members: Measurements::new(), mean };
+            return Fusion { fused: plot, members: Measurements::new(), mean, hull_likelihoods };
         };
         shared_variance = variance;
     } else if let [single] = *measurements {
-        return Fusion { fused: single, members, mean };
-    } else {
-        let (has_moved, variance) = centre_members(&mut members, &mean);
-        mean = if has_moved { compute_mean(&members) } else { mean };
-        shared_variance += variance / 2.0;
+        return Fusion { fused: single, members, mean, hull_likelihoods };
+    } else if mean.domain == Domain::Surface && members.iter().any(|m| m.radar_position_m.is_some())
+    {
+        let hull = centre_members(&mut members, &mean, hulls);
+        (shared_variance, hull_likelihoods) = (hull.variance / 2.0, Some(hull.likelihoods));
+        mean = compute_mean(&members);
     }
-    Fusion { fused: add_shared_error(&members, mean, shared_variance).into(), members, mean }
+    let fused = add_shared_error(&members, mean, shared_variance).into();
+    Fusion { fused, members, mean, hull_likelihoods }
 }
 
 /// Fuses the `measurements` that are within `gate` of the others, and returns the indexes of the
 /// rest. Of two that disagree, it keeps the first.
 pub fn fuse_consistent(measurements: &[Measurement], gate: f64) -> (Fusion, SmallVec<[usize; 4]>) {
-    let mut fusion = fuse_measurements(measurements);
+    fuse_consistent_with_hulls(measurements, gate, &HullShares::default())
+}
+
+pub fn fuse_consistent_with_hulls(
+    measurements: &[Measurement],
+    gate: f64,
+    hulls: &HullShares,
+) -> (Fusion, SmallVec<[usize; 4]>) {
+    let mut fusion = fuse_with_hulls(measurements, hulls);
     let mut outliers = SmallVec::<[usize; 4]>::new();
     loop {
         let worst = fusion.list_residuals().enumerate().max_by(|a, b| a.1.total_cmp(&b.1));
@@ -77,14 +95,32 @@ pub fn fuse_consistent(measurements: &[Measurement], gate: f64) -> (Fusion, Smal
         };
         outliers.push(list_kept(&outliers)[position]);
         let kept: Measurements = list_kept(&outliers).iter().map(|&i| measurements[i]).collect();
-        fusion = fuse_measurements(&kept);
+        fusion = fuse_with_hulls(&kept, hulls);
     }
+}
+
+/// Returns `plot` on the ground, if it is a slant plot and `altitude` gives its ground range.
+pub fn project_plot(plot: &Measurement, altitude: SquaredAltitude) -> Option<Measurement> {
+    let slant = SlantPlot::find(plot)?;
+    (slant.compute_ground_sigma_m(altitude) <= compute_max_ground_sigma_m(plot)).then(|| {
+        add_inferred_altitude(slant.project_to_ground(&plot.estimate, altitude), altitude).into()
+    })
+}
+
+fn compute_max_ground_sigma_m(plot: &Measurement) -> f64 {
+    MAX_INFERRED_ERROR_RATIO * plot.estimate.position_covariance.trace().sqrt()
+}
+
+fn add_inferred_altitude(estimate: Estimate, altitude: SquaredAltitude) -> Estimate {
+    let (altitude_m, variance) = altitude.to_altitude();
+    let (altitude_m, altitude_variance) = (Some(altitude_m), variance.max(1.0));
+    Estimate { altitude_m, altitude_variance, is_altitude_inferred: true, ..estimate }
 }
 
 /// Returns the slant plot that can be least far from its aircraft, if there is any.
 fn find_best_plot(measurements: &[Measurement]) -> Option<Measurement> {
     let plots = measurements.iter().filter_map(|measurement| {
-        Some((SlantPlot::find(measurement)?.compute_displacement_variance(), measurement))
+        Some((SlantPlot::find(measurement)?.compute_max_displacement_m(), measurement))
     });
     plots.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, &measurement)| measurement)
 }
@@ -96,7 +132,7 @@ fn project_plots(members: &mut [Measurement], mean: &mut Estimate) -> Option<f64
     let altitude = known.or_else(|| (members.len() > 1).then(|| infer_altitude(members).0))?;
     let plots = members.iter().filter_map(SlantPlot::find);
     let sigma_m = plots.map(|plot| plot.compute_ground_sigma_m(altitude)).fold(f64::MAX, f64::min);
-    if known.is_none() && sigma_m > MAX_INFERRED_SIGMA_M {
+    if known.is_none() && members.iter().all(|plot| sigma_m > compute_max_ground_sigma_m(plot)) {
         return None;
     }
     for member in members.iter_mut() {
@@ -108,9 +144,7 @@ fn project_plots(members: &mut [Measurement], mean: &mut Estimate) -> Option<f64
     if known.is_some() {
         return Some(0.0);
     }
-    let (altitude_m, variance) = altitude.to_altitude();
-    (mean.altitude_m, mean.altitude_variance) = (Some(altitude_m), variance.max(1.0));
-    mean.is_altitude_inferred = true;
+    *mean = add_inferred_altitude(*mean, altitude);
     Some(sigma_m * sigma_m / 4.0)
 }
 
@@ -120,15 +154,12 @@ fn compute_mean(members: &[Measurement]) -> Estimate {
     if members.len() == 1 {
         return mean;
     }
-    let mut position_weight = Covariance::default();
-    let (mut position_sum, mut velocity_sum) = ([0.0; 2], [0.0; 2]);
+    let (mut position_mean, mut velocity_sum) = (PositionMean::default(), [0.0; 2]);
     let (mut velocity_weight, mut altitude_weight, mut altitude_sum) = (0.0, 0.0, 0.0);
     mean.is_altitude_inferred = true;
     for Measurement { estimate, .. } in members {
-        let weight = estimate.position_covariance.invert();
         let offset_m = subtract(estimate.position_m, mean.position_m);
-        position_weight = position_weight.add(weight);
-        position_sum = add_scaled(position_sum, 1.0, weight.multiply(offset_m));
+        position_mean.add_position(offset_m, estimate.position_covariance.invert());
         let weight = 1.0 / estimate.velocity_variance;
         velocity_weight += weight;
         velocity_sum = add_scaled(velocity_sum, weight, estimate.velocity_mps);
@@ -141,9 +172,10 @@ fn compute_mean(members: &[Measurement]) -> Estimate {
         mean.observation_age_s = mean.observation_age_s.min(estimate.observation_age_s);
         mean.is_steady &= estimate.is_steady;
     }
-    mean.position_covariance = position_weight.invert();
-    mean.position_m =
-        add_scaled(mean.position_m, 1.0, mean.position_covariance.multiply(position_sum));
+    let (offset_m, covariance) = position_mean.compute_mean();
+    (mean.position_m, mean.position_covariance) =
+        (add_scaled(mean.position_m, 1.0, offset_m), covariance);
+    mean.has_slant_velocity = false;
     mean.velocity_variance = 1.0 / velocity_weight;
     mean.velocity_mps = add_scaled([0.0; 2], mean.velocity_variance, velocity_sum);
     mean.altitude_m = (altitude_weight > 0.0).then(|| altitude_sum / altitude_weight);

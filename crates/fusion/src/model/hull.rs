@@ -1,21 +1,77 @@
-//! The model of a long hull. A radar sees the end that faces it, so its plot is displaced along the
-//! course by a length of the ship times the cosine of the aspect angle.
+//! The model of a hull. A radar sees the end that faces it, so its plot is displaced along the keel
+//! by a share of the length times the cosine of the aspect angle.
+//!
+//! That displacement is a symmetric matrix times the direction of the radar, so it is linear in the
+//! three terms of the matrix. Their prior depends on a class of length, and on the course, which for
+//! a slow or moored ship gives the keel only roughly or not at all.
 
-use trackmesh_types::{Covariance, Domain, Estimate};
+use nalgebra::{Matrix2, Matrix2x3, Matrix3, Vector2, Vector3};
+use smallvec::SmallVec;
+use trackmesh_types::{Covariance, Estimate};
 
-use crate::estimate::{CovarianceExt, Measurement, add_scaled, dot, split_vector, subtract};
+use crate::estimate::{CovarianceExt, Measurement, dot, split_vector, subtract};
 
-/// The prior probability that a ship is long enough for the displacement to matter.
+/// The probability of a long hull in the score of two measurements, and their typical distance.
 pub const LONG_HULL_SHARE: f64 = 0.05;
-/// The prior of the displacement of such a ship, seen bow on.
-const MEAN_DISPLACEMENT_M: f64 = 80.0;
-const DISPLACEMENT_SIGMA_M: f64 = 45.0;
-const MAX_DISPLACEMENT_M: f64 = 170.0;
+const LONG_HULL_DISTANCE_M: f64 = 112.0;
+
+const CLASS_COUNT: usize = 4;
+/// The displacement of the plot of each class, seen bow on. It is about a third of the length.
+const DISPLACEMENTS_M: [f64; CLASS_COUNT] = [0.0, 20.0, 55.0, 110.0];
+/// No plot is much behind the centre, or farther from it than on the longest ship.
+const DISPLACEMENT_LIMITS_M: [f64; 2] = [-20.0, 160.0];
+/// The variance of a displacement within its class, in squared displacements.
+const CLASS_VARIANCE: f64 = 0.07;
+/// That of the echo of a real hull about the model, per axis.
+const SHAPE_VARIANCE: f64 = 0.03;
+/// The variance in rad² of the angle between the keel and the course.
+const DRIFT_ANGLE_VARIANCE: f64 = 0.005;
+/// How many ships the default shares weigh in an estimate of the shares.
+const PRIOR_SHIP_COUNT: f64 = 5.0;
+const ITERATION_COUNT: usize = 12;
+
+/// The likelihood of the plots of one ship under each class, up to a common factor.
+pub type HullLikelihoods = [f64; CLASS_COUNT];
+
+/// The share of each class among the ships of an area.
+#[derive(Clone, Copy, Debug)]
+pub struct HullShares([f64; CLASS_COUNT]);
+
+impl Default for HullShares {
+    fn default() -> Self {
+        Self([0.85, 0.1, 0.03, 0.02])
+    }
+}
+
+impl HullShares {
+    /// Estimates the shares among `ships` by expectation maximization.
+    pub fn estimate(ships: &[HullLikelihoods]) -> Self {
+        (0..ITERATION_COUNT).fold(Self::default(), |shares, _| {
+            let mut counts = Self::default().0.map(|share| share * PRIOR_SHIP_COUNT);
+            for likelihoods in ships {
+                let posterior = shares.compute_posterior(likelihoods);
+                counts.iter_mut().zip(posterior).for_each(|(count, share)| *count += share);
+            }
+            Self(counts.map(|count| count / (ships.len() as f64 + PRIOR_SHIP_COUNT)))
+        })
+    }
+
+    /// Widens one radar's `estimate` of a ship by the unknown distance to the centre.
+    pub fn add_hull_error(&self, estimate: &mut Estimate) {
+        let variance = compute_mean_square_m2(self.0) / 4.0;
+        estimate.position_covariance = estimate.position_covariance.add_isotropic(variance);
+    }
+
+    fn compute_posterior(&self, likelihoods: &HullLikelihoods) -> [f64; CLASS_COUNT] {
+        let products = std::array::from_fn(|class| self.0[class] * likelihoods[class]);
+        let factor = 1.0 / products.iter().sum::<f64>();
+        products.map(|product: f64| product * factor)
+    }
+}
 
 /// Returns the covariance that a long hull adds to the difference of two estimates of `ship`.
 pub fn compute_hull_covariance(ship: &Estimate) -> Covariance {
-    let variance = 1.5 * (MEAN_DISPLACEMENT_M.powi(2) + DISPLACEMENT_SIGMA_M.powi(2));
-    let course = split_vector(ship.velocity_mps).1;
+    let (variance, course) = (LONG_HULL_DISTANCE_M.powi(2), split_vector(ship.velocity_mps).1);
     Covariance::from_axes(course, variance, variance * compute_course_variance(ship))
 }
 
@@ -24,47 +80,118 @@ fn compute_course_variance(ship: &Estimate) -> f64 {
     ship.velocity_variance / (ship.velocity_variance + dot(ship.velocity_mps, ship.velocity_mps))
 }
 
-/// Moves `members` to the centre of the hull, if a long hull explains them better than a short one.
-///
-/// `fused` is their fusion. Returns whether it has moved them, and the variance of the distance
-/// from the centre that their fusion may still have.
-pub fn centre_members(members: &mut [Measurement], fused: &Estimate) -> (bool, f64) {
-    if fused.domain != Domain::Surface {
-        return (false, 0.0);
+fn compute_mean_square_m2(shares: [f64; CLASS_COUNT]) -> f64 {
+    shares.iter().zip(DISPLACEMENTS_M).map(|(share, metres)| share * metres * metres).sum()
+}
+
+/// Returns the derivative of the plot of `member` by the terms of the matrix. An estimate of several
+/// radars is already at the centre.
+fn compute_jacobian(member: &Measurement, ship: &Estimate) -> Matrix2x3<f64> {
+    let to_direction = |radar_m| split_vector(subtract(radar_m, ship.position_m)).1;
+    let [x, y] = member.radar_position_m.map_or([0.0; 2], to_direction);
+    Matrix2x3::new(x, x, y, y, -y, x)
+}
+
+/// Returns the mean and the covariance of the terms of the matrix, for a displacement of 1 m.
+fn compute_unit_prior(ship: &Estimate) -> (Vector3<f64>, Matrix3<f64>) {
+    let (speed_mps, [x, y]) = split_vector(ship.velocity_mps);
+    let course_variance = ship.velocity_variance / (speed_mps * speed_mps + 1e-9);
+    // The mean cosine of twice the angle between the keel and the course.
+    let cosine = libm::exp(-2.0 * (course_variance + DRIFT_ANGLE_VARIANCE));
+    let mean = Vector3::new(1.0, cosine * (x * x - y * y), cosine * 2.0 * x * y) / 2.0;
+    let keel_variance = (1.0 - cosine * cosine) / 8.0;
+    let variances = Vector3::new(keel_variance / 2.0, keel_variance, keel_variance);
+    (mean, mean * mean.transpose() * CLASS_VARIANCE + Matrix3::from_diagonal(&variances))
+}
+
+/// What `centre_members` has found.
+pub struct Hull {
+    pub likelihoods: HullLikelihoods,
+    /// Of the distance from the centre that the fusion of the members may still have.
+    pub variance: f64,
+}
+
+/// Moves `members` to the expected centre of the hull. `ship` is their fusion.
+pub fn centre_members(members: &mut [Measurement], ship: &Estimate, shares: &HullShares) -> Hull {
+    let to_matrix = |Covariance { xx, xy, yy }| Matrix2::new(xx, xy, xy, yy);
+    let jacobians: SmallVec<[_; 16]> = members.iter().map(|m| compute_jacobian(m, ship)).collect();
+    let (mut information, mut gradient) = (Matrix3::zeros(), Vector3::zeros());
+    let mut weighted_sum = Matrix2x3::zeros();
+    for (Measurement { estimate, .. }, jacobian) in members.iter().zip(&jacobians) {
+        let weighted = to_matrix(estimate.position_covariance.invert()) * jacobian;
+        information += weighted.tr_mul(jacobian);
+        gradient += weighted.tr_mul(&Vector2::from(subtract(estimate.position_m, ship.position_m)));
+        weighted_sum += weighted;
     }
-    let course = split_vector(fused.velocity_mps).1;
-    let compute_cosine = |member: &Measurement| {
-        let to_radar = member.radar_position_m.map(|radar_m| subtract(radar_m, fused.position_m));
-        to_radar.map_or(0.0, |offset_m| dot(split_vector(offset_m).1, course))
-    };
-    let (mut information, mut gradient, mut slope_sum) = (0.0, 0.0, [0.0; 2]);
-    for member in members.iter() {
-        let slope = add_scaled([0.0; 2], compute_cosine(member), course);
-        let weighted_slope = member.estimate.position_covariance.invert().multiply(slope);
-        information += dot(weighted_slope, slope);
-        gradient += dot(weighted_slope, subtract(member.estimate.position_m, fused.position_m));
-        slope_sum = add_scaled(slope_sum, 1.0, weighted_slope);
+    // What the plots have in common displaces their fusion, and cannot be observed.
+    let ship_jacobian = to_matrix(ship.position_covariance) * weighted_sum;
+    information -= weighted_sum.tr_mul(&ship_jacobian);
+
+    let prior = compute_unit_prior(ship);
+    let fits = DISPLACEMENTS_M.map(|metres| fit_class(&information, gradient, &prior, metres));
+    let best = fits.iter().fold(0.0, |best, fit| fit.log_likelihood.max(best));
+    let likelihoods = fits.each_ref().map(|fit| libm::exp(fit.log_likelihood - best));
+    let posterior = shares.compute_posterior(&likelihoods);
+    let (mut mean, mut moment) = (Vector3::zeros(), Matrix3::zeros());
+    for (share, fit) in posterior.into_iter().zip(&fits) {
+        mean += fit.mean * share;
+        moment += (fit.covariance + fit.mean * fit.mean.transpose()) * share;
     }
-    let mean_slope = fused.position_covariance.multiply(slope_sum);
-    information = (information - dot(mean_slope, slope_sum)).max(0.0);
-    let prior_information = DISPLACEMENT_SIGMA_M.powi(-2);
-    let variance = 1.0 / (information + prior_information);
-    let displacement_m = variance * (gradient + prior_information * MEAN_DISPLACEMENT_M);
-    let exponent =
-        displacement_m.powi(2) / variance - prior_information * MEAN_DISPLACEMENT_M.powi(2);
-    let odds = LONG_HULL_SHARE * (variance * prior_information).sqrt() * libm::exp(exponent / 2.0);
-    let leverage = dot(mean_slope, mean_slope);
-    if odds < 1.0 || displacement_m < 0.0 {
-        return (false, odds.min(1.0) / 2.0 * leverage * (displacement_m.powi(2) + variance));
+    let covariance = moment - mean * mean.transpose();
+    let mean = limit_displacement(mean);
+    let shape_variance = SHAPE_VARIANCE * compute_mean_square_m2(posterior);
+    for (Measurement { estimate, .. }, jacobian) in members.iter_mut().zip(&jacobians) {
+        estimate.position_m = subtract(estimate.position_m, (jacobian * mean).into());
+        estimate.position_covariance = estimate.position_covariance.add_isotropic(shape_variance);
     }
-    let displacement_m = displacement_m.min(MAX_DISPLACEMENT_M);
-    // The hull lies along the heading, which the course gives only roughly.
-    let direction_variance = displacement_m.powi(2) * (compute_course_variance(fused) + 0.005);
-    for member in members {
-        let shift_m = -displacement_m * compute_cosine(member);
-        let Estimate { position_m, position_covariance, .. } = &mut member.estimate;
-        *position_m = add_scaled(*position_m, shift_m, course);
-        *position_covariance = position_covariance.add_isotropic(direction_variance);
+    Hull { likelihoods, variance: (ship_jacobian * covariance).dot(&ship_jacobian).max(0.0) }
+}
+
+/// Clamps the eigenvalues of the matrix, so that no hull explains two ships that drift apart.
+fn limit_displacement(terms: Vector3<f64>) -> Vector3<f64> {
+    let (radius_m, [x, y]) = split_vector([terms[1], terms[2]]);
+    let [along_m, across_m] = [terms[0] + radius_m, terms[0] - radius_m]
+        .map(|metres| metres.clamp(DISPLACEMENT_LIMITS_M[0], DISPLACEMENT_LIMITS_M[1]));
+    Vector3::new(along_m + across_m, (along_m - across_m) * x, (along_m - across_m) * y) / 2.0
+}
+
+/// The posterior of the terms of the matrix in one class.
+#[derive(Default)]
+struct ClassFit {
+    /// Relative to a ship without a length.
+    log_likelihood: f64,
+    mean: Vector3<f64>,
+    covariance: Matrix3<f64>,
+}
+
+fn fit_class(
+    information: &Matrix3<f64>,
+    gradient: Vector3<f64>,
+    (unit_mean, unit_covariance): &(Vector3<f64>, Matrix3<f64>),
+    displacement_m: f64,
+) -> ClassFit {
+    if displacement_m == 0.0 {
+        return ClassFit::default();
     }
-    (true, leverage * variance)
+    let (prior_mean, prior) =
+        (unit_mean * displacement_m, unit_covariance * displacement_m.powi(2));
+    let reduction = Matrix3::identity() + information * prior;
+    let covariance = prior * reduction.try_inverse().unwrap_or_default();
+    let residual = gradient - information * prior_mean;
+    let step = covariance * residual;
+    let exponent = prior_mean.dot(&(gradient + residual)) + residual.dot(&step);
+    let log_likelihood = (exponent - libm::log(reduction.determinant().max(1.0))) / 2.0;
+    ClassFit { log_likelihood, mean: prior_mean + step, covariance }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_shares_follow_the_ships_of_the_area() {
+        let (short, long) = ([1.0, 0.3, 0.0, 0.0], [0.0, 0.0, 0.1, 1.0]);
+        assert!(HullShares::estimate(&[short; 200]).0[0] > 0.99);
+        assert!((HullShares::estimate(&[short, long].repeat(100)).0[3] - 0.5).abs() < 0.02);
+    }
 }

@@ -11,7 +11,7 @@ const ACCELERATION_SIGMA_MPS2: f64 = 0.5;
 /// The limits of the changes of course and speed that those two accumulate.
 const COURSE_CHANGE_SIGMA_RAD: f64 = 1.2;
 const SPEED_CHANGE_SIGMA_MPS: f64 = 8.0;
-const CLIMB_RATE_SIGMA_MPS: f64 = 5.0;
+pub const CLIMB_RATE_SIGMA_MPS: f64 = 5.0;
 /// The share of a manoeuvre's acceleration that a track without a sign of one is allowed.
 const UNDETECTED_MANOEUVRE_SHARE: f64 = 0.15;
 /// The mean time between two manoeuvres.
@@ -59,9 +59,9 @@ pub fn add_acceleration_error(estimate: &mut Estimate, observed_mps2: f64, delay
     let manoeuvre_mps2 = TURN_RATE_SIGMA_RAD_S * speed + ACCELERATION_SIGMA_MPS2;
     let variance = (UNDETECTED_MANOEUVRE_SHARE * manoeuvre_mps2).powi(2) + observed_mps2.powi(2);
     let velocity_variance = variance / 2.0 * delay_s * delay_s;
-    estimate.shared_sigma_m = velocity_variance.sqrt() * delay_s / 2.0;
-    estimate.position_covariance =
-        estimate.position_covariance.add_isotropic(estimate.shared_sigma_m.powi(2));
+    let position_variance = velocity_variance * delay_s * delay_s / 4.0;
+    estimate.shared_sigma_m = (estimate.shared_sigma_m.powi(2) + position_variance).sqrt();
+    estimate.position_covariance = estimate.position_covariance.add_isotropic(position_variance);
     estimate.velocity_variance += velocity_variance;
 }
 

@@ -1,13 +1,22 @@
 //! The model of a radar without altitude, which plots the slant range of an aircraft as its ground
 //! range: slant² = ground² + altitude².
+//!
+//! If its tracker works on those plots, its velocities are theirs too, and not the aircraft's.
 
 use trackmesh_types::{Covariance, Domain, Estimate};
 
-use crate::estimate::{CovarianceExt, Measurement, add_scaled, dot, split_vector, subtract};
+use super::motion::CLIMB_RATE_SIGMA_MPS;
+use crate::estimate::{
+    CovarianceExt, Measurement, add_scaled, dot, split_vector, subtract, turn_clockwise,
+};
 
 /// The altitude of an aircraft is taken to be uniform up to this, and never above the ceiling.
-const USUAL_MAX_ALTITUDE_M: f64 = 10_000.0;
+const USUAL_MAX_ALTITUDE_M: f64 = 11_000.0;
 const CEILING_M: f64 = 14_000.0;
+/// How long a tracker trails the bend of the path of a plot.
+const PLOT_TRACKER_LAG_S: f64 = 3.0;
+/// Velocities are converted as if the ground range were at least this share of the slant range.
+const MIN_GROUND_SHARE: f64 = 0.2;
 const ITERATION_COUNT: usize = 6;
 
 /// The observation of an aircraft by a radar without altitude.
@@ -58,12 +67,10 @@ impl SlantPlot {
 
     /// Returns the mean square of the distance from the plot to the aircraft.
     pub fn compute_displacement_variance(self) -> f64 {
-        let max_altitude_m = self.slant_range_m.min(USUAL_MAX_ALTITUDE_M);
-        let squares = [0.125, 0.375, 0.625, 0.875].map(|share: f64| {
-            let ground_range_m = self.compute_ground_range_m((share * max_altitude_m).powi(2));
-            (self.slant_range_m - ground_range_m).powi(2)
-        });
-        squares.iter().sum::<f64>() / squares.len() as f64
+        let slant_m = self.slant_range_m.max(1.0);
+        let sine = (USUAL_MAX_ALTITUDE_M / slant_m).min(1.0);
+        let mean_cosine = ((1.0 - sine * sine).sqrt() + libm::asin(sine) / sine) / 2.0;
+        slant_m * slant_m * (2.0 - sine * sine / 3.0 - 2.0 * mean_cosine).max(0.0)
     }
 
     /// Returns the sigma of the ground range that the error of `altitude` causes.
@@ -74,21 +81,51 @@ impl SlantPlot {
 
     /// Returns `plot` at the ground range that `altitude` gives.
     pub fn project_to_ground(self, plot: &Estimate, altitude: SquaredAltitude) -> Estimate {
-        let direction = self.line_of_sight;
-        let range_variance = dot(direction, plot.position_covariance.multiply(direction));
-        let variance = altitude.variance + 4.0 * self.slant_range_m.powi(2) * range_variance;
+        let (direction, age_s) = (self.line_of_sight, plot.observation_age_s);
+        let ground_range_m = self.compute_ground_range_m(altitude.mean_m2);
+        let mut estimate = *plot;
+        if std::mem::take(&mut estimate.has_slant_velocity) {
+            self.convert_velocity(&mut estimate, ground_range_m);
+        }
+        let range_variance = dot(direction, estimate.position_covariance.multiply(direction));
+        // `altitude` is that of the cycle, and the plot is older.
+        let variance = altitude.variance
+            + 4.0 * altitude.mean_m2 * (CLIMB_RATE_SIGMA_MPS * age_s).powi(2)
+            + 4.0 * self.slant_range_m.powi(2) * range_variance;
         let ground_sigma_m = self.compute_ground_sigma_m(SquaredAltitude { variance, ..altitude });
         let added_variance = (ground_sigma_m.powi(2) - range_variance).max(0.0);
-        let shift_m = self.compute_ground_range_m(altitude.mean_m2) - self.slant_range_m;
         Estimate {
-            position_m: add_scaled(plot.position_m, shift_m, direction),
-            position_covariance: plot.position_covariance.add(Covariance::from_axes(
+            position_m: add_scaled(
+                estimate.position_m,
+                ground_range_m - self.slant_range_m,
                 direction,
-                added_variance,
-                0.0,
-            )),
-            ..*plot
+            ),
+            position_covariance: estimate.position_covariance.add_along(direction, added_variance),
+            ..estimate
         }
+    }
+
+    /// Replaces the velocity of the plot by that of an aircraft at `ground_range_m`, also in the
+    /// prediction since the observation.
+    fn convert_velocity(self, plot: &mut Estimate, ground_range_m: f64) {
+        let slant_m = self.slant_range_m.max(1.0);
+        let share = (ground_range_m / slant_m).clamp(MIN_GROUND_SHARE, 1.0);
+        let (along, across) = (self.line_of_sight, turn_clockwise(self.line_of_sight));
+        let (along_mps, across_mps) =
+            (dot(plot.velocity_mps, along) / share, dot(plot.velocity_mps, across) * share);
+        let velocity_mps = add_scaled(add_scaled([0.0; 2], along_mps, along), across_mps, across);
+        let change_mps = subtract(velocity_mps, plot.velocity_mps);
+        plot.position_m = add_scaled(plot.position_m, plot.observation_age_s, change_mps);
+        // The plot of a straight flight accelerates, and a climb changes its slant range.
+        let squared_tangent = 1.0 / (share * share) - 1.0;
+        let acceleration_mps2 = dot(velocity_mps, velocity_mps) * squared_tangent / slant_m;
+        let delay_s = plot.observation_age_s.max(0.0) + PLOT_TRACKER_LAG_S;
+        let lag_variance = (acceleration_mps2 * delay_s).powi(2) / 2.0;
+        plot.position_covariance =
+            plot.position_covariance.add_isotropic(lag_variance * delay_s * delay_s / 4.0);
+        plot.velocity_variance += lag_variance
+            + squared_tangent * (plot.velocity_variance + CLIMB_RATE_SIGMA_MPS.powi(2)) / 2.0;
+        plot.velocity_mps = velocity_mps;
     }
 
     fn compute_ground_range_m(self, squared_altitude_m2: f64) -> f64 {

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use trackmesh_types::{Cycle, EndReason, NodeId, Picture, Scope, Source, Track, TrackId};
+use trackmesh_types::{Cycle, Domain, EndReason, NodeId, Picture, Scope, Source, Track, TrackId};
 
 use super::{
     decisions::MAX_DOUBT_CYCLES,
+    radar::RadarState,
     store::Store,
     track::{GeodeticState, Handle, TrackState},
 };
@@ -28,6 +29,8 @@ const MIN_RESTART_CYCLES: u64 = 2;
 /// A track with an ID of another scope is published only with data that is at most this old. Its
 /// sources may have ended since without the knowledge of this scope.
 const MAX_INHERITED_AGE_CYCLES: u64 = 4;
+/// An altitude is shown for this much longer than a source can hold it, since reports can be lost.
+const ALTITUDE_HOLD_CYCLES: u64 = 10;
 
 /// Returns the picture of the open cycle. Tracks expire once their data is
 /// from before `expiry_cycle`.
@@ -165,11 +168,11 @@ fn convert_track(store: &Store, id: TrackId, track: &TrackState) -> Option<Track
         variance += compute_manoeuvre_probability(seconds)
             * compute_manoeuvre_error(estimate.velocity_mps, seconds).position_covariance.trace();
     }
-    let altitude_m = estimate.altitude_m.filter(|_| !estimate.is_altitude_inferred);
+    let altitude_m = find_altitude_m(store, track);
     let sources = list_sources(store, track);
     Some(Track {
         id,
-        domain: estimate.domain,
+        domain: altitude_m.map_or(estimate.domain, |_| Domain::Air),
         position,
         velocity_dm_s,
         altitude_m: altitude_m.map(|altitude_m| altitude_m.round() as i32),
@@ -203,6 +206,18 @@ fn bound_observation_age_s(store: &Store, track: &TrackState, listed: &[Source])
         Some(list_age_s.saturating_add(radar.sensor.map_or(0, |s| s.max_observation_age_s)))
     });
     ages_s.min()
+}
+
+/// Returns the newest measured altitude, for as long as a source of `track` can still hold it.
+fn find_altitude_m(store: &Store, track: &TrackState) -> Option<f64> {
+    let (altitude, data) = (track.find_altitude()?, track.data?);
+    let oldest_cycle = altitude.cycle + ALTITUDE_HOLD_CYCLES;
+    let can_hold = |radar: &RadarState| {
+        let max_age_s = radar.sensor.map_or(0, |sensor| sensor.max_observation_age_s);
+        radar.sync_cycle <= oldest_cycle + max_age_s.into()
+    };
+    let mut radars = track.sources.iter().filter_map(|source| store.radars.get(&source.radar));
+    (data.cycle <= oldest_cycle || radars.any(can_hold)).then_some(altitude.metres)
 }
 
 /// Returns the sources of an ended track whose radars have not given their numbers to others.

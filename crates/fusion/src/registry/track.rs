@@ -11,8 +11,9 @@ use crate::{
     association::evidence::History,
     estimate::Measurement,
     model::{
-        fuse::{Measurements, REASSOCIATION_GATE, fuse_consistent},
-        motion::predict_straight,
+        fuse::{Measurements, REASSOCIATION_GATE, fuse_consistent, project_plot},
+        motion::{CLIMB_RATE_SIGMA_MPS, predict_straight},
+        slant::SquaredAltitude,
     },
 };
 
@@ -44,6 +45,26 @@ impl TrackData {
     pub fn predict_to(&self, cycle: Cycle) -> Measurement {
         let seconds = cycle.0 as f64 - self.cycle.0 as f64;
         Measurement { estimate: predict_straight(&self.fused.estimate, seconds), ..self.fused }
+    }
+}
+
+/// An altitude that a radar has measured.
+#[derive(Clone, Copy, Debug)]
+pub struct MeasuredAltitude {
+    pub cycle: Cycle,
+    pub metres: f64,
+    variance: f64,
+}
+
+impl MeasuredAltitude {
+    fn find(&TrackData { cycle, fused }: &TrackData) -> Option<Self> {
+        let metres = fused.estimate.altitude_m.filter(|_| !fused.estimate.is_altitude_inferred)?;
+        Some(Self { cycle, metres, variance: fused.estimate.altitude_variance })
+    }
+
+    fn predict_to(self, cycle: Cycle) -> SquaredAltitude {
+        let climb_m = CLIMB_RATE_SIGMA_MPS * cycle.cycles_since(self.cycle) as f64;
+        SquaredAltitude::new(self.metres, self.variance + climb_m * climb_m)
     }
 }
 
@@ -84,6 +105,8 @@ pub struct TrackState {
     pub ended_sources: SmallVec<[(Source, Cycle); 1]>,
     /// `None` while only an upload of labels has named the track.
     pub data: Option<TrackData>,
+    /// The newest one before the cycle of `data`. Its source may only be coasting, or late.
+    pub earlier_altitude: Option<MeasuredAltitude>,
     /// What `data` is fused from.
     pub inputs: SmallVec<[Input; 1]>,
     /// The conversion of `data`, made on arrival so that closing the cycle is quick.
@@ -141,15 +164,24 @@ impl TrackState {
         }
     }
 
+    /// Returns the newest measured altitude.
+    pub fn find_altitude(&self) -> Option<MeasuredAltitude> {
+        self.data.as_ref().and_then(MeasuredAltitude::find).or(self.earlier_altitude)
+    }
+
     /// Keeps `input` if it is of the newest cycle. Returns whether it does.
     ///
     /// The first input of a cycle becomes `data`. Further ones need `fuse_inputs`.
     pub fn add_input(&mut self, cycle: Cycle, input: Input) -> bool {
         let last_cycle = self.data.map(|data| data.cycle);
         if last_cycle > Some(cycle) {
+            let altitude = MeasuredAltitude::find(&TrackData { cycle, fused: input.measurement });
+            let altitudes = self.earlier_altitude.into_iter().chain(altitude);
+            self.earlier_altitude = altitudes.max_by_key(|altitude| altitude.cycle);
             return false;
         }
         if last_cycle < Some(cycle) {
+            self.earlier_altitude = self.find_altitude();
             if last_cycle.is_none_or(|last| last + MAX_LATE_CYCLES + 1 < cycle) {
                 (self.fresh_since, self.history) = (cycle, History::default());
                 self.absent_since = last_cycle.unwrap_or_default();
@@ -187,6 +219,8 @@ impl TrackState {
             }
             data.fused = fusion.fused;
         }
+        let altitude = self.earlier_altitude.map(|altitude| altitude.predict_to(data.cycle));
+        data.fused = altitude.and_then(|a| project_plot(&data.fused, a)).unwrap_or(data.fused);
         self.geodetic = Some(GeodeticState::compute(plane, &data.fused.estimate));
         misfits
     }

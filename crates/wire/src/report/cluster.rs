@@ -1,7 +1,7 @@
 //! The message from a head to the root merge.
 
 use trackmesh_types::{
-    Absence, ClusterReport, ClusterTrack, Covariance, Cycle, Estimate, FixedPoint, TrackKey,
+    Absence, ClusterReport, ClusterTrack, Covariance, Cycle, Domain, Estimate, FixedPoint, TrackKey,
 };
 
 use super::{
@@ -34,7 +34,8 @@ const SHARED_SIGMA_UNIT_M: f64 = 8.0;
 /// The indexes in `VarianceCodes` of the codes that are no variance of position or velocity.
 const SHARED_CODE_INDEX: usize = 4;
 const AGE_CODE_INDEX: usize = 5;
-const INFERRED_CODE_INDEX: usize = 6;
+/// `is_altitude_inferred` with an altitude, and `has_slant_velocity` without one.
+const SLANT_CODE_INDEX: usize = 6;
 const ALTITUDE_CODE_INDEX: usize = 7;
 
 type Variance = Scale<2>;
@@ -93,7 +94,9 @@ impl Codec for ClusterMessage {
             Variance::encode(track.estimate.velocity_variance) as i16,
             encode_magnitude(track.estimate.shared_sigma_m, SHARED_SIGMA_UNIT_M) as i16,
             encode_duration(track.estimate.observation_age_s) as i16,
-            track.estimate.is_altitude_inferred.into(),
+            altitude_m
+                .map_or(track.estimate.has_slant_velocity, |_| track.estimate.is_altitude_inferred)
+                .into(),
             altitude_m.map_or(0, |_| Variance::encode(track.estimate.altitude_variance) as i16),
         ]
     }
@@ -134,8 +137,10 @@ fn list_variance_columns(
 ) -> impl Iterator<Item = (usize, Vec<usize>)> {
     [0..predicted_count, predicted_count..rows.len()].into_iter().flat_map(move |group| {
         (0..=ALTITUDE_CODE_INDEX).map(move |code_index| {
-            let has_code = |&index: &usize| {
-                code_index < INFERRED_CODE_INDEX || rows[index].altitude_m.is_some()
+            let has_code = |&index: &usize| match code_index {
+                SLANT_CODE_INDEX => rows[index].domain == Domain::Air,
+                ALTITUDE_CODE_INDEX => rows[index].altitude_m.is_some(),
+                _ => true,
             };
             (code_index, group.clone().filter(has_code).collect())
         })
@@ -182,7 +187,7 @@ fn keep_similar_codes(codes: &mut VarianceCodes, predicted: VarianceCodes) {
     for (index, (code, predicted)) in codes.iter_mut().zip(predicted).enumerate() {
         let may_keep = match index {
             1 | 2 => may_keep_shape,
-            AGE_CODE_INDEX | INFERRED_CODE_INDEX => false,
+            AGE_CODE_INDEX | SLANT_CODE_INDEX => false,
             _ => true,
         };
         if may_keep && code.abs_diff(predicted) <= 1 {
@@ -229,7 +234,8 @@ fn build_estimate(row: Kinematics, codes: VarianceCodes) -> Estimate {
         altitude_variance,
         shared_sigma_m: decode_magnitude(codes[SHARED_CODE_INDEX].into(), SHARED_SIGMA_UNIT_M),
         observation_age_s: decode_duration(codes[AGE_CODE_INDEX].into()),
-        is_altitude_inferred: row.altitude_m.is_some() && codes[INFERRED_CODE_INDEX] != 0,
+        is_altitude_inferred: row.altitude_m.is_some() && codes[SLANT_CODE_INDEX] != 0,
+        has_slant_velocity: row.altitude_m.is_none() && codes[SLANT_CODE_INDEX] != 0,
         is_steady: row.is_steady,
     }
 }

@@ -76,6 +76,7 @@ impl Codec for RadarMessage {
         writer.write_exp_golomb(self.report.cycle.cycles_since(self.report.reporter.label_version));
         write_bias(writer, &self.report.bias);
         writer.write_signed(encode_duration(self.report.tracker_lag_s));
+        writer.write_bits(self.report.has_slant_velocities.into(), 1);
         write_tracks(writer, tracks, predictions);
     }
 
@@ -88,9 +89,18 @@ impl Codec for RadarMessage {
         };
         let bias = read_bias(reader)?;
         let tracker_lag_s = decode_duration(reader.read_signed()?);
+        let has_slant_velocities = reader.read_bits(1)? != 0;
         let tracks = read_tracks(reader, &predictions)?;
         Ok(Self {
-            report: RadarReport { cycle: id.cycle, reporter, origin, bias, tracker_lag_s, tracks },
+            report: RadarReport {
+                cycle: id.cycle,
+                reporter,
+                origin,
+                bias,
+                tracker_lag_s,
+                has_slant_velocities,
+                tracks,
+            },
             absences,
         })
     }

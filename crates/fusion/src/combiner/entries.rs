@@ -1,0 +1,193 @@
+//! The local tracks that one head has taken in for one cycle, and what they show of their radars.
+
+use rustc_hash::FxHashSet;
+use smallvec::SmallVec;
+use trackmesh_types::{
+    BiasEstimate, Cycle, Domain, LocalPlane, Member, RadarReport, ReportedTrack, Reporter, TrackKey,
+};
+
+use super::headings::{HeadingError, SharedTargets};
+use crate::{
+    BiasStatistics,
+    bias::{BiasAccumulator, are_statistics_due},
+    estimate::{Measurement, PlaneTransform},
+    model::{
+        fuse::{Fusion, Measurements, fuse_consistent_with_hulls},
+        hull::HullShares,
+        motion::add_acceleration_error,
+    },
+    prepare::{BiasVariance, is_usable},
+};
+
+/// The weight of a tentative source in the estimates of its radar's errors. It was chosen for its
+/// fit, so it tends to confirm whatever bias its radar has applied.
+const TENTATIVE_WEIGHT: f64 = 0.2;
+/// A source with a larger chi-square from the rest of its track is off by more than a compass wanders.
+const CALIBRATION_GATE: f64 = 600.0;
+/// A group with a larger one after the calibration has a misaligned radar, which would bias the others.
+const STATISTICS_GATE: f64 = 150.0;
+
+pub type Indexes = SmallVec<[u32; 12]>;
+
+struct Radar {
+    reporter: Reporter,
+    bias: BiasEstimate,
+    position_m: [f64; 2],
+    tracker_lag_s: f64,
+}
+
+pub struct Entry {
+    /// The index of its radar among those of the cycle.
+    pub radar: usize,
+    pub track: ReportedTrack,
+    /// In the plane of the head, without the errors of the heading and of an acceleration.
+    measurement: Measurement,
+}
+
+impl Entry {
+    fn get_weight(&self) -> f64 {
+        if matches!(self.track.key, TrackKey::Tentative(..)) { TENTATIVE_WEIGHT } else { 1.0 }
+    }
+}
+
+pub struct Entries {
+    plane: LocalPlane,
+    radars: Vec<Radar>,
+    /// By radar.
+    heading_errors: Vec<HeadingError>,
+    hulls: HullShares,
+    entries: Vec<Entry>,
+    /// A track can arrive twice, in different messages, if a report was redirected or resent.
+    seen_keys: FxHashSet<(usize, TrackKey)>,
+}
+
+impl Entries {
+    pub fn new(plane: LocalPlane) -> Self {
+        Self {
+            plane,
+            radars: Vec::new(),
+            heading_errors: Vec::new(),
+            hulls: HullShares::default(),
+            entries: Vec::new(),
+            seen_keys: FxHashSet::default(),
+        }
+    }
+
+    pub fn count_entries(&self) -> u32 {
+        self.entries.len() as u32
+    }
+
+    pub fn get_entry(&self, index: u32) -> &Entry {
+        &self.entries[index as usize]
+    }
+
+    pub fn get_hulls(&self) -> &HullShares {
+        &self.hulls
+    }
+
+    /// Removes from `report` the tracks that were added before, and adds the others.
+    pub fn add_report(&mut self, report: &mut RadarReport) {
+        let radar_plane = LocalPlane::new(report.origin.into());
+        let position_m = self.plane.project(radar_plane.unproject([0.0; 2]));
+        let RadarReport { reporter, bias, tracker_lag_s, has_slant_velocities, .. } = *report;
+        let mut variance = BiasVariance::new(bias.sigma);
+        let heading_error = HeadingError::new(std::mem::take(&mut variance.heading_rad2));
+        let known = self.radars.iter().position(|radar| radar.reporter.radar == reporter.radar);
+        let radar = known.unwrap_or_else(|| {
+            self.radars.push(Radar { reporter, bias, position_m, tracker_lag_s });
+            self.heading_errors.push(heading_error);
+            self.radars.len() - 1
+        });
+        let transform = PlaneTransform::new(&radar_plane, &self.plane);
+        report.tracks.retain(|track| self.seen_keys.insert((radar, track.key)));
+        for &track in report.tracks.iter().filter(|track| is_usable(track)) {
+            let mut estimate = transform.transform_estimate(&variance.widen_track(&track));
+            estimate.has_slant_velocity =
+                has_slant_velocities && track.domain == Domain::Air && track.altitude_m.is_none();
+            let measurement = Measurement { estimate, radar_position_m: Some(position_m) };
+            self.entries.push(Entry { radar, track, measurement });
+        }
+    }
+
+    /// Estimates the heading errors and the lengths of the hulls. Each of `groups` is one target.
+    pub fn calibrate<'a>(&mut self, groups: impl Iterator<Item = &'a Indexes>) {
+        self.heading_errors.iter_mut().for_each(|error| *error = error.to_prior());
+        let (mut targets, mut ships) = (SharedTargets::default(), Vec::new());
+        for group in groups.filter(|group| group.len() >= 2) {
+            let (fusion, outliers) =
+                self.fuse_consistent(&self.list_measurements(group), CALIBRATION_GATE);
+            let kept = (0..group.len()).filter(|position| !outliers.contains(position));
+            let members = kept.zip(&fusion.members).map(|(position, member)| {
+                let entry = self.get_entry(group[position]);
+                (entry.radar, entry.get_weight(), member, entry.measurement.estimate.position_m)
+            });
+            if fusion.members.len() >= 2 {
+                targets.add_target(members, &self.heading_errors, fusion.mean.position_m);
+                ships.extend(fusion.hull_likelihoods);
+            }
+        }
+        targets.estimate_heading_errors(&mut self.heading_errors);
+        self.hulls = HullShares::estimate(&ships);
+    }
+
+    /// Returns the measurements of entries of one target. The acceleration that any of its radars
+    /// has seen widens those of all.
+    pub fn list_measurements(&self, indexes: &[u32]) -> Measurements {
+        let entries = indexes.iter().map(|&index| self.get_entry(index));
+        let acceleration_mps2 =
+            entries.clone().map(|e| e.track.acceleration_mps2).fold(0.0, f64::max);
+        let widen = |&Entry { radar, ref track, mut measurement }| {
+            let Radar { position_m, tracker_lag_s, .. } = self.radars[radar];
+            self.heading_errors[radar].correct_estimate(&mut measurement.estimate, position_m);
+            let delay_s = track.prediction_s + tracker_lag_s;
+            add_acceleration_error(&mut measurement.estimate, acceleration_mps2, delay_s);
+            measurement
+        };
+        entries.map(widen).collect()
+    }
+
+    pub fn fuse_consistent(
+        &self,
+        measurements: &[Measurement],
+        gate: f64,
+    ) -> (Fusion, SmallVec<[usize; 4]>) {
+        fuse_consistent_with_hulls(measurements, gate, &self.hulls)
+    }
+
+    /// Returns the statistics of each radar's errors, if they are due in `cycle`.
+    pub fn compute_statistics<'a>(
+        &self,
+        groups: impl Iterator<Item = &'a Indexes>,
+        cycle: Cycle,
+    ) -> Vec<BiasStatistics> {
+        let create_accumulator = |(radar, error): (&Radar, &HeadingError)| {
+            let mut applied = radar.bias;
+            applied.mean.heading_deg += error.get_heading_deg();
+            BiasAccumulator::new(radar.reporter.radar, applied, radar.position_m)
+        };
+        let mut accumulators: Vec<_> =
+            self.radars.iter().zip(&self.heading_errors).map(create_accumulator).collect();
+        for group in groups.filter(|group| group.len() >= 2) {
+            let (fusion, outliers) =
+                self.fuse_consistent(&self.list_measurements(group), STATISTICS_GATE);
+            if !outliers.is_empty() {
+                continue;
+            }
+            for (&index, member) in group.iter().zip(&fusion.members) {
+                let entry @ Entry { radar, track, .. } = self.get_entry(index);
+                let weight = entry.get_weight();
+                accumulators[*radar].add_track(track, &member.estimate, &fusion.mean, weight);
+            }
+        }
+        if !are_statistics_due(cycle, &accumulators) {
+            return Vec::new();
+        }
+        accumulators.iter().filter_map(BiasAccumulator::to_statistics).collect()
+    }
+
+    pub fn to_member(&self, index: u32) -> Member {
+        let Entry { radar, track, .. } = self.get_entry(index);
+        let reporter = self.radars[*radar].reporter;
+        Member { reporter, number: track.key.get_number(), ages: track.ages }
+    }
+}
