@@ -12,7 +12,7 @@ use crate::{
 /// Radars miss a small target together, so their misses add up to no more than this.
 const MAX_MISS_EVIDENCE: f64 = 10.0;
 /// A false merge hides a target, so a track is resumed after a long gap only on this much evidence.
-const RECOGNITION_MARGIN: f64 = 2.0;
+const RECOGNITION_MARGIN: f64 = 1.5;
 /// Errors are correlated over several seconds, so a further cycle adds only this share of a fit.
 const CYCLE_WEIGHT: f64 = 0.15;
 const DECAY_FACTOR: f64 = 0.93;

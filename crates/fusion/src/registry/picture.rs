@@ -133,7 +133,7 @@ fn find_end_reason(
             && radars
                 .all(|r| r.sync_cycle >= track.end_cycle.max(r.synced_since) + MIN_RESTART_CYCLES);
         let cycle_count = match was_heard {
-            // The restart of a source that ended so long ago is in its radar's first report.
+            // The restart of a source that ended so long ago is in the first report of its radar.
             _ if cycle.cycles_since(data_cycle) as f64 > MAX_MANOEUVRE_GAP_S => MIN_RESTART_CYCLES,
             true => RESUMPTION_CYCLES,
             false => MAX_RESUMPTION_CYCLES,
@@ -190,11 +190,13 @@ fn convert_track(store: &Store, id: TrackId, track: &TrackState) -> Option<Track
 /// that the newest observation of those that it lists can have.
 fn bound_observation_age_s(store: &Store, track: &TrackState, listed: &[Source]) -> Option<u32> {
     let data_cycle = track.data?.cycle;
-    let is_listed = |(source, _): &(Source, Cycle)| listed.contains(source);
-    let is_complete = |&(_, end_cycle): &(Source, Cycle)| end_cycle > data_cycle;
-    if data_cycle >= track.end_cycle
-        || (!track.ended_sources.is_empty()
-            && track.ended_sources.iter().all(|e| is_listed(e) && is_complete(e)))
+    let has_seen_data =
+        |&(source, end_cycle): &(Source, Cycle)| listed.contains(&source) && end_cycle > data_cycle;
+    let is_complete =
+        track.ended_sources.len() > 1 && track.ended_sources.iter().all(has_seen_data);
+    if data_cycle == store.open_cycle
+        || is_complete
+        || (!track.has_unlisted_data && listed.len() == track.sources.len())
     {
         return None;
     }

@@ -58,6 +58,7 @@ fn restore_track(store: &mut Store, saved: &Picture, track: &Track, earlier: Opt
         has_ended: ending.is_some(),
         end_cycle: ending.map_or(Cycle(0), |index| saved.ending[index].1),
         data: Some(data),
+        has_unlisted_data: track.is_stale(),
         fresh_since: if is_new { saved.cycle } else { Cycle(0) },
         is_awaited: !track.is_stale(),
         ..TrackState::default()

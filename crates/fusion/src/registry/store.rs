@@ -138,14 +138,16 @@ impl Store {
         tracing::trace!(%cycle, scope = %self.scope, ?source, ?handle, %end_cycle, "ending");
         let track = &mut self.tracks[handle];
         let is_late = end_cycle + MAX_END_DELAY_CYCLES < cycle;
-        if track.end_cycle + MAX_END_DELAY_CYCLES < cycle {
-            // Clients have long known of those ends.
+        if is_late || track.end_cycle + MAX_END_DELAY_CYCLES < cycle {
+            // Their radars may have given those numbers to other targets since.
             track.ended_sources.clear();
         }
         track.end_cycle = track.end_cycle.max(if is_late { cycle } else { end_cycle.min(cycle) });
         track.end_source(source, end_cycle);
         if track.has_ended {
             self.tracks.set_awaited(handle, false);
+        } else if is_late {
+            track.ended_sources.clear();
         }
     }
 

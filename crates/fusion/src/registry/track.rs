@@ -103,6 +103,8 @@ pub struct TrackState {
     /// The sources that have ended since the cycle of `data`, and may be part of it, each with
     /// the cycle of its end.
     pub ended_sources: SmallVec<[(Source, Cycle); 1]>,
+    /// `data` may be that of a source which `sources` lacks.
+    pub has_unlisted_data: bool,
     /// `None` while only an upload of labels has named the track.
     pub data: Option<TrackData>,
     /// The newest one before the cycle of `data`. Its source may only be coasting, or late.
@@ -145,6 +147,7 @@ impl TrackState {
     }
 
     pub fn remove_sources(&mut self, removed: &[Source]) {
+        self.has_unlisted_data = true;
         self.sources = self.sources.iter().filter(|s| !removed.contains(s)).copied().collect();
     }
 
@@ -187,6 +190,7 @@ impl TrackState {
                 self.absent_since = last_cycle.unwrap_or_default();
             }
             self.inputs.clear();
+            self.has_unlisted_data = false;
             self.ended_sources.retain(|&mut (_, end_cycle)| cycle < end_cycle);
             self.data = Some(TrackData { cycle, fused: input.measurement });
         }
