@@ -172,3 +172,7 @@ Simulated, with each scenario's own seed and separate channels.
 
 Each mutant in `crates/verify/tests/checker` alters the ideal system's recording in one way. The ideal system
 now fuses by inverse covariance and knows coasting, so that it passes `true_picture` itself.
+
+## `lost` after a number was reused
+
+The matching lets a track keep meaning the earlier local track when a radar that is not established reuses its number. The check of `lost` still looked the name up afresh, and excused a reuse only if it began over 5 cycles after the track's last data. In `rejoin`, other radars refresh a track long after its first radar has left. When that radar returned and reported the end, the true `lost` was called untrue: 230 cases in 40 of 40 seeds. The check now uses the matching's reading of the previous picture. A source that the matching took for the live local track still makes `lost` untrue.

@@ -67,7 +67,7 @@ fn has_plausible_source(store: &Store, track: Handle, cycle: Cycle) -> bool {
     is_steady
         || !track.is_published
         || track.get_live_sources().iter().any(was_heard)
-        || track.ended_sources.iter().any(|&(_, end_cycle)| cycle < end_cycle)
+        || track.ended_sources.iter().any(|ended| cycle < ended.end_cycle)
 }
 
 /// Ends a source or notes that it coasts, and stops waiting for a track that no other radar refreshes.

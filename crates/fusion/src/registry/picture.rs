@@ -9,7 +9,7 @@ use super::{
     decisions::MAX_DOUBT_CYCLES,
     radar::RadarState,
     store::Store,
-    track::{GeodeticState, Handle, TrackState},
+    track::{EndedSource, GeodeticState, Handle, TrackState},
 };
 use crate::{
     estimate::CovarianceExt,
@@ -191,7 +191,7 @@ fn convert_track(store: &Store, id: TrackId, track: &TrackState) -> Option<Track
 fn bound_observation_age_s(store: &Store, track: &TrackState, listed: &[Source]) -> Option<u32> {
     let data_cycle = track.data?.cycle;
     let has_seen_data =
-        |&(source, end_cycle): &(Source, Cycle)| listed.contains(&source) && end_cycle > data_cycle;
+        |ended: &EndedSource| listed.contains(&ended.source) && ended.end_cycle > data_cycle;
     let is_complete =
         track.ended_sources.len() > 1 && track.ended_sources.iter().all(has_seen_data);
     if data_cycle == store.open_cycle
@@ -202,10 +202,11 @@ fn bound_observation_age_s(store: &Store, track: &TrackState, listed: &[Source])
     }
     let ages_s = listed.iter().filter_map(|source| {
         let radar = store.radars.get(&source.radar)?;
-        let end = track.ended_sources.iter().find(|(ended, _)| ended == source);
-        let list_cycle = end.map_or(radar.sync_cycle, |&(_, end_cycle)| end_cycle - 1);
-        let list_age_s = store.open_cycle.cycles_since(list_cycle) as u32;
-        Some(list_age_s.saturating_add(radar.sensor.map_or(0, |s| s.max_observation_age_s)))
+        let end = track.ended_sources.iter().find(|ended| ended.source == *source);
+        let oldest_cycle =
+            radar.sync_cycle - radar.sensor.map_or(0, |s| s.max_observation_age_s.into());
+        let observed_cycle = end.map_or(oldest_cycle, |ended| ended.observed_cycle);
+        Some(store.open_cycle.cycles_since(observed_cycle) as u32)
     });
     ages_s.min()
 }

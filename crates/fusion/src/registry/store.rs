@@ -5,7 +5,7 @@ use trackmesh_types::{Boot, Cycle, GeoPoint, LocalPlane, NodeId, Scope, Source, 
 
 use super::{
     radar::{Binding, RadarState, Tentative},
-    track::{Handle, Input},
+    track::{EndedSource, Handle, Input},
     tracks::TrackManager,
 };
 use crate::association::evidence::History;
@@ -143,7 +143,10 @@ impl Store {
             track.ended_sources.clear();
         }
         track.end_cycle = track.end_cycle.max(if is_late { cycle } else { end_cycle.min(cycle) });
-        track.end_source(source, end_cycle);
+        let sensor = self.radars.get(&source.radar).and_then(|radar| radar.sensor);
+        let observed_cycle =
+            end_cycle - sensor.map_or(1, |s| 1 + u64::from(s.max_observation_age_s));
+        track.end_source(EndedSource { source, end_cycle, observed_cycle });
         if track.has_ended {
             self.tracks.set_awaited(handle, false);
         } else if is_late {
@@ -165,7 +168,9 @@ impl Store {
             }
             let to_source = |&number| Source { radar, boot: state.boot, number };
             let sources: Vec<_> = state.bindings.keys().map(to_source).collect();
-            sources.into_iter().for_each(|source| self.end_source(source, cycle + 1, cycle));
+            // The old boot may have reported once more after it was last heard.
+            let end_cycle = cycle.min(state.heard_cycle + 1) + 1;
+            sources.into_iter().for_each(|source| self.end_source(source, end_cycle, cycle));
             let state = self.radars.get_mut(&radar)?;
             (state.boot, state.sync_sequence) = (boot, 0);
             state.recent_ends.clear();

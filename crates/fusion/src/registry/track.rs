@@ -85,6 +85,15 @@ impl GeodeticState {
     }
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct EndedSource {
+    pub source: Source,
+    /// The first cycle without it.
+    pub end_cycle: Cycle,
+    /// Its last observation was no earlier than this.
+    pub observed_cycle: Cycle,
+}
+
 #[derive(Debug, Default)]
 pub struct TrackState {
     /// `None` until its first picture, unless another scope has issued it.
@@ -100,9 +109,8 @@ pub struct TrackState {
     pub has_ended: bool,
     /// The last cycle in which one of its sources ended, or the one in which it was created.
     pub end_cycle: Cycle,
-    /// The sources that have ended since the cycle of `data`, and may be part of it, each with
-    /// the cycle of its end.
-    pub ended_sources: SmallVec<[(Source, Cycle); 1]>,
+    /// The sources that have ended since the cycle of `data`, and may be part of it.
+    pub ended_sources: SmallVec<[EndedSource; 1]>,
     /// `data` may be that of a source which `sources` lacks.
     pub has_unlisted_data: bool,
     /// `None` while only an upload of labels has named the track.
@@ -151,16 +159,17 @@ impl TrackState {
         self.sources = self.sources.iter().filter(|s| !removed.contains(s)).copied().collect();
     }
 
-    /// Removes `source`, which had data until `end_cycle`. The last source ends the track.
-    pub fn end_source(&mut self, source: Source, end_cycle: Cycle) {
+    /// Removes a source. The last one ends the track.
+    pub fn end_source(&mut self, ended: EndedSource) {
+        let EndedSource { source, end_cycle, .. } = ended;
         let is_last = self.sources.len() == 1;
         if is_last || self.data.is_some_and(|data| data.cycle < end_cycle) {
-            self.ended_sources.retain(|(other, _)| other.radar != source.radar);
-            self.ended_sources.push((source, end_cycle));
+            self.ended_sources.retain(|other| other.source.radar != source.radar);
+            self.ended_sources.push(ended);
         }
         if is_last {
-            self.ended_sources.sort_unstable();
-            self.sources = self.ended_sources.iter().map(|&(source, _)| source).collect();
+            self.ended_sources.sort_unstable_by_key(|ended| ended.source);
+            self.sources = self.ended_sources.iter().map(|ended| ended.source).collect();
             self.has_ended = true;
         } else {
             self.remove_sources(&[source]);
@@ -191,7 +200,7 @@ impl TrackState {
             }
             self.inputs.clear();
             self.has_unlisted_data = false;
-            self.ended_sources.retain(|&mut (_, end_cycle)| cycle < end_cycle);
+            self.ended_sources.retain(|ended| cycle < ended.end_cycle);
             self.data = Some(TrackData { cycle, fused: input.measurement });
         }
         self.inputs.retain(|other| other.source.is_none() || other.source != input.source);

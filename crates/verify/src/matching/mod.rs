@@ -8,10 +8,10 @@ use assignment::{Edges, Pairs};
 use rayon::prelude::*;
 pub use resolved::ResolvedTrack;
 use reused_numbers::ReusedNumbers;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 use trackmesh_scenario::TargetId;
-use trackmesh_types::{NodeId, Picture, TrackId};
+use trackmesh_types::{NodeId, Picture, Source, TrackId};
 
 use crate::truth::Truth;
 
@@ -71,6 +71,8 @@ pub struct Matching {
     pub pairs: Pairs,
     /// By track index: whether the track is in a settled pair.
     pub is_settled: Vec<bool>,
+    /// The sources of the previous picture that meant an earlier local track with their number.
+    pub previously_replaced: FxHashSet<(TrackId, Source)>,
     /// The indices of the leftover tracks that list a source of each target, by frame index.
     extras: FxHashMap<usize, SmallVec<[usize; 2]>>,
 }
@@ -107,7 +109,7 @@ impl Matching {
                 })
                 .unzip();
         let pairs = Pairs::compute(&edges, frame.targets.len());
-        history.reused_numbers.add_picture(truth, picture, &tracks);
+        let previously_replaced = history.reused_numbers.add_picture(truth, picture, &tracks);
         history.states.clear();
         let mut is_settled = Vec::with_capacity(tracks.len());
         let mut extras = FxHashMap::<_, SmallVec<_>>::default();
@@ -122,7 +124,7 @@ impl Matching {
                 }
             }
         }
-        Self { tracks, pairs, is_settled, extras }
+        Self { tracks, pairs, is_settled, previously_replaced, extras }
     }
 
     pub fn get_extras(&self, target_index: usize) -> &[usize] {

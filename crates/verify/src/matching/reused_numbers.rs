@@ -1,7 +1,7 @@
 //! A radar that is not established can reuse a track number without the root learning of it. A
 //! track that has listed that source since before the reuse still means the earlier local track.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_types::{NodeId, Picture, Source, Track, TrackId};
 
 use super::ResolvedTrack;
@@ -38,9 +38,15 @@ impl ReusedNumbers {
         self.records.get(&(track.id, source)).copied().or_else(find_earlier).or(Some(newest))
     }
 
-    pub fn add_picture(&mut self, truth: &Truth, picture: &Picture, tracks: &[ResolvedTrack]) {
+    /// Returns the sources of the last picture that meant an earlier local track, by track.
+    pub fn add_picture(
+        &mut self,
+        truth: &Truth,
+        picture: &Picture,
+        tracks: &[ResolvedTrack],
+    ) -> FxHashSet<(TrackId, Source)> {
         self.last_step = truth.get_frame().step;
-        self.records.clear();
+        let previous = self.records.drain().map(|(key, _)| key).collect();
         for (track, resolved) in picture.tracks.iter().zip(tracks) {
             for (&source, record) in track.sources.iter().zip(&resolved.sources) {
                 let replaced = record.filter(|record| {
@@ -49,5 +55,6 @@ impl ReusedNumbers {
                 self.records.extend(replaced.map(|record| ((track.id, source), record)));
             }
         }
+        previous
     }
 }

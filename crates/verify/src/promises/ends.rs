@@ -187,7 +187,9 @@ fn find_objection(
                 let is_reused = sources.find(source).is_some_and(|record| {
                     u64::from(record.first_step) > update_step + RESUME_CYCLES
                 });
-                sources.find_end_step(source).is_none() && !is_reused
+                sources.find_end_step(source).is_none()
+                    && !is_reused
+                    && !matched.matching.previously_replaced.contains(&(track.id, source))
             })?;
             Some(format!("source {} has not ended", format_source(*open_source)))
         }
