@@ -22,6 +22,7 @@ pub struct ApiConfig {
     /// A proxy that terminates TLS. Connections from other addresses beyond loopback are closed.
     pub tls_proxy: Option<IpAddr>,
     /// The default of 1 suits a radar. A root replica with hundreds of clients needs about 4.
+    /// Above 1, up to twice as many further threads serve areas, text and the archive.
     pub thread_count: usize,
     /// The base URLs to which the console fails over.
     pub replica_urls: Vec<String>,

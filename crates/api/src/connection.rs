@@ -15,7 +15,8 @@ use hyper_util::{
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
-    sync::Semaphore,
+    runtime::Handle,
+    sync::{Notify, Semaphore},
     time::{sleep, timeout},
 };
 use tokio_rustls::{
@@ -29,7 +30,7 @@ use tokio_rustls::{
 
 use crate::{StartError, TlsConfig, error::ApiError};
 
-const MAX_CONNECTIONS: usize = 2048;
+const MAX_CONNECTIONS: usize = 8192;
 /// Limits the request line and headers, and the response bytes that wait in user space.
 const MAX_BUFFER_BYTES: usize = 16 << 10;
 /// Limits the TLS handshake, the request headers, and the idle time between requests.
@@ -42,6 +43,16 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 #[derive(Clone)]
 pub struct Connection {
     pub peer: IpAddr,
+    demotion: Arc<Notify>,
+    low_priority_runtime: Handle,
+}
+
+impl Connection {
+    /// Moves this connection to the threads of low priority, with its request and all later ones.
+    pub async fn lower_priority(&self) {
+        self.demotion.notify_one();
+        tokio::task::yield_now().await;
+    }
 }
 
 pub fn load_tls_acceptor(config: &TlsConfig) -> Result<TlsAcceptor, StartError> {
@@ -65,11 +76,12 @@ pub async fn accept_connections(
     tls: Option<TlsAcceptor>,
     tls_proxy: Option<IpAddr>,
     router: Router,
+    low_priority_runtime: Handle,
 ) {
     let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     loop {
-        let socket = match listener.accept().await {
-            Ok((socket, peer)) if is_peer_allowed(peer.ip(), tls_proxy) => socket,
+        let (socket, peer) = match listener.accept().await {
+            Ok((socket, peer)) if is_peer_allowed(peer.ip(), tls_proxy) => (socket, peer.ip()),
             Ok((_, peer)) => {
                 tracing::debug!(%peer, "closed an API connection that bypasses api.tls_proxy");
                 continue;
@@ -83,8 +95,10 @@ pub async fn accept_connections(
         // A connection over the limit is closed at once.
         let Ok(permit) = permits.clone().try_acquire_owned() else { continue };
         let (tls, router) = (tls.clone(), router.clone());
+        let low_priority_runtime = low_priority_runtime.clone();
+        let connection = Connection { peer, demotion: Arc::default(), low_priority_runtime };
         tokio::spawn(async move {
-            if let Err(error) = serve_socket(socket, tls, router).await {
+            if let Err(error) = serve_socket(socket, connection, tls, router).await {
                 tracing::debug!(%error, "an API connection failed");
             }
             drop(permit);
@@ -100,13 +114,13 @@ fn is_peer_allowed(peer: IpAddr, tls_proxy: Option<IpAddr>) -> bool {
 
 async fn serve_socket(
     socket: TcpStream,
+    connection: Connection,
     tls: Option<TlsAcceptor>,
     router: Router,
 ) -> io::Result<()> {
     socket.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
     limit_send_backlog(&socket)?;
-    let connection = Connection { peer: socket.peer_addr()?.ip() };
     let Some(tls) = tls else { return serve_http(socket, connection, router).await };
     let mut first_byte = [0];
     timeout(REQUEST_TIMEOUT, socket.peek(&mut first_byte)).await??;
@@ -133,18 +147,24 @@ async fn serve_http(
     connection: Connection,
     router: Router,
 ) -> io::Result<()> {
+    let Connection { demotion, low_priority_runtime, .. } = connection.clone();
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: Request<_>| {
         request.extensions_mut().insert(connection.clone());
         router.call(request)
     });
-    http1::Builder::new()
+    let serve = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(REQUEST_TIMEOUT)
         .max_buf_size(MAX_BUFFER_BYTES)
-        .serve_connection(TokioIo::new(stream), service)
-        .await
-        .map_err(io::Error::other)
+        .serve_connection(TokioIo::new(stream), service);
+    let mut serve = Box::pin(serve);
+    let result = tokio::select! {
+        biased;
+        () = demotion.notified() => low_priority_runtime.spawn(serve).await?,
+        result = &mut serve => result,
+    };
+    result.map_err(io::Error::other)
 }
 
 #[cfg(test)]

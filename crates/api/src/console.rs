@@ -13,8 +13,10 @@ use trackmesh_types::FeedFault;
 
 use crate::{
     Tour,
+    encodings::Format,
     error::ApiError,
     hub::{Hub, run_job},
+    message::build_job_response,
 };
 
 /// The page connects to other nodes, and loads nothing from them.
@@ -62,8 +64,7 @@ pub async fn get_settings(State(hub): State<Arc<Hub>>) -> Result<Json<Settings>,
 pub async fn get_coastline(State(hub): State<Arc<Hub>>) -> Result<Response, ApiError> {
     let path = (hub.config.coastline_file.clone())
         .ok_or_else(|| ApiError::from_not_found("this node has no coastline file"))?;
-    let bytes = hub.build_text_body(move || std::fs::read(path)).await?;
-    Ok(([(header::CONTENT_TYPE, "application/geo+json")], bytes).into_response())
+    build_job_response(&hub, Format::GeoJson, move || std::fs::read(path)).await
 }
 
 /// Returns what to tell the user if this binary was built without the console.

@@ -10,8 +10,12 @@ use trackmesh_formats::{
 use trackmesh_types::{
     Changes, Cycle, EndedTrack, Picture, Scope, Timeline, Track, TrackId, UnixTime,
 };
+use trackmesh_wire::{
+    encode_picture,
+    stream::{StreamFrame, StreamHeader},
+};
 
-use crate::snapshot::{Format, View};
+use crate::encodings::Format;
 
 /// The saved pictures. Methods may block, and an error of kind `ResourceBusy` answers 503.
 pub trait History: Send + Sync {
@@ -77,8 +81,10 @@ impl TrackHistory {
             }
             Format::Binary => {
                 for picture in self.to_pictures() {
-                    let view = View { format, area: None, changes: Changes::default(), base: None };
-                    bytes.extend(view.encode(&picture)?);
+                    let header = StreamHeader::Picture { base: None, changes: Changes::default() };
+                    bytes.extend(
+                        StreamFrame { header, body: &encode_picture(&picture, None) }.encode(),
+                    );
                 }
             }
         }

@@ -4,25 +4,26 @@ use std::{
     collections::{BTreeMap, VecDeque},
     io,
     sync::{
-        Arc, Mutex, MutexGuard, PoisonError,
+        Arc, Mutex,
         atomic::{AtomicU64, Ordering},
     },
     time::Duration,
 };
 
-use bytes::Bytes;
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch},
+    sync::{Semaphore, oneshot, watch},
     time::{Instant, timeout},
 };
-use trackmesh_types::{Cycle, MAX_SKIPPED_CYCLES, NodeStatus, Picture, Scope};
+use trackmesh_types::{Cycle, MAX_SKIPPED_CYCLES, NodeStatus, Scope};
 
 use crate::{
     ApiConfig, History, NodeRequest, StatusReply,
     area::{Area, covers_area, unite_areas},
+    backlog::{Backlog, lock_mutex},
+    encodings::TiledPicture,
     error::ApiError,
     scopes::ScopeHistory,
-    snapshot::{Format, Snapshot, View},
+    snapshot::Snapshot,
 };
 
 /// The number of global pictures that can be the base for a client that comes from another node.
@@ -31,11 +32,19 @@ const SUBSCRIBE_INTERVAL: Duration = Duration::from_millis(700);
 const READ_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
-/// Text encoding and archive reads get this many threads, so that they cannot delay the streams.
+/// Archive reads get this many threads, so that they cannot delay the streams.
 const MAX_SLOW_JOBS: usize = 4;
 const SLOW_JOB_QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Limits the text answers that clients have not yet received.
-const MAX_BUFFERED_KIB: usize = 1 << 20;
+const MIN_BACKLOG_LIMIT_BYTES: usize = 256 << 20;
+/// Holds about three cycles in all formats.
+const BACKLOG_LIMIT_BYTES_PER_TRACK: usize = 3000;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Priority {
+    /// Heartbeats and the whole picture in binary, which need no encoding for each client.
+    High,
+    Low,
+}
 
 pub struct Hub {
     pub config: ApiConfig,
@@ -44,13 +53,15 @@ pub struct Hub {
     /// Held while changes are read from the archive for the node.
     pub restore_mutex: tokio::sync::Mutex<()>,
     request_sender: Box<dyn Fn(NodeRequest) + Send + Sync>,
-    newest: watch::Sender<Option<Arc<Snapshot>>>,
-    recent_pictures: Mutex<VecDeque<Arc<Picture>>>,
+    newest: Mutex<Option<Arc<Snapshot>>>,
+    /// Indexed by [`Priority`].
+    wake_ups: [watch::Sender<()>; 2],
+    recent_pictures: Mutex<VecDeque<Arc<TiledPicture>>>,
     next_request_id: AtomicU64,
     pending_reads: Mutex<BTreeMap<u64, watch::Sender<Option<Arc<Snapshot>>>>>,
     subscriptions: Mutex<Subscriptions>,
     slow_job_permits: Arc<Semaphore>,
-    buffer_permits: Arc<Semaphore>,
+    pub backlog: Arc<Backlog<Arc<TiledPicture>>>,
 }
 
 #[derive(Default)]
@@ -67,11 +78,6 @@ impl Subscriptions {
     }
 }
 
-/// No critical section leaves its state half changed, so a poisoned mutex is usable.
-pub fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
 impl Hub {
     pub fn new(
         config: ApiConfig,
@@ -84,13 +90,14 @@ impl Hub {
             scopes: Mutex::default(),
             restore_mutex: Default::default(),
             request_sender,
-            newest: watch::Sender::new(None),
+            newest: Mutex::default(),
+            wake_ups: Default::default(),
             recent_pictures: Mutex::default(),
             next_request_id: AtomicU64::new(1),
             pending_reads: Mutex::default(),
             subscriptions: Mutex::default(),
             slow_job_permits: Arc::new(Semaphore::new(MAX_SLOW_JOBS)),
-            buffer_permits: Arc::new(Semaphore::new(MAX_BUFFERED_KIB)),
+            backlog: Backlog::new(),
         }
     }
 
@@ -99,13 +106,25 @@ impl Hub {
         lock_mutex(&self.scopes).record_picture(picture);
         let mut recent = lock_mutex(&self.recent_pictures);
         if picture.scope == Scope::Global && area.is_none() && self.history.is_some() {
-            recent.push_front(picture.clone());
+            recent.push_front(snapshot.encodings.tiled.clone());
         }
         let evicted = (recent.len() > RECENT_PICTURE_COUNT).then(|| recent.pop_back());
         drop(recent);
-        self.newest.send_replace(Some(Arc::new(snapshot)));
+        let replaced = lock_mutex(&self.newest).replace(Arc::new(snapshot));
+        self.wake_ups[Priority::High as usize].send_replace(());
         // Freeing a large picture takes a millisecond, so the clients are woken first.
-        drop(evicted);
+        drop((evicted, replaced));
+    }
+
+    /// Wakes the clients of low priority for each picture. The node would take too long to wake
+    /// thousands of tasks itself.
+    pub async fn forward_wake_ups(self: Arc<Self>, mut pictures: watch::Receiver<()>) {
+        while pictures.changed().await.is_ok() {
+            // On a single thread, the clients of high priority run first.
+            tokio::task::yield_now().await;
+            self.wake_ups[Priority::Low as usize].send_replace(());
+            self.evict_holdings();
+        }
     }
 
     pub fn send_request(&self, request: NodeRequest) {
@@ -119,15 +138,16 @@ impl Hub {
     }
 
     pub fn get_newest(&self) -> Option<Arc<Snapshot>> {
-        self.newest.borrow().clone()
+        lock_mutex(&self.newest).clone()
     }
 
-    pub fn watch_pictures(&self) -> watch::Receiver<Option<Arc<Snapshot>>> {
-        self.newest.subscribe()
+    /// The receiver is marked as changed after each new result of [`Self::get_newest`].
+    pub fn watch_pictures(&self, priority: Priority) -> watch::Receiver<()> {
+        self.wake_ups[priority as usize].subscribe()
     }
 
-    pub fn find_recent_picture(&self, cycle: Cycle) -> Option<Arc<Picture>> {
-        lock_mutex(&self.recent_pictures).iter().find(|picture| picture.cycle == cycle).cloned()
+    pub fn find_recent_picture(&self, cycle: Cycle) -> Option<Arc<TiledPicture>> {
+        lock_mutex(&self.recent_pictures).iter().find(|tiled| tiled.picture.cycle == cycle).cloned()
     }
 
     pub fn count_subscriptions(&self) -> usize {
@@ -168,32 +188,30 @@ impl Hub {
         Ok(self.fetch_status().await?.replica.is_some_and(|replica| replica.history_complete))
     }
 
-    /// Encodes `view` once for all clients that ask for it.
-    pub async fn encode_view(&self, snapshot: &Snapshot, view: View) -> Result<Bytes, ApiError> {
-        let cell = snapshot.find_cache_cell(&view);
-        let picture = snapshot.picture.clone();
-        let encode = || async {
-            if let Some(body) = snapshot.find_encoding(&view) {
-                return Ok(view.build_frame(body).into());
+    /// Runs `build` as a slow job, unless unread answers fill the memory.
+    pub async fn build_saved_answer<T: Send + 'static>(
+        self: &Arc<Self>,
+        build: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let hub = self.clone();
+        let job = move || {
+            // Answers that are too young to evict may exceed the limit.
+            if hub.evict_holdings() * 2 < hub.backlog.meter.get_byte_count() {
+                let message = "too many answers wait for slow clients";
+                return Err(io::Error::new(io::ErrorKind::ResourceBusy, message));
             }
-            match view.format {
-                Format::Binary => run_job(move || view.encode(&picture)).await.map(Bytes::from),
-                _ => self.build_text_body(move || view.encode(&picture)).await,
-            }
+            build(&hub)
         };
-        cell.get_or_try_init(encode).await.cloned()
+        self.run_slow_job(job).await
     }
 
-    /// Runs `build` as a slow job, and charges its result to the buffer limit until it is sent.
-    pub async fn build_text_body(
-        &self,
-        build: impl FnOnce() -> io::Result<Vec<u8>> + Send + 'static,
-    ) -> Result<Bytes, ApiError> {
-        let bytes = self.run_slow_job(build).await?;
-        let size_kib = (bytes.len() >> 10).try_into().unwrap_or(u32::MAX);
-        let permit = (self.buffer_permits.clone().try_acquire_many_owned(size_kib))
-            .map_err(|_| ApiError::from_unavailable("too many answers wait for slow clients"))?;
-        Ok(Bytes::from_owner(ChargedBytes { bytes, _permit: permit }))
+    /// Applies the limit of the backlog, and returns it.
+    fn evict_holdings(&self) -> usize {
+        let track_count = self.get_newest().map_or(0, |newest| newest.picture.tracks.len());
+        let max_byte_count =
+            MIN_BACKLOG_LIMIT_BYTES.max(track_count * BACKLOG_LIMIT_BYTES_PER_TRACK);
+        self.backlog.evict_holdings(std::time::Instant::now(), max_byte_count);
+        max_byte_count
     }
 
     pub async fn run_slow_job<T: Send + 'static>(
@@ -215,17 +233,6 @@ pub async fn run_job<T: Send + 'static>(
     job: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> Result<T, ApiError> {
     Ok(tokio::task::spawn_blocking(job).await.map_err(io::Error::other)??)
-}
-
-struct ChargedBytes {
-    bytes: Vec<u8>,
-    _permit: OwnedSemaphorePermit,
-}
-
-impl AsRef<[u8]> for ChargedBytes {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
 }
 
 /// Unregisters a read when it ends or its client disconnects.

@@ -7,19 +7,24 @@
 mod access;
 mod archive;
 mod area;
+mod backlog;
 mod changes;
 mod config;
 mod connection;
 mod console;
+mod encodings;
 mod error;
 mod history;
 mod hub;
+mod message;
 mod metrics;
 mod routes;
+mod saved;
 mod scopes;
 mod server;
 mod snapshot;
 mod stream;
+mod tiles;
 mod timeline;
 
 pub use config::{ApiConfig, TlsConfig, Tour};

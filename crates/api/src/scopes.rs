@@ -8,7 +8,7 @@ use std::{
 
 use trackmesh_types::{Changes, Cycle, Duty, MAX_SKIPPED_CYCLES, Picture, Scope, TrackOrigin};
 
-use crate::snapshot::Format;
+use crate::encodings::Format;
 
 /// A partition can serve its picture for this many cycles after the root hears its radars again.
 const REJOIN_CYCLE_COUNT: u64 = 3;

@@ -8,7 +8,10 @@ use tokio::{runtime, sync::oneshot};
 use trackmesh_types::{BoundingBox, ChangeLog, Cycle, NodeStatus, Picture, Publication};
 
 use crate::{
-    ApiConfig, History, StartError, changes, connection, hub::Hub, routes, snapshot::Snapshot,
+    ApiConfig, History, StartError, changes, connection,
+    hub::{Hub, Priority},
+    routes,
+    snapshot::Snapshot,
 };
 
 const LISTEN_BACKLOG: i32 = 1024;
@@ -87,6 +90,11 @@ impl ApiServer {
         let scheme = if tls.is_some() { "https" } else { "http" };
         let base_url = format!("{scheme}://{}", config.address);
         let runtime = build_runtime(config.thread_count)?;
+        // A single thread serves both priorities.
+        let low_priority_runtime = (config.thread_count > 1)
+            .then(|| build_runtime(count_low_priority_threads(config.thread_count)))
+            .transpose()?;
+        let handle = low_priority_runtime.as_ref().unwrap_or(&runtime).handle().clone();
         listener.set_nonblocking(true)?;
         let listener = {
             let _context = runtime.enter();
@@ -96,11 +104,19 @@ impl ApiServer {
         let hub = Arc::new(Hub::new(config, history, Box::new(send_request)));
         let router = routes::build_router(hub.clone());
         let (shutdown_sender, shutdown_receiver) = oneshot::channel();
-        let handle = runtime.handle().clone();
+        handle.spawn(hub.clone().forward_wake_ups(hub.watch_pictures(Priority::High)));
+        runtime.spawn(connection::accept_connections(
+            listener,
+            tls,
+            tls_proxy,
+            router,
+            handle.clone(),
+        ));
         let thread = thread::Builder::new().name("api".into()).spawn(move || {
-            runtime.spawn(connection::accept_connections(listener, tls, tls_proxy, router));
             let _ = runtime.block_on(shutdown_receiver);
-            runtime.shutdown_timeout(std::time::Duration::from_secs(1));
+            for runtime in low_priority_runtime.into_iter().chain([runtime]) {
+                runtime.shutdown_timeout(std::time::Duration::from_secs(1));
+            }
         })?;
         Ok(Self { hub, base_url, runtime: handle, shutdown: Some((shutdown_sender, thread)) })
     }
@@ -113,7 +129,11 @@ impl ApiServer {
     /// Offers a picture to clients, and encodes nothing. `encoding` is an output of `encode_picture`
     /// that streams can reuse. It is ignored unless it has the cycle and the scope of the picture.
     pub fn publish_picture(&self, publication: Publication, encoding: Option<Bytes>) {
-        self.hub.publish_snapshot(Snapshot::new(publication, encoding));
+        let snapshot = Snapshot::new(&self.hub.backlog.meter, publication);
+        if let Some(encoding) = encoding {
+            snapshot.encodings.insert_encoding(encoding);
+        }
+        self.hub.publish_snapshot(snapshot);
     }
 
     /// Starts to read the changes from cycle `after` to the global `picture`, unless a read is in
@@ -135,6 +155,12 @@ impl Drop for ApiServer {
             let _ = thread.join();
         }
     }
+}
+
+/// Leaves half of the cores to the node and to the clients of high priority, if there are four.
+fn count_low_priority_threads(thread_count: usize) -> usize {
+    let core_count = thread::available_parallelism().map_or(1, usize::from);
+    (core_count / 2).clamp(2, 2 * thread_count)
 }
 
 fn build_runtime(thread_count: usize) -> std::io::Result<runtime::Runtime> {

@@ -1,6 +1,6 @@
 //! Follows the pictures of the node for one client.
 
-use std::{sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use axum::body::Body;
 use bytes::Bytes;
@@ -9,16 +9,18 @@ use tokio::{
     sync::watch,
     time::{Instant, timeout, timeout_at},
 };
-use trackmesh_types::{Changes, Cycle, Picture, Scope};
+use trackmesh_types::{Changes, Cycle, Scope};
 use trackmesh_wire::stream::{StreamFrame, StreamHeader};
 
 use crate::{
     area::{Area, covers_area},
+    backlog::{Answer, Slot, lock_mutex},
     changes::collect_changes,
     connection::Connection,
+    encodings::{Format, TiledPicture, View},
     error::ApiError,
-    hub::{Hub, Subscription, lock_mutex},
-    snapshot::{Format, Snapshot, View},
+    hub::{Hub, Priority, Subscription},
+    snapshot::Snapshot,
 };
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(600);
@@ -36,15 +38,21 @@ pub struct Selection {
     pub is_global_only: bool,
 }
 
+impl Selection {
+    pub fn get_priority(&self) -> Priority {
+        let is_shared = self.format == Format::Binary && self.area.is_none();
+        if is_shared { Priority::High } else { Priority::Low }
+    }
+}
+
 /// The position of one client in the sequence of pictures.
 pub struct Cursor {
     hub: Arc<Hub>,
     connection: Connection,
     selection: Selection,
     subscription: Subscription,
-    pictures: watch::Receiver<Option<Arc<Snapshot>>>,
-    /// The last picture that the client got, if this node knows it.
-    last_picture: Option<Arc<Picture>>,
+    pictures: watch::Receiver<()>,
+    slot: Slot<Arc<TiledPicture>>,
     max_age: Duration,
 }
 
@@ -56,12 +64,14 @@ impl Cursor {
         selection: Selection,
         base: Option<Cycle>,
     ) -> Self {
+        let slot = hub.backlog.create_slot();
+        slot.start_answer(None, base.and_then(|cycle| hub.find_recent_picture(cycle)));
         Self {
             connection,
             selection,
             subscription: Subscription::new(hub.clone(), selection.area),
-            pictures: hub.watch_pictures(),
-            last_picture: base.and_then(|cycle| hub.find_recent_picture(cycle)),
+            pictures: hub.watch_pictures(selection.get_priority()),
+            slot,
             max_age: MAX_LIVE_AGE,
             hub,
         }
@@ -72,14 +82,18 @@ impl Cursor {
         self.max_age = Duration::MAX;
     }
 
-    /// Returns the next picture, or `None` after one heartbeat interval without one.
-    pub async fn wait_for_picture(&mut self) -> Result<Option<Bytes>, ApiError> {
+    /// Returns the next answer and its picture, or `None` after one heartbeat interval without one.
+    pub async fn wait_for_picture(
+        &mut self,
+    ) -> Result<Option<(Answer, Arc<TiledPicture>)>, ApiError> {
         self.subscription.renew(self.selection.after);
         let deadline = Instant::now() + HEARTBEAT_INTERVAL;
         loop {
-            let newest = self.pictures.borrow_and_update().clone();
+            self.pictures.mark_unchanged();
+            let newest = self.hub.get_newest();
             if let Some(snapshot) = newest.filter(|snapshot| self.is_selected(snapshot)) {
-                return self.advance_to(&snapshot).await.map(Some);
+                let answer = self.advance_to(&snapshot).await?;
+                return Ok(Some((answer, snapshot.encodings.tiled.clone())));
             }
             if !matches!(timeout_at(deadline, self.pictures.changed()).await, Ok(Ok(()))) {
                 return Ok(None);
@@ -107,11 +121,11 @@ impl Cursor {
         }
     }
 
-    async fn advance_to(&mut self, snapshot: &Snapshot) -> Result<Bytes, ApiError> {
+    async fn advance_to(&mut self, snapshot: &Snapshot) -> Result<Answer, ApiError> {
         let Selection { format, area, after, after_scope, .. } = self.selection;
         let picture = &snapshot.picture;
         let mut changes = match after {
-            None => Changes::from_picture(picture),
+            None => snapshot.encodings.get_own_changes().clone(),
             Some(after) if self.is_scope_change(after, snapshot) => Changes::from_reset(picture),
             Some(after) => collect_changes(&self.hub, snapshot, after).await?,
         };
@@ -124,41 +138,50 @@ impl Cursor {
             });
             scopes.record_delivery(client, picture.cycle);
         }
-        let base = (self.last_picture.replace(picture.clone()))
-            .filter(|last| format == Format::Binary && last.scope == picture.scope);
+        let base = self.slot.take_base().filter(|base| base.picture.scope == picture.scope);
         self.selection.after = Some(picture.cycle);
         self.selection.after_scope = Some(picture.scope);
         // From now on, every picture that is selected was published while the client was waiting.
         self.accept_any_age();
-        self.hub.encode_view(snapshot, View { format, area, changes, base }).await
+        Ok(snapshot.encodings.prepare_answer(View { format, area, changes, base }).await?)
     }
 
-    /// Returns an endless body. It is polled only when the client has taken the previous frame, so
+    /// Returns the next bytes of the stream, or `None` if it has to be closed.
+    async fn wait_for_chunk(&mut self) -> Option<io::Result<Bytes>> {
+        if let Some(chunk) = self.slot.take_chunk() {
+            return Some(chunk);
+        }
+        let is_binary = self.selection.format == Format::Binary;
+        match self.wait_for_picture().await.ok()? {
+            Some((answer, picture)) => {
+                self.slot.start_answer(Some(answer), is_binary.then_some(picture));
+                self.slot.take_chunk()
+            }
+            None if is_binary => Some(Ok(encode_heartbeat(&self.hub))),
+            None => Some(Ok(Bytes::from_static(b"\n"))),
+        }
+    }
+
+    /// Returns an endless body. It is polled only when the client has taken the previous chunk, so
     /// a slow client skips to the newest picture.
     pub fn into_body(self) -> Body {
         Body::from_stream(stream::unfold(self, |mut cursor| async {
-            let frame = match (cursor.wait_for_picture().await.ok()?, cursor.selection.format) {
-                (Some(picture), _) => picture,
-                (None, Format::Binary) => encode_heartbeat(cursor.hub.get_newest().as_deref()),
-                (None, _) => Bytes::from_static(b"\n"),
-            };
-            Some((Ok::<_, std::convert::Infallible>(frame), cursor))
+            Some((cursor.wait_for_chunk().await?, cursor))
         }))
     }
 }
 
 /// Returns an endless body with a heartbeat at once, for each new picture, and at each interval.
-pub fn build_heartbeat_body(hub: &Hub) -> Body {
-    let mut pictures = hub.watch_pictures();
+pub fn build_heartbeat_body(hub: Arc<Hub>) -> Body {
+    let mut pictures = hub.watch_pictures(Priority::High);
     pictures.mark_changed();
-    Body::from_stream(stream::unfold(pictures, |mut pictures| async {
+    Body::from_stream(stream::unfold((hub, pictures), |(hub, mut pictures)| async {
         timeout(HEARTBEAT_INTERVAL, pictures.changed()).await.unwrap_or(Ok(())).ok()?;
-        let frame = encode_heartbeat(pictures.borrow_and_update().as_deref());
-        Some((Ok::<_, std::convert::Infallible>(frame), pictures))
+        Some((io::Result::Ok(encode_heartbeat(&hub)), (hub, pictures)))
     }))
 }
 
-fn encode_heartbeat(newest: Option<&Snapshot>) -> Bytes {
-    let header = StreamHeader::Heartbeat(newest.map(Snapshot::to_announcement));
+fn encode_heartbeat(hub: &Hub) -> Bytes {
+    let header = StreamHeader::Heartbeat(hub.get_newest().map(|newest| newest.to_announcement()));
     StreamFrame { header, body: &[] }.encode().into()
 }

@@ -5,20 +5,29 @@ use std::io::{self, Write};
 use serde::Serialize;
 use trackmesh_types::{Changes, Cycle, Picture};
 
-use crate::json::{PictureSummary, Sequence, TrackJson, get_scope_name};
+use crate::json::{PictureHeader, RadarLists, Sequence, TrackJson, get_scope_name};
 
 /// Writes one feature collection. The other members of the picture become foreign members.
 pub fn write_picture(writer: impl Write, picture: &Picture, changes: &Changes) -> io::Result<()> {
     #[derive(Serialize)]
-    #[serde(tag = "type")]
     struct FeatureCollection<'a, T> {
         #[serde(flatten)]
-        summary: PictureSummary<'a>,
+        header: CollectionHeader<'a>,
+        #[serde(flatten)]
+        radars: RadarLists,
         features: T,
     }
-    let summary = PictureSummary::new(picture, changes);
-    let features = Sequence(iterate_features(picture, changes));
-    Ok(serde_json::to_writer(writer, &FeatureCollection { summary, features })?)
+    let header = CollectionHeader { header: PictureHeader::new(picture, changes) };
+    let (radars, features) =
+        (RadarLists::new(picture), Sequence(iterate_features(picture, changes)));
+    Ok(serde_json::to_writer(writer, &FeatureCollection { header, radars, features })?)
+}
+
+#[derive(Serialize)]
+#[serde(tag = "type", rename = "FeatureCollection")]
+pub(crate) struct CollectionHeader<'a> {
+    #[serde(flatten)]
+    pub header: PictureHeader<'a>,
 }
 
 /// Writes the tracks of many pictures as one feature collection, in constant memory.
@@ -50,7 +59,7 @@ impl<W: Write> CollectionWriter<W> {
 
 #[derive(Serialize)]
 #[serde(tag = "type")]
-struct Feature<'a> {
+pub(crate) struct Feature<'a> {
     geometry: Point,
     properties: Properties<'a>,
 }
@@ -75,9 +84,13 @@ fn iterate_features<'a>(
     picture: &'a Picture,
     changes: &'a Changes,
 ) -> impl Iterator<Item = Feature<'a>> + Clone {
-    picture.tracks.iter().map(|track| {
-        let track = TrackJson::new(track, changes.find_origin(track.id));
-        Feature {
+    let convert = |track| TrackJson::new(track, changes.find_origin(track.id));
+    picture.tracks.iter().map(move |track| Feature::new(picture, convert(track)))
+}
+
+impl<'a> Feature<'a> {
+    pub fn new(picture: &Picture, track: TrackJson<'a>) -> Self {
+        Self {
             geometry: Point { coordinates: [track.lon, track.lat] },
             properties: Properties {
                 cycle: picture.cycle,
@@ -86,5 +99,5 @@ fn iterate_features<'a>(
                 track,
             },
         }
-    })
+    }
 }

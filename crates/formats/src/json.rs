@@ -13,13 +13,15 @@ pub fn write_picture(writer: impl Write, picture: &Picture, changes: &Changes) -
     #[derive(Serialize)]
     struct PictureJson<'a, T> {
         #[serde(flatten)]
-        summary: PictureSummary<'a>,
+        header: PictureHeader<'a>,
+        #[serde(flatten)]
+        radars: RadarLists,
         tracks: T,
     }
     let convert = |track| TrackJson::new(track, changes.find_origin(track.id));
     let tracks = Sequence(picture.tracks.iter().map(convert));
-    let summary = PictureSummary::new(picture, changes);
-    Ok(serde_json::to_writer(writer, &PictureJson { summary, tracks })?)
+    let (header, radars) = (PictureHeader::new(picture, changes), RadarLists::new(picture));
+    Ok(serde_json::to_writer(writer, &PictureJson { header, radars, tracks })?)
 }
 
 /// Returns `global` or `partial`.
@@ -49,9 +51,9 @@ impl Serialize for IdText {
     }
 }
 
-/// Every member of a picture except its tracks.
+/// Every member of a picture except its radars and tracks.
 #[derive(Serialize)]
-pub(crate) struct PictureSummary<'a> {
+pub(crate) struct PictureHeader<'a> {
     cycle: Cycle,
     time: i64,
     scope: &'static str,
@@ -60,20 +62,30 @@ pub(crate) struct PictureSummary<'a> {
     reset: bool,
     #[serde(serialize_with = "serialize_ends")]
     ended: &'a [EndedTrack],
+}
+
+#[derive(Serialize)]
+pub(crate) struct RadarLists {
     radars: Vec<RadarJson>,
     /// Apart from `radars`, whose members all have `lat`, `lon` and `range_km`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     unlocated_radars: Vec<RadarJson>,
 }
 
-impl<'a> PictureSummary<'a> {
+impl RadarLists {
+    pub fn new(picture: &Picture) -> Self {
+        let (radars, unlocated_radars) =
+            picture.radars.iter().map(RadarJson::from).partition(|radar| radar.circle.is_some());
+        Self { radars, unlocated_radars }
+    }
+}
+
+impl<'a> PictureHeader<'a> {
     pub fn new(picture: &'a Picture, changes: &'a Changes) -> Self {
         let partition = match picture.scope {
             Scope::Global => None,
             Scope::Partial { root, since } => Some(PartitionJson { root, since }),
         };
-        let (radars, unlocated_radars) =
-            picture.radars.iter().map(RadarJson::from).partition(|radar| radar.circle.is_some());
         Self {
             cycle: picture.cycle,
             time: picture.time.to_seconds(),
@@ -81,8 +93,6 @@ impl<'a> PictureSummary<'a> {
             partition,
             reset: changes.reset,
             ended: &changes.ended,
-            radars,
-            unlocated_radars,
         }
     }
 }

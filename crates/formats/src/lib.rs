@@ -10,5 +10,6 @@ pub mod native_feed;
 pub mod nmea;
 mod profile;
 pub mod sensor;
+pub mod text;
 pub mod toml_document;
 pub mod track_table;

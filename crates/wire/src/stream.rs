@@ -32,6 +32,15 @@ pub enum StreamHeader {
     },
 }
 
+impl StreamHeader {
+    /// Returns the bytes of a frame that precede a body of `body_length` bytes.
+    pub fn encode_prefix(&self, body_length: usize) -> Vec<u8> {
+        let header = postcard::to_stdvec(self).expect("a header has no unsized sequence");
+        let length = (1 + header.len() + body_length) as u32;
+        [&length.to_le_bytes()[..], &[VERSION], &header].concat()
+    }
+}
+
 #[derive(Debug, PartialEq, Eq)]
 pub struct StreamFrame<'a> {
     pub header: StreamHeader,
@@ -40,9 +49,7 @@ pub struct StreamFrame<'a> {
 
 impl<'a> StreamFrame<'a> {
     pub fn encode(&self) -> Vec<u8> {
-        let header = postcard::to_stdvec(&self.header).expect("a header has no unsized sequence");
-        let length = (1 + header.len() + self.body.len()) as u32;
-        [&length.to_le_bytes()[..], &[VERSION], &header, self.body].concat()
+        [&self.header.encode_prefix(self.body.len()), self.body].concat()
     }
 
     /// Returns the first frame of `bytes` and its size, or `None` if it is still incomplete.

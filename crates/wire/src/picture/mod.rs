@@ -15,6 +15,7 @@ mod roster;
 #[cfg(any(test, feature = "samples"))]
 mod sample;
 mod sections;
+mod subset;
 #[cfg(test)]
 mod tests;
 
@@ -32,6 +33,7 @@ pub use self::{
     cursor::TrackCursor,
     decoder::{decode_picture, decode_picture_in_place},
     header::PictureHeader,
+    subset::SubsetEncoder,
 };
 use crate::{DecodeError, bits::BitReader};
 

@@ -1,0 +1,49 @@
+//! The parts of requests and responses that several handlers use.
+
+use std::{io, sync::Arc};
+
+use axum::{
+    body::Body,
+    extract::{Query, rejection::QueryRejection},
+    http::header,
+    response::{IntoResponse, Response},
+};
+use futures_util::stream;
+
+use crate::{area::Area, backlog::Answer, encodings::Format, error::ApiError, hub::Hub};
+
+pub type Parameters<T> = Result<Query<T>, QueryRejection>;
+
+pub fn parse_area(bbox: Option<&str>) -> Result<Area, ApiError> {
+    bbox.map(str::parse).transpose().map_err(ApiError::from_bad_request)
+}
+
+pub fn build_response(format: Format, body: Body) -> Response {
+    let content_type = match format {
+        Format::Binary => "application/octet-stream",
+        Format::Json => "application/json",
+        Format::GeoJson => "application/geo+json",
+    };
+    ([(header::CONTENT_TYPE, content_type)], body).into_response()
+}
+
+/// Keeps `answer` in the backlog until the client has read it.
+pub fn build_answer_response(hub: &Arc<Hub>, format: Format, answer: Answer) -> Response {
+    let (slot, length) = (hub.backlog.create_slot(), answer.get_byte_count());
+    slot.start_answer(Some(answer), None);
+    let body = Body::from_stream(stream::iter(std::iter::from_fn(move || slot.take_chunk())));
+    ([(header::CONTENT_LENGTH, length)], build_response(format, body)).into_response()
+}
+
+/// Answers with the result of `build`, which may block.
+pub async fn build_job_response(
+    hub: &Arc<Hub>,
+    format: Format,
+    build: impl FnOnce() -> io::Result<Vec<u8>> + Send + 'static,
+) -> Result<Response, ApiError> {
+    let build_answer = move |hub: &Hub| {
+        let meter = &hub.backlog.meter;
+        Ok(Answer::from_buffers(meter, vec![meter.charge_buffer(build()?)]))
+    };
+    Ok(build_answer_response(hub, format, hub.build_saved_answer(build_answer).await?))
+}

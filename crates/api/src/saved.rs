@@ -1,0 +1,198 @@
+//! The request handlers that read the archive of a root replica.
+
+use std::{io, ops::RangeInclusive, sync::Arc, time::Duration};
+
+use axum::{
+    Extension, Json,
+    extract::{Path, State, rejection::PathRejection},
+    response::{IntoResponse, Response},
+};
+use serde::Deserialize;
+use tokio::time::Instant;
+use trackmesh_types::{Cycle, Scope, Timeline, TrackId};
+
+use crate::{
+    History,
+    area::Area,
+    backlog::Answer,
+    connection::Connection,
+    encodings::{Encodings, Format, TiledPicture, View},
+    error::ApiError,
+    hub::{Hub, run_job},
+    message::{Parameters, build_answer_response, build_job_response, parse_area},
+    timeline::{TimeLookup, TimelineJson},
+};
+
+/// A replica can learn that a picture is saved before its own archive has it.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(1);
+const ARCHIVE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const DEFAULT_TRACK_CYCLES: u64 = 3600;
+const MAX_TRACK_CYCLES: u64 = 86_400;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SavedQuery {
+    base: Option<u64>,
+    bbox: Option<String>,
+    format: Option<Format>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TrackQuery {
+    from: Option<u64>,
+    to: Option<u64>,
+    format: Option<Format>,
+}
+
+fn get_history(hub: &Hub) -> Result<Arc<dyn History>, ApiError> {
+    let history = hub.history.clone();
+    history.ok_or_else(|| ApiError::from_not_found("only a root replica keeps saved cycles"))
+}
+
+/// Fails while the replica fills in its history, because absent data then proves nothing.
+async fn read_complete_range(hub: &Hub) -> Result<Option<RangeInclusive<Cycle>>, ApiError> {
+    let history = get_history(hub)?;
+    if !hub.is_history_complete().await? {
+        return Err(ApiError::from_unavailable("this replica is still filling in its history"));
+    }
+    run_job(move || Ok(history.read_summary().cycles)).await
+}
+
+/// Returns the saved cycles of this replica, once they include every saved one up to `cycle`.
+/// A replica that lags or is cut off would otherwise take the newest ones for absent.
+async fn read_range_up_to(
+    hub: &Hub,
+    cycle: Cycle,
+) -> Result<Option<RangeInclusive<Cycle>>, ApiError> {
+    let has_cycle = |range: &Option<RangeInclusive<Cycle>>, cycle| {
+        range.as_ref().is_some_and(|range| *range.end() >= cycle)
+    };
+    let range = read_complete_range(hub).await?;
+    if has_cycle(&range, cycle) {
+        return Ok(range);
+    }
+    let newest = hub.read_newest(None).await?;
+    let deadline = Instant::now() + ARCHIVE_TIMEOUT;
+    while newest.picture.scope == Scope::Global && Instant::now() < deadline {
+        let range = read_complete_range(hub).await?;
+        if has_cycle(&range, cycle.min(newest.picture.cycle)) {
+            return Ok(range);
+        }
+        tokio::time::sleep(ARCHIVE_POLL_INTERVAL).await;
+    }
+    Err(ApiError::from_unavailable("this replica may lack the newest saved cycles"))
+}
+
+pub async fn get_saved_range(State(hub): State<Arc<Hub>>) -> Result<Response, ApiError> {
+    let (first, last) = read_complete_range(&hub).await?.map(|r| r.into_inner()).unzip();
+    Ok(Json(serde_json::json!({ "first": first, "last": last })).into_response())
+}
+
+async fn read_timeline(hub: &Hub) -> Result<Timeline, ApiError> {
+    read_complete_range(hub).await?;
+    let history = get_history(hub)?;
+    run_job(move || history.read_timeline()).await
+}
+
+pub async fn get_timeline(State(hub): State<Arc<Hub>>) -> Result<Json<TimelineJson>, ApiError> {
+    Ok(Json(read_timeline(&hub).await?.into()))
+}
+
+pub async fn get_time_lookup(
+    State(hub): State<Arc<Hub>>,
+    time: Result<Path<i64>, PathRejection>,
+) -> Result<Json<TimeLookup>, ApiError> {
+    let time = time?.0;
+    let mut timeline = read_timeline(&hub).await?;
+    // A replica that lags or is cut off would take a time after its newest picture for a gap.
+    if timeline.spans.last().is_none_or(|span| span.get_last_time() < time) {
+        read_range_up_to(&hub, Cycle(u64::MAX)).await?;
+        timeline = read_timeline(&hub).await?;
+    }
+    Ok(Json(TimeLookup::new(&timeline, time)))
+}
+
+pub async fn get_saved_picture(
+    State(hub): State<Arc<Hub>>,
+    Extension(connection): Extension<Connection>,
+    cycle: Result<Path<u64>, PathRejection>,
+    query: Parameters<SavedQuery>,
+) -> Result<Response, ApiError> {
+    let (cycle, query) = (Cycle(cycle?.0), query?);
+    let (format, area) = (query.format.unwrap_or(Format::Json), parse_area(query.bbox.as_deref())?);
+    let base = query.base.filter(|_| format == Format::Binary).map(Cycle);
+    connection.lower_priority().await;
+    let mut answer = encode_saved_picture(&hub, cycle, base, format, area).await?;
+    if answer.is_none() {
+        // The archive may have gained the cycle since the first attempt.
+        read_range_up_to(&hub, cycle).await?;
+        answer = encode_saved_picture(&hub, cycle, base, format, area).await?;
+    }
+    let answer = answer.ok_or_else(|| {
+        ApiError::from_not_found(format!("this replica has no saved cycle {cycle}"))
+    })?;
+    Ok(build_answer_response(&hub, format, answer))
+}
+
+/// Returns `None` if this replica lacks `cycle`, and a keyframe if it cannot read `base`.
+async fn encode_saved_picture(
+    hub: &Arc<Hub>,
+    cycle: Cycle,
+    base: Option<Cycle>,
+    format: Format,
+    area: Area,
+) -> Result<Option<Answer>, ApiError> {
+    let history = get_history(hub)?;
+    let build = move |hub: &Hub| {
+        // In a replay the archive has just read `base`, and continues from there.
+        let base = base.and_then(|base| load_picture(hub, &*history, base).ok()?);
+        let Some(tiled) = load_picture(hub, &*history, cycle)? else { return Ok(None) };
+        let encodings = (hub.get_newest().map(|newest| newest.encodings.clone()))
+            .filter(|newest| Arc::ptr_eq(&newest.tiled, &tiled))
+            .unwrap_or_else(|| Encodings::new(&hub.backlog.meter, tiled).into());
+        let changes = encodings.get_own_changes().clone();
+        Ok(Some(encodings.build_answer(View { format, area, changes, base })))
+    };
+    hub.build_saved_answer(build).await
+}
+
+fn load_picture(
+    hub: &Hub,
+    history: &dyn History,
+    cycle: Cycle,
+) -> io::Result<Option<Arc<TiledPicture>>> {
+    let mut tiled = hub.find_recent_picture(cycle);
+    if tiled.is_none() {
+        let mut keep = |saved| tiled = Some(TiledPicture::new(&hub.backlog.meter, saved));
+        history.visit_pictures(cycle..=cycle, &mut keep)?;
+    }
+    Ok(tiled)
+}
+
+pub async fn get_track_history(
+    State(hub): State<Arc<Hub>>,
+    id: Result<Path<String>, PathRejection>,
+    query: Parameters<TrackQuery>,
+) -> Result<Response, ApiError> {
+    let (id, query) = (id?.parse::<TrackId>().map_err(ApiError::from_bad_request)?, query?);
+    let history = get_history(&hub)?;
+    if query.from.zip(query.to).is_some_and(|(from, to)| from > to) {
+        return Err(ApiError::from_bad_request("from must not be greater than to"));
+    }
+    let range = match query.to.or(query.from) {
+        Some(cycle) => read_range_up_to(&hub, Cycle(cycle)).await?,
+        None => read_complete_range(&hub).await?,
+    };
+    let (first, last) = range.map(RangeInclusive::into_inner).unwrap_or_default();
+    let to = query.to.map_or(last, Cycle).min(last);
+    let from = query.from.map_or(to - DEFAULT_TRACK_CYCLES, Cycle).max(first);
+    if to.cycles_since(from) > MAX_TRACK_CYCLES {
+        return Err(ApiError::from_bad_request(format!(
+            "from={from} and to={to} span more than {MAX_TRACK_CYCLES} saved cycles"
+        )));
+    }
+    let format = query.format.unwrap_or(Format::Json);
+    let build = move || history.read_track(id, from..=to)?.encode(id, format);
+    build_job_response(&hub, format, build).await
+}
