@@ -16,6 +16,7 @@ fn build_picture(scope: Scope, ids: impl IntoIterator<Item = u64>) -> Picture {
         domain: Domain::Surface,
         position: FixedPoint { lat_e5: 6_371_000, lon_e5: -752_001 },
         velocity_dm_s: [-30, 40],
+        velocity_remainder: [0; 2],
         altitude_m: None,
         accuracy_m: 11,
         age_cycles: 0,

@@ -11,6 +11,7 @@ fn build_picture() -> Picture {
         domain: Domain::Air,
         position: FixedPoint { lat_e5: 6_371_000, lon_e5: -752_001 },
         velocity_dm_s: [-300, 400],
+        velocity_remainder: [0; 2],
         altitude_m: Some(900),
         accuracy_m: 11,
         age_cycles: 2,
@@ -100,4 +101,21 @@ fn csv_rows_match_the_header() {
         1800000042,2027-01-15T08:00:40Z,global,48211,air,63.71,-7.52001,900,50.0,323.1,11,\
         true,2,17/1/4012 230/2/77,5,\n";
     assert_eq!(String::from_utf8(bytes).unwrap(), expected);
+}
+
+#[test]
+fn a_slow_steady_track_keeps_its_course_and_speed() {
+    const MPS_PER_KNOT: f64 = 1852.0 / 3600.0;
+    let mut track = build_picture().tracks[0].clone();
+    for (speed_kn, course_deg) in
+        [1.0, 2.6].into_iter().flat_map(|kn| (1..360).map(move |deg| (kn, f64::from(deg))))
+    {
+        let (sin, cos) = course_deg.to_radians().sin_cos();
+        let velocity_mps = [sin, cos].map(|share| share * speed_kn * MPS_PER_KNOT);
+        (track.velocity_dm_s, track.velocity_remainder) =
+            Track::quantize_velocity(velocity_mps, true);
+        assert!((track.course_deg() - course_deg).abs() < 0.5, "{speed_kn} kn, {course_deg}°");
+        assert!((track.speed_mps() / MPS_PER_KNOT - speed_kn).abs() < 0.01);
+        assert_eq!(Track::quantize_velocity(velocity_mps, false).1, [0; 2]);
+    }
 }

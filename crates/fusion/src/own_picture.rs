@@ -19,6 +19,8 @@ pub fn build_own_picture(report: &RadarReport, range_m: u32, labels: &LabelTable
         let TrackKey::Unlabelled(number) = track.key else { return None };
         let point = plane.unproject(track.position_m);
         let velocity_mps = plane.map_axes_at(point).invert().apply(track.velocity_mps);
+        let (velocity_dm_s, velocity_remainder) =
+            Track::quantize_velocity(velocity_mps, track.is_steady);
         Some(Track {
             id: labels.get_label(number).unwrap_or_else(|| {
                 let first_cycle = labels.get_first_cycle(number).unwrap_or(cycle);
@@ -26,7 +28,8 @@ pub fn build_own_picture(report: &RadarReport, range_m: u32, labels: &LabelTable
             }),
             domain: track.domain,
             position: point.to_geo_point().into(),
-            velocity_dm_s: velocity_mps.map(|component| (component * 10.0).round() as i16),
+            velocity_dm_s,
+            velocity_remainder,
             altitude_m: track.altitude_m.map(|altitude_m| altitude_m.round() as i32),
             accuracy_m: libm::hypot(track.range_sigma_m, track.cross_range_sigma_m).ceil() as u32,
             age_cycles: track.ages.coasting_cycles,

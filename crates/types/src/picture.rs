@@ -73,6 +73,10 @@ pub enum TrackOrigin {
     Replaces(TrackId),
 }
 
+const REMAINDER_STEPS_PER_DM_S: f64 = 20.0;
+/// Above this, a step of 0.1 m/s costs under 0.5° of course and 1% of speed.
+const MAX_FINE_VELOCITY_MPS: f64 = 10.0;
+
 /// One fused track at the start of the cycle of its picture.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Track {
@@ -81,6 +85,9 @@ pub struct Track {
     pub position: FixedPoint,
     /// True east and north, in units of 0.1 m/s.
     pub velocity_dm_s: [i16; 2],
+    /// Adds to `velocity_dm_s`, in units of 0.005 m/s. Zero unless the track is slow and steady.
+    #[serde(default)]
+    pub velocity_remainder: [i8; 2],
     pub altitude_m: Option<i32>,
     /// The expected root-mean-square distance to the true position.
     pub accuracy_m: u32,
@@ -99,7 +106,21 @@ impl Track {
     }
 
     pub fn velocity_mps(&self) -> [f64; 2] {
-        self.velocity_dm_s.map(|component| f64::from(component) / 10.0)
+        [0, 1].map(|axis| {
+            let remainder_dm_s =
+                f64::from(self.velocity_remainder[axis]) / REMAINDER_STEPS_PER_DM_S;
+            (f64::from(self.velocity_dm_s[axis]) + remainder_dm_s) / 10.0
+        })
+    }
+
+    /// Returns `velocity_dm_s` and `velocity_remainder`. Without `is_steady`, the remainder would
+    /// only store noise.
+    pub fn quantize_velocity(velocity_mps: [f64; 2], is_steady: bool) -> ([i16; 2], [i8; 2]) {
+        let exact_dm_s = velocity_mps.map(|component| component * 10.0);
+        let is_fine = is_steady && velocity_mps.iter().all(|mps| mps.abs() < MAX_FINE_VELOCITY_MPS);
+        let steps_per_dm_s = if is_fine { REMAINDER_STEPS_PER_DM_S } else { 0.0 };
+        let to_remainder = |dm_s: f64| ((dm_s - dm_s.round()) * steps_per_dm_s).round() as i8;
+        (exact_dm_s.map(|dm_s| dm_s.round() as i16), exact_dm_s.map(to_remainder))
     }
 
     pub fn speed_mps(&self) -> f64 {

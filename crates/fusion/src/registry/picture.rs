@@ -159,7 +159,7 @@ fn convert_track(store: &Store, id: TrackId, track: &TrackState) -> Option<Track
     let measurement = data.predict_to(cycle);
     let (estimate, age_cycles) = (&measurement.estimate, cycle.cycles_since(data.cycle));
     let converted = track.geodetic.filter(|_| data.cycle == cycle);
-    let GeodeticState { position, velocity_dm_s } =
+    let GeodeticState { position, velocity_dm_s, velocity_remainder } =
         converted.unwrap_or_else(|| GeodeticState::compute(plane, estimate));
     let mut variance = estimate.position_covariance.trace()
         + SlantPlot::find(&measurement).map_or(0.0, SlantPlot::compute_displacement_variance);
@@ -175,6 +175,7 @@ fn convert_track(store: &Store, id: TrackId, track: &TrackState) -> Option<Track
         domain: altitude_m.map_or(estimate.domain, |_| Domain::Air),
         position,
         velocity_dm_s,
+        velocity_remainder,
         altitude_m: altitude_m.map(|altitude_m| altitude_m.round() as i32),
         accuracy_m: (variance.sqrt().round() as u32).max(1),
         age_cycles: age_cycles as u32,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use trackmesh_types::{
-    Cycle, Estimate, FixedPoint, LocalPlane, NodeId, Source, TrackId, TrackOrigin,
+    Cycle, Estimate, FixedPoint, LocalPlane, NodeId, Source, Track, TrackId, TrackOrigin,
 };
 
 use crate::{
@@ -72,16 +72,16 @@ impl MeasuredAltitude {
 pub struct GeodeticState {
     pub position: FixedPoint,
     pub velocity_dm_s: [i16; 2],
+    pub velocity_remainder: [i8; 2],
 }
 
 impl GeodeticState {
     pub fn compute(plane: &LocalPlane, estimate: &Estimate) -> Self {
         let point = plane.unproject(estimate.position_m);
         let velocity_mps = plane.map_axes_at(point).invert().apply(estimate.velocity_mps);
-        Self {
-            position: point.to_geo_point().into(),
-            velocity_dm_s: velocity_mps.map(|component| (component * 10.0).round() as i16),
-        }
+        let (velocity_dm_s, velocity_remainder) =
+            Track::quantize_velocity(velocity_mps, estimate.is_steady);
+        Self { position: point.to_geo_point().into(), velocity_dm_s, velocity_remainder }
     }
 }
 

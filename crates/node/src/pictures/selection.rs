@@ -176,6 +176,7 @@ mod tests {
             domain: Domain::Surface,
             position: Default::default(),
             velocity_dm_s: [0; 2],
+            velocity_remainder: [0; 2],
             altitude_m: None,
             accuracy_m: 10,
             age_cycles: 0,

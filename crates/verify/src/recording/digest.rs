@@ -45,6 +45,7 @@ fn hash_track(track: &Track, hasher: &mut ChunkHasher) {
         domain,
         position,
         velocity_dm_s,
+        velocity_remainder,
         altitude_m,
         accuracy_m,
         age_cycles,
@@ -55,6 +56,7 @@ fn hash_track(track: &Track, hasher: &mut ChunkHasher) {
     (id, domain, position, velocity_dm_s, altitude_m, accuracy_m).hash(hasher);
     (age_cycles, sources, origin).hash(hasher);
     hash_unless_default(observation_age_s, age_cycles, hasher);
+    hash_unless_default(*velocity_remainder, [0; 2], hasher);
 }
 
 fn hash_radar(radar: &RadarCoverage, hasher: &mut ChunkHasher) {

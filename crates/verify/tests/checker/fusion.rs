@@ -147,6 +147,7 @@ fn fuse_reports(id: TrackId, reports: &Reports, time_s: f64) -> Track {
         domain: if first.is_air { Domain::Air } else { Domain::Surface },
         position: plane.unproject(multiply_vector(covariance, weighted_m)).to_geo_point().into(),
         velocity_dm_s: [0, 1].map(|axis| (compute_velocity(axis).unwrap() * 10.0).round() as i16),
+        velocity_remainder: [0; 2],
         altitude_m: compute_mean(observations().filter_map(|o| o.altitude_m)).map(|m| m as i32),
         accuracy_m: (covariance.xx + covariance.yy).sqrt().round() as u32,
         age_cycles: 0,

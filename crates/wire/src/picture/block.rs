@@ -31,9 +31,10 @@ const AGE: usize = 6;
 const FLAGS: usize = 7;
 const REMOVED_SOURCE_COUNT: usize = 8;
 const INSERTED_SOURCE_COUNT: usize = 9;
-/// `observation_age_s` minus `age_cycles`. Version 1 lacks this column.
+/// `observation_age_s` minus `age_cycles`. Version 1 lacks this column and those after it.
 const OBSERVATION_LAG: usize = 10;
-const COLUMN_COUNT: usize = 11;
+const VELOCITY_REMAINDERS: [usize; 2] = [11, 12];
+const COLUMN_COUNT: usize = 13;
 
 const DOMAIN_CHANGED: u64 = 1;
 const ALTITUDE_PRESENCE_CHANGED: u64 = 2;
@@ -49,6 +50,7 @@ pub fn create_blank_track(id: TrackId) -> Track {
         domain: Domain::Surface,
         position: FixedPoint::default(),
         velocity_dm_s: [0, 0],
+        velocity_remainder: [0; 2],
         altitude_m: None,
         accuracy_m: 0,
         age_cycles: 0,
@@ -118,6 +120,12 @@ impl Block {
         let mut row = [0; COLUMN_COUNT];
         row[EAST_VELOCITY] = encode_residual(track.velocity_dm_s[0], base.velocity_dm_s[0].into());
         row[NORTH_VELOCITY] = encode_residual(track.velocity_dm_s[1], base.velocity_dm_s[1].into());
+        for (axis, column) in VELOCITY_REMAINDERS.into_iter().enumerate() {
+            row[column] = encode_residual(
+                track.velocity_remainder[axis],
+                base.velocity_remainder[axis].into(),
+            );
+        }
         row[LATITUDE] = encode_residual(track.position.lat_e5, latitude);
         row[LONGITUDE] = encode_residual(track.position.lon_e5, longitude);
         row[ALTITUDE] =
@@ -187,7 +195,7 @@ impl Block {
     ) -> Result<(), DecodeError> {
         let reader = &mut BitReader::new(bytes);
         for (index, column) in self.columns.iter_mut().enumerate() {
-            if version == Version::One && index == OBSERVATION_LAG {
+            if version == Version::One && index >= OBSERVATION_LAG {
                 *column = vec![0; track_count];
             } else {
                 read_column(reader, track_count, column)?;
@@ -267,6 +275,9 @@ impl Block {
             lon_e5: decode(LONGITUDE, longitude) as i32,
         };
         track.velocity_dm_s = velocity_dm_s;
+        track.velocity_remainder = [0, 1].map(|axis| {
+            decode(VELOCITY_REMAINDERS[axis], track.velocity_remainder[axis].into()) as i8
+        });
         let has_altitude = track.altitude_m.is_some() != (flags & ALTITUDE_PRESENCE_CHANGED != 0);
         let altitude_m = decode(ALTITUDE, track.altitude_m.unwrap_or(0).into()) as i32;
         track.altitude_m = has_altitude.then_some(altitude_m);

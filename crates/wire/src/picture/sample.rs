@@ -85,6 +85,7 @@ fn draw_track(id: TrackId, rng: &mut Pcg64Mcg) -> Track {
             lon_e5: rng.random_range(400_000..1_000_000),
         },
         velocity_dm_s: [(); 2].map(|()| rng.random_range(-speed_limit_dm_s..speed_limit_dm_s)),
+        velocity_remainder: [0; 2],
         altitude_m: is_air.then(|| rng.random_range(100..10_000)),
         accuracy_m: rng.random_range(8..20),
         age_cycles: 0,

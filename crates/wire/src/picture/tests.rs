@@ -31,7 +31,7 @@ prop_compose! {
     fn any_track()(
         id in any_id(),
         position in any_position(),
-        (is_air, velocity_dm_s, altitude_m, accuracy_m, age_cycles) in any::<(bool, [i16; 2], Option<i32>, u32, u32)>(),
+        (is_air, velocity_dm_s, velocity_remainder, altitude_m, accuracy_m, age_cycles) in any::<(bool, [i16; 2], [i8; 2], Option<i32>, u32, u32)>(),
         observation_age_s in any::<u32>(),
         sources in vec(prop_oneof![(0..3u16, 0..2u32, 0..2u16), any::<(u16, u32, u16)>()], 0..5),
         origin in option::of(prop_oneof![
@@ -44,7 +44,7 @@ prop_compose! {
             .into_iter()
             .map(|(radar, boot, number)| Source { radar: NodeId(radar), boot, number })
             .collect();
-        Track { id, domain, position, velocity_dm_s, altitude_m, accuracy_m, age_cycles, observation_age_s, sources, origin }
+        Track { id, domain, position, velocity_dm_s, velocity_remainder, altitude_m, accuracy_m, age_cycles, observation_age_s, sources, origin }
     }
 }
 
