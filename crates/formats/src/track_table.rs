@@ -6,7 +6,7 @@ use trackmesh_types::Picture;
 
 use crate::json::{TrackJson, get_scope_name};
 
-const COLUMNS: [&str; 16] = [
+const COLUMNS: [&str; 17] = [
     "cycle",
     "time",
     "scope",
@@ -23,6 +23,7 @@ const COLUMNS: [&str; 16] = [
     "sources",
     "split_from",
     "replaces",
+    "observation_age_s",
 ];
 
 pub struct TableWriter<W: Write>(csv::Writer<W>);
@@ -48,6 +49,7 @@ impl<W: Write> TableWriter<W> {
                 (picture.cycle, &time, get_scope_name(picture.scope), row.id, row.domain),
                 (row.lat, row.lon, row.alt_m, row.speed_mps, row.course_deg, row.accuracy_m),
                 (row.stale, row.age_cycles, sources.join(" "), row.split_from, row.replaces),
+                row.observation_age_s,
             ))?;
         }
         Ok(())
