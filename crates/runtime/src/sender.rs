@@ -39,10 +39,11 @@ impl MessageSender {
         Self { endpoint, rate_bit_s, multicast, socket: None, log_limit: LogLimit::default() }
     }
 
-    /// On a failure, logs it and drops the remaining messages. The next call opens a new socket,
-    /// which also finds an interface that was replugged.
-    pub fn send_messages(&mut self, messages: &[Vec<u8>]) {
-        if let Err(error) = self.write_messages(messages)
+    /// Returns whether all `messages` were sent. On a failure, logs it and drops the remaining ones.
+    /// The next call opens a new socket, which also finds an interface that was replugged.
+    pub fn send_messages(&mut self, messages: &[Vec<u8>]) -> bool {
+        let result = self.write_messages(messages);
+        if let Err(error) = &result
             && let Some(error_count) = self.log_limit.admit_message(clock::read_monotonic_clock())
         {
             let needs_interface =
@@ -51,6 +52,7 @@ impl MessageSender {
                 if needs_interface { "; --multicast-interface chooses the interface" } else { "" };
             tracing::warn!(endpoint = %self.endpoint, %error, error_count, "cannot send{hint}");
         }
+        result.is_ok()
     }
 
     fn write_messages(&mut self, messages: &[Vec<u8>]) -> io::Result<()> {
@@ -115,13 +117,23 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_refused_connection_is_a_failure() {
+        // A socket that is bound and does not listen keeps its port, and refuses connections.
+        let display = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        display.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into()).unwrap();
+        let endpoint = Endpoint::Tcp(display.local_addr().unwrap().as_socket().unwrap());
+        let multicast = MulticastOptions { ttl: 1, interface: None };
+        assert!(!MessageSender::new(endpoint, 1e8, multicast).send_messages(&[vec![0]]));
+    }
+
+    #[test]
     fn a_closed_connection_is_opened_again_for_the_next_messages() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let multicast = MulticastOptions { ttl: 1, interface: None };
         let mut sender =
             MessageSender::new(Endpoint::Tcp(listener.local_addr().unwrap()), 1e8, multicast);
         for expected in [b"abcd", b"efgh"] {
-            sender.send_messages(&[expected[..2].to_vec(), expected[2..].to_vec()]);
+            assert!(sender.send_messages(&[expected[..2].to_vec(), expected[2..].to_vec()]));
             let (mut display, mut received) = (listener.accept().unwrap().0, [0; 4]);
             display.read_exact(&mut received).unwrap();
             assert_eq!(&received, expected);

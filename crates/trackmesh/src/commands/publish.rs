@@ -44,7 +44,7 @@ pub struct Arguments {
     /// [default: that of the routing table]
     #[arg(long, value_name = "IP")]
     multicast_interface: Option<Ipv4Addr>,
-    /// Exit after this many pictures
+    /// Exit after this many pictures, with an error if a send has failed
     #[arg(long)]
     count: Option<u64>,
     /// The system area code
@@ -108,7 +108,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     );
     let mut sender = MessageSender::new(arguments.to, rate_bit_s, multicast);
     let client = Client::connect(arguments.connection.build_config(arguments.bbox)?)?;
-    let mut picture_count = 0;
+    let (mut picture_count, mut failure_count) = (0, 0u64);
     while arguments.count.is_none_or(|count| picture_count < count) {
         // The encoders compare whole pictures, so a slow display can skip to the newest one.
         let waiting = std::iter::from_fn(|| client.receive_update(Duration::ZERO)).last();
@@ -123,7 +123,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
                 encoder.encode_outage()
             }
         };
-        sender.send_messages(&messages);
+        failure_count += u64::from(!sender.send_messages(&messages));
     }
+    ensure!(
+        failure_count == 0,
+        "sending to {} failed {failure_count} times in {picture_count} pictures",
+        arguments.to
+    );
     Ok(Outcome::Success)
 }
