@@ -169,9 +169,8 @@ impl Launcher {
         self.run_until(|launcher, time_s| time_s >= launcher.end_s + CLIENT_LINGER_S)?;
         self.clients.stop_clients()?;
 
-        let last_cycle = self.schedule.first_cycle + (self.end_s + CLIENT_LINGER_S) as u64;
-        let cycles = self.schedule.first_cycle..=last_cycle;
-        let readers = settle::start_read_back(self, cycles)?;
+        let last_time = self.schedule.to_unix_time(self.end_s + CLIENT_LINGER_S);
+        let readers = settle::start_read_back(self, last_time)?;
         self.run_until(|_, _| readers.iter().all(|reader| reader.is_finished()))?;
         for reader in readers {
             if let Ok(Err(error)) = reader.join() {

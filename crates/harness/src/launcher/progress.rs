@@ -106,7 +106,12 @@ impl Progress {
 fn describe_picture(picture: PictureSummary) -> String {
     let PictureSummary { scope, track_count, stale_count, age_ms } = picture;
     let label = if scope == Scope::Global { "GLOBAL" } else { "PARTIAL" };
-    format!("{label} {track_count} tracks ({stale_count} stale) after {age_ms:.0} ms")
+    let age = if age_ms < 0.0 {
+        format!("with a time {:.1} s ahead", -age_ms / 1e3)
+    } else {
+        format!("after {age_ms:.0} ms")
+    };
+    format!("{label} {track_count} tracks ({stale_count} stale) {age}")
 }
 
 fn describe_heads(reports: &[NodeReport]) -> String {

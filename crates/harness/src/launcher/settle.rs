@@ -1,14 +1,14 @@
 //! Waits until each local replica has settled, and reads every cycle back through its API.
 
 use std::{
-    ops::RangeInclusive,
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, ensure};
 use trackmesh_client::NodeClient;
-use trackmesh_types::{Cycle, NodeId, NodeStatus, ReplicaState};
+use trackmesh_runtime::clock;
+use trackmesh_types::{Cycle, NodeId, NodeStatus, ReplicaState, SavedSpan, Timeline, UnixTime};
 use trackmesh_verify::recording::{Entry, PictureDigest};
 
 use super::{Launcher, disks};
@@ -22,15 +22,14 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 /// Starts one thread for each local replica, so that the launcher can go on with its schedule.
 pub fn start_read_back(
     launcher: &Launcher,
-    cycles: RangeInclusive<Cycle>,
+    last_time: UnixTime,
 ) -> anyhow::Result<Vec<JoinHandle<anyhow::Result<()>>>> {
     let timeout =
         if launcher.is_interrupted() { INTERRUPTED_SETTLE_TIMEOUT } else { SETTLE_TIMEOUT };
     let start_reader = |id| {
-        let (plan, events, cycles) =
-            (launcher.plan.clone(), launcher.events.clone(), cycles.clone());
+        let (plan, events) = (launcher.plan.clone(), launcher.events.clone());
         let read = move || {
-            read_replica(&plan, id, cycles, timeout, &events)
+            read_replica(&plan, id, last_time, timeout, &events)
                 .with_context(|| format!("replica {id}"))
         };
         Ok(thread::Builder::new().name("read-back".into()).spawn(read)?)
@@ -42,20 +41,25 @@ pub fn start_read_back(
 fn read_replica(
     plan: &Plan,
     node: NodeId,
-    cycles: RangeInclusive<Cycle>,
+    last_time: UnixTime,
     timeout: Duration,
     events: &EventSink,
 ) -> anyhow::Result<()> {
     let mut client = NodeClient::new(&plan.build_client_config(&[node]), REQUEST_TIMEOUT)?;
-    let is_settled = |status: &NodeStatus| {
-        status.replica.as_ref().is_some_and(|replica| {
-            replica.history_complete && replica.newest_saved_cycle >= Some(*cycles.end())
-        })
+    let is_settled = |status: &NodeStatus, timeline: &Timeline| {
+        // A later time than the present is that of clocks which are not corrected yet.
+        let times = last_time.to_seconds()..=clock::read_wall_clock().to_seconds() + 1;
+        status.replica.as_ref().is_some_and(|replica| replica.history_complete)
+            && timeline
+                .spans
+                .last()
+                .map(SavedSpan::get_last_time)
+                .is_some_and(|t| times.contains(&t))
     };
     let deadline = Instant::now() + timeout;
-    let status = loop {
-        match client.fetch_status() {
-            Ok(status) if is_settled(&status) => break status,
+    let (status, timeline) = loop {
+        match client.fetch_status().and_then(|status| Ok((status, client.fetch_timeline()?))) {
+            Ok((status, timeline)) if is_settled(&status, &timeline) => break (status, timeline),
             result if Instant::now() > deadline => break result?,
             _ => thread::sleep(STATUS_INTERVAL),
         }
@@ -67,7 +71,9 @@ fn read_replica(
     }
     let bytes = disks::count_bytes(&plan.get_archive_directory(node))?;
     events.append_entry(Entry::ArchiveSize { node, bytes });
-    for cycle in (cycles.start().0..=cycles.end().0).map(Cycle) {
+    for cycle in
+        timeline.spans.iter().flat_map(|span| span.first_cycle.0..=span.last_cycle.0).map(Cycle)
+    {
         // A busy replica may refuse. Only its answer is judged, so asking again excuses nothing.
         let mut picture = client.fetch_picture(cycle);
         while picture.is_err() && Instant::now() < deadline {
@@ -78,6 +84,6 @@ fn read_replica(
         let digest = picture.map(|picture| PictureDigest::compute(&picture));
         events.append_entry(Entry::ReadBack { node, cycle, digest });
     }
-    ensure!(is_settled(&status), "not settled after {timeout:?}: {:?}", status.replica);
+    ensure!(is_settled(&status, &timeline), "not settled after {timeout:?}: {:?}", status.replica);
     Ok(())
 }

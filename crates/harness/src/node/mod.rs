@@ -79,7 +79,12 @@ pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Re
         declared_radars: Vec::new(),
     };
     let key_file = plan.key_file.clone();
-    let daemon = Daemon::open(DaemonSetup { node, role: role_setup, api, key_file })?;
+    let mut daemon = Daemon::open(DaemonSetup { node, role: role_setup, api, key_file })?;
+    if !is_root {
+        let data_directory = plan.data_directory.join(format!("radar-{id}"));
+        std::fs::create_dir_all(&data_directory)?;
+        daemon.keep_cycle_offset(&data_directory);
+    }
     if is_root && start_s == 0.0 {
         memory::prefault_heap(plan.root_heap_bytes);
     }
