@@ -31,6 +31,7 @@ enum ActionName {
     ClockSkew,
     DiskFull,
     SlowDisk,
+    Misalign,
 }
 
 #[derive(Deserialize)]
@@ -51,6 +52,10 @@ pub struct ExternalFault {
     offset_ms: f64,
     #[serde(default)]
     delay_ms: f64,
+    #[serde(default)]
+    heading_deg: f64,
+    #[serde(default)]
+    offset_m: [f64; 2],
 }
 
 pub fn read_faults(path: &Path) -> Result<Vec<ExternalFault>, VerifyError> {
@@ -84,6 +89,9 @@ impl Loader {
             ActionName::ClockSkew => FaultAction::ClockSkew { offset_ms: fault.offset_ms },
             ActionName::DiskFull => FaultAction::DiskFull,
             ActionName::SlowDisk => FaultAction::SlowDisk { delay_ms: fault.delay_ms },
+            ActionName::Misalign => {
+                FaultAction::Misalign { heading_deg: fault.heading_deg, offset_m: fault.offset_m }
+            }
         };
         for &node in &fault.nodes {
             let events = self.node_events.entry(node).or_default();
