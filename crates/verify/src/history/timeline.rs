@@ -113,6 +113,15 @@ impl NodeTimeline {
         self.boots.iter().any(|(_, interval)| interval.covers(step))
     }
 
+    /// Returns whether a process began after the start of `step`, in place of one that was alive
+    /// in the second before that.
+    pub fn is_restarted_during(&self, step: Step) -> bool {
+        let start_s = f64::from(step);
+        self.boots.array_windows().any(|[(_, old), (_, new)]| {
+            old.end_s > start_s - 1.0 && start_s < new.start_s && new.start_s < start_s + 1.0
+        })
+    }
+
     /// Returns the boots that can have received the track list of `step`, oldest first.
     pub fn list_fed_boots(&self, step: Step) -> impl Iterator<Item = Boot> {
         let start_s = f64::from(step);

@@ -48,6 +48,10 @@ fn find_objection(
     {
         return Some("it has not run in this cycle or the last, so its feed gives no data".into());
     }
+    // The current records are those of a boot that held nothing at the instant of the picture.
+    if history.get_timeline(radar).is_restarted_during(step) {
+        return None;
+    }
     let first_list_s = sensor.get_config().start_s + sensor.get_profile().latency_s;
     let start_step = truth.sources.get_boot_step(radar)?.max(first_list_s.ceil() as u32);
     let records = truth.sources.get_current_records(radar).iter();

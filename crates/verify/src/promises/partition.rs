@@ -21,8 +21,10 @@ pub struct PartitionChecker {
 impl PartitionChecker {
     pub fn is_judged(connectivity: &Connectivity, server: NodeId, step: Step) -> bool {
         step >= STABLE_CYCLES
-            && (step + 1 - STABLE_CYCLES..=step)
-                .all(|step| connectivity.is_partition_unchanged(server, step))
+            && (step + 1 - STABLE_CYCLES..=step).all(|step| {
+                connectivity.is_partition_unchanged(server, step)
+                    && !connectivity.is_meeting_completed(server, step)
+            })
     }
 
     pub fn get_matcher(&self) -> &Matcher {

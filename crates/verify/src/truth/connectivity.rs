@@ -144,6 +144,27 @@ impl Connectivity {
             && self.is_cut_off(node, step)
             && list_members(step - 1).eq(list_members(step))
     }
+
+    /// Returns whether usable links join `server` in `step`, for the first time since their first
+    /// contact, to a node of another partition.
+    pub fn is_meeting_completed(&self, server: NodeId, step: Step) -> bool {
+        let vantage = Vantage::Partition(server);
+        let is_joined_first = |node: NodeId| {
+            let is_marginal = |&step: &Step| {
+                self.is_cut_off(server, step)
+                    && self.can_exchange_frames(vantage, node, step)
+                    && !self.is_connected(vantage, node, step)
+            };
+            (0..step).rev().find(|step| !is_marginal(step)).is_some_and(|before| {
+                self.is_cut_off(server, before)
+                    && self.is_cut_off(node, before)
+                    && !self.can_exchange_frames(vantage, node, before)
+            })
+        };
+        let nodes =
+            (0..self.steps[step as usize].nodes.len()).map(|index| NodeId(index as u16 + 1));
+        nodes.filter(|&node| self.is_connected(vantage, node, step)).any(is_joined_first)
+    }
 }
 
 /// Returns the partitions and jams whose interval `is_active` accepts.

@@ -50,6 +50,19 @@ fn a_partial_picture_is_judged_after_five_cycles() {
 }
 
 #[test]
+fn a_meeting_of_partitions_restarts_the_five_cycles_at_the_first_usable_link_only() {
+    let mut run = make_partitioned_run();
+    let visitor = [NodeId(29)];
+    run.add_fault(FaultAction::Partition { one_way: false }, &visitor, 20..26);
+    run.add_fault(FaultAction::Jam { loss: 0.95 }, &visitor, 26..34);
+    run.add_fault(FaultAction::Jam { loss: 0.95 }, &visitor, 42..44);
+    run.partial_pictures.iter_mut().for_each(|picture| picture.tracks.clear());
+    let kinds = run.verify().promises.partial_label.kinds;
+    let judged_steps: Vec<_> = kinds[&MissingTarget].by_step.keys().copied().collect();
+    assert_eq!(judged_steps, [25..26, 31..34, 39..50].into_iter().flatten().collect::<Vec<_>>());
+}
+
+#[test]
 fn a_global_track_cannot_be_fresh_from_a_radar_that_is_cut_off() {
     let partition = Partition { nodes: (4..34).map(NodeId).collect(), steps: 20..50 };
     let mut run = Run::with_partition(BUSY_SECTOR, &partition);
