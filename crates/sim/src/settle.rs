@@ -74,7 +74,11 @@ impl Simulation {
             status.replica.as_ref().is_some_and(|r| r.state == ReplicaState::Leader)
         });
         (leader.into_iter().flat_map(|status| status.radars)).try_for_each(|radar| {
-            self.log_entry(Entry::BiasEstimate { radar: radar.id, estimate: radar.bias })
+            self.log_entry(Entry::BiasEstimate {
+                radar: radar.id,
+                mean: radar.bias.mean,
+                sigma: radar.bias.sigma,
+            })
         })
     }
 }

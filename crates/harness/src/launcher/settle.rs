@@ -66,7 +66,11 @@ fn read_replica(
     };
     if status.replica.as_ref().is_some_and(|replica| replica.state == ReplicaState::Leader) {
         for radar in &status.radars {
-            events.append_entry(Entry::BiasEstimate { radar: radar.id, estimate: radar.bias });
+            events.append_entry(Entry::BiasEstimate {
+                radar: radar.id,
+                mean: radar.bias.mean,
+                sigma: radar.bias.sigma,
+            });
         }
     }
     let bytes = disks::count_bytes(&plan.get_archive_directory(node))?;

@@ -121,8 +121,8 @@ impl Loader {
             Entry::ReadBack { node, cycle, digest } => {
                 history.read_backs.insert((cycle, node), digest);
             }
-            Entry::BiasEstimate { radar, estimate } => {
-                history.bias_estimates.insert(radar, estimate);
+            Entry::BiasEstimate { radar, mean, .. } => {
+                history.bias_estimates.insert(radar, mean);
             }
             Entry::ClientStarted { client, node } => {
                 let client = history.clients.entry(client).or_default();

@@ -14,7 +14,7 @@ use std::{
 pub use loads::LoadRecord;
 pub use timeline::{Interval, NodeTimeline};
 use trackmesh_scenario::Scenario;
-use trackmesh_types::{BiasEstimate, Cycle, EndedTrack, NodeId, Scope, UnixTime};
+use trackmesh_types::{Bias, Cycle, EndedTrack, NodeId, Scope, UnixTime};
 
 use self::loader::Loader;
 use crate::{
@@ -89,7 +89,7 @@ pub struct History {
     cycle_offsets: BTreeSet<u64>,
     /// By the cycle number without its offset.
     pub loads: BTreeMap<Cycle, LoadRecord>,
-    pub bias_estimates: BTreeMap<NodeId, BiasEstimate>,
+    pub bias_estimates: BTreeMap<NodeId, Bias>,
     pub resources: ResourceLog,
 }
 

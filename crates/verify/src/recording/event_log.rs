@@ -8,7 +8,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use trackmesh_types::{BiasEstimate, Boot, Cycle, EndedTrack, FrameKind, NodeId, Scope, UnixTime};
+use trackmesh_types::{Bias, Boot, Cycle, EndedTrack, FrameKind, NodeId, Scope, UnixTime};
 
 use super::{
     FrameTotals, PictureDigest,
@@ -136,7 +136,8 @@ pub enum Entry {
     /// The final estimate of the root leader for `radar`.
     BiasEstimate {
         radar: NodeId,
-        estimate: BiasEstimate,
+        mean: Bias,
+        sigma: Bias,
     },
     /// Flushed before any radar of the host gets its list for the cycle that begins. A host that
     /// loses power counts as dead from its newest record, which must not precede data that it sent.
