@@ -176,3 +176,26 @@ now fuses by inverse covariance and knows coasting, so that it passes `true_pict
 ## `lost` after a number was reused
 
 The matching lets a track keep meaning the earlier local track when a radar that is not established reuses its number. The check of `lost` still looked the name up afresh, and excused a reuse only if it began over 5 cycles after the track's last data. In `rejoin`, other radars refresh a track long after its first radar has left. When that radar returned and reported the end, the true `lost` was called untrue: 230 cases in 40 of 40 seeds. The check now uses the matching's reading of the previous picture. A source that the matching took for the live local track still makes `lost` untrue.
+
+## Review of the stricter promises
+
+An author who wrote none of the checker compared the readings above, and their code, with the stated promises.
+
+| reading | as strict as the promise? | action |
+|---|---|---|
+| The matching, and settling without having been paired | Yes. The weights are lexicographic in the stated order, and an earlier settling only adds checks. | None. |
+| The gate around a plot uses only sources that are held in this cycle | Yes: the promise says "live". | None. |
+| A track that coasts in one of the 4 cycles makes no target due | It is the looser of two literal readings, but needed: the other allows no time for the first report after a miss. | None. |
+| The excuse for ghosts reads `radars` | Yes. Overstating a radar's age to earn it ends in `not_watching`. | None. |
+| The warm-up does not excuse `id_moved`; a move counts twice; accuracy includes the warm-up; `not_watching`; head loads; `observation_age_s` | Equal or stricter. | None. |
+| The excuse for an unrecognizable target outlasts its conditions, and covers `track_too_old` | Yes. It ends when a radar of the stale track has been established for 3 cycles, and needs a current track in the gate. | None. |
+| A reused number means the earlier local track until its radar is established | Yes. The root cannot know of the reuse. | None. |
+| "Best radar" included a radar under `misalign` | No. Its true sigma excludes the fault, so it ranked first with raw errors of hundreds of m/s. That raised the limit of `velocity_error`, and flattered `accuracy_ratio`, for the whole run. | Such a radar is never the best. A test adds 10 m/s to every track. |
+| Any skew of a majority suspends every check of tracks | Looser than needed for a skew of a few milliseconds, and an ID that changes across the interval is not seen. The promise demands only `saved_cycles` there. | Left open. |
+
+Two suspected false alarms were real. Both changes have a test on each side of the limit, and await a review by another author.
+
+| alarm | why no system can avoid it | replacement |
+|---|---|---|
+| `false_coverage` for the tracks of a boot that began after the picture's instant | The old boot was heard within the second, so the radar is rightly watching, and the new one held nothing at that instant. | That one picture is not judged for that radar. It is judged if the old boot died earlier, or if the new one began at the instant. |
+| `partial_label` when two partitions meet | "Unchanged" counted from the first contact, at up to 99% loss, but "joined" means usable links. The 5 cycles could pass before any protocol could merge. | They also restart at the first usable link to each node of the other partition. The history of IDs is kept, and the time between the two events is judged. Restarting at every change of the usable links was rejected: flapping would switch the check off. |

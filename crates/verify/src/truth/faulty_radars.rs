@@ -43,6 +43,10 @@ impl FaultyRadars {
         }
     }
 
+    pub fn is_misaligned(&self, radar: NodeId) -> bool {
+        self.radars.get(to_index(radar)).is_some_and(|faults| faults.misalignment_mask != 0)
+    }
+
     pub fn is_faulty(&self, radar: NodeId) -> bool {
         let faults = self.radars.get(to_index(radar));
         faults.is_some_and(|faults| faults.misalignment_mask != 0 || faults.is_flooded)

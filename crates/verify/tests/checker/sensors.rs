@@ -158,3 +158,14 @@ fn an_overload_is_excused_but_stays_in_the_figures() {
     ];
     assert_violations(&make_report(Some([12.0, 16.0])), &expected);
 }
+
+#[test]
+fn a_misaligned_radar_does_not_raise_the_limit_of_the_velocity_error() {
+    let mut run = Run::new(BUSY_SECTOR);
+    let radars: Vec<_> = (4..14).map(trackmesh_types::NodeId).collect();
+    run.add_fault(FaultAction::Misalign { heading_deg: 90.0, offset_m: [0.0; 2] }, &radars, 0..80);
+    assert!(!run.clone().verify().promises.true_picture.kinds.contains_key(&VelocityError));
+    let tracks = run.pictures.iter_mut().flat_map(|picture| &mut picture.tracks);
+    tracks.for_each(|track| track.velocity_dm_s[0] += 100);
+    assert!(run.verify().promises.true_picture.kinds.contains_key(&VelocityError));
+}
