@@ -40,7 +40,7 @@ fn the_picture_and_the_truth_table_show_the_misaligned_track() {
 /// Five radars with overlapping coverage, which all have a radio link to the roots.
 const OVERLAPPING_RADARS: &str = "duration_s = 60\n\
     roots = [{ position_km = [10, 10] }, { position_km = [12, 10] }, { position_km = [14, 10] }]\n\
-    radars = [{ kind = 'boat', count = 5, area_km = [5, 5, 20, 15] }]\n\
+    radars = [{ kind = 'boat', count = 5, area_km = [5, 5, 20, 15], speed_mps = [5, 20] }]\n\
     targets = [{ domain = 'surface', count = 80, area_km = [0, 0, 25, 20], speed_mps = [1, 20] },\
     { domain = 'air', count = 20, area_km = [0, 0, 25, 20], speed_mps = [30, 280] }]\n";
 
