@@ -1,5 +1,7 @@
 # Association in crowds: who repairs what
 
+The mechanism of this entry is gone. [association-protocol.md](association-protocol.md) and [association-model.md](association-model.md) have what replaced it.
+
 This is the first design, in which heads repaired pairs of groups.
 [reviews-and-anchors.md](reviews-and-anchors.md) has replaced it.
 

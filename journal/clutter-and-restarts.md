@@ -1,5 +1,7 @@
 # Clutter, breaks and reboots
 
+The mechanism of this entry is gone. [association-protocol.md](association-protocol.md) and [association-model.md](association-model.md) have what replaced it.
+
 ## Problem
 
 Two audit scenarios failed on about half of all seeds: `harbour-restarts` (moored boats, much clutter,

@@ -1,5 +1,7 @@
 # Speed of association without history
 
+The mechanism of this entry is gone. [association-protocol.md](association-protocol.md) and [association-model.md](association-model.md) have what replaced it.
+
 ## Problem
 
 One cycle of 20,000 targets and 5 radars should take at most a twentieth of a vectorised SciPy fuser,

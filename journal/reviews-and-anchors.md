@@ -1,5 +1,7 @@
 # Reviews and anchors: identity in a crowd
 
+The mechanism of this entry is gone. [association-protocol.md](association-protocol.md) and [association-model.md](association-model.md) have what replaced it.
+
 ## Problem
 
 With repairs at the heads ([association-in-crowds.md](association-in-crowds.md)), `exactly_once` broke
