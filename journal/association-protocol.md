@@ -26,8 +26,8 @@ The first build held `small` on its first run. On 40 cycles of `field` it had a 
 
 | cause | sign | change | after |
 |---|---|---|---|
-| The gater divided by the sum of no densities, which is −0.0, and its gate became NaN whenever the query's own cell was empty | 8 of 24 `small` seeds failed to resume a broken track | a lower bound before the division | with the next row, 157 of 160 held |
-| An ended track and its restart were rows of one radar, so both left their groups at once | the same | coasting rows form a batch of their own | |
+| The gater divided by the sum of no densities, which is −0.0, and its gate became NaN whenever the query's own cell was empty | its unit test | a lower bound before the division | `search`: 26 seeds with `double` became 8 |
+| An ended track and its restart were rows of one radar, so both left their groups at once | 8 of 24 `small` seeds failed to resume a broken track | coasting rows form a batch of their own | 157 of 160 held |
 | Two tentative sources each prefer the other to a coasting track, so their track never resumes it | `id_changed` after reboots on 12 seeds | a second pass with whole tracks as elements | 3 seeds |
 | A tentative row was matched by number, which the radar had reused inside a partition | one track held targets 17 km apart | the row's label must agree with the binding | not seen again |
 | A restored source was dated at the saved picture, although its radar had been silent for 120 cycles, so its end was taken for that of an earlier track | a moved ID | dated at the radar's last request | not seen again |
@@ -36,7 +36,7 @@ The first build held `small` on its first run. On 40 cycles of `field` it had a 
 | That left tracks with no source at all | `ghost` on 53 seeds, and a restore that broke an invariant | such a track is lost at once | 0 seeds |
 | A track whose newest data came from a source that has ended lists only silent ones | `wrong_observation_age` on 144 seeds | the age is bounded by the listed sources | 18 seeds, before the fix for reboots |
 
-Wrong guess: the first two rows looked like tails that were too light or too heavy, and the tails were changed from 14 to 26 degrees of freedom before the gater's test showed the NaN.
+Wrong guess: the tails were changed from 14 to 26 degrees of freedom, and judged, while the gater still had that fault.
 
 ## Resuming a track after a long gap
 
