@@ -11,11 +11,13 @@ mod reader;
 mod retention;
 mod segment;
 mod timeline;
+mod virtual_drive;
 mod writer;
 
 pub use backup::{CopySummary, back_up_archive, restore_archive};
 pub use file_system::{DirectoryEntry, DiskFaults, DiskFileSystem, FileSystem, MemoryFileSystem};
 pub use reader::{ArchiveReader, ArchiveStatistics, TrackHistory};
+pub use virtual_drive::VirtualDrive;
 pub use writer::{Archive, SyncObserver, SyncedPicture};
 
 #[derive(Debug, thiserror::Error)]

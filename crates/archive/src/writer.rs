@@ -3,8 +3,8 @@
 use std::{io, sync::Arc, time::Duration};
 
 use trackmesh_replication::{
-    Checkpoint, Entry, HistoryChunk, HistoryGap, HistoryProgress, PendingRetention, Storage,
-    StorageOrigin, StoredLog,
+    Checkpoint, Entry, HistoryChunk, HistoryGap, HistoryProgress, LogPosition, PendingRetention,
+    Storage, StorageOrigin, StoredLog,
 };
 use trackmesh_types::Cycle;
 
@@ -84,7 +84,7 @@ impl Archive {
         ArchiveReader::new(self.store.clone())
     }
 
-    /// Calls `observer` for each picture that is appended to the log, after its sync.
+    /// Calls `observer` for each uncommitted picture of the log, after its sync.
     pub fn set_sync_observer(&mut self, observer: SyncObserver) {
         self.sync_observer = Some(observer);
     }
@@ -134,6 +134,15 @@ impl Archive {
     }
 }
 
+fn report_syncs(observer: &mut Option<SyncObserver>, entries: &[Entry]) {
+    for entry in entries {
+        if let (Some(observer), Some(picture)) = (&mut *observer, entry.get_picture()) {
+            let LogPosition { term, index } = entry.position;
+            observer(SyncedPicture { cycle: picture.cycle, index, term, bytes: &picture.bytes });
+        }
+    }
+}
+
 /// Returns the newest segment whose checkpoint is intact, after making it the only one of the log.
 fn recover_log(store: &Store, history: &History) -> Result<Option<Segment>, ArchiveError> {
     let mut paths = list_log_paths(store.file_system.as_ref())?;
@@ -163,6 +172,12 @@ impl Storage for Archive {
         std::mem::take(&mut self.found_log)
     }
 
+    fn sync_log(&mut self) -> io::Result<()> {
+        self.store.file_system.sync_file(&self.log.path)?;
+        report_syncs(&mut self.sync_observer, &self.uncommitted);
+        Ok(())
+    }
+
     fn append_entries(&mut self, term: u64, entries: &[Entry]) -> io::Result<()> {
         let mut bytes = Vec::new();
         if term != self.term {
@@ -172,19 +187,10 @@ impl Storage for Archive {
         self.append_durably(&bytes)?;
         self.term = term;
         for entry in entries {
-            let (index, term) = (entry.position.index, entry.position.term);
-            self.uncommitted.retain(|kept| kept.position.index < index);
+            self.uncommitted.retain(|kept| kept.position.index < entry.position.index);
             self.uncommitted.push(entry.clone());
-            if let (Some(observer), Some(picture)) = (&mut self.sync_observer, entry.get_picture())
-            {
-                observer(SyncedPicture {
-                    cycle: picture.cycle,
-                    index,
-                    term,
-                    bytes: &picture.bytes,
-                });
-            }
         }
+        report_syncs(&mut self.sync_observer, entries);
         Ok(())
     }
 

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
+use trackmesh_replication::{FinishedJob, ReplicaJob};
 use trackmesh_types::{
     Boot, BoundingBox, ChangeLog, ClusteringPolicy, Cycle, Edit, EditResult, FeedFault, GeoPoint,
     Interface, KeyRing, LinkConfig, NodeId, Picture, Publication, TrackList,
@@ -66,6 +67,8 @@ pub enum Input<'a> {
     SetKeys(KeyRing),
     /// A job of `Output::Job` has run.
     JobFinished(Job),
+    /// A job of `Output::ReplicaJob` has run.
+    ReplicaJobFinished(FinishedJob),
 }
 
 #[derive(Debug)]
@@ -90,6 +93,8 @@ pub enum Output {
     Event(Event),
     /// The driver calls `Job::run` on another thread. Only after `Node::delegate_jobs`.
     Job(Job),
+    /// The driver calls `ReplicaJob::run`, on one further thread for each kind of job.
+    ReplicaJob(ReplicaJob),
 }
 
 /// A measurement for the event log.

@@ -173,6 +173,11 @@ impl Node {
                 roles.sink.submit_edit(&mut context, request_id, edit)
             }
             Input::SetKeys(keys) => context.mesh.set_keys(keys),
+            Input::ReplicaJobFinished(job) => {
+                if let Some(replica) = roles.sink.replica_mut() {
+                    replica.finish_job(now.monotonic, job);
+                }
+            }
             Input::JobFinished(job) => {
                 roles.sink.finish_job(&mut context, &mut roles.pictures, job)
             }
@@ -199,14 +204,6 @@ impl Node {
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        let now = self.now.monotonic;
-        // The replica syncs only now, so that its sync overlaps the replication of the entry.
-        if self.outputs.is_empty()
-            && let Some(replica) = self.roles.sink.replica_mut()
-        {
-            replica.flush_storage(now);
-            self.advance();
-        }
         self.outputs.pop_front()
     }
 

@@ -279,6 +279,9 @@ impl Sink {
                 ReplicaEvent::ReadReady { request_id } => pictures.confirm_reads(request_id),
             }
         }
+        context
+            .outputs
+            .extend(std::iter::from_fn(|| replica.poll_job(now)).map(Output::ReplicaJob));
         if std::mem::replace(&mut self.members_cycle, context.get_cycle()) != self.members_cycle {
             self.members = replica.get_status().members;
             context.mesh.set_replicas(&self.members);

@@ -9,7 +9,11 @@
 //! - No leader can exist, so all replicas compare logs and continue from the best (`recovery`).
 
 mod admin;
+mod applied;
+mod codec;
 mod consensus;
+mod disk;
+mod job;
 mod log;
 mod membership;
 mod message;
@@ -22,9 +26,11 @@ mod storage;
 mod topology;
 mod transfers;
 mod window;
+mod write_queue;
 
 pub use admin::{AdminRequest, AdminResponse, Command, GroupStatus};
 pub use consensus::NotReady;
+pub use job::{FinishedJob, JobKind, ReplicaJob};
 pub use log::*;
 pub use replica::{Replica, ReplicaConfig, ReplicaEvent};
 pub use storage::*;

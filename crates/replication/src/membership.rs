@@ -6,7 +6,7 @@ use raft::{
 };
 use trackmesh_types::NodeId;
 
-use crate::{Incarnation, Membership, window::LogWindow};
+use crate::{Incarnation, Membership, transfers::Transfers, window::LogWindow};
 
 /// A learner has caught up once it lacks no more than this many committed entries.
 const MAX_LEARNER_LAG: u64 = 1;
@@ -87,6 +87,7 @@ pub fn plan_membership(
     raft: &mut Raft<LogWindow>,
     members: &[NodeId],
     running: &[Incarnation],
+    transfers: &Transfers,
 ) -> Option<Membership> {
     let current = get_membership(raft);
     if !current.outgoing_voters.is_empty() {
@@ -99,7 +100,8 @@ pub fn plan_membership(
     set_learners(raft, &list_ids(&joining));
     let has_caught_up = |learner: &&Incarnation| {
         raft.prs().get(learner.0).is_some_and(|progress| {
-            progress.matched >= raft.raft_log.committed.saturating_sub(MAX_LEARNER_LAG).max(1)
+            transfers.get_received_index(learner.0, progress)
+                >= raft.raft_log.committed.saturating_sub(MAX_LEARNER_LAG).max(1)
         })
     };
     let find_voter = |&node: &NodeId| {

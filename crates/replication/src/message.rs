@@ -53,6 +53,11 @@ pub enum Body {
     },
     /// The entry at this position is committed.
     Commit(LogPosition),
+    /// The sender has the entries up to `index` from the leader of `term`, but has not synced them.
+    Receipt {
+        term: u64,
+        index: u64,
+    },
     Status(Status),
     Proposal(Proposal),
     HistoryRequest {

@@ -17,6 +17,7 @@ use crate::{
 /// Raft's timeouts are multiples of a tick, which follows the round-trip time within these bounds.
 pub const MIN_TICK: Duration = Duration::from_millis(20);
 const MAX_TICK: Duration = Duration::from_millis(120);
+const RETRY_TICKS: u32 = 5;
 
 const MAX_PEER_COUNT: usize = 16;
 const PEER_EXPIRY: Duration = Duration::from_secs(10);
@@ -43,6 +44,7 @@ pub struct Status {
     pub is_jammed: bool,
     /// The recovery round for which the sender became this incarnation.
     pub promise: Option<RoundId>,
+    pub is_term_synced: bool,
 }
 
 /// Names the last status that the sender received from the receiver.
@@ -144,6 +146,11 @@ impl Peers {
         let reported = self.iterate_reachable(now).map(|peer| peer.status.measured_round_trip);
         self.round_trip = reported.fold(self.measured_round_trip, Duration::max);
         self.tick = (self.round_trip / 5 * 2).clamp(MIN_TICK, MAX_TICK);
+    }
+
+    /// Returns the time that an answer may take before its request is repeated.
+    pub fn get_retry_interval(&self) -> Duration {
+        self.tick * RETRY_TICKS
     }
 
     pub fn get_peer(&self, node: NodeId) -> Option<&Peer> {

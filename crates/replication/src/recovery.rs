@@ -8,8 +8,9 @@
 //! The proposal names incarnations, so all of them ran at one moment, and no disk changed between
 //! that moment and its promise. A saved entry was on a majority and only a minority lose disks, so
 //! one of those logs holds it, and therefore the best one does. The promises end every earlier
-//! voter, so the earlier membership commits nothing more. A majority stores the term, so it is
-//! never used again. `model` checks this argument exhaustively.
+//! voter, so the earlier membership commits nothing more. A majority stores the term, and so it
+//! does for every elected term or the one before, so no term is used twice. `model` checks this
+//! argument exhaustively.
 
 use serde::{Deserialize, Serialize};
 use trackmesh_types::NodeId;
@@ -22,6 +23,10 @@ mod model;
 /// The bits of a term above these count the recoveries that an operator forced without some member.
 const EPOCH_SHIFT: u32 = 40;
 
+/// A replica votes in terms up to this far above the one on its disk, so an election waits for no
+/// sync. A recovery skips as many terms, because one of them may have had a leader.
+pub const MAX_UNSYNCED_TERM_COUNT: u64 = 1;
+
 pub fn get_epoch(term: u64) -> u64 {
     term >> EPOCH_SHIFT
 }
@@ -31,7 +36,7 @@ pub fn get_epoch(term: u64) -> u64 {
 pub struct Standing {
     pub incarnation: Incarnation,
     pub term: u64,
-    /// The last entry on its disk.
+    /// The last entry that is on its disk or known to be committed.
     pub position: LogPosition,
     pub is_voter: bool,
     pub knows_leader: bool,
@@ -152,7 +157,7 @@ impl Round {
         }
         let last_term = participants.iter().map(|standing| standing.term).fold(0, u64::max);
         let term = match mode {
-            RecoveryMode::Unanimous => last_term + 1,
+            RecoveryMode::Unanimous => last_term + MAX_UNSYNCED_TERM_COUNT + 1,
             RecoveryMode::Forced => (get_epoch(last_term) + 1) << EPOCH_SHIFT,
         };
         let proposal = Proposal {
@@ -163,7 +168,8 @@ impl Round {
         Ok(Self { proposal, members, promises: Vec::new() })
     }
 
-    /// Records the standing of a participant that has promised for this round.
+    /// Records the standing of a participant that has promised for this round. Its `can_write`
+    /// tells whether it has synced the term.
     pub fn record_promise(&mut self, standing: Standing) {
         let node = standing.get_node();
         let is_other_participant = node != self.proposal.round.coordinator.get_node()
@@ -175,11 +181,17 @@ impl Round {
         }
     }
 
-    /// Returns whether the coordinator, with the standing `own`, may now promise and then lead.
+    /// Returns whether a majority has synced the term of this round.
+    pub fn is_term_synced(&self, is_own_term_synced: bool) -> bool {
+        let other_count = self.promises.iter().filter(|promise| promise.can_write).count();
+        usize::from(is_own_term_synced) + other_count > self.members.len() / 2
+    }
+
+    /// Returns whether the coordinator, with the standing `own`, may now promise. It leads once
+    /// `is_term_synced` holds.
     pub fn is_complete(&self, own: &Standing) -> bool {
-        let stored_count = 1 + self.promises.iter().filter(|promise| promise.can_write).count();
         self.promises.len() + 1 == self.proposal.participants.len()
-            && stored_count > self.members.len() / 2
+            && self.is_term_synced(true)
             && own.position == self.proposal.position
             && self.proposal.is_acceptable_to(own)
     }

@@ -2,9 +2,9 @@
 
 use std::{ops::Range, time::Duration};
 
-use trackmesh_types::{Cycle, Instant, NodeId};
+use trackmesh_types::{Instant, NodeId};
 
-use crate::{HistoryChunk, HistoryProgress, Storage, message::Body};
+use crate::{HistoryProgress, message::Body};
 
 pub const MAX_CHUNK_BYTES: u32 = 512 << 10;
 const MIN_CHUNK_BYTES: u32 = 16 << 10;
@@ -68,16 +68,20 @@ impl Refill {
         (self.progress.is_checking, self.due_at) = (true, now);
     }
 
-    /// Does one step of maintenance, and returns a request for one of `peers` if there is a gap.
-    pub fn run_step(
+    /// Suspends the timer while the disk does a step of maintenance, or stores a chunk.
+    pub fn wait_for_disk(&mut self) {
+        self.due_at = Instant::NEVER;
+    }
+
+    /// Follows a step of maintenance. Returns a request for one of `peers` if there is a gap.
+    pub fn finish_step(
         &mut self,
         now: Instant,
-        storage: &mut dyn Storage,
-        expired_before: Cycle,
+        progress: HistoryProgress,
         peers: &[NodeId],
     ) -> Option<(NodeId, Body)> {
         self.attempt += usize::from(std::mem::take(&mut self.is_waiting));
-        self.progress = storage.maintain_history(expired_before);
+        self.progress = progress;
         self.due_at = now + if self.is_complete() { IDLE_INTERVAL } else { BUSY_INTERVAL };
         let gaps = &self.progress.gaps;
         let gap = gaps[self.attempt.checked_div(peers.len())?.checked_rem(gaps.len())?];
@@ -88,14 +92,7 @@ impl Refill {
         Some((peers[self.attempt % peers.len()], Body::HistoryRequest { gap, max_bytes }))
     }
 
-    pub fn handle_response(
-        &mut self,
-        now: Instant,
-        storage: &mut dyn Storage,
-        chunk: Option<&HistoryChunk>,
-        byte_count: usize,
-    ) {
-        let is_stored = chunk.is_some_and(|chunk| storage.write_history(chunk).is_ok());
+    pub fn finish_request(&mut self, now: Instant, is_stored: bool, byte_count: usize) {
         self.is_waiting = !is_stored;
         let pause = self.compute_airtime(byte_count).mul_f64(PAUSE_FACTOR);
         self.due_at = now + if is_stored { pause } else { pause + BUSY_INTERVAL };

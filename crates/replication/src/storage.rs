@@ -9,10 +9,14 @@ use crate::{Checkpoint, Entry};
 
 /// The log is a checkpoint and the entries after it. History is the committed entries before that.
 ///
-/// A write that returns `Ok` is durable. After an error the replica repeats the same call.
+/// A write that returns `Ok` is durable. After an error the replica repeats it, perhaps with more
+/// entries. All methods but `take_log` run in disk jobs, and may block.
 pub trait Storage {
     /// Hands over the log as it was found. Called once, first.
     fn take_log(&mut self) -> StoredLog;
+
+    /// Makes the log that was found durable.
+    fn sync_log(&mut self) -> io::Result<()>;
 
     /// Stores `term`, and replaces the log from the first index of `entries` on, if there is one.
     fn append_entries(&mut self, term: u64, entries: &[Entry]) -> io::Result<()>;

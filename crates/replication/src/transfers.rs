@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use raft::{
-    ProgressState, RawNode, SnapshotStatus,
+    Progress, ProgressState, RawNode, SnapshotStatus,
     eraftpb::{Message, MessageType},
 };
 use trackmesh_types::Instant;
@@ -35,11 +35,13 @@ pub struct Transfers {
     link_rate_bit_s: f64,
     /// By the Raft ID of the receiver.
     in_flight: BTreeMap<(u64, Content), Transfer>,
+    /// The last entry for which each receiver has sent a receipt.
+    receipts: BTreeMap<u64, u64>,
 }
 
 impl Transfers {
     pub fn new(link_rate_bit_s: f64) -> Self {
-        Self { link_rate_bit_s, in_flight: BTreeMap::new() }
+        Self { link_rate_bit_s, in_flight: BTreeMap::new(), receipts: BTreeMap::new() }
     }
 
     pub fn compute_airtime(&self, byte_count: usize) -> Duration {
@@ -102,7 +104,7 @@ impl Transfers {
         }
         let [first, last] = [0, message.index].map(|i| (message.from, Content::EntriesAfter(i)));
         if !message.reject {
-            self.in_flight.retain(|key, _| !(first..last).contains(key));
+            self.finish_transfers(message.from, message.index);
         } else if let Some(rejected) = self.in_flight.remove(&last) {
             // Those entries arrived first, so earlier ones are lost unless they are much larger.
             let earlier = self.in_flight.range_mut(first..last).map(|(_, transfer)| transfer);
@@ -111,11 +113,29 @@ impl Transfers {
         }
     }
 
+    pub fn record_receipt(&mut self, receiver: u64, index: u64) {
+        let last_index = self.receipts.entry(receiver).or_default();
+        *last_index = index.max(*last_index);
+        self.finish_transfers(receiver, index);
+    }
+
+    /// Returns the last entry that `receiver` is known to have, whether synced or not.
+    pub fn get_received_index(&self, receiver: u64, progress: &Progress) -> u64 {
+        self.receipts.get(&receiver).map_or(progress.matched, |&index| index.max(progress.matched))
+    }
+
+    fn finish_transfers(&mut self, receiver: u64, index: u64) {
+        let [first, last] = [0, index].map(|index| (receiver, Content::EntriesAfter(index)));
+        self.in_flight.retain(|key, _| !(first..last).contains(key));
+    }
+
     /// Forgets finished transfers, and tells `node` of checkpoints that timed out.
     pub fn expire_transfers(&mut self, now: Instant, node: &mut RawNode<LogWindow>) {
         if node.raft.state != raft::StateRole::Leader {
             self.in_flight.clear();
+            self.receipts.clear();
         }
+        self.receipts.retain(|&receiver, _| node.raft.prs().get(receiver).is_some());
         let first_index = node.raft.raft_log.first_index();
         self.in_flight.retain(|&(receiver, content), transfer| {
             let Some(progress) = node.raft.prs().get(receiver) else { return false };

@@ -7,6 +7,7 @@ use std::{
 
 use crate::boot::replace_file;
 
+#[derive(Clone)]
 pub struct CycleOffsetFile {
     path: PathBuf,
     pub offset_s: u64,
@@ -20,11 +21,9 @@ impl CycleOffsetFile {
         Self { path, offset_s: offset_s.unwrap_or(0) }
     }
 
-    /// Writes only a changed value.
-    pub fn store_offset(&mut self, offset_s: u64) {
-        if std::mem::replace(&mut self.offset_s, offset_s) != offset_s
-            && let Err(error) = replace_file(&self.path, format!("{offset_s}\n").as_bytes())
-        {
+    /// Blocks until `offset_s` is synced.
+    pub fn store_offset(&self) {
+        if let Err(error) = replace_file(&self.path, format!("{}\n", self.offset_s).as_bytes()) {
             tracing::warn!(%error, path = %self.path.display(), "cannot store the cycle offset");
         }
     }
@@ -39,7 +38,8 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let mut file = CycleOffsetFile::open(directory.path());
         assert_eq!(file.offset_s, 0);
-        file.store_offset(3600);
+        file.offset_s = 3600;
+        file.store_offset();
         assert_eq!(CycleOffsetFile::open(directory.path()).offset_s, 3600);
     }
 }

@@ -52,7 +52,7 @@ impl Simulation {
 
     pub(crate) fn copy_disks(&mut self, index: usize) {
         let copy_disk =
-            |host: &Host| Some((host.spec.id, host.disk.as_ref()?.file_system.copy_disk()));
+            |host: &Host| Some((host.spec.id, host.disk.as_ref()?.drive.file_system.copy_disk()));
         self.faults[index].old_disks =
             self.scheduler.get_hosts().iter().filter_map(copy_disk).collect();
     }
@@ -102,7 +102,7 @@ impl Simulation {
             for &node in &nodes {
                 self.scheduler.update_host(node, |host| {
                     let Some(disk) = &mut host.disk else { return };
-                    disk.file_system =
+                    disk.drive.file_system =
                         old_disks.remove(&node).unwrap_or_else(MemoryFileSystem::new);
                 });
             }
@@ -140,8 +140,8 @@ impl Simulation {
             self.scheduler.update_host(node, |host| {
                 host.clock_offset_s = clock_offset_s;
                 if let Some(disk) = &host.disk {
-                    disk.file_system.set_full(is_disk_full);
-                    disk.file_system.set_sync_delay(sync_delay);
+                    disk.drive.file_system.set_full(is_disk_full);
+                    disk.drive.file_system.set_sync_delay(sync_delay);
                 }
             });
         }

@@ -64,15 +64,14 @@ impl MemoryFileSystem {
         Self(Arc::new(Mutex::new(Disk { files, ..Disk::default() })))
     }
 
-    /// Runs `operations` at once, and returns the virtual time that their syncs take.
-    pub fn run_operations(&self, operations: impl FnOnce()) -> Duration {
+    /// Runs `operations` at once, and also returns the virtual time that their syncs take.
+    pub(crate) fn run_operations<T>(&self, operations: impl FnOnce() -> T) -> (T, Duration) {
         self.lock_disk().crash_points.clear();
-        operations();
-        self.lock_disk().get_elapsed_time()
+        (operations(), self.lock_disk().get_elapsed_time())
     }
 
     /// Undoes what the last `run_operations` had not done after `elapsed`.
-    pub fn interrupt_operations(&self, elapsed: Duration) {
+    pub(crate) fn interrupt_operations(&self, elapsed: Duration) {
         let mut disk = self.lock_disk();
         let mut crash_points = std::mem::take(&mut disk.crash_points).into_iter();
         if let Some((_, files)) = crash_points.find(|(end, _)| *end > elapsed) {

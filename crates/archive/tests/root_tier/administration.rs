@@ -23,7 +23,7 @@ fn empty_disks_start_only_after_init() {
     assert!(cluster.get_status(0).waiting_for.unwrap().contains("`root init`"));
     for index in 0..3 {
         cluster.kill_station(index);
-        Archive::create(Arc::new(cluster.stations[index].disk.clone())).unwrap();
+        Archive::create(Arc::new(cluster.stations[index].drive.file_system.clone())).unwrap();
         cluster.restart_station(index);
     }
     cluster.expect_convergence(&[0, 1, 2], seconds(3));
@@ -85,7 +85,7 @@ fn a_forced_recovery_continues_alone_and_admits_the_others_only_when_empty() {
     assert_eq!(cluster.get_status(2).members, [NodeId(2)]);
     for index in 0..2 {
         cluster.kill_station(index);
-        cluster.stations[index].disk = MemoryFileSystem::new();
+        cluster.stations[index].drive.file_system = MemoryFileSystem::new();
         cluster.restart_station(index);
         submit_command(
             &mut cluster,
@@ -102,7 +102,7 @@ fn a_majority_of_lost_disks_needs_a_forced_recovery_on_the_best_log() {
     cluster.run_for(millis(500));
     for index in 0..2 {
         cluster.kill_station(index);
-        cluster.stations[index].disk = MemoryFileSystem::new();
+        cluster.stations[index].drive.file_system = MemoryFileSystem::new();
         cluster.restart_station(index);
     }
     assert_eq!(cluster.run_until(seconds(5), |cluster| cluster.find_leader().is_some()), None);
@@ -120,7 +120,7 @@ fn a_retention_limit_reaches_every_replica_and_deletes_only_older_cycles() {
     let follower = cluster.list_followers()[0];
     submit_command(&mut cluster, follower, Command::SetRetention(Some(100)));
     cluster.kill_station(follower);
-    cluster.stations[follower].disk = MemoryFileSystem::new();
+    cluster.stations[follower].drive.file_system = MemoryFileSystem::new();
     cluster.restart_station(follower);
     cluster.run_for(seconds(3));
     submit_command(&mut cluster, follower, Command::SetRetention(None));
@@ -140,15 +140,16 @@ fn a_restored_backup_holds_every_cycle_that_was_saved_before_it() {
     let mut copied_bytes = Vec::new();
     for duration_s in [500, 70] {
         cluster.run_for(seconds(duration_s) + millis(100));
-        let source = Arc::new(cluster.stations[0].disk.clone());
+        let source = Arc::new(cluster.stations[0].drive.file_system.clone());
         let summary = back_up_archive(source, Arc::new(backup.clone())).unwrap();
         assert_eq!(summary.newest_cycle, cluster.saved.keys().next_back().copied());
         copied_bytes.push(summary.copied_bytes);
     }
     assert!(copied_bytes[1] < copied_bytes[0] / 3, "the second backup is incremental");
     cluster.kill_station(0);
-    cluster.stations[0].disk = MemoryFileSystem::new();
-    restore_archive(Arc::new(backup), Arc::new(cluster.stations[0].disk.clone())).unwrap();
+    cluster.stations[0].drive.file_system = MemoryFileSystem::new();
+    restore_archive(Arc::new(backup), Arc::new(cluster.stations[0].drive.file_system.clone()))
+        .unwrap();
     cluster.restart_station(0);
     cluster.expect_convergence(&[0], seconds(3));
 }

@@ -1,15 +1,17 @@
 //! A root tier on virtual time. It checks the promises on saved cycles at every event.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::{Arc, Mutex},
     time::Duration,
 };
 
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use trackmesh_archive::{Archive, ArchiveReader, MemoryFileSystem};
-use trackmesh_replication::{AdminRequest, AdminResponse, Replica, ReplicaConfig, ReplicaEvent};
+use trackmesh_archive::{Archive, ArchiveReader, VirtualDrive};
+use trackmesh_replication::{
+    AdminRequest, AdminResponse, JobKind, Replica, ReplicaConfig, ReplicaEvent, ReplicaJob,
+};
 use trackmesh_types::{Cycle, Instant, NodeId, Picture, ReplicaState, ReplicaStatus};
 use trackmesh_wire::generate_sample_picture;
 
@@ -59,7 +61,11 @@ pub const RADIO: Network = Network {
 
 #[derive(Default)]
 pub struct Station {
-    pub disk: MemoryFileSystem,
+    pub drive: VirtualDrive,
+    /// Each with its end.
+    codec_jobs: VecDeque<(Instant, ReplicaJob)>,
+    /// The cycles and terms that the running disk job syncs.
+    pending_syncs: Arc<Mutex<Vec<(Cycle, u64)>>>,
     pub replica: Option<Replica>,
     pub reader: Option<ArchiveReader>,
     pub is_paused: bool,
@@ -69,8 +75,12 @@ pub struct Station {
     proposed_cycle: Option<Cycle>,
 }
 
-/// The stations that have synced each entry, by its cycle and term.
-type SyncLog = Arc<Mutex<BTreeMap<(Cycle, u64), BTreeSet<usize>>>>;
+impl Station {
+    fn get_next_deadline(&self) -> Instant {
+        let codec_end = self.codec_jobs.front().map_or(Instant::NEVER, |(end, _)| *end);
+        self.replica.as_ref().unwrap().next_deadline().min(self.drive.get_job_end()).min(codec_end)
+    }
+}
 
 pub struct Cluster {
     pub now: Instant,
@@ -90,7 +100,10 @@ pub struct Cluster {
     pub pending_reads: BTreeMap<u64, Option<Cycle>>,
     /// Cleared by tests that leave the fault budget.
     pub checks_promises: bool,
-    syncs: SyncLog,
+    /// The time that a codec job takes.
+    pub codec_duration: Duration,
+    /// The stations that have synced each entry, by its cycle and term.
+    syncs: BTreeMap<(Cycle, u64), BTreeSet<usize>>,
     in_flight: BTreeMap<(Instant, u64), (usize, usize, Vec<u8>)>,
     next_proposal_at: Instant,
     sequence: u64,
@@ -112,7 +125,8 @@ impl Cluster {
             saved: BTreeMap::new(),
             pending_reads: BTreeMap::new(),
             checks_promises: true,
-            syncs: SyncLog::default(),
+            codec_duration: Duration::ZERO,
+            syncs: BTreeMap::new(),
             in_flight: BTreeMap::new(),
             next_proposal_at: Instant(0),
             sequence: 0,
@@ -130,21 +144,23 @@ impl Cluster {
     pub fn create_station(&mut self, index: usize) {
         self.start_replica(
             index,
-            Archive::create(Arc::new(self.stations[index].disk.clone())).unwrap(),
+            Archive::create(Arc::new(self.stations[index].drive.file_system.clone())).unwrap(),
         );
     }
 
     pub fn restart_station(&mut self, index: usize) {
         self.start_replica(
             index,
-            Archive::open(Arc::new(self.stations[index].disk.clone())).unwrap(),
+            Archive::open(Arc::new(self.stations[index].drive.file_system.clone())).unwrap(),
         );
     }
 
     fn start_replica(&mut self, index: usize, mut archive: Archive) {
-        let syncs = Arc::clone(&self.syncs);
+        let station = &mut self.stations[index];
+        *station = Station { drive: std::mem::take(&mut station.drive), ..Station::default() };
+        let syncs = Arc::clone(&station.pending_syncs);
         archive.set_sync_observer(Box::new(move |synced| {
-            syncs.lock().unwrap().entry((synced.cycle, synced.term)).or_default().insert(index);
+            syncs.lock().unwrap().push((synced.cycle, synced.term));
         }));
         let config = ReplicaConfig {
             id: NodeId(index as u16),
@@ -152,18 +168,14 @@ impl Cluster {
             seed: self.rng.random(),
             link_rate_bit_s: self.network.rate_bit_s,
         };
-        self.stations[index] = Station {
-            disk: self.stations[index].disk.clone(),
-            reader: Some(archive.create_reader()),
-            replica: Some(Replica::new(config, Box::new(archive), self.now)),
-            ..Station::default()
-        };
+        station.reader = Some(archive.create_reader());
+        station.replica = Some(Replica::new(config, Box::new(archive), self.now));
     }
 
     pub fn kill_station(&mut self, index: usize) {
         let station = &mut self.stations[index];
         (station.replica, station.is_paused) = (None, false);
-        station.disk.lose_power(Some(self.rng.random()));
+        station.drive.lose_power(self.now, Some(self.rng.random()));
     }
 
     pub fn isolate_station(&mut self, index: usize) {
@@ -269,7 +281,7 @@ impl Cluster {
     /// Returns false if no event is due by `limit`.
     fn run_next_event(&mut self, limit: Instant) -> bool {
         let timers =
-            self.list_running().into_iter().map(|i| (self.get_replica(i).next_deadline(), i));
+            self.list_running().into_iter().map(|i| (self.stations[i].get_next_deadline(), i));
         let (timer_at, timer_index) = timers.min().unwrap_or((Instant::NEVER, 0));
         let arrival_at = self.in_flight.keys().next().map_or(Instant::NEVER, |&(time, _)| time);
         let time = timer_at.min(arrival_at).min(self.next_proposal_at);
@@ -327,12 +339,28 @@ impl Cluster {
     }
 
     fn drain_events(&mut self, index: usize) {
-        for is_flushed in [false, true] {
+        loop {
             while let Some(event) = self.stations[index].replica.as_mut().unwrap().poll_event() {
                 self.handle_event(index, event);
             }
-            if !is_flushed {
-                self.stations[index].replica.as_mut().unwrap().flush_storage(self.now);
+            let Station { replica, drive, codec_jobs, pending_syncs, .. } =
+                &mut self.stations[index];
+            let replica = replica.as_mut().unwrap();
+            while let Some(job) = replica.poll_job(self.now) {
+                match job.get_kind() {
+                    JobKind::Disk => drive.start_job(self.now, job),
+                    JobKind::Codec => codec_jobs.push_back((self.now + self.codec_duration, job)),
+                }
+            }
+            if let Some(job) = drive.take_finished_job(self.now) {
+                for key in pending_syncs.lock().unwrap().drain(..) {
+                    self.syncs.entry(key).or_default().insert(index);
+                }
+                replica.finish_job(self.now, job);
+            } else if let Some((_, job)) = codec_jobs.pop_front_if(|(end, _)| *end <= self.now) {
+                replica.finish_job(self.now, job.run());
+            } else {
+                return;
             }
         }
     }
@@ -345,8 +373,8 @@ impl Cluster {
                 assert!(previous < Some(picture.cycle));
                 let cycle = picture.cycle;
                 let (_, first) = self.saved.entry(cycle).or_insert((self.now, picture.clone()));
-                let syncs = self.syncs.lock().unwrap();
-                let holders = syncs.range((cycle, 0)..=(cycle, u64::MAX)).map(|(_, set)| set.len());
+                let holders =
+                    self.syncs.range((cycle, 0)..=(cycle, u64::MAX)).map(|(_, set)| set.len());
                 if self.checks_promises {
                     assert!(*first == picture, "two pictures were saved for cycle {cycle}");
                     assert!(holders.max() > Some(self.members.len() / 2), "{cycle} is not synced");

@@ -60,12 +60,13 @@ fn a_slow_radio_keeps_its_leader_and_sends_each_entry_about_once() {
     let (term, saved_count) = (cluster.get_replica(leader).get_term(), cluster.saved.len());
     let count_sent_bytes = |c: &Cluster| c.stations.iter().map(|s| s.sent_bytes).sum::<usize>();
     let (sent_bytes, stored_bytes) =
-        (count_sent_bytes(&cluster), cluster.stations[leader].disk.count_bytes());
+        (count_sent_bytes(&cluster), cluster.stations[leader].drive.file_system.count_bytes());
     let lacks_majority = |c: &Cluster| ALL.iter().any(|&i| !c.get_replica(i).has_majority(c.now));
     assert_eq!(cluster.run_until(seconds(30), lacks_majority), None);
     assert_eq!(cluster.get_replica(leader).get_term(), term);
     assert!(cluster.saved.len() >= saved_count + 28);
-    let entry_bytes = (cluster.stations[leader].disk.count_bytes() - stored_bytes) as usize;
+    let entry_bytes =
+        (cluster.stations[leader].drive.file_system.count_bytes() - stored_bytes) as usize;
     let copy_count = (count_sent_bytes(&cluster) - sent_bytes) as f64 / entry_bytes as f64;
     assert!(copy_count < 4.0 * 1.3, "{copy_count} copies for 4 followers");
 
@@ -124,13 +125,15 @@ fn a_replica_with_any_disk_votes_within_200_ms_and_refills_its_history() {
         let mut cluster = Cluster::new(3, BACKBONE, 1);
         cluster.run_for(seconds(100));
         let index = cluster.find_leader().unwrap();
-        let old_disk = cluster.stations[index].disk.copy_disk();
+        let old_disk = cluster.stations[index].drive.file_system.copy_disk();
         cluster.run_for(seconds(100));
         cluster.kill_station(index);
         match disk_state {
-            "empty" => cluster.stations[index].disk = MemoryFileSystem::new(),
-            "old" => cluster.stations[index].disk = old_disk,
-            "corrupt" => (0..8).for_each(|seed| cluster.stations[index].disk.corrupt_byte(seed)),
+            "empty" => cluster.stations[index].drive.file_system = MemoryFileSystem::new(),
+            "old" => cluster.stations[index].drive.file_system = old_disk,
+            "corrupt" => {
+                (0..8).for_each(|seed| cluster.stations[index].drive.file_system.corrupt_byte(seed))
+            }
             _ => {}
         }
         cluster.run_for(seconds(30));
@@ -168,7 +171,7 @@ fn a_wiped_replica_does_not_elect_a_stale_one() {
     cluster.isolate_station(stale);
     cluster.run_for(seconds(3));
     [leader, wiped].into_iter().for_each(|index| cluster.kill_station(index));
-    cluster.stations[wiped].disk = MemoryFileSystem::new();
+    cluster.stations[wiped].drive.file_system = MemoryFileSystem::new();
     cluster.restart_station(wiped);
     cluster.cuts.clear();
     assert_eq!(cluster.run_until(seconds(10), |cluster| cluster.find_leader().is_some()), None);
@@ -206,12 +209,12 @@ fn full_disks_on_a_majority_stop_saving_until_they_have_space() {
     let followers = cluster.list_followers();
     let full = [cluster.find_leader().unwrap(), followers[0], followers[1]];
     cluster.run_for(millis(500));
-    full.iter().for_each(|&index| cluster.stations[index].disk.set_full(true));
+    full.iter().for_each(|&index| cluster.stations[index].drive.file_system.set_full(true));
     let saved_count = cluster.saved.len();
     cluster.run_for(seconds(10));
     assert_eq!((cluster.saved.len(), cluster.find_leader()), (saved_count, None));
     assert!(cluster.get_status(full[0]).waiting_for.unwrap().contains("disk"));
-    full.iter().for_each(|&index| cluster.stations[index].disk.set_full(false));
+    full.iter().for_each(|&index| cluster.stations[index].drive.file_system.set_full(false));
     assert!(cluster.run_until(millis(500), |cluster| cluster.find_leader().is_some()).is_some());
     cluster.expect_convergence(&ALL, seconds(3));
 }
@@ -220,7 +223,7 @@ fn full_disks_on_a_majority_stop_saving_until_they_have_space() {
 fn a_leader_with_a_full_disk_steps_down() {
     let mut cluster = Cluster::new(3, BACKBONE, 1);
     let leader = cluster.find_leader().unwrap();
-    cluster.stations[leader].disk.set_full(true);
+    cluster.stations[leader].drive.file_system.set_full(true);
     (0..5).for_each(|_| cluster.expect_progress(millis(1400)));
     assert_ne!(cluster.find_leader(), Some(leader));
 }
@@ -228,13 +231,13 @@ fn a_leader_with_a_full_disk_steps_down() {
 #[test]
 fn a_full_disk_on_a_minority_does_not_block_the_comparison_of_logs() {
     let mut cluster = Cluster::new(5, BACKBONE, 1);
-    cluster.stations[0].disk.set_full(true);
+    cluster.stations[0].drive.file_system.set_full(true);
     cluster.run_for(seconds(3));
     (1..4).for_each(|index| cluster.kill_station(index));
     (1..4).for_each(|index| cluster.restart_station(index));
     cluster.run_for(millis(100));
     cluster.expect_progress(seconds(2));
-    cluster.stations[0].disk.set_full(false);
+    cluster.stations[0].drive.file_system.set_full(false);
     cluster.expect_convergence(&ALL, seconds(3));
 }
 

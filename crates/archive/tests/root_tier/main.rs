@@ -5,3 +5,4 @@ mod cluster;
 mod faults;
 mod random_faults;
 mod retention;
+mod slow_disks;

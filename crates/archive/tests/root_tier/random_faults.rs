@@ -36,6 +36,7 @@ impl FaultInjector {
         cluster.checks_promises = mutation_share == 0.0;
         // With 500 tracks, entries on the radio are long enough to be relayed.
         cluster.track_count = if cluster.cycle_length == seconds(1) { 500 } else { 3 };
+        cluster.codec_duration = millis(*[0, 2, 15].choose(&mut rng).unwrap());
         (0..station_count).for_each(|index| cluster.create_station(index));
         Self { cluster, rng, old_disks: vec![Vec::new(); station_count], damaged: BTreeSet::new() }
     }
@@ -61,7 +62,7 @@ impl FaultInjector {
         let station_count = cluster.stations.len();
         let leader = cluster.find_leader().filter(|_| rng.random_bool(0.4));
         let index = leader.unwrap_or_else(|| rng.random_range(0..station_count));
-        match rng.random_range(0..16) {
+        match rng.random_range(0..20) {
             0 => cluster.kill_station(index),
             1..=3 => {
                 cluster.kill_station(index);
@@ -74,11 +75,17 @@ impl FaultInjector {
                 (0..station_count).for_each(|index| self.cluster.restart_station(index));
             }
             5 => cluster.stations[index].is_paused = true,
-            6 => cluster.stations[index].disk.set_full(true),
+            6 => cluster.stations[index].drive.file_system.set_full(true),
             7 => cluster.isolate_station(index),
             8 => cluster.cuts.extend((0..station_count).map(|other| (index, other))),
             9 => drop(cluster.cuts.insert((rng.random_range(0..station_count), index))),
-            10 | 11 => self.old_disks[index].push(cluster.stations[index].disk.copy_disk()),
+            10 | 11 => {
+                self.old_disks[index].push(cluster.stations[index].drive.file_system.copy_disk())
+            }
+            12..=14 => {
+                let sync_delay = millis(*[2, 40, 400, 3000].choose(rng).unwrap());
+                cluster.stations[index].drive.file_system.set_sync_delay(sync_delay);
+            }
             _ => self.heal_faults(),
         }
     }
@@ -88,7 +95,7 @@ impl FaultInjector {
         if other_count >= self.cluster.stations.len() / 2 {
             return;
         }
-        let disk = &mut self.cluster.stations[index].disk;
+        let disk = &mut self.cluster.stations[index].drive.file_system;
         match (self.rng.random_range(0..4), self.old_disks[index].choose(&mut self.rng)) {
             (0, _) => *disk = MemoryFileSystem::new(),
             (1, Some(old_disk)) => *disk = old_disk.copy_disk(),
@@ -102,7 +109,11 @@ impl FaultInjector {
         self.cluster.cuts.clear();
         for index in 0..self.cluster.stations.len() {
             self.cluster.stations[index].is_paused = false;
-            self.cluster.stations[index].disk.set_full(false);
+            self.cluster.stations[index].drive.file_system.set_full(false);
+            self.cluster.stations[index]
+                .drive
+                .file_system
+                .set_sync_delay(millis(self.rng.random_range(0..3)));
             if self.cluster.stations[index].replica.is_none() {
                 self.cluster.restart_station(index);
             }

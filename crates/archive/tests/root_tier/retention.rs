@@ -29,7 +29,7 @@ fn get_oldest_cycle(cluster: &Cluster, index: usize) -> Option<Cycle> {
 }
 
 fn fill_disks(cluster: &mut Cluster, indexes: &[usize]) {
-    for disk in indexes.iter().map(|&index| &cluster.stations[index].disk) {
+    for disk in indexes.iter().map(|&index| &cluster.stations[index].drive.file_system) {
         disk.set_capacity(disk.count_bytes());
     }
     cluster.run_for(seconds(5));
@@ -75,7 +75,8 @@ fn an_expiry_that_a_wrong_clock_left_in_the_archive_deletes_nothing() {
     set_retention(&mut cluster, 0, Some(400));
     cluster.run_for(seconds(200));
     cluster.kill_station(0);
-    let mut archive = Archive::open(Arc::new(cluster.stations[0].disk.clone())).unwrap();
+    let mut archive =
+        Archive::open(Arc::new(cluster.stations[0].drive.file_system.clone())).unwrap();
     let StoredLog { term, entries, .. } = archive.take_log();
     let position = LogPosition { term, index: entries[entries.len() - 1].position.index + 1 };
     let payload = Payload::Expiry(cluster.first_cycle + YEAR_S);
@@ -125,7 +126,7 @@ fn a_pending_limit_outlasts_a_restart_and_is_saved_once_there_is_space() {
     set_retention(&mut cluster, 0, Some(5000));
     cluster.run_for(seconds(1));
     restart_stations(&mut cluster, &[0, 1, 2]);
-    cluster.stations.iter().for_each(|station| station.disk.set_capacity(u64::MAX));
+    cluster.stations.iter().for_each(|station| station.drive.file_system.set_capacity(u64::MAX));
     expect_history(&mut cluster, &[0, 1, 2], 5000);
     let status = send_request(&mut cluster, 2, AdminRequest::GetStatus);
     assert_eq!((status.retention_cycles, status.is_retention_pending), (Some(5000), false));
@@ -139,7 +140,7 @@ fn a_pending_limit_does_not_undo_a_later_one() {
     set_retention(&mut cluster, 0, Some(5000));
     cluster.run_for(seconds(1));
     cluster.cuts.extend([(0, 1), (0, 2), (1, 0), (2, 0)]);
-    cluster.stations.iter().for_each(|station| station.disk.set_capacity(u64::MAX));
+    cluster.stations.iter().for_each(|station| station.drive.file_system.set_capacity(u64::MAX));
     cluster.run_for(seconds(10));
     set_retention(&mut cluster, 1, None);
     cluster.run_for(seconds(30));
@@ -154,7 +155,7 @@ fn a_pending_limit_does_not_undo_a_later_one() {
 fn the_status_forecasts_a_full_disk_unless_the_limit_prevents_it() {
     let mut cluster = Cluster::new(1, BACKBONE, 1);
     cluster.run_for(seconds(120));
-    let disk = &cluster.stations[0].disk;
+    let disk = &cluster.stations[0].drive.file_system;
     disk.set_capacity(disk.count_bytes() / 120 * 86_400 * 5);
     for (retention_days, is_filling) in [(None, true), (Some(6), true), (Some(4), false)] {
         set_retention(&mut cluster, 0, retention_days.map(|days| days * 86_400));

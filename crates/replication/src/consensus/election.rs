@@ -31,7 +31,11 @@ impl Consensus {
     /// Advances Raft's timers. The election timeouts of the followers differ by `round_trip_ticks`,
     /// in place of the library's unseeded random ones, so that runs repeat and votes rarely split.
     pub fn tick_timers(&mut self, round_trip_ticks: usize) {
+        let may_campaign = self.is_term_covered(self.node.raft.term + 1);
         let raft = &mut self.node.raft;
+        if !may_campaign && raft.state != StateRole::Leader {
+            raft.election_elapsed = raft.election_elapsed.min(LEASE_TICKS - 1);
+        }
         let voters = get_membership(raft).voters;
         let rank =
             voters.iter().filter(|voter| voter.0 < raft.id && voter.0 != raft.leader_id).count();

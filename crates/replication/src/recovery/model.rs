@@ -47,6 +47,8 @@ enum Role {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Node {
     incarnation: u8,
+    /// Up to `MAX_UNSYNCED_TERM_COUNT` above that of `disk`.
+    term: u8,
     disk: Disk,
     has_voted: bool,
     role: Role,
@@ -71,7 +73,7 @@ impl Node {
         let last_term = self.disk.log.last().map_or(0, |entry| entry.term);
         Standing {
             incarnation: Incarnation((index as u64) << 48 | u64::from(self.incarnation)),
-            term: self.disk.term.into(),
+            term: self.term.into(),
             position: LogPosition { term: last_term.into(), index: self.disk.log.len() as u64 },
             is_voter: self
                 .get_configuration()
@@ -85,11 +87,13 @@ impl Node {
     }
 
     fn enter_term(&mut self, term: u8) {
-        (self.disk.term, self.has_voted, self.role) = (term, false, Role::Follower);
+        self.disk.term = self.disk.term.max(term.saturating_sub(MAX_UNSYNCED_TERM_COUNT as u8));
+        (self.term, self.has_voted, self.role) = (term, false, Role::Follower);
     }
 
     fn append_entry(&mut self, index: usize, configuration: Option<Configuration>) {
-        let (term, author) = (self.disk.term, (index as u8, self.incarnation));
+        let (term, author) = (self.term, (index as u8, self.incarnation));
+        self.disk.term = term;
         self.disk.log.push(ModelEntry { term, author, configuration });
     }
 }
@@ -138,10 +142,19 @@ struct RecoveryModel {
 }
 
 impl RecoveryModel {
+    /// The terms that one recovery skips do not count towards `max_term`.
+    fn get_term_limit(&self) -> u8 {
+        self.max_term + MAX_UNSYNCED_TERM_COUNT as u8
+    }
+
     /// Returns `None` if `action` is not enabled.
     fn apply_action(&self, state: &mut State, action: Action) -> Option<()> {
         match action {
-            Action::Campaign(index) => start_campaign(&mut state.nodes[index], index),
+            Action::Campaign(index) => {
+                let node = &mut state.nodes[index];
+                (node.term < self.max_term || node.incarnation > 0).then_some(())?;
+                start_campaign(node, index)
+            }
             Action::Vote(voter, candidate) => cast_vote(&mut state.nodes, voter, candidate),
             Action::Win(index) => win_election(&mut state.nodes[index], index),
             Action::Replicate(follower, leader) => {
@@ -175,7 +188,7 @@ impl RecoveryModel {
         } else {
             (node.incarnation, node.has_voted) = (node.incarnation + 1, false);
         }
-        (node.disk, node.role) = (disk, Role::Follower);
+        (node.term, node.disk, node.role) = (disk.term, disk, Role::Follower);
         state.restart_count += 1;
         if state.restart_count == self.max_restart_count {
             state.old_disk = Disk::default();
@@ -190,7 +203,7 @@ impl RecoveryModel {
         let round =
             Round::plan(RecoveryMode::Unanimous, members, &standings[index], &standings).ok()?;
         matches!(nodes[index].role, Role::Follower).then_some(())?;
-        (round.proposal.round.term <= self.max_term.into()).then_some(())?;
+        (round.proposal.round.term <= self.get_term_limit().into()).then_some(())?;
         nodes[index].role = Role::Coordinator(round);
         Some(())
     }
@@ -198,7 +211,7 @@ impl RecoveryModel {
 
 fn start_campaign(node: &mut Node, index: usize) -> Option<()> {
     node.get_standing(index).is_voter.then_some(())?;
-    node.enter_term(node.disk.term + 1);
+    node.enter_term(node.term + 1);
     let votes = std::array::from_fn(|voter| (voter == index).then_some(node.incarnation));
     (node.has_voted, node.role) = (true, Role::Candidate(votes));
     Some(())
@@ -212,7 +225,7 @@ fn cast_vote(nodes: &mut [Node; 3], voter_index: usize, candidate_index: usize) 
     let Role::Candidate(votes) = &mut candidate.role else { return None };
     let is_free = own.term < other.term || (own.term == other.term && !voter.has_voted);
     (is_addressed && is_free && own.position <= other.position).then_some(())?;
-    voter.enter_term(candidate.disk.term);
+    voter.enter_term(candidate.term);
     (voter.has_voted, votes[voter_index]) = (true, Some(voter.incarnation));
     Some(())
 }
@@ -228,7 +241,8 @@ fn win_election(node: &mut Node, index: usize) -> Option<()> {
 fn replicate_log(nodes: &mut [Node; 3], follower_index: usize, leader_index: usize) -> Option<()> {
     let [follower, leader] = nodes.get_disjoint_mut([follower_index, leader_index]).ok()?;
     let Role::Leader(acknowledgements, _) = &mut leader.role else { return None };
-    (follower.disk.term <= leader.disk.term).then_some(())?;
+    (follower.term <= leader.term).then_some(())?;
+    follower.term = leader.term;
     acknowledgements[follower_index] = Some((follower.incarnation, leader.disk.log.len() as u8));
     (follower.disk, follower.has_voted, follower.role) =
         (leader.disk.clone(), true, Role::Follower);
@@ -265,6 +279,7 @@ fn change_voters(node: &mut Node, index: usize) -> Option<()> {
 fn accept_proposal(node: &mut Node, proposal: &Proposal) {
     node.incarnation += 1;
     node.enter_term(proposal.round.term as u8);
+    node.disk.term = node.term;
 }
 
 fn make_promise(nodes: &mut [Node; 3], index: usize, coordinator_index: usize) -> Option<()> {
@@ -319,7 +334,7 @@ impl Model for RecoveryModel {
 
     fn within_boundary(&self, state: &State) -> bool {
         let is_bounded = |node: &Node| {
-            node.disk.term <= self.max_term && node.disk.log.len() <= self.max_log_length
+            node.term <= self.get_term_limit() && node.disk.log.len() <= self.max_log_length
         };
         state.restart_count <= self.max_restart_count && state.nodes.iter().all(is_bounded)
     }

@@ -3,12 +3,15 @@
 use raft::{StateRole, eraftpb::MessageType};
 use trackmesh_types::{Instant, NodeId};
 
-use super::{Replica, advance_nonce};
+use super::Replica;
 use crate::{
     Incarnation, MAX_MEMBER_COUNT,
+    applied::AppliedState,
+    codec::CodecTask,
+    disk::Task,
     message::{Body, Envelope, MAX_COUNTER, RaftMessage},
     peers::Status,
-    recovery::{Proposal, get_epoch},
+    recovery::get_epoch,
     refill::MAX_CHUNK_BYTES,
     topology::Hop,
 };
@@ -21,22 +24,27 @@ impl Replica {
             return;
         }
         match body {
-            Body::Raft(message) => self.handle_raft_message(now, sender, *message),
+            Body::Raft(message) => self.handle_raft_message(now, sender, *message, None),
             Body::Relayed { leader, hops, message } => {
                 self.handle_relayed(now, leader, hops, message)
             }
             Body::Commit(position) => self.consensus.learn_commit(position),
+            Body::Receipt { term, index } => self.handle_receipt(sender, term, index),
             Body::Status(status) => self.handle_status(now, sender, status),
             Body::Proposal(proposal) => self.handle_proposal(now, from, &proposal),
             Body::HistoryRequest { gap, max_bytes } => {
-                let chunk = self.storage.read_history(gap, max_bytes.min(MAX_CHUNK_BYTES) as usize);
-                let (term, chunk) = (self.get_term(), chunk.map(Box::new));
-                self.send_body(from, Body::HistoryResponse { term, chunk });
+                let max_bytes = max_bytes.min(MAX_CHUNK_BYTES) as usize;
+                self.disk.push_task(Task::ReadHistory { requester: from, gap, max_bytes });
             }
             Body::HistoryResponse { term, chunk } => {
-                let chunk = chunk.filter(|_| get_epoch(term) == get_epoch(self.get_term()));
-                let storage = self.storage.as_mut();
-                self.refill.handle_response(now, storage, chunk.as_deref(), bytes.len());
+                let byte_count = bytes.len();
+                match chunk.filter(|_| get_epoch(term) == get_epoch(self.get_term())) {
+                    Some(chunk) => {
+                        self.refill.wait_for_disk();
+                        self.disk.push_task(Task::WriteHistory { chunk, byte_count });
+                    }
+                    None => self.refill.finish_request(now, false, byte_count),
+                }
             }
             Body::Command(command) => self.execute_command(now, &command),
             Body::PendingRetention(cycle_count) => self.accept_pending_retention(cycle_count),
@@ -61,10 +69,17 @@ impl Replica {
         }
         message.receiver = hops.remove(index).receiver;
         self.relay_message(leader, &hops, &message);
-        self.handle_raft_message(now, leader, *message);
+        self.handle_raft_message(now, leader, *message, None);
     }
 
-    fn handle_raft_message(&mut self, now: Instant, sender: Incarnation, message: RaftMessage) {
+    /// A snapshot comes here twice, the second time with the `state` that its checkpoint holds.
+    pub(super) fn handle_raft_message(
+        &mut self,
+        now: Instant,
+        sender: Incarnation,
+        message: RaftMessage,
+        state: Option<AppliedState>,
+    ) {
         let standing = self.get_standing();
         if message.receiver != standing.incarnation
             || !standing.can_write
@@ -74,8 +89,15 @@ impl Replica {
         }
         let raft = &self.consensus.node.raft;
         let Some(converted) = message.to_raft(sender, raft.raft_log.last_index()) else { return };
-        // Like a tick, this starts an election, which needs the log on the disk.
-        if converted.msg_type == MessageType::MsgTimeoutNow && self.consensus.has_writes() {
+        if converted.msg_type == MessageType::MsgTimeoutNow
+            && !self.consensus.is_term_covered(message.term + 1)
+        {
+            return;
+        }
+        if converted.msg_type == MessageType::MsgSnapshot && state.is_none() {
+            if !std::mem::replace(&mut self.is_restoring, true) {
+                self.consensus.codec_tasks.push_back(CodecTask::Restore { sender, message });
+            }
             return;
         }
         if converted.msg_type == MessageType::MsgReadIndex {
@@ -91,11 +113,22 @@ impl Replica {
             self.last_read_contexts.insert(sender.get_node(), context.clone());
         }
         self.transfers.record_received(now, &converted);
-        self.consensus.step_message(converted, message.checkpoint);
+        self.consensus.step_message(converted, message.checkpoint.zip(state));
+    }
+
+    fn handle_receipt(&mut self, sender: Incarnation, term: u64, index: u64) {
+        let raft = &self.consensus.node.raft;
+        if raft.state == StateRole::Leader
+            && raft.term == term
+            && index <= raft.raft_log.last_index()
+        {
+            self.transfers.record_receipt(sender.0, index);
+            self.consensus.handle_receipt(sender, index);
+        }
     }
 
     fn handle_status(&mut self, now: Instant, sender: Incarnation, status: Status) {
-        let Status { standing, promise, majority_age, deletion_limit, .. } = status;
+        let Status { standing, promise, majority_age, deletion_limit, is_term_synced, .. } = status;
         if standing.incarnation != sender || standing.term >= MAX_COUNTER {
             return;
         }
@@ -121,45 +154,8 @@ impl Replica {
             let confirmed_at = self.peers.get_peer(node).and_then(|peer| peer.confirmed_at);
             self.majority_at = self.majority_at.max(leader_majority_at.min(confirmed_at));
         }
-        if let Some((round, _)) = &mut self.recovery.round
-            && promise == Some(round.proposal.round)
-        {
-            round.record_promise(standing);
-            self.complete_round(now);
-        }
-    }
-
-    fn handle_proposal(&mut self, now: Instant, from: NodeId, proposal: &Proposal) {
-        self.flush_storage(now);
-        if proposal.is_acceptable_to(&self.get_standing()) {
-            self.make_promise(now, proposal);
-            self.send_status(now, from);
-        }
-    }
-
-    /// Becomes a new incarnation in the proposed term, and tries to store that term.
-    fn make_promise(&mut self, now: Instant, proposal: &Proposal) {
-        self.nonce = advance_nonce(self.nonce);
-        let node = self.consensus.get_incarnation().get_node();
-        self.consensus.restart_as(Incarnation::from_nonce(node, self.nonce), proposal.round.term);
-        (self.recovery.promise, self.recovery.round) = (Some(proposal.round), None);
-        self.attempt_writes(now);
-    }
-
-    /// Leads the term of the own round, if all others have promised it.
-    pub(super) fn complete_round(&mut self, now: Instant) {
-        self.flush_storage(now);
-        let standing = self.get_standing();
-        let Some((round, _)) =
-            self.recovery.round.take_if(|(round, _)| round.is_complete(&standing))
-        else {
-            return;
-        };
-        self.make_promise(now, &round.proposal);
-        if self.is_running() {
-            let membership = round.create_membership(self.consensus.get_incarnation());
-            self.consensus.lead_recovered_term(membership);
-            self.deadlines.status = now;
+        if let Some(round) = promise {
+            self.handle_promise(now, round, standing, is_term_synced);
         }
     }
 }

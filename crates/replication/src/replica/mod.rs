@@ -1,27 +1,31 @@
 //! One root replica as a state machine without network I/O or clock.
 
 mod incoming;
+mod jobs;
 mod operation;
 mod outgoing;
 mod retention;
+mod rounds;
 mod timers;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
+use raft::StateRole;
 use trackmesh_types::{Cycle, Instant, NodeId, Picture};
 
-use self::retention::RetentionState;
+use self::{retention::RetentionState, rounds::RecoveryState};
 use crate::{
-    Incarnation, NotReady, Storage, StorageOrigin,
+    Incarnation, MAX_MEMBER_COUNT, NotReady, Storage, StorageOrigin,
     consensus::Consensus,
+    disk::Disk,
     peers::{MIN_TICK, Peers},
     reads::Reads,
-    recovery::{Obstacle, Round, RoundId, Standing},
+    recovery::Standing,
     refill::Refill,
     transfers::Transfers,
 };
@@ -30,8 +34,6 @@ use crate::{
 const CHECKPOINT_INTERVAL: u64 = 60;
 /// A checkpoint follows its entry by this long, which puts it into the idle part of the cycle.
 const CHECKPOINT_DELAY: Duration = Duration::from_millis(300);
-/// The time that an answer may take before its request is repeated.
-const RETRY_TICKS: u32 = 5;
 const BACKLOG_THRESHOLD: Duration = Duration::from_millis(700);
 const MIN_MAJORITY_GRACE: Duration = Duration::from_millis(1000);
 const MAX_MAJORITY_GRACE: Duration = Duration::from_millis(1600);
@@ -58,14 +60,20 @@ pub enum ReplicaEvent {
     ReadReady { request_id: u64 },
 }
 
-/// After each call that takes `now`: drain `poll_event`, send the messages, call `flush_storage`,
-/// and drain `poll_event` again. The leader's sync then overlaps the transfer to its followers.
+/// After each call that takes `now`, drain `poll_event` and `poll_job`.
 pub struct Replica {
-    storage: Box<dyn Storage + Send>,
+    disk: Disk,
     is_initialized: bool,
     /// Set while writes fail. The replica then ignores Raft, as if it were paused.
     write_error: Option<String>,
+    /// Set while a disk job has writes of the log.
+    write_started_at: Option<Instant>,
+    is_disk_slow: bool,
     consensus: Consensus,
+    /// The Raft IDs for which a checkpoint is being encoded.
+    checkpoint_receivers: BTreeSet<u64>,
+    /// A checkpoint from the leader is being decoded.
+    is_restoring: bool,
     /// The source of the nonces of incarnations.
     nonce: u64,
     peers: Peers,
@@ -75,6 +83,8 @@ pub struct Replica {
     last_read_contexts: BTreeMap<NodeId, Bytes>,
     /// The requests of the present election.
     vote_requests: Vec<raft::eraftpb::Message>,
+    /// The ticks since they were sent.
+    vote_request_age: usize,
     refill: Refill,
     retention: RetentionState,
     recovery: RecoveryState,
@@ -95,20 +105,9 @@ pub struct Replica {
     events: VecDeque<ReplicaEvent>,
 }
 
-#[derive(Default)]
-struct RecoveryState {
-    /// The round that this replica coordinates, and when it expires.
-    round: Option<(Round, Instant)>,
-    promise: Option<RoundId>,
-    /// Since when this replica could have started a round.
-    possible_since: Option<Instant>,
-    obstacle: Option<Obstacle>,
-}
-
 struct Deadlines {
     tick: Instant,
     status: Instant,
-    decode: Instant,
     checkpoint: Instant,
     write_retry: Instant,
 }
@@ -125,9 +124,14 @@ impl Replica {
         let link_rate_bit_s = config.link_rate_bit_s.max(1000.0);
         let never = Instant::NEVER;
         let mut replica = Self {
-            storage,
+            disk: Disk::new(storage),
             is_initialized: log.origin != StorageOrigin::Unmarked,
             write_error: None,
+            write_started_at: None,
+            is_disk_slow: false,
+            checkpoint_receivers: BTreeSet::new(),
+            is_restoring: false,
+            vote_request_age: 0,
             retention: RetentionState { pending: log.pending_retention, ..Default::default() },
             consensus: Consensus::new(incarnation, log, &members),
             nonce,
@@ -147,16 +151,15 @@ impl Replica {
             was_ready_leader: false,
             is_jammed: false,
             next_handover_at: now,
-            deadlines: Deadlines {
-                tick: now,
-                status: now,
-                decode: never,
-                checkpoint: never,
-                write_retry: never,
-            },
+            deadlines: Deadlines { tick: now, status: now, checkpoint: never, write_retry: never },
             events: VecDeque::new(),
         };
         replica.process_output(now);
+        // The node starts from the newest saved picture, so the replay of the log is no job.
+        while let Some(task) = replica.consensus.codec_tasks.pop_front() {
+            replica.finish_codec_job(now, task.run());
+            replica.process_output(now);
+        }
         replica
     }
 
@@ -182,14 +185,6 @@ impl Replica {
 
     pub fn poll_event(&mut self) -> Option<ReplicaEvent> {
         self.events.pop_front()
-    }
-
-    /// Performs the pending writes and syncs. Costs nothing if there are none.
-    pub fn flush_storage(&mut self, now: Instant) {
-        while self.consensus.has_writes() && self.write_error.is_none() {
-            self.attempt_writes(now);
-            self.process_output(now);
-        }
     }
 
     /// Returns whether this replica leads and has applied every entry of earlier leaders.
@@ -239,7 +234,9 @@ impl Replica {
     }
 
     fn is_running(&self) -> bool {
-        self.write_error.is_none() && self.consensus.decode_error.is_none()
+        self.write_error.is_none()
+            && !self.consensus.writes.is_full()
+            && self.consensus.decode_error.is_none()
     }
 
     fn is_backlogged(&self, now: Instant) -> bool {
@@ -254,46 +251,35 @@ impl Replica {
     }
 
     fn get_standing(&self) -> Standing {
+        let position = self.consensus.get_recovery_position();
         Standing {
             incarnation: self.consensus.get_incarnation(),
             term: self.get_term(),
-            position: self.consensus.stored_position,
+            position,
             is_voter: self.consensus.is_voter(),
             knows_leader: self.get_leader().is_some(),
             can_write: self.is_running(),
-            is_blank: !self.is_initialized && self.consensus.stored_position.index == 0,
+            is_blank: !self.is_initialized && position.index == 0,
         }
     }
 
-    fn attempt_writes(&mut self, now: Instant) {
-        let checkpoint_index = self.consensus.checkpoint_index;
-        let result = self.consensus.flush_writes(self.storage.as_mut());
-        if self.consensus.checkpoint_index != checkpoint_index {
-            self.refill.recheck_history(now);
-        }
-        if result.is_err() != self.write_error.is_some() {
-            self.deadlines.status = now;
-        }
-        self.write_error = result.err().map(|error| error.to_string());
-        if self.write_error.is_some() {
-            self.consensus.step_down();
-            self.deadlines.write_retry = now + self.peers.tick * RETRY_TICKS;
-        } else if !self.is_leader() {
-            // Not `now`, so that the driver sends the acknowledgement first.
-            self.deadlines.decode = now + Duration::from_micros(1);
-        }
+    /// The replicas take turns, because a checkpoint keeps a slow disk busy for several syncs.
+    fn is_checkpoint_due(&self) -> bool {
+        let Consensus { applied, checkpoint_index, .. } = &self.consensus;
+        let own = self.consensus.get_incarnation().get_node();
+        let rank = applied.group.membership.voters.partition_point(|voter| voter.get_node() < own);
+        let offset = rank as u64 * CHECKPOINT_INTERVAL / MAX_MEMBER_COUNT as u64;
+        (applied.position.index + offset) / CHECKPOINT_INTERVAL
+            > (checkpoint_index + offset) / CHECKPOINT_INTERVAL
     }
 
     /// Turns the output of Raft into events. Must follow every input to `consensus`.
     fn process_output(&mut self, now: Instant) {
-        if !self.is_running() {
-            return;
-        }
-        let applied_index = self.consensus.applied.position.index;
         self.consensus.process_ready();
-        self.process_reads(now);
-        if self.consensus.applied.position.index != applied_index {
-            self.storage.mark_committed(self.consensus.applied.position.index);
+        if self.is_running() {
+            self.process_reads(now);
+        } else if self.consensus.node.raft.state != StateRole::Follower {
+            self.consensus.step_down();
         }
         let output = std::mem::take(&mut self.consensus.output);
         self.send_raft_messages(now, output.messages);
@@ -301,8 +287,7 @@ impl Replica {
         if self.consensus.is_voter() {
             self.announce_pictures(now, output.pictures);
         }
-        let entry_count = self.consensus.applied.position.index - self.consensus.checkpoint_index;
-        if entry_count >= CHECKPOINT_INTERVAL {
+        if self.is_checkpoint_due() {
             self.deadlines.checkpoint = self.deadlines.checkpoint.min(now + CHECKPOINT_DELAY);
         }
         if self.was_ready_leader != self.is_leader() {
@@ -337,7 +322,7 @@ impl Replica {
                     self.reads.finish_round(u64::from_be_bytes(round), state.index);
                 }
             }
-            let Some(round) = self.reads.start_round(now, self.peers.tick * RETRY_TICKS) else {
+            let Some(round) = self.reads.start_round(now, self.peers.get_retry_interval()) else {
                 return;
             };
             self.consensus.node.read_index([prefix, round.to_be_bytes()].concat());

@@ -40,11 +40,19 @@ impl Replica {
                 .picture
                 .as_ref()
                 .map(|picture| picture.cycle),
-            history_complete: knows_log && self.refill.is_complete(),
+            history_complete: knows_log
+                && self.refill.is_complete()
+                && self.count_unsynced_entries() == 0,
             waiting_for: self.describe_wait(),
             disk_full_in_days: (self.retention.time_until_full)
                 .map(|time| time.as_secs_f64() / SECONDS_PER_DAY),
         }
+    }
+
+    /// Returns the number of applied entries that are not on this replica's disk yet.
+    fn count_unsynced_entries(&self) -> u64 {
+        let synced_index = self.consensus.writes.get_synced_index();
+        self.consensus.applied.position.index.saturating_sub(synced_index)
     }
 
     fn describe_wait(&self) -> Option<String> {
@@ -54,6 +62,8 @@ impl Replica {
             Some(format!("an empty data directory, because entry {index} is invalid: {error}"))
         } else if let Some(error) = &self.write_error {
             Some(format!("the disk to accept writes: {error}"))
+        } else if self.consensus.writes.is_full() {
+            Some("the disk to finish its writes".to_owned())
         } else if !self.consensus.is_voter() || self.get_leader().is_none() {
             Some(match &self.recovery.obstacle {
                 Some(Obstacle::LeaderExists) if self.consensus.is_voter() => {
@@ -65,6 +75,8 @@ impl Replica {
         } else if !progress.gaps.is_empty() {
             let count: u64 = progress.gaps.iter().map(|gap| gap.last_index - gap.after_index).sum();
             Some(format!("{count} entries of history from the other replicas"))
+        } else if self.is_disk_slow {
+            Some("a slow disk, whose last write took over 500 ms".to_owned())
         } else {
             progress.is_checking.then(|| "the check of the archive's checksums".to_owned())
         }
@@ -117,7 +129,7 @@ impl Replica {
     }
 
     fn force_recovery(&mut self, now: Instant) -> Result<(), String> {
-        if self.recovery.round.is_some() {
+        if self.recovery.is_coordinating() {
             return Ok(());
         }
         match self.plan_round(now, RecoveryMode::Forced) {

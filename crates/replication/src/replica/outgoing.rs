@@ -8,9 +8,10 @@ use raft::{
 };
 use trackmesh_types::{Instant, NodeId};
 
-use super::{RETRY_TICKS, Replica, ReplicaEvent};
+use super::{Replica, ReplicaEvent};
 use crate::{
-    Incarnation, LogPosition,
+    Checkpoint, Incarnation, LogPosition,
+    codec::CodecTask,
     message::{Body, Envelope, RaftMessage},
     topology::Hop,
 };
@@ -43,6 +44,11 @@ impl Replica {
                     get_round(request) == get_round(message) && request.to != message.to
                 });
                 self.vote_requests.push(message.clone());
+                self.vote_request_age = 0;
+            }
+            if message.msg_type == MessageType::MsgSnapshot {
+                self.request_checkpoint(message);
+                continue;
             }
             if self.transfers.is_redundant(now, message) {
                 continue;
@@ -54,12 +60,12 @@ impl Replica {
             {
                 relayable.entry((message.index, message.entries.len())).or_default().push(message);
             } else {
-                self.send_raft_message(now, message);
+                self.send_raft_message(now, message, None);
             }
         }
         for copies in relayable.into_values() {
             match copies[..] {
-                [message] => self.send_raft_message(now, message),
+                [message] => self.send_raft_message(now, message, None),
                 _ => self.send_along_tree(now, &copies),
             }
         }
@@ -68,20 +74,30 @@ impl Replica {
     /// The Raft library would wait for a whole election timeout after one lost request or vote.
     pub(super) fn repeat_vote_requests(&mut self, now: Instant, round_trip_ticks: usize) {
         let raft = &self.consensus.node.raft;
+        self.vote_request_age += 1;
         if !matches!(raft.state, StateRole::PreCandidate | StateRole::Candidate) {
             self.vote_requests.clear();
-        } else if raft.election_elapsed > 0
-            && raft.election_elapsed.is_multiple_of(round_trip_ticks + 1)
-        {
+        } else if self.vote_request_age.is_multiple_of(round_trip_ticks + 1) {
             for request in self.vote_requests.clone() {
-                self.send_raft_message(now, &request);
+                self.send_raft_message(now, &request, None);
             }
         }
     }
 
-    fn send_raft_message(&mut self, now: Instant, message: &Message) {
-        let is_snapshot = message.msg_type == MessageType::MsgSnapshot;
-        let checkpoint = is_snapshot.then(|| self.consensus.applied.create_checkpoint());
+    /// Has the checkpoint of the snapshot `message` encoded. The message leaves after that.
+    fn request_checkpoint(&mut self, message: &Message) {
+        if self.checkpoint_receivers.insert(message.to) {
+            let (message, state) = (message.clone(), self.consensus.applied.clone());
+            self.consensus.codec_tasks.push_back(CodecTask::CreateCheckpoint { message, state });
+        }
+    }
+
+    pub(super) fn send_raft_message(
+        &mut self,
+        now: Instant,
+        message: &Message,
+        checkpoint: Option<Checkpoint>,
+    ) {
         let Some(converted) = RaftMessage::from_raft(message, checkpoint) else { return };
         let to = converted.receiver.get_node();
         let bytes = self.encode_body(Body::Raft(converted.into()));
@@ -96,7 +112,10 @@ impl Replica {
     /// Returns whether `message` carries data to a follower that lags, and that no commit needs.
     fn is_background_catch_up(&self, now: Instant, message: &Message) -> bool {
         let raft = &self.consensus.node.raft;
-        let lags = |progress: &Progress| progress.matched + MAX_LIVE_LAG < raft.raft_log.committed;
+        let lags = |progress: &Progress| {
+            self.transfers.get_received_index(message.to, progress) + MAX_LIVE_LAG
+                < raft.raft_log.committed
+        };
         (message.msg_type == MessageType::MsgSnapshot || message.msg_type == MessageType::MsgAppend)
             && raft.prs().get(message.to).is_some_and(lags)
             && self.last_saved_at.is_some_and(|saved_at| now - saved_at < HEALTHY_SAVE_INTERVAL)
@@ -172,6 +191,6 @@ impl Replica {
     }
 
     fn compute_timeout(&self, byte_count: usize) -> Duration {
-        self.transfers.compute_timeout(byte_count, self.peers.tick * RETRY_TICKS)
+        self.transfers.compute_timeout(byte_count, self.peers.get_retry_interval())
     }
 }

@@ -8,7 +8,11 @@ use std::time::Duration;
 use trackmesh_types::{Cycle, Instant, NodeId};
 
 use super::Replica;
-use crate::{Payload, PendingRetention, message::Body};
+use crate::{
+    Payload, PendingRetention,
+    disk::{Maintenance, MaintenanceRequest, Task},
+    message::Body,
+};
 
 #[derive(Default)]
 pub(super) struct RetentionState {
@@ -56,14 +60,26 @@ impl Replica {
 
     pub(super) fn accept_pending_retention(&mut self, retention_cycles: Option<u64>) {
         if self.get_leader().is_none() {
-            let expired_before =
-                self.find_expiry_cycle(retention_cycles).max(self.get_unlogged_expiry());
+            if let Some(retention_cycles) = retention_cycles {
+                self.disk.push_task(Task::FindExpiry { retention_cycles });
+            }
+            let expired_before = self.get_unlogged_expiry();
             let applied_index = self.consensus.applied.position.index;
             self.set_pending_retention(Some(PendingRetention {
                 retention_cycles,
                 expired_before,
                 applied_index,
             }));
+        }
+    }
+
+    /// Applies `expiry`, if the pending limit is still the `retention_cycles` that it follows from.
+    pub(super) fn extend_pending_expiry(&mut self, retention_cycles: u64, expiry: Cycle) {
+        if let Some(pending) = self.retention.pending
+            && pending.retention_cycles == Some(retention_cycles)
+        {
+            let expired_before = pending.expired_before.max(expiry);
+            self.set_pending_retention(Some(PendingRetention { expired_before, ..pending }));
         }
     }
 
@@ -78,18 +94,25 @@ impl Replica {
         );
     }
 
-    pub(super) fn update_retention(&mut self) {
-        let retention_cycles = self.get_retention_cycles();
+    pub(super) fn request_maintenance(&mut self) {
+        self.disk.push_task(Task::Maintain(MaintenanceRequest {
+            retention_cycles: self.get_retention_cycles(),
+            saved_expiry: self.consensus.applied.group.expired_before,
+            unlogged_expiry: self.get_unlogged_expiry(),
+        }));
+    }
+
+    pub(super) fn update_retention(&mut self, maintenance: &Maintenance) {
+        let &Maintenance { retention_cycles, own_expiry, .. } = maintenance;
+        self.retention.deletion_limit = maintenance.deletion_limit;
+        self.retention.time_until_full = maintenance.time_until_full;
         let applied = &self.consensus.applied;
         let (applied_index, saved_expiry) = (applied.position.index, applied.group.expired_before);
-        let own_expiry = self.find_expiry_cycle(retention_cycles);
-        // `saved_expiry` alone is not enough: in an archive of version 1 it can stem from a wrong clock.
-        self.retention.deletion_limit =
-            saved_expiry.min(own_expiry).max(self.get_unlogged_expiry());
-        self.storage.delete_history_before(self.retention.deletion_limit);
-        self.retention.time_until_full = self.storage.estimate_time_until_full(retention_cycles);
-        // An entry that is not applied yet may change the limit.
-        if self.is_leader() && self.consensus.node.raft.raft_log.last_index() == applied_index {
+        // The limit may have changed during the job, or an entry that is not applied may change it.
+        if self.is_leader()
+            && retention_cycles == self.get_retention_cycles()
+            && self.consensus.node.raft.raft_log.last_index() == applied_index
+        {
             let expiry = own_expiry.max(self.get_expired_before());
             if retention_cycles == applied.group.retention_cycles && expiry == saved_expiry {
                 self.set_pending_retention(None);
@@ -108,15 +131,9 @@ impl Replica {
         }
     }
 
-    fn find_expiry_cycle(&self, retention_cycles: Option<u64>) -> Cycle {
-        retention_cycles.map_or(Cycle(0), |cycle_count| self.storage.find_expiry_cycle(cycle_count))
-    }
-
     fn set_pending_retention(&mut self, pending: Option<PendingRetention>) {
-        if std::mem::replace(&mut self.retention.pending, pending) != pending
-            && let Err(error) = self.storage.save_pending_retention(pending)
-        {
-            tracing::warn!(%error, "the pending retention limit will not outlast a restart");
+        if std::mem::replace(&mut self.retention.pending, pending) != pending {
+            self.disk.push_task(Task::SavePendingRetention(pending));
         }
     }
 }

@@ -5,20 +5,17 @@ use std::time::Duration;
 use raft::StateRole;
 use trackmesh_types::{Instant, NodeId};
 
-use super::{CHECKPOINT_INTERVAL, RETRY_TICKS, Replica};
+use super::Replica;
 use crate::{
-    Payload,
+    HistoryProgress, Payload,
     consensus::MAX_ROUND_TRIP_TICKS,
+    disk::Task,
     membership::{get_membership, plan_membership},
     message::Body,
     peers::{MIN_TICK, Peer, Status},
-    recovery::{Obstacle, RecoveryMode, Round, can_elect_leader},
 };
 
 const MAX_STATUS_INTERVAL: Duration = Duration::from_millis(250);
-/// While a majority of the voters are left, elections get this long before a recovery starts.
-const ELECTION_PRIORITY_TICKS: u32 = 50;
-const ROUND_TIMEOUT_TICKS: u32 = 25;
 const HANDOVER_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Returns whether `deadline` has come, and if so clears it.
@@ -32,22 +29,12 @@ fn take_deadline(deadline: &mut Instant, now: Instant) -> bool {
 
 impl Replica {
     pub fn next_deadline(&self) -> Instant {
-        let super::Deadlines { tick, status, decode, checkpoint, write_retry } = self.deadlines;
-        tick.min(status)
-            .min(decode)
-            .min(checkpoint)
-            .min(write_retry)
-            .min(self.refill.get_deadline())
+        let super::Deadlines { tick, status, checkpoint, write_retry } = self.deadlines;
+        tick.min(status).min(checkpoint).min(write_retry).min(self.refill.get_deadline())
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
-        if take_deadline(&mut self.deadlines.write_retry, now) {
-            self.attempt_writes(now);
-            self.process_output(now);
-        }
-        if take_deadline(&mut self.deadlines.decode, now) {
-            self.consensus.decode_next_entry();
-        }
+        take_deadline(&mut self.deadlines.write_retry, now);
         // Missed ticks are not made up, so a replica that was paused reads its input first.
         if self.deadlines.tick <= now {
             self.run_tick(now);
@@ -55,15 +42,15 @@ impl Replica {
         }
         if self.deadlines.status <= now {
             self.broadcast_status(now);
-            self.deadlines.status = now + (self.peers.tick * RETRY_TICKS).min(MAX_STATUS_INTERVAL);
+            self.deadlines.status = now + self.peers.get_retry_interval().min(MAX_STATUS_INTERVAL);
         }
-        if take_deadline(&mut self.deadlines.checkpoint, now) {
-            self.save_checkpoint();
+        // After a failure, the next call of `process_output` schedules another attempt.
+        if take_deadline(&mut self.deadlines.checkpoint, now) && self.is_checkpoint_due() {
+            self.disk.push_task(Task::SaveCheckpoint);
         }
         if self.refill.get_deadline() <= now {
-            self.update_retention();
-            self.process_output(now);
-            self.refill_history(now);
+            self.refill.wait_for_disk();
+            self.request_maintenance();
         }
     }
 
@@ -73,13 +60,16 @@ impl Replica {
             if self.consensus.node.raft.state != StateRole::Follower {
                 self.consensus.step_down();
             }
-        } else if self.is_running() && !self.consensus.has_writes() {
+        } else if self.is_running() {
             let round_trip_ticks = self.peers.round_trip.div_duration_f32(self.peers.tick).ceil();
             let round_trip_ticks = (round_trip_ticks as usize).clamp(1, MAX_ROUND_TRIP_TICKS);
             self.consensus.tick_timers(round_trip_ticks);
             self.repeat_vote_requests(now, round_trip_ticks);
             self.transfers.expire_transfers(now, &mut self.consensus.node);
             self.process_output(now);
+        }
+        if let Some((leader, term, index)) = self.consensus.take_receipt() {
+            self.send_body(leader.get_node(), Body::Receipt { term, index });
         }
         self.update_majority(now);
         self.update_membership(now);
@@ -118,7 +108,8 @@ impl Replica {
         let running: Vec<_> = standings.iter().map(|standing| standing.incarnation).collect();
         let members = self.consensus.list_members();
         let members = self.requested_members.as_ref().map_or(&members, |(members, _)| members);
-        if let Some(membership) = plan_membership(&mut self.consensus.node.raft, members, &running)
+        if let Some(membership) =
+            plan_membership(&mut self.consensus.node.raft, members, &running, &self.transfers)
         {
             self.consensus.propose_payload(Payload::Membership(membership));
         }
@@ -141,40 +132,6 @@ impl Replica {
             raft.send_timeout_now(successor.0);
             self.next_handover_at = now + HANDOVER_INTERVAL;
         }
-    }
-
-    pub(super) fn plan_round(&self, now: Instant, mode: RecoveryMode) -> Result<Round, Obstacle> {
-        let others = self.peers.list_standings(now);
-        Round::plan(mode, &self.consensus.list_members(), &self.get_standing(), &others)
-    }
-
-    fn update_recovery(&mut self, now: Instant) {
-        self.recovery.round.take_if(|(_, expires_at)| *expires_at <= now);
-        if self.recovery.round.is_some() {
-            return;
-        }
-        match self.plan_round(now, RecoveryMode::Unanimous) {
-            Err(obstacle) => {
-                (self.recovery.obstacle, self.recovery.possible_since) = (Some(obstacle), None);
-            }
-            Ok(round) => {
-                self.recovery.obstacle = None;
-                let elapsed = now - *self.recovery.possible_since.get_or_insert(now);
-                let mut standings = self.peers.list_standings(now);
-                standings.push(self.get_standing());
-                if !can_elect_leader(&self.consensus.applied.group.membership, &standings)
-                    || elapsed > self.peers.tick * ELECTION_PRIORITY_TICKS
-                {
-                    self.start_round(now, round);
-                }
-            }
-        }
-    }
-
-    pub(super) fn start_round(&mut self, now: Instant, round: Round) {
-        self.recovery.round = Some((round, now + self.peers.tick * ROUND_TIMEOUT_TICKS));
-        self.deadlines.status = now;
-        self.complete_round(now);
     }
 
     /// Also repeats the proposal of an open recovery round.
@@ -205,23 +162,13 @@ impl Replica {
             deletion_limit: self.retention.deletion_limit,
             is_jammed: self.is_jammed,
             promise: self.recovery.promise,
+            is_term_synced: self.consensus.writes.synced_term == self.get_term(),
         };
         self.send_body(to, Body::Status(status));
     }
 
-    /// After a failure, the next call of `process_output` schedules another attempt.
-    fn save_checkpoint(&mut self) {
-        let index = self.consensus.applied.position.index;
-        if index >= self.consensus.checkpoint_index + CHECKPOINT_INTERVAL
-            && !self.consensus.has_writes()
-            && self.storage.save_checkpoint(&self.consensus.applied.create_checkpoint()).is_ok()
-        {
-            self.consensus.checkpoint_index = index;
-        }
-    }
-
     /// Asks near replicas first, and the leader last among equally near ones.
-    fn refill_history(&mut self, now: Instant) {
+    pub(super) fn refill_history(&mut self, now: Instant, progress: HistoryProgress) {
         let can_refill = self.is_running() && self.consensus.is_voter();
         let get_cost = |peer: &Peer| {
             let node = peer.status.standing.get_node();
@@ -235,9 +182,7 @@ impl Replica {
             self.peers.iterate_reachable(now).filter(|_| can_refill).map(get_cost).collect();
         costs.sort_unstable();
         let peers: Vec<NodeId> = costs.into_iter().map(|(_, _, node)| node).collect();
-        let expired_before = self.get_expired_before();
-        let request = self.refill.run_step(now, self.storage.as_mut(), expired_before, &peers);
-        if let Some((peer, body)) = request {
+        if let Some((peer, body)) = self.refill.finish_step(now, progress, &peers) {
             self.send_body(peer, body);
         }
     }

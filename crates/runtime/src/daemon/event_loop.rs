@@ -14,9 +14,13 @@ use nix::{
 use smallvec::SmallVec;
 use trackmesh_api::NodeRequest;
 use trackmesh_node::{Input, Node, Output};
+use trackmesh_replication::JobKind;
 use trackmesh_types::{EditResult, Instant, Now, UnixTime};
 
-use super::{Platform, Services, worker::Worker};
+use super::{
+    Platform, Services,
+    worker::{Worker, Workers},
+};
 use crate::{
     clock, feed::Feed, keys, link::ReceivedFrame, request::Request, roster_report::RosterReport,
     socket::Descriptors, status_log::StatusLog,
@@ -37,7 +41,7 @@ pub(super) struct EventLoop<P> {
     platform: P,
     feed: Option<Box<dyn Feed>>,
     services: Services,
-    worker: Worker,
+    workers: Workers,
     /// The newest time that the node has seen. A deferred frame must not turn it back.
     node_time: Instant,
     node_deadline: Instant,
@@ -71,7 +75,7 @@ impl<P: Platform> EventLoop<P> {
             feed_deadline: feed.as_ref().map_or(Instant::NEVER, |feed| feed.next_deadline()),
             feed,
             beacon_deadline: Instant::NEVER,
-            worker: Worker::new(services.requests.create_sender()),
+            workers: Workers::new(services.requests.create_sender()),
             services,
             node_time: now,
             node_deadline: now,
@@ -114,8 +118,8 @@ impl<P: Platform> EventLoop<P> {
                     let requests = self.services.requests.take_requests();
                     requests.into_iter().for_each(|request| self.handle_request(request));
                 }
-                while let Some(job) = self.worker.take_finished_job()? {
-                    self.handle_input(Input::JobFinished(job));
+                while let Some(input) = self.workers.take_input()? {
+                    self.handle_input(input);
                 }
                 if self.services.is_reload_requested.swap(false, Ordering::Relaxed) {
                     self.reload_keys();
@@ -124,11 +128,10 @@ impl<P: Platform> EventLoop<P> {
             let now = self.platform.read_clocks();
             self.status_log.log_stall(now, now.monotonic - wake_time);
             self.status_log.log_changes(now, &self.node);
-            if let Some(file) = &mut self.services.cycle_offset_file {
-                file.store_offset(self.node.get_cycle_offset_s());
-            }
+            self.store_cycle_offset();
             self.platform.inspect_node(now, &self.node)?;
         }
+        self.workers.wait_until_idle(Worker::Disk);
         tracing::info!("stopped by a signal");
         Ok(())
     }
@@ -219,16 +222,10 @@ impl<P: Platform> EventLoop<P> {
         self.drain_node();
     }
 
-    /// Frames leave before `poll_output` syncs the archive, so the sync overlaps their travel.
     fn drain_node(&mut self) {
         self.send_frames();
-        loop {
-            while let Some(output) = self.node.poll_output() {
-                self.handle_output(output);
-            }
-            if self.send_frames() == 0 {
-                break;
-            }
+        while let Some(output) = self.node.poll_output() {
+            self.handle_output(output);
         }
         self.node_deadline = self.node.next_deadline();
         self.is_waiting_for_acks = self.node.is_waiting_for_acks();
@@ -249,20 +246,27 @@ impl<P: Platform> EventLoop<P> {
                 // The operator may have disconnected.
                 let _ = self.edit_replies.remove(&request_id).map(|reply| reply.send(result));
             }
-            Output::Job(job) => self.worker.start_job(job),
+            Output::Job(mut job) => self.workers.start_task(Worker::Merge, || {
+                job.run();
+                Some(Input::JobFinished(job))
+            }),
+            Output::ReplicaJob(job) => {
+                let worker = match job.get_kind() {
+                    JobKind::Disk => Worker::Disk,
+                    JobKind::Codec => Worker::Codec,
+                };
+                self.workers.start_task(worker, || Some(Input::ReplicaJobFinished(job.run())));
+            }
             Output::Event(event) => self.platform.record_event(event),
         }
     }
 
-    /// Returns the number of frames.
-    fn send_frames(&mut self) -> usize {
-        let mut frame_count = 0;
+    fn send_frames(&mut self) {
         loop {
             let now = self.read_clocks();
             let queue = self.platform.get_radio_queue(now.monotonic);
-            let Some(frame) = self.node.poll_transmit(now, queue) else { return frame_count };
+            let Some(frame) = self.node.poll_transmit(now, queue) else { return };
             self.platform.send(clock::read_monotonic_clock(), frame);
-            frame_count += 1;
         }
     }
 
@@ -303,13 +307,27 @@ impl<P: Platform> EventLoop<P> {
         }
     }
 
-    fn reload_keys(&mut self) {
-        match keys::read_key_file(&self.services.key_file) {
-            Ok(keys) => {
-                tracing::info!(has_secondary_key = keys.secondary.is_some(), "reloaded the keys");
-                self.handle_input(Input::SetKeys(keys));
-            }
-            Err(error) => tracing::error!("keeping the previous keys: {error:#}"),
+    fn store_cycle_offset(&mut self) {
+        let (file, offset_s) =
+            (&mut self.services.cycle_offset_file, self.node.get_cycle_offset_s());
+        if let Some(file) = file.as_mut().filter(|file| file.offset_s != offset_s) {
+            file.offset_s = offset_s;
+            let file = file.clone();
+            self.workers.start_task(Worker::Disk, move || {
+                file.store_offset();
+                None
+            });
         }
+    }
+
+    fn reload_keys(&mut self) {
+        let key_file = self.services.key_file.clone();
+        self.workers.start_task(Worker::Disk, move || {
+            let keys = keys::read_key_file(&key_file)
+                .inspect_err(|error| tracing::error!("keeping the previous keys: {error:#}"))
+                .ok()?;
+            tracing::info!(has_secondary_key = keys.secondary.is_some(), "reloaded the keys");
+            Some(Input::SetKeys(keys))
+        });
     }
 }

@@ -1,4 +1,4 @@
-//! Opens the services of one [`Node`], and drives it on one thread. A second one runs the root merge.
+//! Opens the services of one [`Node`], and drives it on one thread. Workers run its jobs.
 
 mod event_loop;
 mod worker;

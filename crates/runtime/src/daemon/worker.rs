@@ -1,68 +1,92 @@
-//! Runs the jobs of the root merge beside the event loop.
+//! Runs the work that computes for long or blocks beside the event loop.
 
 use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
     sync::mpsc::{self, Receiver, Sender},
-    thread::{self, JoinHandle},
+    thread,
 };
 
-use anyhow::{Context, anyhow, ensure};
-use trackmesh_node::Job;
+use anyhow::Context;
+use trackmesh_node::Input;
 
 use crate::request::RequestSender;
 
-/// Its thread starts with the first job, because most radars never run a root merge.
-pub struct Worker {
+/// Each has one thread, which runs its tasks in order.
+#[derive(Clone, Copy, Debug)]
+pub enum Worker {
+    Merge,
+    Codec,
+    Disk,
+}
+
+type Task = Box<dyn FnOnce() -> Option<Input<'static>> + Send>;
+type TaskResult = anyhow::Result<Input<'static>>;
+
+/// A thread starts with its first task, because most radars never have one.
+pub struct Workers {
     waker: RequestSender,
-    thread: Option<anyhow::Result<WorkerThread>>,
-    running_count: usize,
+    queues: [Option<Sender<Task>>; 3],
+    result_sender: Sender<TaskResult>,
+    results: Receiver<TaskResult>,
 }
 
-struct WorkerThread {
-    jobs: Sender<Job>,
-    finished_jobs: Receiver<Job>,
-    handle: JoinHandle<()>,
-}
-
-impl Worker {
+impl Workers {
     pub fn new(waker: RequestSender) -> Self {
-        Self { waker, thread: None, running_count: 0 }
+        let (result_sender, results) = mpsc::channel();
+        Self { waker, queues: Default::default(), result_sender, results }
     }
 
-    /// The event loop wakes when `job` has run. `take_finished_job` reports any failure.
-    pub fn start_job(&mut self, job: Job) {
-        self.running_count += 1;
-        if let Ok(thread) = self.thread.get_or_insert_with(|| spawn_thread(self.waker.clone())) {
-            let _ = thread.jobs.send(job);
-        }
+    /// The event loop wakes if `task` returns an input. `take_input` reports any failure.
+    pub fn start_task(
+        &mut self,
+        worker: Worker,
+        task: impl FnOnce() -> Option<Input<'static>> + Send + 'static,
+    ) {
+        let queue = self.queues[worker as usize].get_or_insert_with(|| {
+            let (waker, results) = (self.waker.clone(), self.result_sender.clone());
+            spawn_thread(worker, move |result| {
+                // The receiver is gone only if the daemon is stopping.
+                let _ = results.send(result);
+                waker.wake_event_loop();
+            })
+        });
+        let _ = queue.send(Box::new(task));
     }
 
-    pub fn take_finished_job(&mut self) -> anyhow::Result<Option<Job>> {
-        let Some(thread) = self.thread.as_ref().filter(|_| self.running_count > 0) else {
-            return Ok(None);
-        };
-        let thread = thread.as_ref().map_err(|error| anyhow!("{error:#}"))?;
-        ensure!(!thread.handle.is_finished(), "the root merge panicked");
-        Ok(thread.finished_jobs.try_recv().ok().inspect(|_| self.running_count -= 1))
+    pub fn take_input(&self) -> anyhow::Result<Option<Input<'static>>> {
+        self.results.try_recv().ok().transpose()
+    }
+
+    /// Blocks until the tasks of `worker` have run.
+    pub fn wait_until_idle(&mut self, worker: Worker) {
+        let (sender, receiver) = mpsc::channel::<()>();
+        self.start_task(worker, move || {
+            drop(sender);
+            None
+        });
+        // Returns an error when `sender` is dropped.
+        let _ = receiver.recv();
     }
 }
 
-fn spawn_thread(waker: RequestSender) -> anyhow::Result<WorkerThread> {
-    let (jobs, pending_jobs) = mpsc::channel::<Job>();
-    let (results, finished_jobs) = mpsc::channel();
-    let span = tracing::Span::current();
-    let run_jobs = move || {
+fn spawn_thread(
+    worker: Worker,
+    send_result: impl Fn(TaskResult) + Clone + Send + 'static,
+) -> Sender<Task> {
+    let (queue, tasks) = mpsc::channel::<Task>();
+    let name = format!("{worker:?}").to_lowercase();
+    let (span, send_task_result) = (tracing::Span::current(), send_result.clone());
+    let builder = thread::Builder::new().name(name.clone());
+    let panic_message = format!("the {name} thread panicked");
+    let spawned = builder.spawn(move || {
         let _span = span.entered();
-        for mut job in pending_jobs {
-            job.run();
-            // The receiver is gone only if the daemon is stopping.
-            let _ = results.send(job);
-            waker.wake_event_loop();
+        for task in tasks {
+            let result = catch_unwind(AssertUnwindSafe(task)).ok().context(panic_message.clone());
+            result.transpose().into_iter().for_each(&send_task_result);
         }
-    };
-    let handle = thread::Builder::new().name("merge".into()).spawn(run_jobs);
-    Ok(WorkerThread {
-        jobs,
-        finished_jobs,
-        handle: handle.context("cannot start the merge thread")?,
-    })
+    });
+    if let Err(error) = spawned.with_context(|| format!("cannot start the {name} thread")) {
+        send_result(Err(error));
+    }
+    queue
 }

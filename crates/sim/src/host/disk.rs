@@ -2,24 +2,25 @@
 
 use std::sync::{Arc, mpsc};
 
-use trackmesh_archive::{Archive, ArchiveReader, MemoryFileSystem};
-use trackmesh_types::{ChangeLog, Cycle, NodeId, Picture};
+use trackmesh_archive::{Archive, ArchiveReader, VirtualDrive};
+use trackmesh_replication::FinishedJob;
+use trackmesh_types::{ChangeLog, Cycle, Instant, NodeId, Picture};
 use trackmesh_verify::recording::Entry;
 
 use crate::entries::create_synced;
 
 pub(crate) struct Disk {
-    pub file_system: MemoryFileSystem,
+    pub drive: VirtualDrive,
     /// The reader of the archive that was opened last.
     pub reader: Option<ArchiveReader>,
     sync_sender: mpsc::Sender<Entry>,
-    pub syncs: mpsc::Receiver<Entry>,
+    syncs: mpsc::Receiver<Entry>,
 }
 
 impl Disk {
     pub fn new() -> Self {
         let (sync_sender, syncs) = mpsc::channel();
-        Self { file_system: MemoryFileSystem::new(), reader: None, sync_sender, syncs }
+        Self { drive: VirtualDrive::default(), reader: None, sync_sender, syncs }
     }
 
     /// Returns the changes of the saved pictures from cycle `after` to `picture`.
@@ -32,9 +33,23 @@ impl Disk {
         Some(log)
     }
 
+    /// Returns the job that has ended by `now`, and the log entries of its syncs.
+    pub fn take_finished_job(
+        &mut self,
+        now: Instant,
+    ) -> Option<(FinishedJob, impl Iterator<Item = Entry>)> {
+        Some((self.drive.take_finished_job(now)?, self.syncs.try_iter()))
+    }
+
+    /// The syncs of an interrupted job are not logged. The next start repeats them.
+    pub fn lose_power(&mut self, now: Instant, torn_seed: Option<u64>) {
+        self.drive.lose_power(now, torn_seed);
+        self.syncs.try_iter().for_each(drop);
+    }
+
     /// Creates the archive at the first start of the replica, and opens it at each later one.
     pub fn open_archive(&mut self, node: NodeId) -> anyhow::Result<Archive> {
-        let file_system = Arc::new(self.file_system.clone());
+        let file_system = Arc::new(self.drive.file_system.clone());
         let mut archive = match self.reader {
             None => Archive::create(file_system)?,
             Some(_) => Archive::open(file_system)?,

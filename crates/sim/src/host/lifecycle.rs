@@ -64,11 +64,10 @@ impl Host {
         let Some(node) = self.node.take() else { return };
         self.cycle_offset_s = node.get_cycle_offset_s();
         self.backlog = None;
-        self.blocked_until = now;
         self.wake_time = Instant::NEVER;
-        if let Some(disk) = &self.disk {
+        if let Some(disk) = &mut self.disk {
             let has_torn_writes = environment.scenario.stress.is_some_and(|s| s.has_torn_writes);
-            disk.file_system.lose_power(has_torn_writes.then(|| self.rng.random()));
+            disk.lose_power(now, has_torn_writes.then(|| self.rng.random()));
         }
         self.log_entry(now, Entry::NodeDied { node: self.spec.id, is_crash });
         self.notifications.push((now, Notification::Disconnected));

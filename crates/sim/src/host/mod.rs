@@ -16,6 +16,7 @@ use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 use tracing::{Level, level_filters::LevelFilter};
 use trackmesh_node::{Input, Node, Output};
+use trackmesh_replication::JobKind;
 use trackmesh_scenario::{LinkFaults, Network, NodeSpec, Scenario, World};
 use trackmesh_types::{Boot, Cycle, Instant, NodeStatus, Now, Publication, Role, TrackList};
 use trackmesh_verify::recording::Entry;
@@ -94,9 +95,6 @@ pub(crate) struct Host {
     /// The deadline of the node, or the next departure from its radio if that is earlier.
     wake_time: Instant,
     expired_deadline_count: u32,
-    /// A sync blocks the node until this time, and holds back its outputs.
-    blocked_until: Instant,
-    blocked_outputs: Vec<Notification>,
     rng: Pcg64Mcg,
 }
 
@@ -117,8 +115,6 @@ impl Host {
             events: EventQueue::new(),
             wake_time: Instant::NEVER,
             expired_deadline_count: 0,
-            blocked_until: Instant(0),
-            blocked_outputs: Vec::new(),
             rng: Pcg64Mcg::seed_from_u64(scenario.seed.rotate_left(16) ^ u64::from(spec.id.0)),
         }
     }
@@ -197,9 +193,6 @@ impl Host {
             }
             return;
         }
-        if now < self.blocked_until {
-            return self.events.push(self.blocked_until, HostEvent::Input(input));
-        }
         self.expired_deadline_count = 0;
         let input = match input {
             HostInput::Datagram(Datagram { interface, ref bytes }) => {
@@ -216,7 +209,6 @@ impl Host {
     fn drive_node(&mut self, now: Instant, input: Option<Input>, environment: &Environment) {
         let clocks = self.read_clocks(now);
         let Some(node) = &mut self.node else { return };
-        self.notifications.extend(self.blocked_outputs.drain(..).map(|output| (now, output)));
         let is_timeout_due = input.is_none() && node.next_deadline() <= clocks.monotonic;
         if let Some(input) = input.or(is_timeout_due.then_some(Input::Timeout)) {
             node.handle_input(clocks, input);
@@ -231,33 +223,32 @@ impl Host {
             frame_count
         };
         transmit_frames(node);
-        // Polling the outputs syncs the disk, which can release more frames.
         loop {
-            let mut poll_outputs = || {
-                while let Some(output) = node.poll_output() {
-                    if let Output::ReadArchivedChanges { after, ref picture } = output {
-                        let log =
-                            self.disk.as_ref().and_then(|d| d.read_change_log(after, picture));
+            // As on a thread of the node's process, a disk job does not end during a pause.
+            if let Some((job, syncs)) = self.disk.as_mut().and_then(|d| d.take_finished_job(now)) {
+                self.notifications.extend(syncs.map(|entry| (now, Notification::Entry(entry))));
+                node.handle_input(clocks, Input::ReplicaJobFinished(job));
+            }
+            while let Some(output) = node.poll_output() {
+                match (output, &mut self.disk) {
+                    (Output::ReplicaJob(job), Some(disk)) if job.get_kind() == JobKind::Disk => {
+                        disk.drive.start_job(now, job)
+                    }
+                    (Output::ReplicaJob(job), _) => {
+                        node.handle_input(clocks, Input::ReplicaJobFinished(job.run()))
+                    }
+                    (Output::ReadArchivedChanges { after, picture }, disk) => {
+                        let log = disk.as_ref().and_then(|d| d.read_change_log(after, &picture));
                         let log = log.unwrap_or_default();
                         node.handle_input(clocks, Input::ArchivedChanges { after, log });
                     }
-                    self.blocked_outputs.extend(convert_output(&self.spec, output));
-                }
-            };
-            match &self.disk {
-                None => poll_outputs(),
-                Some(disk) => {
-                    self.blocked_until = now + disk.file_system.run_operations(poll_outputs);
-                    let syncs = disk.syncs.try_iter().map(Notification::Entry);
-                    self.blocked_outputs.splice(0..0, syncs);
+                    (output, _) => {
+                        let notification = convert_output(&self.spec, output);
+                        self.notifications.extend(notification.map(|converted| (now, converted)))
+                    }
                 }
             }
-            if now < self.blocked_until {
-                self.wake_time = self.blocked_until;
-                return;
-            }
-            self.notifications.extend(self.blocked_outputs.drain(..).map(|output| (now, output)));
-            if transmit_frames(node) == 0 {
+            if transmit_frames(node) == 0 && get_job_end(&self.disk) > now {
                 break;
             }
         }
@@ -270,7 +261,7 @@ impl Host {
             "next_deadline never advances"
         );
         let departure = self.links.radio.get_next_departure(now).unwrap_or(Instant::NEVER);
-        self.wake_time = (now + wait).min(departure);
+        self.wake_time = (now + wait).min(departure).min(get_job_end(&self.disk));
     }
 
     fn read_clocks(&self, now: Instant) -> Now {
@@ -281,14 +272,20 @@ impl Host {
     }
 }
 
+fn get_job_end(disk: &Option<Disk>) -> Instant {
+    disk.as_ref().map_or(Instant::NEVER, |disk| disk.drive.get_job_end())
+}
+
 fn convert_output(spec: &NodeSpec, output: Output) -> Option<Notification> {
     match output {
         Output::Picture(publication) => {
             publication.area.is_none().then(|| Notification::Picture(Box::new(publication)))
         }
         Output::ReadReady { request_id } => Some(Notification::ReadReady { request_id }),
-        Output::ReadArchivedChanges { .. } => None,
         Output::EditFinished { .. } => unreachable!("the simulator submits no edits"),
+        Output::ReplicaJob(_) | Output::ReadArchivedChanges { .. } => {
+            unreachable!("`drive_node` answers these")
+        }
         Output::Job(_) => unreachable!("the simulator does not delegate jobs"),
         Output::Event(event) => Some(Notification::Entry(convert_event(spec.id, event))),
     }

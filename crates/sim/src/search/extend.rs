@@ -1,5 +1,5 @@
 //! Adds to a base scenario what tests identity over long times: manoeuvres, groups that drift out
-//! of reach, and long faults. Also draws the channel model.
+//! of reach, long faults and slow disks. Also draws the channel model.
 //!
 //! These draws have their own random stream, so each can be switched off in the saved scenario
 //! without changing the rest.
@@ -13,7 +13,9 @@ use trackmesh_scenario::{
 };
 use trackmesh_types::Domain;
 
-use super::generate::{QUIET_END_S, choose, create_fault, draw_half_plane, generate_base_scenario};
+use super::generate::{
+    QUIET_END_S, ROOT_SELECTORS, choose, create_fault, draw_half_plane, generate_base_scenario,
+};
 
 const DRIFT_DURATION_S: u32 = 150;
 const DRIFTING_AREA_SIZE_KM: f64 = 3.0;
@@ -35,7 +37,24 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     if rng.random_bool(0.5) {
         scenario.radio.channel = ChannelModel::Shared;
     }
+    if rng.random_bool(0.4) {
+        (0..rng.random_range(1..=3)).for_each(|_| add_slow_disks(&mut scenario, rng));
+        scenario.faults.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+    }
     scenario
+}
+
+/// Slows any number of disks from shortly before another fault, so that it interrupts their syncs.
+fn add_slow_disks(scenario: &mut Scenario, rng: &mut impl Rng) {
+    let at_s = (choose(rng, &scenario.faults).at_s - choose(rng, &[0.5, 2.0, 4.0])).max(0.0);
+    let max_duration_s = f64::from(scenario.duration_s) - QUIET_END_S - at_s;
+    let duration_s = max_duration_s.min(choose(rng, &[3.0, 10.0, 25.0]));
+    scenario.faults.push(FaultConfig {
+        select: Some(choose(rng, &ROOT_SELECTORS)),
+        count: Some(rng.random_range(1..=scenario.roots.len() as u32)),
+        delay_ms: Some(choose(rng, &[10.0, 100.0, 900.0, 3000.0])),
+        ..create_fault(at_s, ActionKind::SlowDisk, duration_s)
+    });
 }
 
 fn get_sector(scenario: &Scenario) -> Area {

@@ -11,7 +11,7 @@ use trackmesh_scenario::{
 /// Every fault ends this long before the run does, so that the promises test the convergence.
 pub(super) const QUIET_END_S: f64 = 18.0;
 const ORIGINS: [[f64; 2]; 4] = [[63.0, 4.0], [0.0, -0.1], [-41.0, 179.8], [78.0, -120.0]];
-const ROOT_SELECTORS: [Selector; 3] =
+pub(super) const ROOT_SELECTORS: [Selector; 3] =
     [Selector::RootLeader, Selector::RootFollower, Selector::Root];
 const RADAR_SELECTORS: [Selector; 4] =
     [Selector::BusiestHead, Selector::Head, Selector::BusiestRelay, Selector::Radar];

@@ -7,6 +7,7 @@ use trackmesh_wire::{DecodeError, decode_picture, encode_picture};
 
 use crate::{Checkpoint, EncodedPicture, GroupState, LogPosition};
 
+#[derive(Clone)]
 pub struct AppliedState {
     pub position: LogPosition,
     pub group: GroupState,

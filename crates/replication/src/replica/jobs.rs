@@ -1,0 +1,115 @@
+//! Hands out the jobs of a replica, and takes in their outcomes.
+
+use std::time::Duration;
+
+use trackmesh_types::Instant;
+
+use super::Replica;
+use crate::{
+    FinishedJob, ReplicaJob,
+    codec::CodecOutcome,
+    disk::{DiskOutcome, TaskOutcome},
+    job::Outcome,
+    message::Body,
+};
+
+/// The status names a disk whose writes take longer than this.
+const SLOW_WRITE_DURATION: Duration = Duration::from_millis(500);
+
+impl Replica {
+    pub fn poll_job(&mut self, now: Instant) -> Option<ReplicaJob> {
+        self.create_disk_job(now).or_else(|| {
+            let task = self.consensus.codec_tasks.pop_front()?;
+            Some(ReplicaJob::new_codec(|| task.run()))
+        })
+    }
+
+    pub fn finish_job(&mut self, now: Instant, job: FinishedJob) {
+        match job.0 {
+            Outcome::Disk(outcome) => self.finish_disk_job(now, *outcome),
+            Outcome::Codec(outcome) => self.finish_codec_job(now, *outcome),
+        }
+        self.process_output(now);
+    }
+
+    fn create_disk_job(&mut self, now: Instant) -> Option<ReplicaJob> {
+        if !self.disk.is_idle() {
+            return None;
+        }
+        let queue = &mut self.consensus.writes;
+        let writes = (self.deadlines.write_retry == Instant::NEVER).then(|| queue.start_writes());
+        self.write_started_at = writes.as_ref().filter(|writes| !writes.is_empty()).map(|_| now);
+        let batch =
+            self.disk.create_batch(writes, queue.get_synced_index(), &self.consensus.applied)?;
+        Some(ReplicaJob::new_disk(|| batch.run()))
+    }
+
+    fn finish_disk_job(&mut self, now: Instant, outcome: DiskOutcome) {
+        let (synced_count, error, task) = self.disk.finish_batch(outcome);
+        let was_running = self.is_running();
+        if self.consensus.writes.finish_writes(synced_count) {
+            self.refill.recheck_history(now);
+        }
+        if let Some(started_at) = self.write_started_at.take() {
+            self.is_disk_slow = now - started_at > SLOW_WRITE_DURATION;
+            self.write_error = error.map(|error| error.to_string());
+            self.consensus.confirm_writes();
+            if self.write_error.is_some() {
+                self.deadlines.write_retry = now + self.peers.get_retry_interval();
+            }
+            // A coordinator waits for the sync of a promise.
+            let is_promising = self.recovery.promise.is_some() && self.get_leader().is_none();
+            if was_running != self.is_running() || (is_promising && synced_count > 0) {
+                self.deadlines.status = now;
+            }
+            self.lead_completed_round(now);
+        }
+        if let Some(task) = task {
+            self.finish_disk_task(now, task);
+        }
+    }
+
+    fn finish_disk_task(&mut self, now: Instant, outcome: TaskOutcome) {
+        match outcome {
+            TaskOutcome::CheckpointSaved { index } => {
+                self.consensus.checkpoint_index = self.consensus.checkpoint_index.max(index);
+                self.deadlines.checkpoint = Instant::NEVER;
+                self.disk.cancel_checkpoint();
+            }
+            TaskOutcome::Maintained(maintenance) => {
+                self.update_retention(&maintenance);
+                self.refill_history(now, maintenance.progress);
+            }
+            TaskOutcome::ExpiryFound { retention_cycles, expiry } => {
+                self.extend_pending_expiry(retention_cycles, expiry)
+            }
+            TaskOutcome::HistoryRead { requester, chunk } => {
+                self.send_body(requester, Body::HistoryResponse { term: self.get_term(), chunk })
+            }
+            TaskOutcome::HistoryWritten { is_stored, byte_count } => {
+                self.refill.finish_request(now, is_stored, byte_count)
+            }
+        }
+    }
+
+    pub(super) fn finish_codec_job(&mut self, now: Instant, outcome: CodecOutcome) {
+        match outcome {
+            CodecOutcome::Encoded { term, picture, encoded } => {
+                self.consensus.finish_encoding(term, picture, encoded)
+            }
+            CodecOutcome::Decoded { position, picture } => {
+                self.consensus.finish_decoding(position, picture)
+            }
+            CodecOutcome::CheckpointCreated { message, checkpoint } => {
+                self.checkpoint_receivers.remove(&message.to);
+                self.send_raft_message(now, &message, Some(checkpoint));
+            }
+            CodecOutcome::Restored { sender, message, state } => {
+                self.is_restoring = false;
+                if state.is_some() {
+                    self.handle_raft_message(now, sender, message, state);
+                }
+            }
+        }
+    }
+}
