@@ -132,6 +132,48 @@ fn a_radar_that_returns_from_isolation_unseats_no_head() {
     }
 }
 
+/// The group founds its zone out of reach, and its site then lies among the radars of the network.
+#[test]
+fn a_group_that_joins_takes_no_tracks_to_its_outdated_site() {
+    for seed in get_seeds() {
+        let mut model = Model::new(ClusteringPolicy::Balanced, seed);
+        model.add_radars(48, [0.0, 0.0, 50.0, 30.0], 0.0);
+        model.add_radars(8, [20.0, 10.0, 24.0, 14.0], 0.0);
+        model.add_targets(700, [0.0, 0.0, 70.0, 30.0], 0.0);
+        let is_in_group = |index: &usize| *index >= 48;
+        for radar in &mut model.radars[48..] {
+            (radar.side, radar.body.velocity) = (1, [1000.0, 0.0]);
+        }
+        (0..38).for_each(|_| drop(model.run_cycle()));
+        model.radars[48..].iter_mut().for_each(|radar| radar.body.velocity = [0.0; 2]);
+        assert_balanced(&mut model, 1);
+        let group_track_count = model.run_cycle()[1].totals.track_count;
+        model.radars.iter_mut().for_each(|radar| radar.side = 0);
+        for _ in 0..4 {
+            let part = model.run_cycle().remove(0);
+            let loads = part.loads.iter().filter(|(head, _)| is_in_group(head));
+            assert_eq!(loads.map(|(_, load)| load).sum::<u32>(), group_track_count, "{part:?}");
+        }
+        assert_balanced(&mut model, 5);
+    }
+}
+
+#[test]
+fn a_small_network_stays_balanced_while_its_last_targets_vanish() {
+    for seed in get_seeds() {
+        let mut model = Model::new(ClusteringPolicy::Balanced, seed);
+        model.add_radars(4, [0.0, 0.0, 2.0, 2.0], 0.0);
+        model.add_targets(12, [0.0, 0.0, 6.0, 6.0], 0.0);
+        model.targets.sort_by(|a, b| a.position[0].total_cmp(&b.position[0]));
+        assert_balanced(&mut model, 1);
+        while model.targets.len() > 2 {
+            model.targets.truncate(model.targets.len() - 2);
+            let parts = model.run_cycle();
+            assert!(parts[0].is_balanced(), "{parts:?}");
+        }
+    }
+}
+
 #[test]
 fn the_tracks_of_a_stuck_report_spread_over_many_heads() {
     let mut model = create_open_sea(ClusteringPolicy::Balanced, 1);

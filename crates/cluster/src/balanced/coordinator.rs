@@ -7,14 +7,19 @@ use trackmesh_types::{Cycle, NodeId};
 use super::{
     LEAD_CYCLES, MAX_SEARCH_HOPS, SETTLING_CYCLES,
     coverage::{Coverage, UNDERLOAD_THRESHOLD},
+    detachment::Detachment,
     founding::prefers_detours,
     messages::{MessageBody, Phase, ZoneRecord},
     sizing::{JumpFilter, Sizing, compute_ideal_count, needs_urgent_resize},
-    view::{View, Zone},
+    view::View,
+    zone::Zone,
 };
 use crate::{
     policy::LocalState,
-    region::{Candidate, LoadProfile, LoadReport, RangeTable, compute_distance, select_heads},
+    region::{
+        Candidate, LoadProfile, LoadReport, RangeTable, compute_distance, estimate_mean_load,
+        select_heads,
+    },
 };
 
 /// A head whose report is missing in this many successive cycles is replaced.
@@ -35,6 +40,8 @@ const SETTLED_MIN_LOAD: f64 = 1.5;
 const MAX_SUCCESSOR_HOPS: u8 = 8;
 /// A settled zone ends only after it has been too light for this many cycles.
 const LIGHT_CYCLES: u32 = 3;
+/// Totals are outdated if one zone has more than this multiple of their tracks.
+const MAX_LOAD_OVER_TOTALS: f64 = 2.0;
 const MAX_REPORT_COUNT: usize = 2048;
 /// How many hops nearer to a range another radar must be to replace a working head.
 const SETTLING_INCUMBENCY: f64 = 0.4;
@@ -66,6 +73,7 @@ pub(super) struct Coordinator {
     sizing: Sizing,
     jumps: JumpFilter,
     light_cycles: u32,
+    detachment: Detachment,
     coverage: Coverage,
 }
 
@@ -81,6 +89,7 @@ impl Coordinator {
             sizing: Sizing::default(),
             jumps: JumpFilter::default(),
             light_cycles: 0,
+            detachment: Detachment::new(record),
             coverage: Coverage::new(record.hop_limit),
         }
     }
@@ -119,6 +128,7 @@ impl Coordinator {
             return record;
         }
         self.coverage.revise_record(context, &mut record);
+        record.is_detached = self.detachment.revise_state(context);
         let owners = context.view.get_owning_zones(context.local, cycle + LEAD_CYCLES);
         if owners.iter().all(|zone| zone.record.site != record.site) {
             end_zone(&mut record, cycle);
@@ -149,6 +159,9 @@ impl Coordinator {
         self.missed_cycles = (table.get_heads().filter(is_missing))
             .map(|head| (head, self.missed_cycles.get(&head).map_or(1, |n| n.saturating_add(1))))
             .collect();
+        if !self.missed_cycles.is_empty() {
+            tracing::debug!(missed_cycles = ?self.missed_cycles, "load reports of the zone are missing");
+        }
         let is_accounted = |head| self.reports.contains_key(&head) || self.is_dead(head);
         // An overload can itself be what delays a report, so it is acted on without waiting.
         let reported_load: f64 = self.reports.values().map(|report| f64::from(report.load)).sum();
@@ -162,11 +175,11 @@ impl Coordinator {
     }
 
     fn revise_table(&mut self, context: &Context, record: &mut ZoneRecord) {
-        let mean_load = context.mean_load;
         let cycle = context.local.cycle;
         let is_first = record.phase == Phase::Founded || record.is_surveyed_in(cycle);
         let profile = self.build_profile(context);
         let load = profile.get_load();
+        let mean_load = correct_mean_load(context, load);
         // The load of a dead head returns when its radars turn to substitutes.
         let has_dead_head = self.missed_cycles.keys().any(|&head| self.is_dead(head));
         let expects_jump = is_first
@@ -267,9 +280,11 @@ impl Coordinator {
                 && !other.is_route_weak
                 && (other.record.load, other.record.site) > rank
         });
+        let is_absorbed = self.detachment.record_contact(has_successor) && record.is_detached;
         let is_dispensable = self.light_cycles >= LIGHT_CYCLES
             && prefers_detours(context.local, load, record.table.get_head_count());
         is_dispensable
+            || is_absorbed
             || (has_successor && self.light_cycles >= if is_settling { 1 } else { LIGHT_CYCLES })
     }
 
@@ -302,6 +317,17 @@ impl Coordinator {
         let unique: BTreeMap<_, _> =
             nominated.map(|candidate| (candidate.id, *candidate)).collect();
         unique.into_values().filter_map(|c| Some((c, get_cost(&c)?))).collect()
+    }
+}
+
+/// Returns the mean head load for a zone with `zone_load`. Totals with far fewer tracks than that
+/// are those of a partition that this node has left.
+fn correct_mean_load(context: &Context, zone_load: f64) -> f64 {
+    let track_count = f64::from(context.local.target.get_track_count());
+    if zone_load > MAX_LOAD_OVER_TOTALS * track_count {
+        context.mean_load.max(estimate_mean_load(context.local))
+    } else {
+        context.mean_load
     }
 }
 

@@ -6,7 +6,7 @@ use super::{
     BASE_HOP_LIMIT, MAX_SEARCH_HOPS,
     coordinator::Context,
     messages::{Phase, ZoneRecord},
-    view::Zone,
+    zone::Zone,
 };
 
 /// A radar that needs more than `BASE_HOP_LIMIT` repeats its request at this interval.

@@ -7,7 +7,8 @@ use trackmesh_types::Instant;
 use super::{
     BASE_HOP_LIMIT, LEAD_CYCLES,
     messages::{Phase, ZoneRecord},
-    view::{View, Zone},
+    view::View,
+    zone::Zone,
 };
 use crate::{
     policy::LocalState,
@@ -51,11 +52,14 @@ pub(super) fn needs_zone(local: &LocalState, view: &View) -> bool {
             && count_higher_scorers(local) == 0
             && (is_far() || is_beaten())
     };
+    // The successor of an ending zone takes a cycle to widen the hop limit of its record.
+    let is_present =
+        |zone: &&Zone| !zone.record.is_ending() || zone.record.effective_cycle > local.cycle + 1;
     let totals = local.target.get_recent_totals(local.cycle);
     local.beacon.track_count > 0
         && !(local.beacon.is_impaired && totals.is_some_and(|totals| totals.head_count > 0))
         && !prefers_detours(local, local.beacon.score.into(), 0)
-        && view.get_zones().filter(|zone| !zone.record.is_ending()).all(leaves_room)
+        && view.get_zones().filter(is_present).all(leaves_room)
 }
 
 /// Returns whether `load` is too little for a head, and the root has heads to pass it to.
@@ -64,7 +68,9 @@ pub(super) fn prefers_detours(local: &LocalState, load: f64, head_count: usize) 
     local.target.get_recent_totals(local.cycle).is_some_and(|totals| {
         let other_count = f64::from(totals.head_count) - head_count as f64;
         let other_load = f64::from(totals.track_count) - load;
-        other_count >= 1.0 && load < MAX_DETOURED_SHARE * other_load / other_count
+        // The totals lack the heads whose summaries are lost, so `other_count` can be too low.
+        let max_load = local.target.get_nominal_load().unwrap_or(0.0);
+        other_count >= 1.0 && load < max_load.min(MAX_DETOURED_SHARE * other_load / other_count)
     })
 }
 
@@ -99,6 +105,7 @@ pub(super) fn found_zone(local: &LocalState) -> Option<ZoneRecord> {
         coordinator: local.id,
         phase: Phase::Founded,
         load: local.beacon.score,
+        is_detached: false,
         start_cycle: local.cycle + LEAD_CYCLES,
         effective_cycle: local.cycle + LEAD_CYCLES,
         settled_cycle: local.cycle,

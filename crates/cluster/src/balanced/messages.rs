@@ -26,6 +26,8 @@ pub(super) struct ZoneRecord {
     pub coordinator: NodeId,
     pub phase: Phase,
     pub load: u32,
+    /// The zone shares no border with a zone that comes into reach. See `detachment.rs`.
+    pub is_detached: bool,
     /// The zone owns no position before this cycle. In the cycle before, radars survey its load.
     pub start_cycle: Cycle,
     /// `table` applies from this cycle on. An empty table ends the zone.

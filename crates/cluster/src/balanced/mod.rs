@@ -8,6 +8,7 @@
 
 mod coordinator;
 mod coverage;
+mod detachment;
 mod extent;
 mod founding;
 mod messages;
@@ -15,6 +16,7 @@ mod reporting;
 mod routing;
 mod sizing;
 mod view;
+mod zone;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -23,7 +25,8 @@ use trackmesh_types::{BoundingBox, Cycle, Ecef, HeadStatus, Instant, NodeId};
 use self::{
     coordinator::{Context, Coordinator},
     messages::{HeadAdvertisement, MessageBody, Phase, ZoneMessage, ZoneRecord},
-    view::{View, Zone},
+    view::View,
+    zone::Zone,
 };
 use crate::{
     Advertisement, Disc, Network,
@@ -239,8 +242,11 @@ fn address_messages(messages: Vec<reporting::Outgoing>) -> Vec<(NodeId, ZoneMess
     let mut addressed = Vec::new();
     for (zone, body) in messages {
         let site = zone.record.site;
-        if let (Some((rival, _)), MessageBody::Load(report)) = (zone.rival, &body) {
-            addressed.push((rival, ZoneMessage { site, body: MessageBody::Load(report.clone()) }));
+        if let (Some(rival), MessageBody::Load(report)) = (zone.rival, &body) {
+            addressed.push((
+                rival.coordinator,
+                ZoneMessage { site, body: MessageBody::Load(report.clone()) },
+            ));
         }
         addressed.push((zone.record.coordinator, ZoneMessage { site, body }));
     }
@@ -255,8 +261,10 @@ impl Policy for BalancedPolicy {
         arrivals: &[Arrival],
     ) {
         self.synchronize(local, network);
-        if self.view.get_zones().any(|zone| zone.record.is_ending()) {
-            local.target.discount_ending_zone(local.cycle);
+        let ending_zones = self.view.get_zones().filter(|zone| zone.record.is_ending());
+        let head_counts = ending_zones.map(|zone| zone.get_table(local.cycle).get_head_count());
+        if let Some(head_count) = head_counts.reduce(usize::saturating_add) {
+            local.target.discount_ending_heads(local.cycle, head_count);
         }
         let mut messages = reporting::build_surveys(local, &self.view, &self.tracks);
         messages.extend(reporting::build_coverage_requests(local, &self.view, &self.track_sites));

@@ -10,7 +10,8 @@ use super::{
     extent::bound_chunks,
     messages::MessageBody,
     routing::find_owner,
-    view::{View, Zone, find_nearest_zone},
+    view::{View, find_nearest_zone},
+    zone::Zone,
 };
 use crate::{
     policy::{Arrival, LocalState},

@@ -6,7 +6,10 @@ use rand::{RngCore, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use trackmesh_types::{Cycle, Ecef, NodeId};
 
-use super::view::{View, Zone, find_nearest_zone};
+use super::{
+    view::{View, find_nearest_zone},
+    zone::Zone,
+};
 use crate::{policy::LocalState, region::Site};
 
 /// The range of an unreachable head is spread over other heads in at least this many slices.

@@ -5,111 +5,20 @@ use std::{
     time::Duration,
 };
 
-use trackmesh_types::{Cycle, Ecef, Instant, LocalPlane, NodeId};
+use trackmesh_types::{Cycle, Ecef, NodeId};
 
 use super::{
     LEAD_CYCLES, MAX_SEARCH_HOPS,
-    messages::{HeadAdvertisement, Phase, ZoneRecord},
+    messages::{HeadAdvertisement, ZoneRecord},
+    zone::{Claim, Zone},
 };
-use crate::{
-    KnownAdvertisement, Network,
-    codec::Payload,
-    policy::LocalState,
-    region::{RangeTable, Site},
-};
+use crate::{KnownAdvertisement, Network, codec::Payload, policy::LocalState, region::Site};
 
 /// A zone that nobody advertises for this long is forgotten. A takeover is faster.
 const ZONE_TIMEOUT: Duration = Duration::from_millis(1900);
 /// A zone with less than this share of the target load owns nothing while a heavier zone is
 /// known. So a radar that founded a zone in isolation takes no load from others on its return.
 const NEGLIGIBLE_LOAD_SHARE: f64 = 0.4;
-/// The cost of a hop that loses a fifth of its frames, and the excess that marks a weak link.
-const HOP_COST: f32 = 2.1;
-const WEAK_LINK_COST: f32 = 1.0;
-/// When two sides of a zone meet, the lighter one keeps its table for at most this many cycles,
-/// unless it has less than `MIN_SIDE_SHARE` of the load of the other.
-const MAX_JOINING_CYCLES: u64 = 5;
-const MIN_SIDE_SHARE: f64 = 0.25;
-const MAX_SCHEDULE_LENGTH: usize = 5;
-
-pub(super) struct Zone {
-    /// The newest record. Its table may not apply yet.
-    pub record: ZoneRecord,
-    pub plane: LocalPlane,
-    pub site_ecef: Ecef,
-    pub hop_count: u8,
-    /// The route to the coordinator has a link that loses most frames.
-    pub is_route_weak: bool,
-    /// Since when no running node has advertised the zone.
-    pub silent_since: Option<Instant>,
-    /// The coordinator whose table will replace that of this side, and since when it is known.
-    pub rival: Option<(NodeId, Cycle)>,
-    /// The first cycle in which the zone may take area from the zones that were known before it.
-    entry_cycle: Cycle,
-    /// Tables by effective cycle, ascending. Never empty.
-    schedule: Vec<(Cycle, RangeTable)>,
-}
-
-impl Zone {
-    /// Returns the table that applies in `cycle`, or the earliest known if none does yet.
-    pub fn get_table(&self, cycle: Cycle) -> &RangeTable {
-        let count = self.schedule.partition_point(|(effective, _)| *effective <= cycle);
-        &self.schedule[count.saturating_sub(1)].1
-    }
-
-    /// Returns the table that applies now, and those that follow.
-    pub fn get_tables(&self) -> impl Iterator<Item = &RangeTable> {
-        self.schedule.iter().map(|(_, table)| table)
-    }
-
-    /// Returns whether the zone is advertised and not about to end.
-    pub fn is_live(&self) -> bool {
-        self.silent_since.is_none() && !self.record.is_ending()
-    }
-
-    /// Returns the index of this side's claim while the first of `claims`, that of a heavier side,
-    /// has no table for the load of both. Sets `rival` accordingly.
-    fn find_kept_claim(&mut self, claims: &[Claim], cycle: Cycle) -> Option<usize> {
-        let since = self.rival.take().map_or(cycle, |(_, since)| since);
-        let index = claims.iter().position(|claim| claim.origin == self.record.coordinator)?;
-        let (own, rival) = (&claims[index].record, &claims[0].record);
-        let is_other_side = own.phase == Phase::Measured
-            && !own.is_ending()
-            && f64::from(own.load) >= MIN_SIDE_SHARE * f64::from(rival.load)
-            && own.table.get_heads().all(|head| !rival.table.has_head(head));
-        let is_due = (since + 1..=cycle).contains(&rival.effective_cycle)
-            || cycle >= since + MAX_JOINING_CYCLES;
-        self.rival = (is_other_side && !is_due).then_some((rival.coordinator, since));
-        self.rival.map(|_| index)
-    }
-
-    fn adopt(&mut self, claim: Claim, cycle: Cycle) {
-        self.is_route_weak = claim.is_route_weak();
-        let Claim { record, hop_count, .. } = claim;
-        self.schedule.retain(|(effective, _)| *effective < record.effective_cycle);
-        self.schedule.push((record.effective_cycle, record.table.clone()));
-        while self.schedule.len() > MAX_SCHEDULE_LENGTH
-            || self.schedule.get(1).is_some_and(|(effective, _)| *effective <= cycle)
-        {
-            self.schedule.remove(0);
-        }
-        (self.record, self.hop_count, self.silent_since) = (record, hop_count, None);
-    }
-}
-
-/// A record, with the node that advertises it.
-struct Claim {
-    origin: NodeId,
-    hop_count: u8,
-    cost: f32,
-    record: ZoneRecord,
-}
-
-impl Claim {
-    fn is_route_weak(&self) -> bool {
-        self.cost > HOP_COST * f32::from(self.hop_count) + WEAK_LINK_COST
-    }
-}
 
 #[derive(Default)]
 pub(super) struct View {
@@ -148,27 +57,44 @@ impl View {
         for zone in self.zones.values_mut() {
             zone.silent_since.get_or_insert(local.now);
         }
-        let has_zones = !self.zones.is_empty();
+        let (has_zones, is_detached) = (!self.zones.is_empty(), self.is_detached(local.cycle));
         for claim in self.select_claims(claims, local.cycle) {
             let site = claim.record.site;
-            // A running zone that comes into reach waits until both sides have cut for it.
-            let is_running = claim.record.start_cycle <= local.cycle && claim.origin != local.id;
-            let delay = if is_running && has_zones { LEAD_CYCLES + 1 } else { 0 };
-            let zone = self.zones.entry(site).or_insert_with(|| Zone {
-                record: claim.record.clone(),
-                plane: site.to_plane(),
-                site_ecef: site.to_geo_point().to_ecef(),
-                hop_count: 0,
-                is_route_weak: false,
-                silent_since: None,
-                rival: None,
-                entry_cycle: local.cycle + delay,
-                schedule: Vec::new(),
-            });
+            let is_new = claim.record.start_cycle > local.cycle && !is_detached;
+            let has_entered = is_new || !has_zones || claim.origin == local.id;
+            let zone = self
+                .zones
+                .entry(site)
+                .or_insert_with(|| Zone::new(&claim.record, has_entered.then_some(local.cycle)));
             zone.adopt(claim, local.cycle);
         }
         let is_expired = |since| local.now - since >= ZONE_TIMEOUT;
         self.zones.retain(|_, zone| !zone.silent_since.is_some_and(is_expired));
+        self.schedule_entries(local.cycle);
+    }
+
+    /// Lets running zones that have come into reach take their areas, once both sides can cut for
+    /// that. Across a weak link, the load reports for that cut would be lost. A detached zone
+    /// shares no border, and ends instead.
+    fn schedule_entries(&mut self, cycle: Cycle) {
+        let has_owner = self.get_entered_zones(cycle).next().is_some();
+        let is_detached = self.is_detached(cycle);
+        for zone in self.zones.values_mut().filter(|zone| !zone.has_entered(cycle)) {
+            let is_separate = is_detached || zone.record.is_detached || zone.is_route_weak;
+            let entry_cycle = zone.entry_cycle.unwrap_or(cycle + LEAD_CYCLES + 1);
+            zone.entry_cycle = (!is_separate || !has_owner).then_some(entry_cycle);
+        }
+    }
+
+    /// Returns the zones that have entered by `cycle`, and are not about to end.
+    fn get_entered_zones(&self, cycle: Cycle) -> impl Iterator<Item = &Zone> {
+        self.get_zones().filter(move |zone| zone.has_entered(cycle) && !zone.record.is_ending())
+    }
+
+    /// Returns whether this node uses detached zones, and no others.
+    fn is_detached(&self, cycle: Cycle) -> bool {
+        let mut zones = self.get_entered_zones(cycle).peekable();
+        zones.peek().is_some() && zones.all(|zone| zone.record.is_detached)
     }
 
     /// Returns the best claim for each site. After a partition heals, that of the heavier side.
@@ -217,14 +143,14 @@ impl View {
         let zones = self.get_zones().filter(|zone| {
             zone.record.start_cycle <= cycle && zone.get_table(cycle).get_head_count() > 0
         });
-        let is_significant = |zone: &&Zone| f64::from(zone.record.load) >= min_load;
+        let is_significant = |zone: &&Zone| f64::from(zone.get_record(cycle).load) >= min_load;
         let mut significant =
             zones.clone().filter(is_significant).filter(|zone| zone.hop_count <= MAX_SEARCH_HOPS);
         let has_significant = significant.clone().next().is_some();
-        let has_entered = significant.any(|zone| zone.entry_cycle <= cycle);
+        let has_entered = significant.any(|zone| zone.has_entered(cycle));
         zones
             .filter(|zone| !has_significant || is_significant(zone))
-            .filter(|zone| !has_entered || zone.entry_cycle <= cycle)
+            .filter(|zone| !has_entered || zone.has_entered(cycle))
             .collect()
     }
 
@@ -233,7 +159,7 @@ impl View {
         self.get_zones().any(|zone| {
             let record = &zone.record;
             (record.is_ending() && record.effective_cycle > cycle)
-                || zone.entry_cycle.max(record.start_cycle) > cycle
+                || zone.entry_cycle.is_some_and(|entry| entry.max(record.start_cycle) > cycle)
         })
     }
 

@@ -12,8 +12,8 @@ const RADARS_PER_HEAD: f64 = 12.0;
 const MAX_RADARS_PER_HEAD: f64 = 17.0;
 const MIN_USEFUL_LOAD: f64 = 600.0;
 /// A network has two heads if each then carries this many tracks, so that its radars can turn to
-/// the second at once when the first fails.
-const MIN_DIVISIBLE_LOAD: f64 = 12.0;
+/// the second at once when the first fails. With fewer, a few targets that end unbalance the two.
+const MIN_DIVISIBLE_LOAD: f64 = 40.0;
 /// The target follows the measured mean head load between these multiples of the nominal load.
 const MIN_SCALE: f64 = 0.65;
 const MAX_SCALE: f64 = 1.15;
@@ -81,10 +81,13 @@ impl LoadTarget {
         self.scale = self.scale.clamp(low, high).max(min_scale);
     }
 
-    /// Keeps the light heads of a zone that is ending in `cycle` from lowering the mean load. Its
-    /// successor would recruit as many again.
-    pub fn discount_ending_zone(&mut self, cycle: Cycle) {
-        self.scale = self.scale.max(1.0);
+    /// Keeps the `head_count` light heads of zones that are ending in `cycle` from lowering the mean
+    /// load. Their successors would recruit as many again.
+    pub fn discount_ending_heads(&mut self, cycle: Cycle, head_count: usize) {
+        let Some(&totals) = self.history.back() else { return };
+        let nominal_count = f64::from(totals.track_count) / compute_nominal_load(totals);
+        let remaining_count = (f64::from(totals.head_count) - head_count as f64).max(1.0);
+        self.scale = self.scale.max((nominal_count / remaining_count).min(1.0));
         self.outdated_until = cycle + HISTORY_LENGTH as u64;
     }
 
@@ -101,6 +104,11 @@ impl LoadTarget {
     /// Returns the number of heads in the network, or 0 before the first totals.
     pub fn get_head_count(&self) -> u32 {
         self.history.back().map_or(0, |totals| totals.head_count)
+    }
+
+    /// Returns the number of local tracks in the network, or 0 before the first totals.
+    pub fn get_track_count(&self) -> u32 {
+        self.history.back().map_or(0, |totals| totals.track_count)
     }
 
     /// Returns the mean head load of the network, as far as it is near the nominal load.
@@ -146,6 +154,16 @@ fn compute_nominal_load(totals: NetworkTotals) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_ending_zone_raises_the_mean_load_only_by_its_share_of_the_heads() {
+        let mut target = LoadTarget::default();
+        let totals = NetworkTotals { radar_count: 120, track_count: 8400, head_count: 14 };
+        (1..=6).for_each(|cycle| target.update(Cycle(cycle), totals));
+        assert_eq!(target.get_mean_load().unwrap().round(), 600.0);
+        target.discount_ending_heads(Cycle(6), 2);
+        assert_eq!(target.get_mean_load().unwrap().round(), 700.0);
+    }
 
     #[test]
     fn totals_that_lack_most_radars_count_only_if_they_last() {

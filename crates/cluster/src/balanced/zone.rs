@@ -1,0 +1,174 @@
+//! What one node knows of one zone.
+
+use trackmesh_types::{Cycle, Ecef, Instant, LocalPlane, NodeId};
+
+use super::messages::{Phase, ZoneRecord};
+use crate::region::RangeTable;
+
+/// The cost of a hop that loses a fifth of its frames, and the excess that marks a weak link.
+const HOP_COST: f32 = 2.1;
+const WEAK_LINK_COST: f32 = 1.0;
+/// When two sides of a zone meet, the lighter one keeps its table for at most this many cycles,
+/// unless it has less than `MIN_SIDE_SHARE` of the load of the other.
+const MAX_JOINING_CYCLES: u64 = 5;
+const MIN_SIDE_SHARE: f64 = 0.25;
+const MAX_SCHEDULE_LENGTH: usize = 5;
+
+pub(super) struct Zone {
+    /// The newest record. Its table may not apply yet.
+    pub record: ZoneRecord,
+    pub plane: LocalPlane,
+    pub site_ecef: Ecef,
+    pub hop_count: u8,
+    /// The route to the coordinator has a link that loses most frames.
+    pub is_route_weak: bool,
+    /// Since when no running node has advertised the zone.
+    pub silent_since: Option<Instant>,
+    pub rival: Option<Rival>,
+    /// The first cycle in which the zone may take area from the zones that were known before it.
+    /// `None` while the two share no border.
+    pub entry_cycle: Option<Cycle>,
+    /// The newest record of each effective cycle, ascending. Never empty.
+    schedule: Vec<ZoneRecord>,
+}
+
+/// The other side of a zone, whose table will replace that of this side.
+#[derive(Clone, Copy)]
+pub(super) struct Rival {
+    pub coordinator: NodeId,
+    /// The cycle in which it was first heard, and its load then.
+    first_cycle: Cycle,
+    first_load: u32,
+}
+
+impl Zone {
+    pub fn new(record: &ZoneRecord, entry_cycle: Option<Cycle>) -> Self {
+        Self {
+            record: record.clone(),
+            plane: record.site.to_plane(),
+            site_ecef: record.site.to_geo_point().to_ecef(),
+            hop_count: 0,
+            is_route_weak: false,
+            silent_since: None,
+            rival: None,
+            entry_cycle,
+            schedule: vec![record.clone()],
+        }
+    }
+
+    /// Returns the record that applies in `cycle`, or the earliest known if none does yet.
+    pub fn get_record(&self, cycle: Cycle) -> &ZoneRecord {
+        let count = self.schedule.partition_point(|record| record.effective_cycle <= cycle);
+        &self.schedule[count.saturating_sub(1)]
+    }
+
+    pub fn get_table(&self, cycle: Cycle) -> &RangeTable {
+        &self.get_record(cycle).table
+    }
+
+    /// Returns the table that applies now, and those that follow.
+    pub fn get_tables(&self) -> impl Iterator<Item = &RangeTable> {
+        self.schedule.iter().map(|record| &record.table)
+    }
+
+    pub fn has_entered(&self, cycle: Cycle) -> bool {
+        self.entry_cycle.is_some_and(|entry_cycle| entry_cycle <= cycle)
+    }
+
+    /// Returns whether the zone is advertised and not about to end.
+    pub fn is_live(&self) -> bool {
+        self.silent_since.is_none() && !self.record.is_ending()
+    }
+
+    /// Returns the index of this side's claim while the first of `claims`, that of a heavier side,
+    /// has no table for the load of both. Sets `rival` accordingly.
+    pub fn find_kept_claim(&mut self, claims: &[Claim], cycle: Cycle) -> Option<usize> {
+        let known = self.rival.take();
+        let index = claims.iter().position(|claim| claim.origin == self.record.coordinator)?;
+        let (own, other) = (&claims[index].record, &claims[0].record);
+        let coordinator = other.coordinator;
+        let rival =
+            known.unwrap_or(Rival { coordinator, first_cycle: cycle, first_load: other.load });
+        let is_other_side = own.phase == Phase::Measured
+            && !own.is_ending()
+            && f64::from(own.load) >= MIN_SIDE_SHARE * f64::from(other.load)
+            && own.table.get_heads().all(|head| !other.table.has_head(head));
+        let covers_both = other.load.saturating_sub(rival.first_load) >= own.load / 2;
+        let is_due = (covers_both && other.effective_cycle <= cycle)
+            || cycle >= rival.first_cycle + MAX_JOINING_CYCLES;
+        self.rival = (is_other_side && !is_due).then_some(Rival { coordinator, ..rival });
+        self.rival.map(|_| index)
+    }
+
+    pub fn adopt(&mut self, claim: Claim, cycle: Cycle) {
+        self.is_route_weak = claim.is_route_weak();
+        let Claim { record, hop_count, .. } = claim;
+        self.schedule.retain(|other| other.effective_cycle < record.effective_cycle);
+        self.schedule.push(record.clone());
+        while self.schedule.len() > MAX_SCHEDULE_LENGTH
+            || self.schedule.get(1).is_some_and(|next| next.effective_cycle <= cycle)
+        {
+            self.schedule.remove(0);
+        }
+        (self.record, self.hop_count, self.silent_since) = (record, hop_count, None);
+    }
+}
+
+/// A record, with the node that advertises it.
+pub(super) struct Claim {
+    pub origin: NodeId,
+    pub hop_count: u8,
+    pub cost: f32,
+    pub record: ZoneRecord,
+}
+
+impl Claim {
+    pub fn is_route_weak(&self) -> bool {
+        self.cost > HOP_COST * f32::from(self.hop_count) + WEAK_LINK_COST
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_types::GeoPoint;
+
+    use super::*;
+    use crate::region::{Grid, Site};
+
+    /// Returns the claim of `head` as the coordinator and only head of its side.
+    fn create_claim(head: u16, load: u32, effective_cycle: u64) -> Claim {
+        let origin = NodeId(head);
+        let record = ZoneRecord {
+            site: Site::new(GeoPoint::default()),
+            coordinator: origin,
+            phase: Phase::Measured,
+            load,
+            is_detached: false,
+            start_cycle: Cycle(0),
+            effective_cycle: Cycle(effective_cycle),
+            settled_cycle: Cycle(0),
+            hop_limit: 6,
+            sensor_range_km: 10,
+            table: RangeTable::new(Grid::fit([[0.0; 2], [1e4; 2]].into_iter()), &[origin], &[]),
+        };
+        Claim { origin, hop_count: 1, cost: 1.0, record }
+    }
+
+    #[test]
+    fn an_advertised_load_applies_from_the_effective_cycle_of_its_table() {
+        let mut zone = Zone::new(&create_claim(1, 1500, 0).record, None);
+        zone.adopt(create_claim(1, 200, 12), Cycle(10));
+        assert_eq!([11, 12].map(|cycle| zone.get_record(Cycle(cycle)).load), [1500, 200]);
+    }
+
+    #[test]
+    fn the_lighter_side_keeps_its_table_until_the_other_is_cut_for_the_load_of_both() {
+        let mut zone = Zone::new(&create_claim(1, 600, 0).record, None);
+        let steps = [(10, 1400, 11), (11, 1400, 11), (12, 2000, 13), (13, 2000, 13)];
+        let kept_indices = steps.map(|(cycle, load, effective_cycle)| {
+            let claims = [create_claim(2, load, effective_cycle), create_claim(1, 600, 0)];
+            zone.find_kept_claim(&claims, Cycle(cycle))
+        });
+        assert_eq!(kept_indices, [Some(1), Some(1), Some(1), None]);
+    }
+}
