@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 
 use trackmesh_cluster::StuckReport;
 use trackmesh_mesh::Destination;
-use trackmesh_types::{Absence, Ecef, LocalPlane, NodeId, RadarReport, ReportedTrack};
+use trackmesh_types::{
+    Absence, Cycle, Ecef, LocalPlane, NodeId, RadarReport, ReportedTrack, Scope,
+};
 use trackmesh_wire::{RADAR_REPORT_TAG, RadarMessage, ReportEncoder, read_message_id};
 
 use crate::{
@@ -35,11 +37,13 @@ struct Transmission {
 
 pub struct Dispatcher {
     encoder: ReportEncoder<RadarMessage>,
+    /// The last cycle in which a message went to a head without a detour.
+    direct_cycle: Cycle,
 }
 
 impl Dispatcher {
     pub fn new(id: NodeId) -> Self {
-        Self { encoder: ReportEncoder::new(id) }
+        Self { encoder: ReportEncoder::new(id), direct_cycle: Cycle::default() }
     }
 
     /// Call it in the idle half of each cycle.
@@ -68,7 +72,7 @@ impl Dispatcher {
     }
 
     /// Lets the root merge choose a head for tracks that it has been missing. Returns them instead
-    /// if `is_last_attempt`, or if this radar is a head.
+    /// if `is_last_attempt` and that is faster, or if this radar is a head.
     pub fn send_overdue_tracks(
         &mut self,
         context: &mut Context,
@@ -76,7 +80,12 @@ impl Dispatcher {
         report: RadarReport,
         is_last_attempt: bool,
     ) -> Option<RadarReport> {
-        if is_last_attempt || clustering.is_head(report.cycle) {
+        // A partition root that gets all other tracks of this radar is as a rule the fallback head,
+        // so bypassing the heads would save no hop.
+        let is_in_partition =
+            context.mesh.get_sink().is_some_and(|sink| sink.scope != Scope::Global);
+        let saves_time = !is_in_partition || self.direct_cycle == report.cycle;
+        if (is_last_attempt && saves_time) || clustering.is_head(report.cycle) {
             return Some(report);
         }
         let message = RadarMessage { report, absences: Vec::new() };
@@ -160,6 +169,8 @@ impl Dispatcher {
             if needs_detour {
                 // The root may choose another head, which has no base.
                 self.encoder.suspend_bases(Some(head), report.cycle + 1);
+            } else {
+                self.direct_cycle = report.cycle;
             }
             let message =
                 RadarMessage { report: RadarReport { tracks, ..report.clone() }, absences };

@@ -1,0 +1,92 @@
+# Balance across marginal links, and with groups that leave and join
+
+## Problem
+
+`balance` broke on 5 of the first 6 seeds of `rejoin`, and on 12 of 240 seeds of the fault search, once
+that drew drifting groups and the checker counted deliveries. A link between 80% and 100% of the reach
+still delivers, but the radars behind it are not connected. A group at 130 m/s spends about 11 s in that
+band. So it exchanges load with the network before it joins, or until after its 10 excused cycles end.
+
+Each failure was classified from the head loads of every cycle and the log of zone records.
+
+| class | wrong assumption | change |
+|---|---|---|
+| The loads sum to over 1.1 | A second copy of a report costs a head nothing. It was decoded in full, and dropped track by track. | A retransmission names its original, and the head discards duplicates by their headers. |
+| A group's load lands on one head, a cycle before the table for it | A zone's advertised load is that of now. It is a prediction, so the zone counted as negligible too early. | The load applies from the effective cycle of its record. |
+| Load moves when two zones meet | Load reports cross any route, all radars start the same timer, and a site stays near its radars. | No border across a weak route. A small zone that was alone is *detached*: it keeps its radars, and ends in an advertised cycle. |
+| The lighter side of a zone joins too early | Any newer table of the other side is cut for both. | Its load must have grown by half of the lighter side's. |
+| A zone of 12 heads for 84 tracks | The last totals describe the present network. They were those of a lone radar. | Totals with under half of one zone's tracks are replaced by the local estimate. |
+| A zone ends and is founded again, repeatedly | A radar hears the successor as soon as it hears the end. | No founding until the last cycle of an ending zone. |
+| The successor of a zone recruits too few heads | Only an ending zone makes the mean load lower than nominal. | The mean rises by the share of the ending heads. |
+| A zone with two heads ends in favour of detours | The totals count every head. Inferred from one log, and not confirmed. | Only a zone below one nominal load does. |
+| Loads such as 14 and 4 | 24 tracks can be divided evenly. | Two heads from 80 tracks on. |
+| Overdue tracks pass no head in a new partition | Bypassing the heads is always faster. The partition root was the fallback head. | They take the same detour as the radar's other tracks. |
+
+## Attempts
+
+Seeds that break `balance`. Each row includes the changes that were kept above it. Any change redraws
+which seeds fail, so differences of two or three seeds mean nothing. In three search seeds of 1 to 480,
+membership is never stable and nothing is checked; they count as failures.
+
+| attempt | `rejoin`, from seed 1 | search, from seed 1 |
+|---|---|---|
+| start | 5 of 6 | 12 of 240 |
+| Duplicates are discarded, alone | | 12 of 480, none by the sum of the loads (6 of 240 before) |
+| Load from its effective cycle, and no border across a weak route | 7 of 12 | |
+| Rule for two sides, limit for detours, 80 tracks; without the rule for weak routes | 8 of 16, 19 violations | |
+| the same, with that rule | 6 of 16, 16 violations | |
+| without it, never doubting a jump, and applying a table at once above 1.35 zone means | 9 of 16, 13 violations | |
+| Detached zones, tables at once above 1.35, and no rule for negligible zones | 6 of 18, 8 violations | 13 of 480 |
+| Negligible zones again. Detached only if the totals show no other zone | 5 of 16, 12 violations | |
+| Outdated totals. A detached zone also ignores newly founded ones | | 9 of 480 |
+| No early founding, mean load by share, and a continuing jump is doubted only once | 3 of 18, 8 violations | |
+
+**The 3 of 18 did not carry over.** The same build failed 19 of 30 fresh seeds (from 101), 15 of them
+in cycles 120 to 130, where the two groups part from each other. Seeds 1 to 18 rarely show that.
+
+The association was replaced at this point. On that code, with `rejoin` seeds 101 to 112:
+
+| build | seeds | violations | seeds with headless tracks | seeds that fail while a group joins (from cycle 140) |
+|---|---|---|---|---|
+| duplicates discarded only | 11 of 12 | 28 | 6 | 10 |
+| all changes to zones | 10 of 12 | 21 | at least 5 | not counted |
+| and overdue tracks on the detour | 9 of 12 | 18 | 1 | 1 |
+
+Failures before cycle 60, when a group leaves the shore, rose from 1 to 4 of these seeds. That was not
+traced, and may be chance.
+
+## What failed
+
+- **Tables at once above 1.35 zone means, and doubting a continuing jump only once.** With both, the p99 of
+  `surge` on three seeds went from 279, 280 and 279 ms to 348, 309 and 348 ms. Neither had a measured gain,
+  and both were removed. Seeds 2 and 3 then gave 266 and 303 ms, with the new association.
+- **Deleting the rule for negligible zones.** Detachment seemed to cover it, but zones of 11 and 84 tracks
+  then kept a nearly idle head for two and seven cycles (search seeds 96 and 216).
+- **Detached meaning "hears no other zone".** Coordinators of one network often do not hear each other,
+  so ordinary zones counted as detached, and one ended.
+- **Ranking a detached zone below every other** would have ended the only zone of a small network in
+  favour of a visitor's. It was removed on inspection.
+- **Lost load reports** were the guess for the slow reaction to a departure. A log showed none. The likely
+  cause is that late tracks count in the next cycle, and the fall is then doubted for another.
+
+## Still open
+
+**A group leaves.** This is most of what remains. If a share s of all tracks leaves the heads at once,
+the mean falls by s and the unaffected heads keep their load. The ratio is then r / (1 − s), where r is their
+ratio before. The larger group of `rejoin` holds about 0.2 of the tracks, and both hold 0.3, which leaves
+r ≤ 1.05. With two heads, one may lose at most two thirds of its load, and the smaller group takes about that
+from the larger. No reaction helps, because one cycle is a violation, and the earliest new table applies a
+cycle after the loss.
+
+It is not physically impossible: the group could move to heads of its own while its link fades. That needs
+a link estimate that detects the fading within about 5 s, and the mesh smooths over 20 s.
+
+Not built:
+
+| option | why not |
+|---|---|
+| An overloaded head refuses reports | It costs those tracks a round trip, and does nothing when load leaves. |
+| Heads on the departing group | Connected radars would send tracks across the failing link. |
+
+Also open: a fallback head with a few tracks beside working heads, one overdue track that passes no head
+in a partition of a few radars, and a zone that spans a weak link between two parts that each reach a root.
