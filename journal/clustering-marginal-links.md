@@ -55,6 +55,12 @@ The association was replaced at this point. On that code, with `rejoin` seeds 10
 Failures before cycle 60, when a group leaves the shore, rose from 1 to 4 of these seeds. That was not
 traced, and may be chance.
 
+Search seeds 5,001 to 5,200 show no gain beyond the discarded duplicates: 2 seeds broke `balance` with
+that change alone, and 3 with all changes, with 4 violations each.
+
+In 60 cycles of `reference`, the build with 3 of 18 had a p99 of 125 ms against 128 ms, a worst ratio of 1.18
+against 1.19, and no head change. It kept `balance` on seed 101 of `failures` and of `blackout`.
+
 ## What failed
 
 - **Tables at once above 1.35 zone means, and doubting a continuing jump only once.** With both, the p99 of
