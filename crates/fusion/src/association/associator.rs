@@ -18,6 +18,7 @@ use crate::{
     model::{
         fuse::{Measurements, fuse_measurements},
         score::{Fit, compute_fit, compute_rough_distance},
+        slant::MAX_CROSS_DOMAIN_ALTITUDE_M,
     },
 };
 
@@ -29,7 +30,6 @@ const REOPENING_MARGIN: f64 = 3.0;
 const HYSTERESIS: f64 = 1.5;
 /// The evidence against a ship's radar holding an aircraft, which must also fly below the altitude.
 const CROSS_DOMAIN_COST: f64 = 5.0;
-const MAX_CROSS_DOMAIN_ALTITUDE_M: f64 = 1500.0;
 const MAX_CANDIDATE_COUNT: usize = 6;
 const MAX_ROUND_COUNT: usize = 4;
 

@@ -42,9 +42,9 @@ const DRIFT_DELAY_S: f64 = 5.0;
 /// How much of the information on an error scale each update keeps, and that of its prior.
 const SCALE_DECAY_FACTOR: f64 = 0.5;
 const SCALE_PRIOR_INFORMATION: f64 = 8.0;
-/// Sigmas are taken to be 0.8 to 12 times the stated ones. A tracker's sigma allows for a manoeuvre,
+/// Sigmas are taken to be 1 to 12 times the stated ones. A tracker's sigma allows for a manoeuvre,
 /// which the residuals of a straight flight do not show.
-const LOG_SCALE_LIMITS: [f64; 2] = [-0.22, 2.5];
+const LOG_SCALE_LIMITS: [f64; 2] = [0.0, 2.5];
 
 /// Estimates the bias of every radar. A new solver resumes from what the radars have applied.
 #[derive(Default)]

@@ -131,8 +131,10 @@ fn project_plots(members: &mut [Measurement], mean: &mut Estimate) -> Option<f64
     let known = mean.altitude_m.map(|metres| SquaredAltitude::new(metres, mean.altitude_variance));
     let altitude = known.or_else(|| (members.len() > 1).then(|| infer_altitude(members).0))?;
     let plots = members.iter().filter_map(SlantPlot::find);
+    let has_only_plots = plots.clone().count() == members.len();
     let sigma_m = plots.map(|plot| plot.compute_ground_sigma_m(altitude)).fold(f64::MAX, f64::min);
-    if known.is_none() && members.iter().all(|plot| sigma_m > compute_max_ground_sigma_m(plot)) {
+    let is_better = |plot: &Measurement| sigma_m > compute_max_ground_sigma_m(plot);
+    if known.is_none() && has_only_plots && members.iter().all(is_better) {
         return None;
     }
     for member in members.iter_mut() {
@@ -145,7 +147,7 @@ fn project_plots(members: &mut [Measurement], mean: &mut Estimate) -> Option<f64
         return Some(0.0);
     }
     *mean = add_inferred_altitude(*mean, altitude);
-    Some(sigma_m * sigma_m / 4.0)
+    Some(if has_only_plots { sigma_m * sigma_m / 4.0 } else { 0.0 })
 }
 
 /// Returns the minimum-variance combination of `members`, if their errors are independent.

@@ -13,6 +13,8 @@ use crate::estimate::{
 /// The altitude of an aircraft is taken to be uniform up to this, and never above the ceiling.
 const USUAL_MAX_ALTITUDE_M: f64 = 11_000.0;
 const CEILING_M: f64 = 14_000.0;
+/// A surface radar holds an aircraft, as a ship, only below this.
+pub const MAX_CROSS_DOMAIN_ALTITUDE_M: f64 = 1500.0;
 /// How long a tracker trails the bend of the path of a plot.
 const PLOT_TRACKER_LAG_S: f64 = 3.0;
 /// Velocities are converted as if the ground range were at least this share of the slant range.
@@ -137,7 +139,9 @@ impl SlantPlot {
 /// factor by which they have reduced its variance.
 pub fn infer_altitude(measurements: &[Measurement]) -> (SquaredAltitude, f64) {
     let plots = measurements.iter().filter_map(SlantPlot::find);
-    let limit_m2 = plots.fold(CEILING_M, |limit, plot| limit.min(plot.slant_range_m)).powi(2);
+    let is_low = measurements.iter().any(|m| m.estimate.domain == Domain::Surface);
+    let ceiling_m = if is_low { MAX_CROSS_DOMAIN_ALTITUDE_M } else { CEILING_M };
+    let limit_m2 = plots.fold(ceiling_m, |limit, plot| limit.min(plot.slant_range_m)).powi(2);
     let prior =
         SquaredAltitude { mean_m2: limit_m2 / 4.0, variance: (limit_m2 / 2.0 + 1.0).powi(2) };
     let mut altitude = prior;
@@ -203,6 +207,13 @@ pub(crate) mod tests {
             assert!((inferred_m - altitude_m).abs() < 10.0, "{inferred_m} for {altitude_m}");
             assert!(variance.sqrt() < 100.0);
         }
+    }
+
+    #[test]
+    fn a_ship_is_not_the_ground_position_of_a_high_aircraft() {
+        let ship = create_estimate([0.0; 2], [0.0; 2]).into();
+        let altitude = infer_altitude(&[ship, create_plot([3000.0, 0.0], 7000.0)]).0;
+        assert!(altitude.to_altitude().0 <= MAX_CROSS_DOMAIN_ALTITUDE_M);
     }
 
     #[test]

@@ -8,7 +8,7 @@ use trackmesh_types::{Cycle, Source, TrackOrigin};
 use super::{
     problem::{Granularity, Origin, Problem},
     store::Store,
-    track::{Handle, Input},
+    track::{Handle, Input, MeasuredAltitude},
 };
 use crate::association::associator::{CONFIRMATION_MARGIN, Row};
 
@@ -106,18 +106,23 @@ fn sum_binding_ages(store: &Store, sources: &[Source]) -> u64 {
 }
 
 /// The live sources of an element and their data, between two tracks.
+#[derive(Default)]
 struct Move {
     destination: Handle,
     sources: SmallVec<[Source; 2]>,
     inputs: SmallVec<[Input; 1]>,
     cycle: Cycle,
+    altitude: Option<MeasuredAltitude>,
 }
 
 fn detach_element(store: &mut Store, origin: &Origin, destination: Handle) -> Move {
     let track = &mut store.tracks[origin.track];
     let cycle = track.data.map_or(Cycle(0), |data| data.cycle);
+    // One source of several has only the altitude in its own input.
+    let is_single = origin.tentative.is_some() && origin.sources.len() == 1;
+    let altitude = track.earlier_altitude.filter(|_| !is_single || track.sources.len() == 1);
     if track.has_ended {
-        return Move { destination, sources: SmallVec::new(), inputs: SmallVec::new(), cycle };
+        return Move { destination, cycle, ..Move::default() };
     }
     let is_own = |input: &Input| match input.source {
         Some(source) => origin.sources.contains(&source),
@@ -131,13 +136,14 @@ fn detach_element(store: &mut Store, origin: &Origin, destination: Handle) -> Mo
     }
     track.remove_sources(&origin.sources);
     store.mark_changed(origin.track);
-    Move { destination, sources: origin.sources.clone(), inputs, cycle }
+    Move { destination, sources: origin.sources.clone(), inputs, cycle, altitude }
 }
 
 fn attach_element(store: &mut Store, change: &Move) {
     if !change.sources.is_empty() {
         store.rebind_sources(change.destination, &change.sources);
     }
+    store.tracks[change.destination].keep_altitude(change.altitude);
     change
         .inputs
         .iter()

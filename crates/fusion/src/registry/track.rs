@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use trackmesh_types::{
-    Cycle, Estimate, FixedPoint, LocalPlane, NodeId, Source, Track, TrackId, TrackOrigin,
+    Cycle, Domain, Estimate, FixedPoint, LocalPlane, NodeId, Source, Track, TrackId, TrackOrigin,
 };
 
 use crate::{
@@ -57,9 +57,9 @@ pub struct MeasuredAltitude {
 }
 
 impl MeasuredAltitude {
-    fn find(&TrackData { cycle, fused }: &TrackData) -> Option<Self> {
-        let metres = fused.estimate.altitude_m.filter(|_| !fused.estimate.is_altitude_inferred)?;
-        Some(Self { cycle, metres, variance: fused.estimate.altitude_variance })
+    fn find(cycle: Cycle, Measurement { estimate, .. }: &Measurement) -> Option<Self> {
+        let metres = estimate.altitude_m.filter(|_| !estimate.is_altitude_inferred)?;
+        Some(Self { cycle, metres, variance: estimate.altitude_variance })
     }
 
     fn predict_to(self, cycle: Cycle) -> SquaredAltitude {
@@ -178,7 +178,18 @@ impl TrackState {
 
     /// Returns the newest measured altitude.
     pub fn find_altitude(&self) -> Option<MeasuredAltitude> {
-        self.data.as_ref().and_then(MeasuredAltitude::find).or(self.earlier_altitude)
+        let data = self.data.as_ref().filter(|data| data.fused.estimate.domain == Domain::Air);
+        let current = data.and_then(|data| {
+            let inputs = self.inputs.iter().map(|input| &input.measurement);
+            let mut measurements = std::iter::once(&data.fused).chain(inputs);
+            measurements.find_map(|measurement| MeasuredAltitude::find(data.cycle, measurement))
+        });
+        current.or(self.earlier_altitude)
+    }
+
+    pub fn keep_altitude(&mut self, altitude: Option<MeasuredAltitude>) {
+        let altitudes = self.earlier_altitude.into_iter().chain(altitude);
+        self.earlier_altitude = altitudes.max_by_key(|altitude| altitude.cycle);
     }
 
     /// Keeps `input` if it is of the newest cycle. Returns whether it does.
@@ -187,9 +198,7 @@ impl TrackState {
     pub fn add_input(&mut self, cycle: Cycle, input: Input) -> bool {
         let last_cycle = self.data.map(|data| data.cycle);
         if last_cycle > Some(cycle) {
-            let altitude = MeasuredAltitude::find(&TrackData { cycle, fused: input.measurement });
-            let altitudes = self.earlier_altitude.into_iter().chain(altitude);
-            self.earlier_altitude = altitudes.max_by_key(|altitude| altitude.cycle);
+            self.keep_altitude(MeasuredAltitude::find(cycle, &input.measurement));
             return false;
         }
         if last_cycle < Some(cycle) {

@@ -94,7 +94,8 @@ pub fn compute_heading_error_deg(history: &History, truth: &Truth) -> Option<f64
     let squared_errors = sensors.iter().map(|sensor| {
         let estimate_deg =
             history.bias_estimates.get(&sensor.get_id()).map_or(0.0, |e| e.heading_deg);
-        (f64::from(estimate_deg) - sensor.get_bias().heading_deg).powi(2)
+        let error = sensor.compute_alignment_error(truth.world.get_step().into());
+        (f64::from(estimate_deg) - error.heading_deg).powi(2)
     });
     compute_root_ratio(squared_errors.sum(), sensors.len() as f64)
 }

@@ -29,6 +29,10 @@ const MAX_ECCENTRICITY: f64 = 0.9;
 /// at most 8% to their variance.
 const COARSE_STEP_FACTOR: f64 = 2.0;
 
+/// A larger variance is mostly that of a bias, which does not change from one cycle to the next. A
+/// step that followed it would round the new observation away.
+const MAX_STEP_SIGMA_M: f64 = 8.0;
+
 const SHARED_SIGMA_UNIT_M: f64 = 8.0;
 
 /// The indexes in `VarianceCodes` of the codes that are no variance of position or velocity.
@@ -155,7 +159,8 @@ fn write_estimates(writer: &mut BitWriter, tracks: &[&ClusterTrack], predictions
         position_m: find_min(
             estimates().map(|estimate| compute_mean_variance(estimate.position_covariance)),
         )
-        .sqrt(),
+        .sqrt()
+        .min(MAX_STEP_SIGMA_M),
         velocity_mps: find_min(estimates().map(|estimate| estimate.velocity_variance)).sqrt()
             * COARSE_STEP_FACTOR,
         altitude_m: find_min(altitude_variances).sqrt() * COARSE_STEP_FACTOR,

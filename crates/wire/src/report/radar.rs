@@ -20,6 +20,8 @@ use crate::{
 pub const RADAR_REPORT_TAG: u8 = 0xA0;
 
 const ACCELERATION_UNIT_MPS2: f64 = 0.5;
+/// A tracker smooths its noise, so a coarser step would hold a slow target at its prediction.
+const MAX_STEP_SIGMA_M: f64 = 16.0;
 const LOG_ERROR_SCALE_STEP: f32 = 1.0 / 32.0;
 /// The resolution of heading in degrees, of east and north in metres, and of clock in seconds.
 const BIAS_STEPS: [f32; 4] = [0.001, 0.25, 0.25, 0.001];
@@ -203,7 +205,8 @@ fn write_tracks(writer: &mut BitWriter, tracks: &[&ReportedTrack], predictions: 
     let sigmas = MinSigmas {
         position_m: find_min(
             tracks.iter().map(|track| track.range_sigma_m.min(track.cross_range_sigma_m)),
-        ),
+        )
+        .min(MAX_STEP_SIGMA_M),
         velocity_mps: find_min(tracks.iter().map(|track| track.velocity_sigma_mps)),
         altitude_m: find_min(with_altitude().map(|track| track.altitude_sigma_m)),
     };
