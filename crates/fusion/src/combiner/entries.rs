@@ -24,6 +24,8 @@ use crate::{
 const TENTATIVE_WEIGHT: f64 = 0.2;
 /// A source with a larger chi-square from the rest of its track is off by more than a compass wanders.
 const CALIBRATION_GATE: f64 = 600.0;
+/// A radar with a larger share of its shared tracks beyond that gate calibrates no other.
+const MISALIGNED_OUTLIER_SHARE: f64 = 0.3;
 /// A group with a larger one after the calibration has a misaligned radar, which would bias the others.
 const STATISTICS_GATE: f64 = 150.0;
 
@@ -34,6 +36,8 @@ struct Radar {
     bias: BiasEstimate,
     position_m: [f64; 2],
     tracker_lag_s: f64,
+    /// As of the last calibration.
+    is_misaligned: bool,
 }
 
 pub struct Entry {
@@ -94,7 +98,13 @@ impl Entries {
         let heading_error = HeadingError::new(std::mem::take(&mut variance.heading_rad2));
         let known = self.radars.iter().position(|radar| radar.reporter.radar == reporter.radar);
         let radar = known.unwrap_or_else(|| {
-            self.radars.push(Radar { reporter, bias, position_m, tracker_lag_s });
+            self.radars.push(Radar {
+                reporter,
+                bias,
+                position_m,
+                tracker_lag_s,
+                is_misaligned: false,
+            });
             self.heading_errors.push(heading_error);
             self.radars.len() - 1
         });
@@ -113,9 +123,13 @@ impl Entries {
     pub fn calibrate<'a>(&mut self, groups: impl Iterator<Item = &'a Indexes>) {
         self.heading_errors.iter_mut().for_each(|error| *error = error.to_prior());
         let (mut targets, mut ships) = (SharedTargets::default(), Vec::new());
-        for group in groups.filter(|group| group.len() >= 2) {
-            let (fusion, outliers) =
-                self.fuse_consistent(&self.list_measurements(group), CALIBRATION_GATE);
+        let fuse_group = |group: &'a Indexes| {
+            (group, self.fuse_consistent(&self.list_measurements(group), CALIBRATION_GATE))
+        };
+        let mut fusions: Vec<_> = groups.filter(|group| group.len() >= 2).map(fuse_group).collect();
+        self.mark_misaligned_radars(&fusions);
+        fusions.retain(|(group, _)| !self.has_misaligned_radar(group));
+        for (group, (fusion, outliers)) in fusions {
             let kept = (0..group.len()).filter(|position| !outliers.contains(position));
             let members = kept.zip(&fusion.members).map(|(position, member)| {
                 let entry = self.get_entry(group[position]);
@@ -128,6 +142,27 @@ impl Entries {
         }
         targets.estimate_heading_errors(&mut self.heading_errors);
         self.hulls = HullShares::estimate(&ships);
+    }
+
+    /// The near tracks of such a radar pass every gate, and would turn the other radars with it.
+    fn mark_misaligned_radars(&mut self, fusions: &[(&Indexes, (Fusion, SmallVec<[usize; 4]>))]) {
+        let mut counts = vec![(0, 0); self.radars.len()];
+        for (group, (fusion, outliers)) in fusions {
+            for (position, &index) in group.iter().enumerate() {
+                let (outlier_count, count) = &mut counts[self.get_entry(index).radar];
+                *outlier_count +=
+                    u32::from(outliers.contains(&position) || fusion.members.len() < 2);
+                *count += 1;
+            }
+        }
+        for (radar, (outlier_count, count)) in self.radars.iter_mut().zip(counts) {
+            radar.is_misaligned =
+                f64::from(outlier_count) > MISALIGNED_OUTLIER_SHARE * f64::from(count);
+        }
+    }
+
+    fn has_misaligned_radar(&self, group: &Indexes) -> bool {
+        group.iter().any(|&index| self.radars[self.get_entry(index).radar].is_misaligned)
     }
 
     /// Returns the measurements of entries of one target. The acceleration that any of its radars
@@ -170,7 +205,7 @@ impl Entries {
         for group in groups.filter(|group| group.len() >= 2) {
             let (fusion, outliers) =
                 self.fuse_consistent(&self.list_measurements(group), STATISTICS_GATE);
-            if !outliers.is_empty() {
+            if !outliers.is_empty() || self.has_misaligned_radar(group) {
                 continue;
             }
             for (&index, member) in group.iter().zip(&fusion.members) {
