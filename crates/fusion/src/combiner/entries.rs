@@ -205,7 +205,7 @@ impl Entries {
         for group in groups.filter(|group| group.len() >= 2) {
             let (fusion, outliers) =
                 self.fuse_consistent(&self.list_measurements(group), STATISTICS_GATE);
-            if !outliers.is_empty() || self.has_misaligned_radar(group) {
+            if !outliers.is_empty() {
                 continue;
             }
             for (&index, member) in group.iter().zip(&fusion.members) {

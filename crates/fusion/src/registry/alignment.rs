@@ -24,6 +24,7 @@ const MIN_GROSS_OFFSET_M: f64 = 200.0;
 /// The search covers tracks up to this far beyond the range of the radar.
 const MAX_OFFSET_M: f64 = 30e3;
 const MAX_POINT_COUNT: usize = 256;
+const TRACKS_PER_CHANCE_INLIER: usize = 25;
 const MAX_SEARCHES_PER_CYCLE: usize = 6;
 /// A search that has failed in the first cycles of a contradiction is repeated with this period.
 const RETRY_CYCLES: u32 = 4;
@@ -155,7 +156,8 @@ fn register_radar(
             split_vector(subtract(p.estimate.position_m, position_m)).0 < range_m + MAX_OFFSET_M
         })
         .collect();
-    let points = points.iter().step_by(points.len().div_ceil(MAX_POINT_COUNT).max(1));
+    let stride = points.len().div_ceil(MAX_POINT_COUNT).max(1);
+    let points = points.iter().step_by(stride);
     let to_correspondence = |&point: &Point| {
         let candidates = references.iter().filter(|other| point.has_same_invariants(other));
         Correspondence { point, candidates: candidates.copied().collect() }
@@ -166,7 +168,10 @@ fn register_radar(
         let position_m = transform.apply(point.estimate.position_m);
         survey.coverage.list_radars(position_m, point.estimate.domain).any(|c| is_witness(c.radar))
     };
-    let min_count = MIN_TRACK_COUNT.max(points.filter(is_covered).count().div_ceil(2));
+    let min_count = MIN_TRACK_COUNT.max(points.clone().filter(is_covered).count().div_ceil(2));
+    // Among many candidates a few inliers are chance, and the correction would undo the shared tracks.
+    let min_count = (min_count.max(radar.alignment.agreement.shared_count / stride + 1))
+        .max(points.len() / TRACKS_PER_CHANCE_INLIER);
     (inlier_count >= min_count && is_gross(&transform, position_m))
         .then_some((transform, inlier_count))
 }

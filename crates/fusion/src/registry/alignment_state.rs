@@ -8,6 +8,8 @@ use crate::bias::registration::RigidTransform;
 
 /// Fewer tracks than this neither contradict nor corroborate a radar.
 pub const MIN_TRACK_COUNT: usize = 4;
+/// Chance gives a misaligned radar fewer shared tracks than this, except in a crowd.
+const MAX_CHANCE_SHARED_COUNT: usize = 20;
 /// A contradiction that no transform has explained for this long raises an alarm.
 const ALARM_DELAY_CYCLES: u32 = 10;
 
@@ -28,12 +30,17 @@ pub struct Agreement {
     pub disputed_count: usize,
     /// Those that it lacks.
     pub missed_count: usize,
+    /// Those of them that several radars agree on.
+    pub missed_shared_count: usize,
 }
 
 impl Agreement {
-    /// Clutter gives only disputed tracks, and a weak radar only missed ones.
+    /// Clutter gives only disputed tracks, and a weak radar only missed ones. The clutter of a
+    /// neighbour is missed too, so it does not count against a radar with many shared tracks.
     pub fn is_contradiction(self) -> bool {
-        self.disputed_count.min(self.missed_count) >= MIN_TRACK_COUNT.max(self.shared_count + 1)
+        let has_support = self.shared_count > MAX_CHANCE_SHARED_COUNT;
+        let missed_count = if has_support { self.missed_shared_count } else { self.missed_count };
+        self.disputed_count.min(missed_count) >= MIN_TRACK_COUNT.max(self.shared_count + 1)
     }
 }
 
@@ -105,9 +112,10 @@ mod tests {
     #[test]
     fn neither_clutter_nor_misses_alone_are_a_contradiction() {
         let is_contradiction = |shared_count, disputed_count, missed_count| {
-            Agreement { shared_count, disputed_count, missed_count }.is_contradiction()
+            Agreement { shared_count, disputed_count, missed_count, missed_shared_count: 5 }
+                .is_contradiction()
         };
-        assert!(is_contradiction(10, 90, 100));
+        assert!(is_contradiction(10, 90, 100) && !is_contradiction(100, 1500, 1500));
         assert!(!is_contradiction(100, 5000, 10) && !is_contradiction(10, 2, 100));
     }
 }

@@ -137,6 +137,8 @@ impl Survey {
                 radar.detection[domain].count_shared_track(is_missed);
             }
             radar.alignment.agreement.missed_count += usize::from(is_missed);
+            radar.alignment.agreement.missed_shared_count +=
+                usize::from(is_missed && sources.len() > 1);
             radar.alignment.agreement.shared_count += usize::from(!is_missed && sources.len() > 1);
             if is_missed {
                 (missing_support, missing_count) =
