@@ -30,6 +30,8 @@ const MISALIGNED_OUTLIER_SHARE: f64 = 0.3;
 const STATISTICS_GATE: f64 = 150.0;
 
 pub type Indexes = SmallVec<[u32; 12]>;
+/// A fusion, and the positions of the measurements that it leaves out.
+type GatedFusion = (Fusion, SmallVec<[usize; 4]>);
 
 struct Radar {
     reporter: Reporter,
@@ -145,7 +147,7 @@ impl Entries {
     }
 
     /// The near tracks of such a radar pass every gate, and would turn the other radars with it.
-    fn mark_misaligned_radars(&mut self, fusions: &[(&Indexes, (Fusion, SmallVec<[usize; 4]>))]) {
+    fn mark_misaligned_radars(&mut self, fusions: &[(&Indexes, GatedFusion)]) {
         let mut counts = vec![(0, 0); self.radars.len()];
         for (group, (fusion, outliers)) in fusions {
             for (position, &index) in group.iter().enumerate() {
@@ -181,11 +183,7 @@ impl Entries {
         entries.map(widen).collect()
     }
 
-    pub fn fuse_consistent(
-        &self,
-        measurements: &[Measurement],
-        gate: f64,
-    ) -> (Fusion, SmallVec<[usize; 4]>) {
+    pub fn fuse_consistent(&self, measurements: &[Measurement], gate: f64) -> GatedFusion {
         fuse_consistent_with_hulls(measurements, gate, &self.hulls)
     }
 
