@@ -44,3 +44,7 @@ A keyframe every 60 entries costs about 0.6 bytes per track and cycle, and bound
 Refilling by whole files was rejected on paper. Replicas cut segments at different indexes, so a gap of 20 entries would move two files, 10 MB, over the radio. A replica instead extends the segment before the gap entry by entry.
 
 The checks of history and the refill run on the replica's thread, a segment at a time, and only in the 600 ms after a saved picture.
+
+## The velocity of slow targets
+
+A step of 0.1 m/s cost a vessel at 2.6 kn up to 2.75°. A finer step for every track would store over 4 more bits of noise for each axis. Instead, a steady track below 10 m/s has a remainder in steps of 5 mm/s, in two columns that are nearly empty for noisy tracks. The picture then costs a target at 1 kn under 0.5° and 0.01 kn. Over 40 cycles, the archive of `small` stayed at 3.90 bytes for each track, and that of 7 boats with `field`'s sensors went from 5.24 to 5.25.
