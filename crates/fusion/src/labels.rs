@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use trackmesh_types::{
-    Boot, Cycle, RadarReport, ReportedTrack, Scope, TrackId, TrackKey, TrackNumber,
+    Boot, Cycle, RadarReport, ReportedTrack, Scope, Track, TrackId, TrackKey, TrackNumber,
 };
 
+use crate::build_own_picture;
 use crate::sync::{
     EndedSource, LabelCursor, LabelUpdate, SensorState, SyncRequest, compute_label_digest,
 };
@@ -19,6 +20,9 @@ const MAX_UNBOUND_CYCLES: u64 = 2;
 const JOINING_CYCLES: u64 = 3;
 /// A root merge may start from a saved picture that is this much older than the last global reply.
 const SAVED_PICTURE_LAG_CYCLES: u64 = 10;
+/// An ended track can resume for this long, and a request carries at most this many of them.
+const LAST_STATE_CYCLES: u64 = 4;
+const MAX_LAST_STATE_COUNT: usize = 32;
 
 #[derive(Debug, Default)]
 struct Entry {
@@ -65,6 +69,7 @@ pub struct LabelTable {
     /// Confirmed ends that the root merge of another scope may lack. Each upload repeats them.
     /// Here `confirmed` is the version of the first reply from the global scope.
     past_ends: VecDeque<End>,
+    last_states: Vec<(Cycle, Track)>,
     list_cycle: Cycle,
     scope: Option<Scope>,
     /// The value of `list_cycle` at the first update from `scope`.
@@ -83,6 +88,7 @@ impl LabelTable {
     /// Takes the track numbers of the list of `cycle`.
     pub fn update_numbers(&mut self, cycle: Cycle, numbers: impl Iterator<Item = TrackNumber>) {
         self.list_cycle = cycle;
+        self.last_states.retain(|&(last_cycle, _)| last_cycle + LAST_STATE_CYCLES >= cycle);
         for number in numbers {
             let create_entry = || Entry { first_cycle: cycle, ..Entry::default() };
             self.entries.entry(number).or_insert_with(create_entry).listed = cycle;
@@ -91,6 +97,16 @@ impl LabelTable {
         for (number, entry) in &ended {
             // After a pause, the track may have ended long before this list.
             self.add_end(*number, entry.label, entry.listed + 1);
+        }
+    }
+
+    /// Takes the last report of the tracks that `update_numbers` has just ended.
+    pub fn keep_last_states(&mut self, report: &RadarReport) {
+        let capacity = MAX_LAST_STATE_COUNT - self.last_states.len();
+        for track in build_own_picture(report, 0, self).tracks.into_iter().take(capacity) {
+            let end = self.ends.iter().rev().find(|end| end.number == track.sources[0].number);
+            let state = end.and_then(|end| Some((report.cycle, Track { id: end.label?, ..track })));
+            self.last_states.extend(state);
         }
     }
 
@@ -165,6 +181,8 @@ impl LabelTable {
         let uploaded = (self.entries.iter())
             .filter(|(_, entry)| cursor.is_none() || entry.is_from_partition)
             .filter_map(|(&number, entry)| Some((number, entry.label?)));
+        let is_joining = sink_scope != Scope::Global
+            && (needs_upload || cycle <= self.scope_cycle + JOINING_CYCLES);
         self.next_sequence += 1;
         SyncRequest {
             sequence: self.next_sequence - 1,
@@ -178,6 +196,7 @@ impl LabelTable {
                 e.label.is_none() && e.first_cycle + MAX_UNBOUND_CYCLES == self.list_cycle
             }),
             upload: needs_upload.then(|| uploaded.collect()),
+            last_states: if is_joining { self.last_states.clone() } else { Vec::new() },
         }
     }
 

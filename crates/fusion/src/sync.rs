@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{
-    Alignment, Boot, Cycle, DomainSet, FixedPoint, RadarHealth, Scope, TrackId, TrackNumber,
+    Alignment, Boot, Cycle, DomainSet, FixedPoint, RadarHealth, Scope, Track, TrackId, TrackNumber,
 };
 
 /// A position in the sequence of one radar's bindings, ordered by their last change.
@@ -64,6 +64,9 @@ pub struct SyncRequest {
     /// Without a `cursor`, every label of the radar. With one, which is then that of the global
     /// scope, only the labels that partitions have changed.
     pub upload: Option<Vec<(TrackNumber, TrackId)>>,
+    /// The labelled tracks that have just ended, each as of its last cycle. Only a partition root
+    /// that the radar is joining gets them, since it needs their data to resume them.
+    pub last_states: Vec<(Cycle, Track)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

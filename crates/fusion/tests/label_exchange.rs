@@ -452,3 +452,42 @@ fn a_listed_source_of_an_earlier_boot_does_not_unbind_its_radar_in_a_failover() 
     let source_counts: Vec<_> = picture.tracks.iter().map(|track| track.sources.len()).collect();
     assert_eq!(source_counts, [1, 2, 2, 2, 2]);
 }
+
+#[test]
+fn a_track_whose_sources_reboot_in_turn_is_never_younger_than_the_sources_that_it_lists() {
+    let mut network = Network::new(2, 1);
+    network.run_cycles(3);
+    let mut last_cycles = [network.cycle; 2];
+    network.radars[0].is_cut_off = true;
+    last_cycles[1] = network.run_cycles(4).cycle;
+    network.radars[1].is_cut_off = true;
+    let saved = network.run_cycles(6);
+    network.registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    for index in [1, 0] {
+        network.radars[index] = Radar { boot: 1, ..Radar::default() };
+        for _ in 0..2 {
+            let picture = network.run_cycle();
+            let track = &picture.tracks[0];
+            let observed = track.sources.iter().map(|s| last_cycles[usize::from(s.radar.0)]).max();
+            let source_age_s = picture.cycle.cycles_since(observed.unwrap());
+            assert!(u64::from(track.observation_age_s) >= source_age_s, "{track:?}");
+        }
+    }
+}
+
+#[test]
+fn a_track_that_breaks_while_its_radar_joins_a_partition_root_keeps_its_id() {
+    let mut network = Network::new(1, 2);
+    let expected_ids = list_ids(&network.run_cycles(3));
+    let (radar, cycle) = (&mut network.radars[0], network.cycle);
+    let mut last_report = create_report(NodeId(0), radar, cycle);
+    last_report.tracks.truncate(1);
+    radar.number_by_target.remove(&0);
+    radar.labels.update_numbers(cycle + 1, radar.number_by_target.values().copied());
+    radar.labels.keep_last_states(&last_report);
+    let scope = Scope::Partial { root: NodeId(0), since: cycle };
+    network.registry = Registry::new(scope, None, STALE_LIMIT_CYCLES);
+    network.run_cycles(2);
+    network.radars[0].number_by_target.insert(0, 100);
+    assert_eq!(list_ids(&network.run_cycles(3)), expected_ids);
+}

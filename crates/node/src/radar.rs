@@ -9,7 +9,7 @@ use trackmesh_fusion::{
 use trackmesh_mesh::{Destination, Priority};
 use trackmesh_types::{
     Absence, Alignment, BiasEstimate, Boot, Cycle, DomainSet, Ecef, GeoPoint, Instant, LocalPlane,
-    NodeId, Picture, RadarHealth, RadarReport, Reporter, TrackList, UnixTime,
+    LocalTrack, NodeId, Picture, RadarHealth, RadarReport, Reporter, TrackList, UnixTime,
 };
 use trackmesh_wire::{decode_label_changes, decode_track_numbers};
 
@@ -107,7 +107,7 @@ impl Radar {
             correct_alignment(&mut list, alignment);
         }
         context.mesh.set_position(list.sensor_position);
-        let mut absent_tracks = self.update_labels(context.id, cycle, &list);
+        let mut absent_tracks = self.update_labels(context, cycle, &list);
         self.cycle_start = cycle_start;
         let mut report = self.create_report(context, cycle, &list);
         let withheld = self.labels.label_report(&mut report);
@@ -168,16 +168,18 @@ impl Radar {
     /// Returns the end and the last position of each track that `list` is the first to lack.
     fn update_labels(
         &mut self,
-        radar: NodeId,
+        context: &Context,
         cycle: Cycle,
         list: &TrackList,
     ) -> Vec<(Absence, Ecef)> {
         self.labels.update_numbers(cycle, list.tracks.iter().map(|track| track.number));
-        let previous_tracks = self.last_list.iter().flat_map(|(_, list)| &list.tracks);
-        previous_tracks
-            .filter(|track| self.labels.get_first_cycle(track.number).is_none())
-            .map(|track| (Absence::Ended { radar, number: track.number }, track.position.to_ecef()))
-            .collect()
+        let Some((last_cycle, last_list)) = &self.last_list else { return Vec::new() };
+        let has_ended = |track: &&LocalTrack| self.labels.get_first_cycle(track.number).is_none();
+        let tracks = last_list.tracks.iter().filter(has_ended).copied().collect();
+        let ended = TrackList { tracks, ..*last_list };
+        self.labels.keep_last_states(&self.create_report(context, *last_cycle, &ended));
+        let to_absence = |number| Absence::Ended { radar: context.id, number };
+        ended.tracks.iter().map(|t| (to_absence(t.number), t.position.to_ecef())).collect()
     }
 
     /// Call it in the idle half of each cycle.

@@ -129,6 +129,11 @@ fn a_root_merge_without_time_for_its_maintenance_finishes_each_cycle() {
     driver.job_duration = Duration::from_millis(150);
     (0..6).for_each(|_| driver.run_cycle());
     // The last step of the maintenance emits this event.
-    let is_root_input = |event: &&Event| matches!(event, Event::RootInput { .. });
-    assert_eq!(driver.events.iter().filter(is_root_input).count(), 5);
+    let finished_cycles = driver.events.iter().filter_map(|event| match event {
+        Event::RootInput { cycle, .. } => Some(*cycle),
+        _ => None,
+    });
+    let finished_cycles: Vec<_> = finished_cycles.collect();
+    assert!(finished_cycles.len() >= 5, "{finished_cycles:?}");
+    assert!(finished_cycles.windows(2).all(|pair| pair[0] + 1 == pair[1]), "{finished_cycles:?}");
 }

@@ -3,7 +3,7 @@
 use rustc_hash::FxHashMap;
 use trackmesh_types::{Cycle, EndReason, GeoPoint, NodeId, Scope, Source, TrackId, TrackNumber};
 
-use super::{radar::RadarState, store::Store};
+use super::{radar::RadarState, restore::restore_last_state, store::Store};
 use crate::sync::{LabelCursor, LabelUpdate, SyncRequest, compute_label_digest};
 
 /// The radar asks for the rest at once, so a large table flows at the pace of its links.
@@ -50,6 +50,7 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
     for &(number, label) in request.upload.iter().flatten() {
         adopt_label(store, Source { radar, boot: request.boot, number }, label, request);
     }
+    request.last_states.iter().for_each(|(cycle, track)| restore_last_state(store, *cycle, track));
     Some(())
 }
 

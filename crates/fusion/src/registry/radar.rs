@@ -18,7 +18,7 @@ const ACTIVE_CYCLES: u64 = 2;
 const MAX_UNLISTED_COUNT: usize = 2;
 const MAX_UNLISTED_SHARE: f64 = 0.08;
 /// A saved picture can list a source that began this long after the last request of its radar.
-const RESTORED_START_CYCLES: u64 = 3;
+pub const RESTORED_START_CYCLES: u64 = 3;
 const MAX_MOVEMENT_PER_CYCLE_M: f64 = 1000.0;
 
 #[derive(Clone, Copy, Debug)]
@@ -95,7 +95,7 @@ impl RadarState {
         Self { boot, heard_cycle, ..Self::default() }
     }
 
-    pub fn restore(coverage: &RadarCoverage, cycle: Cycle) -> Self {
+    pub fn restore(coverage: &RadarCoverage, cycle: Cycle, max_observation_age_s: u32) -> Self {
         let RadarCoverage { range_m, domains, feed_ok, feed_fault, .. } = *coverage;
         let health = RadarHealth { feed_ok, feed_fault, ..RadarHealth::default() };
         let sensor = (coverage.position).map(|position| SensorState {
@@ -106,7 +106,7 @@ impl RadarState {
             has_barometric_altitude: coverage.has_barometric_altitude,
             is_starting: false,
             alignment: None,
-            max_observation_age_s: 0,
+            max_observation_age_s,
             health,
         });
         let sync_cycle = cycle - (u64::from(coverage.age_cycles) + 1);

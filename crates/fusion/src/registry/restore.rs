@@ -5,7 +5,7 @@ use trackmesh_types::{
 };
 
 use super::{
-    radar::{Binding, RadarState},
+    radar::{Binding, RESTORED_START_CYCLES, RadarState},
     store::Store,
     track::{TrackData, TrackState},
 };
@@ -19,8 +19,12 @@ const MAX_STALE_SIGMA_M: f64 = 50.0;
 
 /// Fills an empty `store` from `saved`. `earlier` is the picture before it, which tells what is new.
 pub fn restore_picture(store: &mut Store, saved: &Picture, earlier: Option<&Picture>) {
+    // A picture holds no scan periods, so each radar may have the slowest that its tracks show.
+    let fresh_tracks = saved.tracks.iter().filter(|track| !track.is_stale());
+    let max_observation_age_s = fresh_tracks.map(|track| track.observation_age_s).max();
     for coverage in &saved.radars {
-        let mut radar = RadarState::restore(coverage, saved.cycle);
+        let mut radar =
+            RadarState::restore(coverage, saved.cycle, max_observation_age_s.unwrap_or(0) + 1);
         radar.position_m = coverage.position.map(|position| {
             let position = GeoPoint::from(position);
             store.get_or_create_plane(position).project(position.to_ecef())
@@ -76,9 +80,14 @@ fn restore_track(store: &mut Store, saved: &Picture, track: &Track, earlier: Opt
         // A radar that has not synced since `saved` then needs only the labels that are new in it.
         let known = known.filter(|(_, known)| known.sources.contains(&source));
         let changed = known.map_or(saved.cycle, |(cycle, _)| cycle);
+        // The only source of a track was alive in the cycle of its data, also without a request.
+        let alive_cycle = match track.sources.len() {
+            1 => radar.sync_cycle.max(data.cycle - RESTORED_START_CYCLES),
+            _ => radar.sync_cycle,
+        };
         let binding = Binding {
             track: handle,
-            first_cycle: if is_new { changed } else { changed.min(radar.sync_cycle) },
+            first_cycle: if is_new { changed } else { changed.min(alive_cycle) },
             bound_cycle: if known.is_some() { changed - 10 } else { changed },
             label: Some(track.id),
             changed,
@@ -86,6 +95,17 @@ fn restore_track(store: &mut Store, saved: &Picture, track: &Track, earlier: Opt
             is_restored: !is_new,
         };
         radar.bindings.insert(source.number, binding);
+    }
+}
+
+/// Gives a track that has no data the state that its only source had in its last `cycle`.
+pub fn restore_last_state(store: &mut Store, cycle: Cycle, track: &Track) {
+    let data = restore_data(&store.get_or_create_plane(track.position.into()), track, cycle);
+    let handle = store.tracks.adopt_label(track.id, cycle);
+    let state = &mut store.tracks[handle];
+    if state.data.is_none() && state.get_live_sources().is_empty() && track.sources.len() == 1 {
+        (state.data, state.sources) = (Some(data), track.sources.clone());
+        (state.has_ended, state.end_cycle) = (true, cycle + 1);
     }
 }
 

@@ -134,24 +134,33 @@ impl Store {
 
     /// Ends `source`, which the list of `end_cycle` lacked, as the root has learned in `cycle`.
     pub fn end_source(&mut self, source: Source, end_cycle: Cycle, cycle: Cycle) {
+        let observed_cycle = self.bound_observation_cycle(source.radar, end_cycle - 1);
+        self.add_end(EndedSource { source, end_cycle, observed_cycle, is_reusable: true }, cycle);
+    }
+
+    fn add_end(&mut self, ended: EndedSource, cycle: Cycle) {
+        let EndedSource { source, end_cycle, .. } = ended;
         let Some(handle) = self.remove_binding(source) else { return };
         tracing::trace!(%cycle, scope = %self.scope, ?source, ?handle, %end_cycle, "ending");
         let track = &mut self.tracks[handle];
         let is_late = end_cycle + MAX_END_DELAY_CYCLES < cycle;
         if is_late || track.end_cycle + MAX_END_DELAY_CYCLES < cycle {
             // Their radars may have given those numbers to other targets since.
-            track.ended_sources.clear();
+            track.ended_sources.retain(|ended| !ended.is_reusable);
         }
         track.end_cycle = track.end_cycle.max(if is_late { cycle } else { end_cycle.min(cycle) });
-        let sensor = self.radars.get(&source.radar).and_then(|radar| radar.sensor);
-        let observed_cycle =
-            end_cycle - sensor.map_or(1, |s| 1 + u64::from(s.max_observation_age_s));
-        track.end_source(EndedSource { source, end_cycle, observed_cycle });
+        track.end_source(ended);
         if track.has_ended {
             self.tracks.set_awaited(handle, false);
         } else if is_late {
-            track.ended_sources.clear();
+            track.ended_sources.retain(|ended| !ended.is_reusable);
         }
+    }
+
+    /// Returns the earliest last observation of a source that `radar` listed in `cycle`.
+    fn bound_observation_cycle(&self, radar: NodeId, cycle: Cycle) -> Cycle {
+        let sensor = self.radars.get(&radar).and_then(|radar| radar.sensor);
+        cycle - sensor.map_or(0, |sensor| sensor.max_observation_age_s.into())
     }
 
     /// Notes that `boot` of `radar` ran in `cycle`. Returns `None` if another boot has replaced it.
@@ -170,7 +179,12 @@ impl Store {
             let sources: Vec<_> = state.bindings.keys().map(to_source).collect();
             // The old boot may have reported once more after it was last heard.
             let end_cycle = cycle.min(state.heard_cycle + 1) + 1;
-            sources.into_iter().for_each(|source| self.end_source(source, end_cycle, cycle));
+            let sync_cycle = state.sync_cycle;
+            let observed_cycle = self.bound_observation_cycle(radar, sync_cycle);
+            for source in sources {
+                let ended = EndedSource { source, end_cycle, observed_cycle, is_reusable: false };
+                self.add_end(ended, cycle);
+            }
             let state = self.radars.get_mut(&radar)?;
             (state.boot, state.sync_sequence) = (boot, 0);
             state.recent_ends.clear();

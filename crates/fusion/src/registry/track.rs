@@ -92,6 +92,8 @@ pub struct EndedSource {
     pub end_cycle: Cycle,
     /// Its last observation was no earlier than this.
     pub observed_cycle: Cycle,
+    /// Its boot still runs, and can give its number to another target.
+    pub is_reusable: bool,
 }
 
 #[derive(Debug, Default)]
