@@ -1,5 +1,7 @@
 //! Runs the disk jobs of a replica on virtual time, for simulation and tests.
 
+use std::time::Duration;
+
 use trackmesh_replication::{FinishedJob, ReplicaJob};
 use trackmesh_types::Instant;
 
@@ -17,6 +19,15 @@ impl VirtualDrive {
     pub fn start_job(&mut self, now: Instant, job: ReplicaJob) {
         let (finished, duration) = self.file_system.run_operations(|| job.run());
         self.running_job = Some((now, now + duration, finished));
+    }
+
+    /// Applies to every sync that begins after `now`.
+    pub fn set_sync_delay(&mut self, now: Instant, sync_delay: Duration) {
+        let elapsed = self.running_job.as_ref().map_or(Duration::MAX, |(start, ..)| now - *start);
+        let duration = self.file_system.set_sync_delay(sync_delay, elapsed);
+        if let Some((start, end, _)) = &mut self.running_job {
+            *end = *start + duration;
+        }
     }
 
     pub fn get_job_end(&self) -> Instant {

@@ -15,7 +15,7 @@ use crate::{
     context::{Context, REPORT_LIFETIME},
     continuity::Continuity,
     edits::Edits,
-    merge::{Job, Merge, Requester, detours::Detour},
+    merge::{Job, Merge, Requester, Standby, detours::Detour},
     message::{
         Attempt, Message, Payload, is_detoured, is_report, wrap_detoured, wrap_forwarded,
         wrap_replication, wrap_returned,
@@ -45,6 +45,7 @@ pub struct Sink {
     decoder: ReportDecoder<ClusterMessage>,
     merge: Option<Merge>,
     merge_count: u64,
+    standby: Standby,
     continuity: Continuity,
     pub edits: Edits,
     /// The driver runs the jobs of the merge. Otherwise they run at once.
@@ -69,6 +70,7 @@ impl Sink {
             decoder: ReportDecoder::default(),
             merge: None,
             merge_count: 0,
+            standby: Standby::default(),
             continuity: Continuity::default(),
             edits: Edits::default(),
             has_worker: false,
@@ -97,9 +99,9 @@ impl Sink {
 
     pub fn next_deadline(&self, context: &Context) -> Instant {
         let replica_deadline = self.replica.as_ref().map_or(Instant::NEVER, Replica::next_deadline);
-        self.merge
-            .as_ref()
-            .map_or(replica_deadline, |merge| merge.next_deadline(context).min(replica_deadline))
+        let merge = self.merge.as_ref();
+        replica_deadline
+            .min(merge.map_or(self.standby.next_deadline(), |m| m.next_deadline(context)))
     }
 
     /// Handles a payload that `origin` sent to the sink, and that reached this node by radio.
@@ -176,6 +178,7 @@ impl Sink {
         }
         match (self.decoder.decode(bytes), &mut self.merge) {
             (Ok(message), Some(merge)) => merge.handle_report(context, id.sender, message),
+            (Ok(message), None) => self.standby.record_report(context, &message),
             (Err(DecodeError::MissingBase), merge) => {
                 tracing::debug!(?id, "missing base");
                 let is_awaited =
@@ -187,7 +190,6 @@ impl Sink {
                 });
             }
             (Err(error), _) => tracing::debug!(?id, %error, "undecodable report"),
-            _ => {}
         }
         None
     }
@@ -195,13 +197,14 @@ impl Sink {
     /// Call it once a cycle.
     pub fn remove_old_reports(&mut self, cycle: Cycle) {
         self.decoder.remove_old_messages(cycle);
+        self.standby.finish_cycle(cycle);
     }
 
     /// Follows the state of the replica and the mesh, and closes the cycle when it is due.
     pub fn advance(&mut self, context: &mut Context, pictures: &mut Pictures) {
         self.drain_replica(context, pictures);
         self.update_merge(context, pictures);
-        let Some(merge) = &mut self.merge else { return };
+        let Some(merge) = &mut self.merge else { return self.update_standby(context, pictures) };
         send_detours(context, merge);
         while let Some(mut job) = self.merge.as_mut().and_then(|merge| merge.start_job(context)) {
             if self.has_worker {
@@ -212,9 +215,32 @@ impl Sink {
         }
     }
 
+    fn update_standby(&mut self, context: &mut Context, pictures: &Pictures) {
+        if context.is_due(self.standby.next_deadline())
+            && let Some(saved) = self.replica.as_ref().and_then(Replica::get_newest_saved)
+        {
+            let merge = self.create_merge(context, pictures, Scope::Global, Some(saved.clone()));
+            let job = self.standby.start_restoration(context, saved, merge);
+            context.outputs.extend(job.map(Output::Job));
+        }
+    }
+
+    fn create_merge(
+        &mut self,
+        context: &Context,
+        pictures: &Pictures,
+        scope: Scope,
+        saved: Option<Arc<Picture>>,
+    ) -> Merge {
+        let earlier = saved.as_ref().and_then(|saved| pictures.find_previous_picture(saved));
+        self.merge_count += 1;
+        Merge::new(context, self.merge_count, scope, saved, earlier, self.stale_limit)
+    }
+
     /// Sends the replies of `job`, and saves or serves its picture.
     pub fn finish_job(&mut self, context: &mut Context, pictures: &mut Pictures, job: Job) {
-        let mut merges = self.merge.iter_mut().chain(&mut self.suspended_merge);
+        let mut merges =
+            self.merge.iter_mut().chain(&mut self.suspended_merge).chain(self.standby.merge_mut());
         let Some(merge) = merges.find(|merge| merge.is_origin_of(&job)) else { return };
         let results = merge.finish_job(context, job);
         for (Requester { radar, entry }, reply) in results.replies {
@@ -274,6 +300,10 @@ impl Sink {
                     );
                 }
                 ReplicaEvent::Saved(picture) => {
+                    // Without a worker a restoration takes no time, so it is left to the takeover.
+                    if self.has_backbone && self.has_worker && self.merge.is_none() {
+                        self.standby.schedule_restoration(context, picture.cycle);
+                    }
                     handle_saved_picture(context, pictures, self.merge.as_mut(), picture)
                 }
                 ReplicaEvent::ReadReady { request_id } => pictures.confirm_reads(request_id),
@@ -322,11 +352,10 @@ impl Sink {
             let saved = (self.replica.as_ref())
                 .and_then(|replica| self.continuity.prepare_base(context, scope, replica));
             let resumed = self.suspended_merge.take_if(|merge| merge.get_scope() == scope);
-            let earlier = saved.as_ref().and_then(|saved| pictures.find_previous_picture(saved));
-            self.merge_count += 1;
-            let create_merge =
-                || Merge::new(context, self.merge_count, scope, saved, earlier, self.stale_limit);
-            self.merge = Some(resumed.unwrap_or_else(create_merge));
+            let merge =
+                resumed.unwrap_or_else(|| self.create_merge(context, pictures, scope, saved));
+            let is_global = scope == Scope::Global;
+            self.merge = Some(if is_global { self.standby.take_over(merge) } else { merge });
             // These pass through the node's backlog, because merging them at once would stall a
             // new leader past its first heartbeats.
             for retained in self.retained.drain(..).filter(|retained| retained.expiry > now) {

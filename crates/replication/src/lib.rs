@@ -10,6 +10,7 @@
 
 mod admin;
 mod applied;
+mod chunks;
 mod codec;
 mod consensus;
 mod disk;

@@ -9,6 +9,7 @@ use trackmesh_types::NodeId;
 
 use crate::{
     Checkpoint, Command, Entry, HistoryChunk, HistoryGap, Incarnation, LogPosition, Payload,
+    chunks::Chunk,
     peers::Status,
     recovery::Proposal,
     topology::Hop,
@@ -71,6 +72,12 @@ pub enum Body {
     Command(Command),
     /// A retention limit that the group cannot save, because its disks are full.
     PendingRetention(Option<u64>),
+    /// A part of an encoded `Envelope`.
+    Chunk(Chunk),
+    ChunkAcknowledgement {
+        message_id: u64,
+        chunk_count: usize,
+    },
 }
 
 impl Envelope {

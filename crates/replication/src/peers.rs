@@ -15,7 +15,10 @@ use crate::{
 };
 
 /// Raft's timeouts are multiples of a tick, which follows the round-trip time within these bounds.
-pub const MIN_TICK: Duration = Duration::from_millis(20);
+const MIN_BACKBONE_TICK: Duration = Duration::from_millis(10);
+/// Heartbeats share a slower link with the tracks.
+pub const MIN_RADIO_TICK: Duration = Duration::from_millis(20);
+const MIN_BACKBONE_RATE_BIT_S: f64 = 1e8;
 const MAX_TICK: Duration = Duration::from_millis(120);
 const RETRY_TICKS: u32 = 5;
 
@@ -90,17 +93,21 @@ pub struct Peers {
     /// The largest that any reachable replica has measured, so that all use the same timers.
     pub round_trip: Duration,
     pub tick: Duration,
+    min_tick: Duration,
     /// The lower bound of `measured_round_trip`.
     pub longest_step: Duration,
 }
 
 impl Peers {
-    pub fn new() -> Self {
+    pub fn new(link_rate_bit_s: f64) -> Self {
+        let is_backbone = link_rate_bit_s >= MIN_BACKBONE_RATE_BIT_S;
+        let min_tick = if is_backbone { MIN_BACKBONE_TICK } else { MIN_RADIO_TICK };
         Self {
             peers: BTreeMap::new(),
             measured_round_trip: Duration::ZERO,
             round_trip: Duration::ZERO,
-            tick: MIN_TICK,
+            tick: min_tick,
+            min_tick,
             longest_step: Duration::ZERO,
         }
     }
@@ -145,12 +152,12 @@ impl Peers {
         self.measured_round_trip = round_trip.unwrap_or_default().max(self.longest_step);
         let reported = self.iterate_reachable(now).map(|peer| peer.status.measured_round_trip);
         self.round_trip = reported.fold(self.measured_round_trip, Duration::max);
-        self.tick = (self.round_trip / 5 * 2).clamp(MIN_TICK, MAX_TICK);
+        self.tick = (self.round_trip / 5 * 2).clamp(self.min_tick, MAX_TICK);
     }
 
     /// Returns the time that an answer may take before its request is repeated.
     pub fn get_retry_interval(&self) -> Duration {
-        self.tick * RETRY_TICKS
+        self.tick.max(MIN_RADIO_TICK) * RETRY_TICKS
     }
 
     pub fn get_peer(&self, node: NodeId) -> Option<&Peer> {
@@ -163,7 +170,7 @@ impl Peers {
 
     /// Returns the peers that were lately heard and that hear this replica.
     pub fn iterate_reachable(&self, now: Instant) -> impl Iterator<Item = &Peer> {
-        let timeout = Duration::from_millis(500) + self.tick * 10;
+        let timeout = Duration::from_millis(500) + self.get_retry_interval() * 2;
         self.peers.values().filter(move |peer| {
             let is_confirmed = |confirmed_at| now - confirmed_at < timeout + peer.round_trip;
             peer.confirmed_at.is_some_and(is_confirmed)

@@ -12,8 +12,10 @@ const MIN_CHUNK_BYTES: u32 = 16 << 10;
 const CHUNK_AIRTIME_S: f64 = 0.05;
 /// The pause after a chunk, in multiples of its airtime.
 const PAUSE_FACTOR: f64 = 3.0;
-/// The timeout of a request allows for this many bytes, because a checkpoint is never split.
+/// The timeout of a request allows for this many bytes, because a response can hold a checkpoint.
 const TIMEOUT_BYTES: usize = 12 << 20;
+/// Long entries extend the timeout too, so a lost request needs this limit.
+const MAX_EXTENSION_COUNT: usize = 32;
 const BUSY_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// The time after one saved picture in which the next is expected.
@@ -29,6 +31,8 @@ pub struct Refill {
     /// Selects the peer and the gap. Each request that brings nothing moves to the next pair.
     attempt: usize,
     is_waiting: bool,
+    /// How often the timeout of the open request was extended.
+    extension_count: usize,
 }
 
 impl Refill {
@@ -41,6 +45,7 @@ impl Refill {
             progress,
             attempt: 0,
             is_waiting: false,
+            extension_count: 0,
         }
     }
 
@@ -57,6 +62,14 @@ impl Refill {
 
     pub fn get_request_timeout(&self) -> Duration {
         IDLE_INTERVAL + self.compute_airtime(TIMEOUT_BYTES)
+    }
+
+    /// Call it while a long response may be arriving.
+    pub fn extend_request_timeout(&mut self, now: Instant) {
+        if self.is_waiting && self.extension_count < MAX_EXTENSION_COUNT {
+            self.due_at = self.due_at.max(now + self.get_request_timeout());
+            self.extension_count += 1;
+        }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -87,7 +100,7 @@ impl Refill {
         let gap = gaps[self.attempt.checked_div(peers.len())?.checked_rem(gaps.len())?];
         let max_bytes = (self.link_rate_bit_s / 8.0 * CHUNK_AIRTIME_S) as u32;
         let max_bytes = max_bytes.clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
-        self.is_waiting = true;
+        (self.is_waiting, self.extension_count) = (true, 0);
         self.due_at = now + self.get_request_timeout();
         Some((peers[self.attempt % peers.len()], Body::HistoryRequest { gap, max_bytes }))
     }

@@ -139,9 +139,9 @@ impl Simulation {
             let sync_delay = actions.map(FaultAction::get_sync_delay).sum();
             self.scheduler.update_host(node, |host| {
                 host.clock_offset_s = clock_offset_s;
-                if let Some(disk) = &host.disk {
+                if let Some(disk) = &mut host.disk {
                     disk.drive.file_system.set_full(is_disk_full);
-                    disk.drive.file_system.set_sync_delay(sync_delay);
+                    disk.drive.set_sync_delay(self.now, sync_delay);
                 }
             });
         }

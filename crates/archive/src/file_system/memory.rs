@@ -79,8 +79,16 @@ impl MemoryFileSystem {
         }
     }
 
-    pub fn set_sync_delay(&self, sync_delay: Duration) {
-        self.lock_disk().sync_delay = sync_delay;
+    /// Also retimes the syncs of the last `run_operations` that had not begun after `elapsed`, and
+    /// returns its new duration.
+    pub(crate) fn set_sync_delay(&self, sync_delay: Duration, elapsed: Duration) -> Duration {
+        let mut disk = self.lock_disk();
+        disk.sync_delay = sync_delay;
+        let running_index = disk.crash_points.partition_point(|(end, _)| *end <= elapsed);
+        for index in running_index + 1..disk.crash_points.len() {
+            disk.crash_points[index].0 = disk.crash_points[index - 1].0 + sync_delay;
+        }
+        disk.get_elapsed_time()
     }
 
     /// Drops the unsynced writes. With `torn_seed`, a random part of each stays and may be garbled.

@@ -18,6 +18,8 @@ use trackmesh_wire::generate_sample_picture;
 const FIRST_CYCLE: u64 = 1_800_000_000;
 /// As in the mesh, longer messages queue behind each other at the sender, and are repaired.
 const MTU_BYTES: usize = 1200;
+/// As in the mesh.
+pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 
 pub fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -90,6 +92,7 @@ pub struct Cluster {
     pub first_cycle: Cycle,
     pub cycle_length: Duration,
     pub track_count: usize,
+    pub is_proposing: bool,
     pub members: Vec<NodeId>,
     pub stations: Vec<Station>,
     /// Directed pairs of stations between which nothing passes.
@@ -119,6 +122,7 @@ impl Cluster {
             first_cycle: Cycle(FIRST_CYCLE),
             cycle_length: seconds(1),
             track_count: 10,
+            is_proposing: true,
             members: (0..station_count as u16).map(NodeId).collect(),
             stations: (0..station_count).map(|_| Station::default()).collect(),
             cuts: BTreeSet::new(),
@@ -320,7 +324,7 @@ impl Cluster {
         let cycle = self.first_cycle + self.now.0 / self.cycle_length.as_micros() as u64;
         let station = &mut self.stations[index];
         let replica = station.replica.as_mut().unwrap();
-        if !replica.is_leader() {
+        if !replica.is_leader() || !self.is_proposing {
             station.proposed_cycle = None;
             return;
         }
@@ -392,6 +396,7 @@ impl Cluster {
     }
 
     fn send_message(&mut self, from: usize, to: usize, mut bytes: Vec<u8>) {
+        assert!(bytes.len() <= MAX_MESSAGE_BYTES);
         self.stations[from].sent_bytes += bytes.len();
         let (network, rng) = (self.network, &mut self.rng);
         let is_fragmented = bytes.len() > MTU_BYTES;

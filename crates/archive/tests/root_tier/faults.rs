@@ -3,7 +3,7 @@
 use trackmesh_archive::MemoryFileSystem;
 use trackmesh_types::ReplicaState;
 
-use crate::cluster::{BACKBONE, Cluster, Network, RADIO, millis, seconds};
+use crate::cluster::{BACKBONE, Cluster, MAX_MESSAGE_BYTES, Network, RADIO, millis, seconds};
 
 const ALL: [usize; 5] = [0, 1, 2, 3, 4];
 
@@ -36,7 +36,7 @@ fn a_majority_starts_without_the_others() {
 }
 
 #[test]
-fn failover_on_a_backbone_takes_about_300_ms() {
+fn failover_on_a_backbone_takes_at_most_130_ms() {
     for seed in 0..20 {
         let mut cluster = Cluster::new(5, BACKBONE, seed);
         cluster.run_for(millis(seed * 47));
@@ -46,7 +46,7 @@ fn failover_on_a_backbone_takes_about_300_ms() {
             assert!(followers.iter().all(|&i| cluster.get_replica(i).has_majority(cluster.now)));
             cluster.find_leader().is_some()
         };
-        assert!(cluster.run_until(millis(320), has_leader).is_some(), "seed {seed}");
+        assert!(cluster.run_until(millis(130), has_leader).is_some(), "seed {seed}");
     }
 }
 
@@ -142,6 +142,26 @@ fn a_replica_with_any_disk_votes_within_200_ms_and_refills_its_history() {
         assert!(cluster.run_until(millis(200), |cluster| is_voter(cluster, index)).is_some());
         cluster.expect_convergence(&ALL[..3], seconds(3));
     }
+}
+
+#[test]
+fn a_checkpoint_that_exceeds_the_longest_message_of_the_mesh_arrives_in_chunks() {
+    let mut cluster = Cluster::new_stopped(3, BACKBONE, 1);
+    (0..3).for_each(|index| cluster.create_station(index));
+    cluster.run_for(millis(2500));
+    let follower = cluster.list_followers()[0];
+    cluster.kill_station(follower);
+    cluster.run_for(seconds(20));
+    cluster.track_count = 700_000;
+    cluster.expect_progress(seconds(2));
+    cluster.is_proposing = false;
+    let newest_cycle = cluster.saved.keys().next_back().copied();
+    cluster.restart_station(follower);
+    let has_picture = |c: &Cluster| c.get_status(follower).newest_saved_cycle == newest_cycle;
+    assert!(cluster.run_until(seconds(1), has_picture).is_some());
+    assert!(cluster.stations[follower].drive.file_system.count_bytes() > MAX_MESSAGE_BYTES as u64);
+    let has_history = |c: &Cluster| c.get_status(follower).history_complete;
+    assert!(cluster.run_until(seconds(20), has_history).is_some());
 }
 
 /// The follower may be one of the majority that holds the entry, so it must not drop it.

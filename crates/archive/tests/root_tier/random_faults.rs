@@ -84,7 +84,7 @@ impl FaultInjector {
             }
             12..=14 => {
                 let sync_delay = millis(*[2, 40, 400, 3000].choose(rng).unwrap());
-                cluster.stations[index].drive.file_system.set_sync_delay(sync_delay);
+                cluster.stations[index].drive.set_sync_delay(cluster.now, sync_delay);
             }
             _ => self.heal_faults(),
         }
@@ -112,8 +112,7 @@ impl FaultInjector {
             self.cluster.stations[index].drive.file_system.set_full(false);
             self.cluster.stations[index]
                 .drive
-                .file_system
-                .set_sync_delay(millis(self.rng.random_range(0..3)));
+                .set_sync_delay(self.cluster.now, millis(self.rng.random_range(0..3)));
             if self.cluster.stations[index].replica.is_none() {
                 self.cluster.restart_station(index);
             }

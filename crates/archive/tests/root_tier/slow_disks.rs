@@ -6,9 +6,9 @@ use crate::cluster::{BACKBONE, Cluster, millis, seconds};
 
 const ALL: [usize; 5] = [0, 1, 2, 3, 4];
 
-fn set_sync_delay(cluster: &Cluster, indexes: &[usize], delay_ms: u64) {
+fn set_sync_delay(cluster: &mut Cluster, indexes: &[usize], delay_ms: u64) {
     for &index in indexes {
-        cluster.stations[index].drive.file_system.set_sync_delay(millis(delay_ms));
+        cluster.stations[index].drive.set_sync_delay(cluster.now, millis(delay_ms));
     }
 }
 
@@ -30,13 +30,13 @@ fn a_minority_of_slow_disks_delays_no_picture_and_no_read_on_any_replica() {
     let mut cluster = Cluster::new(5, BACKBONE, 1);
     let slow = [cluster.find_leader().unwrap(), cluster.list_followers()[0]];
     let term = cluster.get_replica(0).get_term();
-    set_sync_delay(&cluster, &slow, 3000);
+    set_sync_delay(&mut cluster, &slow, 3000);
     expect_timely_pictures(&mut cluster, 200);
     slow.into_iter().for_each(|index| cluster.request_read(index));
     assert!(cluster.run_until(millis(15), |cluster| cluster.pending_reads.is_empty()).is_some());
     assert!(ALL.iter().all(|&index| cluster.get_replica(index).get_term() == term));
     assert!(cluster.get_status(slow[1]).waiting_for.unwrap().contains("slow disk"));
-    set_sync_delay(&cluster, &slow, 0);
+    set_sync_delay(&mut cluster, &slow, 0);
     cluster.expect_convergence(&ALL, seconds(4));
 }
 
@@ -45,7 +45,7 @@ fn a_slow_disk_delays_neither_a_failover_nor_a_return() {
     for slow_rank in 0..4 {
         let mut cluster = Cluster::new(5, BACKBONE, 1);
         let (leader, slow) = (cluster.find_leader().unwrap(), cluster.list_followers()[slow_rank]);
-        set_sync_delay(&cluster, &[slow, leader], 3000);
+        set_sync_delay(&mut cluster, &[slow, leader], 3000);
         cluster.run_for(millis(5200));
         cluster.kill_station(leader);
         assert!(cluster.run_until(millis(320), |c| c.find_leader().is_some()).is_some());
@@ -58,15 +58,15 @@ fn a_slow_disk_delays_neither_a_failover_nor_a_return() {
 #[test]
 fn a_majority_of_slow_disks_elects_recovers_and_saves_after_each_sync() {
     let mut cluster = Cluster::new(5, BACKBONE, 1);
-    set_sync_delay(&cluster, &ALL, 450);
+    set_sync_delay(&mut cluster, &ALL, 450);
     (0..130).for_each(|_| cluster.expect_progress(millis(1460)));
     cluster.kill_station(cluster.find_leader().unwrap());
     cluster.expect_progress(seconds(3));
     ALL.into_iter().for_each(|index| cluster.kill_station(index));
-    set_sync_delay(&cluster, &ALL, 900);
+    set_sync_delay(&mut cluster, &ALL, 900);
     ALL.into_iter().for_each(|index| cluster.restart_station(index));
     cluster.expect_progress(seconds(6));
-    set_sync_delay(&cluster, &ALL, 0);
+    set_sync_delay(&mut cluster, &ALL, 0);
     cluster.expect_convergence(&ALL, seconds(4));
 }
 
@@ -75,7 +75,7 @@ fn a_slow_coordinator_does_not_delay_a_recovery() {
     let mut cluster = Cluster::new(5, BACKBONE, 1);
     cluster.run_for(millis(100));
     ALL.into_iter().for_each(|index| cluster.kill_station(index));
-    set_sync_delay(&cluster, &[0], 3000);
+    set_sync_delay(&mut cluster, &[0], 3000);
     ALL.into_iter().for_each(|index| cluster.restart_station(index));
     assert!(cluster.run_until(millis(500), |c| c.find_leader() == Some(0)).is_some());
 }
@@ -84,10 +84,10 @@ fn a_slow_coordinator_does_not_delay_a_recovery() {
 fn a_replica_whose_disk_hangs_stops_queueing_and_returns_with_it() {
     let mut cluster = Cluster::new(3, BACKBONE, 1);
     let leader = cluster.find_leader().unwrap();
-    set_sync_delay(&cluster, &[leader], 100_000);
+    set_sync_delay(&mut cluster, &[leader], 100_000);
     (0..90).for_each(|_| cluster.expect_progress(millis(2010)));
     let status = cluster.get_status(leader);
     assert_eq!((status.state, status.history_complete), (ReplicaState::Recovering, false));
-    set_sync_delay(&cluster, &[leader], 0);
+    set_sync_delay(&mut cluster, &[leader], 0);
     cluster.expect_convergence(&ALL[..3], seconds(20));
 }

@@ -5,6 +5,7 @@ pub mod detours;
 mod job;
 mod queue;
 mod scheduling;
+mod standby;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,17 +19,20 @@ use trackmesh_types::{
 };
 use trackmesh_wire::{ClusterMessage, MessageId};
 
-pub use self::job::{Job, Requester};
 use self::{
     job::{Fuser, Task},
     queue::TaskQueue,
+};
+pub use self::{
+    job::{Job, Requester},
+    standby::Standby,
 };
 use crate::{arrivals::ArrivalTimes, context::Context, message::HeadSummary};
 
 /// The share of a cycle's tracks whose arrival time the deadlines follow.
 const ARRIVAL_SHARE: f64 = 0.98;
-/// Encoding a picture and sending it to the replicas takes at most about this long on a busy host.
-const STEP_TIME_PER_TRACK: Duration = Duration::from_nanos(2400);
+/// Sending a picture to the replicas takes at most about this long on a busy host.
+const STEP_TIME_PER_TRACK: Duration = Duration::from_nanos(1000);
 /// The timeouts of the replicas follow the longest step, so this bounds the time of a failover.
 const MAX_STEP_TIME: Duration = Duration::from_millis(150);
 /// Fewer arriving tracks than this share of the missing ones do not postpone the closing.
@@ -61,6 +65,8 @@ pub struct Merge {
     /// A picture waits to be released.
     is_blocked: bool,
     arrival_times: ArrivalTimes,
+    /// The typical arrival time that this node measured as a follower.
+    inherited_arrival_time: Option<Duration>,
     last_arrival: Instant,
     /// The tracks that have arrived since `last_arrival`.
     unnoticed_count: usize,
@@ -114,6 +120,7 @@ impl Merge {
             released_cycle: saved_cycle,
             is_blocked: false,
             arrival_times: ArrivalTimes::new(ARRIVAL_SHARE),
+            inherited_arrival_time: None,
             last_arrival: context.now.monotonic,
             unnoticed_count: 0,
             seen_reports: BTreeSet::new(),
@@ -165,7 +172,7 @@ impl Merge {
         if cycle < self.next_cycle || now - context.get_cycle_start(cycle) > MAX_RESEND_TIME {
             return false;
         }
-        let round_trip = self.arrival_times.get_typical_time().unwrap_or(INITIAL_ROUND_TRIP) / 2;
+        let round_trip = self.get_typical_time().unwrap_or(INITIAL_ROUND_TRIP) / 2;
         self.last_arrival = self.last_arrival.max(now + round_trip.min(INITIAL_ROUND_TRIP));
         true
     }
@@ -180,6 +187,10 @@ impl Merge {
             self.record_progress(now, track_count);
         }
         self.queue.push_task(now, Task::Report { message, arrival_cycle });
+    }
+
+    fn get_typical_time(&self) -> Option<Duration> {
+        self.arrival_times.get_typical_time().or(self.inherited_arrival_time)
     }
 
     /// Ignores a trickle, so that a cycle does not wait long for tracks that have been cut off.

@@ -155,7 +155,7 @@ impl Merge {
             let limit = self
                 .completed_at
                 .map_or(Duration::MAX, |time| (time - cycle_start).mul_f64(MAX_TYPICAL_TIME_RATIO));
-            let typical_time = self.arrival_times.get_typical_time().map(|time| time.min(limit));
+            let typical_time = self.get_typical_time().map(|time| time.min(limit));
             compute_closing_time(self.progress, typical_time, self.last_arrival - cycle_start)
         } else {
             MAX_CLOSING_TIME
@@ -165,7 +165,10 @@ impl Merge {
         let closing_time = closing_time.max(repair_time.unwrap_or_default().min(MAJOR_OUTAGE_TIME));
         let limit =
             self.urgent_cycle.map_or(Instant::NEVER, |_| self.started + URGENT_CLOSING_TIME);
-        (cycle_start + closing_time).max(self.started + START_DELAY).min(limit)
+        // A global merge that has every expected track lacks no report of another replica.
+        let is_complete = self.scope == Scope::Global && closing_time.is_zero();
+        let start_delay = if is_complete { Duration::ZERO } else { START_DELAY };
+        (cycle_start + closing_time).max(self.started + start_delay).min(limit)
     }
 
     /// Follows the work after the picture of `cycle`.

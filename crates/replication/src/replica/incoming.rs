@@ -7,6 +7,7 @@ use super::Replica;
 use crate::{
     Incarnation, MAX_MEMBER_COUNT,
     applied::AppliedState,
+    chunks::Chunk,
     codec::CodecTask,
     disk::Task,
     message::{Body, Envelope, MAX_COUNTER, RaftMessage},
@@ -19,10 +20,17 @@ use crate::{
 impl Replica {
     /// Any bytes are safe.
     pub fn handle_message(&mut self, now: Instant, from: NodeId, bytes: &[u8]) {
-        let Some(Envelope { sender, body }) = Envelope::decode(from, bytes) else { return };
-        if from == self.consensus.get_incarnation().get_node() {
-            return;
+        if let Some(envelope) = Envelope::decode(from, bytes)
+            && from != self.consensus.get_incarnation().get_node()
+        {
+            self.handle_envelope(now, envelope, bytes.len());
+            self.process_output(now);
         }
+    }
+
+    fn handle_envelope(&mut self, now: Instant, envelope: Envelope, byte_count: usize) {
+        let Envelope { sender, body } = envelope;
+        let from = sender.get_node();
         match body {
             Body::Raft(message) => self.handle_raft_message(now, sender, *message, None),
             Body::Relayed { leader, hops, message } => {
@@ -37,7 +45,6 @@ impl Replica {
                 self.disk.push_task(Task::ReadHistory { requester: from, gap, max_bytes });
             }
             Body::HistoryResponse { term, chunk } => {
-                let byte_count = bytes.len();
                 match chunk.filter(|_| get_epoch(term) == get_epoch(self.get_term())) {
                     Some(chunk) => {
                         self.refill.wait_for_disk();
@@ -46,10 +53,27 @@ impl Replica {
                     None => self.refill.finish_request(now, false, byte_count),
                 }
             }
+            Body::Chunk(chunk) => self.handle_chunk(now, from, chunk),
+            Body::ChunkAcknowledgement { message_id, chunk_count } => {
+                self.chunks.handle_acknowledgement(from, message_id, chunk_count)
+            }
             Body::Command(command) => self.execute_command(now, &command),
             Body::PendingRetention(cycle_count) => self.accept_pending_retention(cycle_count),
         }
-        self.process_output(now);
+    }
+
+    fn handle_chunk(&mut self, now: Instant, from: NodeId, chunk: Chunk) {
+        let message_id = chunk.message_id;
+        let Some((chunk_count, bytes)) = self.chunks.add_chunk(now, from, chunk) else { return };
+        let Some(bytes) = bytes else {
+            self.refill.extend_request_timeout(now);
+            return self.send_body(from, Body::ChunkAcknowledgement { message_id, chunk_count });
+        };
+        if let Some(envelope) = Envelope::decode(from, &bytes)
+            && !matches!(envelope.body, Body::Chunk(_))
+        {
+            self.handle_envelope(now, envelope, bytes.len());
+        }
     }
 
     fn handle_relayed(

@@ -21,9 +21,10 @@ use trackmesh_types::{Cycle, Instant, NodeId, Picture};
 use self::{retention::RetentionState, rounds::RecoveryState};
 use crate::{
     Incarnation, MAX_MEMBER_COUNT, NotReady, Storage, StorageOrigin,
+    chunks::Chunks,
     consensus::Consensus,
     disk::Disk,
-    peers::{MIN_TICK, Peers},
+    peers::{MIN_RADIO_TICK, Peers},
     reads::Reads,
     recovery::Standing,
     refill::Refill,
@@ -78,6 +79,7 @@ pub struct Replica {
     nonce: u64,
     peers: Peers,
     transfers: Transfers,
+    chunks: Chunks,
     reads: Reads,
     /// The context of the last read request from each follower, to drop duplicates.
     last_read_contexts: BTreeMap<NodeId, Bytes>,
@@ -135,8 +137,9 @@ impl Replica {
             retention: RetentionState { pending: log.pending_retention, ..Default::default() },
             consensus: Consensus::new(incarnation, log, &members),
             nonce,
-            peers: Peers::new(),
+            peers: Peers::new(link_rate_bit_s),
             transfers: Transfers::new(link_rate_bit_s),
+            chunks: Chunks::new(nonce),
             reads: Reads::default(),
             last_read_contexts: BTreeMap::new(),
             vote_requests: Vec::new(),
@@ -199,7 +202,7 @@ impl Replica {
     /// Returns whether this replica is in a majority that can save, or was until a moment ago. The
     /// grace period outlasts a failover.
     pub fn has_majority(&self, now: Instant) -> bool {
-        let grace = MIN_MAJORITY_GRACE + (self.peers.tick - MIN_TICK) * 10;
+        let grace = MIN_MAJORITY_GRACE + self.peers.tick.saturating_sub(MIN_RADIO_TICK) * 10;
         self.is_running()
             && self.consensus.is_voter()
             && self.majority_at.is_some_and(|at| now - at < grace.min(MAX_MAJORITY_GRACE))
@@ -284,6 +287,7 @@ impl Replica {
         let output = std::mem::take(&mut self.consensus.output);
         self.send_raft_messages(now, output.messages);
         self.announce_commit();
+        self.send_chunks(now);
         if self.consensus.is_voter() {
             self.announce_pictures(now, output.pictures);
         }

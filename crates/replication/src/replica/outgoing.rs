@@ -11,6 +11,7 @@ use trackmesh_types::{Instant, NodeId};
 use super::{Replica, ReplicaEvent};
 use crate::{
     Checkpoint, Incarnation, LogPosition,
+    chunks::{CHUNK_BYTES, Delivery},
     codec::CodecTask,
     message::{Body, Envelope, RaftMessage},
     topology::Hop,
@@ -183,7 +184,18 @@ impl Replica {
 
     fn send_bytes(&mut self, to: NodeId, bytes: Vec<u8>, is_bulk: bool, lifetime: Duration) {
         let lifetime = lifetime.max(MIN_LIFETIME);
-        self.events.push_back(ReplicaEvent::Send { to, bytes, is_bulk, lifetime });
+        if bytes.len() > CHUNK_BYTES {
+            self.chunks.push_message(Delivery { to, is_bulk, lifetime }, bytes);
+        } else {
+            self.events.push_back(ReplicaEvent::Send { to, bytes, is_bulk, lifetime });
+        }
+    }
+
+    pub(super) fn send_chunks(&mut self, now: Instant) {
+        while let Some((Delivery { to, is_bulk, lifetime }, chunk)) = self.chunks.poll_chunk(now) {
+            let bytes = self.encode_body(Body::Chunk(chunk));
+            self.events.push_back(ReplicaEvent::Send { to, bytes, is_bulk, lifetime });
+        }
     }
 
     fn encode_body(&self, body: Body) -> Vec<u8> {

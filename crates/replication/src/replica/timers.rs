@@ -12,7 +12,7 @@ use crate::{
     disk::Task,
     membership::{get_membership, plan_membership},
     message::Body,
-    peers::{MIN_TICK, Peer, Status},
+    peers::{MIN_RADIO_TICK, Peer, Status},
 };
 
 const MAX_STATUS_INTERVAL: Duration = Duration::from_millis(250);
@@ -173,7 +173,7 @@ impl Replica {
         let get_cost = |peer: &Peer| {
             let node = peer.status.standing.get_node();
             (
-                peer.round_trip.as_millis() / MIN_TICK.as_millis(),
+                peer.round_trip.as_millis() / MIN_RADIO_TICK.as_millis(),
                 self.get_leader() == Some(node),
                 node,
             )
