@@ -52,7 +52,13 @@ impl Host {
                     link_rate_bit_s: config.backbone.unwrap_or(config.radio).rate_bit_s,
                 };
                 let replica = Replica::new(replica_config, Box::new(archive), clocks.monotonic);
-                Node::new_root(config, replica, clocks)
+                let mut node = Node::new_root(config, replica, clocks);
+                // This turns on the standby merge, which changes no result on virtual time, but
+                // restores each picture on every follower.
+                if scenario.stress.is_some() {
+                    node.delegate_jobs();
+                }
+                node
             }
         }));
         self.wake_time = now;

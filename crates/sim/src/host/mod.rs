@@ -237,6 +237,10 @@ impl Host {
                     (Output::ReplicaJob(job), _) => {
                         node.handle_input(clocks, Input::ReplicaJobFinished(job.run()))
                     }
+                    (Output::Job(mut job), _) => {
+                        job.run();
+                        node.handle_input(clocks, Input::JobFinished(job));
+                    }
                     (Output::ReadArchivedChanges { after, picture }, disk) => {
                         let log = disk.as_ref().and_then(|d| d.read_change_log(after, &picture));
                         let log = log.unwrap_or_default();
@@ -283,10 +287,9 @@ fn convert_output(spec: &NodeSpec, output: Output) -> Option<Notification> {
         }
         Output::ReadReady { request_id } => Some(Notification::ReadReady { request_id }),
         Output::EditFinished { .. } => unreachable!("the simulator submits no edits"),
-        Output::ReplicaJob(_) | Output::ReadArchivedChanges { .. } => {
+        Output::Job(_) | Output::ReplicaJob(_) | Output::ReadArchivedChanges { .. } => {
             unreachable!("`drive_node` answers these")
         }
-        Output::Job(_) => unreachable!("the simulator does not delegate jobs"),
         Output::Event(event) => Some(Notification::Entry(convert_event(spec.id, event))),
     }
 }
