@@ -149,8 +149,10 @@ impl History {
         (!entries.is_empty()).then_some(HistoryChunk { checkpoint, entries })
     }
 
-    pub fn write_chunk(&mut self, chunk: &HistoryChunk) -> io::Result<()> {
-        let Some(filled) = compute_filled_range(chunk) else { return Ok(()) };
+    /// A late answer to an earlier start can reach into the log, which must not be sealed for it.
+    pub fn write_chunk(&mut self, log_index: u64, chunk: &HistoryChunk) -> io::Result<()> {
+        let filled = compute_filled_range(chunk).filter(|filled| filled.last_index <= log_index);
+        let Some(filled) = filled else { return Ok(()) };
         let find_predecessor = || {
             let catalog = self.store.lock_catalog();
             catalog.segments.range(..filled.after_index).next_back().map(|(_, file)| file.clone())

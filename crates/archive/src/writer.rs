@@ -243,6 +243,6 @@ impl Storage for Archive {
     }
 
     fn write_history(&mut self, chunk: &HistoryChunk) -> io::Result<()> {
-        self.history.write_chunk(chunk)
+        self.history.write_chunk(self.log.span.first_index, chunk)
     }
 }
