@@ -37,7 +37,8 @@ export interface RadarState {
   age_cycles: number;
   never_heard?: boolean;
   feed_ok: boolean;
-  feed_fault?: string;
+  /** The code of `feed_fault` in the binary form. */
+  feed_fault_code?: number;
   duty: "on_duty" | "off_duty";
 }
 
@@ -84,8 +85,8 @@ export interface Settings {
   replica_urls: string[];
   narration: string | null;
   has_coastline: boolean;
-  /** The description of each `feed_fault`. */
-  feed_faults: Record<string, string | undefined>;
+  /** The description of each `feed_fault_code`. */
+  feed_faults: Record<number, string | undefined>;
 }
 
 export interface Bias {

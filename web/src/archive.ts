@@ -1,9 +1,11 @@
 /** Reads the saved pictures of the replicas by time. Times are Unix seconds. */
 
-import type { Picture, Timeline, TimeLookup, TimeRange } from "./api";
+import type { Timeline, TimeLookup, TimeRange } from "./api";
+import type { EncodedPicture } from "./feed/delta";
+import { type DecodedFrame, FrameDecoder } from "./feed/stream";
 import { fetchJson, hasStatus, type Nodes, requestAny, sendRequest } from "./request";
 
-const PICTURE_TIMEOUT_MS = 8000;
+const PICTURE_TIMEOUT_MS = 15_000;
 const TIMELINE_TIMEOUT_MS = 2000;
 
 export interface SavedRange extends TimeRange {
@@ -21,7 +23,7 @@ export interface ReplayAbsence {
   nextTime?: number;
 }
 
-export type SavedAnswer = { picture: Picture; url: string } | { absence: ReplayAbsence };
+export type SavedAnswer = (DecodedFrame & { url: string }) | { absence: ReplayAbsence };
 
 /** Returns the range of the replica with the newest cycle: one that is cut off still answers. */
 export async function fetchSavedRange({ urls, token }: Nodes): Promise<SavedRange | undefined> {
@@ -37,19 +39,36 @@ export async function fetchSavedRange({ urls, token }: Nodes): Promise<SavedRang
   return { first: newest.first, last: newest.last, gaps: newest.gaps };
 }
 
-/** Returns the picture of exactly `time`, or why there is none. */
-export function fetchSavedPicture({ urls, token }: Nodes, time: number): Promise<SavedAnswer> {
-  const request = async (url: string, signal: AbortSignal): Promise<SavedAnswer> => {
-    const read = async <T>(path: string) =>
-      (await (await sendRequest(url + path, token, signal)).json()) as T;
-    const lookup = await read<TimeLookup>(`/v1/timeline/${time}`);
+/** Returns the picture of exactly `time`, or why there is none. It comes as a delta to `base`. */
+export function fetchSavedPicture(
+  { urls, token }: Nodes,
+  time: number,
+  base?: EncodedPicture,
+): Promise<SavedAnswer> {
+  const request = async (
+    url: string,
+    signal: AbortSignal,
+    reportProgress: () => void,
+  ): Promise<SavedAnswer> => {
+    const fetchPath = (path: string) => sendRequest(url + path, token, signal);
+    const lookup = (await (await fetchPath(`/v1/timeline/${time}`)).json()) as TimeLookup;
     const neighbours = {
       previousTime: lookup.previous_time ?? undefined,
       nextTime: lookup.next_time ?? undefined,
     };
     if (lookup.cycle === null) return { absence: { reason: "unsaved", ...neighbours } };
     try {
-      return { picture: await read<Picture>(`/v1/pictures/${lookup.cycle}`), url };
+      const query = `format=binary${base ? `&base=${base.cycle}` : ""}`;
+      const response = await fetchPath(`/v1/pictures/${lookup.cycle}?${query}`);
+      const decoder = new FrameDecoder(base);
+      for (
+        let chunk, reader = response.body?.getReader();
+        (chunk = (await reader?.read())?.value);
+      ) {
+        reportProgress();
+        for (const frame of decoder.decodeChunk(chunk)) return { ...frame, url };
+      }
+      throw new RangeError(`the answer for cycle ${lookup.cycle} is truncated`);
     } catch (error) {
       if (!hasStatus(error, 404)) throw error;
       return { absence: { reason: "skipped", ...neighbours } };

@@ -84,7 +84,7 @@ async function pollClock() {
   const isPlausible = ageS > -MAX_CLOCK_ERROR_S && ageS <= state.MAX_LIVE_AGE_S;
   if (isPlausible && performance.now() - clockPolledAt < CLOCK_POLL_INTERVAL_MS) return;
   const sentTime = Date.now() / 1000;
-  const { time } = await fetchFrom<NodeStatus>([shown.url], "/v1/status");
+  const { time } = await fetchFrom<NodeStatus>([shown.url], "/v1/status?brief=true");
   const receivedTime = Date.now() / 1000;
   clockPolledAt = performance.now();
   // The node read its clock during the request, so a slow request proves no error.

@@ -49,12 +49,12 @@ export function findProblem(radar: RadarState, status?: RadarStatus): Problem | 
 
 /** Returns why `radar` is not watching, or `undefined` if it is. */
 export function describeOutage(radar: RadarState): string | undefined {
-  const { never_heard, age_cycles, feed_ok, feed_fault } = radar;
+  const { never_heard, age_cycles, feed_ok, feed_fault_code } = radar;
   if (never_heard) return "never heard";
   if (!isHeard(radar)) return `silent ${formatDuration(age_cycles)}`;
   if (feed_ok) return undefined;
-  if (!feed_fault) return "feed failed";
-  return `feed failed: ${settings.value?.feed_faults[feed_fault] ?? feed_fault.replaceAll("_", " ")}`;
+  if (!feed_fault_code) return "feed failed";
+  return `feed failed: ${settings.value?.feed_faults[feed_fault_code] ?? `cause ${feed_fault_code}`}`;
 }
 
 export function computeMeanLoad(heads: HeadStatus[]): number {

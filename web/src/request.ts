@@ -29,25 +29,33 @@ export async function sendRequest(url: string, token: string, signal: AbortSigna
 }
 
 /**
- * Sends a hedged request: each node is asked once the previous one has failed or has had
- * `HEDGE_DELAY_MS`, and the first to complete `request` wins. Throws an `AggregateError` if all fail.
+ * Sends a hedged request: each node is asked once the previous one has failed or no node has
+ * reported progress for `HEDGE_DELAY_MS`, and the first to complete `request` wins.
+ * Throws an `AggregateError` if all fail.
  */
 export async function requestAny<T>(
   urls: string[],
   timeoutMs: number,
-  request: (url: string, signal: AbortSignal) => Promise<T>,
+  request: (url: string, signal: AbortSignal, reportProgress: () => void) => Promise<T>,
 ): Promise<T> {
   const controller = new AbortController();
   const timer = setTimeout(() => controller.abort(), timeoutMs);
+  let progressCount = 0;
+  // On a slow link, the same long answer from every node would take several times as long.
+  const callWhenStalled = (callback: () => void) => {
+    const oldCount = progressCount;
+    const check = () => (progressCount === oldCount ? callback() : callWhenStalled(callback));
+    setTimeout(check, HEDGE_DELAY_MS);
+  };
   let previousTurn = Promise.resolve();
   const attempts = urls.map((url) => {
     const turn = previousTurn;
     const attempt = turn.then(() => {
       controller.signal.throwIfAborted();
-      return request(url, controller.signal);
+      return request(url, controller.signal, () => progressCount++);
     });
     previousTurn = new Promise((resolve) => {
-      void turn.then(() => setTimeout(resolve, HEDGE_DELAY_MS));
+      void turn.then(() => callWhenStalled(resolve));
       attempt.catch(() => resolve());
     });
     return attempt;

@@ -59,8 +59,8 @@ void test("the count of radars opens the list of those not watching, also in rep
       buildRadar(1),
       buildRadar(2, { duty: "off_duty", age_cycles: 90_000 }),
       buildRadar(3, { age_cycles: 7325 }),
-      buildRadar(4, { feed_ok: false, feed_fault: "tracker_nogo" }),
-      buildRadar(5, { feed_ok: false, feed_fault: "a_later_cause" }),
+      buildRadar(4, { feed_ok: false, feed_fault_code: 5 }),
+      buildRadar(5, { feed_ok: false, feed_fault_code: 99 }),
     ],
     unlocated_radars: [{ id: 6, domains: ["surface"], duty: "on_duty", ...unheard }],
   });
@@ -72,7 +72,7 @@ void test("the count of radars opens the list of those not watching, also in rep
   assert.deepEqual(await rows.allTextContents(), [
     "R3silent 2 h 2 min",
     "R4feed failed: the tracker reports NOGO",
-    "R5feed failed: a later cause",
+    "R5feed failed: cause 99",
     "R6never heard",
     "R2off duty, silent 1 d 1 h",
   ]);
@@ -133,8 +133,13 @@ void test("the ruler warns of a stale track, and has no reading once it has ende
 });
 
 void test("the speed filter takes a decimal as it is typed", async (t) => {
+  // On these courses, the components of each speed are whole steps of the encoding.
+  const coursesDeg = [81, 87.3, 87.4];
   const tracks = [12.4, 12.46, 13].map((knots, index) =>
-    buildTrack(String(index + 1), { speed_mps: knots * MPS_PER_KNOT }),
+    buildTrack(String(index + 1), {
+      speed_mps: knots * MPS_PER_KNOT,
+      course_deg: coursesDeg[index],
+    }),
   );
   const { page } = await openConsole(t, { tracks });
   const field = page.getByLabel("Speed");

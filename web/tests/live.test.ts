@@ -7,6 +7,7 @@ import { setImmediate } from "node:timers/promises";
 import type { Picture } from "../src/api";
 import { LiveFeed } from "../src/feed/live";
 import { requestAny } from "../src/request";
+import { encodeFrame, HEARTBEAT_FRAME } from "./support/encoder";
 import { buildPicture } from "./support/pictures";
 
 const STEP_MS = 50;
@@ -50,7 +51,7 @@ function startFeed(
         picture.cycle > Number(url.searchParams.get("after")) &&
         (picture.scope === "global" || url.searchParams.get("scope") === "any");
       if (isSelected) url.searchParams.set("after", String(picture.cycle));
-      controller.enqueue(Buffer.from(`${isSelected ? JSON.stringify(picture) : ""}\n`));
+      controller.enqueue(isSelected ? encodeFrame(picture) : HEARTBEAT_FRAME);
     }
   });
   const deliveries: (Picture & { url: string; atMs: number })[] = [];

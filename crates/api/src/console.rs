@@ -46,8 +46,8 @@ pub struct Settings {
     #[serde(flatten)]
     tour: Tour,
     has_coastline: bool,
-    /// The description of each cause that a picture can name.
-    feed_faults: HashMap<FeedFault, String>,
+    /// The description of each cause that a binary picture can name, by its code.
+    feed_faults: HashMap<u8, String>,
 }
 
 pub async fn get_settings(State(hub): State<Arc<Hub>>) -> Result<Json<Settings>, ApiError> {
@@ -57,7 +57,8 @@ pub async fn get_settings(State(hub): State<Arc<Hub>>) -> Result<Json<Settings>,
         tour = run_job(read).await.unwrap_or_default();
     }
     tour.replica_urls.extend_from_slice(&hub.config.replica_urls);
-    let feed_faults = FeedFault::ALL.into_iter().map(|fault| (fault, fault.to_string())).collect();
+    let feed_faults =
+        FeedFault::ALL.into_iter().map(|fault| (fault.to_code(), fault.to_string())).collect();
     Ok(Json(Settings { tour, has_coastline: hub.config.coastline_file.is_some(), feed_faults }))
 }
 

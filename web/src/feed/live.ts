@@ -5,15 +5,19 @@
 
 import type { Picture } from "../api";
 import { type Nodes, sendRequest } from "../request";
+import type { EncodedPicture } from "./delta";
+import { type DecodedFrame, FrameDecoder } from "./stream";
 
 /** Pictures come every 1,000 ms. */
 const LATE_MS = 1400;
 /** Partial pictures are accepted once no node has delivered a global one for this long. */
 const GLOBAL_TIMEOUT_MS = 2000;
-/** Nodes send a blank line at least every 600 ms. */
+/** Nodes send a heartbeat at least every 600 ms. */
 const SILENCE_TIMEOUT_MS = 2500;
 /** If nodes answer but deliver nothing for this long, `after` may be ahead of their cycles. */
 const CURSOR_TIMEOUT_MS = 5000;
+/** A picture whose transfer pauses for this long is requested from the other nodes too. */
+const STALL_MS = 700;
 const TICK_MS = 100;
 const RETRY_DELAY_MS = 500;
 
@@ -28,13 +32,14 @@ interface Stream extends StreamTarget {
   heardAt: number;
   /** The last time that a part of a picture arrived. */
   receivingAt: number;
+  decoder?: FrameDecoder;
   failedAt?: number;
 }
 
 interface Delivery {
   url: string;
-  /** Unset once it is no valid `after`. */
-  cycle?: number;
+  /** Unset once its cycle is no valid `after`. */
+  encoded?: EncodedPicture;
   receivedAt: number;
 }
 
@@ -67,7 +72,14 @@ export class LiveFeed {
     const quietMs = now - Math.max(global.receivedAt, stream?.receivingAt ?? -Infinity);
     const isUsable = urls.includes(current.url) && stream?.failedAt === undefined;
     if (quietMs < LATE_MS && isUsable) return [current];
-    const globalTargets = urls.map((url): StreamTarget => ({ url, scope: "global" }));
+    // On a slow link, a keyframe from every node at once would take several times as long.
+    const receiving = this.streams.find(({ scope, decoder, receivingAt, failedAt }) => {
+      return (
+        scope === "global" && decoder?.isReceiving() && !failedAt && now - receivingAt < STALL_MS
+      );
+    });
+    const globalUrls = urls.filter((url) => !receiving || url === receiving.url);
+    const globalTargets = globalUrls.map((url): StreamTarget => ({ url, scope: "global" }));
     if (quietMs < GLOBAL_TIMEOUT_MS) return globalTargets;
     const isPartialLate = now - partial.receivedAt >= LATE_MS;
     const partialUrls = urls.filter((url) => isPartialLate || this.isPreferred(url));
@@ -90,7 +102,7 @@ export class LiveFeed {
     const isStuck = this.streams.some(({ openedAt, receivingAt }) => {
       return now - Math.max(openedAt, receivingAt, deliveredAt) > CURSOR_TIMEOUT_MS;
     });
-    if (isStuck) for (const delivery of deliveries) delivery.cycle = undefined;
+    if (isStuck) for (const delivery of deliveries) delivery.encoded = undefined;
     this.streams = this.streams.filter((stream) => {
       const { heardAt, failedAt = now } = stream;
       const isBroken = now - heardAt > SILENCE_TIMEOUT_MS || now - failedAt > RETRY_DELAY_MS;
@@ -112,35 +124,32 @@ export class LiveFeed {
     const { global, partial } = this.last;
     const continuesPartial =
       scope === "any" && partial.url === url && partial.receivedAt > global.receivedAt;
-    const { cycle } = continuesPartial ? partial : global;
-    const after = cycle === undefined ? "" : `&after=${cycle}`;
-    const streamUrl = `${url}/v1/stream?format=json&scope=${scope}${after}`;
+    const { encoded } = continuesPartial ? partial : global;
+    const after = encoded ? `&after=${encoded.cycle}&after_scope=${encoded.scopeName}` : "";
+    const base = encoded && !continuesPartial ? `&base=${encoded.cycle}` : "";
+    const streamUrl = `${url}/v1/stream?scope=${scope}${after}${base}`;
     const { body } = await sendRequest(streamUrl, this.nodes.token, controller.signal);
-    const reader = body?.pipeThrough(new TextDecoderStream()).getReader();
-    let line = "";
+    const reader = body?.getReader();
+    const decoder = (stream.decoder = new FrameDecoder(encoded));
     for (let chunk; (chunk = (await reader?.read())?.value) !== undefined;) {
-      const [head, ...starts] = chunk.split("\n");
-      line += head;
-      for (const start of starts) {
-        if (line && !controller.signal.aborted) this.handleLine(line, url);
-        line = start;
+      for (const frame of decoder.decodeChunk(chunk)) {
+        if (!controller.signal.aborted) this.handleFrame(frame, url);
       }
       stream.heardAt = performance.now();
-      if (line) stream.receivingAt = stream.heardAt;
+      if (decoder.isReceiving()) stream.receivingAt = stream.heardAt;
     }
   }
 
-  private handleLine(line: string, url: string) {
-    const picture = JSON.parse(line) as Picture;
+  private handleFrame({ picture, encoded }: DecodedFrame, url: string) {
     if (!this.isAcceptable(picture, url)) return;
-    this.last[picture.scope] = { url, cycle: picture.cycle, receivedAt: performance.now() };
+    this.last[picture.scope] = { url, encoded, receivedAt: performance.now() };
     this.onPicture(picture, url);
     this.updateStreams();
   }
 
   private isAcceptable({ scope, cycle }: Picture, url: string): boolean {
     const last = this.last[scope];
-    const isNewer = cycle > (last.cycle ?? -1);
+    const isNewer = cycle > (last.encoded?.cycle ?? -1);
     if (scope === "global") return isNewer;
     if (url === last.url) return isNewer;
     return this.isPreferred(url) || performance.now() - last.receivedAt >= LATE_MS;

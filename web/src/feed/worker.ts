@@ -1,7 +1,8 @@
-/** Downloads and parses pictures off the main thread, so that the chart never stutters. */
+/** Downloads and decodes pictures off the main thread, so that the chart never stutters. */
 
 import { fetchSavedPicture, type ReplayAbsence } from "../archive";
 import type { Nodes } from "../request";
+import type { EncodedPicture } from "./delta";
 import { type Frame, packFrame } from "./frame";
 import { LiveFeed } from "./live";
 
@@ -16,6 +17,7 @@ export interface FrameEvent {
 export type ReplayEvent = FrameEvent | { absence: ReplayAbsence };
 
 let liveFeed: LiveFeed | undefined;
+let replayBase: EncodedPicture | undefined;
 
 function postFrame(frame: Frame, url: string) {
   const transfer = [frame.rows.buffer, frame.sources.buffer];
@@ -23,7 +25,10 @@ function postFrame(frame: Frame, url: string) {
 }
 
 async function postSavedPicture(nodes: Nodes, time: number) {
-  const answer = await fetchSavedPicture(nodes, time);
+  const answer = await fetchSavedPicture(nodes, time, replayBase);
+  if ("picture" in answer) replayBase = answer.encoded;
+  // If the network was replaced, its cycle of that number is another picture.
+  else if (answer.absence.reason === "unavailable") replayBase = undefined;
   if ("picture" in answer) postFrame(packFrame(answer.picture), answer.url);
   else postMessage(answer satisfies ReplayEvent);
 }

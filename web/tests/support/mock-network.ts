@@ -8,6 +8,7 @@ import type { TestContext } from "node:test";
 
 import type { Picture, Timeline, TimeLookup, TimeRange } from "../../src/api";
 import { openPage, waitForHeadline } from "./browser";
+import { encodeFrame, HEARTBEAT_FRAME } from "./encoder";
 import { buildPicture, CYCLE_OFFSET } from "./pictures";
 
 const HISTORY_S = 3600;
@@ -85,7 +86,7 @@ export class MockNetwork {
       const [, , resource, parameter] = path.split("/");
       const answer = this.answerQuery(replica, resource, Number(parameter));
       if (typeof answer === "number") response.writeHead(answer).end();
-      else response.end(JSON.stringify(answer));
+      else response.end(Buffer.isBuffer(answer) ? answer : JSON.stringify(answer));
     }
   }
 
@@ -94,7 +95,7 @@ export class MockNetwork {
     const last = cutTime ?? this.getTime();
     if (resource === "status") return { time: this.getTime(), heads: [], radars: [] };
     if (resource === "console") {
-      const feed_faults = { tracker_nogo: "the tracker reports NOGO" };
+      const feed_faults = { 5: "the tracker reports NOGO" };
       return { replica_urls: this.replicas.map(({ url }) => url), feed_faults };
     }
     if (resource === "timeline" && Number.isNaN(parameter)) {
@@ -105,7 +106,7 @@ export class MockNetwork {
     if (cutTime !== undefined && time > cutTime) return 503;
     if (resource === "timeline") return this.lookUpTime(time, last);
     const isSaved = this.lookUpTime(time, last).cycle !== null && time !== this.skippedTime;
-    return resource === "pictures" && isSaved ? this.buildPictureAt(time) : 404;
+    return resource === "pictures" && isSaved ? encodeFrame(this.buildPictureAt(time)) : 404;
   }
 
   private lookUpTime(time: number, last: number): TimeLookup {
@@ -129,7 +130,7 @@ export class MockNetwork {
       const isInScope = picture.scope === "global" || query.get("scope") === "any";
       const isSelected = isInScope && picture.cycle > lastCycle;
       if (isSelected) lastCycle = picture.cycle;
-      response.write(`${isSelected ? JSON.stringify(picture) : ""}\n`);
+      response.write(isSelected ? encodeFrame(picture) : HEARTBEAT_FRAME);
     }, STREAM_INTERVAL_MS);
     response.on("close", () => clearInterval(timer));
   }

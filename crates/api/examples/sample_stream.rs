@@ -1,0 +1,66 @@
+//! Prints binary stream frames beside their JSON form, for the test of the console's decoder.
+
+use std::error::Error;
+
+use serde_json::{Value, json};
+use trackmesh_types::*;
+use trackmesh_wire::{
+    encode_picture, generate_sample_picture,
+    stream::{StreamFrame, StreamHeader},
+};
+
+/// Consecutive cycles, gaps, and steps back as in a replay.
+const CYCLE_STEPS: [u64; 14] = [0, 1, 2, 3, 4, 5, 25, 26, 3000, 7, 8, 9, 900_000, 900_001];
+const FIRST_CYCLE: u64 = 1_800_000_000;
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let (mut sample, mut base, mut records) = (None, None, Vec::new());
+    for (index, step) in CYCLE_STEPS.into_iter().enumerate() {
+        let cycle = Cycle(FIRST_CYCLE + step);
+        let plain = generate_sample_picture(sample.as_ref(), cycle, 2000, 1);
+        let picture = add_rare_values(plain.clone(), index);
+        let changes = Changes::from_picture(&picture);
+        let mut text = Vec::new();
+        trackmesh_formats::json::write_picture(&mut text, &picture, &changes)?;
+        let header =
+            StreamHeader::Picture { base: base.as_ref().map(|b: &Picture| b.cycle), changes };
+        records.push(json!({
+            "frame": StreamFrame { header, body: &encode_picture(&picture, base.as_ref()) }.encode(),
+            "scope_name": picture.scope.to_string(),
+            "picture": serde_json::from_slice::<Value>(&text)?,
+        }));
+        (sample, base) = (Some(plain), Some(picture));
+    }
+    println!("{}", Value::from(records));
+    Ok(())
+}
+
+/// Gives picture `index` the values that a plain sample lacks, on other tracks in each picture.
+fn add_rare_values(mut picture: Picture, index: usize) -> Picture {
+    let partial_id = TrackId::first_partial(NodeId(65_000), Cycle(FIRST_CYCLE));
+    // Dead reckoning depends on the latitude.
+    for track in &mut picture.tracks {
+        track.position.lat_e5 -= (track.id.0 % 16) as i32 * 1_015_000;
+        track.position.lon_e5 -= (track.id.0 % 2) as i32 * 18_000_000;
+    }
+    let tracks = &mut picture.tracks[index / 2 * 8..];
+    (tracks[0].domain, tracks[0].altitude_m) = (Domain::Air, Some(-20));
+    (tracks[1].domain, tracks[1].altitude_m) = (Domain::Surface, None);
+    (tracks[2].age_cycles, tracks[2].observation_age_s) = (40, 47);
+    (tracks[3].velocity_dm_s, tracks[3].accuracy_m) = ([i16::MIN, i16::MAX], u32::MAX);
+    tracks[4].origin = Some(TrackOrigin::Replaces(partial_id));
+    tracks[5].origin = Some(TrackOrigin::SplitFrom(TrackId(3)));
+    tracks[6].sources = [Source { radar: NodeId(65_000), boot: u32::MAX, number: 65_535 }].into();
+    let radars = &mut picture.radars[index / 2..];
+    radars[0] = RadarCoverage::create_unheard(radars[0].id);
+    (radars[1].feed_ok, radars[1].feed_fault) = (false, Some(FeedFault::TrackerNogo));
+    (radars[2].duty, radars[2].age_cycles) = (Duty::OffDuty, 90);
+    (radars[3].domains.air, radars[4].domains.surface) = (false, false);
+    picture.ended.push(EndedTrack { id: TrackId(1 << 40), reason: EndReason::Expired });
+    picture.time = (picture.cycle - index as u64 * 1000).start_time();
+    if index >= 10 {
+        picture.scope = Scope::Partial { root: NodeId(65_000), since: Cycle(FIRST_CYCLE) };
+        picture.tracks.iter_mut().for_each(|track| track.id.0 += partial_id.0);
+    }
+    picture
+}

@@ -1,0 +1,99 @@
+/** Writes keyframes for the mock nodes, with the simplest codes that docs/archive-format.md allows. */
+
+import type { Picture, Radar, RadarState, Track } from "../../src/api";
+
+/** Bits as the characters 0 and 1, in the order of the stream. */
+type Bits = string;
+
+export const HEARTBEAT_FRAME = Buffer.from([3, 0, 0, 0, 1, 0, 0]);
+
+/** Takes at most 256 tracks, with global IDs and without origins. */
+export function encodeFrame(picture: Picture): Buffer {
+  const { cycle, time, scope, tracks } = picture;
+  const radars = [...picture.radars, ...(picture.unlocated_radars ?? [])];
+  const partition = scope === "global" ? "0" : "1" + encodeIntegers(cycle, 1);
+  const outline = `${encodeIntegers(cycle)}0${partition}${encodeIntegers((cycle - time) * 1e6)}0`;
+  const sections = [
+    outline + encodeIntegers(0, 0) + encodeInsertions(tracks),
+    encodeInsertions(radars) + encodeRows(radars.map((r) => listRadarFields(r).map(encodeZigzag))),
+    ...(tracks.length > 0 ? [encodeBlock(tracks)] : []),
+  ];
+  const ends = picture.ended.flatMap(({ id, reason, into }) => [
+    ...encodeVarint(Number(id)),
+    ...(into ? [0, ...encodeVarint(Number(into))] : [reason === "lost" ? 1 : 2]),
+  ]);
+  const header = [1, 1, 0, 0, picture.ended.length, ...ends, 0];
+  const body = [2, ...sections.flatMap((bits) => prependLength(packBits(bits))), 0];
+  return Buffer.from(prependLength([...header, ...body]));
+}
+
+function listRadarFields(radar: RadarState & Partial<Radar>): number[] {
+  const { lat, lon = 0, range_km = 0, domains, feed_fault_code = 0 } = radar;
+  const isSet = [!domains.includes("surface"), !domains.includes("air"), radar.duty === "off_duty"];
+  const [flags] = packBits([...isSet, lat === undefined].map(Number).join(""));
+  const circle = [(lat ?? 0) * 1e5, lon * 1e5, range_km * 1000];
+  return [...circle, Number(radar.feed_ok), radar.age_cycles, flags, feed_fault_code];
+}
+
+function encodeBlock(tracks: Track[]): Bits {
+  const rows = tracks.map((track) => {
+    const { speed_mps, lat, lon, alt_m, accuracy_m, age_cycles } = track;
+    const course = (track.course_deg * Math.PI) / 180;
+    const velocity = [Math.sin(course), Math.cos(course)].map((share) => share * speed_mps * 10);
+    const residuals = [...velocity, lat * 1e5, lon * 1e5, alt_m ?? 0, accuracy_m, age_cycles];
+    const flags = Number(track.domain === "air") + 2 * Number(alt_m !== null);
+    const lag = encodeZigzag(track.observation_age_s - age_cycles);
+    return [...residuals.map(encodeZigzag), flags, 0, track.sources.length, lag];
+  });
+  const sources = tracks.flatMap((track) => track.sources);
+  const sourceRows = sources.map(([radar, boot], index) => {
+    return [0, radar, encodeZigzag(boot - (index > 0 ? sources[index - 1][1] : 0))];
+  });
+  const numbers = sources.map(([, , number]) => encodeBits(number, 16));
+  return encodeRows(rows) + encodeRows(sourceRows) + numbers.join("");
+}
+
+/** Writes dense columns whose Rice codes have no quotient. */
+function encodeRows(rows: number[][]): Bits {
+  const width = 40;
+  const encodeColumn = (_: unknown, column: number) =>
+    `1${encodeBits(width, 6)}${rows.map((row) => "1" + encodeBits(row[column], width)).join("")}`;
+  return (rows.at(0) ?? []).map(encodeColumn).join("");
+}
+
+function encodeInsertions(items: { id: string | number }[]): Bits {
+  const ids = items.map(({ id }) => BigInt(id));
+  const steps = ids.map((id, i) => BigInt.asUintN(64, i > 0 ? id - ids[i - 1] - 1n : id));
+  return encodeIntegers(0, 0, ids.length, ...ids.map(() => 0), ...steps);
+}
+
+function encodeIntegers(...values: (number | bigint)[]): Bits {
+  const encodeInteger = (value: number | bigint) => {
+    const width = value.toString(2).length;
+    return value ? `${"0".repeat(width)}1${encodeBits(value, width).slice(0, -1)}` : "1";
+  };
+  return values.map(encodeInteger).join("");
+}
+
+function encodeZigzag(value: number): number {
+  const integer = Math.round(value);
+  return integer < 0 ? -2 * integer - 1 : 2 * integer;
+}
+
+function encodeVarint(value: number): number[] {
+  return value < 128 ? [value] : [128 + (value % 128), ...encodeVarint(Math.floor(value / 128))];
+}
+
+function encodeBits(value: number | bigint, width: number): Bits {
+  return value.toString(2).padStart(width, "0").split("").reverse().join("");
+}
+
+function packBits(bits: Bits): number[] {
+  return (bits.match(/.{1,8}/g) ?? []).map((byte) =>
+    parseInt(byte.split("").reverse().join(""), 2),
+  );
+}
+
+function prependLength(bytes: number[]): number[] {
+  return [...packBits(encodeBits(bytes.length, 32)), ...bytes];
+}
