@@ -51,6 +51,7 @@ fn add_rare_values(mut picture: Picture, index: usize) -> Picture {
     tracks[4].origin = Some(TrackOrigin::Replaces(partial_id));
     tracks[5].origin = Some(TrackOrigin::SplitFrom(TrackId(3)));
     tracks[6].sources = [Source { radar: NodeId(65_000), boot: u32::MAX, number: 65_535 }].into();
+    (tracks[7].velocity_dm_s, tracks[7].velocity_remainder) = ([3, -1], [-9, 7]);
     let radars = &mut picture.radars[index / 2..];
     radars[0] = RadarCoverage::create_unheard(radars[0].id);
     (radars[1].feed_ok, radars[1].feed_fault) = (false, Some(FeedFault::TrackerNogo));

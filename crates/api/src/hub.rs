@@ -43,6 +43,8 @@ const BACKLOG_LIMIT_BYTES_PER_TRACK: usize = 3000;
 pub enum Priority {
     /// Heartbeats and the whole picture in binary, which need no encoding for each client.
     High,
+    /// An area in binary, which is a small answer.
+    Medium,
     Low,
 }
 
@@ -55,7 +57,7 @@ pub struct Hub {
     request_sender: Box<dyn Fn(NodeRequest) + Send + Sync>,
     newest: Mutex<Option<Arc<Snapshot>>>,
     /// Indexed by [`Priority`].
-    wake_ups: [watch::Sender<()>; 2],
+    wake_ups: [watch::Sender<()>; 3],
     recent_pictures: Mutex<VecDeque<Arc<TiledPicture>>>,
     next_request_id: AtomicU64,
     pending_reads: Mutex<BTreeMap<u64, watch::Sender<Option<Arc<Snapshot>>>>>,
@@ -116,13 +118,15 @@ impl Hub {
         drop((evicted, replaced));
     }
 
-    /// Wakes the clients of low priority for each picture. The node would take too long to wake
+    /// Wakes the clients of lower priority for each picture. The node would take too long to wake
     /// thousands of tasks itself.
     pub async fn forward_wake_ups(self: Arc<Self>, mut pictures: watch::Receiver<()>) {
         while pictures.changed().await.is_ok() {
-            // On a single thread, the clients of high priority run first.
-            tokio::task::yield_now().await;
-            self.wake_ups[Priority::Low as usize].send_replace(());
+            for priority in [Priority::Medium, Priority::Low] {
+                // The clients that are awake run first.
+                tokio::task::yield_now().await;
+                self.wake_ups[priority as usize].send_replace(());
+            }
             self.evict_holdings();
         }
     }

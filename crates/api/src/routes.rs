@@ -90,7 +90,7 @@ async fn get_picture(
     query: Parameters<LiveQuery>,
 ) -> Result<Response, ApiError> {
     let selection = query?.to_selection(Format::Json)?;
-    if selection.get_priority() == Priority::Low {
+    if selection.get_priority() != Priority::High {
         connection.lower_priority().await;
     }
     let Selection { format, area, .. } = selection;
@@ -131,7 +131,7 @@ async fn get_stream(
     if query.base.is_some() && query.base != query.after {
         return Err(ApiError::from_bad_request("base must equal after"));
     }
-    if selection.get_priority() == Priority::Low {
+    if selection.get_priority() != Priority::High {
         connection.lower_priority().await;
     }
     let body = Cursor::new(hub, connection, selection, query.base.map(Cycle)).into_body();

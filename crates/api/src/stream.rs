@@ -40,8 +40,11 @@ pub struct Selection {
 
 impl Selection {
     pub fn get_priority(&self) -> Priority {
-        let is_shared = self.format == Format::Binary && self.area.is_none();
-        if is_shared { Priority::High } else { Priority::Low }
+        match (self.format, self.area) {
+            (Format::Binary, None) => Priority::High,
+            (Format::Binary, Some(_)) => Priority::Medium,
+            _ => Priority::Low,
+        }
     }
 }
 

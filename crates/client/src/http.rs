@@ -6,11 +6,11 @@ use bytes::{Buf, BytesMut};
 use reqwest::{Certificate, Response, StatusCode, Url};
 use trackmesh_types::{Changes, Picture};
 use trackmesh_wire::{
-    DecodeError, decode_picture, decode_picture_in_place,
+    DecodeError, decode_picture,
     stream::{Announcement, StreamFrame, StreamHeader},
 };
 
-use crate::ClientConfig;
+use crate::{ClientConfig, decoding::apply_delta};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_ERROR_BYTES: usize = 4096;
@@ -181,7 +181,7 @@ impl FrameDecoder {
                 }
                 // The base is copied only if the application still holds it.
                 let picture = Arc::new(match base.map(Arc::try_unwrap) {
-                    Some(Ok(base)) => decode_picture_in_place(frame.body, base)?,
+                    Some(Ok(base)) => apply_delta(frame.body, base)?,
                     Some(Err(base)) => decode_picture(frame.body, Some(&base))?,
                     None => decode_picture(frame.body, None)?,
                 });

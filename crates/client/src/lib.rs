@@ -13,6 +13,7 @@
 //! ```
 
 mod client;
+mod decoding;
 mod driver;
 mod failover;
 mod http;

@@ -19,6 +19,9 @@ const BLANK_TRACK = {
   lonE5: 0,
   eastDmS: 0,
   northDmS: 0,
+  /** In units of 0.005 m/s. */
+  eastRemainder: 0,
+  northRemainder: 0,
   altitudeM: null as number | null,
   accuracyM: 0,
   age: 0,
@@ -101,7 +104,7 @@ function decodeBlock(reader: BitReader, bases: EncodedTrack[], elapsed: number):
   const [east, north, lat, lon, altitude, accuracy, age] = reader.readList(readResiduals, 7);
   const readColumn = () => reader.readColumn(bases.length);
   const [flags, removedCounts, insertedCounts] = reader.readList(readColumn, 3);
-  const observationLag = readResiduals();
+  const [observationLag, eastRemainder, northRemainder] = reader.readList(readResiduals, 3);
   // The frame lists the origins that a client needs.
   reader.readColumn(flags.filter((value) => value & ORIGIN_FLAGS).length);
   const sourceLists = decodeSources(reader, bases, removedCounts, insertedCounts);
@@ -116,6 +119,8 @@ function decodeBlock(reader: BitReader, bases: EncodedTrack[], elapsed: number):
       lonE5: lonE5 + lon[row],
       eastDmS,
       northDmS,
+      eastRemainder: base.eastRemainder + eastRemainder[row],
+      northRemainder: base.northRemainder + northRemainder[row],
       altitudeM: hasAltitude ? (base.altitudeM ?? 0) + altitude[row] : null,
       accuracyM: base.accuracyM + accuracy[row],
       age: predictAge(base.age, elapsed) + age[row],

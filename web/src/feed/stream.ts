@@ -13,6 +13,7 @@ const HEARTBEAT_KIND = 0;
 const END_REASONS = ["merged", "lost", "expired"] as const;
 const ORIGIN_NAMES = ["split_from", "replaces"] as const;
 const RADAR_FLAG = { noSurface: 1, noAir: 2, offDuty: 4, noPosition: 8 };
+const REMAINDER_STEPS_PER_DM_S = 20;
 const NEVER_HEARD_AGE = 2 ** 32 - 1;
 
 export interface DecodedFrame {
@@ -91,7 +92,8 @@ function decodeFrame(reader: BitReader, base?: EncodedPicture): DecodedFrame | u
 }
 
 function convertTrack(track: EncodedTrack, origin?: Origin): Track {
-  const [eastMps, northMps] = [track.eastDmS / 10, track.northDmS / 10];
+  const eastMps = (track.eastDmS + track.eastRemainder / REMAINDER_STEPS_PER_DM_S) / 10;
+  const northMps = (track.northDmS + track.northRemainder / REMAINDER_STEPS_PER_DM_S) / 10;
   const courseDeg = (Math.atan2(eastMps, northMps) * 180) / Math.PI;
   return {
     id: track.id,

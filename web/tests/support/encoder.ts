@@ -43,7 +43,7 @@ function encodeBlock(tracks: Track[]): Bits {
     const residuals = [...velocity, lat * 1e5, lon * 1e5, alt_m ?? 0, accuracy_m, age_cycles];
     const flags = Number(track.domain === "air") + 2 * Number(alt_m !== null);
     const lag = encodeZigzag(track.observation_age_s - age_cycles);
-    return [...residuals.map(encodeZigzag), flags, 0, track.sources.length, lag];
+    return [...residuals.map(encodeZigzag), flags, 0, track.sources.length, lag, 0, 0];
   });
   const sources = tracks.flatMap((track) => track.sources);
   const sourceRows = sources.map(([radar, boot], index) => {

@@ -2,6 +2,7 @@
 
 use std::{hint::black_box, mem, sync::Arc};
 
+use rayon::prelude::*;
 use trackmesh_types::{Picture, Roster, Track, TrackId};
 
 use super::{
@@ -12,6 +13,9 @@ use super::{
     sections::Sections,
 };
 use crate::{DecodeError, bits::BitReader};
+
+/// The least work that is handed to another thread.
+const MIN_BLOCKS_PER_JOB: usize = 8;
 
 /// Decodes a picture. A delta needs the `base` that it was encoded against; a keyframe ignores it.
 pub fn decode_picture(bytes: &[u8], base: Option<&Picture>) -> Result<Picture, DecodeError> {
@@ -70,6 +74,37 @@ pub fn decode_picture_in_place(bytes: &[u8], mut base: Picture) -> Result<Pictur
         decoder.update_track(&mut track)?;
         tracks.push(track);
     }
+    picture.tracks = tracks;
+    decoder.finish_picture(picture)
+}
+
+/// Equals `decode_picture_in_place`, but edits the list first, and then decodes its blocks on the
+/// threads of the current pool.
+pub fn decode_picture_in_parallel(bytes: &[u8], mut base: Picture) -> Result<Picture, DecodeError> {
+    let (mut decoder, mut picture, edit) = Decoder::read_outline(bytes, Some(&base))?;
+    let mut tracks = mem::take(&mut base.tracks);
+    tracks.truncate(edit.base_length);
+    let suffix_start = edit.find_first_insertion();
+    let suffix = tracks.split_off(suffix_start);
+    let mut provenances = edit.trace_items().peekable();
+    let mut base_indexes = (0..).map(Provenance::Kept);
+    tracks.retain(|_| {
+        let kept = base_indexes.next();
+        provenances.next_if(|&provenance| Some(provenance) == kept).is_some()
+    });
+    tracks.extend(provenances.map(|provenance| match provenance {
+        Provenance::Kept(index) => suffix[index - suffix_start].clone(),
+        Provenance::Inserted(index) => decoder.create_track(edit.inserted_ids[index]),
+    }));
+    let sections = tracks.chunks(TRACKS_PER_BLOCK).map(|_| decoder.sections.take_section());
+    let sections = sections.collect::<Result<Vec<_>, _>>()?;
+    let (version, elapsed_cycles) = (decoder.sections.version, decoder.elapsed_cycles);
+    (tracks.par_chunks_mut(TRACKS_PER_BLOCK).zip(sections).with_min_len(MIN_BLOCKS_PER_JOB))
+        .try_for_each_init(Block::default, |block, (tracks, section)| {
+            block.parse(section, tracks.len(), version)?;
+            block.prefetch_edited_sources(tracks);
+            tracks.iter_mut().try_for_each(|track| block.update_track(track, elapsed_cycles))
+        })?;
     picture.tracks = tracks;
     decoder.finish_picture(picture)
 }

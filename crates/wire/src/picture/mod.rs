@@ -31,7 +31,7 @@ use self::{
 };
 pub use self::{
     cursor::TrackCursor,
-    decoder::{decode_picture, decode_picture_in_place},
+    decoder::{decode_picture, decode_picture_in_parallel, decode_picture_in_place},
     header::PictureHeader,
     subset::SubsetEncoder,
 };
