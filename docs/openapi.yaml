@@ -129,6 +129,10 @@ paths:
         - { name: cycle, in: path, required: true, schema: { $ref: "#/components/schemas/Cycle" } }
         - $ref: "#/components/parameters/bbox"
         - $ref: "#/components/parameters/format"
+        - name: base
+          in: query
+          description: A saved cycle that the client holds, so a binary answer may be a delta.
+          schema: { $ref: "#/components/schemas/Cycle" }
       responses:
         "200": { $ref: "#/components/responses/Picture" }
         default: { $ref: "#/components/responses/Error" }
@@ -159,6 +163,11 @@ paths:
     get:
       operationId: getStatus
       summary: The role, neighbours, heads and loads, as this node knows them
+      parameters:
+        - name: brief
+          in: query
+          description: Empties `neighbours`, `heads` and `radars`.
+          schema: { type: boolean, default: false }
       responses:
         "200":
           description: The status
@@ -180,7 +189,10 @@ paths:
                   replica_urls: { type: array, items: { type: string } }
                   narration: { type: [string, "null"] }
                   has_coastline: { type: boolean }
-                  feed_faults: { type: object, additionalProperties: { type: string } }
+                  feed_faults:
+                    type: object
+                    description: The description of each feed fault, by its code in a binary picture.
+                    additionalProperties: { type: string }
         default: { $ref: "#/components/responses/Error" }
   /v1/coastline:
     get:

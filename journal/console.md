@@ -2,9 +2,25 @@
 
 ## Getting pictures into the browser
 
-The binary stream would need its codec a second time, in TypeScript. The console reads the public JSON
-stream instead, parses it in a worker, and hands typed arrays to the page. At 100,000 tracks that is
-26 MB a second and about 0.5 s of age, which suits a LAN; at 20,000 it adds under 0.1 s.
+The binary stream needs its codec a second time, in TypeScript, so the first console read the JSON
+stream. That suited only a LAN. It now decodes the binary deltas in a worker, and hands typed arrays to
+the page. Bytes on `reference` with the whole sector, counted with `curl` in three runs:
+
+| request | JSON | binary |
+|---|---|---|
+| the live stream, each second | 6.0 to 6.2 MB | 63 to 65 kB |
+| the first picture | the same | 668 to 703 kB |
+| a replay step of 1, 5 and 20 s | the same | 63 to 65, 86 to 87, 131 to 134 kB |
+
+So live and replay together take 128 kB a second, and 197 kB at the highest speed. These were measured
+before the velocity had a remainder. Cropping to the view was not needed, and would have made the counts
+and the search depend on it. WebAssembly would have kept one decoder, but needs a second Rust target in
+every build. A test decodes frames of the Rust encoder and compares them with its JSON instead.
+
+Three other things would have filled a slow link. The clock check fetched the leader's status, 361 kB,
+every 10 s. A late stream asked every replica for a keyframe at once, and a replay request was repeated
+on the next replica after 200 ms; both now wait while bytes arrive. The network view still polls the full
+status while it is open.
 
 ## Drawing
 

@@ -28,13 +28,26 @@ the radar's last picture was also rejected: it spends airtime on up to ten minut
 and does not help a client that comes from another node. The pull on demand replaced the queue of skipped
 pictures and the special request after a late keyframe.
 
-Still open: a sink answers a radar from memory. After its own restart it lacks the earlier changes, and the
-radar's client gets a reset. Reading the archive there would block the event loop for up to 100 ms a segment.
+A sink answers a radar from memory, so after a restart the radar's client got a reset. The sink now asks
+its driver for the archived changes, which the API's threads read. The picture does not wait for that: its
+reply says that the changes are not included, and the radar asks again.
+
+### Without `after_scope`
+
+A client that took partial picture N from one node and asked another for `after=N` missed its reset. The
+second node cannot know: the request equals that of a client that had global N.
+
+| option | why not |
+|---|---|
+| always reset | every long poll would be a reset |
+| reset whenever a radar is silent | the same, in a fleet with one dead radar |
+| a cookie | it does not cross hosts |
+| **reset, with every end, if this node has not served that address and format since N and a partition may have existed** | built. It costs a needless reset on a change of replica while a radar is silent, and two clients with one address and format can still hide each other |
 
 ## The critical path
 
 The floor for a client is one decode plus the copy over its socket. Measured with
-`cargo run --release -p trackmesh-api --example fanout -- TRACKS CLIENTS CYCLES` on synthetic pictures,
+the former `fanout` example on synthetic pictures,
 on a shared 32-core host at a load of 30 to 100, so only the differences mean much:
 
 | tracks | delta | encode | decode | JSON | JSON encode |
@@ -59,7 +72,7 @@ With 200 clients in one process at 100,000 tracks, decoding into a new list took
 cycle. Clients now decode in place, in 1.9 s (`merge-thread.md`).
 
 JSON is not on that path. It goes through serde at about 300 MB/s, once for all clients that ask the
-same, and on at most four threads, so that it cannot delay the streams.
+same, and on at most four threads, so that it cannot delay the streams. `many-clients.md` replaced that.
 
 ## Slow and idle
 

@@ -120,7 +120,9 @@ proptest! {
         let bytes = encode_picture(&picture, base.as_ref());
         prop_assert_eq!(decode_picture(&bytes, base.as_ref()), Ok(picture.clone()));
         let unrelated_base = || picture.clone();
-        prop_assert_eq!(decode_picture_in_place(&bytes, base.unwrap_or_else(unrelated_base)), Ok(picture));
+        let base = base.unwrap_or_else(unrelated_base);
+        prop_assert_eq!(decode_picture_in_parallel(&bytes, base.clone()), Ok(picture.clone()));
+        prop_assert_eq!(decode_picture_in_place(&bytes, base), Ok(picture));
     }
 
     #[test]
@@ -137,6 +139,7 @@ proptest! {
             prop_assert_eq!(read_picture_header(&bytes).map(|header| header.cycle), Ok(decoded.cycle));
         }
         prop_assert_eq!(decode_picture_in_place(&bytes, base.clone()), decode_picture(&bytes, Some(&base)));
+        prop_assert_eq!(decode_picture_in_parallel(&bytes, base.clone()).ok(), decode_picture(&bytes, Some(&base)).ok());
         let mut cursor = TrackCursor::new(TrackId(3));
         prop_assert!(cursor.advance(&encode_picture(&base, None)).is_ok());
         let _ = cursor.advance(&bytes);
@@ -180,6 +183,7 @@ fn a_minute_of_pictures_takes_under_five_bytes_per_track() {
     let encoded = encode_chain(&pictures);
     for (pair, bytes) in pictures.windows(2).zip(&encoded[1..]) {
         assert_eq!(decode_picture(bytes, Some(&pair[0])).as_ref(), Ok(&pair[1]));
+        assert_eq!(decode_picture_in_parallel(bytes, pair[0].clone()).as_ref(), Ok(&pair[1]));
         assert_eq!(decode_picture_in_place(bytes, pair[0].clone()).as_ref(), Ok(&pair[1]));
     }
     assert!(encoded.iter().map(Vec::len).sum::<usize>() < 5 * 60 * 2000);
