@@ -12,8 +12,8 @@ the page. Bytes on `reference` with the whole sector, counted with `curl` in thr
 | the first picture | the same | 668 to 703 kB |
 | a replay step of 1, 5 and 20 s | the same | 63 to 65, 86 to 87, 131 to 134 kB |
 
-So live and replay together take 128 kB a second, and 197 kB at the highest speed. These were measured
-before the velocity had a remainder. Cropping to the view was not needed, and would have made the counts
+So live and replay together take 128 kB a second, and 197 kB at the highest speed. Three more runs
+agreed, except that one step of 20 s, from the tenth second of a run, took 750 kB. Cropping to the view was not needed, and would have made the counts
 and the search depend on it. WebAssembly would have kept one decoder, but needs a second Rust target in
 every build. A test decodes frames of the Rust encoder and compares them with its JSON instead.
 
