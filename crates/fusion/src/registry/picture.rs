@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_types::{Cycle, Domain, EndReason, NodeId, Picture, Scope, Source, Track, TrackId};
 
@@ -31,6 +32,14 @@ const MIN_RESTART_CYCLES: u64 = 2;
 const MAX_INHERITED_AGE_CYCLES: u64 = 4;
 /// An altitude is shown for this much longer than a source can hold it, since reports can be lost.
 const ALTITUDE_HOLD_CYCLES: u64 = 10;
+/// Fewer tracks do not pay for handing them to another thread.
+const MIN_CONVERSION_COUNT: usize = 2048;
+
+/// What the picture of the open cycle does with a published track.
+enum Outcome {
+    Listed { track: Track, end_cycle: Option<Cycle>, is_awaited: bool },
+    Ended(EndReason),
+}
 
 /// Returns the picture of the open cycle. Tracks expire once their data is
 /// from before `expiry_cycle`.
@@ -47,23 +56,37 @@ pub fn build_picture(
         store.tracks.ended.iter().filter_map(|end| store.tracks.resolve_label(end.id)).collect();
     let mut published = std::mem::take(&mut store.tracks.published);
     published.sort_by_key(|&(id, _)| id);
-    picture.tracks.reserve(published.len());
-    published.retain(|&(id, handle)| {
-        let Some(track) = store.tracks.states.get(handle) else { return false };
+    let decide_outcome = |&(id, handle): &(TrackId, Handle)| {
+        let track = store.tracks.states.get(handle)?;
         let reason = find_end_reason(store, track, previous_cycle, expiry_cycle);
         if let Some(reason) = reason.filter(|_| !survivors.contains(&handle)) {
-            end_track(store, handle, reason);
-            return false;
+            return Some(Outcome::Ended(reason));
         }
-        picture.ending.extend(track.has_ended.then_some((id, track.end_cycle)));
-        picture.tracks.extend(convert_track(store, id, track));
         let is_fresh = track.data.is_some_and(|data| data.cycle == cycle);
-        let is_awaited = (is_fresh || track.awaited_cycle > cycle) && !track.has_ended;
-        store.tracks.set_awaited(handle, is_awaited);
-        store.tracks[handle].origin = None;
-        true
-    });
-    store.tracks.published = published;
+        Some(Outcome::Listed {
+            track: convert_track(store, id, track)?,
+            end_cycle: track.has_ended.then_some(track.end_cycle),
+            is_awaited: (is_fresh || track.awaited_cycle > cycle) && !track.has_ended,
+        })
+    };
+    let outcomes: Vec<_> =
+        published.par_iter().with_min_len(MIN_CONVERSION_COUNT).map(decide_outcome).collect();
+    picture.tracks.reserve(published.len());
+    for ((id, handle), outcome) in published.into_iter().zip(outcomes) {
+        match outcome {
+            Some(Outcome::Listed { track, end_cycle, is_awaited }) => {
+                if track.origin.is_some() {
+                    store.tracks[handle].origin = None;
+                }
+                picture.ending.extend(end_cycle.map(|end_cycle| (id, end_cycle)));
+                picture.tracks.push(track);
+                store.tracks.set_awaited(handle, is_awaited);
+                store.tracks.published.push((id, handle));
+            }
+            Some(Outcome::Ended(reason)) => end_track(store, handle, reason),
+            None => {}
+        }
+    }
     picture.ended = store.tracks.take_ended_tracks();
     picture.next_track_id = store.tracks.next_id;
     picture.radars.extend(store.radars.iter().filter_map(|(&id, radar)| {
