@@ -26,6 +26,10 @@ use crate::{
 /// Bounds the reports that a replica keeps for the next leader.
 const MAX_RETAINED_COUNT: usize = 16_384;
 
+/// A follower that has lost its bases asks each head for a full report in one of this many cycles.
+/// All at once would congest the gateways, and delay that cycle's picture.
+const BASE_RESET_CYCLES: u64 = 4;
+
 const RETENTION_TIME: Duration = Duration::from_millis(900);
 
 /// A payload for the root merge, kept in case the leader fails before it has saved its effect.
@@ -179,11 +183,13 @@ impl Sink {
         match (self.decoder.decode(bytes), &mut self.merge) {
             (Ok(message), Some(merge)) => merge.handle_report(context, id.sender, message),
             (Ok(message), None) => self.standby.record_report(context, &message),
-            (Err(DecodeError::MissingBase), merge) => {
+            (Err(DecodeError::MissingBase), None) => {
+                let is_turn = (id.cycle.0 + u64::from(id.sender.0)).is_multiple_of(BASE_RESET_CYCLES);
+                return is_turn.then_some(Message::ResetClusterBase);
+            }
+            (Err(DecodeError::MissingBase), Some(merge)) => {
                 tracing::debug!(?id, "missing base");
-                let is_awaited =
-                    merge.as_mut().is_some_and(|merge| merge.await_resend(context, id.cycle));
-                return Some(if is_awaited {
+                return Some(if merge.await_resend(context, id.cycle) {
                     Message::ResendClusterReport(id.into())
                 } else {
                     Message::ResetClusterBase
