@@ -184,7 +184,8 @@ impl Sink {
             (Ok(message), Some(merge)) => merge.handle_report(context, id.sender, message),
             (Ok(message), None) => self.standby.record_report(context, &message),
             (Err(DecodeError::MissingBase), None) => {
-                let is_turn = (id.cycle.0 + u64::from(id.sender.0)).is_multiple_of(BASE_RESET_CYCLES);
+                let is_turn =
+                    (id.cycle.0 + u64::from(id.sender.0)).is_multiple_of(BASE_RESET_CYCLES);
                 return is_turn.then_some(Message::ResetClusterBase);
             }
             (Err(DecodeError::MissingBase), Some(merge)) => {

@@ -202,3 +202,11 @@ fn a_track_cursor_agrees_with_the_full_decoder() {
         }
     }
 }
+
+#[test]
+fn a_picture_that_is_encoded_in_parallel_decodes_to_itself() {
+    let pictures = generate_chain(2, MIN_PARALLEL_TRACK_COUNT + 1000);
+    let bytes = encode_chain(&pictures);
+    assert_eq!(decode_picture(&bytes[0], None).as_ref(), Ok(&pictures[0]));
+    assert_eq!(decode_picture(&bytes[1], Some(&pictures[0])).as_ref(), Ok(&pictures[1]));
+}
