@@ -7,8 +7,8 @@ use trackmesh_archive::{
     back_up_archive,
 };
 use trackmesh_replication::{
-    Checkpoint, EncodedPicture, Entry, GroupState, Incarnation, LogPosition, Membership, Payload,
-    Storage,
+    Checkpoint, EncodedPicture, Entry, GroupState, HistoryGap, Incarnation, LogPosition,
+    Membership, Payload, Storage,
 };
 use trackmesh_types::{Cycle, EndReason, Picture, SavedSpan, Timeline, TrackId};
 use trackmesh_wire::{encode_picture, generate_sample_picture};
@@ -95,6 +95,21 @@ fn an_uncommitted_entry_is_invisible_and_can_be_replaced() {
         read_all_pictures(&archive.create_reader()),
         [pictures[0].clone(), pictures[2].clone()]
     );
+}
+
+#[test]
+fn a_late_history_chunk_leaves_a_log_that_came_from_the_history_writable() {
+    let pictures = generate_pictures(25, 5);
+    let mut complete = write_archive(Arc::new(MemoryFileSystem::new()), &pictures, 100);
+    let chunk = complete.read_history(HistoryGap { after_index: 20, last_index: 25 }, 1).unwrap();
+    let disk = Arc::new(MemoryFileSystem::new());
+    write_archive(disk.clone(), &pictures[..20], 10);
+    disk.remove_file("log/000000000020.seg").unwrap();
+    let mut archive = Archive::open(disk).unwrap();
+    archive.write_history(&chunk).unwrap();
+    archive.append_entries(1, &chunk.entries).unwrap();
+    archive.mark_committed(21);
+    assert_eq!(read_all_pictures(&archive.create_reader()), pictures[..21]);
 }
 
 #[test]
