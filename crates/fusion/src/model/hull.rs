@@ -4,6 +4,9 @@
 //! That displacement is a symmetric matrix times the direction of the radar, so it is linear in the
 //! three terms of the matrix. Their prior depends on a class of length, and on the course, which for
 //! a slow or moored ship gives the keel only roughly or not at all.
+//!
+//! The echo can also come from one end whatever the aspect is. Radars that all face that end then
+//! agree exactly, so their agreement does not show that the ship is short.
 
 use nalgebra::{Matrix2, Matrix2x3, Matrix3, Vector2, Vector3};
 use smallvec::SmallVec;
@@ -24,6 +27,8 @@ const DISPLACEMENT_LIMITS_M: [f64; 2] = [-20.0, 160.0];
 const CLASS_VARIANCE: f64 = 0.07;
 /// That of the echo of a real hull about the model, per axis.
 const SHAPE_VARIANCE: f64 = 0.03;
+/// The probability that the echo comes from the nearer end at every aspect.
+const END_ECHO_SHARE: f64 = 0.3;
 /// The variance in rad² of the angle between the keel and the course.
 const DRIFT_ANGLE_VARIANCE: f64 = 0.005;
 /// How many ships the default shares weigh in an estimate of the shares.
@@ -130,8 +135,15 @@ pub fn centre_members(members: &mut [Measurement], ship: &Estimate, shares: &Hul
     let prior = compute_unit_prior(ship);
     let fits = DISPLACEMENTS_M.map(|metres| fit_class(&information, gradient, &prior, metres));
     let best = fits.iter().fold(0.0, |best, fit| fit.log_likelihood.max(best));
-    let likelihoods = fits.each_ref().map(|fit| libm::exp(fit.log_likelihood - best));
-    let posterior = shares.compute_posterior(&likelihoods);
+    let end_likelihood =
+        END_ECHO_SHARE * compute_same_end_probability(&jacobians) * libm::exp(-best);
+    let fit_likelihoods =
+        fits.each_ref().map(|fit| (1.0 - END_ECHO_SHARE) * libm::exp(fit.log_likelihood - best));
+    let mut likelihoods = fit_likelihoods.map(|likelihood| likelihood + end_likelihood);
+    likelihoods[0] = libm::exp(-best);
+    let total: f64 = shares.0.iter().zip(likelihoods).map(|(share, value)| share * value).sum();
+    let posterior = std::array::from_fn(|class| shares.0[class] * fit_likelihoods[class] / total);
+    let end_variance = compute_mean_square_m2(shares.0) * end_likelihood / total;
     let (mut mean, mut moment) = (Vector3::zeros(), Matrix3::zeros());
     for (share, fit) in posterior.into_iter().zip(&fits) {
         mean += fit.mean * share;
@@ -144,7 +156,15 @@ pub fn centre_members(members: &mut [Measurement], ship: &Estimate, shares: &Hul
         estimate.position_m = subtract(estimate.position_m, (jacobian * mean).into());
         estimate.position_covariance = estimate.position_covariance.add_isotropic(shape_variance);
     }
-    Hull { likelihoods, variance: (ship_jacobian * covariance).dot(&ship_jacobian).max(0.0) }
+    let variance = (ship_jacobian * covariance).dot(&ship_jacobian).max(0.0);
+    Hull { likelihoods, variance: variance + end_variance + 2.0 * shape_variance }
+}
+
+/// Approximates the probability that the radars all face one end of a ship with a random keel.
+fn compute_same_end_probability(jacobians: &[Matrix2x3<f64>]) -> f64 {
+    let direction_sum: Vector2<f64> =
+        jacobians.iter().map(|jacobian| jacobian.column(0).into_owned()).sum();
+    (direction_sum.norm_squared() / (jacobians.len() as f64).powi(2)).powi(2)
 }
 
 /// Clamps the eigenvalues of the matrix, so that no hull explains two ships that drift apart.

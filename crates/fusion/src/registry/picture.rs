@@ -13,6 +13,7 @@ use super::{
     track::{EndedSource, GeodeticState, Handle, TrackState},
 };
 use crate::{
+    bias::compute_registration_variance,
     estimate::CovarianceExt,
     model::{
         motion::{compute_manoeuvre_error, compute_manoeuvre_probability},
@@ -185,6 +186,7 @@ fn convert_track(store: &Store, id: TrackId, track: &TrackState) -> Option<Track
     let GeodeticState { position, velocity_dm_s, velocity_remainder } =
         converted.unwrap_or_else(|| GeodeticState::compute(plane, estimate));
     let mut variance = estimate.position_covariance.trace()
+        + compute_registration_variance(store.radars.len())
         + SlantPlot::find(&measurement).map_or(0.0, SlantPlot::compute_displacement_variance);
     if age_cycles > 0 {
         let seconds = estimate.observation_age_s;
