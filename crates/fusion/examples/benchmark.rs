@@ -2,6 +2,7 @@
 //!
 //! Five radars see every target, spread over 300 × 300 km at up to 15 m/s, with errors of about
 //! 15 × 50 m and 1 m/s. The time covers one head and the root merge, from radar reports to the picture.
+//! `head_flush_s` is what a head takes after its last report once all these tracks have labels.
 //!
 //! Usage: `cargo run --release -p trackmesh-fusion --example benchmark -- [TARGETS] [SEED]
 //! [WIDTH_KM] [HEIGHT_KM]`
@@ -17,7 +18,7 @@ use rand_pcg::Pcg64;
 use trackmesh_fusion::{Combiner, Registry};
 use trackmesh_types::{
     BiasEstimate, Cycle, Domain, FixedPoint, GeoPoint, LocalPlane, NodeId, Picture, RadarReport,
-    ReportedTrack, Reporter, Scope, SourceAges, Track, TrackKey,
+    ReportedTrack, Reporter, Scope, SourceAges, Track, TrackId, TrackKey,
 };
 
 /// The allocator of the `trackmesh` program.
@@ -104,6 +105,24 @@ fn score_picture(picture: &Picture, world: &LocalPlane, targets: &[Target]) -> (
     (errors_m.len() as f64 / targets.len() as f64, mean_square.sqrt())
 }
 
+/// Returns the shortest time of a head's flush, with the index of its target as each track's label.
+fn time_labelled_flush(reports: &[RadarReport]) -> f64 {
+    let time_flush = |_| {
+        let mut combiner = Combiner::default();
+        for mut report in reports.iter().cloned() {
+            for track in &mut report.tracks {
+                let label = TrackId(track.key.get_number().map_or(0, u64::from));
+                track.key = TrackKey::Labelled(label);
+            }
+            combiner.add_report(&mut report);
+        }
+        let start = Instant::now();
+        std::hint::black_box(combiner.flush(CYCLE));
+        start.elapsed().as_secs_f64()
+    };
+    (0..REPEAT_COUNT).map(time_flush).fold(f64::MAX, f64::min)
+}
+
 fn main() -> Result<(), Box<dyn Error>> {
     let parse_argument = |index: usize, default: u16| {
         std::env::args().nth(index).map_or(Ok(default), |text| text.parse::<u16>())
@@ -138,10 +157,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (correct_share, error_m) = score_picture(&picture, &world, &targets);
     times_s.sort_by(f64::total_cmp);
     println!(
-        r#"{{"targets": {target_count}, "median_s": {:.5}, "min_s": {:.5}, "max_s": {:.5}, "fused_tracks": {}, "correct_fraction": {correct_share:.4}, "position_rmse_m": {error_m:.1}}}"#,
+        r#"{{"targets": {target_count}, "median_s": {:.5}, "min_s": {:.5}, "max_s": {:.5}, "head_flush_s": {:.5}, "fused_tracks": {}, "correct_fraction": {correct_share:.4}, "position_rmse_m": {error_m:.1}}}"#,
         times_s[REPEAT_COUNT / 2],
         times_s[0],
         times_s[REPEAT_COUNT - 1],
+        time_labelled_flush(&reports),
         picture.tracks.len(),
     );
     Ok(())

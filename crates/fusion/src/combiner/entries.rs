@@ -28,6 +28,9 @@ const CALIBRATION_GATE: f64 = 600.0;
 const MISALIGNED_OUTLIER_SHARE: f64 = 0.3;
 /// A group with a larger one after the calibration has a misaligned radar, which would bias the others.
 const STATISTICS_GATE: f64 = 150.0;
+/// They bound the time of a calibration, which delays the head's report.
+const MAX_CALIBRATION_ENTRY_COUNT: usize = 6000;
+const HULL_SAMPLE_COUNT: usize = 200;
 
 pub type Indexes = SmallVec<[u32; 12]>;
 /// A fusion, and the positions of the measurements that it leaves out.
@@ -124,14 +127,21 @@ impl Entries {
     /// Estimates the heading errors and the lengths of the hulls. Each of `groups` is one target.
     pub fn calibrate<'a>(&mut self, groups: impl Iterator<Item = &'a Indexes>) {
         self.heading_errors.iter_mut().for_each(|error| *error = error.to_prior());
-        let (mut targets, mut ships) = (SharedTargets::default(), Vec::new());
-        let fuse_group = |group: &'a Indexes| {
-            (group, self.fuse_consistent(&self.list_measurements(group), CALIBRATION_GATE))
+        let stride = self.entries.len().div_ceil(MAX_CALIBRATION_ENTRY_COUNT).max(1);
+        let mut groups = groups.filter(|group| group.len() >= 2).step_by(stride);
+        let fuse_group = |entries: &Self, group: &'a Indexes| {
+            (group, entries.fuse_consistent(&entries.list_measurements(group), CALIBRATION_GATE))
         };
-        let mut fusions: Vec<_> = groups.filter(|group| group.len() >= 2).map(fuse_group).collect();
+        self.hulls = HullShares::default();
+        let mut fusions: Vec<_> =
+            groups.by_ref().take(HULL_SAMPLE_COUNT).map(|group| fuse_group(self, group)).collect();
+        let ships = fusions.iter().filter_map(|(_, (fusion, _))| fusion.hull_likelihoods);
+        self.hulls = HullShares::estimate(&ships.collect::<Vec<_>>());
+        fusions.extend(groups.map(|group| fuse_group(self, group)));
         self.mark_misaligned_radars(&fusions);
         fusions.retain(|(group, _)| !self.has_misaligned_radar(group));
-        for (group, (fusion, outliers)) in fusions {
+        let mut targets = SharedTargets::default();
+        for (group, (fusion, outliers)) in &fusions {
             let kept = (0..group.len()).filter(|position| !outliers.contains(position));
             let members = kept.zip(&fusion.members).map(|(position, member)| {
                 let entry = self.get_entry(group[position]);
@@ -139,11 +149,9 @@ impl Entries {
             });
             if fusion.members.len() >= 2 {
                 targets.add_target(members, &self.heading_errors, fusion.mean.position_m);
-                ships.extend(fusion.hull_likelihoods);
             }
         }
         targets.estimate_heading_errors(&mut self.heading_errors);
-        self.hulls = HullShares::estimate(&ships);
     }
 
     /// The near tracks of such a radar pass every gate, and would turn the other radars with it.

@@ -44,11 +44,11 @@ impl Fusion {
 
 /// Fuses one or more `measurements` of one target.
 pub fn fuse_measurements(measurements: &[Measurement]) -> Fusion {
-    fuse_with_hulls(measurements, &HullShares::default())
+    fuse_with_hulls(measurements, Some(&HullShares::default()))
 }
 
-/// Like `fuse_measurements`, in an area whose ships have the lengths of `hulls`.
-fn fuse_with_hulls(measurements: &[Measurement], hulls: &HullShares) -> Fusion {
+/// Like `fuse_measurements`, in an area whose ships have the lengths of `hulls`, or none.
+fn fuse_with_hulls(measurements: &[Measurement], hulls: Option<&HullShares>) -> Fusion {
     let mut members = Measurements::from_slice(measurements);
     let mut mean = compute_mean(&members);
     let (mut shared_variance, mut hull_likelihoods) = (0.0, None);
@@ -59,7 +59,9 @@ fn fuse_with_hulls(measurements: &[Measurement], hulls: &HullShares) -> Fusion {
         shared_variance = variance;
     } else if let [single] = *measurements {
         return Fusion { fused: single, members, mean, hull_likelihoods };
-    } else if mean.domain == Domain::Surface && members.iter().any(|m| m.radar_position_m.is_some())
+    } else if let Some(hulls) = hulls
+        && mean.domain == Domain::Surface
+        && members.iter().any(|member| member.radar_position_m.is_some())
     {
         let hull = centre_members(&mut members, &mean, hulls);
         (shared_variance, hull_likelihoods) = (hull.variance / 2.0, Some(hull.likelihoods));
@@ -75,12 +77,19 @@ pub fn fuse_consistent(measurements: &[Measurement], gate: f64) -> (Fusion, Smal
     fuse_consistent_with_hulls(measurements, gate, &HullShares::default())
 }
 
+/// Like `fuse_consistent`, in an area whose ships have the lengths of `hulls`.
 pub fn fuse_consistent_with_hulls(
     measurements: &[Measurement],
     gate: f64,
     hulls: &HullShares,
 ) -> (Fusion, SmallVec<[usize; 4]>) {
-    let mut fusion = fuse_with_hulls(measurements, hulls);
+    if hulls.are_negligible() {
+        let fusion = fuse_with_hulls(measurements, None);
+        if fusion.list_residuals().all(|residual| residual <= gate.min(REASSOCIATION_GATE)) {
+            return (fusion, SmallVec::new());
+        }
+    }
+    let mut fusion = fuse_with_hulls(measurements, Some(hulls));
     let mut outliers = SmallVec::<[usize; 4]>::new();
     loop {
         let worst = fusion.list_residuals().enumerate().max_by(|a, b| a.1.total_cmp(&b.1));
@@ -95,7 +104,7 @@ pub fn fuse_consistent_with_hulls(
         };
         outliers.push(list_kept(&outliers)[position]);
         let kept: Measurements = list_kept(&outliers).iter().map(|&i| measurements[i]).collect();
-        fusion = fuse_with_hulls(&kept, hulls);
+        fusion = fuse_with_hulls(&kept, Some(hulls));
     }
 }
 

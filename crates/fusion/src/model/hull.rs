@@ -31,6 +31,8 @@ const SHAPE_VARIANCE: f64 = 0.03;
 const END_ECHO_SHARE: f64 = 0.3;
 /// The variance in rad² of the angle between the keel and the course.
 const DRIFT_ANGLE_VARIANCE: f64 = 0.005;
+/// A smaller RMS displacement adds less to the error than the rounding of a report does.
+const NEGLIGIBLE_DISPLACEMENT_M: f64 = 6.0;
 /// How many ships the default shares weigh in an estimate of the shares.
 const PRIOR_SHIP_COUNT: f64 = 5.0;
 const ITERATION_COUNT: usize = 12;
@@ -59,6 +61,11 @@ impl HullShares {
             }
             Self(counts.map(|count| count / (ships.len() as f64 + PRIOR_SHIP_COUNT)))
         })
+    }
+
+    /// Returns whether the hulls matter only where the plots of a ship disagree.
+    pub fn are_negligible(&self) -> bool {
+        compute_mean_square_m2(self.0) < NEGLIGIBLE_DISPLACEMENT_M.powi(2)
     }
 
     /// Widens one radar's `estimate` of a ship by the unknown distance to the centre.
