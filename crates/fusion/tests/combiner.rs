@@ -78,6 +78,18 @@ fn a_supplement_holds_only_what_the_root_lacks() {
 }
 
 #[test]
+fn a_supplement_holds_the_altitude_that_the_first_report_lacked() {
+    let mut combiner = Combiner::default();
+    let row_counts = [(1, None), (2, Some(10.0)), (3, Some(10.0))].map(|(radar, altitude_m)| {
+        let mut report = create_report(radar, &[(LABEL, 1e3)]);
+        report.tracks[0] = ReportedTrack { domain: Domain::Air, altitude_m, ..report.tracks[0] };
+        combiner.add_report(&mut report);
+        combiner.flush(CYCLE).map_or(0, |report| report.tracks.len())
+    });
+    assert_eq!(row_counts, [1, 1, 0]);
+}
+
+#[test]
 fn a_source_that_is_tentative_or_does_not_fit_keeps_its_own_estimate() {
     let tentative = TrackKey::Tentative(TrackId(7), 5);
     for (key, east_m) in [(LABEL, 2e3), (LABEL, 1140.0), (tentative, 1010.0)] {

@@ -26,9 +26,6 @@ const PRIOR_CLOCK_SIGMA_S: f64 = 0.1;
 /// Stated sigmas are more often too small than too large.
 const PRIOR_LOG_ERROR_SCALE: f32 = 0.1875;
 
-/// More distant radars do not help to locate a neighbourhood of this many.
-const MAX_REGISTERED_RADAR_COUNT: usize = 25;
-
 /// Heading, east, north and clock, each in units of its prior sigma.
 type BiasVector = Vector4<f64>;
 
@@ -36,14 +33,6 @@ type BiasVector = Vector4<f64>;
 pub fn get_bias_prior() -> BiasEstimate {
     let sigma = to_bias(BiasVector::repeat(1.0));
     BiasEstimate { mean: Bias::default(), sigma, log_error_scale: [PRIOR_LOG_ERROR_SCALE; 2] }
-}
-
-/// Returns the mean square of the position error that a network of `radar_count` radars has in
-/// common. Their shared targets cannot show it, so it is the mean of their biases.
-pub(crate) fn compute_registration_variance(radar_count: usize) -> f64 {
-    let count = radar_count.clamp(1, MAX_REGISTERED_RADAR_COUNT) as f64;
-    // The tracks of a single radar have the whole prior in their covariance.
-    2.0 * PRIOR_POSITION_SIGMA_M.powi(2) * (count - 1.0) / (count * count)
 }
 
 fn to_bias(vector: BiasVector) -> Bias {

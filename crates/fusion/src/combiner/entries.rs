@@ -6,7 +6,7 @@ use trackmesh_types::{
     BiasEstimate, Cycle, Domain, LocalPlane, Member, RadarReport, ReportedTrack, Reporter, TrackKey,
 };
 
-use super::headings::{HeadingError, SharedTargets};
+use super::headings::{HeadingError, SharedTargets, add_rate_error};
 use crate::{
     BiasStatistics,
     bias::{BiasAccumulator, are_statistics_due},
@@ -129,9 +129,7 @@ impl Entries {
         self.heading_errors.iter_mut().for_each(|error| *error = error.to_prior());
         let stride = self.entries.len().div_ceil(MAX_CALIBRATION_ENTRY_COUNT).max(1);
         let mut groups = groups.filter(|group| group.len() >= 2).step_by(stride);
-        let fuse_group = |entries: &Self, group: &'a Indexes| {
-            (group, entries.fuse_consistent(&entries.list_measurements(group), CALIBRATION_GATE))
-        };
+        let fuse_group = |entries: &Self, group: &'a Indexes| (group, entries.fuse_loosely(group));
         self.hulls = HullShares::default();
         let mut fusions: Vec<_> =
             groups.by_ref().take(HULL_SAMPLE_COUNT).map(|group| fuse_group(self, group)).collect();
@@ -152,6 +150,17 @@ impl Entries {
             }
         }
         targets.estimate_heading_errors(&mut self.heading_errors);
+    }
+
+    /// Leaves out only the sources that are off by more than a compass wanders.
+    fn fuse_loosely(&self, group: &Indexes) -> GatedFusion {
+        let mut measurements = self.list_measurements(group);
+        let fusion = self.fuse_consistent(&measurements, CALIBRATION_GATE);
+        if fusion.1.is_empty() {
+            return fusion;
+        }
+        measurements.iter_mut().for_each(add_rate_error);
+        self.fuse_consistent(&measurements, CALIBRATION_GATE)
     }
 
     /// The near tracks of such a radar pass every gate, and would turn the other radars with it.

@@ -19,6 +19,7 @@ const SIGNIFICANT_CHI_SQUARE: f64 = 4.0;
 /// The limits of such a widened prior, in degrees and in degrees per second.
 const MAX_HEADING_SIGMA_DEG: f64 = 1.0;
 const MAX_RATE_SIGMA_DEG_S: f64 = 0.2;
+const USUAL_RATE_DEG_S: f64 = 0.015;
 /// A radar is not solved for if its tracks have less than this share of the prior's information.
 const MIN_INFORMATION_SHARE: f64 = 0.2;
 /// It bounds the time of the solution. The radars that gain least keep their prior.
@@ -76,6 +77,12 @@ impl HeadingError {
             + rate.variance * dot(slope_m, slope_m) / 2.0;
         estimate.shared_sigma_m = (heading.shared_variance * dot(slope_m, slope_m) / 2.0).sqrt();
     }
+}
+
+/// Widens `measurement` by the false speed that a compass usually causes while it wanders.
+pub fn add_rate_error(Measurement { estimate, radar_position_m }: &mut Measurement) {
+    let offset_m = subtract(estimate.position_m, radar_position_m.unwrap_or(estimate.position_m));
+    estimate.velocity_variance += USUAL_RATE_DEG_S.to_radians().powi(2) * dot(offset_m, offset_m);
 }
 
 /// One radar's position or velocity of a target, which an angle displaces along `slope`.

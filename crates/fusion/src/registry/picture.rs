@@ -13,7 +13,6 @@ use super::{
     track::{EndedSource, GeodeticState, Handle, TrackState},
 };
 use crate::{
-    bias::compute_registration_variance,
     estimate::CovarianceExt,
     model::{
         motion::{compute_manoeuvre_error, compute_manoeuvre_probability},
@@ -31,6 +30,9 @@ const MIN_RESTART_CYCLES: u64 = 2;
 /// A track with an ID of another scope is published only with data that is at most this old. Its
 /// sources may have ended since without the knowledge of this scope.
 const MAX_INHERITED_AGE_CYCLES: u64 = 4;
+/// No number of radars averages this away: the mean of their position biases, and the offset of the
+/// echo of a small target.
+const COMMON_ERROR_M: f64 = 5.0;
 /// An altitude is shown for this much longer than a source can hold it, since reports can be lost.
 const ALTITUDE_HOLD_CYCLES: u64 = 10;
 /// Fewer tracks do not pay for handing them to another thread.
@@ -186,7 +188,7 @@ fn convert_track(store: &Store, id: TrackId, track: &TrackState) -> Option<Track
     let GeodeticState { position, velocity_dm_s, velocity_remainder } =
         converted.unwrap_or_else(|| GeodeticState::compute(plane, estimate));
     let mut variance = estimate.position_covariance.trace()
-        + compute_registration_variance(store.radars.len())
+        + COMMON_ERROR_M.powi(2)
         + SlantPlot::find(&measurement).map_or(0.0, SlantPlot::compute_displacement_variance);
     if age_cycles > 0 {
         let seconds = estimate.observation_age_s;

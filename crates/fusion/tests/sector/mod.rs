@@ -36,6 +36,9 @@ impl Target {
     }
 }
 
+/// Changes the list of a radar into that of a real sensor.
+pub type ListFilter = Box<dyn FnMut(&mut TrackList)>;
+
 pub struct Radar {
     position_m: [f64; 2],
     pub true_bias: Bias,
@@ -44,6 +47,7 @@ pub struct Radar {
     pub lag_s: f64,
     /// The targets that the radar does not see. Each restarts under a new number.
     pub hidden_targets: BTreeSet<usize>,
+    pub filter: ListFilter,
     boot: Boot,
     labels: LabelTable,
     manoeuvres: ManoeuvreMonitor,
@@ -168,6 +172,7 @@ impl Sector {
                 bias: get_bias_prior(),
                 lag_s: 0.0,
                 hidden_targets: BTreeSet::new(),
+                filter: Box::new(|_| {}),
                 boot: 1,
                 labels: LabelTable::default(),
                 manoeuvres: ManoeuvreMonitor::default(),
@@ -216,9 +221,11 @@ impl Sector {
                 alignment: None,
                 position: lists[index].sensor_position.into(),
                 range_m: lists[index].sensor_range_m as u32,
-                domains: DomainSet::ALL,
+                domains: lists[index].profile.domains,
                 is_starting: false,
-                max_observation_age_s: 0,
+                max_observation_age_s: (lists[index].tracks.iter())
+                    .map(|track| cycle.start_time().seconds_since(track.time).ceil() as u32)
+                    .fold(0, u32::max),
                 track_count: lists[index].tracks.len() as u32,
                 health: RadarHealth { feed_ok: true, ..RadarHealth::default() },
                 has_barometric_altitude: false,
@@ -232,7 +239,8 @@ impl Sector {
 
     fn send_reports(&mut self, index: usize) -> TrackList {
         let (radar, cycle) = (&mut self.radars[index], self.cycle);
-        let list = radar.scan(&self.plane, &self.targets, cycle, &mut self.rng);
+        let mut list = radar.scan(&self.plane, &self.targets, cycle, &mut self.rng);
+        (radar.filter)(&mut list);
         radar.labels.update_numbers(cycle, list.tracks.iter().map(|track| track.number));
         let (id, boot) = (NodeId(index as u16), radar.boot);
         for (&target, &(number, _)) in &radar.tracks {
@@ -242,7 +250,8 @@ impl Sector {
         radar.manoeuvres.observe_list(&list, radar.bias.log_error_scale[1]);
         let mut report =
             prepare_report(&list, list.time, cycle, reporter, &radar.bias, &radar.manoeuvres);
-        radar.labels.label_report(&mut report);
+        let direct_tracks = radar.labels.label_report(&mut report).direct;
+        report.tracks.extend(direct_tracks);
         let is_tentative = |track: &&ReportedTrack| matches!(track.key, TrackKey::Tentative(..));
         self.tentative_count += report.tracks.iter().filter(is_tentative).count();
         let (west, east) = (report.tracks.iter())
