@@ -6,7 +6,7 @@ use trackmesh_types::{Instant, NodeId};
 /// With the overhead of 40 bytes, these take 800 and 80 µs at 10 Mbit/s.
 const LONG_BYTES: usize = 960;
 const SHORT_BYTES: usize = 60;
-const NODE_COUNT: usize = 3;
+const RADIO_COUNT: usize = 3;
 
 /// Nodes 1 to 3 in a row. The outer ones do not hear each other.
 struct Row {
@@ -18,8 +18,8 @@ impl Row {
     fn new() -> Self {
         let config = RadioConfig { channel: ChannelModel::Shared, ..RadioConfig::default() };
         Self {
-            table: (0..NODE_COUNT * (1 + config.queue_frames)).map(|_| AtomicU64::new(0)).collect(),
-            radios: vec![Transceiver::new_radio(&config); NODE_COUNT],
+            table: (0..RADIO_COUNT * (1 + config.queue_frames)).map(|_| AtomicU64::new(0)).collect(),
+            radios: vec![Transceiver::new_radio(&config); RADIO_COUNT],
         }
     }
 
@@ -27,7 +27,7 @@ impl Row {
     fn send_frame(&mut self, id: u16, now_us: u64, payload_bytes: usize) -> u64 {
         let audible_senders: &[_] = if id == 2 { &[NodeId(1), NodeId(3)] } else { &[NodeId(2)] };
         let (table, sender) = (&self.table, NodeId(id));
-        let channel = SharedChannel { table, node_count: NODE_COUNT, sender, audible_senders };
+        let channel = SharedChannel { table, node_count: RADIO_COUNT, sender, audible_senders };
         let radio = &mut self.radios[usize::from(id) - 1];
         radio.send(Instant(now_us), payload_bytes, Some(channel)).unwrap().0
     }
