@@ -81,7 +81,8 @@ pub struct Neighbour<'a> {
     /// The estimated probability that a frame and its acknowledgement both arrive. Smoothed over
     /// about 20 s, so an outage of a few seconds hardly changes it.
     pub quality: f32,
-    /// The time since the neighbour was last heard. It sends two beacons a second.
+    /// The time since the neighbour was last heard, less the time that its beacons wait for a
+    /// congested channel. It sends two beacons a second.
     pub age: Duration,
     /// What the neighbour passed to [`Mesh::set_beacon_payload`](crate::Mesh::set_beacon_payload).
     pub payload: &'a [u8],

@@ -11,7 +11,7 @@ use trackmesh_types::{Cycle, Interface, NodeId};
 use crate::{
     peer::Peer,
     records::{Claim, ClaimRecord},
-    time::{MILLISECOND, Micros, decode_age, encode_age},
+    time::{MILLISECOND, Micros, encode_age},
 };
 
 /// A claim is fresh up to this age. A node without a fresh claim asks its neighbours for one.
@@ -79,9 +79,11 @@ impl Election {
         }
     }
 
-    pub fn set_hop_count(&mut self, hop_count: u8) {
-        self.age_allowance =
-            Micros::from(hop_count.saturating_sub(INCLUDED_HOP_COUNT)) * AGE_PER_HOP;
+    /// `path_delay` is how long hellos may wait for the channel on their way from the sink.
+    pub fn set_distance(&mut self, hop_count: u8, path_delay: Micros) {
+        self.age_allowance = Micros::from(hop_count.saturating_sub(INCLUDED_HOP_COUNT))
+            * AGE_PER_HOP
+            + path_delay * (3 as i64);
     }
 
     pub fn postpone_claim(&mut self, until: Micros) {
@@ -149,15 +151,9 @@ impl Election {
             claim: known.claim,
             age_ms: encode_age(now - known.confirmed_at),
             is_established: known.is_established,
+            is_fresh: now < self.get_time(known, FRESH_AGE),
         };
         self.claims.iter().map(make_record).collect()
-    }
-
-    /// Returns the greatest of a neighbour's claims that was fresh when it sent them.
-    pub fn find_fresh_record(&self, records: &[ClaimRecord]) -> Option<Claim> {
-        let age_limit = FRESH_AGE + (self.age_allowance - AGE_PER_HOP).max(0);
-        let is_fresh = |record: &&ClaimRecord| decode_age(record.age_ms) < age_limit;
-        records.iter().filter(is_fresh).map(|record| record.claim).max()
     }
 
     /// Records that the maker of `claim` was joined to this node at `confirmed_at`.

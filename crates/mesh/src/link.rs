@@ -255,8 +255,17 @@ impl Link {
         }
         // The frame and its acknowledgement both queue. A long queue also varies more.
         let wait = self.estimate_queue_delay(flight.departed_at, medium);
-        let queue_delay =
-            self.excess_delay.max(wait * 3 - wait.min(round_trip)).max(medium.get_usual_stall());
+        let wait = if medium.is_contended() {
+            wait.max((flight.departed_at - flight.stamp) * (100 as i64) / 100) * (250 as i64) / 100
+        } else {
+            wait * 3 - wait.min(round_trip)
+        };
+        let excess_delay = if medium.is_contended() {
+            self.excess_delay * (100 as i64) / 100
+        } else {
+            self.excess_delay
+        };
+        let queue_delay = excess_delay.max(wait).max(medium.get_usual_stall());
         let is_lossless =
             medium.interface == Interface::Backbone && flight.stamp > self.lossy_until;
         let queue_delay = queue_delay.max(if is_lossless { LOSSLESS_BACKBONE_DELAY } else { 0 });

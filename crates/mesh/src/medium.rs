@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use smallvec::SmallVec;
-use trackmesh_types::{Interface, LinkConfig};
+use trackmesh_types::{Frame, FrameKind, Interface, LinkConfig};
 
 use crate::{
     load::LoadMeter,
@@ -20,6 +20,12 @@ const MAX_USUAL_STALL: Micros = 50 * MILLISECOND;
 const MAX_STALL: Micros = 400 * MILLISECOND;
 /// The least queue that is expected at any radio during a burst, in full frames.
 const BURST_QUEUE_FRAMES: Micros = 4;
+/// Frames that wait this long in one cycle, for no traffic of their own radio, show contention.
+const MIN_CONTENTION_TIME: Micros = 3 * MILLISECOND;
+const CONTENTION_MEMORY: Micros = 10 * SECOND;
+/// The backbone delivers a hundred frames in this time, which share a few acknowledgements.
+const BACKBONE_ACK_DELAY: Micros = MILLISECOND / 2;
+const ACK_REPEAT_DELAY: Micros = 3 * MILLISECOND;
 const MAX_TRACKED_FRAMES: usize = 1024;
 
 /// Short slots cover the tracks at the start of a cycle, and long ones cover the rest.
@@ -52,6 +58,7 @@ pub struct QueuedFrame {
     airtime: Micros,
     /// Set if the frame awaits an acknowledgement.
     pub peer: Option<PeerKey>,
+    is_hello: bool,
 }
 
 pub struct Medium {
@@ -84,6 +91,13 @@ pub struct Medium {
     /// The airtime of the frames that arrived since `record_queue`.
     received_airtime: Micros,
     pub meter: LoadMeter,
+    /// The time in this cycle for which frames waited although this radio was idle.
+    contention_time: Micros,
+    /// Until then the channel counts as shared with other senders.
+    contended_until: Micros,
+    polled_at: Micros,
+    /// The decaying peak of the time that broadcast hellos wait in the driver.
+    hello_wait: Micros,
 }
 
 impl Medium {
@@ -106,6 +120,10 @@ impl Medium {
             burst_until: LONG_AGO,
             last_departure: (0, 0),
             received_airtime: 0,
+            contention_time: 0,
+            contended_until: LONG_AGO,
+            polled_at: now,
+            hello_wait: 0,
             meter: LoadMeter::new(now),
         };
         medium.full_airtime = medium.get_airtime(medium.get_body_capacity());
@@ -165,19 +183,16 @@ impl Medium {
         (self.peak_stall * 3).min(MAX_STALL)
     }
 
-    pub fn record_transmission(
-        &mut self,
-        stamp: Micros,
-        frame_bytes: usize,
-        peer: Option<PeerKey>,
-    ) {
-        let airtime = self.get_airtime(frame_bytes.saturating_sub(SEAL_OVERHEAD_BYTES));
+    pub fn record_transmission(&mut self, stamp: Micros, frame: &Frame, peer: Option<PeerKey>) {
+        let airtime = self.get_airtime(frame.bytes.len().saturating_sub(SEAL_OVERHEAD_BYTES));
+        let is_hello = frame.receiver.is_none() && frame.kind != FrameKind::Ack;
+        self.contention_time -= airtime;
         self.paced_until = self.paced_until.max(stamp) + airtime;
         self.meter.record_occupation(stamp, self.paced_until);
         if self.queued_frames.len() == MAX_TRACKED_FRAMES {
             self.queued_frames.pop_front();
         }
-        self.queued_frames.push_back(QueuedFrame { stamp, airtime, peer });
+        self.queued_frames.push_back(QueuedFrame { stamp, airtime, peer, is_hello });
     }
 
     /// Returns the earliest time at which the radio can start on a frame that it is given now.
@@ -190,24 +205,78 @@ impl Medium {
     }
 
     /// Forgets the frames that have left, given that the driver still holds `depth` frames.
-    pub fn record_queue(&mut self, now: Micros, depth: usize, last_departure: Micros) {
-        let departed_count = self.queued_frames.len().saturating_sub(depth);
+    /// Returns the one that left at `last_departure`, if it is among them.
+    pub fn record_queue(
+        &mut self,
+        now: Micros,
+        depth: usize,
+        last_departure: Micros,
+    ) -> Option<QueuedFrame> {
+        let (last_departure, received_airtime) =
+            (last_departure.min(now), std::mem::take(&mut self.received_airtime));
+        let polled_at = std::mem::replace(&mut self.polled_at, now);
         if let Some(oldest) = self.queued_frames.front() {
-            let end = if depth > 0 { now } else { last_departure.min(now) };
+            let end = if depth > 0 { now } else { last_departure };
             self.meter.record_occupation(oldest.stamp, end);
+            self.contention_time += (end - polled_at).max(0) - received_airtime;
+            if self.contention_time > MIN_CONTENTION_TIME + 2 * self.full_airtime {
+                self.contended_until = now + CONTENTION_MEMORY;
+            }
         }
-        self.meter.record_occupation(now - std::mem::take(&mut self.received_airtime), now);
-        if let Some(last) = self.queued_frames.drain(..departed_count).next_back() {
-            self.meter.record_frame_wait(last_departure.min(now) - last.stamp - last.airtime);
+        self.meter.record_occupation(now - received_airtime, now);
+        let departed_count = self.queued_frames.len().saturating_sub(depth);
+        let last = self.queued_frames.drain(..departed_count).next_back();
+        if let Some(last) = &last {
+            self.record_wait(last_departure - last.airtime, last.stamp, last.is_hello);
         }
         if let Some(oldest) = self.queued_frames.front() {
-            let wait = (now - oldest.stamp).max(0);
-            let slot = self.find_slot(oldest.stamp);
-            if let Some(peak) = self.peak_waits.get_mut(slot) {
-                *peak = wait.max(*peak);
-            }
-            self.last_departure = (wait, now);
+            self.record_wait(now, oldest.stamp, oldest.is_hello);
         }
+        last
+    }
+
+    /// Records that the frame with `stamp` waited in the driver until `end` at least.
+    fn record_wait(&mut self, end: Micros, stamp: Micros, is_hello: bool) {
+        let (wait, slot) = ((end - stamp).max(0), self.find_slot(stamp));
+        if let Some(peak) = self.peak_waits.get_mut(slot) {
+            *peak = wait.max(*peak);
+        }
+        self.meter.record_frame_wait(wait);
+        self.last_departure = (wait, end);
+        if is_hello {
+            self.hello_wait = self.hello_wait.max(wait);
+        }
+    }
+
+    /// Returns whether frames have lately waited for other senders on the same frequency.
+    pub fn is_contended(&self) -> bool {
+        self.polled_at < self.contended_until
+    }
+
+    /// Returns how long an acknowledgement waits for others to share its frame.
+    pub fn get_ack_delay(&self, now: Micros) -> Micros {
+        match self.interface {
+            Interface::Backbone => BACKBONE_ACK_DELAY,
+            Interface::Radio if self.is_contended() => {
+                self.estimate_own_delay(now) * (40 as i64) / 100
+            }
+            Interface::Radio => (0 as i64),
+        }
+    }
+
+    pub fn get_ack_repeat_delay(&self, now: Micros) -> Micros {
+        ACK_REPEAT_DELAY.max(self.get_ack_delay(now) * 5 / 4)
+    }
+
+    /// Returns how long a hello that is sent now may wait in the driver.
+    pub fn get_hello_delay(&self, now: Micros) -> Micros {
+        self.hello_wait.max(self.get_recent_wait(now))
+    }
+
+    /// Returns the wait of the last frame, less the time since.
+    pub fn get_recent_wait(&self, now: Micros) -> Micros {
+        let (wait, measured_at) = self.last_departure;
+        (wait - (now - measured_at)).max(0)
     }
 
     pub fn get_queued_frames(&self) -> impl Iterator<Item = &QueuedFrame> {
@@ -227,6 +296,8 @@ impl Medium {
     pub fn finish_cycle(&mut self) {
         // The gain is low, because the senders that avoid a loaded radio react seconds later.
         self.load += (std::mem::take(&mut self.track_airtime) - self.load) / 8;
+        self.contention_time = 0;
+        self.hello_wait -= self.hello_wait / 4;
         self.peak_stall -= self.peak_stall / 4;
         self.mean_stall -= self.mean_stall / 4;
         let unit = self.get_profile_unit();
@@ -253,9 +324,8 @@ impl Medium {
 
     /// Returns how long a frame that is sent now is expected to queue for this radio.
     pub fn estimate_own_delay(&self, now: Micros) -> Micros {
-        let (wait, measured_at) = self.last_departure;
         self.get_queue_delay(&self.queue_profile, now)
-            .max(wait - (now - measured_at) - MAX_QUEUED_AIRTIME)
+            .max(self.get_recent_wait(now) - MAX_QUEUED_AIRTIME)
     }
 
     fn get_profile_unit(&self) -> Micros {
@@ -279,6 +349,15 @@ impl Medium {
     pub fn get_next_send_time(&self, now: Micros) -> Micros {
         let limit = MAX_QUEUED_AIRTIME.max(self.get_full_airtime() * 3 / 2);
         let queued_airtime: Micros = self.queued_frames.iter().map(|frame| frame.airtime).sum();
+        let share = if self.is_contended() { (50 as i64) } else { (0 as i64) };
+        if share > 0 {
+            let is_free = queued_airtime < self.full_airtime * share / 100;
+            return if is_free {
+                now
+            } else {
+                self.paced_until.max(now + self.full_airtime.max(MILLISECOND))
+            };
+        }
         if self.paced_until - now < limit && queued_airtime < limit * 2 {
             return now;
         }

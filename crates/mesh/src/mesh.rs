@@ -291,7 +291,7 @@ impl Mesh {
                 id: key.id,
                 position: peer.position,
                 quality: peer.get_quality(),
-                age: to_duration(self.now - peer.heard_at),
+                age: to_duration(self.now - peer.heard_at - peer.hello_delay),
                 payload: &peer.payload,
             })
     }

@@ -124,6 +124,10 @@ pub struct Peer {
     pub hub_at: Micros,
     pub offers: Offers,
     pub load: LoadReport,
+    /// How long hellos may wait for the channel, at both ends together.
+    pub hello_delay: Micros,
+    /// How long hellos may wait for the channel on their way from the sink to this node.
+    pub path_delay: Micros,
     pub link: Link,
 }
 
@@ -153,6 +157,8 @@ impl Default for Peer {
             hub_at: LONG_AGO,
             offers: Offers::default(),
             load: LoadReport::default(),
+            hello_delay: 0,
+            path_delay: 0,
             link: Link::default(),
         }
     }
@@ -250,11 +256,12 @@ impl Peer {
 
     /// Returns whether the last beacons, or later frames, have arrived in both directions.
     pub fn is_two_way(&self, now: Micros) -> bool {
-        now - self.heard_at.min(self.reached_at) <= BEACON_INTERVAL + 2 * LinkReport::AGE_UNIT
+        now - self.heard_at.min(self.reached_at)
+            <= BEACON_INTERVAL + 2 * LinkReport::AGE_UNIT + self.hello_delay
     }
 
     pub fn is_usable(&self, now: Micros) -> bool {
-        now - self.get_two_way_time() < LINK_TIMEOUT
+        now - self.get_two_way_time() < LINK_TIMEOUT + self.hello_delay
     }
 
     /// Returns the probability that a frame and its acknowledgement both arrive.
@@ -276,7 +283,7 @@ impl Peer {
 
     /// Returns the number of beacons that are overdue, in the direction that has the most.
     pub fn count_missed_beacons(&self, now: Micros) -> Cost {
-        let silence = now - self.get_two_way_time() - 60 * MILLISECOND;
+        let silence = now - self.get_two_way_time() - 60 * MILLISECOND - self.hello_delay;
         (silence / BEACON_INTERVAL).clamp(0, 10) as Cost
     }
 }

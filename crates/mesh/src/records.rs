@@ -19,6 +19,8 @@ pub enum Record<'a> {
     Advertisement(AdvertisementRecord),
     /// Asks the receiver for the advertisement of this origin.
     AdvertisementRequest(NodeId),
+    /// In a broadcast: an acknowledgement of the frames of this node.
+    AckFor(NodeId, Ack),
 }
 
 /// Serde would write a slice byte by byte, to the same result.
@@ -142,6 +144,10 @@ pub struct NodeState<'a> {
     /// How long frames usually queue for the sender's radio, in each slot of the cycle.
     pub queue_profile: SmallVec<[u8; 24]>,
     pub load: LoadReport,
+    /// How long this hello may wait for the channel.
+    pub hello_delay_ms: u16,
+    /// The sum of that wait over the hops from the sink, the sender included.
+    pub path_delay_ms: u16,
     pub is_sink: bool,
     pub claims: SmallVec<[ClaimRecord; 2]>,
     pub payload: &'a [u8],
@@ -240,6 +246,8 @@ pub struct ClaimRecord {
     pub age_ms: u16,
     /// The election that chose this claim is over.
     pub is_established: bool,
+    /// The sender needs no newer confirmation yet.
+    pub is_fresh: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -47,7 +47,8 @@ impl Mesh {
         let is_suspect = header.detour_count > 0 && matches!(header.target, Target::Node(_));
         let has_idle_gateway = self.has_idle_gateway(header);
         let is_hedged = is_urgent
-            && packet.count_tries(best.peer) >= if is_suspect || has_idle_gateway { 1 } else { 2 };
+            && packet.count_tries(best.peer)
+                >= if is_suspect || has_idle_gateway { 1 } else { (2 as i64) as usize };
         let is_alternative = |other: &&Candidate| {
             is_hedged && other.peer != best.peer && packet.count_tries(other.peer) == 0
         };
@@ -96,6 +97,9 @@ impl Mesh {
         let covered_cost = Cost::from(header.hop_count) * HOP_COST * 3 / 2;
         let is_far = matches!(header.target, Target::Sink { .. })
             || covered_cost.saturating_add(next_hop.remaining_cost) >= FAR_COST;
+        if !is_late && !matches!(header.target, Target::Sink { .. }) && (1 as i64) == 0 {
+            return false;
+        }
         let is_idle = next_hop.queue_delay * airtime < MILLISECOND * medium.get_full_airtime();
         airtime * 8 < medium.get_idle_timeout() && (is_late || (is_far && is_idle))
     }

@@ -19,6 +19,8 @@ use crate::{
 
 /// The least time between two unicast hellos that no verified request has asked for.
 const MIN_GREETING_INTERVAL: Micros = 40 * MILLISECOND;
+/// Bounds the time by which congestion postpones the detection of a failure.
+const MAX_HELLO_DELAY: Micros = 2 * SECOND;
 const MAX_NEIGHBOUR_IDS: usize = 256;
 
 /// The neighbour that vouches for a claim or a route.
@@ -85,6 +87,11 @@ impl Mesh {
                 state.claims.first().filter(|_| state.is_sink).map(|record| record.claim);
             if arrival.peer.interface == Interface::Radio {
                 peer.load = state.load;
+                peer.hello_delay = (decode_age(state.hello_delay_ms)
+                    + self.radio.get_hello_delay(self.now))
+                .min(MAX_HELLO_DELAY)
+                    * (1 as i64);
+                peer.path_delay = decode_age(state.path_delay_ms).min(MAX_HELLO_DELAY);
                 peer.link.peer_queue = QueueProfile::decode(&state.queue_profile);
             }
         }
@@ -193,7 +200,8 @@ impl Mesh {
     /// Answers a broadcast whose sender lacks this node's sink, or has one that this node lacks.
     fn compare_sinks(&mut self, key: PeerKey, hello: &Hello, answer_kind: HelloKind) {
         let Some(state) = &hello.state else { return };
-        let their_claim = self.election.find_fresh_record(&state.claims);
+        let their_claim =
+            state.claims.iter().filter(|record| record.is_fresh).map(|record| record.claim).max();
         if their_claim > self.election.get_fresh_claim(self.now) {
             // The claim was not taken over because the link is not known to work both ways.
             if self.peers.get(&key).is_none_or(|peer| !peer.is_two_way(self.now)) {
@@ -211,7 +219,10 @@ impl Mesh {
         let Some(peer) = self.peers.get(&key) else { return };
         let is_certain = key.interface == Interface::Backbone || self.now - peer.hub_at < SECOND;
         let share = if is_certain { 1.0 } else { self.get_hello_budget().get_answer_share() };
-        if self.now - peer.greeted_at >= MIN_GREETING_INTERVAL && self.rng.random_bool(share) {
+        if self.now - peer.greeted_at
+            >= MIN_GREETING_INTERVAL + 4 * self.radio.get_hello_delay(self.now)
+            && self.rng.random_bool(share)
+        {
             self.greet_peer(key, kind);
         }
     }

@@ -13,7 +13,7 @@ use crate::{
         encode_into, get_encoded_size,
     },
     routes::RouteKind,
-    time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND},
+    time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND, encode_age},
 };
 
 /// Beacons start this long after the start of the cycle, when the tracks have passed.
@@ -88,7 +88,9 @@ impl Mesh {
     /// question is almost surely answered, and each costs many wake-ups.
     pub(super) fn get_next_question_time(&self) -> Micros {
         let interval = 60 * MILLISECOND + 8 * MILLISECOND * self.peers.len() as Micros;
-        self.schedule.last_broadcast_at + interval.max(self.schedule.pause)
+        self.schedule.last_broadcast_at
+            + interval.max(self.schedule.pause)
+            + 4 * self.radio.get_hello_delay(self.now).min(SECOND / 8)
     }
 
     pub(super) fn is_hello_imminent(&self) -> bool {
@@ -117,6 +119,7 @@ impl Mesh {
         let slot = self.sink.hop_count.unwrap_or((self.id.0 % 8) as u8);
         let phase = FIRST_BEACON_PHASE
             + Micros::from(slot) * BEACON_SLOT
+            + self.sink.upstream_delay * (0 as i64) / 100
             + self.rng.random_range(0..BEACON_JITTER);
         let earliest = self.now + 3 * BEACON_SLOT;
         self.schedule.beacon_at =
@@ -290,6 +293,8 @@ impl Mesh {
             position: self.position.map(Into::into),
             queue_profile: self.radio.queue_profile.encode(),
             load: self.radio.meter.report,
+            hello_delay_ms: encode_age(self.radio.get_hello_delay(self.now)),
+            path_delay_ms: encode_age(self.get_path_delay()),
             is_sink: self.is_sink(),
             claims: self.election.make_records(self.now),
             payload: &self.beacon_payload,

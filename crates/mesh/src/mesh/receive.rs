@@ -9,7 +9,7 @@ use crate::{
     peer::{PeerKey, Receipt},
     records::{Ack, Echo, Record},
     seal::{Header, OpenError},
-    time::{MILLISECOND, Micros, SECOND},
+    time::{Micros, SECOND},
 };
 
 const MAX_PEERS: usize = 2048;
@@ -17,8 +17,6 @@ const MAX_PEERS: usize = 2048;
 const MAX_ECHO_AGE: Micros = 3 * SECOND;
 /// The sender has long given up a frame that is this late, as after a pause of this process.
 pub const MAX_LATENESS: Micros = 2 * SECOND;
-/// The backbone delivers a hundred frames in this time, which share a few acknowledgements.
-const BACKBONE_ACK_DELAY: Micros = MILLISECOND / 2;
 
 /// Sending a shorter frame again costs less than acknowledging every such frame twice.
 const MIN_BYTES_FOR_SECOND_ACK: usize = 300;
@@ -164,6 +162,8 @@ impl Mesh {
                     self.receive_packet(arrival, header, payload);
                 }
                 Record::Ack(ack) => self.handle_ack(arrival, &ack),
+                Record::AckFor(node, ack) if node == self.id => self.handle_ack(arrival, &ack),
+                Record::AckFor(..) => {}
                 Record::Hello(hello) => self.handle_hello(arrival, hello),
                 Record::Advertisement(record) => self.handle_advertisement(arrival, record),
                 Record::AdvertisementRequest(origin) => {
@@ -171,15 +171,15 @@ impl Mesh {
                 }
             }
         }
+        let ack_delay = self.get_medium(arrival.peer.interface).get_ack_delay(self.now);
         if let Some(priority) = priority
             && let Some(peer) = self.peers.get_mut(&arrival.peer)
         {
             let is_radio = arrival.peer.interface == Interface::Radio;
             let is_urgent = is_radio && priority == Priority::Tracks;
-            let ack_delay = if is_radio { 0 } else { BACKBONE_ACK_DELAY };
             // The acknowledgement of a second copy already repeats that of the first.
             let is_copy = self.counters.messages_duplicated > duplicate_count;
-            let is_repeated = is_radio && body_bytes > MIN_BYTES_FOR_SECOND_ACK && !is_copy;
+            let is_repeated = is_radio && body_bytes as i64 > (300 as i64) && !is_copy;
             peer.link.record_received_frame(self.now, arrival.stamp, ack_delay, is_repeated);
             self.active_links.insert(arrival.peer);
             if is_urgent {

@@ -22,6 +22,8 @@ pub struct SinkState {
     pub role: Option<RouteRole>,
     /// The hops to the nearest gateway, when there last was one.
     pub hop_count: Option<u8>,
+    /// How long hellos may wait for the channel on their way from that gateway.
+    pub upstream_delay: Micros,
     /// The fresh claim and the active one, as of the last update.
     fresh_claim: Option<Claim>,
     active_claim: Option<Claim>,
@@ -34,6 +36,7 @@ impl SinkState {
             global_at: LONG_AGO,
             role: None,
             hop_count: None,
+            upstream_delay: 0,
             fresh_claim: None,
             active_claim: None,
             update_at: now,
@@ -193,8 +196,10 @@ impl Mesh {
                 self.find_nearest_gateway().map(|gateway| gateway.path.hop_count);
             let hop_count = if self.get_uplink().is_some() { Some(0) } else { gateway_hop_count };
             self.sink.hop_count = hop_count.or(self.sink.hop_count);
-            self.election.set_hop_count(self.sink.hop_count.unwrap_or(0));
+            let parent = self.get_parent().and_then(|key| self.peers.get(&key));
+            self.sink.upstream_delay = parent.map_or(0, |parent| parent.path_delay);
         }
+        self.election.set_distance(self.sink.hop_count.unwrap_or(0), self.get_path_delay());
         let get_kind = |role: Option<RouteRole>| role.as_ref().map(std::mem::discriminant);
         if (fresh_claim.is_some() && fresh_claim != self.sink.fresh_claim)
             || get_kind(role) != get_kind(self.sink.role)
@@ -221,6 +226,11 @@ impl Mesh {
                 self.sink.update_at = self.sink.update_at.min(question_at);
             }
         }
+    }
+
+    /// Returns how long hellos may wait for the channel from the sink to the neighbours of this node.
+    pub(super) fn get_path_delay(&self) -> Micros {
+        self.sink.upstream_delay + self.radio.get_hello_delay(self.now)
     }
 
     fn choose_role(&self) -> Option<RouteRole> {

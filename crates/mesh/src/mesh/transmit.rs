@@ -25,7 +25,6 @@ const MAX_OUTBOX_FRAMES: usize = 256;
 /// Control frames are dropped rather than queued behind this many frames in the radio.
 const MAX_RADIO_QUEUE_DEPTH: usize = 192;
 const MIN_ACK_BYTES: usize = 11;
-const ACK_REPEAT_DELAY: Micros = 3 * MILLISECOND;
 
 impl Mesh {
     pub(super) fn queue_control_frame(
@@ -72,6 +71,11 @@ impl Mesh {
         self.detect_losses();
         loop {
             let (key, first_class) = self.choose_link()?;
+            if first_class.is_none()
+                && let Some(frame) = self.make_block_ack(key)
+            {
+                return Some(frame);
+            }
             self.last_class = first_class.unwrap_or(self.last_class);
             if let Some(frame) = self.make_data_frame(key, first_class) {
                 return Some(frame);
@@ -81,10 +85,13 @@ impl Mesh {
 
     fn record_queue(&mut self, queue: SendQueue) {
         let last_departure = self.local_clock.to_local(queue.last_departure);
-        self.radio.record_queue(self.now, queue.depth, last_departure);
-        for frame in self.radio.get_queued_frames() {
+        let departed = self.radio.record_queue(self.now, queue.depth, last_departure);
+        let departed = departed.iter().map(|frame| (frame, last_departure.min(self.now)));
+        for (frame, end) in
+            departed.chain(self.radio.get_queued_frames().map(|frame| (frame, self.now)))
+        {
             if let Some(peer) = frame.peer.and_then(|key| self.peers.get_mut(&key)) {
-                peer.link.postpone_departure(self.now, frame.stamp);
+                peer.link.postpone_departure(end, frame.stamp);
             }
         }
         if let Some(backbone) = &mut self.backbone {
@@ -95,11 +102,7 @@ impl Mesh {
     fn record_frame(&mut self, frame: Frame, acknowledging_peer: Option<PeerKey>) -> Frame {
         self.counters.frames_sent += 1;
         let medium = select_medium(&mut self.radio, &mut self.backbone, frame.interface);
-        medium.record_transmission(
-            self.last_stamp.max(self.now),
-            frame.bytes.len(),
-            acknowledging_peer,
-        );
+        medium.record_transmission(self.last_stamp.max(self.now), &frame, acknowledging_peer);
         frame
     }
 
@@ -222,6 +225,36 @@ impl Mesh {
         }
     }
 
+    /// Acknowledges the frames of all radio neighbours in one broadcast, if several of them wait.
+    /// That occupies all radios in reach, as any frame does on a shared channel.
+    fn make_block_ack(&mut self, due_link: PeerKey) -> Option<Frame> {
+        let is_waiting = |(key, link): &(PeerKey, &Link)| {
+            key.interface == Interface::Radio && link.ack_due_at != NEVER
+        };
+        if due_link.interface != Interface::Radio
+            || !(self.radio.is_contended() || (0 as i64) > 0)
+            || (self.get_active_links().filter(is_waiting).count() as i64) < (2 as i64)
+        {
+            return None;
+        }
+        let (capacity, mut body) = (self.radio.get_body_capacity(), Vec::new());
+        for key in self.active_links.iter().filter(|key| key.interface == Interface::Radio) {
+            let Some(room) = capacity.checked_sub(body.len() + MIN_ACK_BYTES + 3) else { break };
+            let Some(peer) = self.peers.get_mut(key) else { continue };
+            if let Some(ack) = peer.link.make_ack(self.now, 1 + room / 5) {
+                encode_into(&mut body, &Record::AckFor(key.id, ack));
+                peer.link.record_sent_ack(self.now, self.radio.get_ack_repeat_delay(self.now));
+            }
+        }
+        if body.is_empty() {
+            return None;
+        }
+        let bytes = self.seal_body(Interface::Radio, None, &body);
+        let frame =
+            Frame { interface: Interface::Radio, receiver: None, kind: FrameKind::Ack, bytes };
+        Some(self.record_frame(frame, None))
+    }
+
     /// Returns `None` if every entry that was due has become obsolete.
     fn make_data_frame(&mut self, key: PeerKey, first_class: Option<Class>) -> Option<Frame> {
         let capacity = self.get_medium(key.interface).get_body_capacity();
@@ -233,7 +266,7 @@ impl Mesh {
         if room >= MIN_ACK_BYTES || copies.is_empty() {
             if let Some(ack) = link.make_ack(self.now, 1 + room.saturating_sub(MIN_ACK_BYTES) / 5) {
                 encode_into(&mut body, &Record::Ack(ack));
-                link.record_sent_ack(self.now, ACK_REPEAT_DELAY);
+                link.record_sent_ack(self.now, self.radio.get_ack_repeat_delay(self.now));
             } else if link.ack_due_at != NEVER {
                 link.clear_acks();
             }

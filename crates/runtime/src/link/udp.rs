@@ -154,7 +154,10 @@ impl Link for UdpLink {
     fn list_descriptors<'a>(&'a self, _deadline: Instant, descriptors: &mut Descriptors<'a>) {
         let sockets = Self::list_urgent_sockets(&self.radio, self.backbone.as_ref());
         descriptors.extend(sockets.map(|(_, socket)| socket.as_fd()));
-        descriptors.extend(self.is_deferrable_urgent.then(|| self.radio.ack_socket.as_fd()));
+        if self.is_deferrable_urgent {
+            descriptors
+                .extend([&self.radio.ack_socket, &self.radio.beacon_socket].map(AsFd::as_fd));
+        }
     }
 }
 

@@ -18,7 +18,9 @@ impl Row {
     fn new() -> Self {
         let config = RadioConfig { channel: ChannelModel::Shared, ..RadioConfig::default() };
         Self {
-            table: (0..RADIO_COUNT * (1 + config.queue_frames)).map(|_| AtomicU64::new(0)).collect(),
+            table: (0..RADIO_COUNT * (1 + config.queue_frames))
+                .map(|_| AtomicU64::new(0))
+                .collect(),
             radios: vec![Transceiver::new_radio(&config); RADIO_COUNT],
         }
     }
