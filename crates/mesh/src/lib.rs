@@ -15,6 +15,7 @@ mod load;
 mod medium;
 mod mesh;
 mod packet;
+mod parity;
 mod peer;
 mod records;
 mod routes;

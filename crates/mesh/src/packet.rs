@@ -32,19 +32,10 @@ pub enum Class {
     Control,
     /// Before the tracks, which are of no use while the replicas cannot save a picture.
     ControlFragment,
-    /// Newer cycles first. A spare copy uses only airtime that no first copy of its cycle needs.
-    Tracks {
-        cycle: Reverse<i64>,
-        is_spare: bool,
-    },
+    /// Newer cycles first.
+    Tracks(Reverse<i64>),
     Background,
     Bulk,
-}
-
-impl Class {
-    pub fn is_spare(self) -> bool {
-        matches!(self, Self::Tracks { is_spare: true, .. })
-    }
 }
 
 /// The parts of a packet's header that depend on its next hop.
@@ -87,13 +78,13 @@ impl Packet {
         }
     }
 
-    pub fn get_class(&self, is_spare: bool) -> Class {
+    pub fn get_class(&self) -> Class {
         match (self.header.priority, self.header.kind) {
             (Priority::Control, PayloadKind::Fragment | PayloadKind::BulkFragment) => {
                 Class::ControlFragment
             }
             (Priority::Control, _) => Class::Control,
-            (Priority::Tracks, _) => Class::Tracks { cycle: Reverse(self.cycle), is_spare },
+            (Priority::Tracks, _) => Class::Tracks(Reverse(self.cycle)),
             (Priority::Background, PayloadKind::BulkFragment) => Class::Bulk,
             (Priority::Background, _) => Class::Background,
         }
