@@ -15,7 +15,6 @@ mod load;
 mod medium;
 mod mesh;
 mod packet;
-mod parity;
 mod peer;
 mod records;
 mod routes;

@@ -8,7 +8,6 @@ use trackmesh_types::Interface;
 use crate::{
     medium::{Medium, QueueProfile},
     packet::{Class, Heading, PacketId},
-    parity::{MAX_GROUP_SIZE, ParityDecoder, ParityGroup},
     records::{Ack, Cost},
     time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND},
 };
@@ -32,16 +31,14 @@ pub struct PacketCopy {
     pub attempt: u16,
 }
 
-/// Orders a queue: by class, then oldest packet first.
-pub type QueueKey = (Class, PacketId);
+/// Orders a queue: by class, then oldest packet first, then by the index of the copy.
+pub type QueueKey = (Class, PacketId, u8);
 
 #[derive(Clone, Copy)]
 pub struct QueueEntry {
     pub copy: PacketCopy,
     pub heading: Heading,
     pub airtime: Micros,
-    /// The least number of frames for which a parity frame pays, if it does.
-    pub min_group_size: Option<u8>,
 }
 
 /// A frame with packets that awaits its acknowledgement.
@@ -52,8 +49,6 @@ pub struct Flight {
     pub airtime: Micros,
     /// It carries tracks over the radio.
     pub is_urgent: bool,
-    /// A parity frame has followed it.
-    pub has_parity: bool,
     pub copies: SmallVec<[PacketCopy; 2]>,
 }
 
@@ -89,10 +84,6 @@ pub struct Link {
     pub ack_due_at: Micros,
     /// The next acknowledgement is to be repeated, because its loss would cost a long frame.
     needs_second_ack: bool,
-    /// The frames that were sent since the last parity frame.
-    parity_group: ParityGroup,
-    min_group_size: usize,
-    pub parity_decoder: ParityDecoder,
 }
 
 impl Default for Link {
@@ -116,9 +107,6 @@ impl Default for Link {
             received_frames: VecDeque::new(),
             ack_due_at: NEVER,
             needs_second_ack: false,
-            parity_group: ParityGroup::default(),
-            min_group_size: usize::MAX,
-            parity_decoder: ParityDecoder::default(),
         }
     }
 }
@@ -137,13 +125,13 @@ impl Link {
     }
 
     pub fn retain_entries(&mut self, is_kept: impl Fn(PacketId) -> bool) {
-        self.queue.retain(|&(_, packet), _| is_kept(packet));
+        self.queue.retain(|&(_, packet, _), _| is_kept(packet));
         self.queued_airtime = self.queue.values().map(|entry| entry.airtime).sum();
     }
 
     /// Returns the entries of `first_class` and of the classes after it.
     pub fn get_entries(&self, first_class: Class) -> impl Iterator<Item = (QueueKey, QueueEntry)> {
-        self.queue.range((first_class, 0)..).map(|(&key, entry)| (key, *entry))
+        self.queue.range((first_class, 0, 0)..).map(|(&key, entry)| (key, *entry))
     }
 
     pub fn remove_entry(&mut self, key: QueueKey) {
@@ -203,7 +191,7 @@ impl Link {
 
     /// Records that the frame with `stamp` is still in the driver's queue.
     pub fn postpone_departure(&mut self, now: Micros, stamp: Micros) {
-        if let Some(index) = self.find_flight(stamp) {
+        if let Ok(index) = self.flights.binary_search_by_key(&stamp, |flight| flight.stamp) {
             let flight = &mut self.flights[index];
             flight.departed_at = flight.departed_at.max(now - flight.airtime);
         }
@@ -243,7 +231,7 @@ impl Link {
     }
 
     fn remove_flight(&mut self, stamp: Micros) -> Option<Flight> {
-        if let Some(index) = self.find_flight(stamp) {
+        if let Ok(index) = self.flights.binary_search_by_key(&stamp, |flight| flight.stamp) {
             self.flight_airtime -= self.flights[index].airtime;
             return self.flights.remove(index);
         }
@@ -301,8 +289,7 @@ impl Link {
             if flight.departed_at <= self.acked_departure {
                 self.lossy_until = now + LOSS_MEMORY;
             } else {
-                self.lost_frame_count =
-                    self.lost_frame_count.saturating_add(1 + u8::from(flight.has_parity));
+                self.lost_frame_count = self.lost_frame_count.saturating_add(1);
                 self.last_lost_stamp = flight.stamp;
                 if flight.stamp >= self.failed_at || self.failure_count == 0 {
                     self.failure_count = self.failure_count.saturating_add(1);
@@ -356,50 +343,7 @@ impl Link {
         if self.lost_flights.front().is_some_and(|flight| now - flight.stamp > SECOND / 2) {
             self.lossy_until = now + LOSS_MEMORY;
         }
-        self.parity_decoder = ParityDecoder::default();
         self.lost_flights.retain(|flight| now - flight.stamp < LATE_ACK_TIME);
-    }
-}
-
-/// Parity for the frames in flight.
-impl Link {
-    pub fn protect_frame(&mut self, stamp: Micros, body: &[u8], min_group_size: u8) {
-        // A frame that is no longer in flight has been acknowledged or retried.
-        let stamps = &self.parity_group.stamps;
-        if stamps.len() == MAX_GROUP_SIZE
-            || !stamps.iter().any(|&stamp| self.find_flight(stamp).is_some())
-        {
-            (self.parity_group, self.min_group_size) = (ParityGroup::default(), usize::MAX);
-        }
-        self.parity_group.add_frame(stamp, body);
-        self.min_group_size = self.min_group_size.min(min_group_size.into());
-    }
-
-    pub fn is_parity_group_full(&self) -> bool {
-        self.parity_group.stamps.len() == MAX_GROUP_SIZE
-    }
-
-    /// Returns when a parity frame is due, unless a retry would be as fast by `now`.
-    pub fn get_parity_time(&self, now: Micros, medium: &Medium) -> Option<Micros> {
-        let stamps = &self.parity_group.stamps;
-        let last = &self.flights[self.find_flight(*stamps.last()?)?];
-        let is_useful = now < last.departed_at + medium.get_idle_timeout() / 2;
-        let hold = if self.is_parity_group_full() { 0 } else { (0 as i64) };
-        (is_useful && stamps.len() >= self.min_group_size).then_some(stamps[0] + hold)
-    }
-
-    pub fn take_parity_group(&mut self) -> ParityGroup {
-        let group = std::mem::take(&mut self.parity_group);
-        for &stamp in &group.stamps {
-            if let Some(index) = self.find_flight(stamp) {
-                self.flights[index].has_parity = true;
-            }
-        }
-        group
-    }
-
-    fn find_flight(&self, stamp: Micros) -> Option<usize> {
-        self.flights.binary_search_by_key(&stamp, |flight| flight.stamp).ok()
     }
 }
 

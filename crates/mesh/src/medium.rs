@@ -7,7 +7,6 @@ use trackmesh_types::{Frame, FrameKind, Interface, LinkConfig};
 
 use crate::{
     load::LoadMeter,
-    parity::MAX_PARITY_OVERHEAD_BYTES,
     peer::PeerKey,
     seal::SEAL_OVERHEAD_BYTES,
     time::{LONG_AGO, MILLISECOND, Micros, SECOND},
@@ -133,11 +132,6 @@ impl Medium {
 
     pub fn get_body_capacity(&self) -> usize {
         self.config.mtu_bytes.saturating_sub(SEAL_OVERHEAD_BYTES)
-    }
-
-    /// Returns the longest body with packets. Its parity must fit in a frame too.
-    pub fn get_data_capacity(&self) -> usize {
-        self.get_body_capacity().saturating_sub(MAX_PARITY_OVERHEAD_BYTES)
     }
 
     pub fn get_airtime(&self, body_bytes: usize) -> Micros {

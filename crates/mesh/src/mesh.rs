@@ -231,7 +231,7 @@ impl Mesh {
 
     /// Returns the longest payload that fits in one frame on the radio.
     pub fn get_max_payload_bytes(&self) -> usize {
-        self.radio.get_data_capacity().saturating_sub(MAX_PACKET_OVERHEAD_BYTES)
+        self.radio.get_body_capacity().saturating_sub(MAX_PACKET_OVERHEAD_BYTES)
     }
 
     /// Assumes queues at all radios for `duration`, in which traffic will not repeat that of the
@@ -385,7 +385,7 @@ impl Mesh {
 
     /// Returns the longest payload that fits in one frame on every interface of this node.
     fn get_packet_capacity(&self) -> usize {
-        let backbone_capacity = self.get_medium(Interface::Backbone).get_data_capacity();
+        let backbone_capacity = self.get_medium(Interface::Backbone).get_body_capacity();
         self.get_max_payload_bytes()
             .min(backbone_capacity.saturating_sub(MAX_PACKET_OVERHEAD_BYTES))
     }

@@ -32,10 +32,19 @@ pub enum Class {
     Control,
     /// Before the tracks, which are of no use while the replicas cannot save a picture.
     ControlFragment,
-    /// Newer cycles first.
-    Tracks(Reverse<i64>),
+    /// Newer cycles first. A spare copy uses only airtime that no first copy of its cycle needs.
+    Tracks {
+        cycle: Reverse<i64>,
+        is_spare: bool,
+    },
     Background,
     Bulk,
+}
+
+impl Class {
+    pub fn is_spare(self) -> bool {
+        matches!(self, Self::Tracks { is_spare: true, .. })
+    }
 }
 
 /// The parts of a packet's header that depend on its next hop.
@@ -78,13 +87,13 @@ impl Packet {
         }
     }
 
-    pub fn get_class(&self) -> Class {
+    pub fn get_class(&self, is_spare: bool) -> Class {
         match (self.header.priority, self.header.kind) {
             (Priority::Control, PayloadKind::Fragment | PayloadKind::BulkFragment) => {
                 Class::ControlFragment
             }
             (Priority::Control, _) => Class::Control,
-            (Priority::Tracks, _) => Class::Tracks(Reverse(self.cycle)),
+            (Priority::Tracks, _) => Class::Tracks { cycle: Reverse(self.cycle), is_spare },
             (Priority::Background, PayloadKind::BulkFragment) => Class::Bulk,
             (Priority::Background, _) => Class::Background,
         }

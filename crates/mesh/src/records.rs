@@ -21,7 +21,6 @@ pub enum Record<'a> {
     AdvertisementRequest(NodeId),
     /// In a broadcast: an acknowledgement of the frames of this node.
     AckFor(NodeId, Ack),
-    Parity(Parity<'a>),
 }
 
 /// Serde would write a slice byte by byte, to the same result.
@@ -89,17 +88,6 @@ pub struct PacketHeader {
     pub detour_count: u8,
     /// The last relays before the sender of the frame. The packet does not return to them.
     pub path: SmallVec<[NodeId; MAX_PATH_LENGTH]>,
-}
-
-/// The XOR of the bodies of some earlier frames, each padded with zeros.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Parity<'a> {
-    /// The stamp of the parity frame minus that of each of them.
-    pub ages: SmallVec<[u32; 4]>,
-    /// The XOR of their lengths.
-    pub length: u16,
-    #[serde(serialize_with = "serialize_bytes")]
-    pub bytes: &'a [u8],
 }
 
 /// Acknowledges frames by their stamps.

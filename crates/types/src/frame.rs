@@ -24,10 +24,6 @@ pub enum FrameKind {
     Data,
     /// An acknowledgement alone on the radio. The receiver wakes for it only if it is waiting to send.
     Ack,
-    /// Like `Data`, but its first message has been sent before.
-    Retry,
-    /// Restores one of a few frames, if that is lost.
-    Parity,
 }
 
 impl FrameKind {

@@ -20,8 +20,9 @@ const FAR_COST: Cost = 3 * HOP_COST;
 pub struct Transmission {
     pub peer: PeerKey,
     pub heading: Heading,
-    /// The least number of frames for which a parity frame pays, if it does.
-    pub min_group_size: Option<u8>,
+    pub copy_count: u8,
+    /// All copies but the first are sent only if the radio has nothing else to send.
+    pub has_spare_copies: bool,
 }
 
 impl Mesh {
@@ -52,23 +53,14 @@ impl Mesh {
             is_hedged && other.peer != best.peer && packet.count_tries(other.peer) == 0
         };
         let alternative = candidates.iter().filter(is_alternative).min_by_key(get_rank);
-        let make_transmission = |hop: &Candidate, min_group_size| Transmission {
+        let make_transmission = |hop: &Candidate, copy_count| Transmission {
             peer: hop.peer,
             heading: hop.heading,
-            min_group_size,
+            copy_count,
+            has_spare_copies: !is_retry,
         };
-        let min_group_size = if has_copy {
-            1
-        } else if matches!(header.target, Target::Sink { .. }) {
-            (2 as i64)
-        } else {
-            (9 as i64)
-        } as u8;
-        plan.push(make_transmission(
-            best,
-            (is_urgent && min_group_size < 9).then_some(min_group_size),
-        ));
-        plan.extend(alternative.map(|other| make_transmission(other, None)));
+        plan.push(make_transmission(best, 1 + u8::from(has_copy)));
+        plan.extend(alternative.map(|other| make_transmission(other, 1)));
         plan
     }
 

@@ -173,7 +173,7 @@ impl Mesh {
     /// Keeps the `kept_count` packets that would leave first.
     fn evict_packets(&mut self, kept_count: usize) {
         let mut keys: Vec<_> =
-            self.packets.iter().map(|(&id, packet)| (packet.get_class(), id)).collect();
+            self.packets.iter().map(|(&id, packet)| (packet.get_class(false), id)).collect();
         keys.sort_unstable();
         for (_, id) in keys.split_off(kept_count) {
             self.packets.remove(&id);
@@ -213,7 +213,7 @@ impl Mesh {
         }
         self.counters.retransmissions += u64::from(!packet.tried_hops.is_empty());
         for transmission in plan {
-            self.enqueue_copy(id, &mut packet, &transmission);
+            self.enqueue_copies(id, &mut packet, &transmission);
         }
         self.packets.insert(id, packet);
     }
@@ -307,24 +307,24 @@ impl Mesh {
         }
     }
 
-    fn enqueue_copy(&mut self, id: PacketId, packet: &mut Packet, transmission: &Transmission) {
+    fn enqueue_copies(&mut self, id: PacketId, packet: &mut Packet, transmission: &Transmission) {
         let key = transmission.peer;
         let airtime = self.get_medium(key.interface).get_airtime(packet.payload.len());
         let Some(peer) = self.peers.get_mut(&key) else { return };
-        let is_batched = packet.get_class() == Class::Background
+        let is_batched = packet.get_class(false) == Class::Background
             && matches!(packet.header.target, Target::Sink { .. })
             && packet.header.hop_count > 0
             && packet.tried_hops.is_empty();
         if is_batched && peer.link.get_queued_airtime() == 0 {
             peer.link.hold_until = self.now + BATCH_TIME.max(5 * self.radio.get_full_airtime());
         }
-        let Transmission { heading, min_group_size, .. } = *transmission;
-        let copy = PacketCopy { packet: id, attempt: packet.attempt };
-        peer.link.enqueue(
-            (packet.get_class(), id),
-            QueueEntry { copy, heading, airtime, min_group_size },
-        );
-        packet.pending_count += 1;
+        for index in 0..transmission.copy_count {
+            let is_spare = index > 0 && transmission.has_spare_copies;
+            let copy = PacketCopy { packet: id, attempt: packet.attempt };
+            let entry = QueueEntry { copy, heading: transmission.heading, airtime };
+            peer.link.enqueue((packet.get_class(is_spare), id, index), entry);
+            packet.pending_count += u8::from(!is_spare);
+        }
         packet.tried_hops.push(key);
         self.active_links.insert(key);
         if let Some(seen) = self.seen_packets.get_mut(packet.header.name)

@@ -74,22 +74,7 @@ impl Mesh {
             return self.counters.frames_malformed += 1;
         };
         if let Some(arrival) = self.admit_frame(&header, &records) {
-            let has_packets = self.handle_records(arrival, records, body.len());
-            self.restore_frames(arrival, has_packets.then_some(body));
-        }
-    }
-
-    /// Stores the `body` of a frame with packets, and handles those that parity now restores.
-    fn restore_frames(&mut self, arrival: Arrival, mut body: Option<Vec<u8>>) {
-        while let Some(peer) = self.peers.get_mut(&arrival.peer) {
-            let decoder = &mut peer.link.parity_decoder;
-            if let Some(body) = body.take() {
-                decoder.add_frame(arrival.stamp, body);
-            }
-            let Some((stamp, body)) = decoder.restore_frame() else { return };
-            let mut records = parse_records(&body).unwrap_or_default();
-            records.retain(|record| matches!(record, Record::Packet(..)));
-            self.handle_records(Arrival { stamp, ..arrival }, records, body.len());
+            self.handle_records(arrival, records, body.len());
         }
     }
 
@@ -166,8 +151,7 @@ impl Mesh {
         })
     }
 
-    /// Returns whether the frame had packets.
-    fn handle_records(&mut self, arrival: Arrival, records: Records, body_bytes: usize) -> bool {
+    fn handle_records(&mut self, arrival: Arrival, records: Records, body_bytes: usize) {
         let mut priority = None;
         let duplicate_count = self.counters.messages_duplicated;
         for record in records {
@@ -180,14 +164,6 @@ impl Mesh {
                 Record::Ack(ack) => self.handle_ack(arrival, &ack),
                 Record::AckFor(node, ack) if node == self.id => self.handle_ack(arrival, &ack),
                 Record::AckFor(..) => {}
-                Record::Parity(parity) => {
-                    if let Some(peer) = self.peers.get_mut(&arrival.peer) {
-                        peer.link.parity_decoder.add_parity(arrival.stamp, &parity);
-                    }
-                    if arrival.peer.interface == Interface::Radio {
-                        self.radio.record_track_airtime(self.radio.get_airtime(body_bytes));
-                    }
-                }
                 Record::Hello(hello) => self.handle_hello(arrival, hello),
                 Record::Advertisement(record) => self.handle_advertisement(arrival, record),
                 Record::AdvertisementRequest(origin) => {
@@ -210,7 +186,6 @@ impl Mesh {
                 self.radio.record_track_airtime(self.radio.get_airtime(body_bytes));
             }
         }
-        priority.is_some()
     }
 
     fn handle_ack(&mut self, arrival: Arrival, ack: &Ack) {

@@ -41,17 +41,13 @@ impl Mesh {
         }
     }
 
-    fn get_next_stamp(&self) -> Micros {
-        self.now.max(self.last_stamp + 1)
-    }
-
     fn seal_body(
         &mut self,
         interface: Interface,
         receiver: Option<NodeId>,
         body: &[u8],
     ) -> Vec<u8> {
-        self.last_stamp = self.get_next_stamp();
+        self.last_stamp = self.now.max(self.last_stamp + 1);
         let header = Header {
             interface,
             receiver,
@@ -74,13 +70,7 @@ impl Mesh {
         }
         self.detect_losses();
         loop {
-            let choice = self.choose_link();
-            // Parity takes only airtime that no acknowledgement and no urgent packet needs.
-            let is_idle = choice.is_none_or(|(_, class)| class >= Some(Class::Background));
-            if let Some(frame) = self.make_parity_frame(is_idle || (0 as i64) > 0) {
-                return Some(frame);
-            }
-            let (key, first_class) = choice?;
+            let (key, first_class) = self.choose_link()?;
             if first_class.is_none()
                 && let Some(frame) = self.make_block_ack(key)
             {
@@ -136,7 +126,7 @@ impl Mesh {
                     break;
                 }
                 link.remove_entry(entry_key);
-                lost_copies.extend(Some(copy).filter(|_| is_current));
+                lost_copies.extend(Some(copy).filter(|_| is_current && !entry_key.0.is_spare()));
             }
             !link.is_idle()
         });
@@ -197,7 +187,6 @@ impl Mesh {
             let ready_time = self
                 .get_ready_time(key.interface, link, Class::Control)
                 .map_or(NEVER, |(_, time)| time);
-            let ready_time = ready_time.min(self.get_parity_time(key, link));
             ready_time.min(link.ack_due_at).min(link.get_loss_time(self.get_medium(key.interface)))
         };
         self.get_active_links().map(get_deadline).min().unwrap_or(NEVER)
@@ -236,26 +225,6 @@ impl Mesh {
         }
     }
 
-    fn get_parity_time(&self, key: PeerKey, link: &Link) -> Micros {
-        let medium = self.get_medium(key.interface);
-        link.get_parity_time(self.now, medium)
-            .map_or(NEVER, |time| time.max(medium.get_next_send_time(self.now)))
-    }
-
-    fn make_parity_frame(&mut self, is_idle: bool) -> Option<Frame> {
-        let (key, _) = self.get_active_links().find(|&(key, link)| {
-            (is_idle || link.is_parity_group_full()) && self.get_parity_time(key, link) <= self.now
-        })?;
-        let (group, mut body) = (self.peers.get_mut(&key)?.link.take_parity_group(), Vec::new());
-        encode_into(&mut body, &Record::Parity(group.to_record(self.get_next_stamp())));
-        let (interface, receiver) = (key.interface, Some(key.id));
-        let bytes = self.seal_body(interface, receiver, &body);
-        if interface == Interface::Radio {
-            self.radio.record_track_airtime(self.radio.get_airtime(body.len()));
-        }
-        Some(self.record_frame(Frame { interface, receiver, kind: FrameKind::Parity, bytes }, None))
-    }
-
     /// Acknowledges the frames of all radio neighbours in one broadcast, if several of them wait.
     /// That occupies all radios in reach, as any frame does on a shared channel.
     fn make_block_ack(&mut self, due_link: PeerKey) -> Option<Frame> {
@@ -288,11 +257,10 @@ impl Mesh {
 
     /// Returns `None` if every entry that was due has become obsolete.
     fn make_data_frame(&mut self, key: PeerKey, first_class: Option<Class>) -> Option<Frame> {
-        let capacity = self.get_medium(key.interface).get_data_capacity();
+        let capacity = self.get_medium(key.interface).get_body_capacity();
         let mut body = Vec::with_capacity(capacity);
-        let (copies, min_group_size) = first_class.map_or_else(Default::default, |class| {
-            self.take_packets(key, class, capacity, &mut body)
-        });
+        let copies = first_class
+            .map_or_else(SmallVec::new, |class| self.take_packets(key, class, capacity, &mut body));
         let link = &mut self.peers.get_mut(&key)?.link;
         let room = capacity - body.len();
         if room >= MIN_ACK_BYTES || copies.is_empty() {
@@ -308,7 +276,6 @@ impl Mesh {
         }
         let bytes = self.seal_body(key.interface, Some(key.id), &body);
         let is_lone_ack = copies.is_empty() && key.interface == Interface::Radio;
-        let is_retry = copies.first().is_some_and(|copy| copy.attempt > 1);
         let acknowledging_peer = (!copies.is_empty()).then_some(key);
         if !copies.is_empty() {
             let airtime = self.get_medium(key.interface).get_airtime(body.len());
@@ -318,30 +285,13 @@ impl Mesh {
                 self.radio.record_track_airtime(airtime);
             }
             let departed_at = self.get_medium(key.interface).get_departure_time(self.now);
-            let flight = Flight {
-                stamp: self.last_stamp,
-                departed_at,
-                airtime,
-                is_urgent,
-                has_parity: false,
-                copies,
-            };
-            let link = &mut self.peers.get_mut(&key)?.link;
-            link.add_flight(flight);
-            if let Some(min_group_size) = min_group_size {
-                link.protect_frame(self.last_stamp, &body, min_group_size);
-            }
+            let flight = Flight { stamp: self.last_stamp, departed_at, airtime, is_urgent, copies };
+            self.peers.get_mut(&key)?.link.add_flight(flight);
         }
         let frame = Frame {
             interface: key.interface,
             receiver: Some(key.id),
-            kind: if is_lone_ack {
-                FrameKind::Ack
-            } else if is_retry {
-                FrameKind::Retry
-            } else {
-                FrameKind::Data
-            },
+            kind: if is_lone_ack { FrameKind::Ack } else { FrameKind::Data },
             bytes,
         };
         Some(self.record_frame(frame, acknowledging_peer))
@@ -354,15 +304,13 @@ impl Mesh {
         first_class: Class,
         capacity: usize,
         body: &mut Vec<u8>,
-    ) -> (SmallVec<[PacketCopy; 2]>, Option<u8>) {
+    ) -> SmallVec<[PacketCopy; 2]> {
         let mut copies = SmallVec::<[PacketCopy; 2]>::new();
         let mut taken_entries = SmallVec::<[QueueKey; 4]>::new();
-        let mut group_size = None;
+        let mut spare_ids = SmallVec::<[_; 2]>::new();
         let mut skipped_count = 0;
-        let Some(peer) = self.peers.get(&key) else { return (copies, None) };
-        for (entry_key, QueueEntry { copy, heading, min_group_size, .. }) in
-            peer.link.get_entries(first_class)
-        {
+        let Some(peer) = self.peers.get(&key) else { return copies };
+        for (entry_key, QueueEntry { copy, heading, .. }) in peer.link.get_entries(first_class) {
             let is_current =
                 |packet: &&Packet| packet.attempt == copy.attempt && self.now < packet.expires_at;
             let Some(packet) = self.packets.get(&copy.packet).filter(is_current) else {
@@ -370,7 +318,8 @@ impl Mesh {
                 continue;
             };
             let length = body.len();
-            if length + packet.payload.len() < capacity {
+            // Two copies in one frame would be lost together.
+            if length + packet.payload.len() < capacity && !copies.contains(&copy) {
                 let Heading { target, is_detour } = heading;
                 let header = PacketHeader {
                     target,
@@ -382,7 +331,7 @@ impl Mesh {
             }
             if body.len() > length && body.len() <= capacity {
                 copies.push(copy);
-                let is_first = packet.attempt == 1;
+                let is_first = packet.attempt == 1 && entry_key.2 == 0;
                 if is_first
                     && packet.header.priority == Priority::Tracks
                     && key.interface == Interface::Radio
@@ -390,7 +339,7 @@ impl Mesh {
                     self.radio.meter.record_packet_wait(self.now - packet.accepted_at);
                 }
                 taken_entries.push(entry_key);
-                group_size = group_size.into_iter().chain(min_group_size).min();
+                spare_ids.extend(entry_key.0.is_spare().then_some(copy.packet));
                 continue;
             }
             body.truncate(length);
@@ -403,9 +352,12 @@ impl Mesh {
                 break;
             }
         }
+        for id in spare_ids {
+            self.packets.entry(id).and_modify(|packet| packet.pending_count += 1);
+        }
         self.peers.entry(key).and_modify(|peer| {
             taken_entries.into_iter().for_each(|entry| peer.link.remove_entry(entry))
         });
-        (copies, group_size)
+        copies
     }
 }
