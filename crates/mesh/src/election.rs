@@ -27,6 +27,8 @@ const ESTABLISH_TIME: Micros = 1000 * MILLISECOND;
 const AGE_PER_HOP: Micros = 35 * MILLISECOND;
 /// The ages above include this many hops.
 const INCLUDED_HOP_COUNT: u8 = 6;
+/// A hello that waits for the channel can also miss the next hop's turn in its round.
+const PATH_DELAY_FACTOR: Micros = 3;
 /// The rank of a jammed node. Every other claim has a higher one.
 const JAMMED_RANK: u32 = 0;
 const MAX_CLAIMS: usize = 4;
@@ -83,7 +85,7 @@ impl Election {
     pub fn set_distance(&mut self, hop_count: u8, path_delay: Micros) {
         self.age_allowance = Micros::from(hop_count.saturating_sub(INCLUDED_HOP_COUNT))
             * AGE_PER_HOP
-            + path_delay * (3 as i64);
+            + path_delay * PATH_DELAY_FACTOR;
     }
 
     pub fn postpone_claim(&mut self, until: Micros) {

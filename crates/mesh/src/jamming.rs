@@ -15,23 +15,27 @@ const MIN_SUSTAINED_TIME: Micros = 1200 * MILLISECOND;
 #[derive(Default)]
 pub struct JamDetector {
     level: u8,
-    jammed_since: Option<Micros>,
-    /// The time of the last broadcast that counted as evidence.
+    is_jammed: bool,
+    /// The times of the first and the last broadcast in the current series of evidence.
+    series_started_at: Micros,
     evidence_at: Micros,
 }
 
 impl JamDetector {
     pub fn is_jammed(&self) -> bool {
-        self.jammed_since.is_some()
+        self.is_jammed
     }
 
     pub fn is_sustained(&self) -> bool {
-        self.jammed_since.is_some_and(|since| self.evidence_at - since >= MIN_SUSTAINED_TIME)
+        self.is_jammed && self.evidence_at - self.series_started_at >= MIN_SUSTAINED_TIME
     }
 
     /// Takes the number of broadcasts of one neighbour that were lost before the one that arrived.
     pub fn record_broadcast(&mut self, now: Micros, lost_count: u8) {
         if lost_count >= MIN_LOST_COUNT {
+            if !self.is_jammed && (self.level == 0 || now - self.evidence_at > MIN_SUSTAINED_TIME) {
+                self.series_started_at = now;
+            }
             self.evidence_at = now;
         }
         self.level = match lost_count {
@@ -39,8 +43,7 @@ impl JamDetector {
             MIN_LOST_COUNT.. => MAX_LEVEL.min(self.level + 1),
             _ => self.level,
         };
-        let is_jammed = self.level >= JAMMED_LEVEL || (self.is_jammed() && self.level > 0);
-        self.jammed_since = is_jammed.then(|| self.jammed_since.unwrap_or(now));
+        self.is_jammed = self.level >= JAMMED_LEVEL || (self.is_jammed && self.level > 0);
     }
 }
 

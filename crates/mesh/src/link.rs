@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 use trackmesh_types::Interface;
 
 use crate::{
+    driver_queue::Wait,
     medium::{Medium, QueueProfile},
     packet::{Class, Heading, PacketId},
     records::{Ack, Cost},
@@ -255,17 +256,13 @@ impl Link {
         }
         // The frame and its acknowledgement both queue. A long queue also varies more.
         let wait = self.estimate_queue_delay(flight.departed_at, medium);
-        let wait = if medium.is_contended() {
-            wait.max((flight.departed_at - flight.stamp) * (100 as i64) / 100) * (250 as i64) / 100
+        let wait = if medium.queue.is_contended() {
+            // The acknowledgement is held back, and then waits for the channel as the frame did.
+            wait.max(flight.departed_at - flight.stamp) * 14 / 5
         } else {
             wait * 3 - wait.min(round_trip)
         };
-        let excess_delay = if medium.is_contended() {
-            self.excess_delay * (100 as i64) / 100
-        } else {
-            self.excess_delay
-        };
-        let queue_delay = excess_delay.max(wait).max(medium.get_usual_stall());
+        let queue_delay = self.excess_delay.max(wait).max(medium.get_usual_stall());
         let is_lossless =
             medium.interface == Interface::Backbone && flight.stamp > self.lossy_until;
         let queue_delay = queue_delay.max(if is_lossless { LOSSLESS_BACKBONE_DELAY } else { 0 });
@@ -275,7 +272,7 @@ impl Link {
             * ((1 << self.failure_count.saturating_sub(2).min(3)) - 1);
         let deadline = idle_deadline + (queue_delay + backoff).min(MAX_TIMEOUT);
         // The acknowledgement may be waiting in the queue of this node's own radio.
-        let (backlog, measured_at) = medium.get_backlog();
+        let Wait { duration: backlog, end: measured_at } = medium.queue.last_wait;
         deadline.max((idle_deadline + backlog).min(measured_at + idle_timeout / 4))
     }
 

@@ -1,12 +1,10 @@
 //! One interface of this node: its pacing, its queue in the driver, and its round-trip time.
 
-use std::collections::VecDeque;
-
 use smallvec::SmallVec;
 use trackmesh_types::{Frame, FrameKind, Interface, LinkConfig};
 
 use crate::{
-    load::LoadMeter,
+    driver_queue::{DriverQueue, QueuedFrame, Wait},
     peer::PeerKey,
     seal::SEAL_OVERHEAD_BYTES,
     time::{LONG_AGO, MILLISECOND, Micros, SECOND},
@@ -20,13 +18,13 @@ const MAX_USUAL_STALL: Micros = 50 * MILLISECOND;
 const MAX_STALL: Micros = 400 * MILLISECOND;
 /// The least queue that is expected at any radio during a burst, in full frames.
 const BURST_QUEUE_FRAMES: Micros = 4;
-/// Frames that wait this long in one cycle, for no traffic of their own radio, show contention.
-const MIN_CONTENTION_TIME: Micros = 3 * MILLISECOND;
-const CONTENTION_MEMORY: Micros = 10 * SECOND;
 /// The backbone delivers a hundred frames in this time, which share a few acknowledgements.
 const BACKBONE_ACK_DELAY: Micros = MILLISECOND / 2;
 const ACK_REPEAT_DELAY: Micros = 3 * MILLISECOND;
-const MAX_TRACKED_FRAMES: usize = 1024;
+/// On a contended channel, new traffic pauses for this many times the wait of the last frame, but
+/// at most for the airtime of `MAX_BACKOFF_FRAMES`.
+const BACKOFF_FACTOR: Micros = 4;
+const MAX_BACKOFF_FRAMES: Micros = 30;
 
 /// Short slots cover the tracks at the start of a cycle, and long ones cover the rest.
 const SHORT_SLOT_COUNT: Micros = 16;
@@ -52,21 +50,12 @@ impl QueueProfile {
     }
 }
 
-/// A frame that the driver may still hold.
-pub struct QueuedFrame {
-    pub stamp: Micros,
-    airtime: Micros,
-    /// Set if the frame awaits an acknowledgement.
-    pub peer: Option<PeerKey>,
-    is_hello: bool,
-}
-
 pub struct Medium {
     pub interface: Interface,
     pub config: LinkConfig,
     /// When the frames sent so far will have left, if nothing is received meanwhile.
     paced_until: Micros,
-    queued_frames: VecDeque<QueuedFrame>,
+    pub queue: DriverQueue,
     /// The lower quartile of the round-trip time without airtime, over all links.
     round_trip: Option<Micros>,
     /// The mean and the decaying peak of the delays of acknowledgements that no queue explains,
@@ -86,27 +75,18 @@ pub struct Medium {
     pub load: Micros,
     /// Until then every radio is expected to have a queue, whatever its profile says.
     pub burst_until: Micros,
-    /// The wait of the frame that left last, and when it left.
-    last_departure: (Micros, Micros),
-    /// The airtime of the frames that arrived since `record_queue`.
-    received_airtime: Micros,
-    pub meter: LoadMeter,
-    /// The time in this cycle for which frames waited although this radio was idle.
-    contention_time: Micros,
-    /// Until then the channel counts as shared with other senders.
-    contended_until: Micros,
-    polled_at: Micros,
-    /// The decaying peak of the time that broadcast hellos wait in the driver.
-    hello_wait: Micros,
+    /// The channel around this node is too busy for redundancy.
+    pub is_saturated: bool,
 }
 
 impl Medium {
     pub fn new(now: Micros, interface: Interface, config: LinkConfig) -> Self {
-        let mut medium = Self {
+        let full_airtime = compute_airtime(config, config.mtu_bytes);
+        Self {
             interface,
             config,
             paced_until: 0,
-            queued_frames: VecDeque::new(),
+            queue: DriverQueue::new(now, full_airtime),
             round_trip: None,
             mean_stall: 0,
             peak_stall: 0,
@@ -114,20 +94,12 @@ impl Medium {
             smoothed_waits: [0; PROFILE_SLOT_COUNT],
             queue_profile: QueueProfile::default(),
             clock_offset: 0,
-            full_airtime: 0,
+            full_airtime,
             track_airtime: 0,
             load: 0,
             burst_until: LONG_AGO,
-            last_departure: (0, 0),
-            received_airtime: 0,
-            contention_time: 0,
-            contended_until: LONG_AGO,
-            polled_at: now,
-            hello_wait: 0,
-            meter: LoadMeter::new(now),
-        };
-        medium.full_airtime = medium.get_airtime(medium.get_body_capacity());
-        medium
+            is_saturated: false,
+        }
     }
 
     pub fn get_body_capacity(&self) -> usize {
@@ -135,8 +107,7 @@ impl Medium {
     }
 
     pub fn get_airtime(&self, body_bytes: usize) -> Micros {
-        let bit_count = 8 * (body_bytes + SEAL_OVERHEAD_BYTES + LINK_OVERHEAD_BYTES);
-        ((bit_count as f64 * 1e6 / self.config.rate_bit_s) as Micros).clamp(1, SECOND)
+        compute_airtime(self.config, body_bytes + SEAL_OVERHEAD_BYTES)
     }
 
     /// Returns the number of bytes that the medium carries in `duration`.
@@ -184,15 +155,10 @@ impl Medium {
     }
 
     pub fn record_transmission(&mut self, stamp: Micros, frame: &Frame, peer: Option<PeerKey>) {
-        let airtime = self.get_airtime(frame.bytes.len().saturating_sub(SEAL_OVERHEAD_BYTES));
-        let is_hello = frame.receiver.is_none() && frame.kind != FrameKind::Ack;
-        self.contention_time -= airtime;
+        let airtime = compute_airtime(self.config, frame.bytes.len());
+        let is_broadcast_hello = frame.receiver.is_none() && frame.kind != FrameKind::Ack;
         self.paced_until = self.paced_until.max(stamp) + airtime;
-        self.meter.record_occupation(stamp, self.paced_until);
-        if self.queued_frames.len() == MAX_TRACKED_FRAMES {
-            self.queued_frames.pop_front();
-        }
-        self.queued_frames.push_back(QueuedFrame { stamp, airtime, peer, is_hello });
+        self.queue.push_frame(QueuedFrame { stamp, airtime, peer, is_broadcast_hello });
     }
 
     /// Returns the earliest time at which the radio can start on a frame that it is given now.
@@ -201,91 +167,42 @@ impl Medium {
     }
 
     pub fn record_reception(&mut self, frame_bytes: usize) {
-        self.received_airtime += self.get_airtime(frame_bytes.saturating_sub(SEAL_OVERHEAD_BYTES));
+        self.queue.record_reception(compute_airtime(self.config, frame_bytes));
     }
 
-    /// Forgets the frames that have left, given that the driver still holds `depth` frames.
-    /// Returns the one that left at `last_departure`, if it is among them.
+    /// Takes in the state of the driver's queue. Returns the frame that left at `last_departure`,
+    /// unless an earlier call has.
     pub fn record_queue(
         &mut self,
         now: Micros,
         depth: usize,
         last_departure: Micros,
     ) -> Option<QueuedFrame> {
-        let (last_departure, received_airtime) =
-            (last_departure.min(now), std::mem::take(&mut self.received_airtime));
-        let polled_at = std::mem::replace(&mut self.polled_at, now);
-        if let Some(oldest) = self.queued_frames.front() {
-            let end = if depth > 0 { now } else { last_departure };
-            self.meter.record_occupation(oldest.stamp, end);
-            self.contention_time += (end - polled_at).max(0) - received_airtime;
-            if self.contention_time > MIN_CONTENTION_TIME + 2 * self.full_airtime {
-                self.contended_until = now + CONTENTION_MEMORY;
+        let departed = self.queue.remove_departed_frames(now, depth, last_departure);
+        let waits = [
+            departed.map(|frame| (frame, last_departure - frame.airtime)),
+            self.queue.get_frames().next().map(|oldest| (oldest, now)),
+        ];
+        for (frame, end) in waits.into_iter().flatten() {
+            let (wait, slot) = (self.queue.record_wait(frame, end), self.find_slot(frame.stamp));
+            if let Some(peak) = self.peak_waits.get_mut(slot) {
+                *peak = wait.max(*peak);
             }
         }
-        self.meter.record_occupation(now - received_airtime, now);
-        let departed_count = self.queued_frames.len().saturating_sub(depth);
-        let last = self.queued_frames.drain(..departed_count).next_back();
-        if let Some(last) = &last {
-            self.record_wait(last_departure - last.airtime, last.stamp, last.is_hello);
-        }
-        if let Some(oldest) = self.queued_frames.front() {
-            self.record_wait(now, oldest.stamp, oldest.is_hello);
-        }
-        last
-    }
-
-    /// Records that the frame with `stamp` waited in the driver until `end` at least.
-    fn record_wait(&mut self, end: Micros, stamp: Micros, is_hello: bool) {
-        let (wait, slot) = ((end - stamp).max(0), self.find_slot(stamp));
-        if let Some(peak) = self.peak_waits.get_mut(slot) {
-            *peak = wait.max(*peak);
-        }
-        self.meter.record_frame_wait(wait);
-        self.last_departure = (wait, end);
-        if is_hello {
-            self.hello_wait = self.hello_wait.max(wait);
-        }
-    }
-
-    /// Returns whether frames have lately waited for other senders on the same frequency.
-    pub fn is_contended(&self) -> bool {
-        self.polled_at < self.contended_until
+        departed
     }
 
     /// Returns how long an acknowledgement waits for others to share its frame.
     pub fn get_ack_delay(&self, now: Micros) -> Micros {
         match self.interface {
             Interface::Backbone => BACKBONE_ACK_DELAY,
-            Interface::Radio if self.is_contended() => {
-                self.estimate_own_delay(now) * (40 as i64) / 100
-            }
-            Interface::Radio => (0 as i64),
+            Interface::Radio if self.queue.is_contended() => self.estimate_own_delay(now) * 4 / 5,
+            Interface::Radio => 0,
         }
     }
 
     pub fn get_ack_repeat_delay(&self, now: Micros) -> Micros {
         ACK_REPEAT_DELAY.max(self.get_ack_delay(now) * 5 / 4)
-    }
-
-    /// Returns how long a hello that is sent now may wait in the driver.
-    pub fn get_hello_delay(&self, now: Micros) -> Micros {
-        self.hello_wait.max(self.get_recent_wait(now))
-    }
-
-    /// Returns the wait of the last frame, less the time since.
-    pub fn get_recent_wait(&self, now: Micros) -> Micros {
-        let (wait, measured_at) = self.last_departure;
-        (wait - (now - measured_at)).max(0)
-    }
-
-    pub fn get_queued_frames(&self) -> impl Iterator<Item = &QueuedFrame> {
-        self.queued_frames.iter()
-    }
-
-    /// Returns until when frames that have arrived may still be queued for the half-duplex radio.
-    pub fn get_backlog(&self) -> (Micros, Micros) {
-        self.last_departure
     }
 
     pub fn record_track_airtime(&mut self, airtime: Micros) {
@@ -296,8 +213,7 @@ impl Medium {
     pub fn finish_cycle(&mut self) {
         // The gain is low, because the senders that avoid a loaded radio react seconds later.
         self.load += (std::mem::take(&mut self.track_airtime) - self.load) / 8;
-        self.contention_time = 0;
-        self.hello_wait -= self.hello_wait / 4;
+        self.queue.finish_cycle();
         self.peak_stall -= self.peak_stall / 4;
         self.mean_stall -= self.mean_stall / 4;
         let unit = self.get_profile_unit();
@@ -325,7 +241,7 @@ impl Medium {
     /// Returns how long a frame that is sent now is expected to queue for this radio.
     pub fn estimate_own_delay(&self, now: Micros) -> Micros {
         self.get_queue_delay(&self.queue_profile, now)
-            .max(self.get_recent_wait(now) - MAX_QUEUED_AIRTIME)
+            .max(self.queue.get_recent_wait(now) - MAX_QUEUED_AIRTIME)
     }
 
     fn get_profile_unit(&self) -> Micros {
@@ -346,22 +262,30 @@ impl Medium {
     }
 
     /// Returns the earliest time at which a frame with packets may be handed to the driver.
-    pub fn get_next_send_time(&self, now: Micros) -> Micros {
-        let limit = MAX_QUEUED_AIRTIME.max(self.get_full_airtime() * 3 / 2);
-        let queued_airtime: Micros = self.queued_frames.iter().map(|frame| frame.airtime).sum();
-        let share = if self.is_contended() { (50 as i64) } else { (0 as i64) };
-        if share > 0 {
-            let is_free = queued_airtime < self.full_airtime * share / 100;
-            return if is_free {
-                now
-            } else {
-                self.paced_until.max(now + self.full_airtime.max(MILLISECOND))
-            };
+    ///
+    /// On a contended channel, each sender's queue delays the acknowledgements and hellos of all
+    /// others. So the driver gets one frame at a time, and a frame that `is_new` to the network
+    /// yields to those that have already used airtime.
+    pub fn get_next_send_time(&self, now: Micros, is_new: bool) -> Micros {
+        let queued_airtime = self.queue.get_queued_airtime();
+        if self.queue.is_contended() {
+            if queued_airtime >= self.full_airtime / 2 {
+                return self.paced_until.max(now + self.full_airtime.max(MILLISECOND));
+            }
+            let Wait { duration, end } = self.queue.last_wait;
+            let backoff = (duration * BACKOFF_FACTOR).min(self.full_airtime * MAX_BACKOFF_FRAMES);
+            return if is_new { now.max(end + backoff) } else { now };
         }
+        let limit = MAX_QUEUED_AIRTIME.max(self.get_full_airtime() * 3 / 2);
         if self.paced_until - now < limit && queued_airtime < limit * 2 {
             return now;
         }
         // Wakes when a third of the queue is left, and then sends several frames at once.
         (self.paced_until - limit / 3).max(now + limit / 3)
     }
+}
+
+fn compute_airtime(config: LinkConfig, frame_bytes: usize) -> Micros {
+    let bit_count = 8 * (frame_bytes + LINK_OVERHEAD_BYTES);
+    ((bit_count as f64 * 1e6 / config.rate_bit_s) as Micros).clamp(1, SECOND)
 }

@@ -243,7 +243,7 @@ impl Mesh {
     /// Returns how busy the channel around this node was in the last second. It changes twice a cycle.
     pub fn get_channel_load(&self) -> ChannelLoad {
         let peers = self.peers.values().filter(|peer| self.now - peer.heard_at < LOAD_LIFETIME);
-        let reports = peers.map(|peer| peer.load).chain([self.radio.meter.report]);
+        let reports = peers.map(|peer| peer.load).chain([self.radio.queue.meter.report]);
         reports.fold(ChannelLoad::default(), |load, report| ChannelLoad {
             busy_share: load.busy_share.max(f32::from(report.busy_share) / 255.0),
             queue_delay_ms: load.queue_delay_ms.max(report.queue_delay_ms.into()),

@@ -6,8 +6,9 @@ use trackmesh_types::{GeoPoint, Interface, NodeId};
 use crate::{
     jamming::MIN_LOST_COUNT,
     link::Link,
+    link_report::LinkReport,
     load::LoadReport,
-    records::{Claim, Cost, Echo, LinkReport},
+    records::{Claim, Cost, Echo},
     routes::Offers,
     seal::{Header, SessionId},
     session::Session,
@@ -124,6 +125,8 @@ pub struct Peer {
     pub hub_at: Micros,
     pub offers: Offers,
     pub load: LoadReport,
+    /// The peer sends a heartbeat in place of every second beacon.
+    pub sends_heartbeats: bool,
     /// How long hellos may wait for the channel, at both ends together.
     pub hello_delay: Micros,
     /// How long hellos may wait for the channel on their way from the sink to this node.
@@ -157,6 +160,7 @@ impl Default for Peer {
             hub_at: LONG_AGO,
             offers: Offers::default(),
             load: LoadReport::default(),
+            sends_heartbeats: false,
             hello_delay: 0,
             path_delay: 0,
             link: Link::default(),
@@ -212,8 +216,8 @@ impl Peer {
     }
 
     pub fn record_link_report(&mut self, sent_at: Micros, report: &LinkReport) {
-        self.outbound_share = f32::from(report.reception.max(1)) / 255.0;
-        self.record_reached(sent_at - Micros::from(report.age) * LinkReport::AGE_UNIT);
+        self.outbound_share = report.get_reception();
+        self.record_reached(sent_at - report.get_age());
     }
 
     pub fn record_reached(&mut self, sent_at: Micros) {
@@ -222,12 +226,7 @@ impl Peer {
     }
 
     pub fn make_link_report(&self, now: Micros, node: NodeId) -> Option<LinkReport> {
-        let age = now - self.heard_at;
-        (age < LinkReport::MAX_AGE).then(|| LinkReport {
-            node,
-            reception: (self.inbound.get_share() * 255.0) as u8,
-            age: (age / LinkReport::AGE_UNIT + 1) as u8,
-        })
+        LinkReport::new(node, self.inbound.get_share(), now - self.heard_at)
     }
 
     /// Returns a challenge for an unverified session, and the echo that the peer has asked for.
@@ -257,7 +256,7 @@ impl Peer {
     /// Returns whether the last beacons, or later frames, have arrived in both directions.
     pub fn is_two_way(&self, now: Micros) -> bool {
         now - self.heard_at.min(self.reached_at)
-            <= BEACON_INTERVAL + 2 * LinkReport::AGE_UNIT + self.hello_delay
+            <= BEACON_INTERVAL + 32 * MILLISECOND + self.hello_delay
     }
 
     pub fn is_usable(&self, now: Micros) -> bool {
@@ -283,7 +282,10 @@ impl Peer {
 
     /// Returns the number of beacons that are overdue, in the direction that has the most.
     pub fn count_missed_beacons(&self, now: Micros) -> Cost {
-        let silence = now - self.get_two_way_time() - 60 * MILLISECOND - self.hello_delay;
+        // A heartbeat says nothing of the outbound direction.
+        let reached_at =
+            self.reached_at + BEACON_INTERVAL * (1 + Micros::from(self.sends_heartbeats));
+        let silence = now - self.heard_at.min(reached_at) - 60 * MILLISECOND - self.hello_delay;
         (silence / BEACON_INTERVAL).clamp(0, 10) as Cost
     }
 }

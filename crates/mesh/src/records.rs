@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use trackmesh_types::{Cycle, FixedPoint, NodeId, Scope};
 
-use crate::{Priority, load::LoadReport, seal::SessionId, time::Micros};
+use crate::{Priority, link_report::LinkReport, load::LoadReport, seal::SessionId, time::Micros};
 
 /// The most relays that a packet remembers.
 pub const MAX_PATH_LENGTH: usize = 5;
@@ -106,6 +106,8 @@ pub struct Ack {
 pub enum HelloKind {
     /// The first frame of a broadcast. Gaps in `sequence` measure the loss of the link.
     Broadcast { sequence: u8 },
+    /// Like `Broadcast`, but without links and routes. Those of the last hello still hold.
+    Heartbeat { sequence: u8 },
     /// A unicast that the receiver answers at once.
     Request,
     /// A unicast answer, or a further frame of a long hello.
@@ -120,6 +122,8 @@ pub struct Hello<'a> {
     #[serde(borrow)]
     pub state: Option<NodeState<'a>>,
     pub echoes: Vec<Echo>,
+    /// Ascending by node.
+    #[serde(with = "crate::link_report")]
     pub links: Vec<LinkReport>,
     pub routes: Vec<RouteRecord>,
 }
@@ -148,6 +152,7 @@ pub struct NodeState<'a> {
     pub hello_delay_ms: u16,
     /// The sum of that wait over the hops from the sink, the sender included.
     pub path_delay_ms: u16,
+    pub sends_heartbeats: bool,
     pub is_sink: bool,
     pub claims: SmallVec<[ClaimRecord; 2]>,
     pub payload: &'a [u8],
@@ -163,35 +168,6 @@ pub struct Echo {
     pub hold_us: u32,
     /// The sender has not verified `session`, and needs an echo in return.
     pub is_challenge: bool,
-}
-
-/// How the sender hears `node`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct LinkReport {
-    #[serde(with = "fixed_node_id")]
-    pub node: NodeId,
-    /// The share of frames that arrive, in 255ths.
-    pub reception: u8,
-    /// The age of the newest frame, in units of [`LinkReport::AGE_UNIT`].
-    pub age: u8,
-}
-
-impl LinkReport {
-    pub const AGE_UNIT: Micros = 16_000;
-    pub const MAX_AGE: Micros = 255 * Self::AGE_UNIT;
-}
-
-mod fixed_node_id {
-    use serde::{Deserializer, Serializer};
-    use trackmesh_types::NodeId;
-
-    pub fn serialize<S: Serializer>(id: &NodeId, serializer: S) -> Result<S::Ok, S::Error> {
-        postcard::fixint::le::serialize(&id.0, serializer)
-    }
-
-    pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<NodeId, D::Error> {
-        postcard::fixint::le::deserialize(deserializer).map(NodeId)
-    }
 }
 
 /// The expected delay of a route, in sixteenths of a hop without loss.

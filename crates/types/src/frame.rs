@@ -24,6 +24,10 @@ pub enum FrameKind {
     Data,
     /// An acknowledgement alone on the radio. The receiver wakes for it only if it is waiting to send.
     Ack,
+    /// Like `Data`, but its first message has timed out before.
+    Retry,
+    /// Like `Data`, but it repeats a message without waiting for a timeout.
+    Copy,
 }
 
 impl FrameKind {

@@ -39,7 +39,11 @@ impl Mesh {
             return plan;
         }
         let is_urgent = match best.peer.interface {
-            Interface::Radio => header.priority == Priority::Tracks && !best.is_congested,
+            Interface::Radio => {
+                header.priority == Priority::Tracks
+                    && !best.is_congested
+                    && !self.radio.is_saturated
+            }
             Interface::Backbone => is_retry,
         };
         let has_copy = is_urgent && self.is_worth_a_copy(packet, best);
@@ -47,8 +51,7 @@ impl Mesh {
         let is_suspect = header.detour_count > 0 && matches!(header.target, Target::Node(_));
         let has_idle_gateway = self.has_idle_gateway(header);
         let is_hedged = is_urgent
-            && packet.count_tries(best.peer)
-                >= if is_suspect || has_idle_gateway { 1 } else { (2 as i64) as usize };
+            && packet.count_tries(best.peer) >= if is_suspect || has_idle_gateway { 1 } else { 2 };
         let is_alternative = |other: &&Candidate| {
             is_hedged && other.peer != best.peer && packet.count_tries(other.peer) == 0
         };
@@ -97,10 +100,8 @@ impl Mesh {
         let covered_cost = Cost::from(header.hop_count) * HOP_COST * 3 / 2;
         let is_far = matches!(header.target, Target::Sink { .. })
             || covered_cost.saturating_add(next_hop.remaining_cost) >= FAR_COST;
-        if !is_late && !matches!(header.target, Target::Sink { .. }) && (1 as i64) == 0 {
-            return false;
-        }
-        let is_idle = next_hop.queue_delay * airtime < MILLISECOND * medium.get_full_airtime();
+        let is_idle = next_hop.queue_delay * airtime < MILLISECOND * medium.get_full_airtime()
+            && !medium.queue.has_rivals(self.now);
         airtime * 8 < medium.get_idle_timeout() && (is_late || (is_far && is_idle))
     }
 }

@@ -59,23 +59,29 @@ impl Mesh {
         if hello.is_from_hub() {
             peer.hub_at = self.now;
         }
-        if let HelloKind::Broadcast { sequence } = hello.kind {
-            if let Some(lost_count) = peer.record_broadcast(self.now, sequence) {
-                self.jam_detector.record_broadcast(self.now, lost_count);
-            }
+        if let HelloKind::Broadcast { sequence } | HelloKind::Heartbeat { sequence } = hello.kind
+            && let Some(lost_count) = peer.record_broadcast(self.now, sequence)
+        {
+            self.jam_detector.record_broadcast(self.now, lost_count);
+        }
+        if matches!(hello.kind, HelloKind::Broadcast { .. }) {
             peer.neighbour_ids.clear();
         }
         for report in &hello.links {
             if report.node == self.id {
                 peer.record_link_report(arrival.sent_at, report);
-            } else if report.reception > 160 && peer.neighbour_ids.len() < MAX_NEIGHBOUR_IDS {
+            } else if report.get_reception() > 0.625 && peer.neighbour_ids.len() < MAX_NEIGHBOUR_IDS
+            {
                 peer.neighbour_ids.push(report.node);
             }
         }
         let is_newest =
             peer.last_receipt.is_some_and(|last| last.stamp - arrival.stamp < BEACON_INTERVAL / 2);
         if let Some(state) = hello.state.as_ref().filter(|_| is_newest) {
-            peer.offers.clear();
+            if !matches!(hello.kind, HelloKind::Heartbeat { .. }) {
+                peer.offers.clear();
+            }
+            peer.sends_heartbeats = state.sends_heartbeats;
             peer.position = state.position.map(GeoPoint::from);
             peer.payload.clear();
             peer.payload.extend(state.payload.iter().take(MAX_BEACON_PAYLOAD_BYTES));
@@ -88,9 +94,8 @@ impl Mesh {
             if arrival.peer.interface == Interface::Radio {
                 peer.load = state.load;
                 peer.hello_delay = (decode_age(state.hello_delay_ms)
-                    + self.radio.get_hello_delay(self.now))
-                .min(MAX_HELLO_DELAY)
-                    * (1 as i64);
+                    + self.radio.queue.get_hello_delay(self.now))
+                .min(MAX_HELLO_DELAY);
                 peer.path_delay = decode_age(state.path_delay_ms).min(MAX_HELLO_DELAY);
                 peer.link.peer_queue = QueueProfile::decode(&state.queue_profile);
             }
@@ -220,7 +225,7 @@ impl Mesh {
         let is_certain = key.interface == Interface::Backbone || self.now - peer.hub_at < SECOND;
         let share = if is_certain { 1.0 } else { self.get_hello_budget().get_answer_share() };
         if self.now - peer.greeted_at
-            >= MIN_GREETING_INTERVAL + 4 * self.radio.get_hello_delay(self.now)
+            >= MIN_GREETING_INTERVAL + 4 * self.radio.queue.get_hello_delay(self.now)
             && self.rng.random_bool(share)
         {
             self.greet_peer(key, kind);

@@ -7,10 +7,11 @@ use trackmesh_types::{FrameKind, Interface, NodeId};
 use super::Mesh;
 use crate::{
     density::HelloBudget,
+    link_report::LinkReport,
     peer::{BEACON_INTERVAL, HOP_COST, Peer, PeerKey},
     records::{
-        Cost, Echo, Hello, HelloKind, LinkReport, NodeState, Record, RouteRecord, RouteRole,
-        encode_into, get_encoded_size,
+        Cost, Echo, Hello, HelloKind, NodeState, Record, RouteRecord, RouteRole, encode_into,
+        get_encoded_size,
     },
     routes::RouteKind,
     time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND, encode_age},
@@ -28,6 +29,11 @@ const STARTUP_INTERVAL: Micros = 50 * MILLISECOND;
 const MAX_FAST_AIRTIME: Micros = 5 * MILLISECOND / 2;
 const MIN_BROADCAST_INTERVAL: Micros = 30 * MILLISECOND;
 const SPARSE_NEIGHBOUR_COUNT: usize = 4;
+/// A node sends whole beacons for this long after it had news.
+const QUIET_TIME: Micros = 3 * SECOND;
+/// Trickle's redundancy constant: the good neighbours whose whole beacons make one superfluous.
+const REDUNDANCY_COUNT: usize = 4;
+const SATURATED_SHARE: f32 = 0.6;
 const PEER_LIFETIME: Micros = 60 * SECOND;
 /// The record tag, the kind and the lengths of the three lists.
 const HELLO_OVERHEAD_BYTES: usize = 12;
@@ -38,6 +44,8 @@ pub struct HelloSchedule {
     triggered_at: Micros,
     pub advertise_at: Micros,
     last_broadcast_at: Micros,
+    /// When the last broadcast outside the beacon schedule was sent.
+    triggered_hello_at: Micros,
     /// The least time from the last broadcast to one outside the beacon schedule.
     pause: Micros,
     /// As of the last broadcast.
@@ -56,6 +64,7 @@ impl HelloSchedule {
             triggered_at: now + rng.random_range(0..STARTUP_INTERVAL / 2),
             advertise_at: NEVER,
             last_broadcast_at: LONG_AGO,
+            triggered_hello_at: now,
             pause: 0,
             neighbour_count: 0,
             sequence: 0,
@@ -90,7 +99,7 @@ impl Mesh {
         let interval = 60 * MILLISECOND + 8 * MILLISECOND * self.peers.len() as Micros;
         self.schedule.last_broadcast_at
             + interval.max(self.schedule.pause)
-            + 4 * self.radio.get_hello_delay(self.now).min(SECOND / 8)
+            + 4 * self.radio.queue.get_hello_delay(self.now).min(SECOND / 8)
     }
 
     pub(super) fn is_hello_imminent(&self) -> bool {
@@ -119,7 +128,7 @@ impl Mesh {
         let slot = self.sink.hop_count.unwrap_or((self.id.0 % 8) as u8);
         let phase = FIRST_BEACON_PHASE
             + Micros::from(slot) * BEACON_SLOT
-            + self.sink.upstream_delay * (0 as i64) / 100
+            + self.sink.upstream_delay
             + self.rng.random_range(0..BEACON_JITTER);
         let earliest = self.now + 3 * BEACON_SLOT;
         self.schedule.beacon_at =
@@ -138,7 +147,8 @@ impl Mesh {
         self.remove_expired_packets();
         self.duplicate_ids.retain(|_, seen_at| now - *seen_at < PEER_LIFETIME);
         self.update_clock();
-        self.radio.meter.finish_interval(now);
+        self.radio.queue.meter.finish_interval(now);
+        self.radio.is_saturated = self.get_channel_load().busy_share > SATURATED_SHARE;
         let cycle = self.get_cycle();
         if std::mem::replace(&mut self.schedule.last_beacon_cycle, cycle) != cycle {
             self.radio.finish_cycle();
@@ -162,14 +172,22 @@ impl Mesh {
         let frame_kind = if is_urgent { FrameKind::Control } else { FrameKind::Beacon };
         self.schedule.neighbour_count =
             self.peers.values().filter(|peer| now - peer.get_last_activity() < 2 * SECOND).count();
+        if is_urgent {
+            self.schedule.triggered_hello_at = now;
+        }
+        // The second beacon of a cycle decides the routes of the next tracks.
+        let is_heartbeat = self.sends_heartbeats()
+            && self.clock.get_phase(now - FIRST_BEACON_PHASE) < BEACON_INTERVAL;
         let mut airtime = 0;
         for _ in 0..self.count_broadcast_copies() {
             self.schedule.sequence = self.schedule.sequence.wrapping_add(1);
-            airtime += self.send_hello(
-                None,
-                HelloKind::Broadcast { sequence: self.schedule.sequence },
-                frame_kind,
-            );
+            let sequence = self.schedule.sequence;
+            let kind = if is_heartbeat {
+                HelloKind::Heartbeat { sequence }
+            } else {
+                HelloKind::Broadcast { sequence }
+            };
+            airtime += self.send_hello(None, kind, frame_kind);
         }
         let pause = self.get_hello_budget().get_pause(airtime).max(MIN_BROADCAST_INTERVAL);
         let schedule = &mut self.schedule;
@@ -186,6 +204,21 @@ impl Mesh {
             if is_starting { self.peers.len() } else { self.schedule.neighbour_count },
             &self.radio,
         )
+    }
+
+    /// Returns whether enough neighbours repeat the same routes for this node to leave them out of
+    /// every second beacon. As in Trickle (RFC 6206), any news ends that for a while.
+    fn sends_heartbeats(&self) -> bool {
+        let is_good = |peer: &&Peer| peer.is_usable(self.now) && peer.get_quality() > 0.5;
+        let count_full = || {
+            self.peers
+                .iter()
+                .filter(|(key, peer)| is_good(peer) && !peer.sends_heartbeats && key.id < self.id)
+                .count()
+        };
+        self.now - self.schedule.triggered_hello_at > QUIET_TIME
+            && !self.is_hub()
+            && count_full() >= REDUNDANCY_COUNT
     }
 
     /// Returns whether this node is the origin of a route.
@@ -213,8 +246,9 @@ impl Mesh {
         };
         let mut peers: Vec<_> =
             self.peers.iter_mut().filter(|(key, peer)| is_listed(**key, peer)).collect();
-        let links =
+        let mut links: Vec<_> =
             peers.iter().filter_map(|(key, peer)| peer.make_link_report(now, key.id)).collect();
+        links.sort_unstable_by_key(|report| report.node);
         let max_echo_count = if is_hub { usize::MAX } else { budget.get_echo_count() };
         if peers.len() > max_echo_count {
             // An answer completes a handshake, while a challenge only starts one.
@@ -254,8 +288,12 @@ impl Mesh {
     ) -> Micros {
         let interface = receiver.map_or(Interface::Radio, |key| key.interface);
         let (mut echoes, mut links) = self.list_links(receiver);
-        let mut routes =
-            if interface == Interface::Radio { self.make_route_records() } else { Vec::new() };
+        let mut routes = Vec::new();
+        if matches!(kind, HelloKind::Heartbeat { .. }) {
+            links.clear();
+        } else if interface == Interface::Radio {
+            routes = self.make_route_records();
+        }
         let capacity = self.get_medium(interface).get_body_capacity();
         let mut bodies = SmallVec::<[Vec<u8>; 1]>::new();
         let (mut kind, mut state) = (kind, Some(self.make_node_state()));
@@ -292,9 +330,10 @@ impl Mesh {
             is_wall_correct: self.clock.is_wall_correct(),
             position: self.position.map(Into::into),
             queue_profile: self.radio.queue_profile.encode(),
-            load: self.radio.meter.report,
-            hello_delay_ms: encode_age(self.radio.get_hello_delay(self.now)),
+            load: self.radio.queue.meter.report,
+            hello_delay_ms: encode_age(self.radio.queue.get_hello_delay(self.now)),
             path_delay_ms: encode_age(self.get_path_delay()),
+            sends_heartbeats: self.sends_heartbeats(),
             is_sink: self.is_sink(),
             claims: self.election.make_records(self.now),
             payload: &self.beacon_payload,

@@ -179,7 +179,7 @@ impl Mesh {
             let is_urgent = is_radio && priority == Priority::Tracks;
             // The acknowledgement of a second copy already repeats that of the first.
             let is_copy = self.counters.messages_duplicated > duplicate_count;
-            let is_repeated = is_radio && body_bytes as i64 > (300 as i64) && !is_copy;
+            let is_repeated = is_radio && body_bytes > MIN_BYTES_FOR_SECOND_ACK && !is_copy;
             peer.link.record_received_frame(self.now, arrival.stamp, ack_delay, is_repeated);
             self.active_links.insert(arrival.peer);
             if is_urgent {

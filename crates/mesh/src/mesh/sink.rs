@@ -230,7 +230,7 @@ impl Mesh {
 
     /// Returns how long hellos may wait for the channel from the sink to the neighbours of this node.
     pub(super) fn get_path_delay(&self) -> Micros {
-        self.sink.upstream_delay + self.radio.get_hello_delay(self.now)
+        self.sink.upstream_delay + self.radio.queue.get_hello_delay(self.now)
     }
 
     fn choose_role(&self) -> Option<RouteRole> {

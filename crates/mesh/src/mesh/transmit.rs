@@ -9,9 +9,9 @@ use crate::{
     link::{Flight, Link, PacketCopy, QueueEntry, QueueKey},
     packet::{Class, Heading, Packet},
     peer::PeerKey,
-    records::{PacketHeader, Record, encode_into},
+    records::{PacketHeader, Record, Target, encode_into},
     seal::Header,
-    time::{MILLISECOND, Micros, NEVER},
+    time::{LONG_AGO, MILLISECOND, Micros, NEVER},
 };
 
 /// Bulk transfers pause from this long before the start of a cycle until `TRACKS_PHASE`.
@@ -84,18 +84,19 @@ impl Mesh {
     }
 
     fn record_queue(&mut self, queue: SendQueue) {
-        let last_departure = self.local_clock.to_local(queue.last_departure);
+        let last_departure = self.local_clock.to_local(queue.last_departure).min(self.now);
         let departed = self.radio.record_queue(self.now, queue.depth, last_departure);
-        let departed = departed.iter().map(|frame| (frame, last_departure.min(self.now)));
+        let departed = departed.into_iter().map(|frame| (frame, last_departure));
         for (frame, end) in
-            departed.chain(self.radio.get_queued_frames().map(|frame| (frame, self.now)))
+            departed.chain(self.radio.queue.get_frames().map(|frame| (frame, self.now)))
         {
             if let Some(peer) = frame.peer.and_then(|key| self.peers.get_mut(&key)) {
                 peer.link.postpone_departure(end, frame.stamp);
             }
         }
         if let Some(backbone) = &mut self.backbone {
-            backbone.record_queue(self.now, 0, self.now);
+            // The backbone reports no queue, so its frames count as having left at once.
+            backbone.record_queue(self.now, 0, LONG_AGO);
         }
     }
 
@@ -142,7 +143,7 @@ impl Mesh {
         link: &Link,
         first_class: Class,
     ) -> Option<(QueueKey, Micros)> {
-        let (key @ (class, ..), _) = link.get_first_entry(first_class)?;
+        let (key @ (class, ..), copy) = link.get_first_entry(first_class)?;
         let medium = self.get_medium(interface);
         if !link.has_window_room(
             self.now,
@@ -162,7 +163,16 @@ impl Mesh {
             }
             _ => self.now,
         };
-        Some((key, medium.get_next_send_time(self.now).max(hold_until)))
+        // A head's report stands for many radar reports, which have already used airtime.
+        let is_new = self.packets.get(&copy.packet).is_some_and(|Packet { header, .. }| {
+            header.hop_count == 0
+                && match header.priority {
+                    Priority::Control => false,
+                    Priority::Tracks => !matches!(header.target, Target::Sink { .. }),
+                    Priority::Background => true,
+                }
+        });
+        Some((key, medium.get_next_send_time(self.now, is_new).max(hold_until)))
     }
 
     fn get_active_links(&self) -> impl Iterator<Item = (PeerKey, &Link)> {
@@ -232,8 +242,8 @@ impl Mesh {
             key.interface == Interface::Radio && link.ack_due_at != NEVER
         };
         if due_link.interface != Interface::Radio
-            || !(self.radio.is_contended() || (0 as i64) > 0)
-            || (self.get_active_links().filter(is_waiting).count() as i64) < (2 as i64)
+            || !self.radio.queue.is_contended()
+            || self.get_active_links().filter(is_waiting).count() < 2
         {
             return None;
         }
@@ -259,6 +269,13 @@ impl Mesh {
     fn make_data_frame(&mut self, key: PeerKey, first_class: Option<Class>) -> Option<Frame> {
         let capacity = self.get_medium(key.interface).get_body_capacity();
         let mut body = Vec::with_capacity(capacity);
+        let first_entry =
+            first_class.and_then(|class| self.peers.get(&key)?.link.get_first_entry(class));
+        let data_kind = match first_entry {
+            Some(((_, _, 1..), _)) => FrameKind::Copy,
+            Some((_, PacketCopy { attempt: 2.., .. })) => FrameKind::Retry,
+            _ => FrameKind::Data,
+        };
         let copies = first_class
             .map_or_else(SmallVec::new, |class| self.take_packets(key, class, capacity, &mut body));
         let link = &mut self.peers.get_mut(&key)?.link;
@@ -291,7 +308,7 @@ impl Mesh {
         let frame = Frame {
             interface: key.interface,
             receiver: Some(key.id),
-            kind: if is_lone_ack { FrameKind::Ack } else { FrameKind::Data },
+            kind: if is_lone_ack { FrameKind::Ack } else { data_kind },
             bytes,
         };
         Some(self.record_frame(frame, acknowledging_peer))
@@ -336,7 +353,7 @@ impl Mesh {
                     && packet.header.priority == Priority::Tracks
                     && key.interface == Interface::Radio
                 {
-                    self.radio.meter.record_packet_wait(self.now - packet.accepted_at);
+                    self.radio.queue.meter.record_packet_wait(self.now - packet.accepted_at);
                 }
                 taken_entries.push(entry_key);
                 spare_ids.extend(entry_key.0.is_spare().then_some(copy.packet));

@@ -1,0 +1,163 @@
+//! The frames that the driver of one interface still holds, and what their waits say of the channel.
+
+use std::collections::VecDeque;
+
+use crate::{
+    load::LoadMeter,
+    peer::PeerKey,
+    time::{LONG_AGO, MILLISECOND, Micros, SECOND},
+};
+
+const MAX_TRACKED_FRAMES: usize = 1024;
+/// Frames that wait for two full frames and this long in one cycle, while their own radio is idle,
+/// show that other senders use the same frequency.
+const MIN_CONTENTION_TIME: Micros = 3 * MILLISECOND;
+const CONTENTION_MEMORY: Micros = 10 * SECOND;
+
+#[derive(Clone, Copy)]
+pub struct QueuedFrame {
+    pub stamp: Micros,
+    pub airtime: Micros,
+    /// Set if the frame awaits an acknowledgement.
+    pub peer: Option<PeerKey>,
+    pub is_broadcast_hello: bool,
+}
+
+/// A frame waited for `duration`, until `end` at least.
+#[derive(Clone, Copy, Default)]
+pub struct Wait {
+    pub duration: Micros,
+    pub end: Micros,
+}
+
+pub struct DriverQueue {
+    frames: VecDeque<QueuedFrame>,
+    full_airtime: Micros,
+    polled_at: Micros,
+    /// The airtime of the frames that arrived since `polled_at`.
+    received_airtime: Micros,
+    /// The time in this cycle for which frames waited although this radio was idle.
+    contention_time: Micros,
+    contended_until: Micros,
+    /// The decaying peak of the waits of broadcast hellos.
+    hello_wait: Micros,
+    pub last_wait: Wait,
+    pub meter: LoadMeter,
+}
+
+impl DriverQueue {
+    pub fn new(now: Micros, full_airtime: Micros) -> Self {
+        Self {
+            frames: VecDeque::new(),
+            full_airtime,
+            polled_at: now,
+            received_airtime: 0,
+            contention_time: 0,
+            contended_until: LONG_AGO,
+            hello_wait: 0,
+            last_wait: Wait::default(),
+            meter: LoadMeter::new(now),
+        }
+    }
+
+    pub fn push_frame(&mut self, frame: QueuedFrame) {
+        self.contention_time -= frame.airtime;
+        self.meter.record_occupation(frame.stamp, frame.stamp + frame.airtime);
+        if self.frames.len() == MAX_TRACKED_FRAMES {
+            self.frames.pop_front();
+        }
+        self.frames.push_back(frame);
+    }
+
+    pub fn record_reception(&mut self, airtime: Micros) {
+        self.received_airtime += airtime;
+    }
+
+    /// Forgets the frames that have left, given that the driver still holds `depth` frames.
+    /// Returns the one that left at `last_departure`, if it is among them.
+    pub fn remove_departed_frames(
+        &mut self,
+        now: Micros,
+        depth: usize,
+        last_departure: Micros,
+    ) -> Option<QueuedFrame> {
+        let received_airtime = std::mem::take(&mut self.received_airtime);
+        let polled_at = std::mem::replace(&mut self.polled_at, now);
+        if let Some(oldest) = self.frames.front() {
+            let end = if depth > 0 { now } else { last_departure };
+            self.meter.record_occupation(oldest.stamp, end);
+            self.contention_time += (end - polled_at).max(0) - received_airtime;
+            if self.contention_time > MIN_CONTENTION_TIME + 2 * self.full_airtime {
+                self.contended_until = now + CONTENTION_MEMORY;
+            }
+        }
+        self.meter.record_occupation(now - received_airtime, now);
+        self.frames.drain(..self.frames.len().saturating_sub(depth)).next_back()
+    }
+
+    /// Records that `frame` waited until `end` at least, and returns for how long.
+    pub fn record_wait(&mut self, frame: QueuedFrame, end: Micros) -> Micros {
+        let duration = (end - frame.stamp).max(0);
+        self.meter.record_frame_wait(duration);
+        self.last_wait = Wait { duration, end };
+        if frame.is_broadcast_hello {
+            self.hello_wait = self.hello_wait.max(duration);
+        }
+        duration
+    }
+
+    pub fn finish_cycle(&mut self) {
+        self.contention_time = 0;
+        self.hello_wait -= self.hello_wait / 4;
+    }
+
+    pub fn get_frames(&self) -> impl Iterator<Item = QueuedFrame> {
+        self.frames.iter().copied()
+    }
+
+    pub fn get_queued_airtime(&self) -> Micros {
+        self.frames.iter().map(|frame| frame.airtime).sum()
+    }
+
+    /// Returns whether frames have lately waited for other senders on the same frequency.
+    pub fn is_contended(&self) -> bool {
+        self.polled_at < self.contended_until
+    }
+
+    /// Returns whether other senders are probably waiting for the channel at `now`.
+    pub fn has_rivals(&self, now: Micros) -> bool {
+        let Wait { duration, end } = self.last_wait;
+        self.is_contended() && duration > self.full_airtime && now < end + 8 * duration
+    }
+
+    /// Returns the last wait, less the time since.
+    pub fn get_recent_wait(&self, now: Micros) -> Micros {
+        (self.last_wait.duration - (now - self.last_wait.end)).max(0)
+    }
+
+    /// Returns how long a hello that is sent at `now` may wait.
+    pub fn get_hello_delay(&self, now: Micros) -> Micros {
+        self.hello_wait.max(self.get_recent_wait(now))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wait_shows_contention_only_if_the_radio_received_nothing_meanwhile() {
+        for (received_airtime, is_expected) in [(19 * MILLISECOND, false), (0, true)] {
+            let mut queue = DriverQueue::new(0, MILLISECOND);
+            queue.push_frame(QueuedFrame {
+                stamp: 0,
+                airtime: MILLISECOND,
+                peer: None,
+                is_broadcast_hello: false,
+            });
+            queue.record_reception(received_airtime);
+            queue.remove_departed_frames(300 * MILLISECOND, 0, 20 * MILLISECOND);
+            assert_eq!(queue.is_contended(), is_expected);
+        }
+    }
+}
