@@ -21,7 +21,7 @@ const ACK_REPORT_COUNT: u8 = 3;
 const MAX_ACK_STAMPS: usize = 32;
 /// On a backbone without loss, a late acknowledgement means that the replica is computing.
 const LOSSLESS_BACKBONE_DELAY: Micros = 100 * MILLISECOND;
-/// A link counts as lossy for this long after a frame was never acknowledged.
+/// A link counts as lossy for this long after a frame was passed over or never acknowledged.
 const LOSS_MEMORY: Micros = 20 * SECOND;
 const MAX_TIMEOUT: Micros = 1500 * MILLISECOND;
 
@@ -227,6 +227,9 @@ impl Link {
         for flight in &flights {
             self.acked_departure = self.acked_departure.max(flight.departed_at);
             (self.failure_count, self.lost_frame_count) = (0, 0);
+            if self.flights.front().is_some_and(|oldest| oldest.stamp < flight.stamp) {
+                self.lossy_until = now + LOSS_MEMORY;
+            }
         }
         (flights, has_sample)
     }
