@@ -3,8 +3,11 @@
 use std::sync::Arc;
 
 use raft::eraftpb::Message;
+use rayon::prelude::*;
 use trackmesh_types::Picture;
-use trackmesh_wire::{DecodeError, decode_picture};
+use trackmesh_wire::{
+    DecodeError, MIN_PARALLEL_TRACK_COUNT, decode_picture, decode_picture_in_parallel,
+};
 
 use crate::{
     Checkpoint, EncodedPicture, Incarnation, LogPosition,
@@ -51,7 +54,7 @@ impl CodecTask {
                 CodecOutcome::Encoded { term, picture, encoded }
             }
             Self::Decode { position, encoded, base } => {
-                let picture = decode_picture(&encoded.bytes, base.as_deref()).map(Arc::new);
+                let picture = decode_entry(&encoded.bytes, base.as_deref()).map(Arc::new);
                 CodecOutcome::Decoded { position, picture }
             }
             Self::CreateCheckpoint { message, state } => {
@@ -62,6 +65,16 @@ impl CodecTask {
                 let state = message.checkpoint.as_ref().and_then(restore);
                 CodecOutcome::Restored { sender, message, state }
             }
+        }
+    }
+}
+
+fn decode_entry(bytes: &[u8], base: Option<&Picture>) -> Result<Picture, DecodeError> {
+    match base.filter(|base| base.tracks.len() >= MIN_PARALLEL_TRACK_COUNT) {
+        None => decode_picture(bytes, base),
+        Some(base) => {
+            let tracks = base.tracks.par_iter().cloned().collect();
+            decode_picture_in_parallel(bytes, Picture { tracks, ..base.filter_tracks(|_| false) })
         }
     }
 }

@@ -153,7 +153,7 @@ fn a_checkpoint_that_exceeds_the_longest_message_of_the_mesh_arrives_in_chunks()
     cluster.kill_station(follower);
     cluster.run_for(seconds(20));
     cluster.track_count = 700_000;
-    cluster.expect_progress(seconds(2));
+    (0..2).for_each(|_| cluster.expect_progress(seconds(2)));
     cluster.is_proposing = false;
     let newest_cycle = cluster.saved.keys().next_back().copied();
     cluster.restart_station(follower);
