@@ -13,6 +13,7 @@ mod model;
 mod own_picture;
 mod prepare;
 mod registry;
+mod scene;
 mod sensor;
 mod sync;
 

@@ -14,6 +14,7 @@ const PRIOR_CLUTTER_SHARE: f64 = 0.01;
 const PRIOR_TRACK_COUNT: f64 = 10.0;
 /// How much of the counts each cycle keeps.
 const DECAY_FACTOR: f64 = 0.9;
+const CLUTTER_DECAY_FACTOR: f64 = 0.96;
 /// A target this near to the limit of a radar's range may be outside it.
 const RANGE_MARGIN_M: f64 = 150.0;
 const CELL_SIZE_M: f64 = 8000.0;
@@ -37,8 +38,8 @@ impl DetectionModel {
     pub fn begin_cycle(&mut self) {
         self.shared_count *= DECAY_FACTOR;
         self.missed_count *= DECAY_FACTOR;
-        self.covered_count *= DECAY_FACTOR;
-        self.unconfirmed_count *= DECAY_FACTOR;
+        self.covered_count *= CLUTTER_DECAY_FACTOR;
+        self.unconfirmed_count *= CLUTTER_DECAY_FACTOR;
         self.track_count = 0;
     }
 

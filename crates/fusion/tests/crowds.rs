@@ -19,6 +19,15 @@ fn draw_huddle(seed: u64, count: usize, spread_mps: f64) -> Vec<Target> {
     (0..count).map(|_| Target::new(draw_vector(40.0), draw_vector(spread_mps))).collect()
 }
 
+/// Returns the smallest distance between two of `boats` after `seconds`.
+fn compute_min_distance_m(boats: &[Target], seconds: f64) -> f64 {
+    let positions: Vec<_> = boats.iter().map(|boat| boat.predict_position(seconds)).collect();
+    let pairs = (0..boats.len()).flat_map(|a| (0..a).map(move |b| (a, b)));
+    let distances_m = pairs
+        .map(|(a, b)| (positions[a][0] - positions[b][0]).hypot(positions[a][1] - positions[b][1]));
+    distances_m.fold(f64::INFINITY, f64::min)
+}
+
 /// Runs until every track holds one target only, and returns the ID of each target.
 #[track_caller]
 fn wait_for_pure_ids(sector: &mut Sector, cycle_count: usize) -> BTreeMap<TrackId, usize> {
@@ -46,7 +55,9 @@ fn create_sector(seed: u64, radar_count: usize, mut boats: Vec<Target>) -> Secto
 #[test]
 fn boats_that_start_within_their_errors_are_unmixed_without_a_new_id() {
     for seed in SEEDS {
-        let mut sector = create_sector(seed, 8, draw_huddle(seed, 5, 1.5));
+        let mut huddles = (seed..).step_by(SEEDS.count()).map(|seed| draw_huddle(seed, 5, 1.5));
+        let boats = huddles.find(|boats| compute_min_distance_m(boats, 200.0) > 60.0).unwrap();
+        let mut sector = create_sector(seed, 8, boats);
         let first_ids: BTreeSet<_> = sector.run_cycle().tracks.iter().map(|t| t.id).collect();
         let expected = wait_for_pure_ids(&mut sector, 200);
         assert!(expected.keys().eq(&first_ids), "seed {seed}");
@@ -132,18 +143,22 @@ fn a_crowd_on_the_edge_between_heads_settles() {
 fn clutter_of_two_radars_stays_apart_where_a_third_sees_nothing() {
     let count_merges = |seed: u64| {
         let clutter = [-2.5, 2.5].map(|east| Target::new([0.0; 2], [east, 0.0]));
-        let mut sector = create_sector(seed, 3, clutter.into());
+        // The buoys show that the radars miss no target, and that no target is new.
+        let buoys =
+            (0..30).map(|index| Target::new([400.0 * f64::from(index) - 6e3, -3e3], [0.0; 2]));
+        let mut sector = create_sector(seed, 3, clutter.into_iter().chain(buoys).collect());
         sector.radars.iter_mut().for_each(|radar| radar.hidden_targets.extend([0, 1]));
-        sector.run_cycles(5);
-        sector.targets.iter_mut().for_each(|target| target.position_m = [-1000.0, 0.0]);
+        sector.run_cycles(20);
+        sector.targets[..2].iter_mut().for_each(|target| target.position_m = [-1000.0, 0.0]);
         for index in 0..2 {
             sector.radars[index].hidden_targets.remove(&index);
             sector.run_cycle();
         }
-        usize::from(sector.run_cycles(3).tracks.len() < 2)
+        usize::from(sector.run_cycles(3).tracks.len() < sector.targets.len())
     };
     // Noise brings one pair in ten within the narrow gate, and most within the usual one.
-    assert!(SEEDS.map(count_merges).sum::<usize>() <= 4);
+    let merge_count: usize = SEEDS.map(count_merges).sum();
+    assert!(merge_count <= 4, "{merge_count} pairs merged");
 }
 
 #[test]

@@ -8,14 +8,28 @@ use crate::estimate::Measurement;
 /// Two elements that the root has compared in more cycles than this have had their chance to merge.
 const MAX_OVERLAP_CYCLES: u64 = 3;
 
+/// The density per m² of clutter that is like an element. It is 0 for one of several sources.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ClutterPrior {
+    /// With its velocity, and at least the age of its source.
+    pub density: f64,
+    /// With its velocity and the age of its track, for comparison with all targets.
+    pub track_density: f64,
+    /// Of its source.
+    pub first_cycle: Cycle,
+}
+
 #[derive(Clone, Debug)]
 pub struct Element {
     /// Predicted to the cycle of the association.
     pub measurement: Measurement,
     /// The radars of its sources.
     pub radars: SmallVec<[NodeId; 8]>,
+    /// From `compute_radar_mask`.
+    pub radar_mask: u128,
     /// The sum of the [detection weights](crate::sensor::DetectionModel) of those radars.
     pub support: f64,
+    pub clutter: ClutterPrior,
     /// The first cycle of its oldest source.
     pub first_cycle: Cycle,
     /// The root has had no data of it between these two cycles, and has had since the second.
@@ -40,15 +54,38 @@ pub enum Compatibility {
     Distinct,
 }
 
+/// Returns a set of bits. Two lists of radars with disjoint masks are disjoint.
+pub fn compute_radar_mask(radars: &[NodeId]) -> u128 {
+    radars.iter().fold(0, |mask, radar| mask | 1 << (radar.0 % 128))
+}
+
 impl Element {
     pub fn shares_radar(&self, other: &Self) -> bool {
-        self.radars.iter().any(|radar| other.radars.contains(radar))
+        self.radar_mask & other.radar_mask != 0
+            && self.radars.iter().any(|radar| other.radars.contains(radar))
+    }
+
+    /// If one of the two is coasting, returns in how many of its last cycles the other had data too.
+    pub fn count_overlap_cycles(&self, other: &Self) -> u64 {
+        let (earlier, later) = self.order_by_data(other);
+        let since_resumption =
+            (earlier.data_cycle + 1).cycles_since(later.fresh_since.max(earlier.fresh_since));
+        let before_absence = if later.absent_since == Cycle(0) {
+            0
+        } else {
+            (later.absent_since.min(earlier.data_cycle) + 1).cycles_since(earlier.fresh_since)
+        };
+        if earlier.is_coasting { since_resumption.max(before_absence) } else { 0 }
+    }
+
+    fn order_by_data<'a>(&'a self, other: &'a Self) -> (&'a Self, &'a Self) {
+        let is_earlier =
+            (self.data_cycle, other.is_coasting) < (other.data_cycle, self.is_coasting);
+        if is_earlier { (self, other) } else { (other, self) }
     }
 
     pub fn find_compatibility(&self, other: &Self) -> Compatibility {
-        let is_earlier =
-            (self.data_cycle, other.is_coasting) < (other.data_cycle, self.is_coasting);
-        let (earlier, later) = if is_earlier { (self, other) } else { (other, self) };
+        let (earlier, later) = self.order_by_data(other);
         let has_overlapped = later.fresh_since + MAX_OVERLAP_CYCLES < earlier.data_cycle
             || earlier.fresh_since + MAX_OVERLAP_CYCLES < later.absent_since;
         if (earlier.is_coasting && has_overlapped) || later.has_ended {
@@ -73,7 +110,9 @@ pub(crate) mod tests {
         Element {
             measurement: create_estimate([east_m, 0.0], [8.0, 0.0]).into(),
             radars: [NodeId(radar)].into_iter().collect(),
+            radar_mask: compute_radar_mask(&[NodeId(radar)]),
             support: 3.0,
+            clutter: ClutterPrior { density: 1e-9, track_density: 1e-9, first_cycle: Cycle(1) },
             first_cycle: Cycle(1),
             absent_since: Cycle(0),
             fresh_since: Cycle(1),

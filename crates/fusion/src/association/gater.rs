@@ -1,11 +1,17 @@
 //! The gater: a spatial index that prunes the candidates of a measurement. It decides nothing.
 
+use std::borrow::Borrow;
+
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use trackmesh_types::Domain;
 
 use crate::{
     estimate::{CovarianceExt, Measurement, dot, split_vector, subtract},
-    model::{score::compute_unseen_error, slant::SlantPlot},
+    model::{
+        score::{compute_rough_distance, compute_sharp_turn_error},
+        slant::SlantPlot,
+    },
 };
 
 /// The cells of each level are `LEVEL_FACTOR` times as wide as those of the one before.
@@ -14,7 +20,7 @@ const LEVEL_FACTOR: f64 = 4.0;
 const LEVEL_COUNT: usize = 6;
 /// The gate of each of two measurements, in its sigmas, and what two plots of a hull may add.
 const GATE_SIGMA_COUNT: f64 = 7.0;
-const MANOEUVRE_SIGMA_COUNT: f64 = 5.0;
+const MANOEUVRE_SIGMA_COUNT: f64 = 3.5;
 const HULL_RADIUS_M: f64 = 180.0;
 /// In a crowd a gate shrinks until it holds about this many entries, but not below that share.
 const CROWD_ENTRY_COUNT: f64 = 8.0;
@@ -41,7 +47,7 @@ impl Gate {
         let estimate = &measurement.estimate;
         let mut aged = *estimate;
         aged.observation_age_s += validity_s;
-        let (covariance, variance) = compute_unseen_error(&aged);
+        let (covariance, variance) = compute_sharp_turn_error(&aged);
         let noise_m = GATE_SIGMA_COUNT * estimate.position_covariance.trace().sqrt();
         let hull_m = if estimate.domain == Domain::Surface { HULL_RADIUS_M } else { 0.0 };
         let displacement_m = validity_s * split_vector(estimate.velocity_mps).0
@@ -60,7 +66,7 @@ impl Gate {
     }
 
     /// Returns the gate, and if it `crosses_domains` the same for the entries of the other domain.
-    pub fn list_domains(self, crosses_domains: bool) -> impl Iterator<Item = Self> {
+    fn list_domains(self, crosses_domains: bool) -> impl Iterator<Item = Self> {
         let domain = if self.domain == Domain::Air { Domain::Surface } else { Domain::Air };
         std::iter::once(self).chain(crosses_domains.then_some(Self { domain, ..self }))
     }
@@ -127,6 +133,29 @@ impl<T: Copy> Gater<T> {
         let next = std::mem::replace(&mut cell.first_entry, self.entries.len() as u32);
         cell.entry_count += 1;
         self.entries.push((gate, value, next));
+    }
+
+    /// Returns the values of the `count` candidates of `measurement` that are nearest to it. A value
+    /// for which `find_measurement` has none is left out.
+    pub fn list_nearest<M: Borrow<Measurement>>(
+        &self,
+        measurement: &Measurement,
+        crosses_domains: bool,
+        count: usize,
+        find_measurement: impl Fn(T) -> Option<M>,
+    ) -> impl Iterator<Item = T> {
+        let mut ranked = SmallVec::<[(f64, T); 32]>::new();
+        for gate in Gate::new(measurement, 0.0).list_domains(crosses_domains) {
+            self.visit_candidates(&gate, |value| {
+                if let Some(other) = find_measurement(value) {
+                    ranked.push((compute_rough_distance(measurement, other.borrow()), value));
+                }
+            });
+        }
+        if ranked.len() > count {
+            ranked.select_nth_unstable_by(count, |a, b| a.0.total_cmp(&b.0));
+        }
+        ranked.into_iter().take(count).map(|(_, value)| value)
     }
 
     /// Calls `visit` with the value of each entry whose gate overlaps `gate`.

@@ -1,8 +1,11 @@
 //! Decides which sources are of one target: the gater prunes, the evidence scores, and the
 //! associator assigns.
 
-mod assignment;
+pub mod assignment;
 pub mod associator;
+pub mod choice;
 pub mod element;
 pub mod evidence;
 pub mod gater;
+pub mod group;
+pub mod history;

@@ -9,11 +9,13 @@ use trackmesh_types::{Covariance, Domain, Estimate};
 
 use super::{
     gap::compute_gap_density,
-    hull::{LONG_HULL_SHARE, compute_hull_covariance},
+    hull::compute_hull_covariance,
     motion::{compute_manoeuvre_error, compute_manoeuvre_probability},
     slant::{SlantPlot, SquaredAltitude, infer_altitude},
 };
-use crate::estimate::{CovarianceExt, Measurement, compute_distance_squared, dot, subtract};
+use crate::estimate::{
+    CovarianceExt, Measurement, compute_distance_squared, dot, split_vector, subtract,
+};
 
 /// The degrees of freedom of the Student-t distributions. Fewer give heavier tails.
 const TAIL_DEGREES_OF_FREEDOM: f64 = 26.0;
@@ -24,6 +26,9 @@ const ALTITUDE_SPAN_M: f64 = 8000.0;
 /// recognized only within about `RECOGNITION_SIGMA_M` of its straight prediction.
 pub const MAX_MANOEUVRE_GAP_S: f64 = 22.0;
 const RECOGNITION_SIGMA_M: f64 = 150.0;
+/// The share of the manoeuvres that are sharp turns, and the sigma of their turn rate.
+const SHARP_TURN_SHARE: f64 = 0.1;
+const SHARP_TURN_RATE_RAD_S: f64 = 0.25;
 /// The width of the kernel that estimates the local density of targets, in sigmas of the noise.
 const KERNEL_SIGMA_COUNT: f64 = 6.0;
 
@@ -37,6 +42,8 @@ pub struct Fit {
     pub cost: f64,
     /// What the second target adds to the local density of targets like the first.
     pub kernel_density: f64,
+    /// The probability that a long hull explains the difference.
+    pub long_hull_probability: f64,
 }
 
 /// Returns a chi-square that ranks candidates before they are scored.
@@ -47,8 +54,8 @@ pub fn compute_rough_distance(a: &Measurement, b: &Measurement) -> f64 {
     compute_distance_squared(&a.estimate, &Estimate { position_m, ..b.estimate })
 }
 
-/// `crowding` is the number of other targets within about a hull's length, which rule a long hull out.
-pub fn compute_fit(a: &Measurement, b: &Measurement, crowding: usize) -> Fit {
+/// `long_hull_share` is the prior probability of a long hull, if both are ships.
+pub fn compute_fit(a: &Measurement, b: &Measurement, long_hull_share: f64) -> Fit {
     let (a, b, altitude_factor) = bring_to_ground(a, b);
     let difference = Difference::new(&a, &b);
     let peak = difference.compute_peak_density(Covariance::default(), 0.0);
@@ -57,16 +64,22 @@ pub fn compute_fit(a: &Measurement, b: &Measurement, crowding: usize) -> Fit {
     let probability = compute_manoeuvre_probability(older.observation_age_s);
     if probability > 0.0 {
         let (covariance, variance) = compute_unseen_error(older);
-        density += probability * (difference.compute_density(covariance, variance) - density);
+        let (sharp_covariance, sharp_variance) = compute_sharp_turn_error(older);
+        let sharp_density = difference.compute_density(sharp_covariance, sharp_variance);
+        let usual_density = difference.compute_density(covariance, variance);
+        density += probability
+            * (usual_density + SHARP_TURN_SHARE * (sharp_density - usual_density) - density);
     }
+    let mut hull_density = 0.0;
     if a.domain == Domain::Surface && b.domain == Domain::Surface {
-        let share = LONG_HULL_SHARE / (1 + crowding * crowding) as f64;
         let covariance = compute_hull_covariance(&b);
         // No hull is longer than a limit, so this term has no heavy tail.
-        density += share
+        hull_density = long_hull_share
             * difference.compute_peak_density(covariance, 0.0)
             * libm::exp(-0.5 * difference.compute_distance(covariance, 0.0));
+        density += hull_density - long_hull_share * density;
     }
+    let long_hull_probability = hull_density / density.max(f64::MIN_POSITIVE);
     if older.observation_age_s > MAX_MANOEUVRE_GAP_S {
         let newer = if a.observation_age_s > b.observation_age_s { &b } else { &a };
         let altitude_factor = difference.altitude.map_or(1.0, |(square, variance)| {
@@ -83,6 +96,7 @@ pub fn compute_fit(a: &Measurement, b: &Measurement, crowding: usize) -> Fit {
         log_density,
         cost: libm::log(peak * scale) - log_density,
         kernel_density: peak * scale * kernel,
+        long_hull_probability,
     }
 }
 
@@ -96,6 +110,20 @@ pub fn compute_unseen_error(estimate: &Estimate) -> (Covariance, f64) {
         error.position_covariance
     };
     (covariance, error.velocity_variance)
+}
+
+/// Like `compute_unseen_error`, for a target that turns sharply.
+pub fn compute_sharp_turn_error(estimate: &Estimate) -> (Covariance, f64) {
+    let (covariance, variance) = compute_unseen_error(estimate);
+    let seconds = estimate.observation_age_s;
+    if seconds > MAX_MANOEUVRE_GAP_S {
+        return (covariance, variance);
+    }
+    // The target can at most reverse its course.
+    let speed_mps = split_vector(estimate.velocity_mps).0;
+    let change_mps = (SHARP_TURN_RATE_RAD_S * seconds).min(1.2) * speed_mps;
+    let change_m = 0.5 * change_mps * seconds;
+    (covariance.add_isotropic(change_m * change_m / 2.0), variance + change_mps * change_mps / 2.0)
 }
 
 /// Moves slant plots to the ground. The factor is the price of an altitude that was fitted for it.
@@ -118,7 +146,7 @@ fn bring_to_ground(a: &Measurement, b: &Measurement) -> (Estimate, Estimate, f64
 }
 
 /// Returns the prior density of the velocity of `estimate`, a bivariate Cauchy distribution.
-fn compute_velocity_prior(estimate: &Estimate) -> f64 {
+pub fn compute_velocity_prior(estimate: &Estimate) -> f64 {
     let scale = SPEED_SCALES_MPS[estimate.domain as usize].powi(2);
     let base = 1.0 + dot(estimate.velocity_mps, estimate.velocity_mps) / scale;
     1.0 / (TAU * scale * base * base.sqrt())
@@ -181,17 +209,17 @@ mod tests {
         model::{motion::predict_straight, slant::tests::create_plot},
     };
 
-    fn compute_cost(a: Estimate, b: Estimate, crowding: usize) -> f64 {
-        compute_fit(&a.into(), &b.into(), crowding).cost
+    fn compute_cost(a: Estimate, b: Estimate, long_hull_share: f64) -> f64 {
+        compute_fit(&a.into(), &b.into(), long_hull_share).cost
     }
 
     #[test]
-    fn a_hull_explains_a_distance_along_the_course_in_open_sea_only() {
+    fn a_hull_explains_a_distance_along_the_course_where_long_hulls_are_common() {
         let [ship, ahead, abeam] = [[0.0, 0.0], [280.0, 0.0], [0.0, 280.0]]
             .map(|position_m| create_estimate(position_m, [10.0, 0.0]));
-        assert!(compute_cost(ahead, ship, 0) < 8.0);
-        assert!(compute_cost(ahead, ship, 6) > 10.0);
-        assert!(compute_cost(abeam, ship, 0) > 14.0);
+        assert!(compute_cost(ahead, ship, 0.05) < 8.0);
+        assert!(compute_cost(ahead, ship, 1e-3) > 10.0);
+        assert!(compute_cost(abeam, ship, 0.05) > 14.0);
     }
 
     #[test]
@@ -201,7 +229,7 @@ mod tests {
             let (sin, cos) = libm::sincos(0.05 * seconds);
             let position_m = [sin, 1.0 - cos].map(|value| value * 200.0 / 0.05);
             let turned = create_estimate(position_m, [200.0 * cos, 200.0 * sin]);
-            compute_cost(turned, predict_straight(&start, seconds), 0)
+            compute_cost(turned, predict_straight(&start, seconds), 0.0)
         });
         assert!(short_gap < 16.0 && long_gap > 45.0, "{short_gap}, {long_gap}");
     }
@@ -212,7 +240,7 @@ mod tests {
         let [right, wrong] = [10e3, 5e3].map(|altitude_m| {
             let estimate =
                 Estimate { position_m: [0.0; 2], altitude_m: Some(altitude_m), ..plot.estimate };
-            compute_fit(&plot, &estimate.into(), 0).cost
+            compute_fit(&plot, &estimate.into(), 0.0).cost
         });
         assert!(right < 0.1 && wrong > 30.0, "{right}, {wrong}");
     }

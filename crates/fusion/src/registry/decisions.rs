@@ -1,22 +1,32 @@
-//! Applies the groups of the associator to the tracks, by the one identity rule: an ID stays with
-//! the sources that have been bound to it longest, and of two IDs in one group the older survives.
+//! Applies the groups of the associator to the tracks, and records the evidence for each source.
 
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use trackmesh_types::{Cycle, Source, TrackOrigin};
+use trackmesh_types::{Cycle, Domain, Source, TrackOrigin};
 
 use super::{
+    identity::assign_identities,
     problem::{Granularity, Origin, Problem},
     store::Store,
+    survey::Survey,
     track::{Handle, Input, MeasuredAltitude},
 };
-use crate::association::associator::{CONFIRMATION_MARGIN, Row};
+use crate::association::{
+    associator::{CONFIRMATION_MARGIN, Row},
+    choice::MAX_DOUBT_CYCLES,
+};
 
-/// A doubtful new source waits for more evidence until it has been held for this many cycles.
-pub const MAX_DOUBT_CYCLES: u64 = 2;
+/// A source that was confirmed with a smaller margin is tested again, after this many cycles and
+/// as many more as twice the age of its binding.
+const RETEST_MARGIN: f64 = 13.0;
+const RETEST_CYCLES: std::ops::Range<u64> = 20..80;
+const MAX_RETEST_BACKOFF_CYCLES: u64 = 600;
 
 /// Changes the bindings as `problem` has decided. Returns the tracks that have gained sources.
-pub fn apply_decisions(store: &mut Store, mut problem: Problem) -> Vec<Handle> {
+pub fn apply_decisions(
+    store: &mut Store,
+    survey: &mut Survey,
+    mut problem: Problem,
+) -> Vec<Handle> {
     let rows = std::mem::take(&mut problem.associator.rows);
     rows.iter().for_each(|row| postpone_doubtful_resumption(store, &mut problem, row));
     let owners = assign_identities(store, &problem);
@@ -45,7 +55,15 @@ pub fn apply_decisions(store: &mut Store, mut problem: Problem) -> Vec<Handle> {
     }
     for row in rows {
         let track = destinations[row.element];
-        record_evidence(store, &problem, row, track);
+        let is_ship =
+            problem.associator.elements[row.element].measurement.estimate.domain == Domain::Surface;
+        if let Some((probability, weight)) = row.get_hull_sample()
+            && is_ship
+            && row.margin >= CONFIRMATION_MARGIN
+        {
+            survey.hulls.count_source(probability, weight);
+        }
+        record_evidence(store, survey, &problem, row, track);
     }
     store.fuse_changed_tracks();
     let mut changed: Vec<Handle> = moves.iter().map(|change| change.destination).collect();
@@ -67,42 +85,6 @@ fn postpone_doubtful_resumption(store: &Store, problem: &mut Problem, row: &Row<
         let group = associator.add_group(None);
         associator.groups[group].elements.push(row.element);
     }
-}
-
-/// Returns for each group the tracks whose identity goes to it, the survivor first.
-fn assign_identities(store: &Store, problem: &Problem) -> Vec<SmallVec<[Handle; 2]>> {
-    let groups = &problem.associator.groups;
-    // For each track, the group with the largest sum of the ages of its bindings, and that sum.
-    let mut winners = FxHashMap::<Handle, (usize, u64)>::default();
-    for (index, group) in groups.iter().enumerate() {
-        let mut votes = SmallVec::<[(Handle, u64); 4]>::new();
-        for Origin { track, sources, .. } in group.elements.iter().map(|&e| &problem.origins[e]) {
-            let is_whole = sources.len() == store.tracks[*track].sources.len();
-            let vote = if is_whole { 1 } else { sum_binding_ages(store, sources) };
-            match votes.iter_mut().find(|(other, _)| other == track) {
-                Some((_, sum)) => *sum += vote,
-                None => votes.push((*track, vote)),
-            }
-        }
-        for (track, vote) in votes {
-            let winner = winners.entry(track).or_insert((index, vote));
-            *winner = if vote > winner.1 { (index, vote) } else { *winner };
-        }
-    }
-    let mut owners = vec![SmallVec::<[Handle; 2]>::new(); groups.len()];
-    winners.into_iter().for_each(|(track, (group, _))| owners[group].push(track));
-    for tracks in owners.iter_mut().filter(|tracks| tracks.len() > 1) {
-        tracks.sort_unstable_by_key(|&handle| {
-            let track = &store.tracks[handle];
-            (!track.is_published, track.id.is_none(), track.id, track.origin.is_none(), handle)
-        });
-    }
-    owners
-}
-
-fn sum_binding_ages(store: &Store, sources: &[Source]) -> u64 {
-    let bindings = sources.iter().filter_map(|&source| store.find_binding(source));
-    bindings.map(|binding| 1 + store.open_cycle.cycles_since(binding.bound_cycle)).sum()
 }
 
 /// The live sources of an element and their data, between two tracks.
@@ -151,7 +133,13 @@ fn attach_element(store: &mut Store, change: &Move) {
 }
 
 /// Confirms the source of `row` or keeps its evidence, and reopens the sources that block it.
-fn record_evidence(store: &mut Store, problem: &Problem, row: Row<Handle>, track: Handle) {
+fn record_evidence(
+    store: &mut Store,
+    survey: &mut Survey,
+    problem: &Problem,
+    row: Row<Handle>,
+    track: Handle,
+) {
     let (origin, associator) = (&problem.origins[row.element], &problem.associator);
     if problem.granularity == Granularity::Tracks {
         if track == origin.track {
@@ -163,12 +151,19 @@ fn record_evidence(store: &mut Store, problem: &Problem, row: Row<Handle>, track
     let state = &mut store.tracks[track];
     state.is_doubtful = is_doubtful && state.sources.len() == origin.sources.len();
     match origin.tentative {
-        Some(source) if is_doubtful => {
+        Some(source)
+            if row.lasting_margin < CONFIRMATION_MARGIN || store.keeps_sources_tentative =>
+        {
             if let Some(tentative) = store.find_tentative(source) {
-                (tentative.history, tentative.margin) = (row.history, row.margin as f32);
+                (tentative.history, tentative.margin) = (row.history, row.lasting_margin as f32);
             }
         }
-        Some(source) => store.confirm_source(source),
+        Some(source) => {
+            store.confirm_source(source);
+            if row.margin < RETEST_MARGIN {
+                schedule_retest(store, survey, source);
+            }
+        }
         None if track == origin.track => state.history = row.history,
         None => {}
     }
@@ -177,6 +172,18 @@ fn record_evidence(store: &mut Store, problem: &Problem, row: Row<Handle>, track
         let others = associator.groups[group].elements.iter().map(|&e| &problem.origins[e]);
         let blockers = others.flat_map(|other| &other.sources);
         let blockers = blockers.filter(|source| radars.contains(&source.radar));
-        blockers.chain(&origin.sources).for_each(|&source| store.reopen_source(source));
+        blockers.for_each(|&source| store.reopen_confirmed(source));
+        origin.sources.iter().for_each(|&source| store.reopen_source(source));
     }
+}
+
+/// A head cannot find every wrong binding, since a hull or a bias can explain the distance.
+fn schedule_retest(store: &Store, survey: &mut Survey, source: Source) {
+    let Some(binding) = store.find_binding(source) else { return };
+    // The track number spreads the retests after a cold start over many cycles.
+    let spread_cycles = u64::from(source.number) % (RETEST_CYCLES.end - RETEST_CYCLES.start);
+    let age_cycles = store.open_cycle.cycles_since(binding.bound_cycle);
+    let delay_cycles =
+        RETEST_CYCLES.start + spread_cycles + (2 * age_cycles).min(MAX_RETEST_BACKOFF_CYCLES);
+    survey.retests.insert((store.open_cycle + delay_cycles, source));
 }

@@ -7,6 +7,7 @@ mod alignment;
 mod alignment_state;
 mod decisions;
 mod exchange;
+mod identity;
 mod ingest;
 mod jumps;
 mod overdue;
@@ -104,6 +105,11 @@ impl Registry {
     /// Limits the tentative sources that the radars are asked to send with their own estimates.
     pub fn set_radio_rate(&mut self, rate_bit_s: f64) {
         self.max_tentative_count = (TENTATIVE_SOURCES_PER_BIT_S * rate_bit_s) as usize;
+    }
+
+    /// Confirms no source, for a caller that can send every source singly in every cycle.
+    pub fn keep_sources_tentative(&mut self) {
+        self.store.keeps_sources_tentative = true;
     }
 
     pub fn get_scope(&self) -> Scope {
@@ -273,7 +279,7 @@ impl Registry {
                 problem.associator.update_histories(cycle);
             }
             let split_suspects = std::mem::take(&mut problem.split_suspects);
-            let changed = decisions::apply_decisions(&mut self.store, problem);
+            let changed = decisions::apply_decisions(&mut self.store, &mut self.survey, problem);
             let states = &self.store.tracks.states;
             for handle in changed.into_iter().filter(|_| adds_history) {
                 if let Some(data) = states.get(handle).and_then(|track| track.data) {

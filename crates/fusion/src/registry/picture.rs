@@ -7,12 +7,12 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_types::{Cycle, Domain, EndReason, NodeId, Picture, Scope, Source, Track, TrackId};
 
 use super::{
-    decisions::MAX_DOUBT_CYCLES,
     radar::RadarState,
     store::Store,
     track::{EndedSource, GeodeticState, Handle, TrackState},
 };
 use crate::{
+    association::choice::MAX_DOUBT_CYCLES,
     estimate::CovarianceExt,
     model::{
         motion::{compute_manoeuvre_error, compute_manoeuvre_probability},

@@ -1,5 +1,6 @@
 //! Turns some tracks and their neighbours into a problem for the associator.
 
+use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 use smallvec::{SmallVec, smallvec};
 use trackmesh_types::{Cycle, Source};
@@ -11,8 +12,16 @@ use super::{
     track::{Handle, Input, TrackData, TrackState},
 };
 use crate::{
-    association::{associator::Associator, element::Element, evidence::History, gater::Gate},
-    model::fuse::{Measurements, fuse_measurements},
+    association::{
+        associator::{Associator, MAX_CANDIDATE_COUNT, MIN_TASK_SIZE},
+        element::{Element, compute_radar_mask},
+        group::{Lineage, MAX_BREAK_CYCLES},
+        history::History,
+    },
+    model::{
+        fuse::{Measurements, REASSOCIATION_GATE, fuse_measurements},
+        score::compute_rough_distance,
+    },
 };
 
 /// A history that has had no cycle for this long says little about the present neighbours.
@@ -56,7 +65,7 @@ impl Problem {
         granularity: Granularity,
     ) -> Self {
         let mut problem = Self {
-            associator: Associator::default(),
+            associator: Associator::new(cycle, survey.hulls.get_long_hull_share()),
             origins: Vec::new(),
             cycle,
             granularity,
@@ -66,24 +75,43 @@ impl Problem {
         for &(handle, is_suspect) in selected {
             problem.add_selected_track(store, survey, handle, is_suspect);
         }
-        let mut neighbours = Vec::new();
-        for row in &problem.associator.rows {
-            let gate = Gate::new(&problem.associator.elements[row.element].measurement, 0.0);
-            for gate in gate.list_domains(survey.has_uncertain_domain) {
-                let add_track = |handle| neighbours.extend(loaded.insert(handle).then_some(handle));
-                survey.gater.visit_candidates(&gate, add_track);
-            }
-        }
+        let mut neighbours = problem.list_neighbours(store, survey);
+        neighbours.retain(|&handle| loaded.insert(handle));
         for handle in neighbours {
             let track = store.tracks.states.get(handle).filter(|track| !track.sources.is_empty());
             if let Some((track, data)) = track.and_then(|track| Some((track, track.data?))) {
-                let group = problem.associator.add_group(Some((handle, track.fresh_since)));
+                let group = problem.add_group(handle, track);
                 let origin =
                     Origin { track: handle, sources: track.sources[..].into(), tentative: None };
                 problem.add_element(store, survey, origin, data, Some(group), None);
             }
         }
         problem
+    }
+
+    /// Returns the tracks nearest to each row, with repetitions.
+    fn list_neighbours(&self, store: &Store, survey: &Survey) -> Vec<Handle> {
+        let Associator { rows, elements, .. } = &self.associator;
+        let predict = |handle| Some(store.tracks.states.get(handle)?.data?.predict_to(self.cycle));
+        let mut queries: Vec<usize> = rows.iter().map(|row| row.element).collect();
+        // The elements of one track that agree have the same neighbours.
+        queries.dedup_by(|&mut a, &mut b| {
+            self.origins[a].track == self.origins[b].track
+                && compute_rough_distance(&elements[a].measurement, &elements[b].measurement)
+                    < REASSOCIATION_GATE
+        });
+        let queries = queries.par_iter().with_min_len(MIN_TASK_SIZE);
+        queries
+            .flat_map_iter(|&element| {
+                let measurement = &elements[element].measurement;
+                survey.gater.list_nearest(
+                    measurement,
+                    survey.has_uncertain_domain,
+                    MAX_CANDIDATE_COUNT,
+                    predict,
+                )
+            })
+            .collect()
     }
 
     fn add_selected_track(
@@ -98,7 +126,7 @@ impl Problem {
         let track = &store.tracks[handle];
         // A new source has no group until its radar's turn, which keeps the first round small.
         let has_group = !parts.is_empty() && (parts.len() > 1 || track.id.is_some() || !is_suspect);
-        let group = has_group.then(|| self.associator.add_group(Some((handle, track.fresh_since))));
+        let group = has_group.then(|| self.add_group(handle, track));
         for (origin, data) in parts {
             let history = match origin.tentative {
                 Some(source) => store.find_tentative(source).map(|state| &mut state.history),
@@ -112,6 +140,12 @@ impl Problem {
             }
             self.add_element(store, survey, origin, data, group, history);
         }
+    }
+
+    fn add_group(&mut self, key: Handle, track: &TrackState) -> usize {
+        let vacancies = track.vacancies.iter().copied();
+        let vacancies = vacancies.filter(|v| v.end_cycle + MAX_BREAK_CYCLES > self.cycle).collect();
+        self.associator.add_group(Some(Lineage { key, fresh_since: track.fresh_since, vacancies }))
     }
 
     /// The element is movable if it has a `history`.
@@ -128,7 +162,10 @@ impl Problem {
         let measurement = data.predict_to(self.cycle);
         let tentative = origin.tentative.and_then(|source| store.find_binding(source));
         let first_cycle = tentative.map_or(Cycle(0), Binding::get_earliest_cycle);
-        let bindings = sources.iter().filter_map(|&source| store.find_binding(source));
+        // The sources of an old track began too long ago to be the restart of another.
+        let is_old = sources.len() > 1 && track.fresh_since + 2 * MAX_BREAK_CYCLES < self.cycle;
+        let bindings =
+            sources.iter().take_while(|_| !is_old).filter_map(|&s| store.find_binding(s));
         let lacks_air = |source: &Source| {
             let sensor = store.radars.get(&source.radar).and_then(|radar| radar.sensor);
             sensor.is_some_and(|sensor| !sensor.domains.air)
@@ -137,11 +174,22 @@ impl Problem {
             !track.has_ended
                 || store.radars.get(&source.radar).is_some_and(|r| r.boot == source.boot)
         };
+        let oldest_cycle = bindings.map(Binding::get_earliest_cycle).min();
+        let radar = store.radars.get(&sources[0].radar);
+        let clutter = radar.filter(|_| sources.len() == 1).map(|radar| {
+            let first_cycles =
+                [oldest_cycle.unwrap_or(track.fresh_since), track.get_earliest_cycle()];
+            survey.compute_clutter_prior(radar, &measurement.estimate, first_cycles, self.cycle)
+        });
+        let radars: SmallVec<_> =
+            sources.iter().filter(is_of_current_boot).map(|source| source.radar).collect();
         let element = Element {
+            clutter: clutter.unwrap_or_default(),
             measurement,
-            radars: sources.iter().filter(is_of_current_boot).map(|source| source.radar).collect(),
+            radar_mask: compute_radar_mask(&radars),
+            radars,
             support: survey.sum_support(sources, measurement.estimate.domain),
-            first_cycle: bindings.map(Binding::get_earliest_cycle).min().unwrap_or(Cycle(0)),
+            first_cycle: oldest_cycle.unwrap_or(Cycle(0)),
             absent_since: if first_cycle > track.absent_since {
                 Cycle(0)
             } else {
@@ -153,11 +201,8 @@ impl Problem {
             has_ended: track.has_ended,
             is_domain_uncertain: survey.has_uncertain_domain && sources.iter().all(lacks_air),
         };
-        let radar = store.radars.get(&sources[0].radar);
-        let evidence =
-            history.zip(radar.filter(|_| !element.radars.is_empty())).map(|(history, radar)| {
-                (survey.compute_prior(radar, &measurement.estimate, sources.len()), history)
-            });
+        let evidence = (history.zip(radar))
+            .map(|(history, radar)| (survey.compute_prior(radar, &measurement.estimate), history));
         self.associator.add_element(element, group, evidence);
         self.origins.push(origin);
     }

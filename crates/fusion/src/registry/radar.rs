@@ -7,7 +7,7 @@ use trackmesh_types::{
 
 use super::{alignment_state::AlignmentState, track::Handle};
 use crate::{
-    association::evidence::History,
+    association::history::History,
     sensor::DetectionModel,
     sync::{SensorState, SyncRequest},
 };

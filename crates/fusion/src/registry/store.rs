@@ -8,7 +8,10 @@ use super::{
     track::{EndedSource, Handle, Input},
     tracks::TrackManager,
 };
-use crate::association::evidence::History;
+use crate::association::{
+    group::{MAX_BREAK_CYCLES, Vacancy},
+    history::History,
+};
 
 /// An end that is reported later than this has left no time for a restart to be associated, so the
 /// time to resume its track counts from the report.
@@ -25,6 +28,8 @@ pub struct Store {
     pub plane: Option<LocalPlane>,
     pub tracks: TrackManager,
     pub radars: FxHashMap<NodeId, RadarState>,
+    /// No source is ever confirmed, so each keeps its evidence.
+    pub keeps_sources_tentative: bool,
     /// The tracks whose inputs have changed since they were fused.
     changed_tracks: Vec<Handle>,
 }
@@ -37,6 +42,7 @@ impl Store {
             plane: None,
             tracks: TrackManager::new(scope, next_id),
             radars: FxHashMap::default(),
+            keeps_sources_tentative: false,
             changed_tracks: Vec::new(),
         }
     }
@@ -61,18 +67,14 @@ impl Store {
         }
     }
 
-    /// Like `reopen_source`, for a source that has fitted `track` until now.
-    fn reopen_misfit(&mut self, source: Source, track: Handle) {
-        let cycle = self.open_cycle;
-        if self
-            .find_binding(source)
-            .is_some_and(|binding| binding.bound_cycle + MIN_SETTLED_CYCLES < cycle)
-        {
-            let history = History::create_confirmed(track);
-            let tentative = self.get_radar_mut(source).tentative.entry(source.number);
-            tentative.or_insert(Tentative { history, ..Tentative::default() });
-        }
-        self.reopen_source(source);
+    /// Like `reopen_source`, for a source that has fitted its track until now.
+    pub fn reopen_confirmed(&mut self, source: Source) {
+        let Some(&Binding { track, bound_cycle, .. }) = self.find_binding(source) else { return };
+        let is_settled = bound_cycle + MIN_SETTLED_CYCLES < self.open_cycle;
+        let history =
+            if is_settled { History::create_confirmed(track) } else { History::default() };
+        let tentative = self.get_radar_mut(source).tentative.entry(source.number);
+        tentative.or_insert(Tentative { history, ..Tentative::default() });
     }
 
     pub fn confirm_source(&mut self, source: Source) {
@@ -140,6 +142,9 @@ impl Store {
 
     fn add_end(&mut self, ended: EndedSource, cycle: Cycle) {
         let EndedSource { source, end_cycle, .. } = ended;
+        // The root learns of a reboot only after it, so no source of the new boot has overlapped.
+        let binding = self.find_binding(source).filter(|_| ended.is_reusable);
+        let first_cycle = binding.map_or(end_cycle, Binding::get_earliest_cycle);
         let Some(handle) = self.remove_binding(source) else { return };
         tracing::trace!(%cycle, scope = %self.scope, ?source, ?handle, %end_cycle, "ending");
         let track = &mut self.tracks[handle];
@@ -150,6 +155,9 @@ impl Store {
         }
         track.end_cycle = track.end_cycle.max(if is_late { cycle } else { end_cycle.min(cycle) });
         track.end_source(ended);
+        let radar = source.radar;
+        track.vacancies.retain(|v| v.radar != radar && v.end_cycle + MAX_BREAK_CYCLES > cycle);
+        track.vacancies.push(Vacancy { radar, first_cycle, end_cycle });
         if track.has_ended {
             self.tracks.set_awaited(handle, false);
         } else if is_late {
@@ -225,7 +233,7 @@ impl Store {
         while let Some(handle) = self.changed_tracks.pop() {
             let track = self.tracks.states.get_mut(handle).filter(|track| track.geodetic.is_none());
             for source in track.map(|track| track.fuse_inputs(&plane)).unwrap_or_default() {
-                self.reopen_misfit(source, handle);
+                self.reopen_confirmed(source);
             }
         }
     }

@@ -1,7 +1,7 @@
 //! One pass over all tracks after a picture. It indexes them, learns what each radar detects, and
 //! finds the tracks that may be duplicates.
 
-use std::f64::consts::PI;
+use std::{collections::BTreeSet, f64::consts::PI};
 
 use rustc_hash::FxHashMap;
 use trackmesh_types::{Cycle, Domain, Estimate, NodeId, Source};
@@ -9,10 +9,12 @@ use trackmesh_types::{Cycle, Domain, Estimate, NodeId, Source};
 use super::{radar::RadarState, store::Store, track::Handle};
 use crate::{
     association::{
+        element::ClutterPrior,
         evidence::Prior,
         gater::{Gate, Gater},
     },
     model::score::MAX_MANOEUVRE_GAP_S,
+    scene::{ClutterModel, HullModel},
     sensor::{Coverage, CoverageMap},
 };
 
@@ -21,6 +23,10 @@ const YOUNG_CYCLES: u64 = 6;
 /// So it is while the radars that cover it and lack it weigh this share of those that hold it. The
 /// smaller of two duplicates has a share of at least 1.
 const SUSPECT_MISS_SHARE: f64 = 0.5;
+/// A false merge hides a target, and is this many nats worse than a duplicate.
+const FALSE_MERGE_COST: f64 = 1.0;
+/// Per m². Clutter comes in bursts and patches, so a radar that has shown none may have this much.
+const MIN_CLUTTER_DENSITY: f64 = 1e-9;
 /// Assumed for a radar that has not reported its sensor yet.
 const DEFAULT_RANGE_M: f64 = 12e3;
 
@@ -35,6 +41,11 @@ pub struct Survey {
     pub has_uncertain_domain: bool,
     pub coverage: CoverageMap,
     weights: FxHashMap<NodeId, [f64; 2]>,
+    /// By domain.
+    clutter: [ClutterModel; 2],
+    pub hulls: HullModel,
+    /// The confirmed sources that become tentative again, each with the cycle in which it does.
+    pub retests: BTreeSet<(Cycle, Source)>,
 }
 
 impl Survey {
@@ -61,6 +72,11 @@ impl Survey {
         self.cycle = Some(cycle);
         self.gater.clear();
         self.suspects.clear();
+        while let Some(&(_, source)) = self.retests.first().filter(|(due, _)| *due <= cycle) {
+            self.retests.pop_first();
+            store.reopen_source(source);
+        }
+        self.clutter.iter_mut().for_each(ClutterModel::begin_cycle);
         for radar in store.radars.values_mut() {
             radar.detection.iter_mut().for_each(|model| model.begin_cycle());
             radar.stale_numbers.clear();
@@ -81,7 +97,8 @@ impl Survey {
             let is_suspect = if track.is_coasting(cycle) {
                 !track.has_ended && measurement.estimate.observation_age_s <= MAX_MANOEUVRE_GAP_S
             } else {
-                self.count_detections(&mut store.radars, sources, &measurement.estimate)
+                let age_cycles = cycle.cycles_since(track.get_earliest_cycle());
+                self.count_detections(&mut store.radars, sources, &measurement.estimate, age_cycles)
                     || track.fresh_since + YOUNG_CYCLES >= cycle
             };
             self.suspects.extend(is_suspect.then_some(handle));
@@ -94,37 +111,50 @@ impl Survey {
         weights.map(|weights| weights[domain as usize]).sum()
     }
 
-    /// Returns the prior of an element with `source_count` sources, one of which is of `radar`.
-    pub fn compute_prior(
+    /// Returns the prior of a source of `radar` that began in the first of `first_cycles`. Its track
+    /// began in the second.
+    pub fn compute_clutter_prior(
         &self,
         radar: &RadarState,
         estimate: &Estimate,
-        source_count: usize,
-    ) -> Prior {
-        let model = &radar.detection[estimate.domain as usize];
-        let range_m =
-            radar.sensor.map_or(DEFAULT_RANGE_M, |sensor| f64::from(sensor.range_m).max(1e3));
-        let track_count = f64::from(model.track_count).max(radar.count_unbound() as f64 / 2.0);
-        let target_density = (track_count + 1.0) / (PI * range_m * range_m);
-        let miss_probability = model.get_miss_probability();
+        first_cycles: [Cycle; 2],
+        cycle: Cycle,
+    ) -> ClutterPrior {
+        let [source_age, track_age] = first_cycles.map(|first| cycle.cycles_since(first));
+        let (domain, model) = (estimate.domain as usize, &self.clutter[estimate.domain as usize]);
+        let learned_density = compute_target_density(radar, estimate.domain)
+            * radar.detection[domain].get_clutter_share();
+        let density = (learned_density + MIN_CLUTTER_DENSITY)
+            * model.compute_velocity_ratio(estimate)
+            * libm::exp(FALSE_MERGE_COST);
+        ClutterPrior {
+            density: density * model.compute_survival_share(source_age),
+            track_density: density * model.compute_age_ratio(track_age),
+            first_cycle: first_cycles[0],
+        }
+    }
+
+    /// Returns the prior of an element that has a source of `radar`.
+    pub fn compute_prior(&self, radar: &RadarState, estimate: &Estimate) -> Prior {
+        let miss_probability = radar.detection[estimate.domain as usize].get_miss_probability();
         Prior {
-            target_density,
-            clutter_density: target_density * model.get_clutter_share().powi(source_count as i32),
+            target_density: compute_target_density(radar, estimate.domain),
             detection_odds: libm::log(
                 (1.0 - miss_probability).max(0.5) / miss_probability.min(0.5),
             ),
             radar_position_m: radar.position_m.unwrap_or(estimate.position_m),
-            range_m,
+            range_m: get_range_m(radar),
             expected_support: self.coverage.sum_weights(estimate.position_m, estimate.domain),
         }
     }
 
     /// Counts a track in the models of the radars that cover it. Returns whether it is a suspect.
     fn count_detections(
-        &self,
+        &mut self,
         radars: &mut FxHashMap<NodeId, RadarState>,
         sources: &[Source],
         estimate: &Estimate,
+        age_cycles: u64,
     ) -> bool {
         let domain = estimate.domain as usize;
         let (mut support, mut missing_support, mut missing_count) = (0.0, 0.0, 0);
@@ -158,8 +188,21 @@ impl Survey {
             radar.alignment.agreement.disputed_count += usize::from(missing_count > 0);
             if missing_count >= 2 {
                 radar.detection[domain].count_covered_track(true);
+                self.clutter[domain].count_clutter(age_cycles, estimate);
             }
+        } else if sources.len() >= 3 || missing_count == 0 {
+            self.clutter[domain].count_target(age_cycles);
         }
         sources.len() == 1 || missing_support >= SUSPECT_MISS_SHARE * support
     }
+}
+
+fn get_range_m(radar: &RadarState) -> f64 {
+    radar.sensor.map_or(DEFAULT_RANGE_M, |sensor| f64::from(sensor.range_m).max(1e3))
+}
+
+/// Returns the targets per m² in the coverage of `radar`.
+fn compute_target_density(radar: &RadarState, domain: Domain) -> f64 {
+    let track_count = f64::from(radar.detection[domain as usize].track_count);
+    (track_count.max(radar.count_unbound() as f64 / 2.0) + 1.0) / (PI * get_range_m(radar).powi(2))
 }

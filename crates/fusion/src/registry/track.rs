@@ -8,7 +8,7 @@ use trackmesh_types::{
 };
 
 use crate::{
-    association::evidence::History,
+    association::{group::Vacancy, history::History},
     estimate::Measurement,
     model::{
         fuse::{Measurements, REASSOCIATION_GATE, fuse_consistent, project_plot},
@@ -127,6 +127,8 @@ pub struct TrackState {
     pub fresh_since: Cycle,
     /// The cycle of its last data before that.
     pub absent_since: Cycle,
+    /// The last source of some radars that has ended.
+    pub vacancies: SmallVec<[Vacancy; 1]>,
     /// The evidence that its confirmed sources belong to other tracks.
     pub history: History<Handle>,
     /// The open cycle waits for its data.
@@ -142,6 +144,11 @@ impl TrackState {
 
     pub fn find_live_source(&self, radar: NodeId) -> Option<Source> {
         self.get_live_sources().iter().find(|source| source.radar == radar).copied()
+    }
+
+    /// Returns the earliest cycle in which it can have had its first data.
+    pub fn get_earliest_cycle(&self) -> Cycle {
+        if self.absent_since == Cycle(0) { self.fresh_since } else { Cycle(0) }
     }
 
     pub fn is_coasting(&self, cycle: Cycle) -> bool {

@@ -31,7 +31,7 @@ impl Target {
         self.velocity_mps = [x * cos + y * sin, y * cos - x * sin];
     }
 
-    fn predict_position(&self, seconds: f64) -> [f64; 2] {
+    pub fn predict_position(&self, seconds: f64) -> [f64; 2] {
         [0, 1].map(|axis| self.position_m[axis] + seconds * self.velocity_mps[axis])
     }
 }

@@ -28,6 +28,7 @@ pub fn simulate_central(
     let (mut world, mut network) = (World::new(scenario), Network::new(scenario));
     let mut recorder = Recorder::create(scenario, run_directory)?;
     let mut registry = Registry::new(Scope::Global, None, STALE_LIMIT_CYCLES);
+    registry.keep_sources_tentative();
     let mut radars = BTreeMap::<NodeId, CentralRadar>::new();
     let mut boots = BTreeMap::new();
     let nodes = scenario.list_nodes().into_iter().filter(|node| node.role == Role::Radar);

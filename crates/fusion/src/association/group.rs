@@ -1,0 +1,150 @@
+//! The elements that form one target, and what the score needs of them.
+
+use smallvec::SmallVec;
+use trackmesh_types::{Cycle, Domain, NodeId};
+
+use super::element::{ClutterPrior, Compatibility, Element};
+use crate::{
+    estimate::Measurement,
+    model::fuse::{Measurements, fuse_measurements},
+};
+
+/// A radar is expected to restart a broken track within this many cycles.
+pub const MAX_BREAK_CYCLES: u64 = 10;
+/// A source that began at most this long before another may be clutter in a break of that one.
+pub const MIN_SENIORITY_CYCLES: u64 = 3;
+/// The evidence against a source that began while its radar had an older one of the target. An
+/// overlap of one cycle is free, since a tracker may list both numbers when it renumbers a track.
+const OVERLAP_COST: f64 = 25.0;
+/// The log odds that a radar begins to detect a target that it has missed, in place of its
+/// detection odds.
+const ACQUISITION_ODDS: f64 = 0.0;
+
+/// A source of a track that has ended lately.
+#[derive(Clone, Copy, Debug)]
+pub struct Vacancy {
+    pub radar: NodeId,
+    pub first_cycle: Cycle,
+    pub end_cycle: Cycle,
+}
+
+/// The track that a group was at the start. `K` names it.
+pub struct Lineage<K> {
+    pub key: K,
+    /// Since when it has had data without a gap.
+    pub fresh_since: Cycle,
+    pub vacancies: SmallVec<[Vacancy; 1]>,
+}
+
+impl<K> Lineage<K> {
+    /// Returns the log odds that the radar of `element` has held this track since `element` began,
+    /// if its odds of holding any target are `detection_odds`.
+    pub fn compute_holding_odds(
+        &self,
+        element: &Element,
+        cycle: Cycle,
+        detection_odds: f64,
+    ) -> f64 {
+        let [radar] = element.radars[..] else { return detection_odds };
+        let first_cycle = element.first_cycle;
+        match self.vacancies.iter().find(|vacancy| vacancy.radar == radar) {
+            Some(vacancy)
+                if first_cycle + 1 < vacancy.end_cycle
+                    && first_cycle > vacancy.first_cycle + MIN_SENIORITY_CYCLES =>
+            {
+                detection_odds - OVERLAP_COST
+            }
+            None if first_cycle > self.fresh_since + MIN_SENIORITY_CYCLES
+                && first_cycle + MAX_BREAK_CYCLES > cycle =>
+            {
+                detection_odds.min(ACQUISITION_ODDS)
+            }
+            _ => detection_odds,
+        }
+    }
+}
+
+pub struct Group<K> {
+    pub track: Option<Lineage<K>>,
+    pub elements: SmallVec<[usize; 4]>,
+    /// `None` without elements.
+    pub(super) summary: Option<Summary>,
+}
+
+/// The elements of a group that have current data, or else the newest prediction.
+#[derive(Clone, Copy)]
+pub struct Summary {
+    pub fused: Measurement,
+    pub is_coasting: bool,
+    pub support: f64,
+    pub source_count: usize,
+    /// Without a density unless it is one source.
+    pub clutter: ClutterPrior,
+    has_coasting_member: bool,
+    radar_mask: u128,
+}
+
+impl Summary {
+    pub fn compute<'a>(members: impl Iterator<Item = &'a Element> + Clone) -> Option<Self> {
+        let current = members.clone().filter(|element| !element.is_coasting);
+        let first =
+            current.clone().next().or_else(|| members.clone().max_by_key(|e| e.data_cycle))?;
+        let mut summary = Self {
+            fused: first.measurement,
+            is_coasting: first.is_coasting,
+            support: first.support,
+            source_count: first.radars.len(),
+            clutter: first.clutter,
+            has_coasting_member: members.clone().any(|element| element.is_coasting),
+            radar_mask: members.fold(0, |mask, element| mask | element.radar_mask),
+        };
+        if current.clone().nth(1).is_some() {
+            // The score allows for a hull, so the fusion need not search for its centre.
+            let to_measurement = |&Element { measurement, .. }| match measurement.estimate.domain {
+                Domain::Surface => measurement.estimate.into(),
+                Domain::Air => measurement,
+            };
+            let measurements: Measurements = current.clone().map(to_measurement).collect();
+            summary.fused = fuse_measurements(&measurements).fused;
+            summary.support = current.clone().map(|element| element.support).sum();
+            summary.source_count = current.map(|element| element.radars.len()).sum();
+            summary.clutter = ClutterPrior::default();
+        }
+        Some(summary)
+    }
+
+    /// Returns the least compatibility of `element` with one of the `members` of this group.
+    pub fn find_compatibility<'a>(
+        &self,
+        element: &Element,
+        mut members: impl Iterator<Item = &'a Element>,
+    ) -> Compatibility {
+        if element.is_coasting || self.has_coasting_member {
+            let compatibilities = members.map(|other| element.find_compatibility(other));
+            compatibilities.max().unwrap_or(Compatibility::Compatible)
+        } else if element.radar_mask & self.radar_mask != 0
+            && members.any(|other| element.shares_radar(other))
+        {
+            Compatibility::SameRadar
+        } else {
+            Compatibility::Compatible
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::association::element::tests::create_element;
+
+    #[test]
+    fn a_restart_is_likelier_than_an_acquisition_and_an_overlap_is_unlikely() {
+        let vacancy = Vacancy { radar: NodeId(1), first_cycle: Cycle(1), end_cycle: Cycle(97) };
+        let track = Lineage { key: (), fresh_since: Cycle(1), vacancies: [vacancy].into() };
+        let [restart, acquisition, overlap] = [(1, 99), (2, 99), (1, 95)].map(|(radar, cycle)| {
+            let element = Element { first_cycle: Cycle(cycle), ..create_element(radar, 0.0) };
+            track.compute_holding_odds(&element, Cycle(100), 4.0)
+        });
+        assert!(restart == 4.0 && acquisition < restart && overlap < acquisition - 5.0);
+    }
+}

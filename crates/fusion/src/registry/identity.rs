@@ -1,0 +1,66 @@
+//! The one identity rule: an ID stays with the sources that have been held and bound to it longest,
+//! and of two IDs in one group the older survives.
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use trackmesh_types::Source;
+
+use super::{
+    problem::{Origin, Problem},
+    store::Store,
+    track::Handle,
+};
+use crate::association::assignment::{Candidate, solve_assignment};
+
+/// Returns for each group the tracks whose identity goes to it, the survivor first.
+pub fn assign_identities(store: &Store, problem: &Problem) -> Vec<SmallVec<[Handle; 2]>> {
+    let groups = &problem.associator.groups;
+    let mut owners = vec![SmallVec::<[Handle; 2]>::new(); groups.len()];
+    // The tracks that have a choice or a rival, each with the group that holds most of its votes.
+    let mut contenders = Vec::<(Handle, usize, f64)>::new();
+    let (mut rows, mut candidates) = (FxHashMap::<Handle, usize>::default(), Vec::new());
+    for (group, members) in groups.iter().enumerate() {
+        let mut votes = SmallVec::<[(Handle, f64); 4]>::new();
+        for Origin { track, sources, .. } in members.elements.iter().map(|&e| &problem.origins[e]) {
+            let state = &store.tracks[*track];
+            if sources.len() == state.sources.len()
+                && (members.elements.len() == 1 || state.id.is_none())
+            {
+                owners[group].push(*track);
+                continue;
+            }
+            match votes.iter_mut().find(|(other, _)| other == track) {
+                Some((_, sum)) => *sum += count_votes(store, sources),
+                None => votes.push((*track, count_votes(store, sources))),
+            }
+        }
+        for (track, gain) in votes {
+            let row = *rows.entry(track).or_insert(contenders.len());
+            contenders.extend((row == contenders.len()).then_some((track, group, gain)));
+            if gain > contenders[row].2 {
+                contenders[row] = (track, group, gain);
+            }
+            let candidate = Candidate { row: row as u32, column: group as u32, gain };
+            candidates.extend(store.tracks[track].id.is_some().then_some(candidate));
+        }
+    }
+    // An exchange of sources among tracks ends no ID if each can keep a group of its own.
+    let columns = solve_assignment(contenders.len(), groups.len(), &candidates);
+    for (&(track, best_group, _), column) in contenders.iter().zip(columns) {
+        owners[column.map_or(best_group, |column| column as usize)].push(track);
+    }
+    for tracks in owners.iter_mut().filter(|tracks| tracks.len() > 1) {
+        tracks.sort_by_cached_key(|&handle| {
+            let track = &store.tracks[handle];
+            (!track.is_published, track.id.is_none(), track.id, track.origin.is_none(), handle)
+        });
+    }
+    owners
+}
+
+/// Each source votes with the square root of its age plus that of its binding.
+fn count_votes(store: &Store, sources: &[Source]) -> f64 {
+    let bindings = sources.iter().filter_map(|&source| store.find_binding(source));
+    let count_cycles = |cycle| store.open_cycle.cycles_since(cycle) as f64;
+    bindings.map(|b| (1.0 + count_cycles(b.first_cycle) + count_cycles(b.bound_cycle)).sqrt()).sum()
+}

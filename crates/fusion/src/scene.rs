@@ -1,0 +1,140 @@
+//! The learned model of what all radars of a sector share: how clutter differs from targets in age
+//! and speed, and how common long hulls are.
+
+use std::f64::consts::TAU;
+
+use trackmesh_types::Estimate;
+
+use crate::{
+    estimate::split_vector,
+    model::{hull::LONG_HULL_SHARE, score::compute_velocity_prior},
+};
+
+/// Bin `i` holds the ages from `2^i - 1` cycles, and the last one all higher ages.
+const AGE_BIN_COUNT: usize = 7;
+/// The prior of the ages of clutter, in tracks. Clutter is rare, so its counts decay slowly.
+const PRIOR_CLUTTER_COUNTS: [f64; AGE_BIN_COUNT] = [1.5, 3.0, 3.0, 1.5, 0.7, 0.2, 0.1];
+const CLUTTER_DECAY_FACTOR: f64 = 0.98;
+/// Ages without a target count this many, since one may appear at any time.
+const PRIOR_TARGET_COUNT: f64 = 0.3;
+const PRIOR_CLUTTER_SPEED_MPS: f64 = 6.0;
+/// The share of clutter that may move as targets do, whatever has been learned.
+const MOVING_CLUTTER_SHARE: f64 = 0.05;
+/// How many confirmed sources `LONG_HULL_SHARE` weighs, and how many the learned share covers.
+const PRIOR_HULL_COUNT: f64 = 4.0;
+const MAX_HULL_COUNT: f64 = 2000.0;
+
+/// The ages and speeds of the tracks of one domain, where enough radars tell clutter from targets.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ClutterModel {
+    clutter_counts: [f64; AGE_BIN_COUNT],
+    clutter_speed_sum_mps: f64,
+    /// Of the last cycle only, since all targets are young after a start.
+    target_counts: [f64; AGE_BIN_COUNT],
+}
+
+impl ClutterModel {
+    pub fn begin_cycle(&mut self) {
+        self.clutter_counts.iter_mut().for_each(|count| *count *= CLUTTER_DECAY_FACTOR);
+        self.clutter_speed_sum_mps *= CLUTTER_DECAY_FACTOR;
+        self.target_counts = Default::default();
+    }
+
+    pub fn count_target(&mut self, age_cycles: u64) {
+        self.target_counts[find_age_bin(age_cycles)] += 1.0;
+    }
+
+    pub fn count_clutter(&mut self, age_cycles: u64, estimate: &Estimate) {
+        self.clutter_counts[find_age_bin(age_cycles)] += 1.0;
+        self.clutter_speed_sum_mps += split_vector(estimate.velocity_mps).0;
+    }
+
+    /// Returns how much more common an age is among clutter than among targets. Younger targets
+    /// count too, since a restart of all radars makes no older track clutter.
+    pub fn compute_age_ratio(&self, age_cycles: u64) -> f64 {
+        let bin = find_age_bin(age_cycles);
+        let target_count = self.target_counts.iter().sum::<f64>() + PRIOR_TARGET_COUNT;
+        (self.clutter_counts[bin] + PRIOR_CLUTTER_COUNTS[bin]) / self.sum_clutter_counts()
+            * target_count
+            / (self.target_counts[..=bin].iter().sum::<f64>() + PRIOR_TARGET_COUNT)
+    }
+
+    /// Returns the share of clutter that reaches the bin of `age_cycles`.
+    pub fn compute_survival_share(&self, age_cycles: u64) -> f64 {
+        let bins = find_age_bin(age_cycles)..AGE_BIN_COUNT;
+        let counts = bins.map(|bin| self.clutter_counts[bin] + PRIOR_CLUTTER_COUNTS[bin]);
+        counts.sum::<f64>() / self.sum_clutter_counts()
+    }
+
+    /// Returns how much more common the velocity of `estimate` is among clutter than among targets.
+    /// The density of the velocities of clutter falls exponentially with the speed.
+    pub fn compute_velocity_ratio(&self, estimate: &Estimate) -> f64 {
+        let prior_sum_mps = PRIOR_CLUTTER_SPEED_MPS * PRIOR_CLUTTER_COUNTS.iter().sum::<f64>();
+        let scale_mps =
+            (self.clutter_speed_sum_mps + prior_sum_mps) / self.sum_clutter_counts() / 2.0;
+        let density = libm::exp(-split_vector(estimate.velocity_mps).0 / scale_mps)
+            / (TAU * scale_mps * scale_mps);
+        MOVING_CLUTTER_SHARE
+            + (1.0 - MOVING_CLUTTER_SHARE) * density / compute_velocity_prior(estimate)
+    }
+
+    fn sum_clutter_counts(&self) -> f64 {
+        self.clutter_counts.iter().chain(&PRIOR_CLUTTER_COUNTS).sum()
+    }
+}
+
+fn find_age_bin(age_cycles: u64) -> usize {
+    (age_cycles.saturating_add(1).ilog2() as usize).min(AGE_BIN_COUNT - 1)
+}
+
+/// Estimates the share of long hulls by online expectation maximization.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct HullModel {
+    source_count: f64,
+    long_hull_count: f64,
+}
+
+impl HullModel {
+    /// Counts a source that was confirmed to a ship. `probability` is that of a long hull, and
+    /// `weight` the factor by which a crowd had lowered its prior.
+    pub fn count_source(&mut self, probability: f64, weight: f64) {
+        let decay_factor = 1.0 - weight / MAX_HULL_COUNT;
+        self.source_count = decay_factor * self.source_count + weight;
+        self.long_hull_count = decay_factor * self.long_hull_count + probability;
+    }
+
+    pub fn get_long_hull_share(&self) -> f64 {
+        let long_hull_count = self.long_hull_count + PRIOR_HULL_COUNT * LONG_HULL_SHARE;
+        (long_hull_count / (self.source_count + PRIOR_HULL_COUNT)).min(0.5)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::estimate::tests::create_estimate;
+
+    #[test]
+    fn young_and_slow_tracks_are_likely_clutter_once_that_is_learned() {
+        let [slow, fast] = [2.0, 15.0].map(|speed| create_estimate([0.0; 2], [speed, 0.0]));
+        let mut model = ClutterModel::default();
+        for age_cycles in 0..100 {
+            model.begin_cycle();
+            (0..300).for_each(|_| model.count_target(age_cycles));
+            (0..5).for_each(|age_cycles| model.count_clutter(age_cycles, &slow));
+        }
+        assert!(model.compute_age_ratio(2) > 100.0 && model.compute_age_ratio(99) < 0.01);
+        assert!(model.compute_survival_share(20) < 0.01);
+        assert!(model.compute_velocity_ratio(&slow) > 5.0);
+        assert!(model.compute_velocity_ratio(&fast) < 0.1);
+    }
+
+    #[test]
+    fn the_share_of_long_hulls_follows_the_confirmed_sources() {
+        let mut model = HullModel::default();
+        (0..5000).for_each(|_| model.count_source(0.0, 1.0));
+        assert!(model.get_long_hull_share() < 1e-3);
+        (0..10_000).for_each(|index| model.count_source(f64::from(index % 10 == 0), 1.0));
+        assert!((model.get_long_hull_share() - 0.1).abs() < 0.01);
+    }
+}
