@@ -186,31 +186,42 @@ mod tests {
 
     use super::*;
 
+    /// Returns a list with one aircraft.
+    fn create_list(
+        seconds: f64,
+        position: GeoPoint,
+        velocity_mps: [f64; 2],
+        altitude_m: Option<f64>,
+    ) -> TrackList {
+        let track = LocalTrack {
+            number: 1,
+            time: UnixTime(0).add_seconds(seconds),
+            domain: Domain::Air,
+            position,
+            velocity_mps,
+            altitude_m,
+            position_covariance: Covariance::default(),
+            velocity_sigma_mps: 1.0,
+            altitude_sigma_m: 60.0,
+        };
+        TrackList {
+            time: track.time,
+            sensor_position: GeoPoint::default(),
+            sensor_range_m: 1e4,
+            profile: Default::default(),
+            tracks: vec![track],
+        }
+    }
+
     /// Follows an aircraft for 20 s of a constant acceleration, through a tracker with `lag_s`.
     fn observe_aircraft(acceleration_mps2: f64, lag_s: f64) -> ManoeuvreMonitor {
         let (mut monitor, plane) =
             (ManoeuvreMonitor::default(), LocalPlane::new(GeoPoint::default()));
         for seconds in (0..20).map(f64::from) {
             let north_m = acceleration_mps2 * seconds * seconds / 2.0;
-            let track = LocalTrack {
-                number: 1,
-                time: UnixTime(0).add_seconds(seconds),
-                domain: Domain::Air,
-                position: plane.unproject([200.0 * seconds, north_m]).to_geo_point(),
-                velocity_mps: [200.0, acceleration_mps2 * (seconds - lag_s)],
-                altitude_m: Some(900.0),
-                position_covariance: Covariance::default(),
-                velocity_sigma_mps: 1.0,
-                altitude_sigma_m: 60.0,
-            };
-            let list = TrackList {
-                time: track.time,
-                sensor_position: GeoPoint::default(),
-                sensor_range_m: 1e4,
-                profile: Default::default(),
-                tracks: vec![track],
-            };
-            monitor.observe_list(&list, 0.0);
+            let position = plane.unproject([200.0 * seconds, north_m]).to_geo_point();
+            let velocity_mps = [200.0, acceleration_mps2 * (seconds - lag_s)];
+            monitor.observe_list(&create_list(seconds, position, velocity_mps, Some(900.0)), 0.0);
         }
         monitor
     }
@@ -221,6 +232,27 @@ mod tests {
             let monitor = observe_aircraft(10.0, lag_s);
             assert!((monitor.get_tracker_lag_s() - lag_s).abs() < 0.1);
             assert_eq!(monitor.describe_track(1), (10.0, false));
+        }
+    }
+
+    #[test]
+    fn plots_that_outrun_their_velocities_show_ground_velocities() {
+        let plane = LocalPlane::new(GeoPoint::default());
+        for (plot_mps, expected) in [(200.0, true), (240.0, false)] {
+            let mut monitor = ManoeuvreMonitor::default();
+            for seconds in (0..20).map(f64::from) {
+                let position_m = [plot_mps * seconds, 15e3 + 20.0 * libm::sin(2.0 * seconds)];
+                monitor.observe_list(
+                    &create_list(
+                        seconds,
+                        plane.unproject(position_m).to_geo_point(),
+                        [200.0, 0.0],
+                        None,
+                    ),
+                    0.0,
+                );
+            }
+            assert_eq!(monitor.has_slant_velocities(), expected);
         }
     }
 

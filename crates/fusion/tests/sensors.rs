@@ -145,6 +145,19 @@ fn a_coasting_track_is_stale_with_its_true_age_and_keeps_its_id() {
     assert_eq!((get_only_track(&picture).id, get_only_track(&picture).is_stale()), (id, false));
 }
 
+#[test]
+fn the_track_of_a_slow_scan_is_stale_after_one_and_a_half_scans() {
+    let mut sector = Sector::new(1, 1, create_ring(1, 1000.0));
+    let mut coast = coast_during(10.0..60.0);
+    sector.radars[0].filter = Box::new(move |list| {
+        list.profile.scan_period_s = 10.0;
+        coast(list);
+    });
+    sector.run_cycles(10);
+    let ages = [15, 10].map(|count| get_only_track(&sector.run_cycles(count)).age_cycles);
+    assert_eq!(ages, [0, 10]);
+}
+
 /// A marine radar calls all that it holds a ship.
 fn report_as_surface(list: &mut TrackList) {
     list.profile.domains = DomainSet { surface: true, air: false };

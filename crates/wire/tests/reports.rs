@@ -183,6 +183,50 @@ fn cluster_reports_keep_labels_and_claims_with_and_without_a_base() {
     }
 }
 
+/// Sends `estimates` in successive cycles as one track, and returns what the root decodes.
+fn send_estimates<const N: usize>(estimates: [Estimate; N]) -> [Estimate; N] {
+    let (mut encoder, mut decoder) = (ReportEncoder::new(SENDER), ReportDecoder::default());
+    let mut cycle = CYCLE;
+    estimates.map(|estimate| {
+        cycle = cycle + 1;
+        let tracks = vec![ClusterTrack { label: Some(TrackId(1)), estimate, members: Vec::new() }];
+        let report = ClusterReport { cycle, origin: ORIGIN, tracks };
+        let messages =
+            encoder.encode(None, &ClusterMessage { report, absences: Vec::new() }, MAX_BYTES);
+        decode_all::<ClusterMessage>(&mut decoder, &messages)[0].report.tracks[0].estimate
+    })
+}
+
+/// Returns the estimate of a radar whose bias is unknown.
+fn create_coarse_estimate() -> Estimate {
+    let position_covariance = Covariance { xx: 4900.0, xy: 0.0, yy: 4900.0 };
+    Estimate { position_covariance, velocity_variance: 1.0, ..Estimate::default() }
+}
+
+#[test]
+fn a_large_sigma_does_not_round_a_new_observation_to_its_prediction() {
+    let first = create_coarse_estimate();
+    let [_, decoded] = send_estimates([first, Estimate { position_m: [9.0, 0.0], ..first }]);
+    assert!((decoded.position_m[0] - 9.0).abs() <= 2.0, "{decoded:?}");
+}
+
+#[test]
+fn a_steady_slow_track_keeps_its_velocity() {
+    let velocity_mps = [0.48, 1.25];
+    let [decoded] =
+        send_estimates([Estimate { velocity_mps, is_steady: true, ..create_coarse_estimate() }]);
+    assert!((0..2).all(|axis| (decoded.velocity_mps[axis] - velocity_mps[axis]).abs() < 0.01));
+}
+
+#[test]
+fn a_slant_plot_keeps_the_kind_of_its_velocity() {
+    let plot = Estimate { domain: Domain::Air, ..create_coarse_estimate() };
+    let flags = [true, false, true];
+    let decoded =
+        send_estimates(flags.map(|has_slant_velocity| Estimate { has_slant_velocity, ..plot }));
+    assert_eq!(decoded.map(|estimate| estimate.has_slant_velocity), flags);
+}
+
 #[test]
 fn a_cluster_track_with_flickering_variances_takes_under_10_bits() {
     let mut report = generate_cluster_report(1000);
