@@ -17,6 +17,9 @@ agreed, except that one step of 20 s, from the tenth second of a run, took 750 k
 and the search depend on it. WebAssembly would have kept one decoder, but needs a second Rust target in
 every build. A test decodes frames of the Rust encoder and compares them with its JSON instead.
 
+Behind a proxy limited to 2 Mbit/s, Chromium had its first picture of `reference` after 3 to 4 s, and then
+stayed live on 63 to 65 kB a second in three runs. A replay was not run through that proxy.
+
 Three other things would have filled a slow link. The clock check fetched the leader's status, 361 kB,
 every 10 s. A late stream asked every replica for a keyframe at once, and a replay request was repeated
 on the next replica after 200 ms; both now wait while bytes arrive. The network view still polls the full
