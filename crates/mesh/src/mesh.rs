@@ -1,10 +1,12 @@
 //! The state of one node's mesh, and its public interface. The submodules hold the protocol.
 
+mod acks;
 mod advertising;
 mod attempt;
 mod discovery;
 mod forwarding;
 mod hello;
+mod hello_body;
 mod next_hop;
 mod receive;
 mod sink;

@@ -1,20 +1,15 @@
-//! When hellos are sent, and what they hold.
+//! When hellos are sent, and which links they list.
 
 use rand::{Rng, seq::SliceRandom};
-use smallvec::SmallVec;
 use trackmesh_types::{FrameKind, Interface, NodeId};
 
 use super::Mesh;
 use crate::{
     density::HelloBudget,
     link_report::LinkReport,
-    peer::{BEACON_INTERVAL, HOP_COST, Peer, PeerKey},
-    records::{
-        Cost, Echo, Hello, HelloKind, NodeState, Record, RouteRecord, RouteRole, encode_into,
-        get_encoded_size,
-    },
-    routes::RouteKind,
-    time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND, encode_age},
+    peer::{BEACON_INTERVAL, Peer, PeerKey},
+    records::{Echo, HelloKind},
+    time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND},
 };
 
 /// Beacons start this long after the start of the cycle, when the tracks have passed.
@@ -35,8 +30,6 @@ const QUIET_TIME: Micros = 3 * SECOND;
 const REDUNDANCY_COUNT: usize = 4;
 const SATURATED_SHARE: f32 = 0.6;
 const PEER_LIFETIME: Micros = 60 * SECOND;
-/// The record tag, the kind and the lengths of the three lists.
-const HELLO_OVERHEAD_BYTES: usize = 12;
 
 pub struct HelloSchedule {
     beacon_at: Micros,
@@ -208,7 +201,7 @@ impl Mesh {
 
     /// Returns whether enough neighbours repeat the same routes for this node to leave them out of
     /// every second beacon. As in Trickle (RFC 6206), any news ends that for a while.
-    fn sends_heartbeats(&self) -> bool {
+    pub(super) fn sends_heartbeats(&self) -> bool {
         let is_good = |peer: &&Peer| peer.is_usable(self.now) && peer.get_quality() > 0.5;
         let count_full = || {
             self.peers
@@ -228,7 +221,7 @@ impl Mesh {
     }
 
     /// Returns the echoes and the link reports of a hello for `receiver`, or for all radio neighbours.
-    fn list_links(&mut self, receiver: Option<PeerKey>) -> (Vec<Echo>, Vec<LinkReport>) {
+    pub(super) fn list_links(&mut self, receiver: Option<PeerKey>) -> (Vec<Echo>, Vec<LinkReport>) {
         let (now, own_id, budget, is_hub) =
             (self.now, self.id, self.get_hello_budget(), self.is_hub());
         let is_listed = |key: PeerKey, peer: &Peer| match receiver {
@@ -277,108 +270,4 @@ impl Mesh {
         peer.greeted_at = self.now;
         self.send_hello(Some(key), kind, FrameKind::Control);
     }
-
-    /// Sends a hello to `receiver` or to all radio neighbours, in as many frames as it takes.
-    /// Returns their airtime.
-    fn send_hello(
-        &mut self,
-        receiver: Option<PeerKey>,
-        kind: HelloKind,
-        frame_kind: FrameKind,
-    ) -> Micros {
-        let interface = receiver.map_or(Interface::Radio, |key| key.interface);
-        let (mut echoes, mut links) = self.list_links(receiver);
-        let mut routes = Vec::new();
-        if matches!(kind, HelloKind::Heartbeat { .. }) {
-            links.clear();
-        } else if interface == Interface::Radio {
-            routes = self.make_route_records();
-        }
-        let capacity = self.get_medium(interface).get_body_capacity();
-        let mut bodies = SmallVec::<[Vec<u8>; 1]>::new();
-        let (mut kind, mut state) = (kind, Some(self.make_node_state()));
-        loop {
-            let mut room = capacity.saturating_sub(HELLO_OVERHEAD_BYTES + get_encoded_size(&state));
-            let hello = Hello {
-                kind: std::mem::replace(&mut kind, HelloKind::Statement),
-                state: state.take(),
-                echoes: take_fitting(&mut echoes, &mut room),
-                links: take_fitting(&mut links, &mut room),
-                routes: take_fitting(&mut routes, &mut room),
-            };
-            if hello.state.is_none()
-                && hello.echoes.len() + hello.links.len() + hello.routes.len() == 0
-            {
-                break;
-            }
-            let mut body = Vec::with_capacity(capacity - room);
-            encode_into(&mut body, &Record::Hello(hello));
-            bodies.push(body);
-        }
-        drop(state);
-        for body in &bodies {
-            self.queue_control_frame(interface, receiver.map(|key| key.id), frame_kind, body);
-        }
-        bodies.iter().map(|body| self.get_medium(interface).get_airtime(body.len())).sum()
-    }
-
-    fn make_node_state(&self) -> NodeState<'_> {
-        NodeState {
-            time_offset: self.clock.offset,
-            cycle_offset_s: self.get_cycle_offset_s(),
-            is_time_confirmed: self.clock.is_confirmed,
-            is_wall_correct: self.clock.is_wall_correct(),
-            position: self.position.map(Into::into),
-            queue_profile: self.radio.queue_profile.encode(),
-            load: self.radio.queue.meter.report,
-            hello_delay_ms: encode_age(self.radio.queue.get_hello_delay(self.now)),
-            path_delay_ms: encode_age(self.get_path_delay()),
-            sends_heartbeats: self.sends_heartbeats(),
-            is_sink: self.is_sink(),
-            claims: self.election.make_records(self.now),
-            payload: &self.beacon_payload,
-        }
-    }
-
-    fn make_route_records(&self) -> Vec<RouteRecord> {
-        let own_record = self.sink.role.map(|role| self.make_own_route_record(role));
-        let anchors = self
-            .routes
-            .iter(RouteKind::Anchor)
-            .filter(|(_, route)| self.is_anchor_role(route.role));
-        let anchors = anchors.filter_map(|(origin, route)| route.make_record(self.now, origin));
-        let mut records: Vec<_> =
-            own_record.into_iter().chain(anchors).chain(self.make_advertiser_records()).collect();
-        // A packet that a busy node relays waits for about a quarter of that node's load.
-        let load_cost = self.to_cost(self.radio.load / 4).min((3 * HOP_COST).into()) as Cost;
-        for record in records.iter_mut().filter(|record| record.origin != self.id) {
-            record.cost = record.cost.saturating_add(load_cost);
-        }
-        records
-    }
-
-    pub(super) fn make_own_route_record(&self, role: RouteRole) -> RouteRecord {
-        RouteRecord { origin: self.id, age_ms: 0, cost: 0, hop_count: 0, role }
-    }
-
-    /// Returns whether routes to a node with `role` cross the whole network. Those to a radar do
-    /// so only while its claim stands.
-    pub(super) fn is_anchor_role(&self, role: RouteRole) -> bool {
-        match role {
-            RouteRole::Advertiser { .. } => false,
-            RouteRole::PartialGateway { root, is_replica: false, .. } => {
-                self.election.has_claim_of(root)
-            }
-            _ => true,
-        }
-    }
-}
-
-/// Removes items from the end of `items` while their encodings fit in `room` bytes.
-fn take_fitting<T: serde::Serialize>(items: &mut Vec<T>, room: &mut usize) -> Vec<T> {
-    let fits = |item: &&T| {
-        room.checked_sub(get_encoded_size(item)).inspect(|&rest| *room = rest).is_some()
-    };
-    let count = items.iter().rev().take_while(fits).count();
-    items.split_off(items.len() - count)
 }

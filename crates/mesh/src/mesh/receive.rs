@@ -7,7 +7,7 @@ use super::{Mesh, select_medium};
 use crate::{
     Priority,
     peer::{PeerKey, Receipt},
-    records::{Ack, Echo, Record},
+    records::{Echo, Record},
     seal::{Header, OpenError},
     time::{Micros, SECOND},
 };
@@ -184,22 +184,6 @@ impl Mesh {
             self.active_links.insert(arrival.peer);
             if is_urgent {
                 self.radio.record_track_airtime(self.radio.get_airtime(body_bytes));
-            }
-        }
-    }
-
-    fn handle_ack(&mut self, arrival: Arrival, ack: &Ack) {
-        let Some(peer) = self.peers.get_mut(&arrival.peer) else { return };
-        let medium = select_medium(&mut self.radio, &mut self.backbone, arrival.peer.interface);
-        let (flights, has_sample) = peer.link.handle_ack(self.now, medium, ack);
-        if let (true, Some(session)) = (has_sample, &mut peer.session) {
-            let held_until = (flights[0].stamp + Micros::from(ack.hold_us)).min(self.now);
-            session.record_response(held_until, arrival.stamp);
-        }
-        for flight in flights {
-            peer.record_reached(flight.stamp);
-            for copy in flight.copies {
-                self.packets.remove(&copy.packet);
             }
         }
     }

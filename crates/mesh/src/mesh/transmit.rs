@@ -24,7 +24,6 @@ const MAX_SKIPPED_ENTRIES: usize = 4;
 const MAX_OUTBOX_FRAMES: usize = 256;
 /// Control frames are dropped rather than queued behind this many frames in the radio.
 const MAX_RADIO_QUEUE_DEPTH: usize = 192;
-const MIN_ACK_BYTES: usize = 11;
 
 impl Mesh {
     pub(super) fn queue_control_frame(
@@ -41,7 +40,7 @@ impl Mesh {
         }
     }
 
-    fn seal_body(
+    pub(super) fn seal_body(
         &mut self,
         interface: Interface,
         receiver: Option<NodeId>,
@@ -100,7 +99,11 @@ impl Mesh {
         }
     }
 
-    fn record_frame(&mut self, frame: Frame, acknowledging_peer: Option<PeerKey>) -> Frame {
+    pub(super) fn record_frame(
+        &mut self,
+        frame: Frame,
+        acknowledging_peer: Option<PeerKey>,
+    ) -> Frame {
         self.counters.frames_sent += 1;
         let medium = select_medium(&mut self.radio, &mut self.backbone, frame.interface);
         medium.record_transmission(self.last_stamp.max(self.now), &frame, acknowledging_peer);
@@ -175,21 +178,13 @@ impl Mesh {
         Some((key, medium.get_next_send_time(self.now, is_new).max(hold_until)))
     }
 
-    fn get_active_links(&self) -> impl Iterator<Item = (PeerKey, &Link)> {
+    pub(super) fn get_active_links(&self) -> impl Iterator<Item = (PeerKey, &Link)> {
         self.active_links.iter().filter_map(|&key| Some((key, &self.peers.get(&key)?.link)))
     }
 
     /// Returns by how much neighbours often answer late because their processors are overloaded.
     pub fn get_usual_stall(&self) -> std::time::Duration {
         crate::time::to_duration(self.radio.get_usual_stall())
-    }
-
-    /// Returns whether an acknowledgement could make this node send before its next deadline.
-    /// If not, the driver may pass in a [`FrameKind::Ack`] late, with the time of its arrival.
-    pub fn is_waiting_for_acks(&self) -> bool {
-        self.get_active_links().any(|(key, link)| {
-            key.interface == Interface::Radio && link.is_waiting_for_acks(self.now, &self.radio)
-        })
     }
 
     pub(super) fn get_link_deadline(&self) -> Micros {
@@ -235,36 +230,6 @@ impl Mesh {
         }
     }
 
-    /// Acknowledges the frames of all radio neighbours in one broadcast, if several of them wait.
-    /// That occupies all radios in reach, as any frame does on a shared channel.
-    fn make_block_ack(&mut self, due_link: PeerKey) -> Option<Frame> {
-        let is_waiting = |(key, link): &(PeerKey, &Link)| {
-            key.interface == Interface::Radio && link.ack_due_at != NEVER
-        };
-        if due_link.interface != Interface::Radio
-            || !self.radio.queue.is_contended()
-            || self.get_active_links().filter(is_waiting).count() < 2
-        {
-            return None;
-        }
-        let (capacity, mut body) = (self.radio.get_body_capacity(), Vec::new());
-        for key in self.active_links.iter().filter(|key| key.interface == Interface::Radio) {
-            let Some(room) = capacity.checked_sub(body.len() + MIN_ACK_BYTES + 3) else { break };
-            let Some(peer) = self.peers.get_mut(key) else { continue };
-            if let Some(ack) = peer.link.make_ack(self.now, 1 + room / 5) {
-                encode_into(&mut body, &Record::AckFor(key.id, ack));
-                peer.link.record_sent_ack(self.now, self.radio.get_ack_repeat_delay(self.now));
-            }
-        }
-        if body.is_empty() {
-            return None;
-        }
-        let bytes = self.seal_body(Interface::Radio, None, &body);
-        let frame =
-            Frame { interface: Interface::Radio, receiver: None, kind: FrameKind::Ack, bytes };
-        Some(self.record_frame(frame, None))
-    }
-
     /// Returns `None` if every entry that was due has become obsolete.
     fn make_data_frame(&mut self, key: PeerKey, first_class: Option<Class>) -> Option<Frame> {
         let capacity = self.get_medium(key.interface).get_body_capacity();
@@ -278,16 +243,7 @@ impl Mesh {
         };
         let copies = first_class
             .map_or_else(SmallVec::new, |class| self.take_packets(key, class, capacity, &mut body));
-        let link = &mut self.peers.get_mut(&key)?.link;
-        let room = capacity - body.len();
-        if room >= MIN_ACK_BYTES || copies.is_empty() {
-            if let Some(ack) = link.make_ack(self.now, 1 + room.saturating_sub(MIN_ACK_BYTES) / 5) {
-                encode_into(&mut body, &Record::Ack(ack));
-                link.record_sent_ack(self.now, self.radio.get_ack_repeat_delay(self.now));
-            } else if link.ack_due_at != NEVER {
-                link.clear_acks();
-            }
-        }
+        self.append_ack(key, capacity, &mut body);
         if body.is_empty() {
             return None;
         }

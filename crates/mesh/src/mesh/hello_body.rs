@@ -1,0 +1,124 @@
+//! Fills the frames of a hello with this node's state, links and routes.
+
+use smallvec::SmallVec;
+use trackmesh_types::{FrameKind, Interface};
+
+use super::Mesh;
+use crate::{
+    peer::{HOP_COST, PeerKey},
+    records::{
+        Cost, Hello, HelloKind, NodeState, Record, RouteRecord, RouteRole, encode_into,
+        get_encoded_size,
+    },
+    routes::RouteKind,
+    time::{Micros, encode_age},
+};
+
+/// The record tag, the kind and the lengths of the three lists.
+const HELLO_OVERHEAD_BYTES: usize = 12;
+
+impl Mesh {
+    /// Sends a hello to `receiver` or to all radio neighbours, in as many frames as it takes.
+    /// Returns their airtime.
+    pub(super) fn send_hello(
+        &mut self,
+        receiver: Option<PeerKey>,
+        kind: HelloKind,
+        frame_kind: FrameKind,
+    ) -> Micros {
+        let interface = receiver.map_or(Interface::Radio, |key| key.interface);
+        let (mut echoes, mut links) = self.list_links(receiver);
+        let mut routes = Vec::new();
+        if matches!(kind, HelloKind::Heartbeat { .. }) {
+            links.clear();
+        } else if interface == Interface::Radio {
+            routes = self.make_route_records();
+        }
+        let capacity = self.get_medium(interface).get_body_capacity();
+        let mut bodies = SmallVec::<[Vec<u8>; 1]>::new();
+        let (mut kind, mut state) = (kind, Some(self.make_node_state()));
+        loop {
+            let mut room = capacity.saturating_sub(HELLO_OVERHEAD_BYTES + get_encoded_size(&state));
+            let hello = Hello {
+                kind: std::mem::replace(&mut kind, HelloKind::Statement),
+                state: state.take(),
+                echoes: take_fitting(&mut echoes, &mut room),
+                links: take_fitting(&mut links, &mut room),
+                routes: take_fitting(&mut routes, &mut room),
+            };
+            if hello.state.is_none()
+                && hello.echoes.len() + hello.links.len() + hello.routes.len() == 0
+            {
+                break;
+            }
+            let mut body = Vec::with_capacity(capacity - room);
+            encode_into(&mut body, &Record::Hello(hello));
+            bodies.push(body);
+        }
+        drop(state);
+        for body in &bodies {
+            self.queue_control_frame(interface, receiver.map(|key| key.id), frame_kind, body);
+        }
+        bodies.iter().map(|body| self.get_medium(interface).get_airtime(body.len())).sum()
+    }
+
+    fn make_node_state(&self) -> NodeState<'_> {
+        NodeState {
+            time_offset: self.clock.offset,
+            cycle_offset_s: self.get_cycle_offset_s(),
+            is_time_confirmed: self.clock.is_confirmed,
+            is_wall_correct: self.clock.is_wall_correct(),
+            position: self.position.map(Into::into),
+            queue_profile: self.radio.queue_profile.encode(),
+            load: self.radio.queue.meter.report,
+            hello_delay_ms: encode_age(self.radio.queue.get_hello_delay(self.now)),
+            path_delay_ms: encode_age(self.get_path_delay()),
+            sends_heartbeats: self.sends_heartbeats(),
+            is_sink: self.is_sink(),
+            claims: self.election.make_records(self.now),
+            payload: &self.beacon_payload,
+        }
+    }
+
+    fn make_route_records(&self) -> Vec<RouteRecord> {
+        let own_record = self.sink.role.map(|role| self.make_own_route_record(role));
+        let anchors = self
+            .routes
+            .iter(RouteKind::Anchor)
+            .filter(|(_, route)| self.is_anchor_role(route.role));
+        let anchors = anchors.filter_map(|(origin, route)| route.make_record(self.now, origin));
+        let mut records: Vec<_> =
+            own_record.into_iter().chain(anchors).chain(self.make_advertiser_records()).collect();
+        // A packet that a busy node relays waits for about a quarter of that node's load.
+        let load_cost = self.to_cost(self.radio.load / 4).min((3 * HOP_COST).into()) as Cost;
+        for record in records.iter_mut().filter(|record| record.origin != self.id) {
+            record.cost = record.cost.saturating_add(load_cost);
+        }
+        records
+    }
+
+    pub(super) fn make_own_route_record(&self, role: RouteRole) -> RouteRecord {
+        RouteRecord { origin: self.id, age_ms: 0, cost: 0, hop_count: 0, role }
+    }
+
+    /// Returns whether routes to a node with `role` cross the whole network. Those to a radar do
+    /// so only while its claim stands.
+    pub(super) fn is_anchor_role(&self, role: RouteRole) -> bool {
+        match role {
+            RouteRole::Advertiser { .. } => false,
+            RouteRole::PartialGateway { root, is_replica: false, .. } => {
+                self.election.has_claim_of(root)
+            }
+            _ => true,
+        }
+    }
+}
+
+/// Removes items from the end of `items` while their encodings fit in `room` bytes.
+fn take_fitting<T: serde::Serialize>(items: &mut Vec<T>, room: &mut usize) -> Vec<T> {
+    let fits = |item: &&T| {
+        room.checked_sub(get_encoded_size(item)).inspect(|&rest| *room = rest).is_some()
+    };
+    let count = items.iter().rev().take_while(fits).count();
+    items.split_off(items.len() - count)
+}

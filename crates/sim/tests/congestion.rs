@@ -1,0 +1,30 @@
+//! A shared channel that is offered several times what it carries.
+
+use std::path::Path;
+
+use trackmesh_scenario::Scenario;
+use trackmesh_sim::{Options, simulate};
+use trackmesh_types::{FrameKind, Scope};
+use trackmesh_verify::{VerifyOptions, verify_run};
+
+#[test]
+fn congestion_starts_no_election_and_leaves_the_airtime_to_messages() {
+    let text = "duration_s = 25\n[radio]\nchannel = 'shared'\nrate_mbit_s = 0.5\n\
+        [[roots]]\nposition_km = [0, 10]\n\
+        [[radars]]\nkind = 'boat'\ncount = 40\narea_km = [0, 0, 90, 20]\nspeed_mps = [5, 5]\n\
+        [[targets]]\ndomain = 'surface'\ncount = 3000\narea_km = [0, 0, 90, 20]\nspeed_mps = [1, 9]";
+    let scenario = Scenario::parse(text, Path::new("congested.toml")).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let outcome = simulate(&scenario, Options::default(), directory.path(), |_| {}).unwrap();
+    assert_eq!(outcome.statuses.len(), 41);
+    assert!(outcome.statuses.iter().all(|status| status.scope == Some(Scope::Global)));
+    assert!(outcome.statuses.iter().any(|status| status.channel.busy_share > 0.5));
+
+    let report = verify_run(&[directory.path()], &VerifyOptions::default()).unwrap();
+    let on_air = report.resources.airtime.on_air_per_cycle;
+    let count_bytes = |kind| on_air.get(&kind).map_or(0.0, |rate| rate.bytes);
+    let data_bytes = count_bytes(FrameKind::Data);
+    for kind in [FrameKind::Control, FrameKind::Ack, FrameKind::Retry, FrameKind::Copy] {
+        assert!(count_bytes(kind) < data_bytes / 4.0, "{kind:?} in {on_air:#?}");
+    }
+}
