@@ -1,0 +1,102 @@
+# The decision model of the association, and its floor
+
+## The problem
+
+One score and one solver had replaced the association rules, but the score was untuned. Its first
+draft had Student-t tails with 14 degrees of freedom, then 26. `small` held on 157 and 158 of 160
+seeds with those, and the failures were clutter 9 to 12 m/s from a track with a vacancy. Those
+figures predate the fix of a gater bug: a NaN when the query's own cell was empty hid all candidates.
+With that fixed, `harbour-restarts` held on 0 of 24 seeds and `arctic-slow-scans` on 1 of 24, and
+eight tests of clutter and crowds failed.
+
+Counts below leave out `balance`, `ghost`, `false_coverage`, `wrong_observation_age` and
+`ended_source_listed`, which the association does not decide. The Solent replay is 300 cycles from
+second 600 of the AIS recording, with 24 boats as radars in 27 × 22 km. A count such as 8/16 is
+seeds that held.
+
+## The floor
+
+`--central` gives one root merge every local track singly in every cycle, with the true biases and
+error scales. It uses the same score, so it separates the network and the bias estimates from the
+model and the sensors. It is no bound for every possible model. Its first version dropped the
+evidence of a source on confirming it, and was less pure than the network (`small`: 0.0057 against
+0.0046). It now confirms nothing. With the draft it held on 0/24 of `harbour-restarts` and 1/24 of
+`arctic-slow-scans`, like the network, which showed that the model was at fault.
+
+## Wrong assumptions of the draft
+
+| assumption | what it did | now |
+|---|---|---|
+| 5% of all ships are long | clutter 200 to 500 m away was a hull's end | the share is learned from confirmed sources |
+| Clutter moves as targets do, at any age | slow clutter was 8 to 20 times too rare, and two false tracks were a new target | its speeds and ages are learned |
+| A radar's misses count 10 nats at most | a pair that 15 radars miss was a target | 16 nats |
+| A radar that lacks a track is equally likely to get it at any time | clutter filled any vacancy | a restart, an acquisition and an overlap have their own odds |
+| A target beyond the range costs twice the detection odds at most | clutter joined targets just out of range | a Gaussian limit, unless the plot itself is beyond it |
+| A false merge and a duplicate cost the same | a merge of one cycle already moves an ID | a young source needs 5 nats, and clutter counts 1 nat more |
+| Turns are standard-rate | 20°/s in a break lost the ID | a tenth of the manoeuvres are sharp turns |
+| A head finds every wrong binding | a hull or a learned error scale hid two swapped sources 170 m apart | a higher margin between targets that move together, and a later retest |
+| An ID goes to the group with most of its sources | an exchange among three tracks ended an ID | an assignment of IDs to groups |
+
+## Steps
+
+Seeds from 100000. Each row includes those above it, unless it is marked as a trial. Most changes
+were measured in groups, so their single gains are unknown.
+
+| step | harbour: held; missing, duplicates | arctic | other |
+|---|---|---|---|
+| Draft (24 seeds) | 0/24; 278, 188 | 1/24 | Solent 40/48 |
+| Learned clutter and hulls, vacancies, range, sharp turns | 0/16; 56, 310 | 8/16 | |
+| Trial: 80 degrees of freedom | 0/16; 51, 2,316 | 8/16 | `small` with field sensors: 50 duplicates against 24 |
+| Trial: misses up to 24 nats, and clutter 1 to 3 nats higher | 0/16; 34, 41,620 | 3/16 | |
+| Fragments, cost of overlaps, a threshold for young sources, clutter 1.5 nats higher, 60 degrees | 2/16; 19, 92 | 11/16 | field sensors: 35 duplicates |
+| Trial: clutter 3 nats higher | 0/16; 33, 1,555 | 10/16 | |
+| Back to 26 degrees | 2/16; 18, 73 | 11/16 | field sensors: 5 duplicates |
+| Retests, assignment of IDs, a larger share of misses | 4/16; 36, 573 | 11/16 | floor of harbour 0/8, Solent 16/16 |
+| Sources of a new target do not wait, clutter 1 nat higher | 2/16; 24, 20 | 11/16 | floor of harbour 4/8 |
+
+## What failed
+
+- **Lighter tails.** I expected Gaussian tails to refuse more clutter. They gained nothing there and
+  made duplicates among field sensors. The hull term had admitted that clutter.
+- **More evidence from misses.** After all radars reboot, every target is 15 single sources, and each
+  pair of them looks missed by 13 radars. No group formed, and the singles were learned as clutter.
+  Two fitting single sources now lift the doubt, and the sources of a new target do not wait.
+- **The cost of an early merge as a higher clutter density.** It also favoured older clutter over a
+  true restart that competed with it. It is now a threshold and leaves the scores alone.
+- **That threshold for resumptions.** Seven IDs of one test were lost before it lapsed.
+- **Clutter is never resumed.** A radar that reboots restarts its own clutter, which must keep its ID.
+- **Ended tracks as movable elements.** They merged into neighbours whose sources were all tentative.
+- **Ages compared bin by bin.** After a restart all targets are young, so an old track looked like
+  clutter. An age is now compared with the targets that are no older.
+- **A limit on tentative sources** of 5% of the tracks, and at least 24. It lowered the root input of
+  the first 20 cycles of `clumped` from 1.34 to 1.14 a track (1.09 with no tentative source). On 4
+  Solent seeds it raised `impure_share` from 0.175 to 0.274 and made 3 duplicates (598 with none).
+  It is not in the code.
+
+## Two tests that asked too much
+
+- `boats_that_start_within_their_errors_are_unmixed_without_a_new_id` drew boats that were 10 and 29 m
+  apart at its end, with errors of 15 to 25 m. It now draws boats that end over 60 m apart. The seed
+  with a real fault, two swapped sources 170 m apart, is still among them.
+- `clutter_of_two_radars_stays_apart_where_a_third_sees_nothing` had no other target, so nothing showed
+  that the third radar detects anything. 16 of 20 pairs merged. It now has 30 buoys, and the same limit.
+
+## Speed
+
+`reference`, dev profile with assertions, on one 8-core virtual machine for each column. The draft took
+2 to 4 s for the first close and about 80 ms after each picture, on a loaded host, so the comparison
+is rough.
+
+| work | 1 thread | 8 threads (two machines) |
+|---|---|---|
+| First close, 85,000 single sources | 2.4 s | 1.5 s |
+| After each of the next three pictures, 42,000 tentative sources | 0.65 to 1.4 s | 0.4 to 1.0 s |
+| Association in a steady close, 500 new sources | 7 to 9 ms | 8 to 12 ms |
+| After a steady picture, 1,300 rows | 36 to 40 ms | 34 to 42 ms |
+
+The changes were a bit mask for shared radars, a fusion without the search for the hull's centre,
+loading only the six nearest tracks of each row, and scoring the rows of one radar in parallel. One
+query for all agreeing sources of a track came later and was not timed. The corridor is one connected
+component, so components would not run in parallel. The profile is flat: hash lookups of bindings,
+copies of small vectors, and first touches of memory. Building the problem and applying it are serial,
+and take 0.5 to 0.85 s of the first close. Half of the steady work after a picture is the survey.
