@@ -6,65 +6,27 @@
 
 use rayon::prelude::*;
 use smallvec::SmallVec;
-use trackmesh_types::{Cycle, NodeId};
+use trackmesh_types::Cycle;
 
 use super::{
     assignment::{Candidate, solve_assignment},
-    choice::{Choice, Choices, Context, compute_hull_weight},
+    choice::{Choices, Context},
     element::Element,
     evidence::Prior,
     gater::{Gate, Gater},
     group::{Group, Lineage, MIN_SENIORITY_CYCLES, Summary},
     history::History,
+    row::Row,
 };
 
 /// A binding is confirmed once every alternative is less likely by this many nats.
 pub const CONFIRMATION_MARGIN: f64 = 6.0;
-/// A confirmed source becomes tentative if another would fit its track better by this much.
-const REOPENING_MARGIN: f64 = 3.0;
-/// What a confirmed source is taken to lose by leaving its track. Its own estimate is not at hand.
-const BLOCKER_COST: f64 = 4.0;
 /// What an element must gain by leaving its group.
 const HYSTERESIS: f64 = 1.5;
-/// A head finds a wrong binding only if the two targets part. The margin against a target with the
-/// same velocity, to within the sigma, is therefore lowered by this much.
-const CONVOY_MARGIN: f64 = 5.0;
-const CONVOY_SIGMA_MPS: f64 = 1.0;
-/// A young source may be clutter in a break, which the restart can displace only while it is tentative.
-const YOUNG_SOURCE_MARGIN: f64 = 8.0;
 /// Fewer rows or groups do not pay for handing them to another thread.
 pub const MIN_TASK_SIZE: usize = 128;
 pub const MAX_CANDIDATE_COUNT: usize = 6;
 const MAX_ROUND_COUNT: usize = 4;
-
-/// A movable element, and what the associator has found for it.
-pub struct Row<K> {
-    pub element: usize,
-    /// Rows with one key exclude each other: those of one radar, and all coasting ones.
-    batch_key: Option<NodeId>,
-    prior: Prior,
-    pub history: History<K>,
-    pub group: Option<usize>,
-    /// How much less likely the best alternative to `group` is.
-    pub margin: f64,
-    /// The same, less `CONVOY_MARGIN` and `YOUNG_SOURCE_MARGIN` where they apply.
-    pub lasting_margin: f64,
-    /// The groups that it fits better than its own, but that have a source of its radar.
-    pub blocked_groups: SmallVec<[usize; 2]>,
-    options: Choices,
-}
-
-impl<K> Row<K> {
-    /// Returns the probability that a long hull explains its fit, and the weight of that sample.
-    pub fn get_hull_sample(&self) -> Option<(f64, f64)> {
-        let own = self.find_own_choice().filter(|choice| !choice.is_coasting)?;
-        Some((own.long_hull_probability.into(), compute_hull_weight(self.options.len())))
-    }
-
-    fn find_own_choice(&self) -> Option<&Choice> {
-        self.options.iter().find(|choice| Some(choice.group) == self.group)
-    }
-}
 
 pub struct Associator<K> {
     pub elements: Vec<Element>,
@@ -126,7 +88,6 @@ impl<K: Copy + PartialEq + Sync> Associator<K> {
             group,
             margin: 0.0,
             lasting_margin: 0.0,
-            blocked_groups: SmallVec::new(),
             options: SmallVec::new(),
         }));
     }
@@ -239,46 +200,13 @@ impl<K: Copy + PartialEq + Sync> Associator<K> {
         old_group != Some(group)
     }
 
-    /// Compares the group of `row` with moving to a vacancy, with a swap, and with having none.
     fn update_margin(&mut self, row: usize) {
-        let Row { options, group: own_group, .. } = &self.rows[row];
-        let own = self.rows[row].find_own_choice();
-        let own_score = own.map_or(0.0, |choice| choice.score);
-        let mut margin = own.map_or(f64::INFINITY, |choice| choice.score);
         let first_cycle = self.elements[self.rows[row].element].first_cycle;
-        let is_young = own.is_some() && self.cycle <= first_cycle + MIN_SENIORITY_CYCLES;
-        let mut lasting_margin = margin - if is_young { YOUNG_SOURCE_MARGIN } else { 0.0 };
-        let mut blocked_groups = SmallVec::new();
-        for choice in options.iter().filter(|choice| Some(choice.group) != *own_group) {
-            let displacement_cost = if choice.is_blocked {
-                blocked_groups
-                    .extend((choice.score > own_score + REOPENING_MARGIN).then_some(choice.group));
-                BLOCKER_COST
-            } else {
-                self.holders[choice.group]
-                    .map_or(0.0, |holder| self.compute_displacement_cost(holder, *own_group))
-            };
-            let convoy_margin = own.map_or(0.0, |own| compute_convoy_margin(own, choice));
-            let lead = own_score - choice.score + displacement_cost;
-            (margin, lasting_margin) = (margin.min(lead), lasting_margin.min(lead - convoy_margin));
-        }
+        let is_young = self.cycle <= first_cycle + MIN_SENIORITY_CYCLES;
+        let get_holder = |group: usize| self.holders[group].map(|holder| &self.rows[holder]);
+        let margins = self.rows[row].compute_margins(is_young, get_holder);
         let row = &mut self.rows[row];
-        (row.margin, row.lasting_margin, row.blocked_groups) =
-            (margin, lasting_margin, blocked_groups);
-    }
-
-    /// Returns what `row` loses if it has to leave its group, while `vacated` becomes free.
-    fn compute_displacement_cost(&self, row: usize, vacated: Option<usize>) -> f64 {
-        let Row { options, group: own_group, .. } = &self.rows[row];
-        let (mut own_score, mut best_score) = (0.0, 0.0_f64);
-        for choice in options.iter().filter(|choice| !choice.is_blocked) {
-            if Some(choice.group) == *own_group {
-                own_score = choice.score;
-            } else if Some(choice.group) == vacated || self.holders[choice.group].is_none() {
-                best_score = best_score.max(choice.score);
-            }
-        }
-        own_score - best_score
+        [row.margin, row.lasting_margin] = margins;
     }
 
     /// Scores the groups nearest to `row`, its own among them.
@@ -306,11 +234,6 @@ impl<K: Copy + PartialEq + Sync> Associator<K> {
         };
         context.list_choices(&self.elements[*element], prior, history, &candidates)
     }
-}
-
-fn compute_convoy_margin(a: &Choice, b: &Choice) -> f64 {
-    let squares = [0, 1].map(|axis| f64::from(a.velocity_mps[axis] - b.velocity_mps[axis]).powi(2));
-    CONVOY_MARGIN / (1.0 + ((squares[0] + squares[1]) / (2.0 * CONVOY_SIGMA_MPS.powi(2))).powi(2))
 }
 
 #[cfg(test)]

@@ -9,3 +9,4 @@ pub mod evidence;
 pub mod gater;
 pub mod group;
 pub mod history;
+pub mod row;

@@ -10,10 +10,7 @@ use super::{
     survey::Survey,
     track::{Handle, Input, MeasuredAltitude},
 };
-use crate::association::{
-    associator::{CONFIRMATION_MARGIN, Row},
-    choice::MAX_DOUBT_CYCLES,
-};
+use crate::association::{associator::CONFIRMATION_MARGIN, choice::MAX_DOUBT_CYCLES, row::Row};
 
 /// A source that was confirmed with a smaller margin is tested again, after this many cycles and
 /// as many more as twice the age of its binding.
@@ -147,6 +144,7 @@ fn record_evidence(
         }
         return;
     }
+    let blocked_groups = row.list_blocked_groups();
     let is_doubtful = row.margin < CONFIRMATION_MARGIN;
     let state = &mut store.tracks[track];
     state.is_doubtful = is_doubtful && state.sources.len() == origin.sources.len();
@@ -168,7 +166,7 @@ fn record_evidence(
         None => {}
     }
     let radars = &associator.elements[row.element].radars;
-    for &group in &row.blocked_groups {
+    for group in blocked_groups {
         let others = associator.groups[group].elements.iter().map(|&e| &problem.origins[e]);
         let blockers = others.flat_map(|other| &other.sources);
         let blockers = blockers.filter(|source| radars.contains(&source.radar));
