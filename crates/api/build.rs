@@ -16,7 +16,7 @@ const REQUIRE_VARIABLE: &str = "TRACKMESH_REQUIRE_CONSOLE";
 fn main() {
     println!("cargo::rustc-check-cfg=cfg(console)");
     println!("cargo::rerun-if-env-changed={REQUIRE_VARIABLE}");
-    for input in ["src", "build.js", "package-lock.json", "tsconfig.json"] {
+    for input in ["src", "build.js", "build-land.js", "package-lock.json", "tsconfig.json"] {
         println!("cargo::rerun-if-changed={WEB_DIRECTORY}/{input}");
     }
     match build_console(Path::new(WEB_DIRECTORY)) {
@@ -44,7 +44,27 @@ fn build_console(web_directory: &Path) -> io::Result<()> {
         run_program("npm", &arguments, web_directory)?;
     }
     let output_directory = env::var("OUT_DIR").map_err(io::Error::other)?;
-    run_program("node", &["build.js", &output_directory], web_directory)
+    let asset_directory = format!("{output_directory}/console");
+    run_program("node", &["build.js", &asset_directory], web_directory)?;
+    let entries = list_assets(&asset_directory, "")?;
+    fs::write(format!("{output_directory}/assets.rs"), format!("&[{entries}]"))
+}
+
+/// Returns the Rust source of a `(name, content)` pair for each file under `directory`.
+fn list_assets(directory: &str, name_prefix: &str) -> io::Result<String> {
+    let mut entries = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let file_name = entry?.file_name().to_string_lossy().into_owned();
+        let (path, name) =
+            (format!("{directory}/{file_name}"), name_prefix.to_owned() + &file_name);
+        entries.push(if Path::new(&path).is_dir() {
+            list_assets(&path, &format!("{name}/"))?
+        } else {
+            format!("({name:?}, include_bytes!({path:?})),\n")
+        });
+    }
+    entries.sort();
+    Ok(entries.concat())
 }
 
 fn run_program(program: &str, arguments: &[&str], directory: &Path) -> io::Result<()> {

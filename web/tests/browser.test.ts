@@ -109,8 +109,9 @@ void test("a frozen feed is announced, and the page recovers", async () => {
 
 void test("tracks are drawn with WebGL, and the filter hides them", async () => {
   await page.keyboard.press("n");
-  assert.equal(await page.locator("[data-renderer]").getAttribute("data-renderer"), "webgl");
+  await page.locator("[data-renderer=webgl]").waitFor();
   await waitUntil(async () => (await countTrackPixels(page)) > 500);
+  assert.ok((await countPixels(page, COLOR.land)) > 500);
   await page.getByRole("button", { name: "Surface" }).click();
   await waitUntil(async () => (await countTrackPixels(page)) === 0);
   await page.getByRole("button", { name: /hidden/ }).click();

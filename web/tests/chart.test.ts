@@ -3,35 +3,21 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import type { Page } from "playwright-core";
-
 import type { Domain } from "../src/api";
 import { COLOR } from "../src/chart/paint";
 import { formatTime, MPS_PER_KNOT } from "../src/units";
 import {
   countPixels,
+  locateInChart,
   readFigure,
   readShownTime,
   searchFor,
   waitForHeadline,
+  waitForRedraw,
   waitUntil,
 } from "./support/browser";
 import { openConsole } from "./support/mock-network";
 import { buildRadar, buildTrack } from "./support/pictures";
-
-/** Returns the page coordinates at an offset from the centre of the chart. */
-async function locateInChart(page: Page, offsetX = 0, offsetY = 0): Promise<[number, number]> {
-  const box = await page.locator(".chart").boundingBox();
-  assert.ok(box);
-  return [box.x + box.width / 2 + offsetX, box.y + box.height / 2 + offsetY];
-}
-
-/** Waits for two animation frames, after which the chart has drawn the present state. */
-function waitForRedraw(page: Page) {
-  return page.evaluate(
-    () => new Promise((resolve) => requestAnimationFrame(() => requestAnimationFrame(resolve))),
-  );
-}
 
 void test("coverage is drawn for each domain, and only for a radar that watches", async (t) => {
   const { page, network } = await openConsole(t, { tracks: [] });

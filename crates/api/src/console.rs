@@ -19,27 +19,14 @@ use crate::{
     message::build_job_response,
 };
 
-/// The page connects to other nodes, and loads nothing from them.
+/// The page connects to other nodes, and runs nothing from them.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; connect-src *; img-src 'self' data:";
 
+/// The name and the content of each file. The content of a name with `.gz` is compressed.
 #[cfg(console)]
-macro_rules! embed_asset {
-    ($name:literal, $content_type:literal) => {
-        ($name, $content_type, include_bytes!(concat!(env!("OUT_DIR"), "/", $name)))
-    };
-}
-
-/// The name, the content type and the content of each file.
-static ASSETS: &[(&str, &str, &[u8])] = &[
-    #[cfg(console)]
-    embed_asset!("index.html", "text/html; charset=utf-8"),
-    #[cfg(console)]
-    embed_asset!("style.css", "text/css"),
-    #[cfg(console)]
-    embed_asset!("app.js", "text/javascript"),
-    #[cfg(console)]
-    embed_asset!("worker.js", "text/javascript"),
-];
+static ASSETS: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/assets.rs"));
+#[cfg(not(console))]
+static ASSETS: &[(&str, &[u8])] = &[];
 
 #[derive(Serialize)]
 pub struct Settings {
@@ -85,14 +72,23 @@ pub async fn get_asset(uri: Uri) -> Result<Response, ApiError> {
     if let Some(requirement) = get_console_requirement().filter(|_| name == "index.html") {
         return Ok(requirement.into_response());
     }
-    let &(_, content_type, bytes) =
-        (ASSETS.iter().find(|asset| asset.0 == name)).ok_or_else(|| {
+    let &(file_name, bytes) = (ASSETS.iter().find(|asset| asset.0.trim_end_matches(".gz") == name))
+        .ok_or_else(|| {
             ApiError::from_not_found(format!("no resource has the path {}", uri.path()))
         })?;
+    let content_type = match name.rsplit('.').next() {
+        Some("html") => "text/html; charset=utf-8",
+        Some("css") => "text/css",
+        Some("js") => "text/javascript",
+        _ => "application/json",
+    };
     let headers = [
         (header::CONTENT_TYPE, content_type),
         (header::CACHE_CONTROL, "no-cache"),
         (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
+        // A page whose own node has failed loads land tiles from the replicas.
+        (header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"),
     ];
-    Ok((headers, bytes).into_response())
+    let encoding = file_name.ends_with(".gz").then_some([(header::CONTENT_ENCODING, "gzip")]);
+    Ok((headers, encoding, bytes).into_response())
 }

@@ -1,12 +1,11 @@
 /** What lies beneath the tracks: radar coverage, land and the graticule. */
 
-import type { GeoJSON } from "geojson";
-
 import type { Domain, Radar } from "../api";
 import { isWatching } from "../diagnosis";
 import { formatAngle, METRES_PER_NM, RADIANS_PER_DEGREE, wrapLongitude } from "../units";
+import type { LandLayer } from "./land";
 import { addCircle, addLine, COLOR, type Context, drawLabel, strokeShape } from "./paint";
-import { type Point, projectToWorld, type View } from "./view";
+import type { Point, View } from "./view";
 
 const TILE_PIXELS = 9;
 const AIR_DOT: Point[] = [
@@ -16,16 +15,9 @@ const AIR_DOT: Point[] = [
 const GRATICULE_STEPS_MINUTES = [0.1, 0.2, 0.5, 1, 2, 5, 10, 20, 30, 60, 120, 300, 600, 1800];
 const SCALE_CHOICES_NM = [0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 2, 5, 10, 20, 50, 100, 200, 500];
 const MIN_GRATICULE_PIXELS = 150;
-/** Canvas paths have 32-bit coordinates, which must not be tiny. */
-const LAND_SCALE = 1e5;
 
-export interface Land {
-  areas: Path2D;
-  lines: Path2D;
-}
-
-/** Hatches the chart where no radar watches the surface, and dots it where none watches the air. */
-export function drawCoverage(context: Context, view: View, radars: Radar[]) {
+/** Hatches the sea where no radar watches it, and dots sea and land where none watches the air. */
+export function drawCoverage(context: Context, view: View, radars: Radar[], land: LandLayer) {
   const fillView = (style: string | CanvasPattern, operation: GlobalCompositeOperation) => {
     Object.assign(context, { fillStyle: style, globalCompositeOperation: operation });
     context.fillRect(0, 0, view.width, view.height);
@@ -46,6 +38,7 @@ export function drawCoverage(context: Context, view: View, radars: Radar[]) {
   context.save();
   fillView(createPattern(context, COLOR.unwatchedAir, AIR_DOT), "source-over");
   fillCircles("air", "destination-out");
+  land.drawBeneath(context, view);
   fillCircles("surface", "destination-over");
   fillView(createPattern(context, COLOR.hatch, diagonal), "destination-over");
   fillView(COLOR.unwatchedSea, "destination-over");
@@ -63,51 +56,6 @@ function createPattern(context: Context, color: string, pixels: Point[]): Canvas
   tileContext.fillStyle = color;
   for (const [x, y] of pixels) tileContext.fillRect(x, y, 1, 1);
   return context.createPattern(tile, "repeat") as CanvasPattern;
-}
-
-export function projectLand(geoJson: GeoJSON, originLon: number): Land {
-  const land = { areas: new Path2D(), lines: new Path2D() };
-  const addRing = (path: Path2D, ring: number[][]) => {
-    let previousX: number | undefined;
-    const points = ring.map(([lon, lat]): [number, number] => {
-      const [x, y] = projectToWorld({ lat, lon }, originLon);
-      // A ring stays continuous where it crosses the far side of the earth.
-      previousX = x + 2 * Math.PI * Math.round(((previousX ?? x) - x) / (2 * Math.PI));
-      return [previousX * LAND_SCALE, y * LAND_SCALE];
-    });
-    addLine(path, points);
-  };
-  const addObject = (object: GeoJSON | null): void => {
-    switch (object?.type) {
-      case "FeatureCollection":
-        return object.features.forEach(addObject);
-      case "GeometryCollection":
-        return object.geometries.forEach(addObject);
-      case "Feature":
-        return addObject(object.geometry);
-      case "MultiPolygon":
-        return object.coordinates.flat().forEach((ring) => addRing(land.areas, ring));
-      case "Polygon":
-        return object.coordinates.forEach((ring) => addRing(land.areas, ring));
-      case "MultiLineString":
-        return object.coordinates.forEach((line) => addRing(land.lines, line));
-      case "LineString":
-        return addRing(land.lines, object.coordinates);
-    }
-  };
-  addObject(geoJson);
-  return land;
-}
-
-export function drawLand(context: Context, { transform }: View, land: Land) {
-  const scale = transform.k / LAND_SCALE;
-  context.save();
-  context.transform(scale, 0, 0, scale, transform.x, transform.y);
-  Object.assign(context, { fillStyle: COLOR.land, strokeStyle: COLOR.coast, lineWidth: 1 / scale });
-  context.fill(land.areas, "evenodd");
-  context.stroke(land.areas);
-  context.stroke(land.lines);
-  context.restore();
 }
 
 export function drawGraticule(context: Context, view: View) {

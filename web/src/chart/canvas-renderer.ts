@@ -5,8 +5,7 @@
 
 import { RADIANS_PER_DEGREE } from "../units";
 import { type Context, parseColor } from "./paint";
-import type { TrackRenderer } from "./renderers";
-import type { SpriteBatch } from "./sprites";
+import type { SpriteBatch, TrackRenderer } from "./sprites";
 import { CELL_PIXELS, drawAtlas, SYMBOLS, VECTOR_OPACITY } from "./symbols";
 
 const HEADING_COUNT = 48;

@@ -9,19 +9,13 @@ import { COLUMN, type Frame, packFrame, readTrack, ROW_LENGTH } from "../feed/fr
 import { addRulerEnd, savePicks, selectTrack } from "../selection";
 import * as state from "../state";
 import { EARTH_RADIUS_M, RADIANS_PER_DEGREE } from "../units";
-import {
-  drawCoverage,
-  drawGraticule,
-  drawLand,
-  drawMargins,
-  type Land,
-  projectLand,
-} from "./background";
+import { drawCoverage, drawGraticule, drawMargins } from "./background";
+import { LandLayer } from "./land";
 import { drawNodes, drawRegionsAndLinks } from "./network";
 import { drawHover, drawRuler, drawSelection, drawTrackLabels } from "./overlay";
 import { LabelSpace, resetCanvas } from "./paint";
-import { createTrackRenderer, type TrackRenderer } from "./renderers";
-import { Sprites } from "./sprites";
+import { createTrackRenderer } from "./renderers";
+import { Sprites, type TrackRenderer } from "./sprites";
 import { type Point, projectToWorld, View } from "./view";
 
 /** Pixels for each radian of longitude: from a hemisphere down to under a metre a pixel. */
@@ -51,9 +45,9 @@ export class Chart {
   private readonly overlayCanvas = document.createElement("canvas");
   private readonly zoomBehaviour = zoom<HTMLElement, unknown>().scaleExtent(SCALE_EXTENT);
   private readonly renderTracks: TrackRenderer;
+  private readonly land = new LandLayer(() => (this.isDirty.background = true));
   private originLon?: number;
   private sprites?: Sprites;
-  private land?: Land;
   private pointerAt?: Point;
   private isDirty = { background: true, tracks: true, overlay: true };
   private drawnElapsedS = 0;
@@ -209,10 +203,9 @@ export class Chart {
   }
 
   private drawBackground(view: View, { radars }: Frame) {
-    const [context, coastline] = [resetCanvas(this.backgroundCanvas, view), state.coastline.value];
+    const context = resetCanvas(this.backgroundCanvas, view);
     this.element.classList.toggle("shows-network", showsLiveNetwork());
-    drawCoverage(context, view, radars);
-    if (coastline) drawLand(context, view, (this.land ??= projectLand(coastline, view.originLon)));
+    drawCoverage(context, view, radars, this.land);
     drawGraticule(context, view);
     if (showsLiveNetwork()) drawRegionsAndLinks(context, view, radars);
   }

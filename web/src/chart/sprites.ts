@@ -13,6 +13,8 @@ const DENSITY_CELL_PIXELS = 100;
 /** The natural logarithm of a ratio of track counts. */
 const MAX_COUNT_CHANGE = 0.3;
 
+export type TrackRenderer = (view: View, sprites: Sprites, showsVectors: boolean) => void;
+
 /** The tracks of one symbol. */
 export class SpriteBatch {
   /** The number of sprites in view. */

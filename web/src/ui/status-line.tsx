@@ -19,6 +19,11 @@ export function StatusLine() {
           Vectors: surface {formatDuration(surfaceVectorS)}, air {formatDuration(airVectorS)}
         </span>
       )}
+      {!state.coastline.value && (
+        <span title="Made with Natural Earth, 1:10 million. Not for navigation">
+          Land: Natural Earth
+        </span>
+      )}
       <CursorPosition />
       <span data-figure="source">{url && `From ${new URL(url).host}`}</span>
       <label title="Show this node's picture even if another node has a global one">

@@ -105,3 +105,21 @@ export async function countPixels(page: Page, color: string, squarePixels?: numb
     { base64: screenshot.toString("base64"), expected, squarePixels },
   );
 }
+
+/** Returns the page coordinates at an offset from the centre of the chart. */
+export async function locateInChart(
+  page: Page,
+  offsetX = 0,
+  offsetY = 0,
+): Promise<[number, number]> {
+  const box = await page.locator(".chart").boundingBox();
+  assert.ok(box);
+  return [box.x + box.width / 2 + offsetX, box.y + box.height / 2 + offsetY];
+}
+
+/** Waits for two animation frames, after which the chart has drawn the present state. */
+export function waitForRedraw(page: Page) {
+  return page.evaluate(
+    () => new Promise((resolve) => requestAnimationFrame(() => requestAnimationFrame(resolve))),
+  );
+}

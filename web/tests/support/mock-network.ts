@@ -4,6 +4,7 @@ import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
+import { extname } from "node:path";
 import type { TestContext } from "node:test";
 
 import type { Picture, Timeline, TimeLookup, TimeRange } from "../../src/api";
@@ -14,10 +15,10 @@ import { buildPicture, CYCLE_OFFSET } from "./pictures";
 const HISTORY_S = 3600;
 const STREAM_INTERVAL_MS = 100;
 const ASSET_TYPES: Record<string, string | undefined> = {
-  "/index.html": "text/html",
-  "/style.css": "text/css",
-  "/app.js": "text/javascript",
-  "/worker.js": "text/javascript",
+  ".html": "text/html",
+  ".css": "text/css",
+  ".js": "text/javascript",
+  ".json": "application/json",
 };
 
 interface Replica {
@@ -77,9 +78,11 @@ export class MockNetwork {
 
   private handleRequest(replica: Replica, url: URL, response: ServerResponse) {
     const path = url.pathname === "/" ? "/index.html" : url.pathname;
-    const assetType = ASSET_TYPES[path];
+    const assetType = ASSET_TYPES[extname(path)];
     if (assetType) {
-      response.setHeader("content-type", assetType).end(readFileSync(`dist${path}`));
+      const suffix = path.endsWith(".html") ? "" : ".gz";
+      if (suffix) response.setHeader("content-encoding", "gzip");
+      response.setHeader("content-type", assetType).end(readFileSync(`dist${path}${suffix}`));
     } else if (path === "/v1/stream") {
       this.streamPictures(replica, url.searchParams, response);
     } else {

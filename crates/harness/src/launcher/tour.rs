@@ -26,6 +26,8 @@ action = "partition"
 area_km = [66, 0, 100, 45]
 duration_s = 18
 "#;
+/// The coast of Asturias runs east through the sector, between the trucks and the boats.
+const TOUR_ORIGIN: [f64; 2] = [43.43, -7.25];
 const MAX_LISTED_NODE_COUNT: usize = 5;
 
 /// Returns `small` with the faults of the tour.
@@ -33,7 +35,7 @@ pub fn build_tour() -> anyhow::Result<Scenario> {
     let small = SHIPPED_SCENARIOS.iter().find(|(name, _)| *name == "small");
     let (_, text) = anyhow::Context::context(small, "the scenario `small` is not shipped")?;
     let scenario = Scenario::parse(&format!("{text}{TOUR_FAULTS}"), Path::new("tour"))?;
-    Ok(Scenario { duration_s: TOUR_DURATION_S, ..scenario })
+    Ok(Scenario { duration_s: TOUR_DURATION_S, origin: TOUR_ORIGIN, ..scenario })
 }
 
 pub fn get_step_narration(step: u32) -> Option<&'static str> {
