@@ -23,8 +23,8 @@ pub(crate) use statistics::{BiasAccumulator, are_statistics_due};
 const PRIOR_HEADING_SIGMA_DEG: f64 = 0.5;
 const PRIOR_POSITION_SIGMA_M: f64 = 20.0;
 const PRIOR_CLOCK_SIGMA_S: f64 = 0.1;
-/// Stated sigmas are more often too small than too large.
-const PRIOR_LOG_ERROR_SCALE: f32 = 0.1875;
+/// A factor of 1.5. Bindings that are made with sigmas that are too small take long to undo.
+const PRIOR_LOG_ERROR_SCALE: f32 = 0.40625;
 
 /// Heading, east, north and clock, each in units of its prior sigma.
 type BiasVector = Vector4<f64>;
