@@ -100,3 +100,36 @@ query for all agreeing sources of a track came later and was not timed. The corr
 component, so components would not run in parallel. The profile is flat: hash lookups of bindings,
 copies of small vectors, and first touches of memory. Building the problem and applying it are serial,
 and take 0.5 to 0.85 s of the first close. Half of the steady work after a picture is the survey.
+
+## Result
+
+Fresh seeds from 500000, after the last change of the model. Ambiguous cases are per million checks.
+
+| scenario | network: held | ambiguous | `impure_share` | floor: held | ambiguous | `impure_share` |
+|---|---|---|---|---|---|---|
+| `small` | 198/200 | 14 | 0.0031 | 24/24 | 9 | 0.0026 |
+| Solent | 189/200 | 67 | 0.173 | 45/48 | 50 | 0.170 |
+| `air-formations` | 23/24 | 3 | 0.034 | 24/24 | 0 | 0.016 |
+| `arctic-slow-scans` | 26/48 | 11 | 0.0001 | 35/48 | 6 | 0.0000 |
+| `harbour-restarts` | 5/24 | 113 | 0.023 | 13/24 | 30 | 0.015 |
+| `small`, `detection_share` 0.9 | 11/20 | 44 | 0.0054 | 17/20 | 33 | 0.0036 |
+| `small`, `detection_share` 0.8 | 1/20 | 188 | 0.0084 | 5/20 | 85 | 0.0043 |
+| `small`, clutter of up to 60 s and 15 m/s | 20/20 | 11 | 0.0033 | not run | | |
+| `small`, breaks of up to 10 s | 20/20 | 11 | 0.0034 | not run | | |
+
+Seven other scenarios of the audit held on 16 of 16 seeds each, and `reference-faults` was not run.
+Shortened runs held on 2/2 seeds of `reference` (40 s), 2/2 of `surge` (60 s) and 3/4 of `biased`
+(40 s). The fault search held on 282 of seeds 1 to 300, against 274 with the draft, but other changes
+lie between the two. The root input of `reference` was 1.13 a track in cycles 10 to 26, before the
+retests were added.
+
+What remains:
+
+- Clutter within 2 to 4 sigma of a target whose track has just broken, or that is at the edge of a
+  range. Errors that are correlated over 5 to 20 s give little more than one sample before it is due.
+- With missed targets, a lane that two or three radars cover has pairs of targets that no radar holds
+  together. The floor merges them too, but has a ninth to a fifth of the missing cases.
+- Six of the eleven Solent failures are `accuracy_optimistic`, among moored boats whose sources mix.
+- An old single-sensor track can merge on weak evidence, since it is neither clutter nor a likely
+  target. In `biased` (seed 500000) one joined an aircraft 660 m away, and its ID moved. Counting the
+  cycles in which a younger track was no candidate against it did not prevent that, and was dropped.
