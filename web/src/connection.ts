@@ -62,8 +62,9 @@ async function pollSettings() {
   const old = state.settings.value;
   batch(() => {
     state.refusedToken.value = undefined;
-    // A tour is about the network.
-    if (settings.narration && !old?.narration) state.showsNetwork.value = true;
+    // A tour is about the network, unless the URL that opened the page says what to show.
+    const isRestored = !old && location.hash !== "";
+    if (settings.narration && !old?.narration && !isRestored) state.showsNetwork.value = true;
     const replica_urls =
       settings.replica_urls.length > 0 ? settings.replica_urls : old?.replica_urls;
     state.settings.value = { ...settings, replica_urls: replica_urls ?? [] };

@@ -13,6 +13,7 @@ import { StatusLine } from "./ui/status-line";
 import { AbsenceNotice, Timeline } from "./ui/timeline";
 import { Panels } from "./ui/panels";
 import { handleKey, Toolbar, ZoomButtons } from "./ui/toolbar";
+import { startUrlSync } from "./url";
 
 function Narration() {
   const text = state.settings.value?.narration;
@@ -80,3 +81,4 @@ effect(() => {
 });
 connectToNodes();
 startReplay();
+startUrlSync();

@@ -27,25 +27,25 @@ export function selectTrack(track: Track | undefined) {
   void fetchTrail();
 }
 
-export function selectRadar(id: number) {
+export function selectRadar(id: number, movesChart = true) {
   selectTrack(undefined);
   state.selectedRadarId.value = id;
   const center = state.picture.value?.frame.radars.find((radar) => radar.id === id);
-  if (center) state.viewRequest.value = { center };
+  if (center && movesChart) state.viewRequest.value = { center };
 }
 
 /** Selects a track or a radar of the shown picture. Returns whether it exists. */
-export function selectById(kind: "track" | "radar", id: string): boolean {
+export function selectById(kind: "track" | "radar", id: string, movesChart = true): boolean {
   const frame = state.picture.value?.frame;
   if (kind === "radar") {
     const radar = frame?.roster.find((candidate) => candidate.id === Number(id));
-    if (radar) selectRadar(radar.id);
+    if (radar) selectRadar(radar.id, movesChart);
     return radar !== undefined;
   }
   const track = frame && findTrack(frame, id);
   if (!track) return false;
   selectTrack(track);
-  state.viewRequest.value = { center: track };
+  if (movesChart) state.viewRequest.value = { center: track };
   return true;
 }
 

@@ -63,6 +63,14 @@ export interface ReplicaReport {
   status?: NodeStatus;
 }
 
+/** Without any member it asks for the whole picture. */
+export interface ViewRequest {
+  center?: Position;
+  /** The scale at `center`. Unset keeps the zoom. */
+  metresPerPixel?: number;
+  zoomFactor?: number;
+}
+
 export const ALL_TRACKS = { air: true, surface: true, single: true, stale: true, speedText: "" };
 
 export type TrackFilter = typeof ALL_TRACKS & { minSpeedKn?: number };
@@ -105,8 +113,12 @@ export const selectedRadarId = signal<number>();
 /** Unset while the ruler is off. */
 export const ruler = signal<RulerEnd[]>();
 export const cursor = signal<Position>();
-/** Set to move the chart: to a position, or out to the whole picture. */
-export const viewRequest = signal<{ center?: Position; zoomFactor?: number }>();
+/** Set to move the chart. */
+export const viewRequest = signal<ViewRequest>();
+/** Where the officer has moved the chart. Unset while it fits the whole picture. */
+export const chosenView = signal<{ center: Position; metresPerPixel: number }>();
+/** Why the last search, or the selection in the URL, has no result. */
+export const searchError = signal<string>();
 /** What the chart last drew. */
 export const chartSummary = signal({ hiddenCount: 0, airVectorS: 0, surfaceVectorS: 0 });
 

@@ -1,30 +1,21 @@
-/** The chart: three stacked canvases, the camera, the pointer and the drawing loop. */
+/** The chart: three stacked canvases, the pointer and the drawing loop. */
 
-import { effect, untracked } from "@preact/signals";
 import { pointer, select } from "d3-selection";
-import { zoom, zoomIdentity, zoomTransform } from "d3-zoom";
 
-import type { Position } from "../api";
-import { COLUMN, type Frame, packFrame, readTrack, ROW_LENGTH } from "../feed/frame";
+import { type Frame, packFrame, readTrack } from "../feed/frame";
 import { addRulerEnd, savePicks, selectTrack } from "../selection";
 import * as state from "../state";
-import { EARTH_RADIUS_M, RADIANS_PER_DEGREE } from "../units";
 import { drawCoverage, drawGraticule, drawMargins } from "./background";
+import { Camera } from "./camera";
 import { LandLayer } from "./land";
 import { drawNodes, drawRegionsAndLinks } from "./network";
 import { drawHover, drawRuler, drawSelection, drawTrackLabels } from "./overlay";
 import { LabelSpace, resetCanvas } from "./paint";
 import { createTrackRenderer } from "./renderers";
 import { Sprites, type TrackRenderer } from "./sprites";
-import { type Point, projectToWorld, View } from "./view";
+import type { Point, View } from "./view";
 
-/** Pixels for each radian of longitude: from a hemisphere down to under a metre a pixel. */
-const SCALE_EXTENT: [number, number] = [600, 2e7];
 const PICK_PIXELS = 14;
-const MIN_FIT_RADIUS_KM = 1;
-const REFIT_GROWTH = 1.2;
-/** The width that an open panel covers. */
-const PANEL_PIXELS = 260;
 /** Tracks stop when pictures do, so that a frozen feed does not look alive. */
 const MAX_ADVANCE_S = 1.8;
 /** The chart is redrawn when a track of this speed has moved `MIN_STEP_PIXELS`. */
@@ -43,18 +34,15 @@ const EMPTY_FRAME = packFrame({
 export class Chart {
   private readonly backgroundCanvas = document.createElement("canvas");
   private readonly overlayCanvas = document.createElement("canvas");
-  private readonly zoomBehaviour = zoom<HTMLElement, unknown>().scaleExtent(SCALE_EXTENT);
+  private readonly camera: Camera;
   private readonly renderTracks: TrackRenderer;
   private readonly land = new LandLayer(() => (this.isDirty.background = true));
-  private originLon?: number;
   private sprites?: Sprites;
   private pointerAt?: Point;
   private isDirty = { background: true, tracks: true, overlay: true };
   private drawnElapsedS = 0;
   /** Restores the selection and the ruler to their state before the last click. */
   private undoClick?: () => void;
-  /** Infinite once the officer has moved the chart, which then never moves by itself. */
-  private fittedRadarCount = 0;
 
   constructor(private readonly element: HTMLElement) {
     // Started before the loop of deck.gl, so that both draw the same state in each frame.
@@ -62,11 +50,8 @@ export class Chart {
     const trackContainer = document.createElement("div");
     element.append(this.backgroundCanvas, trackContainer, this.overlayCanvas);
     this.renderTracks = createTrackRenderer(trackContainer, () => this.invalidateAll());
-    this.zoomBehaviour.clickDistance(4).on("zoom", () => {
-      this.fittedRadarCount = Infinity;
-      this.invalidateAll();
-    });
-    const target = select(element).call(this.zoomBehaviour);
+    this.camera = new Camera(element, () => this.invalidateAll());
+    const target = select(element);
     const zoomIn = target.on("dblclick.zoom");
     target
       // d3-zoom also calls this listener for a double tap.
@@ -86,60 +71,10 @@ export class Chart {
       input.subscribe(() => this.invalidateAll());
     for (const input of [state.selection, state.ruler])
       input.subscribe(() => (this.isDirty.overlay = true));
-    effect(() => {
-      const request = state.viewRequest.value;
-      if (request) untracked(() => this.moveCamera(request.center, request.zoomFactor));
-    });
   }
 
   private invalidateAll() {
     this.isDirty = { background: true, tracks: true, overlay: true };
-  }
-
-  private getView(): View {
-    const { clientWidth, clientHeight } = this.element;
-    return new View(clientWidth, clientHeight, this.originLon ?? 0, zoomTransform(this.element));
-  }
-
-  private moveCamera(center?: Position, zoomFactor?: number) {
-    const [target, frame] = [select(this.element), state.picture.value?.frame];
-    if (center)
-      this.zoomBehaviour.translateTo(target, ...projectToWorld(center, this.originLon ?? 0));
-    else if (zoomFactor) this.zoomBehaviour.scaleBy(target, zoomFactor);
-    else if (frame) this.fitFrame(frame);
-  }
-
-  /** Shows every track and the range of every radar. */
-  private fitFrame({ radars, rows, trackCount }: Frame) {
-    const tracks = Array.from({ length: trackCount }, (_, index) => {
-      const row = index * ROW_LENGTH;
-      return { lat: rows[row + COLUMN.lat], lon: rows[row + COLUMN.lon], range_km: 0 };
-    });
-    const discs = [...radars, ...tracks];
-    if (discs.length === 0) return;
-    this.originLon ??= discs[0].lon;
-    let [left, top, right, bottom] = [Infinity, Infinity, -Infinity, -Infinity];
-    for (const disc of discs) {
-      const [x, y] = projectToWorld(disc, this.originLon);
-      const radius =
-        (Math.max(MIN_FIT_RADIUS_KM, disc.range_km) * 1000) /
-        EARTH_RADIUS_M /
-        Math.cos(disc.lat * RADIANS_PER_DEGREE);
-      [left, right] = [Math.min(left, x - radius), Math.max(right, x + radius)];
-      [top, bottom] = [Math.min(top, y - radius), Math.max(bottom, y + radius)];
-    }
-    const panelWidth = state.showsNetwork.value ? PANEL_PIXELS : 0;
-    const [width, height] = [this.element.clientWidth - panelWidth, this.element.clientHeight];
-    const scale = Math.max(
-      SCALE_EXTENT[0],
-      Math.min(width / (right - left), height / (bottom - top)),
-    );
-    const transform = zoomIdentity
-      .translate(width / 2, height / 2)
-      .scale(scale)
-      .translate(-(left + right) / 2, -(top + bottom) / 2);
-    this.zoomBehaviour.transform(select(this.element), transform);
-    this.fittedRadarCount = radars.length;
   }
 
   private findTrackAt(point: Point) {
@@ -153,7 +88,7 @@ export class Chart {
   }
 
   private handleClick(point: Point) {
-    const [view, track] = [this.getView(), this.findTrackAt(point)];
+    const [view, track] = [this.camera.getView(), this.findTrackAt(point)];
     this.undoClick = savePicks();
     if (state.ruler.value) {
       const time = this.sprites?.frame.time ?? 0;
@@ -176,12 +111,10 @@ export class Chart {
 
   private drawFrame() {
     const shown = state.picture.value;
-    // A network that is still forming outgrows its first picture.
-    const hasGrown = (shown?.frame.radars.length ?? 0) > REFIT_GROWTH * this.fittedRadarCount;
-    if (shown && (this.originLon === undefined || hasGrown)) this.fitFrame(shown.frame);
-    if (this.originLon === undefined) return;
+    if (shown) this.camera.fitIfGrown(shown.frame);
+    if (this.camera.originLon === undefined) return;
     const { frame, receivedAt } = shown ?? { frame: EMPTY_FRAME, receivedAt: 0 };
-    const view = this.getView();
+    const view = this.camera.getView();
     // The position under a resting pointer changes with every move of the camera.
     if (this.isDirty.overlay) state.cursor.value = this.pointerAt && view.unproject(this.pointerAt);
     const ageS = shown && !state.replay.value ? Math.max(0, state.computeArrivalAgeS(shown)) : 0;
@@ -190,7 +123,7 @@ export class Chart {
     const elapsedS = isMoving ? Math.min(ageS, MAX_ADVANCE_S) + advanceS : 0;
     const stepM = Math.abs(elapsedS - this.drawnElapsedS) * FAST_TRACK_MPS;
     if (this.sprites?.frame !== frame || this.sprites.filter !== state.filter.value) {
-      this.sprites = new Sprites(frame, state.filter.value, this.originLon, this.sprites);
+      this.sprites = new Sprites(frame, state.filter.value, view.originLon, this.sprites);
     }
     if (this.isDirty.background) this.drawBackground(view, frame);
     if (this.isDirty.tracks || stepM * view.getPixelsPerMetre() >= MIN_STEP_PIXELS) {

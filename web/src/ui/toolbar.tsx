@@ -1,6 +1,5 @@
 /** Search, filters, layers and tools, and their keys. */
 
-import { useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 
 import { SHAPES, STALE_BAR, type TrackSymbol } from "../chart/symbols";
@@ -99,7 +98,7 @@ function SpeedFilter() {
 }
 
 function Search() {
-  const error = useSignal<string>();
+  const error = state.searchError;
   const submit = (event: SubmitEvent) => {
     event.preventDefault();
     const input = (event.target as HTMLFormElement).elements[0] as HTMLInputElement;

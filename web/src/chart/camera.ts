@@ -1,0 +1,107 @@
+/** Which part of the world the chart shows: gestures, requested moves and the fit. */
+
+import { effect, untracked } from "@preact/signals";
+import { select } from "d3-selection";
+import { zoom, zoomIdentity, zoomTransform } from "d3-zoom";
+
+import type { Position } from "../api";
+import { COLUMN, type Frame, ROW_LENGTH } from "../feed/frame";
+import * as state from "../state";
+import { EARTH_RADIUS_M, RADIANS_PER_DEGREE } from "../units";
+import { projectToWorld, View } from "./view";
+
+/** Pixels for each radian of longitude: from a hemisphere down to under a metre a pixel. */
+const SCALE_EXTENT: [number, number] = [600, 2e7];
+const MIN_FIT_RADIUS_KM = 1;
+const REFIT_GROWTH = 1.2;
+/** The width that an open panel covers. */
+const PANEL_PIXELS = 260;
+
+export class Camera {
+  /** Unset until a picture or a requested view says where the chart is. */
+  originLon?: number;
+  private readonly zoomBehaviour = zoom<HTMLElement, unknown>().scaleExtent(SCALE_EXTENT);
+  private fittedRadarCount = 0;
+
+  constructor(
+    private readonly element: HTMLElement,
+    onMove: () => void,
+  ) {
+    this.zoomBehaviour.clickDistance(4).on("zoom", () => {
+      if (this.originLon === undefined) return;
+      const view = this.getView();
+      const center = view.unproject([view.width / 2, view.height / 2]);
+      state.chosenView.value = { center, metresPerPixel: 1 / view.getPixelsPerMetre() };
+      onMove();
+    });
+    select(element).call(this.zoomBehaviour);
+    effect(() => {
+      const request = state.viewRequest.value;
+      if (request) untracked(() => this.handleRequest(request));
+    });
+  }
+
+  getView(): View {
+    const { clientWidth, clientHeight } = this.element;
+    return new View(clientWidth, clientHeight, this.originLon ?? 0, zoomTransform(this.element));
+  }
+
+  /** A network that is still forming outgrows its first picture. A chosen view is kept. */
+  fitIfGrown(frame: Frame) {
+    const hasGrown = frame.radars.length > REFIT_GROWTH * this.fittedRadarCount;
+    if (!state.chosenView.value && (this.originLon === undefined || hasGrown)) this.fitFrame(frame);
+  }
+
+  private handleRequest({ center, metresPerPixel, zoomFactor }: state.ViewRequest) {
+    const frame = state.picture.value?.frame;
+    if (center) this.moveTo(center, metresPerPixel);
+    else if (zoomFactor) this.zoomBehaviour.scaleBy(select(this.element), zoomFactor);
+    else if (frame) this.fitFrame(frame);
+    // The next picture is fitted.
+    else [state.chosenView.value, this.fittedRadarCount] = [undefined, 0];
+  }
+
+  private moveTo(center: Position, metresPerPixel?: number) {
+    const target = select(this.element);
+    this.originLon ??= center.lon;
+    if (metresPerPixel) {
+      const metresPerRadian = EARTH_RADIUS_M * Math.cos(center.lat * RADIANS_PER_DEGREE);
+      this.zoomBehaviour.scaleTo(target, metresPerRadian / metresPerPixel);
+    }
+    this.zoomBehaviour.translateTo(target, ...projectToWorld(center, this.originLon));
+  }
+
+  /** Shows every track and the range of every radar. */
+  private fitFrame({ radars, rows, trackCount }: Frame) {
+    const tracks = Array.from({ length: trackCount }, (_, index) => {
+      const row = index * ROW_LENGTH;
+      return { lat: rows[row + COLUMN.lat], lon: rows[row + COLUMN.lon], range_km: 0 };
+    });
+    const discs = [...radars, ...tracks];
+    if (discs.length === 0) return;
+    this.originLon ??= discs[0].lon;
+    let [left, top, right, bottom] = [Infinity, Infinity, -Infinity, -Infinity];
+    for (const disc of discs) {
+      const [x, y] = projectToWorld(disc, this.originLon);
+      const radius =
+        (Math.max(MIN_FIT_RADIUS_KM, disc.range_km) * 1000) /
+        EARTH_RADIUS_M /
+        Math.cos(disc.lat * RADIANS_PER_DEGREE);
+      [left, right] = [Math.min(left, x - radius), Math.max(right, x + radius)];
+      [top, bottom] = [Math.min(top, y - radius), Math.max(bottom, y + radius)];
+    }
+    const panelWidth = state.showsNetwork.value ? PANEL_PIXELS : 0;
+    const [width, height] = [this.element.clientWidth - panelWidth, this.element.clientHeight];
+    const scale = Math.max(
+      SCALE_EXTENT[0],
+      Math.min(width / (right - left), height / (bottom - top)),
+    );
+    const transform = zoomIdentity
+      .translate(width / 2, height / 2)
+      .scale(scale)
+      .translate(-(left + right) / 2, -(top + bottom) / 2);
+    this.zoomBehaviour.transform(select(this.element), transform);
+    state.chosenView.value = undefined;
+    this.fittedRadarCount = radars.length;
+  }
+}

@@ -1,0 +1,87 @@
+/** Keeps the view, the selection, the filters and the replay time in the fragment of the URL. */
+
+import { batch, computed, effect, signal, untracked } from "@preact/signals";
+
+import { parseQuery, parseTime } from "./parse";
+import { returnToLive, seekToTime } from "./replay";
+import { selectById, selectTrack } from "./selection";
+import * as state from "./state";
+import { formatDate, formatTime } from "./units";
+
+/** Safari refuses more than 100 changes of the history in 30 s. */
+const WRITE_DELAY_MS = 350;
+const TRACK_KINDS = ["surface", "air", "single", "stale"] as const;
+
+/** The fragment whose selection waits for the first picture. */
+const pendingParameters = signal<URLSearchParams>();
+const fragment = computed(formatFragment);
+
+export function startUrlSync() {
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  applyFragment();
+  addEventListener("hashchange", applyFragment);
+  effect(() => {
+    const parameters = pendingParameters.value;
+    if (parameters && state.picture.value) untracked(() => restoreSelection(parameters));
+  });
+  const writeUrl = () => {
+    timer = undefined;
+    const url = new URL(location.href);
+    url.hash = fragment.value;
+    if (state.isPinned.value) url.searchParams.set("pinned", "");
+    else url.searchParams.delete("pinned");
+    history.replaceState(null, "", url);
+  };
+  for (const input of [fragment, state.isPinned]) {
+    input.subscribe(() => (timer ??= setTimeout(writeUrl, WRITE_DELAY_MS)));
+  }
+}
+
+function formatFragment(): string {
+  const [view, filter] = [state.chosenView.value, state.filter.value];
+  const [pending, time] = [pendingParameters.value, state.replay.value?.time];
+  const values = {
+    at: view && `${view.center.lat.toFixed(5)},${view.center.lon.toFixed(5)}`,
+    scale: view && Number(view.metresPerPixel.toPrecision(5)),
+    track: pending?.get("track") ?? state.selection.value?.track.id,
+    radar: pending?.get("radar") ?? state.selectedRadarId.value,
+    hide: TRACK_KINDS.filter((kind) => !filter[kind]).join(",") || undefined,
+    speed: filter.minSpeedKn || undefined,
+    vectors: state.showsVectors.value ? undefined : "off",
+    network: state.showsNetwork.value ? "on" : undefined,
+    time: time === undefined ? undefined : `${formatDate(time)}T${formatTime(time)}`,
+  };
+  const entries = Object.entries(values).filter(([, value]) => value !== undefined);
+  return entries.map(([name, value]) => `${name}=${encodeURI(String(value))}`).join("&");
+}
+
+/** A value that cannot be read counts as absent. */
+function applyFragment() {
+  const parameters = new URLSearchParams(location.hash.slice(1));
+  const getValue = (name: string) => parameters.get(name) ?? "";
+  const [lat, lon] = getValue("at").split(",").map(parseFloat);
+  const metresPerPixel = Number(getValue("scale"));
+  const hasView = Math.abs(lat) <= 90 && Math.abs(lon) <= 180 && metresPerPixel > 0;
+  const time = parseTime(getValue("time"), Date.now() / 1000, Infinity);
+  const filter = { ...state.ALL_TRACKS, speedText: getValue("speed") };
+  for (const kind of TRACK_KINDS) filter[kind] = !getValue("hide").split(",").includes(kind);
+  batch(() => {
+    state.filterInput.value = filter;
+    state.showsVectors.value = getValue("vectors") !== "off";
+    state.showsNetwork.value = getValue("network") === "on";
+    state.viewRequest.value = hasView ? { center: { lat, lon }, metresPerPixel } : {};
+    if (time === undefined) returnToLive();
+    else seekToTime(time, 0);
+    selectTrack(undefined);
+    pendingParameters.value = parameters;
+  });
+}
+
+function restoreSelection(parameters: URLSearchParams) {
+  if (state.replayPendingSince.value !== undefined) return;
+  pendingParameters.value = undefined;
+  const kind = ["track", "radar"].find((name) => parameters.has(name));
+  const query = kind && parseQuery(`${kind} ${parameters.get(kind) ?? ""}`);
+  if (query && !selectById(query.kind, query.id, false))
+    state.searchError.value = "Not in this picture";
+}

@@ -1,0 +1,69 @@
+/** The URL, search and the camera, in a browser against mock replicas. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import type { Page } from "playwright-core";
+
+import { formatDate, formatTime } from "../src/units";
+import {
+  locateInChart,
+  readShownTime,
+  searchFor,
+  waitForHeadline,
+  waitForRedraw,
+  waitUntil,
+} from "./support/browser";
+import { openConsole } from "./support/mock-network";
+import { buildTrack } from "./support/pictures";
+
+/** Returns the view that the URL holds. */
+function readView(page: Page) {
+  const parameters = new URLSearchParams(new URL(page.url()).hash.slice(1));
+  const [lat, lon] = (parameters.get("at") ?? "").split(",").map(parseFloat);
+  return { lat, lon, scale: Number(parameters.get("scale")) };
+}
+
+function waitForCenter(page: Page, lat: number, lon: number) {
+  return waitUntil(() => Math.hypot(readView(page).lat - lat, readView(page).lon - lon) < 3e-4);
+}
+
+async function readCursorAt(page: Page, offsetX: number, offsetY: number): Promise<string> {
+  await page.mouse.move(...(await locateInChart(page, offsetX, offsetY)), { steps: 2 });
+  await waitForRedraw(page);
+  return page.getByLabel("Cursor").innerText();
+}
+
+void test("a reload restores the view, the selection and the filters", async (t) => {
+  const tracks = [buildTrack("63", { lat: 63.02, lon: 4.05 }), buildTrack("64")];
+  const { page } = await openConsole(t, { tracks });
+  await searchFor(page, "63");
+  await page.getByRole("button", { name: "Stale" }).click();
+  await page.getByLabel("Speed").fill("2,5");
+  await page.getByRole("button", { name: "+" }).click();
+  await page.getByRole("button", { name: "Vectors" }).click();
+  await page.waitForURL(/track=63&hide=stale&speed=2.5&vectors=off$/);
+  const [url, position] = [page.url(), await readCursorAt(page, -200, 100)];
+  await page.reload();
+  await page.getByRole("heading", { name: "Track 63" }).waitFor();
+  await page.getByRole("button", { name: "2 hidden" }).waitFor();
+  await page.getByRole("button", { name: "Stale", pressed: false }).waitFor();
+  await page.getByRole("button", { name: "Vectors", pressed: false }).waitFor();
+  assert.equal(await readCursorAt(page, -200, 100), position);
+  assert.equal(page.url(), url);
+});
+
+void test("a link opens a replay, and unreadable values in it are ignored", async (t) => {
+  const { page, network } = await openConsole(t);
+  const [{ url }, time] = [network.replicas[1], network.firstTime + 60];
+  await page.goto(
+    `${url}/#at=63.1,4.2&scale=20&radar=17&time=${formatDate(time)}T${formatTime(time)}`,
+  );
+  await waitForHeadline(page, "REPLAY");
+  await page.getByRole("heading", { name: "Radar 17" }).waitFor();
+  assert.equal(await readShownTime(page), time);
+  await waitForCenter(page, 63.1, 4.2);
+  await page.goto(`${url}/#at=NaN,1e9&scale=-1&track=<b>&time=never&hide=%`);
+  await waitForHeadline(page, "GLOBAL");
+  await page.waitForURL(`${url}/`);
+});
