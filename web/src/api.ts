@@ -59,7 +59,9 @@ export interface Picture {
 }
 
 export interface TrackHistory {
-  points: (Track & { cycle: number })[];
+  points: (Track & { cycle: number; time: number })[];
+  /** Each merge, and the end if there is one. */
+  ended: (TrackEnd & { time: number })[];
 }
 
 /** Unix seconds, with both ends included. */

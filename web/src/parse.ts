@@ -1,5 +1,8 @@
 /** Parses what an officer types. Each function returns `undefined` for text that it cannot read. */
 
+import Dms from "geodesy/dms.js";
+
+import type { Position } from "./api";
 import { formatDate } from "./units";
 
 const SECONDS_PER_DAY = 86_400;
@@ -47,4 +50,53 @@ export function parseQuery(text: string): { kind: "track" | "radar"; id: string 
   if (radarId) return { kind: "radar", id: radarId };
   const trackId = /^(?:track ?)?#? ?(\d+|p\d+-\d+)$/.exec(query)?.[1];
   return trackId ? { kind: "track", id: trackId } : undefined;
+}
+
+/**
+ * Returns the position in degrees, degrees and minutes, or degrees, minutes and seconds. Without
+ * hemisphere letters the latitude comes first, and a minus sign means south or west.
+ */
+export function parsePosition(text: string): Position | undefined {
+  const angles = splitPosition(normalizeText(text.replace(/[º˚]/g, "°").replace(/[−–]/g, "-")));
+  if (angles?.length !== 2) return undefined;
+  const [lat, lon] = (/[EW]/.test(angles[0]) ? angles.toReversed() : angles).map(parseAngle);
+  return Math.abs(lat) <= 90 && Math.abs(lon) <= 180 ? { lat, lon } : undefined;
+}
+
+/** Returns the two angles, each with its hemisphere letter last. */
+function splitPosition(text: string): string[] | undefined {
+  const body = text.replace(/^\((.*)\)$/, "$1");
+  const prefixed = /^([NSEW])([^A-Z]+?)[ ,;/]*([NSEW])([^A-Z]+)$/.exec(body);
+  const suffixed = /^([^A-Z]+)([NSEW])[ ,;/]*([^A-Z]+)([NSEW])$/.exec(body);
+  const parts = prefixed ? [2, 1, 4, 3].map((group) => prefixed[group]) : suffixed?.slice(1);
+  if (parts) {
+    const isPair = /[NS]/.test(parts[1]) !== /[NS]/.test(parts[3]);
+    return isPair ? [0, 2].map((index) => parts[index].trim() + parts[index + 1]) : undefined;
+  }
+  if (/[A-Z]/.test(body)) return undefined;
+  // `63,5` is one number with a decimal comma, but `63.5,4.2` is a position.
+  const separated = body.split(body.includes(".") ? / ?[,;/] ?/ : / ?[;/] ?|, /);
+  if (separated.length > 1) return separated;
+  // Whole numbers that only spaces separate could be an ID, or degrees and minutes.
+  const words = /[.,°]/.test(body) ? body.split(" ") : [];
+  const halves = [words.slice(0, words.length / 2), words.slice(words.length / 2)];
+  const isSingleAngle =
+    (words.length === 2 && !/[.,°]/.test(words[0])) || /^[^°]*°[^°]*$/.test(body);
+  return words.length % 2 === 0 && !isSingleAngle
+    ? halves.map((half) => half.join(" "))
+    : undefined;
+}
+
+/** Returns NaN unless `text` is one angle whose minutes and seconds are below 60. */
+function parseAngle(text: string): number {
+  // The compact forms 6342.6N and 0041530E.
+  const spaced = text
+    .replace(",", ".")
+    .replace(
+      /^(\d\d)(\d\d)(\d\d)?(?=(\.\d+)?[NS]$)|^(\d{3})(\d\d)(\d\d)?(?=(\.\d+)?[EW]$)/,
+      (digits) => digits.replace(/(?<=\d\d)(?=(\d\d)+$)/g, " "),
+    );
+  const isAngle =
+    /^(?:[+-](?!.*[A-Z]))?\d{1,3}(?:[°: -]+[0-5]?\d(?:[′'’: -]+[0-5]?\d)?)?(?:\.\d+)?[°′'’"” ]*[NSEW]?$/;
+  return isAngle.test(spaced) ? Dms.parse(spaced.replace("+", "")) : NaN;
 }

@@ -2,8 +2,8 @@
 
 import { batch } from "@preact/signals";
 
-import type { Track, TrackHistory } from "./api";
-import { findSuccessor, findTrack, type Frame } from "./feed/frame";
+import type { Track, TrackEnd, TrackHistory } from "./api";
+import { findSuccessor, type Frame } from "./feed/frame";
 import { fetchJson } from "./request";
 import * as state from "./state";
 import { formatTime } from "./units";
@@ -14,15 +14,17 @@ const TRAIL_TIMEOUT_MS = 3000;
 const MAX_TRAIL_STEP_CYCLES = 5;
 /** Radars reuse track numbers, so sources identify a target only across a step up to this. */
 const MAX_SOURCE_STEP_S = 15;
-const NOT_IN_PICTURE = "Not in this picture.";
+export const NOT_IN_PICTURE = "Not in this picture.";
 
 let isFetchingTrail = false;
 
-export function selectTrack(track: Track | undefined) {
+/** `details` override those of a track of the shown picture. */
+export function selectTrack(track: Track | undefined, details?: Partial<state.TrackSelection>) {
   const { cycle = 0, time = 0 } = state.picture.value?.frame ?? {};
   batch(() => {
     state.selectedRadarId.value = undefined;
-    state.selection.value = track && { track, cycle, time, formerIds: [], trail: [] };
+    state.markedPosition.value = undefined;
+    state.selection.value = track && { track, cycle, time, formerIds: [], trail: [], ...details };
   });
   void fetchTrail();
 }
@@ -32,21 +34,6 @@ export function selectRadar(id: number, movesChart = true) {
   state.selectedRadarId.value = id;
   const center = state.picture.value?.frame.radars.find((radar) => radar.id === id);
   if (center && movesChart) state.viewRequest.value = { center };
-}
-
-/** Selects a track or a radar of the shown picture. Returns whether it exists. */
-export function selectById(kind: "track" | "radar", id: string, movesChart = true): boolean {
-  const frame = state.picture.value?.frame;
-  if (kind === "radar") {
-    const radar = frame?.roster.find((candidate) => candidate.id === Number(id));
-    if (radar) selectRadar(radar.id, movesChart);
-    return radar !== undefined;
-  }
-  const track = frame && findTrack(frame, id);
-  if (!track) return false;
-  selectTrack(track);
-  if (movesChart) state.viewRequest.value = { center: track };
-  return true;
 }
 
 export function addRulerEnd(end: state.RulerEnd) {
@@ -94,16 +81,15 @@ function followTrack(old: state.FollowedTrack, frame: Frame | undefined): state.
   const track = findSuccessor(frame, hasSources ? old.track : { ...old.track, sources: [] });
   if (track) return { track, time: frame.time };
   const knownEnd = frame.time > old.time ? old.absence : undefined;
-  return { ...old, absence: describeEnd(frame, old.track) ?? knownEnd ?? NOT_IN_PICTURE };
+  const end = frame.ended.find((ended) => ended.id === old.track.id);
+  return { ...old, absence: end ? describeEnd(end, frame.time) : (knownEnd ?? NOT_IN_PICTURE) };
 }
 
 /** A picture lists every end since the previous one, which can be long ago: hence "by". */
-function describeEnd(frame: Frame, track: Track): string | undefined {
-  const time = formatTime(frame.time);
-  const end = frame.ended.find((ended) => ended.id === track.id);
-  if (end?.reason === "lost") return `Lost by ${time}: every radar has dropped it.`;
-  if (end?.reason === "expired") return `Expired by ${time}: it was stale for too long.`;
-  return end && `Merged into ${end.into ?? ""}, which has ended.`;
+export function describeEnd({ reason, into = "" }: TrackEnd, time: number): string {
+  if (reason === "lost") return `Lost by ${formatTime(time)}: every radar has dropped it.`;
+  if (reason === "expired") return `Expired by ${formatTime(time)}: it was stale for too long.`;
+  return `Merged into ${into}, which has ended.`;
 }
 
 async function fetchTrail() {

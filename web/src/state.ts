@@ -113,11 +113,13 @@ export const selectedRadarId = signal<number>();
 /** Unset while the ruler is off. */
 export const ruler = signal<RulerEnd[]>();
 export const cursor = signal<Position>();
+/** A position that the officer has asked for, which the chart marks. */
+export const markedPosition = signal<Position>();
 /** Set to move the chart. */
 export const viewRequest = signal<ViewRequest>();
 /** Where the officer has moved the chart. Unset while it fits the whole picture. */
 export const chosenView = signal<{ center: Position; metresPerPixel: number }>();
-/** Why the last search, or the selection in the URL, has no result. */
+/** Why the last search, or the selection in the URL, has no result yet. */
 export const searchError = signal<string>();
 /** What the chart last drew. */
 export const chartSummary = signal({ hiddenCount: 0, airVectorS: 0, surfaceVectorS: 0 });

@@ -2,9 +2,10 @@
 
 import { batch, computed, effect, signal, untracked } from "@preact/signals";
 
-import { parseQuery, parseTime } from "./parse";
+import { parseTime } from "./parse";
 import { returnToLive, seekToTime } from "./replay";
-import { selectById, selectTrack } from "./selection";
+import { runSearch } from "./search";
+import { selectTrack } from "./selection";
 import * as state from "./state";
 import { formatDate, formatTime } from "./units";
 
@@ -22,7 +23,7 @@ export function startUrlSync() {
   addEventListener("hashchange", applyFragment);
   effect(() => {
     const parameters = pendingParameters.value;
-    if (parameters && state.picture.value) untracked(() => restoreSelection(parameters));
+    if (parameters && state.picture.value) void untracked(() => restoreSelection(parameters));
   });
   const writeUrl = () => {
     timer = undefined;
@@ -77,11 +78,9 @@ function applyFragment() {
   });
 }
 
-function restoreSelection(parameters: URLSearchParams) {
+async function restoreSelection(parameters: URLSearchParams) {
   if (state.replayPendingSince.value !== undefined) return;
   pendingParameters.value = undefined;
   const kind = ["track", "radar"].find((name) => parameters.has(name));
-  const query = kind && parseQuery(`${kind} ${parameters.get(kind) ?? ""}`);
-  if (query && !selectById(query.kind, query.id, false))
-    state.searchError.value = "Not in this picture";
+  if (kind) await runSearch(`${kind} ${parameters.get(kind) ?? ""}`, !parameters.has("at"));
 }

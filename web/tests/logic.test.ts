@@ -5,7 +5,7 @@ import type { Track, TrackEnd } from "../src/api";
 import { traceOutline } from "../src/chart/outline";
 import { View } from "../src/chart/view";
 import { findSuccessor, findTrack, packFrame } from "../src/feed/frame";
-import { parseQuery, parseSpeed, parseTime } from "../src/parse";
+import { parsePosition, parseQuery, parseSpeed, parseTime } from "../src/parse";
 import { computeClosestApproach } from "../src/ruler";
 import { SliderScale } from "../src/slider-scale";
 import { formatAngle, formatBearing, formatDuration, measureLine } from "../src/units";
@@ -150,6 +150,53 @@ void test("a query is an ID only if it is spelled as one", () => {
   for (const text of ["63.0", "6.3e1", "0x3f", "+63", "63 4", "root 1", "p17-4-1", "#"]) {
     assert.equal(parseQuery(text), undefined, text);
   }
+});
+
+void test("a position is read in the usual spellings", () => {
+  const spellings = [
+    [
+      63.71,
+      4.25,
+      ["63.71, 4.25", "63.71,4.25", "63.71 4.25", "63,71 4,25", "63,71; 4,25", "(63.71, +4.25)"],
+    ],
+    [63.71, 4.25, ["63°42.60′N 004°15.00′E", "n63 42.6 e4 15", "63-42.6N 004-15E", "63 42.6 4 15"]],
+    [
+      63.71,
+      4.25,
+      [`63°42'36"N, 4°15'0"E`, "63º42′36″ N 4º15′ E", "4.25E 63.71N", "63 42,6N 4 15E"],
+    ],
+    [63.71, 4.25, ["6342.6N 00415.0E", "634236N0041500E", "63.71°N/4.25°E"]],
+    [-0.5, -0.25, ["-0.5, −0.25", "0°30′S 0°15′W", "-0 30, -0 15", "S0.5 W0.25"]],
+    [63, 4, ["63.0, 4.0", "63N 4E", "63, 4", "63° 4°"]],
+  ] as const;
+  for (const [lat, lon, texts] of spellings) {
+    for (const text of texts) {
+      const position = parsePosition(text);
+      assert.ok(position && Math.hypot(position.lat - lat, position.lon - lon) < 1e-9, text);
+    }
+  }
+  const incomplete = [
+    "",
+    "63",
+    "63.0",
+    "63,5",
+    "63 4",
+    "63 42.6",
+    "63° 42.6′",
+    "63.7N",
+    "63.7N 4.2",
+  ];
+  const invalid = [
+    "91N 4E",
+    "63N 181E",
+    "63N 4S",
+    "63 61N 4 15E",
+    "-63N 4E",
+    "63.5 30N 4E",
+    "1, 2, 3",
+  ];
+  for (const text of [...incomplete, ...invalid])
+    assert.equal(parsePosition(text), undefined, text);
 });
 
 void test("the closest approach is that of the relative motion", () => {

@@ -5,8 +5,10 @@ import { test } from "node:test";
 
 import type { Page } from "playwright-core";
 
+import { COLOR } from "../src/chart/paint";
 import { formatDate, formatTime } from "../src/units";
 import {
+  countPixels,
   locateInChart,
   readShownTime,
   searchFor,
@@ -66,4 +68,41 @@ void test("a link opens a replay, and unreadable values in it are ignored", asyn
   await page.goto(`${url}/#at=NaN,1e9&scale=-1&track=<b>&time=never&hide=%`);
   await waitForHeadline(page, "GLOBAL");
   await page.waitForURL(`${url}/`);
+});
+
+void test("search zooms to a position and marks it, and to a track", async (t) => {
+  const { page } = await openConsole(t, { tracks: [buildTrack("58", { lat: 63.05, lon: 3.9 })] });
+  await searchFor(page, "63°06′N 004°12′E");
+  await waitForCenter(page, 63.1, 4.2);
+  assert.ok((await countPixels(page, COLOR.ruler, 40)) > 0);
+  await page.keyboard.press("f");
+  await page.waitForURL(/\/$/);
+  await searchFor(page, "Track 58");
+  await waitForCenter(page, 63.05, 3.9);
+  assert.equal(readView(page).scale, 10);
+});
+
+void test("search finds the survivor of a merge, and the last position of an ended track", async (t) => {
+  const { page, network } = await openConsole(t);
+  const time = network.getTime() - 100;
+  const buildPoint = (id: string) => ({ ...buildTrack(id, { lat: 63.1 }), cycle: 1000, time });
+  network.histories.set(70, {
+    points: [buildPoint("70"), buildPoint("63")],
+    ended: [{ id: "70", reason: "merged", into: "63", time }],
+  });
+  network.histories.set(71, {
+    points: [buildPoint("71")],
+    ended: [{ id: "71", reason: "lost", time: time + 1 }],
+  });
+  await searchFor(page, "70");
+  await page.getByRole("heading", { name: "Track 63" }).waitFor();
+  await page.getByText("Continues track 70.").waitFor();
+  await waitForCenter(page, 63, 4);
+  await searchFor(page, "71");
+  await waitForCenter(page, 63.1, 4);
+  const shownTime = await readShownTime(page);
+  await waitUntil(async () => (await readShownTime(page)) > shownTime);
+  await page.getByText(`Lost by ${formatTime(time + 1)}`).waitFor();
+  await searchFor(page, "72");
+  await page.getByText("nor in the hour before it").waitFor();
 });

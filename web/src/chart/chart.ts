@@ -69,7 +69,7 @@ export class Chart {
     const inputs = [picture, filter, showsVectors, showsNetwork, network, replicas, coastline];
     for (const input of [...inputs, state.selectedRadarId])
       input.subscribe(() => this.invalidateAll());
-    for (const input of [state.selection, state.ruler])
+    for (const input of [state.selection, state.ruler, state.markedPosition])
       input.subscribe(() => (this.isDirty.overlay = true));
   }
 

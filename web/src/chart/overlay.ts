@@ -8,6 +8,7 @@ import {
   formatAltitude,
   formatBearing,
   formatDuration,
+  formatPosition,
   formatRange,
   formatSpeed,
   formatTime,
@@ -70,6 +71,8 @@ export function drawSelection(context: Context, view: View, frame: Frame, elapse
     });
     drawBrackets(context, center, `R${radar.id}`, COLOR.text);
   }
+  const marked = state.markedPosition.value;
+  if (marked) drawBrackets(context, view.project(marked), formatPosition(marked), COLOR.ruler);
   if (!state.selection.value) return;
   const { track, time, trail, absence } = state.selection.value;
   const center = view.projectTrack(track, absence ? 0 : elapsedS);

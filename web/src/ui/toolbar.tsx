@@ -3,9 +3,9 @@
 import type { ComponentChildren } from "preact";
 
 import { SHAPES, STALE_BAR, type TrackSymbol } from "../chart/symbols";
-import { parseQuery } from "../parse";
 import { returnToLive } from "../replay";
-import { selectById, selectTrack } from "../selection";
+import { runSearch } from "../search";
+import { selectTrack } from "../selection";
 import * as state from "../state";
 import { formatCount } from "../units";
 
@@ -102,23 +102,20 @@ function Search() {
   const submit = (event: SubmitEvent) => {
     event.preventDefault();
     const input = (event.target as HTMLFormElement).elements[0] as HTMLInputElement;
-    const query = parseQuery(input.value);
-    if (!query) error.value = "Not an ID: type one such as 58, p17-4 or R17";
-    else error.value = selectById(query.kind, query.id) ? undefined : "Not in this picture";
-    if (!error.value) input.blur();
+    void runSearch(input.value).then((isFound) => isFound && input.blur());
   };
   return (
     <form onSubmit={submit}>
       <input
         type="search"
         required
-        placeholder="Track ID, or R17 for a radar"
-        aria-label="Search by ID"
+        placeholder="Track, R17 or position"
+        aria-label="Search for a track, a radar or a position"
         aria-invalid={error.value !== undefined}
         onInput={() => (error.value = undefined)}
         onFocus={({ currentTarget }) => currentTarget.select()}
       />
-      {error.value && <output class="is-alarm">{error.value}</output>}
+      {error.value && <output class="panel is-alarm">{error.value}</output>}
     </form>
   );
 }

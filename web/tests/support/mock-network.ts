@@ -7,7 +7,7 @@ import type { AddressInfo } from "node:net";
 import { extname } from "node:path";
 import type { TestContext } from "node:test";
 
-import type { Picture, Timeline, TimeLookup, TimeRange } from "../../src/api";
+import type { Picture, Timeline, TimeLookup, TimeRange, TrackHistory } from "../../src/api";
 import { openPage, waitForHeadline } from "./browser";
 import { encodeFrame, HEARTBEAT_FRAME } from "./encoder";
 import { buildPicture, CYCLE_OFFSET } from "./pictures";
@@ -39,6 +39,8 @@ export class MockNetwork {
   readonly gap: TimeRange = { first: this.firstTime + 900, last: this.firstTime + 1499 };
   /** A time without a picture that the timeline does not list as a gap. */
   readonly skippedTime = this.firstTime + 2000;
+  /** The saved history of each track ID. */
+  readonly histories = new Map<number, TrackHistory>();
 
   /** `content` overrides members of every picture, and tests change it. */
   constructor(readonly content: Partial<Picture>) {}
@@ -97,6 +99,7 @@ export class MockNetwork {
   private answerQuery({ cutTime }: Replica, resource: string, parameter: number): object | number {
     const last = cutTime ?? this.getTime();
     if (resource === "status") return { time: this.getTime(), heads: [], radars: [] };
+    if (resource === "tracks") return this.histories.get(parameter) ?? { points: [], ended: [] };
     if (resource === "console") {
       const feed_faults = { 5: "the tracker reports NOGO" };
       return { replica_urls: this.replicas.map(({ url }) => url), feed_faults };

@@ -1,0 +1,89 @@
+/** Finds a position, a radar or a track, also one that has merged or ended. */
+
+import type { Position, Track, TrackHistory } from "./api";
+import { findTrack, type Frame } from "./feed/frame";
+import { parsePosition, parseQuery } from "./parse";
+import { fetchJson } from "./request";
+import { describeEnd, NOT_IN_PICTURE, selectRadar, selectTrack } from "./selection";
+import * as state from "./state";
+
+/** The scale of a result, unless the chart is already closer. */
+const RESULT_METRES_PER_PIXEL = 10;
+const RADAR_RANGE_PIXELS = 220;
+/** The short history comes first, because it answers most searches with a small download. */
+const HISTORY_CYCLE_COUNTS = [120, 3600];
+const HISTORY_TIMEOUT_MS = 20_000;
+
+let searchCount = 0;
+
+/** Selects or marks what `text` names, or sets `searchError`. Returns whether it exists. */
+export async function runSearch(text: string, movesChart = true): Promise<boolean> {
+  const [query, position] = [parseQuery(text), parsePosition(text)];
+  const frame = state.picture.value?.frame;
+  searchCount++;
+  state.searchError.value = undefined;
+  if (position) {
+    selectTrack(undefined);
+    state.markedPosition.value = position;
+    zoomTo(position);
+    return true;
+  }
+  if (!query) return reportFailure("Not an ID or a position: try 58, R17 or 63°42.6′N 4°15′E");
+  if (!frame) return reportFailure("No picture to search");
+  if (query.kind === "radar") return searchRadar(frame, Number(query.id), movesChart);
+  const track = findTrack(frame, query.id);
+  if (track) selectTrack(track);
+  else if (!(await searchHistory(frame, query.id))) return false;
+  if (movesChart && state.selection.value) zoomTo(state.selection.value.track);
+  return true;
+}
+
+function reportFailure(message: string): false {
+  state.searchError.value = message;
+  return false;
+}
+
+function zoomTo(center: Position) {
+  const shownScale = state.chosenView.value?.metresPerPixel ?? Infinity;
+  const metresPerPixel = Math.min(shownScale, RESULT_METRES_PER_PIXEL);
+  state.viewRequest.value = { center, metresPerPixel };
+}
+
+function searchRadar({ roster, radars }: Frame, id: number, movesChart: boolean): boolean {
+  if (!roster.some((radar) => radar.id === id)) return reportFailure("Not in this picture");
+  selectRadar(id, false);
+  const center = radars.find((radar) => radar.id === id);
+  if (center && movesChart) {
+    const metresPerPixel = (center.range_km * 1000) / RADAR_RANGE_PIXELS;
+    state.viewRequest.value = { center, metresPerPixel };
+  }
+  return true;
+}
+
+/** Selects the track that `id` merged into, or its last saved state. A later search cancels it. */
+async function searchHistory({ cycle }: Frame, id: string): Promise<boolean> {
+  const searchIndex = searchCount;
+  state.searchError.value = "Searching the archive…";
+  for (const cycleCount of HISTORY_CYCLE_COUNTS) {
+    const path = `/v1/tracks/${id}?from=${Math.max(0, cycle - cycleCount)}&to=${cycle}`;
+    const request = fetchJson<TrackHistory>(state.getReplicas(), path, HISTORY_TIMEOUT_MS);
+    const history = await request.catch(() => undefined);
+    if (searchIndex !== searchCount) return false;
+    if (!history) return reportFailure("Not in this picture, and the archive gives no answer");
+    const lastPoint = history.points.at(-1);
+    if (!lastPoint) continue;
+    selectFromHistory(lastPoint, history.ended);
+    state.searchError.value = undefined;
+    return true;
+  }
+  return reportFailure("Not in this picture, nor in the hour before it");
+}
+
+function selectFromHistory(point: TrackHistory["points"][number], ends: TrackHistory["ended"]) {
+  const [frame, end] = [state.picture.value?.frame, ends.at(-1)];
+  const survivor: Track | undefined = frame && findTrack(frame, end?.into ?? point.id);
+  const formerIds = ends.map(({ id }) => id).filter((id) => id !== (survivor ?? point).id);
+  if (survivor) return selectTrack(survivor, { formerIds });
+  const absence = end?.id === point.id ? describeEnd(end, end.time) : NOT_IN_PICTURE;
+  selectTrack(point, { formerIds, absence, cycle: point.cycle, time: point.time });
+}
