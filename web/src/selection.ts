@@ -24,6 +24,8 @@ export function selectTrack(track: Track | undefined, details?: Partial<state.Tr
   batch(() => {
     state.selectedRadarId.value = undefined;
     state.markedPosition.value = undefined;
+    state.isFollowing.value = false;
+    state.searchError.value = undefined;
     state.selection.value = track && { track, cycle, time, formerIds: [], trail: [], ...details };
   });
   void fetchTrail();
@@ -36,6 +38,10 @@ export function selectRadar(id: number, movesChart = true) {
   if (center && movesChart) state.viewRequest.value = { center };
 }
 
+export function toggleFollowing() {
+  state.isFollowing.value = !state.isFollowing.value && state.selection.value !== undefined;
+}
+
 export function addRulerEnd(end: state.RulerEnd) {
   const ends = state.ruler.value ?? [];
   state.ruler.value = ends.length === 1 ? [...ends, end] : [end];
@@ -43,11 +49,11 @@ export function addRulerEnd(end: state.RulerEnd) {
 
 /** Returns a function that restores the present selection and ruler. */
 export function savePicks(): () => void {
-  const { selection, selectedRadarId, ruler } = state;
-  const saved = [selection.value, selectedRadarId.value, ruler.value] as const;
+  const { selection, selectedRadarId, ruler, isFollowing } = state;
+  const saved = [selection.value, selectedRadarId.value, ruler.value, isFollowing.value] as const;
   return () =>
     batch(() => {
-      [selection.value, selectedRadarId.value, ruler.value] = saved;
+      [selection.value, selectedRadarId.value, ruler.value, isFollowing.value] = saved;
       followPicks(state.picture.value?.frame);
     });
 }

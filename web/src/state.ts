@@ -109,6 +109,8 @@ export const showsNetwork = signal(false);
 export const network = signal<NodeStatus>();
 export const replicas = signal<ReplicaReport[]>([]);
 export const selection = signal<TrackSelection>();
+/** Keeps the selected track at the centre of the chart. */
+export const isFollowing = signal(false);
 export const selectedRadarId = signal<number>();
 /** Unset while the ruler is off. */
 export const ruler = signal<RulerEnd[]>();

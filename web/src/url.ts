@@ -5,7 +5,7 @@ import { batch, computed, effect, signal, untracked } from "@preact/signals";
 import { parseTime } from "./parse";
 import { returnToLive, seekToTime } from "./replay";
 import { runSearch } from "./search";
-import { selectTrack } from "./selection";
+import { selectTrack, toggleFollowing } from "./selection";
 import * as state from "./state";
 import { formatDate, formatTime } from "./units";
 
@@ -46,6 +46,7 @@ function formatFragment(): string {
     scale: view && Number(view.metresPerPixel.toPrecision(5)),
     track: pending?.get("track") ?? state.selection.value?.track.id,
     radar: pending?.get("radar") ?? state.selectedRadarId.value,
+    follow: pending?.get("follow") ?? (state.isFollowing.value ? "on" : undefined),
     hide: TRACK_KINDS.filter((kind) => !filter[kind]).join(",") || undefined,
     speed: filter.minSpeedKn || undefined,
     vectors: state.showsVectors.value ? undefined : "off",
@@ -82,5 +83,7 @@ async function restoreSelection(parameters: URLSearchParams) {
   if (state.replayPendingSince.value !== undefined) return;
   pendingParameters.value = undefined;
   const kind = ["track", "radar"].find((name) => parameters.has(name));
-  if (kind) await runSearch(`${kind} ${parameters.get(kind) ?? ""}`, !parameters.has("at"));
+  if (!kind) return;
+  const isFound = await runSearch(`${kind} ${parameters.get(kind) ?? ""}`, !parameters.has("at"));
+  if (isFound && parameters.get("follow") === "on") toggleFollowing();
 }

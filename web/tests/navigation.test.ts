@@ -106,3 +106,22 @@ void test("search finds the survivor of a merge, and the last position of an end
   await searchFor(page, "72");
   await page.getByText("nor in the hour before it").waitFor();
 });
+
+void test("follow mode survives a merge, a zoom and a reload, and a drag ends it", async (t) => {
+  const { page, network } = await openConsole(t);
+  await searchFor(page, "63");
+  await page.getByRole("button", { name: "Follow" }).click();
+  network.content.tracks = [buildTrack("60", { lat: 63.01 })];
+  network.content.ended = [{ id: "63", reason: "merged", into: "60" }];
+  await waitForCenter(page, 63.01, 4);
+  await page.mouse.dblclick(...(await locateInChart(page, -200, 100)));
+  await waitUntil(() => readView(page).scale < 6 && page.url().endsWith("track=60&follow=on"));
+  await page.reload();
+  network.content.tracks = [buildTrack("60", { lat: 63.02 })];
+  await waitForCenter(page, 63.02, 4);
+  await page.mouse.down();
+  await page.mouse.move(...(await locateInChart(page, -100, 100)), { steps: 3 });
+  await page.mouse.up();
+  await page.getByRole("button", { name: "Follow", pressed: false }).waitFor();
+  await waitUntil(() => readView(page).lon < 3.995);
+});

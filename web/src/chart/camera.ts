@@ -2,13 +2,13 @@
 
 import { effect, untracked } from "@preact/signals";
 import { select } from "d3-selection";
-import { zoom, zoomIdentity, zoomTransform } from "d3-zoom";
+import { type D3ZoomEvent, zoom, zoomIdentity, zoomTransform } from "d3-zoom";
 
 import type { Position } from "../api";
 import { COLUMN, type Frame, ROW_LENGTH } from "../feed/frame";
 import * as state from "../state";
 import { EARTH_RADIUS_M, RADIANS_PER_DEGREE } from "../units";
-import { projectToWorld, View } from "./view";
+import { type Point, projectToWorld, View } from "./view";
 
 /** Pixels for each radian of longitude: from a hemisphere down to under a metre a pixel. */
 const SCALE_EXTENT: [number, number] = [600, 2e7];
@@ -16,6 +16,7 @@ const MIN_FIT_RADIUS_KM = 1;
 const REFIT_GROWTH = 1.2;
 /** The width that an open panel covers. */
 const PANEL_PIXELS = 260;
+const MIN_FOLLOW_STEP_PIXELS = 0.5;
 
 export class Camera {
   /** Unset until a picture or a requested view says where the chart is. */
@@ -27,7 +28,8 @@ export class Camera {
     private readonly element: HTMLElement,
     onMove: () => void,
   ) {
-    this.zoomBehaviour.clickDistance(4).on("zoom", () => {
+    this.zoomBehaviour.clickDistance(4).on("zoom", (event: D3ZoomEvent<HTMLElement, unknown>) => {
+      if (isDrag(event.sourceEvent as Event | null)) state.isFollowing.value = false;
       if (this.originLon === undefined) return;
       const view = this.getView();
       const center = view.unproject([view.width / 2, view.height / 2]);
@@ -35,6 +37,9 @@ export class Camera {
       onMove();
     });
     select(element).call(this.zoomBehaviour);
+    // Each step of following would interrupt an animated zoom.
+    const durationMs = this.zoomBehaviour.duration();
+    effect(() => void this.zoomBehaviour.duration(state.isFollowing.value ? 0 : durationMs));
     effect(() => {
       const request = state.viewRequest.value;
       if (request) untracked(() => this.handleRequest(request));
@@ -52,8 +57,24 @@ export class Camera {
     if (!state.chosenView.value && (this.originLon === undefined || hasGrown)) this.fitFrame(frame);
   }
 
+  /** Keeps the selected track at the centre in follow mode. Tracks have advanced by `elapsedS`. */
+  followSelection(elapsedS: number) {
+    const [selection, view] = [state.selection.value, this.getView()];
+    if (!selection || !state.isFollowing.value) return;
+    const point = view.projectTrack(selection.track, selection.absence ? 0 : elapsedS);
+    this.shiftPoint(point, [view.width / 2, view.height / 2]);
+  }
+
+  /** Pans the chart so that what is drawn at `from` moves to `to`. */
+  private shiftPoint(from: Point, to: Point) {
+    const [deltaX, deltaY, { k }] = [to[0] - from[0], to[1] - from[1], zoomTransform(this.element)];
+    if (Math.hypot(deltaX, deltaY) < MIN_FOLLOW_STEP_PIXELS) return;
+    this.zoomBehaviour.translateBy(select(this.element), deltaX / k, deltaY / k);
+  }
+
   private handleRequest({ center, metresPerPixel, zoomFactor }: state.ViewRequest) {
     const frame = state.picture.value?.frame;
+    if (!zoomFactor) state.isFollowing.value = false;
     if (center) this.moveTo(center, metresPerPixel);
     else if (zoomFactor) this.zoomBehaviour.scaleBy(select(this.element), zoomFactor);
     else if (frame) this.fitFrame(frame);
@@ -104,4 +125,10 @@ export class Camera {
     state.chosenView.value = undefined;
     this.fittedRadarCount = radars.length;
   }
+}
+
+/** A pinch is no drag: it only zooms while the chart follows a track. */
+function isDrag(event: Event | null): boolean {
+  const isOneFinger = event?.type === "touchmove" && (event as TouchEvent).touches.length === 1;
+  return event?.type === "mousemove" || isOneFinger;
 }

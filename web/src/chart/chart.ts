@@ -114,13 +114,14 @@ export class Chart {
     if (shown) this.camera.fitIfGrown(shown.frame);
     if (this.camera.originLon === undefined) return;
     const { frame, receivedAt } = shown ?? { frame: EMPTY_FRAME, receivedAt: 0 };
-    const view = this.camera.getView();
-    // The position under a resting pointer changes with every move of the camera.
-    if (this.isDirty.overlay) state.cursor.value = this.pointerAt && view.unproject(this.pointerAt);
     const ageS = shown && !state.replay.value ? Math.max(0, state.computeArrivalAgeS(shown)) : 0;
     const isMoving = (state.replay.value?.speed ?? 1) === 1;
     const advanceS = Math.min(MAX_ADVANCE_S, (performance.now() - receivedAt) / 1000);
     const elapsedS = isMoving ? Math.min(ageS, MAX_ADVANCE_S) + advanceS : 0;
+    this.camera.followSelection(elapsedS);
+    const view = this.camera.getView();
+    // The position under a resting pointer changes with every move of the camera.
+    if (this.isDirty.overlay) state.cursor.value = this.pointerAt && view.unproject(this.pointerAt);
     const stepM = Math.abs(elapsedS - this.drawnElapsedS) * FAST_TRACK_MPS;
     if (this.sprites?.frame !== frame || this.sprites.filter !== state.filter.value) {
       this.sprites = new Sprites(frame, state.filter.value, view.originLon, this.sprites);

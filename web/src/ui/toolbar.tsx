@@ -5,7 +5,7 @@ import type { ComponentChildren } from "preact";
 import { SHAPES, STALE_BAR, type TrackSymbol } from "../chart/symbols";
 import { returnToLive } from "../replay";
 import { runSearch } from "../search";
-import { selectTrack } from "../selection";
+import { selectTrack, toggleFollowing } from "../selection";
 import * as state from "../state";
 import { formatCount } from "../units";
 
@@ -17,6 +17,7 @@ const ACTIONS: Record<string, (() => void) | undefined> = {
   n: () => (state.showsNetwork.value = !state.showsNetwork.value),
   m: () => (state.ruler.value = state.ruler.value ? undefined : []),
   f: () => (state.viewRequest.value = {}),
+  c: toggleFollowing,
   l: returnToLive,
   r: () => (state.showsRoster.value = !state.showsRoster.value),
   "+": () => (state.viewRequest.value = { zoomFactor: ZOOM_STEP }),
@@ -120,7 +121,11 @@ function Search() {
   );
 }
 
-function KeyButton(props: { shortcut: string; isPressed?: boolean; children: ComponentChildren }) {
+export function KeyButton(props: {
+  shortcut: string;
+  isPressed?: boolean;
+  children: ComponentChildren;
+}) {
   const title = `Key: ${props.shortcut.toUpperCase()}`;
   return (
     <button title={title} aria-pressed={props.isPressed} onClick={ACTIONS[props.shortcut]}>

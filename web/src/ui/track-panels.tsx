@@ -8,7 +8,7 @@ import { selectRadar, selectTrack } from "../selection";
 import * as state from "../state";
 import * as units from "../units";
 import { Facts, Panel, ProblemNotice } from "./panel";
-import { SymbolIcon } from "./toolbar";
+import { KeyButton, SymbolIcon } from "./toolbar";
 
 export function TrackPanel({
   selection,
@@ -49,6 +49,9 @@ export function TrackPanel({
           Trail: units.formatDuration(cycle - (trail.at(0)?.cycle ?? cycle)),
         }}
       />
+      <KeyButton shortcut="c" isPressed={state.isFollowing.value}>
+        Follow
+      </KeyButton>
       <h3>Sources</h3>
       <ul class="rows">
         {track.sources.map((source) => (
