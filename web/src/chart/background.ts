@@ -3,6 +3,7 @@
 import type { Domain, Radar } from "../api";
 import { isWatching } from "../diagnosis";
 import { formatAngle, METRES_PER_NM, RADIANS_PER_DEGREE, wrapLongitude } from "../units";
+import type { LabelSpace } from "./label-space";
 import type { LandLayer } from "./land";
 import { addCircle, addLine, COLOR, type Context, drawLabel, strokeShape } from "./paint";
 import type { Point, View } from "./view";
@@ -75,13 +76,16 @@ export function drawGraticule(context: Context, view: View) {
 }
 
 /** Draws the labels of the graticule and the scale bar. */
-export function drawMargins(context: Context, view: View) {
+export function drawMargins(context: Context, view: View, space: LabelSpace) {
   const { meridians, parallels } = listGraticule(view);
-  for (const { pixel, text } of meridians) drawLabel(context, text, [pixel + 4, 10], COLOR.muted);
-  for (const { pixel, text } of parallels) {
-    if (pixel > 32 && pixel < view.height - 75)
-      drawLabel(context, text, [6, pixel - 8], COLOR.muted);
-  }
+  const drawIfFree = (text: string, start: Point) => {
+    if (space.reserve(start, context.measureText(text).width)) {
+      drawLabel(context, text, start, COLOR.muted);
+    }
+  };
+  for (const { pixel, text } of meridians) drawIfFree(text, [pixel + 4, 10]);
+  for (const { pixel, text } of parallels)
+    if (pixel < view.height - 75) drawIfFree(text, [6, pixel - 8]);
   const pixelsPerMile = view.getPixelsPerMetre() * METRES_PER_NM;
   const miles = SCALE_CHOICES_NM.findLast((choice) => choice * pixelsPerMile <= 190) ?? 0.01;
   const [left, right, y] = [14.5, 14.5 + Math.round(miles * pixelsPerMile), view.height - 14.5];
@@ -92,6 +96,7 @@ export function drawMargins(context: Context, view: View) {
       [right, y],
       [right, y - 6],
     ]);
+  space.reserve([left, y - 7], right - left);
   strokeShape(context, { color: COLOR.watchedSea, width: 4 }, addBar);
   strokeShape(context, { color: COLOR.text }, addBar);
   drawLabel(context, `${miles} NM`, [left + 7, y - 9], COLOR.text);

@@ -1,6 +1,6 @@
 /** Which part of the world the chart shows: gestures, requested moves and the fit. */
 
-import { effect, untracked } from "@preact/signals";
+import { computed, effect, untracked } from "@preact/signals";
 import { select } from "d3-selection";
 import { type D3ZoomEvent, zoom, zoomIdentity, zoomTransform } from "d3-zoom";
 
@@ -8,6 +8,7 @@ import type { Position } from "../api";
 import { COLUMN, type Frame, ROW_LENGTH } from "../feed/frame";
 import * as state from "../state";
 import { EARTH_RADIUS_M, RADIANS_PER_DEGREE } from "../units";
+import { type Box, LabelSpace, measureObstacles } from "./label-space";
 import { type Point, projectToWorld, View } from "./view";
 
 /** Pixels for each radian of longitude: from a hemisphere down to under a metre a pixel. */
@@ -17,26 +18,45 @@ const REFIT_GROWTH = 1.2;
 /** The width that an open panel covers. */
 const PANEL_PIXELS = 260;
 const MIN_FOLLOW_STEP_PIXELS = 0.5;
+/** The side of the square around the selected track that is kept clear. */
+const CLEARANCE_PIXELS = 80;
+/** The chart does not move between the two clicks of a double click. */
+const REVEAL_DELAY_MS = 500;
 
 export class Camera {
   /** Unset until a picture or a requested view says where the chart is. */
   originLon?: number;
   private readonly zoomBehaviour = zoom<HTMLElement, unknown>().scaleExtent(SCALE_EXTENT);
+  /** The panels and buttons over the chart. */
+  obstacles: Box[] = [];
   private fittedRadarCount = 0;
+  private elapsedS = 0;
+  private revealTimer?: ReturnType<typeof setTimeout>;
 
   constructor(
     private readonly element: HTMLElement,
-    onMove: () => void,
+    onChange: () => void,
   ) {
     this.zoomBehaviour.clickDistance(4).on("zoom", (event: D3ZoomEvent<HTMLElement, unknown>) => {
-      if (isDrag(event.sourceEvent as Event | null)) state.isFollowing.value = false;
+      if (isDrag(event.sourceEvent as Event | null)) {
+        state.isFollowing.value = false;
+        clearTimeout(this.revealTimer);
+      }
       if (this.originLon === undefined) return;
       const view = this.getView();
       const center = view.unproject([view.width / 2, view.height / 2]);
       state.chosenView.value = { center, metresPerPixel: 1 / view.getPixelsPerMetre() };
-      onMove();
+      onChange();
     });
     select(element).call(this.zoomBehaviour);
+    const observer = new ResizeObserver(() => {
+      this.obstacles = measureObstacles(element);
+      this.scheduleReveal();
+      onChange();
+    });
+    for (const target of [element, ...document.querySelectorAll("main > aside")])
+      observer.observe(target);
+    computed(() => state.selection.value?.track.id).subscribe(() => this.scheduleReveal());
     // Each step of following would interrupt an animated zoom.
     const durationMs = this.zoomBehaviour.duration();
     effect(() => void this.zoomBehaviour.duration(state.isFollowing.value ? 0 : durationMs));
@@ -59,10 +79,31 @@ export class Camera {
 
   /** Keeps the selected track at the centre in follow mode. Tracks have advanced by `elapsedS`. */
   followSelection(elapsedS: number) {
-    const [selection, view] = [state.selection.value, this.getView()];
-    if (!selection || !state.isFollowing.value) return;
-    const point = view.projectTrack(selection.track, selection.absence ? 0 : elapsedS);
-    this.shiftPoint(point, [view.width / 2, view.height / 2]);
+    this.elapsedS = elapsedS;
+    const { clientWidth, clientHeight } = this.element;
+    const point = state.isFollowing.value ? this.projectSelection() : undefined;
+    if (point) this.shiftPoint(point, this.findClearPoint([clientWidth / 2, clientHeight / 2]));
+  }
+
+  /** Pans the selected track out from under a panel or an edge, if it is on the chart. */
+  private scheduleReveal() {
+    clearTimeout(this.revealTimer);
+    this.revealTimer = setTimeout(() => {
+      const point = this.projectSelection();
+      if (point && this.getView().contains(point))
+        this.shiftPoint(point, this.findClearPoint(point));
+    }, REVEAL_DELAY_MS);
+  }
+
+  private projectSelection(): Point | undefined {
+    const { track, absence } = state.selection.value ?? {};
+    return track && this.getView().projectTrack(track, absence ? 0 : this.elapsedS);
+  }
+
+  private findClearPoint([x, y]: Point): Point {
+    const [space, size] = [new LabelSpace(this.getView(), this.obstacles), CLEARANCE_PIXELS];
+    const [left, middle] = space.findNearestClear([x - size / 2, y], size, size);
+    return [left + size / 2, middle];
   }
 
   /** Pans the chart so that what is drawn at `from` moves to `to`. */

@@ -7,10 +7,12 @@ import { addRulerEnd, savePicks, selectTrack } from "../selection";
 import * as state from "../state";
 import { drawCoverage, drawGraticule, drawMargins } from "./background";
 import { Camera } from "./camera";
+import { LabelSpace } from "./label-space";
 import { LandLayer } from "./land";
+import { addLongPressListener } from "./long-press";
 import { drawNodes, drawRegionsAndLinks } from "./network";
 import { drawHover, drawRuler, drawSelection, drawTrackLabels } from "./overlay";
-import { LabelSpace, resetCanvas } from "./paint";
+import { resetCanvas } from "./paint";
 import { createTrackRenderer } from "./renderers";
 import { Sprites, type TrackRenderer } from "./sprites";
 import type { Point, View } from "./view";
@@ -64,7 +66,9 @@ export class Chart {
       })
       .on("pointermove", (event) => this.handlePointer(pointer(event)))
       .on("pointerleave", () => this.handlePointer(undefined));
-    new ResizeObserver(() => this.invalidateAll()).observe(element);
+    addLongPressListener(element, (point) => {
+      state.markedPosition.value = this.camera.getView().unproject(point);
+    });
     const { picture, filter, showsVectors, showsNetwork, network, replicas, coastline } = state;
     const inputs = [picture, filter, showsVectors, showsNetwork, network, replicas, coastline];
     for (const input of [...inputs, state.selectedRadarId])
@@ -155,14 +159,16 @@ export class Chart {
   }
 
   private drawOverlay(view: View, sprites: Sprites) {
-    const [context, space] = [resetCanvas(this.overlayCanvas, view), new LabelSpace()];
+    const context = resetCanvas(this.overlayCanvas, view);
+    const space = new LabelSpace(view, this.camera.obstacles);
+    const overlay = { context, view, space, elapsedS: this.drawnElapsedS };
+    drawMargins(context, view, space);
     if (showsLiveNetwork()) drawNodes(context, view, sprites.frame.radars, space);
-    drawTrackLabels(context, sprites, space);
-    drawMargins(context, view);
-    drawSelection(context, view, sprites.frame, this.drawnElapsedS);
+    drawSelection(overlay, sprites.frame);
+    drawRuler(overlay);
     const hovered = this.pointerAt && this.findTrackAt(this.pointerAt);
-    if (hovered) drawHover(context, view, hovered, this.drawnElapsedS);
-    drawRuler(context, view, this.drawnElapsedS);
+    if (hovered) drawHover(overlay, hovered);
+    drawTrackLabels(overlay, sprites);
   }
 }
 

@@ -3,13 +3,13 @@
 import type { HeadStatus, Radar } from "../api";
 import { computeMeanLoad, findProblem, isHeard, MAX_LOAD_RATIO } from "../diagnosis";
 import * as state from "../state";
+import type { LabelSpace } from "./label-space";
 import {
   addCircle,
   addLine,
   COLOR,
   type Context,
   drawLabel,
-  type LabelSpace,
   PROBLEM_COLORS,
   strokeShape,
 } from "./paint";
@@ -88,9 +88,8 @@ export function drawNodes(context: Context, view: View, radars: Radar[], space: 
     labels.push({ text: `Root ${id} ${label}`, point, color, rank: 0 });
   }
   for (const { text, point, color } of labels.sort((a, b) => a.rank - b.rank)) {
-    const start: Point = [point[0] + 12, point[1] - 1];
-    if (space.reserve(start, context.measureText(text).width))
-      drawLabel(context, text, start, color);
+    const start = space.reserveBeside(point, 12, context.measureText(text).width);
+    if (start) drawLabel(context, text, start, color);
   }
 }
 

@@ -15,13 +15,13 @@ import {
   measureLine,
 } from "../units";
 import { getRangePixels } from "./background";
+import { type LabelSpace, TAG_HEIGHT_PIXELS } from "./label-space";
 import {
   addCircle,
   addLine,
   COLOR,
   type Context,
   drawLabel,
-  type LabelSpace,
   PROBLEM_COLORS,
   strokeShape,
 } from "./paint";
@@ -31,9 +31,18 @@ import type { Point, View } from "./view";
 
 const MAX_TRACKS_WITH_IDS = 150;
 const MAX_AGE_LABEL_CANDIDATES = 400;
+const TAG_OFFSET_PIXELS = 22;
+
+export interface Overlay {
+  context: Context;
+  view: View;
+  space: LabelSpace;
+  /** How far the tracks have advanced since the picture. */
+  elapsedS: number;
+}
 
 /** Labels stale tracks with their age, and all tracks with their ID once there is room. */
-export function drawTrackLabels(context: Context, sprites: Sprites, space: LabelSpace) {
+export function drawTrackLabels({ context, space }: Overlay, sprites: Sprites) {
   const showsIds = sprites.visibleCount <= MAX_TRACKS_WITH_IDS;
   const selectedId = state.selection.value?.track.id;
   const staleCount = sprites.batches.reduce(
@@ -41,7 +50,7 @@ export function drawTrackLabels(context: Context, sprites: Sprites, space: Label
     0,
   );
   // In a crowd of stale tracks a sample tells the age, and more labels would hide the tracks.
-  const [clearance, gap] = staleCount > MAX_TRACKS_WITH_IDS ? [45, 60] : [13, 0];
+  const gap = staleCount > MAX_TRACKS_WITH_IDS ? 60 : 0;
   for (const [symbolIndex, batch] of [...sprites.batches.entries()].reverse()) {
     const { isStale, color } = SYMBOLS[symbolIndex];
     if (!isStale && !showsIds) continue;
@@ -51,28 +60,26 @@ export function drawTrackLabels(context: Context, sprites: Sprites, space: Label
         .filter(Boolean)
         .join(" · ");
       const [x, y] = batch.getPosition(index);
-      const start: Point = [x + sprites.sizePixels / 2 + 2, y + sprites.sizePixels / 3];
-      if (
-        track.id !== selectedId &&
-        space.reserve(start, context.measureText(text).width + gap, clearance)
-      ) {
-        drawLabel(context, text, start, color);
-      }
+      if (track.id === selectedId) continue;
+      const [size, { width }] = [sprites.sizePixels, context.measureText(text)];
+      const start = space.reserveBeside([x, y + size / 3], size / 2 + 2, width, gap);
+      if (start) drawLabel(context, text, start, color);
     }
   }
 }
 
-export function drawSelection(context: Context, view: View, frame: Frame, elapsedS: number) {
+export function drawSelection(overlay: Overlay, frame: Frame) {
+  const { context, view, elapsedS } = overlay;
   const radar = frame.radars.find(({ id }) => id === state.selectedRadarId.value);
   if (radar) {
     const center = view.project(radar);
     strokeShape(context, { color: COLOR.network, width: 1.5, dash: [6, 4] }, (path) => {
       addCircle(path, center, getRangePixels(view, radar));
     });
-    drawBrackets(context, center, `R${radar.id}`, COLOR.text);
+    drawBrackets(overlay, center, `R${radar.id}`, COLOR.text);
   }
   const marked = state.markedPosition.value;
-  if (marked) drawBrackets(context, view.project(marked), formatPosition(marked), COLOR.ruler);
+  if (marked) drawBrackets(overlay, view.project(marked), formatPosition(marked), COLOR.ruler);
   if (!state.selection.value) return;
   const { track, time, trail, absence } = state.selection.value;
   const center = view.projectTrack(track, absence ? 0 : elapsedS);
@@ -80,7 +87,7 @@ export function drawSelection(context: Context, view: View, frame: Frame, elapse
   strokeShape(context, { color: COLOR.watchedSea, width: 4 }, (path) => addLine(path, trailPoints));
   strokeShape(context, { color: COLOR.text, width: 1.5 }, (path) => addLine(path, trailPoints));
   if (absence)
-    return drawBrackets(context, center, `#${track.id} at ${formatTime(time)}`, COLOR.alarm);
+    return drawBrackets(overlay, center, `#${track.id} at ${formatTime(time)}`, COLOR.alarm);
   const sources = frame.radars.filter(({ id }) => track.sources.some(([source]) => source === id));
   strokeShape(context, { color: `${COLOR.text}70`, dash: [2, 4] }, (path) => {
     for (const source of sources) addLine(path, [center, view.project(source)]);
@@ -89,17 +96,19 @@ export function drawSelection(context: Context, view: View, frame: Frame, elapse
     for (const source of sources) addCircle(path, view.project(source), 3);
     addCircle(path, center, track.accuracy_m * view.getPixelsPerMetre(track.lat));
   });
-  drawBrackets(context, center, describeTrack(track), COLOR.text);
+  drawBrackets(overlay, center, describeTrack(track), COLOR.text);
 }
 
-export function drawHover(context: Context, view: View, track: Track, elapsedS: number) {
+export function drawHover(overlay: Overlay, track: Track) {
+  const { context, view, elapsedS } = overlay;
   if (track.id === state.selection.value?.track.id) return;
   const center = view.projectTrack(track, elapsedS);
   strokeShape(context, { color: COLOR.text }, (path) => addCircle(path, center, 12));
-  drawTag(context, describeTrack(track), [center[0] + 18, center[1] - 18], COLOR.text);
+  drawTag(overlay, describeTrack(track), center, COLOR.text);
 }
 
-export function drawRuler(context: Context, view: View, elapsedS: number) {
+export function drawRuler(overlay: Overlay) {
+  const { context, view, elapsedS } = overlay;
   const [ends, cursor] = [state.ruler.value ?? [], state.cursor.value];
   const points = ends.map((end) => {
     if ("position" in end) return view.project(end.position);
@@ -119,7 +128,7 @@ export function drawRuler(context: Context, view: View, elapsedS: number) {
   const { rangeM, bearingDeg } = measureLine(view.unproject(points[0]), view.unproject(points[1]));
   const reading = `${formatBearing(bearingDeg)}T  ${formatRange(rangeM)}`;
   const text = [!isVoid && reading, problem?.text].filter(Boolean).join("  ");
-  drawTag(context, text, [points[1][0] + 14, points[1][1] + 18], color);
+  drawTag(overlay, text, points[1], color);
 }
 
 function describeTrack(track: Track): string {
@@ -130,8 +139,9 @@ function describeTrack(track: Track): string {
   return parts.join("  ");
 }
 
-function drawBrackets(context: Context, [x, y]: Point, text: string, color: string) {
-  strokeShape(context, { color, width: 2 }, (path) => {
+function drawBrackets(overlay: Overlay, [x, y]: Point, text: string, color: string) {
+  if (!overlay.view.contains([x, y], 14)) return;
+  strokeShape(overlay.context, { color, width: 2 }, (path) => {
     for (const dx of [-14, 14]) {
       for (const dy of [-14, 14]) {
         addLine(path, [
@@ -142,12 +152,16 @@ function drawBrackets(context: Context, [x, y]: Point, text: string, color: stri
       }
     }
   });
-  drawTag(context, text, [x + 22, y - 22], color);
+  drawTag(overlay, text, [x, y], color);
 }
 
-function drawTag(context: Context, text: string, [x, y]: Point, color: string) {
+function drawTag({ context, space }: Overlay, text: string, anchor: Point, color: string) {
   const width = context.measureText(text).width + 12;
-  strokeShape(context, { color }, (path) => path.roundRect(x - 0.5, y - 10.5, width, 20, 3));
+  const [x, y] = space.reserveTag(anchor, TAG_OFFSET_PIXELS, width);
+  const top = y - TAG_HEIGHT_PIXELS / 2;
+  strokeShape(context, { color }, (path) =>
+    path.roundRect(x - 0.5, top - 0.5, width, TAG_HEIGHT_PIXELS, 3),
+  );
   context.fillStyle = COLOR.watchedSea;
   context.fill();
   context.fillStyle = color;

@@ -77,16 +77,3 @@ export function drawLabel(context: Context, text: string, [x, y]: Point, color: 
   context.fillStyle = color;
   context.fillText(text, x, y);
 }
-
-/** Hands out screen space, so that labels do not overlap. */
-export class LabelSpace {
-  private readonly boxes: { x: number; y: number; width: number }[] = [];
-
-  reserve([x, y]: Point, width: number, clearance = 13): boolean {
-    const isFree = this.boxes.every(
-      (box) => Math.abs(box.y - y) > clearance || box.x > x + width || x > box.x + box.width,
-    );
-    if (isFree) this.boxes.push({ x, y, width });
-    return isFree;
-  }
-}

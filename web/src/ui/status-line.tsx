@@ -39,9 +39,10 @@ export function StatusLine() {
 }
 
 function CursorPosition() {
+  const position = state.cursor.value ?? state.markedPosition.value;
   return (
     <output class="trailing" aria-label="Cursor" aria-live="off">
-      {state.cursor.value && formatPosition(state.cursor.value)}
+      {position && formatPosition(position)}
     </output>
   );
 }

@@ -43,9 +43,13 @@ export async function waitUntil<T>(
   throw new Error(`timeout after ${TIMEOUT_MS} ms: ${attempt.toString()}`, { cause });
 }
 
-export async function openPage(url: string, { hasWebGl = true } = {}): Promise<Page> {
+export async function openPage(
+  url: string,
+  { hasWebGl = true, isTablet = false } = {},
+): Promise<Page> {
+  const viewport = isTablet ? { width: 768, height: 1024 } : { width: 1280, height: 640 };
   // The authority of a test's certificates is not installed in the browser.
-  const options = { viewport: { width: 1280, height: 640 }, ignoreHTTPSErrors: true };
+  const options = { viewport, hasTouch: isTablet, ignoreHTTPSErrors: true };
   const page = await browser.newPage(options);
   page.setDefaultTimeout(TIMEOUT_MS);
   page.on("pageerror", (error) => pageErrors.push(error.message));

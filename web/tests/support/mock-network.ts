@@ -143,10 +143,14 @@ export class MockNetwork {
 }
 
 /** Opens the console of the first replica, and waits until it is live and has drawn the chart. */
-export async function openConsole(context: TestContext, content: Partial<Picture> = {}) {
+export async function openConsole(
+  context: TestContext,
+  content: Partial<Picture> = {},
+  options?: { isTablet: boolean },
+) {
   const network = new MockNetwork(content);
   for (let index = 0; index < 3; index++) await network.startReplica(context);
-  const page = await openPage(network.replicas[0].url);
+  const page = await openPage(network.replicas[0].url, options);
   context.after(() => page.close());
   await waitForHeadline(page, "GLOBAL");
   await page.getByText("Vectors: surface").waitFor();
