@@ -3,7 +3,7 @@
 import type { Position } from "./api";
 import type { Problem } from "./diagnosis";
 import type { RulerEnd } from "./state";
-import { formatDuration, measureLine, RADIANS_PER_DEGREE } from "./units";
+import { formatDuration, formatTrackId, measureLine, RADIANS_PER_DEGREE } from "./units";
 
 export function getEndPosition(end: RulerEnd): Position {
   return "track" in end ? end.track : end.position;
@@ -13,11 +13,18 @@ export function getEndPosition(end: RulerEnd): Position {
 export function findRulerProblem(ends: RulerEnd[]): Problem | undefined {
   const followed = ends.filter((end) => "track" in end);
   const absent = followed.find((end) => end.absence);
-  if (absent) return { severity: "alarm", text: `No reading: track ${absent.track.id} is absent` };
+  if (absent)
+    return {
+      severity: "alarm",
+      text: `No reading: track ${formatTrackId(absent.track.id)} is absent`,
+    };
   const stale = followed.find((end) => end.track.age_cycles > 0)?.track;
   if (!stale) return undefined;
   const age = formatDuration(stale.observation_age_s);
-  return { severity: "warning", text: `Track ${stale.id} is stale, last observed ${age} ago` };
+  return {
+    severity: "warning",
+    text: `Track ${formatTrackId(stale.id)} is stale, last observed ${age} ago`,
+  };
 }
 
 /** Returns the least range if both ends hold their course and speed, unless they are not closing. */

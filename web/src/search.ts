@@ -1,11 +1,12 @@
 /** Finds a position, a radar or a track, also one that has merged or ended. */
 
 import type { Position, Track, TrackHistory } from "./api";
-import { findTrack, type Frame } from "./feed/frame";
+import { findTrack, type Frame, readTrack } from "./feed/frame";
 import { parsePosition, parseQuery } from "./parse";
 import { fetchJson } from "./request";
 import { describeEnd, NOT_IN_PICTURE, selectRadar, selectTrack } from "./selection";
 import * as state from "./state";
+import { formatTrackId } from "./units";
 
 /** The scale of a result, unless the chart is already closer. */
 const RESULT_METRES_PER_PIXEL = 10;
@@ -31,7 +32,9 @@ export async function runSearch(text: string, movesChart = true): Promise<boolea
   if (!query) return reportFailure("Not an ID or a position: try 58, R17 or 63°42.6′N 4°15′E");
   if (!frame) return reportFailure("No picture to search");
   if (query.kind === "radar") return searchRadar(frame, Number(query.id), movesChart);
-  const track = findTrack(frame, query.id);
+  const matches = listShortIdMatches(frame, query.id);
+  if (matches.length > 1) return reportFailure(`Type the full ID: ${matches.join(" or ")}`);
+  const track = findTrack(frame, matches.at(0) ?? query.id);
   if (track) selectTrack(track);
   else if (!(await searchHistory(frame, query.id))) return false;
   if (movesChart && state.selection.value) zoomTo(state.selection.value.track);
@@ -41,6 +44,13 @@ export async function runSearch(text: string, movesChart = true): Promise<boolea
 function reportFailure(message: string): false {
   state.searchError.value = message;
   return false;
+}
+
+/** Returns the full IDs that are shown as `shortId`. */
+function listShortIdMatches(frame: Frame, shortId: string): string[] {
+  if (!shortId.startsWith("p")) return [];
+  const ids = Array.from({ length: frame.trackCount }, (_, index) => readTrack(frame, index).id);
+  return ids.filter((id) => formatTrackId(id) === shortId);
 }
 
 function zoomTo(center: Position) {

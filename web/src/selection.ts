@@ -6,7 +6,7 @@ import type { Track, TrackEnd, TrackHistory } from "./api";
 import { findSuccessor, type Frame } from "./feed/frame";
 import { fetchJson } from "./request";
 import * as state from "./state";
-import { formatTime } from "./units";
+import { formatTime, formatTrackId } from "./units";
 
 const TRAIL_CYCLE_COUNT = 600;
 const TRAIL_TIMEOUT_MS = 3000;
@@ -95,7 +95,7 @@ function followTrack(old: state.FollowedTrack, frame: Frame | undefined): state.
 export function describeEnd({ reason, into = "" }: TrackEnd, time: number): string {
   if (reason === "lost") return `Lost by ${formatTime(time)}: every radar has dropped it.`;
   if (reason === "expired") return `Expired by ${formatTime(time)}: it was stale for too long.`;
-  return `Merged into ${into}, which has ended.`;
+  return `Merged into ${formatTrackId(into)}, which has ended.`;
 }
 
 async function fetchTrail() {

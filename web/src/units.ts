@@ -73,6 +73,14 @@ export function formatAltitude(metres: number): string {
   return `${formatCount(Math.round(metres / METRES_PER_FOOT / 100) * 100)} ft`;
 }
 
+/**
+ * Shortens the sequence in a partition's ID to its last digits. A partition issues consecutive
+ * sequences, and every console shortens them alike.
+ */
+export function formatTrackId(id: string): string {
+  return id.replace(/^(p\d+-)\d*(\d{6})$/, "$1$2");
+}
+
 export function formatCount(count: number): string {
   return count.toLocaleString("en-US");
 }

@@ -12,6 +12,7 @@ import {
   formatRange,
   formatSpeed,
   formatTime,
+  formatTrackId,
   measureLine,
 } from "../units";
 import { getRangePixels } from "./background";
@@ -56,7 +57,10 @@ export function drawTrackLabels({ context, space }: Overlay, sprites: Sprites) {
     if (!isStale && !showsIds) continue;
     for (let index = 0; index < Math.min(batch.length, MAX_AGE_LABEL_CANDIDATES); index++) {
       const track = readTrack(sprites.frame, batch.trackIndexes[index]);
-      const text = [showsIds && track.id, isStale && formatDuration(track.observation_age_s)]
+      const text = [
+        showsIds && formatTrackId(track.id),
+        isStale && formatDuration(track.observation_age_s),
+      ]
         .filter(Boolean)
         .join(" · ");
       const [x, y] = batch.getPosition(index);
@@ -87,7 +91,12 @@ export function drawSelection(overlay: Overlay, frame: Frame) {
   strokeShape(context, { color: COLOR.watchedSea, width: 4 }, (path) => addLine(path, trailPoints));
   strokeShape(context, { color: COLOR.text, width: 1.5 }, (path) => addLine(path, trailPoints));
   if (absence)
-    return drawBrackets(overlay, center, `#${track.id} at ${formatTime(time)}`, COLOR.alarm);
+    return drawBrackets(
+      overlay,
+      center,
+      `#${formatTrackId(track.id)} at ${formatTime(time)}`,
+      COLOR.alarm,
+    );
   const sources = frame.radars.filter(({ id }) => track.sources.some(([source]) => source === id));
   strokeShape(context, { color: `${COLOR.text}70`, dash: [2, 4] }, (path) => {
     for (const source of sources) addLine(path, [center, view.project(source)]);
@@ -132,7 +141,11 @@ export function drawRuler(overlay: Overlay) {
 }
 
 function describeTrack(track: Track): string {
-  const parts = [`#${track.id}`, formatBearing(track.course_deg), formatSpeed(track.speed_mps)];
+  const parts = [
+    `#${formatTrackId(track.id)}`,
+    formatBearing(track.course_deg),
+    formatSpeed(track.speed_mps),
+  ];
   if (track.alt_m !== null) parts.push(formatAltitude(track.alt_m));
   const age = formatDuration(track.observation_age_s);
   parts.push(track.age_cycles > 0 ? `stale ${age}` : `age ${age}`);

@@ -21,7 +21,7 @@ export function TrackPanel({
   const [isStale, isSingle] = [track.age_cycles > 0, track.sources.length < 2];
   const title = [
     <SymbolIcon {...{ domain: track.domain, isStale, isSingle }} />,
-    `Track ${track.id}`,
+    `Track ${units.formatTrackId(track.id)}`,
   ];
   const age = units.formatDuration(track.observation_age_s + state.computePictureAgeS());
   const observedTime = units.formatTime(time - track.observation_age_s);
@@ -37,9 +37,12 @@ export function TrackPanel({
           Stale: not observed for {age}. The position is dead reckoning.
         </p>
       )}
-      {formerIds.length > 0 && <p class="notice">Continues track {formerIds.join(", ")}.</p>}
+      {formerIds.length > 0 && (
+        <p class="notice">Continues track {formerIds.map(units.formatTrackId).join(", ")}.</p>
+      )}
       <Facts
         facts={{
+          "Full ID": units.formatTrackId(track.id) !== track.id && track.id,
           Position: units.formatPosition(track),
           Course: `${units.formatBearing(track.course_deg)}T`,
           Speed: units.formatSpeed(track.speed_mps),
@@ -92,7 +95,9 @@ function SourceRow(props: { source: Source; track: Track; frame?: Frame }) {
 export function RulerPanel({ ends }: { ends: state.RulerEnd[] }) {
   const problem = findRulerProblem(ends);
   const [from, to] = ends.map((end) =>
-    "track" in end ? `Track ${end.track.id}` : units.formatPosition(end.position),
+    "track" in end
+      ? `Track ${units.formatTrackId(end.track.id)}`
+      : units.formatPosition(end.position),
   );
   const hasReading = ends.length === 2 && problem?.severity !== "alarm";
   const absence = ends.map((end) => "track" in end && end.absence).find(Boolean);
