@@ -134,3 +134,21 @@ Half of those retries are on hops that had no copy, because a radio was busy. Mo
 | timeouts of tracks 3 ms shorter | 116 / 151 | 6,213 |
 | no second acknowledgement | 103 / 126 | 4,745 |
 | no copies on short paths | 104 / 126 | 4,516 |
+
+| | mean / slowest tenth | kB |
+|---|---|---|
+| **unchanged** | 102 / 120 | 4,547 |
+| timeouts of tracks 2 ms longer; all rows below have this too | 103 / 125 | 4,345 |
+| no copy on a last hop | 104 / 125 | 4,248 |
+| no copy of any radar report, and a second acknowledgement only above 600 bytes | 108 / 134 | 4,113 |
+| no copy of any first attempt | 119 / 145 | 3,993 |
+| the root closes as soon as 99.5% of the tracks are in | 101 / 120 | 4,353 |
+| the same, and heads report at 75% of their load; accuracy ratio 0.55, not 0.47 | 99 / 116 | 4,516 |
+
+Each 200 kB costs 1 to 5 ms, and the delay is what counts, so the redundancy stayed. What is left is the number of hops.
+
+## Stalls look like contention
+
+A process that is descheduled between stamping a frame and sending it measures a wait. With real processes on a saturated host,
+`small` on separate channels found contention 13 times in 25 s. With each wait capped, so that it takes three, it found none.
+On a shared channel of 2 Mbit/s its 63 nodes still found it 66 times.

@@ -86,8 +86,13 @@ impl DriverQueue {
         if let Some(oldest) = self.frames.front() {
             let end = if depth > 0 { now } else { last_departure };
             self.meter.record_occupation(oldest.stamp, end);
-            self.contention_time += (end - polled_at).max(0) - received_airtime;
+            // A stall of this process also looks like a wait, so one long wait proves nothing.
+            let max_wait = self.full_airtime * 3 / 2 + MILLISECOND;
+            self.contention_time += ((end - polled_at).max(0) - received_airtime).min(max_wait);
             if self.contention_time > MIN_CONTENTION_TIME + 2 * self.full_airtime {
+                if now >= self.contended_until {
+                    tracing::debug!("the channel is contended");
+                }
                 self.contended_until = now + CONTENTION_MEMORY;
             }
         }
@@ -145,19 +150,26 @@ impl DriverQueue {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_wait_shows_contention_only_if_the_radio_received_nothing_meanwhile() {
-        for (received_airtime, is_expected) in [(19 * MILLISECOND, false), (0, true)] {
-            let mut queue = DriverQueue::new(0, MILLISECOND);
+    /// Returns the verdict after `frame_count` short frames that each wait for 20 ms.
+    fn detect_contention(frame_count: Micros, received_airtime: Micros) -> bool {
+        let mut queue = DriverQueue::new(0, MILLISECOND);
+        for stamp in (0..frame_count).map(|index| index * 100 * MILLISECOND) {
             queue.push_frame(QueuedFrame {
-                stamp: 0,
-                airtime: MILLISECOND,
+                stamp,
+                airtime: 100,
                 peer: None,
                 is_broadcast_hello: false,
             });
             queue.record_reception(received_airtime);
-            queue.remove_departed_frames(300 * MILLISECOND, 0, 20 * MILLISECOND);
-            assert_eq!(queue.is_contended(), is_expected);
+            queue.remove_departed_frames(stamp + 100 * MILLISECOND, 0, stamp + 20 * MILLISECOND);
         }
+        queue.is_contended()
+    }
+
+    #[test]
+    fn only_repeated_waits_of_an_idle_radio_show_contention() {
+        assert!(detect_contention(3, 0));
+        assert!(!detect_contention(1, 0));
+        assert!(!detect_contention(3, 20 * MILLISECOND));
     }
 }
