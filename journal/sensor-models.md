@@ -88,6 +88,10 @@ The scale is learned with a gain that starts near 1, and errors of twice the sta
 Scales below 1 are no longer allowed. The feeder's trackers state a velocity sigma that allows for manoeuvres,
 which straight flight drove to the old limit of 0.5. The unknown biases of a cold start drove it to 0.89.
 
+Five cycles are too late for a crowd, whose first bindings then take up to 35 cycles to undo. A start from 1.5 times
+the stated sigmas, in place of 1.2, took `small` with doubled errors from 3 to 10 of 12 seeds. Plain `small` held in
+all 12 either way. One seed of `reference` formed in 3 cycles instead of 2.
+
 **Not adopted:** a threshold for manoeuvres from the median change of velocity of a radar's own tracks. In the
 replay it lowered the feeder's outliers from 0.014, 0.028, 0.043 and 0.047 to 0.011, 0.029, 0.041 and 0.037. It also
 widened the gates: the default recording got 1.2 ID changes per target hour, and false merges, where it had none.
@@ -108,3 +112,21 @@ at most 4 m from a head and 8 m from a radar, which changes nothing for default 
 | **Hull shares from 200 groups, no hull fit where they are negligible, at most 6,000 tracks calibrated** | 0.7 to 1.1 ms | 10 to 15 ms |
 
 Holding 2 measurements inline in place of 8 changed nothing.
+
+## Live runs of the feeder
+
+Real nodes on a loaded host, 200 cycles, seeds that no experiment had used. The released build is seed 1.
+
+| figure | limit | `74a94ca` | seed 31 | seed 32, `--offset-s 2100` | seed 33, `--offset-s 3600` |
+|---|---|---|---|---|---|
+| `duplicate_share` | 0.005 | **0.228** | **0.018** | **0.014** | **0.013** |
+| `false_merge_share` | 0.001 | 0 | 0.0007 | 0 | 0.0003 |
+| `id_changes_per_target_hour` | 1 | **1.96** | 0 | 0 | 0 |
+| `surface_accuracy_ratio` | 1 | 0.69 | 0.53 | 0.76 | 0.73 |
+| `air_accuracy_ratio` | 1 | **2.16** | 0.67 | 0.50 | 0.49 |
+| `accuracy_honesty` | 1.5 | **3.36** | 1.29 | **1.83** | 1.50 |
+| `outlier_share` | 0.01 | **0.171** | **0.026** | **0.053** | **0.050** |
+
+Seeds 21 to 23 had duplicate shares of 0.008 to 0.011 a few commits earlier. The builds were not compared on one seed.
+Each of the 18 longest duplicates began with a local air track that its own tracker had led 1 to 13 km away from its
+aircraft, where a separate track is the right answer. Four of them came back, and then took 10 cycles or more to rejoin.
