@@ -139,3 +139,24 @@ void test("a partition's ID is shown short, and search takes it unless it is amb
   await searchFor(page, "p17-56000001048212");
   await page.getByRole("heading", { name: "Track p17-048212" }).waitFor();
 });
+
+void test("the coverage moves with a drag, and is redrawn where the drag ends", async (t) => {
+  const { page } = await openConsole(t, { tracks: [] });
+  // A paused replay gets no further picture that would redraw the coverage.
+  await page.getByRole("button", { name: "Pause" }).click();
+  await waitForHeadline(page, "REPLAY");
+  const canvas = page.locator(".chart > canvas:first-child");
+  const pixelCount = await countPixels(page, COLOR.watchedSea, 400);
+  await page.mouse.move(...(await locateInChart(page)));
+  await page.mouse.down();
+  const offsets = await canvas.evaluateHandle((element) => {
+    const values: number[] = [];
+    const record = () => values.push(Math.round(element.getBoundingClientRect().x));
+    new MutationObserver(record).observe(element, { attributes: true });
+    return values;
+  });
+  await page.mouse.move(...(await locateInChart(page, 150)));
+  await waitUntil(async () => (await offsets.jsonValue()).at(-1) === 0);
+  assert.equal((await offsets.jsonValue())[0], 150);
+  assert.ok((await countPixels(page, COLOR.watchedSea, 400)) < 0.8 * pixelCount);
+});

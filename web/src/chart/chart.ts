@@ -12,8 +12,9 @@ import { LandLayer } from "./land";
 import { addLongPressListener } from "./long-press";
 import { drawNodes, drawRegionsAndLinks } from "./network";
 import { drawHover, drawRuler, drawSelection, drawTrackLabels } from "./overlay";
-import { resetCanvas } from "./paint";
+import { type Context, resetCanvas } from "./paint";
 import { createTrackRenderer } from "./renderers";
+import { SlidingCanvas } from "./sliding-canvas";
 import { Sprites, type TrackRenderer } from "./sprites";
 import type { Point, View } from "./view";
 
@@ -34,7 +35,7 @@ const EMPTY_FRAME = packFrame({
 });
 
 export class Chart {
-  private readonly backgroundCanvas = document.createElement("canvas");
+  private readonly background = new SlidingCanvas();
   private readonly overlayCanvas = document.createElement("canvas");
   private readonly camera: Camera;
   private readonly renderTracks: TrackRenderer;
@@ -50,9 +51,9 @@ export class Chart {
     // Started before the loop of deck.gl, so that both draw the same state in each frame.
     this.scheduleFrame();
     const trackContainer = document.createElement("div");
-    element.append(this.backgroundCanvas, trackContainer, this.overlayCanvas);
+    element.append(this.background.element, trackContainer, this.overlayCanvas);
     this.renderTracks = createTrackRenderer(trackContainer, () => this.invalidateAll());
-    this.camera = new Camera(element, () => this.invalidateAll());
+    this.camera = new Camera(element, () => (this.isDirty.tracks = this.isDirty.overlay = true));
     const target = select(element);
     const zoomIn = target.on("dblclick.zoom");
     target
@@ -130,7 +131,9 @@ export class Chart {
     if (this.sprites?.frame !== frame || this.sprites.filter !== state.filter.value) {
       this.sprites = new Sprites(frame, state.filter.value, view.originLon, this.sprites);
     }
-    if (this.isDirty.background) this.drawBackground(view, frame);
+    this.background.update(view, this.isDirty.background, (context) =>
+      this.drawBackground(context, view, frame),
+    );
     if (this.isDirty.tracks || stepM * view.getPixelsPerMetre() >= MIN_STEP_PIXELS) {
       this.drawnElapsedS = elapsedS;
       this.drawTracks(view, this.sprites);
@@ -140,8 +143,7 @@ export class Chart {
     this.isDirty = { background: false, tracks: false, overlay: false };
   }
 
-  private drawBackground(view: View, { radars }: Frame) {
-    const context = resetCanvas(this.backgroundCanvas, view);
+  private drawBackground(context: Context, view: View, { radars }: Frame) {
     this.element.classList.toggle("shows-network", showsLiveNetwork());
     drawCoverage(context, view, radars, this.land);
     drawGraticule(context, view);

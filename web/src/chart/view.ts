@@ -26,6 +26,10 @@ export class View {
     readonly transform: { k: number; x: number; y: number },
   ) {}
 
+  equals(other: View | undefined): boolean {
+    return JSON.stringify(this) === JSON.stringify(other);
+  }
+
   project(position: Position): Point {
     const [x, y] = projectToWorld(position, this.originLon);
     return [x * this.transform.k + this.transform.x, y * this.transform.k + this.transform.y];
