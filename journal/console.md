@@ -56,3 +56,44 @@ unmeasured, and the browser test covers only that it draws.
 
 `npm ci` takes 10 s and 250 MB, so the build script installs into `web/node_modules`, shared by all
 profiles, and only when the lock file is newer. Its first version then removed a developer's linters.
+
+## Land, and the download
+
+Natural Earth's 1:10 million land is 3.1 MB as TopoJSON, or 12 s at 2 Mbit/s. Its 1:50 million set is
+546 kB, but too coarse for a sector of 100 km. The build therefore cuts the fine set into tiles at three
+zooms: 1.3 MB in the binary, 36 kB for the largest tile, and 4 kB for the tour. The source is cut along
+the antimeridian in Chukotka, which shows as a line of coast on that meridian.
+
+The script turned out to be the larger download:
+
+| step | before the first picture is drawn |
+|---|---|
+| one script, not compressed | 2,084 kB |
+| gzip | 611 kB |
+| and deck.gl loaded on demand | 76 kB, with the style, the worker and the tour's tile |
+
+With Chromium throttled to 2 Mbit/s and 50 ms, the tour showed after 1.6 s. With `?webgl` it showed after
+2.5 s, and deck.gl took over at 5.1 s (one run each).
+
+I expected land to slow a drag. Mean milliseconds a frame in three runs, with 20,000 synthetic tracks and
+600 radars on the coast of Norway, on the plain canvas at 1600 × 900, on a loaded host without a GPU:
+
+| metres a pixel | no land | land | land, background moved by CSS |
+|---|---|---|---|
+| 20 | 39, 35, 29 | 35, 27, 39 | 17, 17, 21 |
+| 300, all tracks in view | 83, 83, 76 | 63, 85, 82 | 22, 19, 22 |
+| 5,000, Europe in view | 23, 25, 25 | 37, 40, 41 | 20, 21, 19 |
+
+Land costs only on the scale of a continent. The rest was the background's 1,200 circles of coverage, so
+the background now slides during a move. It is redrawn with each picture, after 120 ms of rest, and after
+200 pixels. The last column is a later run whose drag of 180 pixels stays within that distance; a longer one
+pays one slow frame for each 200 pixels. At rest every case takes 17 to 20 ms.
+
+## Positions and short IDs
+
+`geo-coordinates-parser` refuses whole degrees such as `63.0, 4.5` by design. The console instead splits
+the text into two angles and checks their form, and `geodesy` converts each.
+
+A partition's sequence has up to 14 digits, so that it is never reused. Shortening it in the API would
+break that promise, so only the console does. Six digits are unique among a million consecutive IDs. A radar's own
+picture does not number consecutively, so search lists the full IDs if two share their short form.
