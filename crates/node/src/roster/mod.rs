@@ -80,7 +80,7 @@ impl RosterKeeper {
         list_statuses: impl FnOnce() -> Vec<RadarStatus>,
     ) {
         let lacks_record = |radar: &RadarCoverage| {
-            radar.age_cycles == 0 && !self.global.records.contains_key(&radar.id)
+            radar.age_cycles < SILENT_AGE_CYCLES && !self.global.records.contains_key(&radar.id)
         };
         if cycle.0.is_multiple_of(RECORD_PERIOD_CYCLES)
             || self.global.listed.values().any(lacks_record)
