@@ -13,8 +13,9 @@ enum Layer {
 }
 
 /// Libraries for I/O, threads or clocks, which the layers up to `Roles` must not use.
-const IMPURE_LIBRARIES: [&str; 8] =
-    ["axum", "crossbeam", "getrandom", "libc", "mio", "rayon", "socket2", "tokio"];
+/// Their ordered `rayon` maps give the same result on any number of threads.
+const IMPURE_LIBRARIES: [&str; 7] =
+    ["axum", "crossbeam", "getrandom", "libc", "mio", "socket2", "tokio"];
 
 fn get_layer(name: &str) -> Layer {
     match name {

@@ -10,3 +10,4 @@ pub mod gater;
 pub mod group;
 pub mod history;
 pub mod row;
+mod schedule;

@@ -15,6 +15,7 @@ use crate::{
     association::{
         associator::{Associator, MAX_CANDIDATE_COUNT, MIN_TASK_SIZE},
         element::{Element, compute_radar_mask},
+        evidence::Prior,
         group::{Lineage, MAX_BREAK_CYCLES},
         history::History,
     },
@@ -26,6 +27,8 @@ use crate::{
 
 /// A history that has had no cycle for this long says little about the present neighbours.
 const MAX_HISTORY_GAP_CYCLES: u64 = 8;
+/// The elements of this many tracks stay in the cache between their creation and their insertion.
+const CHUNK_TRACK_COUNT: usize = 4096;
 
 /// Where an element has come from.
 pub struct Origin {
@@ -72,19 +75,40 @@ impl Problem {
             split_suspects: Vec::new(),
         };
         let mut loaded: FxHashSet<Handle> = selected.iter().map(|&(handle, _)| handle).collect();
-        for &(handle, is_suspect) in selected {
-            problem.add_selected_track(store, survey, handle, is_suspect);
+        problem.associator.reserve_rows(selected.len());
+        for selected in selected.chunks(CHUNK_TRACK_COUNT) {
+            let create_parts = |&(handle, is_suspect): &(Handle, bool)| {
+                let parts = split_track(store, handle, cycle, granularity).into_iter();
+                let create_part = |(origin, data): (Origin, TrackData)| {
+                    let is_movable = is_suspect || origin.tentative.is_some();
+                    Part::create(store, survey, origin, data, cycle, is_movable)
+                };
+                parts.map(create_part).collect()
+            };
+            let tasks = selected.par_iter().with_min_len(MIN_TASK_SIZE);
+            let parts: Vec<_> = tasks.map(create_parts).collect();
+            for (&(handle, is_suspect), parts) in selected.iter().zip(parts) {
+                problem.add_selected_track(store, handle, is_suspect, parts);
+            }
+        }
+        if loaded.len() == store.tracks.states.len() {
+            return problem;
         }
         let mut neighbours = problem.list_neighbours(store, survey);
         neighbours.retain(|&handle| loaded.insert(handle));
-        for handle in neighbours {
-            let track = store.tracks.states.get(handle).filter(|track| !track.sources.is_empty());
-            if let Some((track, data)) = track.and_then(|track| Some((track, track.data?))) {
-                let group = problem.add_group(handle, track);
-                let origin =
-                    Origin { track: handle, sources: track.sources[..].into(), tentative: None };
-                problem.add_element(store, survey, origin, data, Some(group), None);
-            }
+        let create_neighbour = |&handle: &Handle| {
+            let track =
+                store.tracks.states.get(handle).filter(|track| !track.sources.is_empty())?;
+            let origin =
+                Origin { track: handle, sources: track.sources[..].into(), tentative: None };
+            Some(Part::create(store, survey, origin, track.data?, cycle, false))
+        };
+        let tasks = neighbours.par_iter().with_min_len(2 * MIN_TASK_SIZE);
+        let parts: Vec<_> = tasks.map(create_neighbour).collect();
+        for Part { origin, element, .. } in parts.into_iter().flatten() {
+            let group = problem.add_group(origin.track, &store.tracks[origin.track]);
+            problem.associator.add_element(element, Some(group), None);
+            problem.origins.push(origin);
         }
         problem
     }
@@ -117,17 +141,16 @@ impl Problem {
     fn add_selected_track(
         &mut self,
         store: &mut Store,
-        survey: &Survey,
         handle: Handle,
         is_suspect: bool,
+        parts: SmallVec<[Part; 1]>,
     ) {
-        let parts = split_track(store, handle, self.cycle, self.granularity);
         self.split_suspects.extend((is_suspect && parts.len() > 1).then_some(handle));
         let track = &store.tracks[handle];
         // A new source has no group until its radar's turn, which keeps the first round small.
         let has_group = !parts.is_empty() && (parts.len() > 1 || track.id.is_some() || !is_suspect);
         let group = has_group.then(|| self.add_group(handle, track));
-        for (origin, data) in parts {
+        for Part { origin, element, prior } in parts {
             let history = match origin.tentative {
                 Some(source) => store.find_tentative(source).map(|state| &mut state.history),
                 None => is_suspect.then(|| &mut store.tracks[handle].history),
@@ -138,7 +161,8 @@ impl Problem {
                     *history = History::default();
                 }
             }
-            self.add_element(store, survey, origin, data, group, history);
+            self.associator.add_element(element, group, prior.zip(history));
+            self.origins.push(origin);
         }
     }
 
@@ -147,23 +171,30 @@ impl Problem {
         let vacancies = vacancies.filter(|v| v.end_cycle + MAX_BREAK_CYCLES > self.cycle).collect();
         self.associator.add_group(Some(Lineage { key, fresh_since: track.fresh_since, vacancies }))
     }
+}
 
-    /// The element is movable if it has a `history`.
-    fn add_element(
-        &mut self,
+/// An element of a problem, with its prior if it is movable.
+struct Part {
+    origin: Origin,
+    element: Element,
+    prior: Option<Prior>,
+}
+
+impl Part {
+    fn create(
         store: &Store,
         survey: &Survey,
         origin: Origin,
         data: TrackData,
-        group: Option<usize>,
-        history: Option<History<Handle>>,
-    ) {
+        cycle: Cycle,
+        is_movable: bool,
+    ) -> Self {
         let (track, sources) = (&store.tracks[origin.track], &origin.sources);
-        let measurement = data.predict_to(self.cycle);
+        let measurement = data.predict_to(cycle);
         let tentative = origin.tentative.and_then(|source| store.find_binding(source));
         let first_cycle = tentative.map_or(Cycle(0), Binding::get_earliest_cycle);
         // The sources of an old track began too long ago to be the restart of another.
-        let is_old = sources.len() > 1 && track.fresh_since + 2 * MAX_BREAK_CYCLES < self.cycle;
+        let is_old = sources.len() > 1 && track.fresh_since + 2 * MAX_BREAK_CYCLES < cycle;
         let bindings =
             sources.iter().take_while(|_| !is_old).filter_map(|&s| store.find_binding(s));
         let lacks_air = |source: &Source| {
@@ -179,7 +210,7 @@ impl Problem {
         let clutter = radar.filter(|_| sources.len() == 1).map(|radar| {
             let first_cycles =
                 [oldest_cycle.unwrap_or(track.fresh_since), track.get_earliest_cycle()];
-            survey.compute_clutter_prior(radar, &measurement.estimate, first_cycles, self.cycle)
+            survey.compute_clutter_prior(radar, &measurement.estimate, first_cycles, cycle)
         });
         let radars: SmallVec<_> =
             sources.iter().filter(is_of_current_boot).map(|source| source.radar).collect();
@@ -197,14 +228,13 @@ impl Problem {
             },
             fresh_since: first_cycle.max(track.fresh_since),
             data_cycle: data.cycle,
-            is_coasting: track.is_coasting(self.cycle),
+            is_coasting: track.is_coasting(cycle),
             has_ended: track.has_ended,
             is_domain_uncertain: survey.has_uncertain_domain && sources.iter().all(lacks_air),
         };
-        let evidence = (history.zip(radar))
-            .map(|(history, radar)| (survey.compute_prior(radar, &measurement.estimate), history));
-        self.associator.add_element(element, group, evidence);
-        self.origins.push(origin);
+        let prior = (radar.filter(|_| is_movable))
+            .map(|radar| survey.compute_prior(radar, &measurement.estimate));
+        Self { origin, element, prior }
     }
 }
 
