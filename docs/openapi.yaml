@@ -380,6 +380,10 @@ components:
           type: object
           description: The load of the busiest radio among the node and its neighbours, in the last second.
           required: [busy_share, queue_delay_ms]
+        shedding:
+          type: object
+          description: What a radar left out of its last cycle to save airtime.
+          required: [redundant_count, waiting_count, clutter_count, omitted_request_count]
         key_id: { type: integer, description: A fingerprint of the key that the node seals with. }
         key_mismatches:
           type: array

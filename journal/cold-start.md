@@ -1,5 +1,7 @@
 # The cold start on slow radios
 
+Admission at the heads, and the pause of residuals after a burst, are gone. [rate-control.md](rate-control.md) has what replaced them.
+
 ## Problem
 
 In steady state `narrowband` and `scale` use under half of their busiest radio. But all sources are new at the start: each costs a claim of 3.3 bytes up and a label down, and an unlabelled track cannot use residuals. Frames expired at random, heads associated on part of their radars, and the next cycle repeated the whole burst. `narrowband` needed 14 cycles to get out of that, and `scale` did not within 25.

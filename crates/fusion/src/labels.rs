@@ -4,12 +4,14 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use trackmesh_types::{
-    Boot, Cycle, RadarReport, ReportedTrack, Scope, Track, TrackId, TrackKey, TrackNumber,
+    Boot, Cycle, LoadLevel, RadarReport, ReportedTrack, Scope, Track, TrackId, TrackKey,
+    TrackNumber,
 };
 
 use crate::build_own_picture;
 use crate::sync::{
-    EndedSource, LabelCursor, LabelUpdate, SensorState, SyncRequest, compute_label_digest,
+    Assignment, EndedSource, LabelCursor, LabelUpdate, SensorState, SyncRequest,
+    compute_label_digest,
 };
 
 /// Older ends are dropped. The digest then reveals their bindings, and they are reported again.
@@ -23,6 +25,8 @@ const SAVED_PICTURE_LAG_CYCLES: u64 = 10;
 /// An ended track can resume for this long, and a request carries at most this many of them.
 const LAST_STATE_CYCLES: u64 = 4;
 const MAX_LAST_STATE_COUNT: usize = 32;
+/// A radar with more tracks spreads the reports of its redundant sources over the audit period.
+const MAX_AUDIT_BATCH_LENGTH: usize = 500;
 
 #[derive(Debug, Default)]
 struct Entry {
@@ -33,6 +37,8 @@ struct Entry {
     /// The last report had no data of the track.
     was_coasting: bool,
     is_tentative: bool,
+    /// Other radars are responsible for its target.
+    is_redundant: bool,
     /// The cycle in which the track bypasses the heads.
     direct_cycle: Cycle,
     /// No later cycle is left for the data of the track.
@@ -60,10 +66,14 @@ pub struct WithheldTracks {
     pub direct: Vec<ReportedTrack>,
     /// The label and the position of each track that has begun to coast.
     pub coasting: Vec<(TrackId, [f64; 2])>,
+    /// The number of tracks whose targets other radars report.
+    pub redundant_count: u32,
 }
 
 #[derive(Debug, Default)]
 pub struct LabelTable {
+    /// Of the channel around the radar.
+    pub level: LoadLevel,
     entries: FxHashMap<TrackNumber, Entry>,
     ends: Vec<End>,
     /// Confirmed ends that the root merge of another scope may lack. Each upload repeats them.
@@ -78,6 +88,7 @@ pub struct LabelTable {
     /// The cursor after the last update from the global scope.
     global_cursor: Option<LabelCursor>,
     version: Cycle,
+    assignment_cycle: Cycle,
     next_sequence: u32,
     /// Replies to earlier requests are obsolete, because those requests carried an older cursor.
     min_sequence: u32,
@@ -121,6 +132,9 @@ impl LabelTable {
     /// Gives the tracks of `report` their keys, and takes out those that the heads do not get.
     pub fn label_report(&mut self, report: &mut RadarReport) -> WithheldTracks {
         let mut withheld = WithheldTracks::default();
+        // One batch needs no further messages in the other cycles, but a large one would overload a head.
+        let is_one_batch = report.tracks.len() <= MAX_AUDIT_BATCH_LENGTH;
+        let audit_period = self.level.get_audit_period();
         report.tracks.retain_mut(|track| {
             let Some(number) = track.key.get_number() else { return true };
             let Some(entry) = self.entries.get_mut(&number) else { return true };
@@ -136,6 +150,14 @@ impl LabelTable {
             if entry.direct_cycle == report.cycle {
                 withheld.direct.push(*track);
                 return false;
+            }
+            if let TrackKey::Labelled(label) = track.key
+                && entry.is_redundant
+            {
+                let phase = if is_one_batch { report.reporter.radar.0.into() } else { label.0 };
+                let is_audited = phase.wrapping_add(report.cycle.0).is_multiple_of(audit_period);
+                withheld.redundant_count += u32::from(!is_audited);
+                return is_audited && !is_coasting;
             }
             // The root needs even a coasting track once, to list it.
             let Some(label) = entry.label.filter(|_| is_coasting) else { return true };
@@ -170,6 +192,11 @@ impl LabelTable {
             cycles_ago: cycle.cycles_since(end.cycle) as u32,
         };
         let needs_upload = self.has_mismatch || self.scope != Some(sink_scope);
+        if self.scope != Some(sink_scope) {
+            // The responsible radars may be in another partition.
+            self.entries.values_mut().for_each(|entry| entry.is_redundant = false);
+            self.assignment_cycle = Cycle(0);
+        }
         let past_ends = self.past_ends.iter().filter(|_| needs_upload);
         let ends = past_ends.chain(&self.ends);
         // Most root merges start from a saved picture, and all labels of a sector are a megabyte.
@@ -191,6 +218,7 @@ impl LabelTable {
             sensor,
             scope: self.scope,
             cursor,
+            assignment_cycle: self.assignment_cycle,
             ended: ends.map(to_ended_source).collect(),
             has_overdue_track: (self.entries.values()).any(|e| {
                 e.label.is_none() && e.first_cycle + MAX_UNBOUND_CYCLES == self.list_cycle
@@ -219,6 +247,9 @@ impl LabelTable {
         for (number, entry) in &mut self.entries {
             entry.is_tentative = update.tentative_numbers.binary_search(number).is_ok();
         }
+        if let Some(assignment) = &update.assignment {
+            self.apply_assignment(assignment);
+        }
         if let Some(numbers) = &update.direct_numbers {
             self.mark_direct_tracks(numbers, update.version);
         }
@@ -234,6 +265,24 @@ impl LabelTable {
         let had_mismatch = self.has_mismatch;
         self.has_mismatch = update.digest.is_some_and(|expected| expected != digest);
         update.continuation.is_some() || (self.has_mismatch && !had_mismatch)
+    }
+
+    /// Returns whether the root merge of `scope` and this table agreed after the last reply.
+    pub fn is_synchronized(&self, scope: Scope) -> bool {
+        self.scope == Some(scope) && !self.has_mismatch
+    }
+
+    fn apply_assignment(&mut self, update: &Assignment) {
+        self.assignment_cycle = update.cycle;
+        if update.is_complete {
+            self.entries.values_mut().for_each(|entry| entry.is_redundant = false);
+        }
+        let recalled = update.recalled_numbers.iter().map(|number| (number, false));
+        for (number, is_redundant) in
+            recalled.chain(update.redundant_numbers.iter().map(|n| (n, true)))
+        {
+            self.entries.entry(*number).and_modify(|entry| entry.is_redundant = is_redundant);
+        }
     }
 
     fn iterate_labels(&self) -> impl Iterator<Item = (TrackNumber, TrackId)> {
@@ -292,6 +341,7 @@ impl LabelTable {
             end.label = label;
         } else if let Some(entry) = self.entries.get_mut(&number) {
             (entry.label, entry.is_from_partition) = (label, scope != Scope::Global);
+            entry.is_redundant = false;
         } else {
             self.add_end(number, label, self.list_cycle);
         }

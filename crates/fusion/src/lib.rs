@@ -27,4 +27,4 @@ pub use manoeuvres::ManoeuvreMonitor;
 pub use own_picture::build_own_picture;
 pub use prepare::prepare_report;
 pub use registry::{Progress, Registry};
-pub use sync::{LabelUpdate, SensorState, SyncRequest};
+pub use sync::{ErrorProfile, LabelUpdate, ReportingState, SensorState, SyncRequest};

@@ -5,8 +5,11 @@
 
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{
-    Alignment, Boot, Cycle, DomainSet, FixedPoint, RadarHealth, Scope, Track, TrackId, TrackNumber,
+    Alignment, Boot, Covariance, Cycle, DomainSet, FixedPoint, LoadLevel, RadarHealth, RadarReport,
+    Scope, Track, TrackId, TrackNumber,
 };
+
+use crate::estimate::{CovarianceExt, split_vector};
 
 /// A position in the sequence of one radar's bindings, ordered by their last change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -46,6 +49,68 @@ pub struct SensorState {
     pub has_barometric_altitude: bool,
     /// The correction of the list.
     pub alignment: Option<Alignment>,
+    /// `None` if all its sources are to report in every cycle.
+    pub reporting: Option<ReportingState>,
+}
+
+/// What the root merge needs to divide the reporting among the radars.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReportingState {
+    /// Of its own radio.
+    pub level: LoadLevel,
+    /// Of the busiest radio among itself and its neighbours.
+    pub channel_level: LoadLevel,
+    pub errors: ErrorProfile,
+    pub has_altitude: bool,
+    /// The tracks that it sends in a cycle, once all have a label.
+    pub reported_count: u32,
+    /// The tracks that it holds besides `track_count`, and withholds as likely clutter.
+    pub withheld_count: u32,
+}
+
+/// The typical errors of a radar's reported tracks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ErrorProfile {
+    range_sigma_m: u16,
+    /// The cross-range sigma at 10 km.
+    cross_range_sigma_m: u16,
+}
+
+impl ErrorProfile {
+    pub fn from_report(report: &RadarReport) -> Self {
+        let (mut along_sum_m, mut across_sum_m, mut range_sum_m) = (0.0, 0.0, 0.0);
+        for track in &report.tracks {
+            let drift_m = track.velocity_sigma_mps * track.prediction_s.abs();
+            along_sum_m += track.range_sigma_m + drift_m;
+            across_sum_m += track.cross_range_sigma_m + drift_m;
+            range_sum_m += split_vector(track.position_m).0;
+        }
+        Self {
+            range_sigma_m: (along_sum_m / report.tracks.len() as f64).round() as u16,
+            cross_range_sigma_m: (1e4 * across_sum_m / range_sum_m).round() as u16,
+        }
+    }
+
+    /// Returns the position covariance of a track at `range_m` in the unit vector `direction`.
+    pub(crate) fn compute_covariance(self, range_m: f64, direction: [f64; 2]) -> Covariance {
+        let along_m = f64::from(self.range_sigma_m).max(1.0);
+        let across_m = (f64::from(self.cross_range_sigma_m) * range_m / 1e4).max(along_m / 2.0);
+        Covariance::from_axes(direction, along_m * along_m, across_m * across_m)
+    }
+}
+
+/// The changes of reporting responsibility since `SyncRequest::assignment_cycle`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Assignment {
+    pub cycle: Cycle,
+    /// Every source that is not in `redundant_numbers` is responsible.
+    pub is_complete: bool,
+    /// Sorted. The sender packs these separately.
+    #[serde(skip)]
+    pub redundant_numbers: Vec<TrackNumber>,
+    /// The sources that are responsible again. Sorted and packed likewise.
+    #[serde(skip)]
+    pub recalled_numbers: Vec<TrackNumber>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -58,6 +123,8 @@ pub struct SyncRequest {
     /// The scope that last updated the labels of the radar.
     pub scope: Option<Scope>,
     pub cursor: Option<LabelCursor>,
+    /// The cycle of the last `Assignment` from `scope`, or 0.
+    pub assignment_cycle: Cycle,
     pub ended: Vec<EndedSource>,
     /// A track has no label yet, and the next picture is the last that may leave it out.
     pub has_overdue_track: bool,
@@ -82,6 +149,9 @@ pub struct LabelUpdate {
     /// The sources to send with their own estimates from now on, sorted. Packed like `changes`.
     #[serde(skip)]
     pub tentative_numbers: Vec<TrackNumber>,
+    pub assignment: Option<Assignment>,
+    /// No other radar confirms very many of its sources.
+    pub is_uncorroborated: bool,
     /// Set if more changes follow the last one in `changes`.
     pub continuation: Option<LabelCursor>,
     /// The digest of all labels after `changes`, unless a later change is pending.

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
-use trackmesh_fusion::{Combiner, LabelTable, Registry, SensorState, SyncRequest};
+use trackmesh_fusion::{
+    Combiner, ErrorProfile, LabelTable, Registry, ReportingState, SensorState, SyncRequest,
+};
 use trackmesh_types::*;
 
 const FIRST_CYCLE: Cycle = Cycle(1_800_000_000);
@@ -28,6 +30,9 @@ struct Network {
     radars: Vec<Radar>,
     registry: Registry,
     loss: f64,
+    reporting: Option<ReportingState>,
+    /// The local tracks that the last cycle sent to the head.
+    reported_count: usize,
     rng: Pcg64,
 }
 
@@ -42,6 +47,8 @@ impl Network {
             radars: (0..radar_count).map(create_radar).collect(),
             registry: Registry::new(Scope::Global, None, STALE_LIMIT_CYCLES),
             loss: 0.0,
+            reporting: None,
+            reported_count: 0,
             rng: Pcg64::seed_from_u64(1),
         }
     }
@@ -54,11 +61,13 @@ impl Network {
         self.cycle = self.cycle + 1;
         let (cycle, scope) = (self.cycle, self.registry.get_scope());
         let mut combiner = Combiner::default();
+        self.reported_count = 0;
         for (index, radar) in self.radars.iter_mut().enumerate() {
             radar.labels.update_numbers(cycle, radar.number_by_target.values().copied());
             if !radar.is_cut_off && !self.rng.random_bool(self.loss) {
                 let mut report = create_report(NodeId(index as u16), radar, cycle);
                 let direct = radar.labels.label_report(&mut report).direct;
+                self.reported_count += report.tracks.len();
                 let direct_report = Some(RadarReport { tracks: direct, ..report });
                 let reports =
                     direct_report.into_iter().chain((!radar.has_dead_head).then_some(report));
@@ -77,6 +86,7 @@ impl Network {
         {
             let sensor = Some(SensorState {
                 alignment: None,
+                reporting: self.reporting,
                 position: ORIGIN,
                 range_m: 100_000,
                 domains: DomainSet::ALL,
@@ -490,4 +500,60 @@ fn a_track_that_breaks_while_its_radar_joins_a_partition_root_keeps_its_id() {
     network.run_cycles(2);
     network.radars[0].number_by_target.insert(0, 100);
     assert_eq!(list_ids(&network.run_cycles(3)), expected_ids);
+}
+
+/// Six radars on a saturated channel hold the same 50 targets.
+fn create_busy_network() -> Network {
+    let mut network = Network::new(6, 50);
+    network.reporting = Some(ReportingState {
+        level: LoadLevel(100),
+        channel_level: LoadLevel(100),
+        errors: ErrorProfile::default(),
+        has_altitude: true,
+        reported_count: 50,
+        withheld_count: 0,
+    });
+    network
+}
+
+#[test]
+fn on_a_busy_channel_two_radars_report_each_target_and_all_stay_listed() {
+    let mut network = create_busy_network();
+    network.loss = 0.3;
+    network.run_cycles(12);
+    network.loss = 0.0;
+    network.run_cycles(12);
+    let mut counts = Vec::new();
+    for _ in 0..11 {
+        let picture = network.run_cycle();
+        network.assert_consistent(&picture);
+        counts.push(network.reported_count);
+    }
+    assert_eq!(counts.iter().min(), Some(&100));
+    assert_eq!(counts.iter().sum::<usize>(), 11 * 100 + 200, "each other source is audited once");
+}
+
+#[test]
+fn redundant_sources_take_over_from_radars_that_fail() {
+    for survivor in 0..6 {
+        let mut network = create_busy_network();
+        network.run_cycles(12);
+        (0..6).for_each(|index| network.radars[index].is_cut_off = index != survivor);
+        let pictures: Vec<_> = (0..6).map(|_| network.run_cycle()).collect();
+        let get_age = |picture: &Picture| picture.tracks.iter().map(|track| track.age_cycles).max();
+        assert!(pictures.iter().all(|picture| get_age(picture) <= Some(2)));
+        assert_eq!((pictures[5].tracks.len(), get_age(&pictures[5])), (50, Some(0)));
+    }
+}
+
+#[test]
+fn a_report_stands_in_for_a_request_for_a_few_cycles_only() {
+    let mut network = create_busy_network();
+    network.run_cycles(5);
+    network.radars[0].loses_requests = true;
+    let run_cycle = |_| {
+        network.registry.add_absences(&[Absence::Request(NodeId(0))], network.cycle + 1);
+        network.run_cycle().radars[0].age_cycles
+    };
+    assert_eq!([0; 9].map(run_cycle), [0, 0, 0, 0, 0, 0, 0, 1, 2]);
 }

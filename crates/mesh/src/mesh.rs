@@ -252,6 +252,11 @@ impl Mesh {
         })
     }
 
+    /// Returns the share of the last second in which the radio of this node was occupied.
+    pub fn get_own_busy_share(&self) -> f64 {
+        f64::from(self.radio.queue.meter.report.busy_share) / 255.0
+    }
+
     pub fn get_radio_rate_bit_s(&self) -> f64 {
         self.radio.config.rate_bit_s
     }

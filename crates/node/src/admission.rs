@@ -1,198 +1,159 @@
-//! Paces the new tracks that a head sends while a network forms on radios that cannot carry all.
+//! Rate-limits the new tracks of a radar while the network cannot carry all of them.
 //!
-//! At a cold start the new sources and their labels are ten times the size of a steady cycle. If frames
-//! expire at random, each cycle repeats the whole burst and the root associates on partial data.
+//! A new source and its label cost ten times as much as a labelled one. If frames expire at random,
+//! each cycle repeats the whole burst and the root associates on partial data.
 //!
-//! The surface is divided into tiles, which take turns. All heads use the same tiles, so the parts
-//! of a target at the edge between two regions reach the root in one cycle.
-//! See journal/cold-start.md.
+//! The surface is divided into tiles, which take turns. All radars use the same tiles, so the sources
+//! of a target reach its head in one cycle. See journal/rate-control.md.
 
 use rustc_hash::FxHashMap;
 use trackmesh_types::{
-    ClusterReport, ClusterTrack, Cycle, Estimate, GeoPoint, LocalPlane, Member, NetworkTotals,
-    NodeId, TrackNumber,
+    Absence, Cycle, Ecef, FixedPoint, GeoPoint, LocalPlane, RadarReport, ReportedTrack, TrackKey,
+    TrackNumber,
 };
 
-/// The new sources that the root tier takes in each cycle, for each bit/s of its radios.
-const SOURCES_PER_BIT_S: f64 = 0.0058;
-/// Assumed until the first totals arrive.
-const INITIAL_PHASE_COUNT: u64 = 3;
 /// Wide enough that few crowds span two tiles, and narrow enough to divide a hotspot.
 const TILE_SIZE_M: f64 = 3000.0;
 const METRES_PER_DEGREE: f64 = 111_200.0;
-/// A head with at most this many unlabelled local tracks sends them all.
-const MAX_UNPACED_COUNT: u32 = 400;
-/// The labels of an admitted track return within this many cycles. After that it is sent again.
+/// The label of an admitted track returns within this many cycles. After that it is sent again.
 const LABEL_DELAY_CYCLES: u64 = 3;
-/// A track that is sent again within this many cycles does not wait for the budget.
-const MEMORY_CYCLES: u64 = LABEL_DELAY_CYCLES + 2;
+/// Each `Absence::Waiting` stands for this many tracks, and counts in steps of this length.
+const SAMPLE_WEIGHT: usize = 8;
+const SAMPLE_STEP_M: f64 = 64.0;
 
-/// Returns the share of the network's sources that one cycle can introduce.
-pub fn compute_share(totals: NetworkTotals, sink_rate_bit_s: f64) -> f64 {
-    SOURCES_PER_BIT_S * sink_rate_bit_s / f64::from(totals.track_count.max(1))
-}
-
+#[derive(Default)]
 pub struct Admission {
-    /// The number of cycles in which every tile has one turn.
-    phase_count: u64,
-    /// When each source was last sent.
-    sent_cycles: FxHashMap<(NodeId, Option<TrackNumber>), Cycle>,
-    cycle: Cycle,
+    /// When each track that still lacks a label was last admitted.
+    sent_cycles: FxHashMap<TrackNumber, Cycle>,
 }
 
 impl Admission {
-    pub fn new() -> Self {
-        Self {
-            phase_count: INITIAL_PHASE_COUNT,
-            sent_cycles: FxHashMap::default(),
-            cycle: Cycle(0),
-        }
-    }
-
-    pub fn set_totals(&mut self, totals: NetworkTotals, sink_rate_bit_s: f64) {
-        let cycle_count = 1.0 / compute_share(totals, sink_rate_bit_s);
-        // In a long start, a small remainder takes no further cycle.
-        self.phase_count =
-            (cycle_count.ceil() as u64).min(INITIAL_PHASE_COUNT.max(cycle_count.round() as u64));
-    }
-
-    pub fn is_paced(&self) -> bool {
-        self.phase_count > 1
-    }
-
-    /// Removes the unlabelled tracks outside this cycle's tiles from the report of a head that has
-    /// taken in `unlabelled_count` local tracks without a label.
-    pub fn limit_report(&mut self, report: &mut ClusterReport, unlabelled_count: u32) {
-        let cycle = report.cycle;
-        if std::mem::replace(&mut self.cycle, cycle) != cycle {
-            self.sent_cycles.retain(|_, sent| *sent + MEMORY_CYCLES > cycle);
-        }
-        if !self.is_paced() || unlabelled_count <= MAX_UNPACED_COUNT {
-            return;
-        }
-        let plane = LocalPlane::new(report.origin.into());
-        report.tracks.retain(|track| {
-            track.label.is_some() || {
-                let is_due = self.is_due(&plane, &track.estimate, cycle);
-                self.admit_track(track, cycle, is_due)
-            }
-        });
-    }
-
-    /// Returns whether `cycle` is the turn of the tile that `target` is in, or was in a round ago.
-    /// A target thus misses no turn by moving to another tile.
-    fn is_due(&self, plane: &LocalPlane, target: &Estimate, cycle: Cycle) -> bool {
-        [0.0, self.phase_count as f64].into_iter().any(|age_s| {
-            let position_m =
-                [0, 1].map(|axis| target.position_m[axis] - age_s * target.velocity_mps[axis]);
-            let position = plane.unproject(position_m).to_geo_point();
-            compute_phase(position, self.phase_count) == cycle.0 % self.phase_count
-        })
-    }
-
-    /// Returns whether to send the unlabelled `track`.
-    fn admit_track(&mut self, track: &ClusterTrack, cycle: Cycle, is_due: bool) -> bool {
-        let names = track.members.iter().map(get_source_name);
-        let sent_cycles = names.clone().filter_map(|name| self.sent_cycles.get(&name));
-        let is_majority = |count: usize| 2 * count > track.members.len();
-        let awaited = sent_cycles.clone().filter(|&&sent| sent + LABEL_DELAY_CYCLES > cycle);
-        // The root may have a repeated track already, which would otherwise grow too old.
-        if is_majority(awaited.count()) || !(is_due || is_majority(sent_cycles.count())) {
-            return false;
-        }
-        self.sent_cycles.extend(names.map(|name| (name, cycle)));
-        true
+    /// Takes those unlabelled tracks out of `report` whose tile has no turn, or whose label is under
+    /// way. Each tile has one turn in `period` cycles. Returns samples of them, each with its position.
+    pub fn limit_report(&mut self, report: &mut RadarReport, period: u64) -> Vec<(Absence, Ecef)> {
+        let (cycle, plane) = (report.cycle, LocalPlane::new(report.origin.into()));
+        let previous_cycles = std::mem::take(&mut self.sent_cycles);
+        let is_withheld = |track: &mut ReportedTrack| {
+            let TrackKey::Unlabelled(number) = track.key else { return false };
+            let sent_cycle = previous_cycles.get(&number).copied();
+            let is_admitted = match sent_cycle {
+                // The root may have the track already, which would otherwise grow too old.
+                Some(sent) => sent + LABEL_DELAY_CYCLES.max(period / 2) <= cycle,
+                None => has_turn(&plane, track, cycle, period),
+            };
+            let sent_cycle = if is_admitted { (period > 1).then_some(cycle) } else { sent_cycle };
+            self.sent_cycles.extend(sent_cycle.map(|sent| (number, sent)));
+            !is_admitted
+        };
+        let waiting_tracks = report.tracks.extract_if(.., is_withheld);
+        sample_positions(&plane, waiting_tracks.map(|track| track.position_m).collect())
     }
 }
 
-/// Returns the phase of the tile of `position`. Adjacent tiles have successive phases.
-fn compute_phase(position: GeoPoint, phase_count: u64) -> u64 {
+/// The clustering counts these in place of the waiting tracks, so that heads do not follow the turns.
+fn sample_positions(plane: &LocalPlane, mut positions_m: Vec<[f64; 2]>) -> Vec<(Absence, Ecef)> {
+    positions_m.sort_unstable_by(|a, b| a[0].total_cmp(&b[0]));
+    let samples = positions_m.into_iter().skip(SAMPLE_WEIGHT / 2).step_by(SAMPLE_WEIGHT);
+    let to_absence = |position_m: [f64; 2]| {
+        let point = position_m.map(|metres| (metres / SAMPLE_STEP_M).round() as i16);
+        (Absence::Waiting(point), plane.unproject(position_m))
+    };
+    samples.map(to_absence).collect()
+}
+
+/// Takes the samples out of the `absences` of a report, and returns a position for each waiting track.
+pub fn take_waiting_positions(absences: &mut Vec<Absence>, origin: FixedPoint) -> Vec<Ecef> {
+    let mut positions = Vec::new();
+    absences.retain(|absence| {
+        let Absence::Waiting(point) = absence else { return true };
+        let position_m = point.map(|steps| f64::from(steps) * SAMPLE_STEP_M);
+        positions.extend([LocalPlane::new(origin.into()).unproject(position_m); SAMPLE_WEIGHT]);
+        false
+    });
+    positions
+}
+
+/// Returns whether `cycle` is the turn of the tile that `track` is in, or was in a round ago.
+/// A target thus misses no turn by moving to another tile.
+fn has_turn(plane: &LocalPlane, track: &ReportedTrack, cycle: Cycle, period: u64) -> bool {
+    period == 1
+        || [0.0, period as f64].into_iter().any(|age_s| {
+            let position_m =
+                [0, 1].map(|axis| track.position_m[axis] - age_s * track.velocity_mps[axis]);
+            compute_phase(plane.unproject(position_m).to_geo_point(), period) == cycle.0 % period
+        })
+}
+
+/// Returns the phase of the tile of `position`. Adjacent tiles have different phases.
+fn compute_phase(position: GeoPoint, period: u64) -> u64 {
     let tile_deg = TILE_SIZE_M / METRES_PER_DEGREE;
     let row = (position.lat_deg / tile_deg).floor();
     let column = (position.lon_deg * libm::cos((row * tile_deg).to_radians()) / tile_deg).floor();
-    ((row + column) as i64).rem_euclid(phase_count as i64) as u64
-}
-
-fn get_source_name(member: &Member) -> (NodeId, Option<TrackNumber>) {
-    (member.reporter.radar, member.number)
+    ((3.0 * row + column) as i64).rem_euclid(period as i64) as u64
 }
 
 #[cfg(test)]
 mod tests {
-    use std::ops::Range;
-
     use trackmesh_types::*;
 
     use super::*;
 
-    fn create_estimate(east_m: f64) -> Estimate {
-        Estimate { position_m: [east_m, 100.0], ..Estimate::default() }
-    }
-
-    /// Returns the numbers of the tracks that pass, out of a row of tracks 90 m apart with two
-    /// sources each.
-    fn admit_tracks(admission: &mut Admission, cycle: u64, numbers: Range<u16>) -> Vec<u16> {
-        let create_track = |number: u16| ClusterTrack {
-            label: None,
-            estimate: create_estimate(90.0 * f64::from(number)),
-            members: Vec::from([1, 2].map(|radar| Member {
-                reporter: Reporter { radar: NodeId(radar), boot: 1, label_version: Cycle(0) },
-                number: Some(number),
-                ages: SourceAges::default(),
-            })),
+    /// Returns the numbers that pass of a row of 1,000 new tracks 96 m apart, and the waiting count
+    /// that a head derives from the samples.
+    fn admit_tracks(admission: &mut Admission, cycle: u64, period: u64) -> (Vec<u16>, usize) {
+        let create_track = |number| ReportedTrack {
+            key: TrackKey::Unlabelled(number),
+            domain: Domain::Surface,
+            position_m: [96.0 * f64::from(number), 100.0],
+            velocity_mps: [0.0; 2],
+            altitude_m: None,
+            prediction_s: 0.0,
+            acceleration_mps2: 0.0,
+            is_steady: false,
+            ages: SourceAges::default(),
+            range_sigma_m: 15.0,
+            cross_range_sigma_m: 15.0,
+            velocity_sigma_mps: 1.0,
+            altitude_sigma_m: 1.0,
         };
-        let tracks = numbers.map(create_track).collect();
-        let mut report =
-            ClusterReport { cycle: Cycle(cycle), origin: FixedPoint::default(), tracks };
-        admission.limit_report(&mut report, 2000);
-        report.tracks.iter().map(|track| (track.estimate.position_m[0] / 90.0) as u16).collect()
-    }
-
-    /// The radios need `cycle_count` cycles for the sources of the network.
-    fn create_admission(cycle_count: f64) -> Admission {
-        let mut admission = Admission::new();
-        let track_count = (cycle_count * 1e6 * SOURCES_PER_BIT_S) as u32;
-        admission.set_totals(NetworkTotals { track_count, ..NetworkTotals::default() }, 1e6);
-        admission
+        let mut report = RadarReport {
+            cycle: Cycle(cycle),
+            reporter: Reporter { radar: NodeId(1), boot: 1, label_version: Cycle(0) },
+            origin: FixedPoint::default(),
+            bias: BiasEstimate::default(),
+            tracker_lag_s: 0.0,
+            has_slant_velocities: false,
+            tracks: (0..1000).map(create_track).collect(),
+        };
+        let samples = admission.limit_report(&mut report, period);
+        let mut absences = samples.into_iter().map(|(absence, _)| absence).collect();
+        let numbers = report.tracks.iter().filter_map(|track| track.key.get_number()).collect();
+        (numbers, take_waiting_positions(&mut absences, report.origin).len())
     }
 
     #[test]
-    fn a_slow_radio_admits_each_track_once_while_labels_are_under_way() {
-        let mut admission = create_admission(3.3);
-        let turns = [10, 11, 12, 13].map(|cycle| admit_tracks(&mut admission, cycle, 0..1000));
-        assert!(turns.iter().all(|turn| (300..370).contains(&turn.len())));
-        let mut numbers = turns[..3].concat();
+    fn each_track_has_one_turn_and_is_repeated_when_its_label_is_overdue() {
+        let mut admission = Admission::default();
+        let turns = [10, 11, 12].map(|cycle| admit_tracks(&mut admission, cycle, 2).0);
+        assert!(turns[0].len().abs_diff(500) < 20 && turns[2].is_empty());
+        let mut numbers = turns.concat();
         numbers.sort_unstable();
         assert!(numbers.into_iter().eq(0..1000));
-        assert_eq!(turns[3], turns[0], "tracks whose labels are overdue are repeated");
+        assert_eq!(admit_tracks(&mut admission, 13, 2).0, turns[0]);
     }
 
     #[test]
-    fn two_heads_admit_the_targets_that_they_share_in_the_same_cycle() {
-        let mut heads = [0..600, 400..1000].map(|numbers| (create_admission(3.0), numbers));
-        for cycle in 10..13 {
-            let [west, east] = heads.each_mut().map(|(admission, numbers)| {
-                let mut admitted = admit_tracks(admission, cycle, numbers.clone());
-                admitted.retain(|number| (400..600).contains(number));
-                admitted
-            });
-            assert!(!west.is_empty());
-            assert_eq!(west, east);
+    fn a_turn_at_a_long_period_is_a_turn_at_a_short_one() {
+        let [long, short] =
+            [8, 2].map(|period| admit_tracks(&mut Admission::default(), 11, period).0);
+        assert!(!long.is_empty() && long.iter().all(|number| short.contains(number)));
+    }
+
+    #[test]
+    fn the_head_counts_the_waiting_tracks() {
+        for period in [1, 4] {
+            let (numbers, waiting_count) = admit_tracks(&mut Admission::default(), 10, period);
+            assert!((numbers.len() + waiting_count).abs_diff(1000) <= SAMPLE_WEIGHT / 2);
         }
-    }
-
-    #[test]
-    fn a_target_that_has_left_its_tile_keeps_the_next_turn_of_that_tile() {
-        let (admission, plane) =
-            (create_admission(3.0), LocalPlane::new(FixedPoint::default().into()));
-        let before = create_estimate(2900.0);
-        let after = Estimate { velocity_mps: [200.0, 0.0], ..create_estimate(3500.0) };
-        let turn = (10..13).map(Cycle).find(|&cycle| admission.is_due(&plane, &before, cycle));
-        assert!(admission.is_due(&plane, &after, turn.unwrap() + 3));
-    }
-
-    #[test]
-    fn a_fast_radio_admits_every_track() {
-        assert_eq!(admit_tracks(&mut create_admission(0.9), 10, 0..1000).len(), 1000);
     }
 }

@@ -4,26 +4,23 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use rustc_hash::FxHashSet;
-use trackmesh_fusion::{Combiner, get_bias_prior};
-use trackmesh_mesh::{Destination, Priority};
+use trackmesh_fusion::{BiasStatistics, Combiner, get_bias_prior};
+use trackmesh_mesh::Destination;
 use trackmesh_types::{
-    Absence, ClusterReport, Cycle, FixedPoint, Instant, NetworkTotals, NodeId, ReportedTrack,
-    TrackId, TrackKey,
+    Absence, ClusterReport, Cycle, FixedPoint, Instant, NodeId, ReportedTrack, TrackKey,
 };
-use trackmesh_wire::{
-    ClusterMessage, DecodeError, RadarMessage, ReportDecoder, ReportEncoder, read_message_id,
-};
+use trackmesh_wire::{ClusterMessage, DecodeError, RadarMessage, ReportDecoder, read_message_id};
 
 use crate::{
     Event, Stage,
-    admission::Admission,
+    admission::take_waiting_positions,
     arrivals::ArrivalTimes,
     clustering::Clustering,
-    context::{Context, REPORT_LIFETIME},
+    context::Context,
     dispatch::compute_positions,
-    message::{FORWARDING_OVERHEAD_BYTES, HeadSummary, Message, ResendRequest},
-    radar::rotate_for_cycle,
+    message::{HeadSummary, Message},
+    rate_control::RateControl,
+    uplink::Uplink,
 };
 
 /// The first report leaves when this share of the last cycle's load has arrived. Later tracks add
@@ -40,12 +37,10 @@ const MAX_FIRST_REPORT_TIME: Duration = Duration::from_millis(700);
 const MAX_OVERDUE_REPORT_TIME: Duration = Duration::from_millis(250);
 /// Tracks that arrive within this time share a supplement.
 const SUPPLEMENT_DELAY: Duration = Duration::from_millis(2);
-/// With more new sources than this, and than 5% of its load, a report is part of a burst.
-const MIN_BURST_SOURCE_COUNT: usize = 200;
-/// The next report does not replace a burst, whose sources a paced head repeats only later.
-const BURST_REPORT_LIFETIME: Duration = Duration::from_millis(2300);
-/// A paced head sends no bias statistics for this long after it has sent some.
+/// On a busy channel a head sends no bias statistics for this long after it has sent some.
 const STATISTICS_PAUSE_CYCLES: u64 = 2;
+/// The turn of a group of heads includes one cycle in which settled statistics are due.
+const STATISTICS_TURN_CYCLES: u64 = 4;
 const REGION_PERIOD_CYCLES: u64 = 4;
 
 struct CycleState {
@@ -59,7 +54,6 @@ struct CycleState {
     has_flushed: bool,
     /// The local tracks of radars that have no estimate of their bias yet.
     uncalibrated_count: u32,
-    sent_labels: FxHashSet<TrackId>,
     absences: Vec<Absence>,
     origin: FixedPoint,
 }
@@ -105,17 +99,16 @@ pub struct Head {
     quiet_time: Duration,
     decoder: ReportDecoder<RadarMessage>,
     combiner: Combiner,
-    admission: Admission,
-    encoder: ReportEncoder<ClusterMessage>,
+    pub uplink: Uplink,
     cycles: BTreeMap<Cycle, CycleState>,
     arrival_times: ArrivalTimes,
     /// Reports of earlier cycles are dropped, since the combiner has released their state.
     first_open_cycle: Cycle,
     last_load: Option<u32>,
+    statistics_group_count: u64,
+    is_rate_limited: bool,
     /// The last cycle whose summary held bias statistics.
     statistics_cycle: Cycle,
-    /// The cycle whose summary waits for the first report, which yields the bias statistics.
-    deferred_summary_cycle: Option<Cycle>,
 }
 
 impl Head {
@@ -125,14 +118,14 @@ impl Head {
                 + Duration::from_secs_f64(QUIET_BITS / radio_rate_bit_s),
             decoder: ReportDecoder::default(),
             combiner: Combiner::default(),
-            admission: Admission::new(),
-            encoder: ReportEncoder::new(id),
+            uplink: Uplink::new(id),
             cycles: BTreeMap::new(),
             arrival_times: ArrivalTimes::new(FIRST_REPORT_SHARE),
             first_open_cycle: Cycle(0),
             last_load: None,
+            statistics_group_count: 1,
+            is_rate_limited: false,
             statistics_cycle: Cycle(0),
-            deferred_summary_cycle: None,
         }
     }
 
@@ -141,12 +134,15 @@ impl Head {
         self.last_load
     }
 
-    pub fn set_totals(&mut self, context: &Context, totals: NetworkTotals) {
-        self.admission.set_totals(totals, context.mesh.get_sink_rate_bit_s());
+    pub fn next_deadline(&self) -> Instant {
+        let deadlines = self.cycles.values().map(|state| state.flush_deadline);
+        deadlines.fold(self.uplink.next_deadline(), Instant::min)
     }
 
-    pub fn next_deadline(&self) -> Instant {
-        self.cycles.values().map(|state| state.flush_deadline).min().unwrap_or(Instant::NEVER)
+    /// Call it once a cycle.
+    pub fn set_limits(&mut self, control: &RateControl) {
+        self.statistics_group_count = control.get_sink_level().get_statistics_group_count();
+        self.is_rate_limited = control.is_rate_limited();
     }
 
     /// Decodes a radar's message, or asks the radar for its tracks in full.
@@ -161,25 +157,13 @@ impl Head {
         result.ok()
     }
 
-    /// Sends the sink the full tracks of a message that it could not decode.
-    pub fn resend_report(&mut self, context: &mut Context, request: ResendRequest) {
-        if let Some((_, message)) = self.encoder.take_for_resend(request.cycle, request.sequence) {
-            send_message(context, &mut self.encoder, &message);
-        }
-    }
-
-    /// Makes the next report independent of those so far, which the sink may lack.
-    pub fn reset_sink(&mut self, cycle: Cycle) {
-        self.encoder.suspend_bases(None, cycle + 1);
-    }
-
     pub fn handle_report(
         &mut self,
         context: &mut Context,
         clustering: &mut Clustering,
         message: RadarMessage,
     ) {
-        let RadarMessage { mut report, absences } = message;
+        let RadarMessage { mut report, mut absences } = message;
         let cycle = report.cycle;
         context
             .emit_event(Event::ReportDelivered { cycle, track_count: report.tracks.len() as u32 });
@@ -198,7 +182,6 @@ impl Head {
             has_overdue_tracks: false,
             has_flushed: false,
             uncalibrated_count: 0,
-            sent_labels: FxHashSet::default(),
             absences: Vec::new(),
             origin: report.origin,
         });
@@ -211,6 +194,7 @@ impl Head {
         if report.bias.sigma.heading_deg > get_bias_prior().sigma.heading_deg / 2.0 {
             state.uncalibrated_count += report.tracks.len() as u32;
         }
+        let waiting_positions = take_waiting_positions(&mut absences, report.origin);
         state.absences.extend(absences);
         let stall =
             if state.is_labelled() { Duration::ZERO } else { context.mesh.get_usual_stall() };
@@ -224,6 +208,8 @@ impl Head {
                 .map(|track| track.velocity_mps.map(|value| value as f32))
                 .collect();
             clustering.record_load(cycle, &compute_positions(&report), &velocities);
+            let velocities = vec![[0.0; 2]; waiting_positions.len()];
+            clustering.record_load(cycle, &waiting_positions, &velocities);
         }
     }
 
@@ -236,20 +222,21 @@ impl Head {
         }
     }
 
-    pub fn handle_timeout(&mut self, context: &mut Context, clustering: &Clustering) {
+    pub fn handle_timeout(&mut self, context: &mut Context) {
         for (&cycle, state) in &mut self.cycles {
             if context.is_due(state.flush_deadline) {
                 let empty_report =
                     || ClusterReport { cycle, origin: state.origin, tracks: Vec::new() };
-                let mut report = self.combiner.flush(cycle).unwrap_or_else(empty_report);
-                self.admission.limit_report(&mut report, state.unlabelled_count);
-                send_report(context, &mut self.encoder, state, report);
+                let report = self.combiner.flush(cycle).unwrap_or_else(empty_report);
+                let message = ClusterMessage { report, absences: mem::take(&mut state.absences) };
+                self.uplink.send_report(context, message, self.is_rate_limited);
+                state.flush_deadline = Instant::NEVER;
+                if !mem::replace(&mut state.has_flushed, true) && state.is_head {
+                    context.emit_stage(cycle, Stage::HeadReported);
+                }
             }
         }
-        let has_flushed = |cycle: &mut Cycle| self.cycles.get(cycle).is_some_and(|s| s.has_flushed);
-        if let Some(cycle) = self.deferred_summary_cycle.take_if(has_flushed) {
-            self.send_summary(context, clustering, cycle);
-        }
+        self.uplink.handle_timeout(context);
     }
 
     /// Finishes the cycles before `cycle`. Call it in the idle half of each cycle.
@@ -258,11 +245,12 @@ impl Head {
         self.arrival_times.finish_cycles_before(cycle);
         self.first_open_cycle = cycle;
         self.decoder.remove_old_messages(cycle);
-        self.encoder.prepare_bases();
+        self.uplink.finish_cycles_before(cycle);
         self.last_load = clustering.is_head(previous_cycle).then_some(0);
+        let mut finished_statistics = Vec::new();
         for (finished_cycle, state) in self.cycles.extract_if(..cycle, |_, _| true) {
-            // This releases the combiner's state of that cycle.
-            self.combiner.take_bias_statistics(finished_cycle);
+            // This also releases the combiner's state of that cycle.
+            finished_statistics = self.combiner.take_bias_statistics(finished_cycle);
             if state.is_head && finished_cycle == previous_cycle {
                 self.last_load = Some(state.load);
             } else if !state.is_head && state.load > 0 {
@@ -276,29 +264,37 @@ impl Head {
         if let Some(load) = self.last_load {
             context.emit_event(Event::HeadLoad { cycle: previous_cycle, load });
         }
-        let is_late = self.cycles.get(&cycle).is_some_and(|s| s.is_head && !s.has_flushed);
-        if is_late && self.admission.is_paced() {
-            self.deferred_summary_cycle = Some(cycle);
-        } else if clustering.is_head(cycle) {
-            self.send_summary(context, clustering, cycle);
+        if clustering.is_head(cycle) {
+            self.send_summary(context, clustering, cycle, finished_statistics);
         }
     }
 
-    fn send_summary(&mut self, context: &mut Context, clustering: &Clustering, cycle: Cycle) {
+    fn send_summary(
+        &mut self,
+        context: &mut Context,
+        clustering: &Clustering,
+        cycle: Cycle,
+        finished_statistics: Vec<BiasStatistics>,
+    ) {
         let state = self.cycles.get(&cycle);
         let is_region_due =
             self.last_load.is_none() || cycle.0.is_multiple_of(REGION_PERIOD_CYCLES);
-        // On a slow network the cycle is still arriving, and its statistics are dropped with it.
+        // On a slow network the cycle is still arriving, and the statistics are those of the last one.
         let is_idle =
             state.is_some_and(|state| state.has_flushed && state.flush_deadline == Instant::NEVER);
-        // A paced start needs the airtime, and a new bias takes two cycles to reach the reports.
+        // A new bias takes two cycles to reach the reports.
         let is_uncalibrated = state.is_some_and(|state| 10 * state.uncalibrated_count > state.load);
         let pause_cycles = if is_uncalibrated { 1 } else { STATISTICS_PAUSE_CYCLES };
-        let is_paused = self.admission.is_paced() && self.statistics_cycle + pause_cycles >= cycle;
-        let bias_statistics = if is_idle && !is_paused {
+        let is_paused =
+            self.statistics_group_count > 1 && self.statistics_cycle + pause_cycles >= cycle;
+        let turn = cycle.0 / STATISTICS_TURN_CYCLES + u64::from(context.id.0);
+        let has_turn = is_uncalibrated || turn.is_multiple_of(self.statistics_group_count);
+        let bias_statistics = if is_paused || !has_turn {
+            Vec::new()
+        } else if is_idle {
             self.combiner.take_bias_statistics(cycle)
         } else {
-            Vec::new()
+            finished_statistics
         };
         if !bias_statistics.is_empty() {
             self.statistics_cycle = cycle;
@@ -311,50 +307,4 @@ impl Head {
         };
         context.send_message(Destination::Sink, &Message::HeadSummary(summary));
     }
-}
-
-fn send_report(
-    context: &mut Context,
-    encoder: &mut ReportEncoder<ClusterMessage>,
-    state: &mut CycleState,
-    report: ClusterReport,
-) {
-    let cycle = report.cycle;
-    if count_new_sources(&report) > MIN_BURST_SOURCE_COUNT.max(state.load as usize / 20) {
-        // A network that is forming overloads the root radios, so the base would likely be lost.
-        encoder.suspend_bases(None, cycle + 1);
-    }
-    state.sent_labels.extend(report.tracks.iter().filter_map(|track| track.label));
-    let mut absences = mem::take(&mut state.absences);
-    absences.retain(
-        |absence| !matches!(absence, Absence::Coasting(id) if state.sent_labels.contains(id)),
-    );
-    absences.sort_unstable();
-    absences.dedup();
-    state.flush_deadline = Instant::NEVER;
-    send_message(context, encoder, &ClusterMessage { report, absences });
-    if !mem::replace(&mut state.has_flushed, true) && state.is_head {
-        context.emit_stage(cycle, Stage::HeadReported);
-    }
-}
-
-fn send_message(
-    context: &mut Context,
-    encoder: &mut ReportEncoder<ClusterMessage>,
-    message: &ClusterMessage,
-) {
-    let max_bytes = context.mesh.get_max_payload_bytes() - FORWARDING_OVERHEAD_BYTES;
-    let mut parts = encoder.encode(None, message, max_bytes);
-    tracing::trace!(cycle = %message.report.cycle, track_count = message.report.tracks.len(), part_count = parts.len(), "sending a report");
-    rotate_for_cycle(&mut parts, message.report.cycle);
-    let is_burst = count_new_sources(&message.report) > MIN_BURST_SOURCE_COUNT;
-    let lifetime = if is_burst { BURST_REPORT_LIFETIME } else { REPORT_LIFETIME };
-    for bytes in parts {
-        context.mesh.send(context.now, Destination::Sink, Priority::Tracks, lifetime, bytes);
-    }
-}
-
-fn count_new_sources(report: &ClusterReport) -> usize {
-    let new_tracks = report.tracks.iter().filter(|track| track.label.is_none());
-    new_tracks.map(|track| track.members.len()).sum()
 }

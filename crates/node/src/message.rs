@@ -3,14 +3,12 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trackmesh_fusion::{BiasStatistics, LabelUpdate, SyncRequest};
+use trackmesh_fusion::{BiasStatistics, SyncRequest};
 use trackmesh_mesh::Priority;
-use trackmesh_types::{
-    BiasEstimate, BoundingBox, ChangeLogEntry, Cycle, NetworkTotals, NodeId, Scope,
-};
+use trackmesh_types::{BoundingBox, ChangeLogEntry, Cycle, NodeId, Scope};
 use trackmesh_wire::{CLUSTER_MESSAGE_TAG, CLUSTER_REPORT_TAG, MessageId, RADAR_REPORT_TAG};
 
-const BULK_LABEL_BYTES: usize = 40;
+pub use crate::sync_reply::SyncReply;
 
 const MESSAGE_TAG: u8 = 0xD0;
 const REPLICATION_TAG: u8 = 0xE0;
@@ -158,9 +156,7 @@ impl Message {
             | Self::ResendRadarReport(_)
             | Self::ResendClusterReport(_) => Priority::Tracks,
             // Each cycle without these labels costs more airtime than they do.
-            Self::SyncReply(reply) if reply.packed_changes.len() > BULK_LABEL_BYTES => {
-                Priority::Control
-            }
+            Self::SyncReply(reply) if reply.is_bulk() => Priority::Control,
             _ => Priority::Background,
         }
     }
@@ -180,18 +176,6 @@ impl From<MessageId> for ResendRequest {
     fn from(id: MessageId) -> Self {
         Self { cycle: id.cycle, sequence: id.sequence }
     }
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct SyncReply {
-    pub labels: LabelUpdate,
-    /// `labels.changes`, from `encode_label_changes`.
-    pub packed_changes: Vec<u8>,
-    /// `None` until the root merge has evidence, so that the radar keeps its estimate.
-    pub bias: Option<BiasEstimate>,
-    pub totals: Option<NetworkTotals>,
-    /// `labels.tentative_numbers`, from `encode_track_numbers`.
-    pub packed_tentative_numbers: Vec<u8>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -159,7 +159,7 @@ impl Node {
                 // After a stall, frames with reports can follow a flush deadline. So no frame
                 // causes a flush, and the deadline is tested when they have all been handled.
                 if context.is_due(roles.get_flush_deadline()) {
-                    roles.head.handle_timeout(&mut context, &roles.clustering);
+                    roles.head.handle_timeout(&mut context);
                 }
             }
             Input::Subscribe { area, after } => {
@@ -265,6 +265,7 @@ impl Node {
             neighbours: Vec::new(),
             key_id: self.mesh.get_key_id(),
             channel: self.mesh.get_channel_load(),
+            shedding: radar.as_ref().map(|radar| radar.shedding).unwrap_or_default(),
             key_mismatches: self.mesh.list_key_mismatches(),
             heads: Vec::new(),
             radars: Vec::new(),
@@ -357,7 +358,7 @@ impl Roles {
         if let Some(report) = radar.handle_list(context, &mut self.clustering, list) {
             tracing::debug!(track_count = report.tracks.len(), "bypassing the heads");
             let cycle = report.cycle;
-            self.head.reset_sink(cycle - 1);
+            self.head.uplink.reset_sink(cycle - 1);
             let message = RadarMessage { report, absences: Vec::new() };
             self.head.handle_report(context, &mut self.clustering, message);
             self.head.limit_report_time(context, cycle);
@@ -371,7 +372,7 @@ impl Roles {
         // On busy radios a table arrives after the regular time to read it, and a new head must
         // advertise its route before the next cycle.
         if context.mesh.take_advertisement_change()
-            && self.radar.as_ref().is_some_and(Radar::is_paced)
+            && self.radar.as_ref().is_some_and(|radar| radar.rate_control.is_channel_busy())
         {
             self.clustering.handle_advertisements(context.now, context.mesh);
         }
@@ -388,7 +389,7 @@ impl Roles {
         self.pictures.advance(context);
         let scope = context.mesh.get_sink().map(|sink| sink.scope);
         if scope.is_some() && std::mem::replace(&mut self.scope, scope) != scope {
-            self.head.reset_sink(context.get_cycle());
+            self.head.uplink.reset_sink(context.get_cycle());
             // The new root merge needs this radar's sources before its next picture.
             self.radar.iter_mut().for_each(|radar| radar.send_sync_request(context));
         }
@@ -426,6 +427,7 @@ impl Roles {
         self.clustering.handle_cycle(context.now, context.mesh, cycle);
         if let Some(radar) = &mut self.radar {
             radar.handle_cycle(context);
+            self.head.set_limits(&radar.rate_control);
         }
         self.own_picture_deadline = if context.mesh.is_receiving_long_message() {
             context.get_cycle_start(cycle) + LATE_OWN_PICTURE_TIME
@@ -487,10 +489,10 @@ impl Roles {
                 self.intake.receive_detour(context, &mut self.head, &mut self.clustering, payload)
             }
             Payload::Message(Message::ResetClusterBase) => {
-                self.head.reset_sink(context.get_cycle())
+                self.head.uplink.reset_sink(context.get_cycle())
             }
             Payload::Message(Message::ResendClusterReport(request)) => {
-                self.head.resend_report(context, request)
+                self.head.uplink.resend_report(context, request)
             }
             Payload::Message(Message::ResendRadarReport(request)) => {
                 if let Some(radar) = &mut self.radar {
@@ -527,9 +529,8 @@ impl Roles {
                 }
             }
             Payload::Message(Message::SyncReply(reply)) => {
-                if let Some(totals) = reply.totals {
+                if let Some((totals, _)) = reply.totals {
                     self.clustering.set_totals(totals);
-                    self.head.set_totals(context, totals);
                 }
                 if let Some(radar) = &mut self.radar {
                     radar.handle_sync_reply(context, *reply);

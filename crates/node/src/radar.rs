@@ -3,24 +3,25 @@
 use std::time::Duration;
 
 use trackmesh_fusion::{
-    LabelTable, ManoeuvreMonitor, SensorState, build_own_picture, correct_alignment,
-    get_bias_prior, prepare_report, reset_alignment_bias,
+    ErrorProfile, LabelTable, ManoeuvreMonitor, ReportingState, SensorState, build_own_picture,
+    correct_alignment, get_bias_prior, prepare_report, reset_alignment_bias,
 };
 use trackmesh_mesh::{Destination, Priority};
 use trackmesh_types::{
     Absence, Alignment, BiasEstimate, Boot, Cycle, DomainSet, Ecef, GeoPoint, Instant, LocalPlane,
-    LocalTrack, NodeId, Picture, RadarHealth, RadarReport, Reporter, TrackList, UnixTime,
+    LocalTrack, NodeId, Picture, RadarHealth, RadarReport, Reporter, Shedding, TrackList, UnixTime,
 };
-use trackmesh_wire::{decode_label_changes, decode_track_numbers};
 
 use crate::{
     Stage,
-    admission::compute_share,
+    admission::Admission,
     clustering::Clustering,
+    clutter::ClutterFilter,
     context::Context,
     dispatch::{Dispatcher, withhold_report},
     feed::{CycleList, Feed},
     message::{Message, SyncReply},
+    rate_control::RateControl,
 };
 
 /// With more unlabelled tracks than this, the request for their labels is urgent.
@@ -28,11 +29,13 @@ const MANY_UNLABELLED_COUNT: usize = 100;
 /// So it is with more than this share of the tracks, unless they are only a few.
 const MANY_UNLABELLED_SHARE: f64 = 0.2;
 const FEW_UNLABELLED_COUNT: usize = 10;
+/// More tentative and unlabelled tracks cost more airtime in a cycle than the request that may confirm them.
+const MAX_PENDING_COUNT: usize = 12;
 /// The reply to an urgent request is long, and is not asked for again within this time.
 const URGENT_REPLY_TIMEOUT: Duration = Duration::from_millis(1300);
 /// An urgent request is repeated at this time, when even the slowest cycle has been saved.
 const SECOND_SYNC_TIME: Duration = Duration::from_millis(930);
-/// While a paced network lacks labels, radios are congested for this long after each list.
+/// While a rate-limited network lacks labels, radios are congested for this long after each list.
 const BURST_DURATION: Duration = Duration::from_secs(1);
 /// For this many lists a radar sends nothing that has no head. When a whole network starts at
 /// once, its raw tracks would congest the root radios and delay the first election.
@@ -52,9 +55,8 @@ pub struct Radar {
     reply_deadline: Instant,
     /// An urgent request was left out because the reply to the last one was under way.
     has_skipped_request: bool,
-    /// The network has more sources than its radios can introduce in one cycle. `None` until the
-    /// first totals arrive.
-    is_paced: Option<bool>,
+    admission: Admission,
+    clutter_filter: ClutterFilter,
     list_count: u64,
     /// The network already had heads when this radar started.
     has_found_heads: bool,
@@ -62,6 +64,12 @@ pub struct Radar {
     /// The start of the cycle of `last_list`, on the clock of the sensor.
     cycle_start: UnixTime,
     pub feed: Feed,
+    pub rate_control: RateControl,
+    pub shedding: Shedding,
+    /// As of the last list.
+    reporting: Option<ReportingState>,
+    /// The last cycle whose report stands in for the request.
+    omitted_cycle: Cycle,
 }
 
 impl Radar {
@@ -77,12 +85,17 @@ impl Radar {
             sync_deadline: Instant::NEVER,
             reply_deadline: Instant(0),
             has_skipped_request: false,
-            is_paced: None,
+            admission: Admission::default(),
+            clutter_filter: ClutterFilter::default(),
             list_count: 0,
             has_found_heads: false,
             last_list: None,
             cycle_start: UnixTime(0),
             feed: Feed::default(),
+            rate_control: RateControl::default(),
+            reporting: None,
+            shedding: Shedding::default(),
+            omitted_cycle: Cycle(0),
         }
     }
 
@@ -101,6 +114,7 @@ impl Radar {
         clustering: &mut Clustering,
         CycleList { cycle, mut list, cycle_start }: CycleList,
     ) -> Option<RadarReport> {
+        self.shedding.clutter_count = self.clutter_filter.filter_list(cycle, &mut list);
         self.manoeuvres.observe_list(&list, self.bias.log_error_scale[1]);
         self.list_alignment = self.alignment;
         if let Some(alignment) = self.alignment {
@@ -110,17 +124,12 @@ impl Radar {
         let mut absent_tracks = self.update_labels(context, cycle, &list);
         self.cycle_start = cycle_start;
         let mut report = self.create_report(context, cycle, &list);
-        let withheld = self.labels.label_report(&mut report);
-        let plane = LocalPlane::new(report.origin.into());
-        let coasting = withheld.coasting.into_iter();
-        absent_tracks
-            .extend(coasting.map(|(label, position_m)| {
-                (Absence::Coasting(label), plane.unproject(position_m))
-            }));
-        let direct_report = (!withheld.direct.is_empty())
-            .then_some(RadarReport { tracks: withheld.direct, ..report });
+        let direct_report = self.select_tracks(context, &list, &mut report, &mut absent_tracks);
         self.list_count += 1;
-        if self.is_paced() && self.has_election_ended(context) && self.lacks_many_labels() {
+        if self.rate_control.is_rate_limited()
+            && self.has_election_ended(context)
+            && self.lacks_many_labels()
+        {
             context.mesh.expect_burst(BURST_DURATION);
         }
         // A radar without a head names itself, and the sink finds a head or combines the tracks.
@@ -130,6 +139,12 @@ impl Radar {
         if self.list_count <= ELECTION_LIST_COUNT && self.labels.get_version() == Cycle(0) {
             withhold_report(context, clustering, &report);
         } else {
+            let unlabelled = report.tracks.iter().filter(|track| track.key.get_label().is_none());
+            let period = fallback_head
+                .map_or(1, |_| self.rate_control.get_admission_period(unlabelled.count()));
+            let track_count = report.tracks.len();
+            absent_tracks.extend(self.admission.limit_report(&mut report, period));
+            self.shedding.waiting_count = (track_count - report.tracks.len()) as u32;
             self.dispatcher.send_report(context, clustering, report, &absent_tracks, fallback_head);
         }
         context.emit_stage(cycle, Stage::RadarReported);
@@ -138,13 +153,61 @@ impl Radar {
         self.dispatcher.send_overdue_tracks(context, clustering, report, is_last_attempt)
     }
 
-    pub fn is_paced(&self) -> bool {
-        self.is_paced == Some(true)
+    /// Leaves the tracks for the heads in `report`, and returns those that bypass the heads.
+    fn select_tracks(
+        &mut self,
+        context: &Context,
+        list: &TrackList,
+        report: &mut RadarReport,
+        absent_tracks: &mut Vec<(Absence, Ecef)>,
+    ) -> Option<RadarReport> {
+        let (level, errors) =
+            (self.rate_control.get_own_level(), ErrorProfile::from_report(report));
+        self.labels.level = level;
+        let withheld = self.labels.label_report(report);
+        self.shedding.redundant_count = withheld.redundant_count;
+        self.shedding.omitted_request_count =
+            self.rate_control.get_sink_level().get_sync_period() as u32 - 1;
+        self.reporting = Some(ReportingState {
+            level,
+            channel_level: self.rate_control.get_channel_level(),
+            errors,
+            has_altitude: list.profile.measures_altitude,
+            reported_count: report.tracks.len() as u32,
+            withheld_count: self.shedding.clutter_count,
+        });
+        let plane = LocalPlane::new(report.origin.into());
+        for (label, position_m) in withheld.coasting {
+            absent_tracks.push((Absence::Coasting(label), plane.unproject(position_m)));
+        }
+        // It goes with a track, so that it needs no message of its own.
+        if let Some(track) = report.tracks.first()
+            && self.may_omit_request(context, report)
+        {
+            self.omitted_cycle = report.cycle;
+            absent_tracks.push((Absence::Request(context.id), plane.unproject(track.position_m)));
+        }
+        (!withheld.direct.is_empty()).then_some(RadarReport { tracks: withheld.direct, ..*report })
+    }
+
+    /// On a busy channel the radars take turns with their requests.
+    fn may_omit_request(&self, context: &Context, report: &RadarReport) -> bool {
+        let period = self.rate_control.get_sink_level().get_sync_period();
+        let pending = report.tracks.iter().filter(|track| track.key.get_number().is_some());
+        pending.count() <= MAX_PENDING_COUNT
+            && !(report.cycle.0 + u64::from(context.id.0)).is_multiple_of(period)
+            && context.mesh.get_sink().is_some_and(|sink| self.labels.is_synchronized(sink.scope))
+            && self.feed.get_fault(context.now).is_none()
+            && self.alignment.is_none()
     }
 
     fn has_election_ended(&self, context: &Context) -> bool {
-        let delay =
-            if self.is_paced != Some(false) { context.mesh.count_discovery_cycles() } else { 0 };
+        let delay = if self.rate_control.sink_load.is_none() || self.rate_control.is_rate_limited()
+        {
+            context.mesh.count_discovery_cycles()
+        } else {
+            0
+        };
         self.has_found_heads || self.list_count > ELECTION_LIST_COUNT + delay
     }
 
@@ -185,11 +248,15 @@ impl Radar {
     /// Call it in the idle half of each cycle.
     pub fn handle_cycle(&mut self, context: &mut Context) {
         self.dispatcher.prepare_bases();
+        self.rate_control
+            .record_load(context.mesh.get_channel_load(), context.mesh.get_own_busy_share());
         if !self.lacks_many_labels() {
-            self.send_sync_request(context);
+            if self.omitted_cycle != context.get_cycle() {
+                self.send_sync_request(context);
+            }
         } else {
-            // A paced cycle closes late, so no new labels exist yet.
-            if !self.is_paced() {
+            // A rate-limited cycle closes late, so no new labels exist yet.
+            if !self.rate_control.is_rate_limited() {
                 self.send_urgent_request(context);
             }
             self.sync_deadline = context.get_cycle_start(context.get_cycle()) + SECOND_SYNC_TIME;
@@ -255,6 +322,7 @@ impl Radar {
                 next_hop: sink.next_hop,
             },
             alignment: self.list_alignment,
+            reporting: self.reporting,
             has_barometric_altitude: self
                 .last_list
                 .iter()
@@ -269,11 +337,10 @@ impl Radar {
         context.send_payload(Destination::Sink, priority, Message::SyncRequest(request).encode());
     }
 
-    pub fn handle_sync_reply(&mut self, context: &mut Context, mut reply: SyncReply) {
-        let Ok(changes) = decode_label_changes(&reply.packed_changes) else { return };
-        let Ok(numbers) = decode_track_numbers(&reply.packed_tentative_numbers) else { return };
-        (reply.labels.changes, reply.labels.tentative_numbers) = (changes, numbers);
-        if let Some(alignment) = reply.labels.alignment {
+    pub fn handle_sync_reply(&mut self, context: &mut Context, reply: SyncReply) {
+        let Ok(labels) = reply.unpack_labels() else { return };
+        self.clutter_filter.is_uncorroborated = labels.is_uncorroborated;
+        if let Some(alignment) = labels.alignment {
             let correction = (alignment != Alignment::default()).then_some(alignment);
             if std::mem::replace(&mut self.alignment, correction) != correction {
                 tracing::warn!(?correction, "the correction of a misaligned sensor has changed");
@@ -282,12 +349,12 @@ impl Radar {
         }
         self.bias = reply.bias.unwrap_or(self.bias);
         self.reply_deadline = Instant(0);
-        if let Some(totals) = reply.totals {
-            self.is_paced = Some(compute_share(totals, context.mesh.get_sink_rate_bit_s()) < 1.0);
+        if let Some((totals, sink_load)) = reply.totals {
+            self.rate_control.sink_load = Some(sink_load);
             self.has_found_heads |= self.list_count < ELECTION_LIST_COUNT && totals.head_count > 0;
         }
         let has_skipped_request = std::mem::take(&mut self.has_skipped_request);
-        if self.labels.apply_update(&reply.labels) || has_skipped_request {
+        if self.labels.apply_update(&labels) || has_skipped_request {
             self.send_sync_request(context);
         }
     }

@@ -173,13 +173,17 @@ pub struct ClusterReport {
     pub tracks: Vec<ClusterTrack>,
 }
 
-/// Tells the root that a local track has no data in the cycle of a report, so that it need not wait.
+/// Tells the root what will not arrive in the cycle of a report, so that it need not wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Absence {
     /// The list of this cycle is the first that lacks the track.
     Ended { radar: NodeId, number: TrackNumber },
     /// The source of this label has begun to coast.
     Coasting(TrackId),
+    /// This radar omits its label request of the cycle, and its last one still describes it.
+    Request(NodeId),
+    /// For the head only: a sample of the new tracks that wait for their turn, as a quantized position.
+    Waiting([i16; 2]),
 }
 
 /// Sums over the radars that report to one root merge.

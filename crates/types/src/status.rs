@@ -57,6 +57,8 @@ pub struct NodeStatus {
     pub neighbours: Vec<NeighbourStatus>,
     #[serde(default)]
     pub channel: ChannelLoad,
+    #[serde(default)]
+    pub shedding: Shedding,
     /// A fingerprint of the key that this node seals with.
     #[serde(default)]
     pub key_id: u32,
@@ -70,6 +72,19 @@ pub struct NodeStatus {
     pub replica: Option<ReplicaStatus>,
     /// Totals since the start of the process, such as `frames_replayed` or `relayed_bytes`.
     pub counters: BTreeMap<String, u64>,
+}
+
+/// What a radar left out of its last cycle to save airtime.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shedding {
+    /// Tracks whose targets other radars report.
+    pub redundant_count: u32,
+    /// New tracks that wait for their turn or for their label.
+    pub waiting_count: u32,
+    /// Young tracks in a flood of clutter.
+    pub clutter_count: u32,
+    /// Of the cycles between two label requests.
+    pub omitted_request_count: u32,
 }
 
 /// How busy the radio channel around a node was in the last second. Each value is the largest of

@@ -127,6 +127,9 @@ fn a_radar_track_takes_under_7_bytes_at_first_and_under_2_5_later() {
         let absences = vec![
             Absence::Ended { radar: SENDER, number: 7 },
             Absence::Coasting(TrackId::first_partial(NodeId(3), CYCLE)),
+            Absence::Request(SENDER),
+            Absence::Waiting([-300, 12]),
+            Absence::Waiting([7, -190]),
         ];
         let message = RadarMessage { report: report.clone(), absences };
         let messages = encoder.encode(None, &message, MAX_BYTES);

@@ -134,6 +134,10 @@ impl BiasSolver {
         })
     }
 
+    pub fn has_changed_since(&self, radar: NodeId, cycle: Cycle) -> bool {
+        self.radars.get(&radar).is_some_and(|state| state.updated > cycle)
+    }
+
     /// Returns the root-mean-square distance from the radar's tracks to those of other radars.
     pub fn get_residual_m(&self, radar: NodeId) -> f32 {
         self.radars.get(&radar).map_or(0.0, |state| state.residual_m)

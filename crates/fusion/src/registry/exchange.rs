@@ -8,6 +8,8 @@ use crate::sync::{LabelCursor, LabelUpdate, SyncRequest, compute_label_digest};
 
 /// The radar asks for the rest at once, so a large table flows at the pace of its links.
 const MAX_CHANGES_PER_UPDATE: usize = 2000;
+/// More sources that no other radar confirms are about the load of a head.
+const MAX_UNCONFIRMED_COUNT: usize = 1500;
 /// How long a sign of two nodes with one ID keeps the alarm raised.
 const DUPLICATE_ALARM_CYCLES: u64 = 30;
 
@@ -121,6 +123,8 @@ pub fn create_update(
         continuation: changes.last().map(|&(position, _)| position).filter(|_| is_truncated),
         changes: changes.into_iter().map(|(position, label)| (position.number, label)).collect(),
         tentative_numbers,
+        assignment: None,
+        is_uncorroborated: state.unconfirmed_count > MAX_UNCONFIRMED_COUNT,
         needs_all_labels: !state.has_all_labels,
         direct_numbers: None,
         alignment: state.alignment.commanded,

@@ -74,6 +74,10 @@ fn has_plausible_source(store: &Store, track: Handle, cycle: Cycle) -> bool {
 pub fn add_absence(store: &mut Store, absence: Absence, cycle: Cycle) -> Option<()> {
     let track = match absence {
         Absence::Coasting(label) => store.tracks.resolve_label(label)?,
+        Absence::Waiting(_) => return None,
+        Absence::Request(radar) => {
+            return store.radars.get_mut(&radar).map(|state| state.record_omitted_request(cycle));
+        }
         Absence::Ended { radar, number } => {
             let state = store.radars.get_mut(&radar)?;
             state.recent_ends.insert(number, cycle);

@@ -14,16 +14,17 @@ mod overdue;
 mod picture;
 mod problem;
 mod radar;
+mod responsibility;
 mod restore;
 mod store;
 mod survey;
 mod track;
 mod tracks;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_types::{
-    Absence, BiasEstimate, ClusterReport, Cycle, Duty, NetworkTotals, NodeId, Picture, RadarStatus,
-    Scope, Source, TrackId,
+    Absence, BiasEstimate, ClusterReport, Cycle, Duty, LoadLevel, NetworkTotals, NodeId, Picture,
+    RadarStatus, Scope, Source, TrackId,
 };
 
 pub use self::tracks::Progress;
@@ -31,6 +32,7 @@ use self::{
     overdue::{MAX_DIRECT_TRACKS_PER_CYCLE, OverdueTracks},
     problem::{Granularity, Problem},
     radar::RadarState,
+    responsibility::Responsibility,
     store::Store,
     survey::Survey,
     track::Handle,
@@ -43,6 +45,8 @@ use crate::{
 
 /// The tentative sources that the radios carry in a cycle, for each bit/s of their rate.
 const TENTATIVE_SOURCES_PER_BIT_S: f64 = 0.002;
+/// A smaller part of the network, such as a few jammed radars, does not limit the rest.
+const BUSIEST_RADAR_SHARE: f64 = 0.1;
 /// No track expires until a root merge has run for this long, since its radars may still hold it.
 const MIN_UPTIME_CYCLES: u64 = 10;
 /// The labels of many new sources are under way for this many cycles after the last one is bound.
@@ -53,6 +57,7 @@ pub struct Registry {
     store: Store,
     survey: Survey,
     overdue: OverdueTracks,
+    responsibility: Responsibility,
     stale_limit_cycles: u64,
     max_tentative_count: usize,
     last_picture_cycle: Option<Cycle>,
@@ -90,6 +95,7 @@ impl Registry {
             store,
             survey: Survey::default(),
             overdue: OverdueTracks::default(),
+            responsibility: Responsibility::default(),
             stale_limit_cycles,
             max_tentative_count: usize::MAX,
             last_picture_cycle,
@@ -189,6 +195,7 @@ impl Registry {
             self.forming_cycle = cycle;
         }
         self.request_tentative_sources(cycle, unbound_count);
+        self.responsibility.assign_sources(&mut self.store, cycle);
         self.update_sources_per_track();
         if cfg!(debug_assertions) {
             self.store.assert_invariants();
@@ -209,7 +216,12 @@ impl Registry {
     ) -> Option<LabelUpdate> {
         exchange::record_request(&mut self.store, radar, request)?;
         let state = self.store.radars.get(&radar)?;
-        let update = exchange::create_update(state, request, self.store.scope, version);
+        let mut update = exchange::create_update(state, request, self.store.scope, version);
+        let relabelled: FxHashSet<_> = update.changes.iter().map(|&(number, _)| number).collect();
+        update.assignment =
+            self.responsibility.create_update(state, request.assignment_cycle, |number| {
+                relabelled.contains(&number)
+            });
         if self.store.scope != Scope::Global && request.scope != Some(self.store.scope) {
             // The radar has just joined, and its next report refreshes these tracks.
             let bindings = state.stale_numbers.iter().filter_map(|n| state.bindings.get(n));
@@ -225,13 +237,24 @@ impl Registry {
 
     /// Returns the totals of the radars that were heard lately. The caller counts the heads.
     pub fn compute_totals(&self, cycle: Cycle) -> NetworkTotals {
-        let counts = self.list_active_radars(cycle).map(|radar| radar.count_tracks() as u32);
-        let counts = counts.filter(|&count| count > 0);
+        let radars = self.list_active_radars(cycle).filter(|radar| radar.count_tracks() > 0);
+        let counts = radars.map(|radar| radar.count_reported_tracks() as u32);
         NetworkTotals {
             radar_count: counts.clone().count() as u32,
             track_count: counts.fold(0, u32::saturating_add),
             head_count: 0,
         }
+    }
+
+    /// Returns the level that the busiest `BUSIEST_RADAR_SHARE` of the radars reach.
+    pub fn compute_network_level(&self, cycle: Cycle) -> LoadLevel {
+        let states = self.list_active_radars(cycle).filter_map(RadarState::get_reporting);
+        let mut levels: Vec<_> = states.map(|state| state.channel_level).collect();
+        levels.sort_unstable_by(|a, b| b.cmp(a));
+        levels
+            .get((BUSIEST_RADAR_SHARE * levels.len() as f64) as usize)
+            .copied()
+            .unwrap_or_default()
     }
 
     /// Returns how many tracks of the radars that were heard lately are bound to no track.
@@ -295,9 +318,11 @@ impl Registry {
     /// Asks for as many tentative sources as the radios carry: the most doubtful ones, and those
     /// that have waited longest. Unbound sources use the same airtime first.
     fn request_tentative_sources(&mut self, cycle: Cycle, unbound_count: usize) {
+        let share = self.compute_network_level(cycle).get_tentative_share();
+        let max_count = (share * self.max_tentative_count as f64) as usize;
         let radars = self.store.radars.values_mut().filter(|radar| radar.is_active(cycle));
         let mut sources: Vec<_> = radars.flat_map(|radar| radar.tentative.values_mut()).collect();
-        let count = self.max_tentative_count.saturating_sub(unbound_count).min(sources.len());
+        let count = max_count.saturating_sub(unbound_count).min(sources.len());
         if count < sources.len() {
             sources.select_nth_unstable_by_key(count, |source| {
                 (1e3 * source.margin) as i64 - 1000 * source.history.count_idle_cycles(cycle) as i64

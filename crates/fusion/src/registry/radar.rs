@@ -9,11 +9,13 @@ use super::{alignment_state::AlignmentState, track::Handle};
 use crate::{
     association::history::History,
     sensor::DetectionModel,
-    sync::{SensorState, SyncRequest},
+    sync::{ReportingState, SensorState, SyncRequest},
 };
 
 /// A radar that was heard within this many cycles counts toward the totals.
 const ACTIVE_CYCLES: u64 = 2;
+/// The longest period of the label exchange, and one lost request.
+const MAX_OMITTED_CYCLES: u64 = 6;
 /// A radar is not watching while the picture lacks more of its tracks than both of these.
 const MAX_UNLISTED_COUNT: usize = 2;
 const MAX_UNLISTED_SHARE: f64 = 0.08;
@@ -35,6 +37,9 @@ pub struct Binding {
     pub is_relabelled: bool,
     /// It comes from a saved picture, and `first_cycle` is the last request of its radar before that.
     pub is_restored: bool,
+    /// Other sources are responsible for the track. It last changed after `assigned_cycle`.
+    pub is_redundant: bool,
+    pub assigned_cycle: Cycle,
 }
 
 impl Binding {
@@ -69,6 +74,8 @@ pub struct RadarState {
     /// The cycle and the sequence number of the newest request. Every end up to it is known.
     pub sync_cycle: Cycle,
     pub sync_sequence: u32,
+    /// The newest cycle in which a report stood in for a request.
+    pub omitted_cycle: Cycle,
     /// The first cycle of the current unbroken sequence of requests.
     pub synced_since: Cycle,
     /// It is in a partition only by the saved picture, and has not been heard there.
@@ -107,6 +114,7 @@ impl RadarState {
             is_starting: false,
             alignment: None,
             max_observation_age_s,
+            reporting: None,
             health,
         });
         let sync_cycle = cycle - (u64::from(coverage.age_cycles) + 1);
@@ -114,12 +122,28 @@ impl RadarState {
     }
 
     pub fn is_active(&self, cycle: Cycle) -> bool {
-        cycle.cycles_since(self.sync_cycle) <= ACTIVE_CYCLES
+        cycle.cycles_since(self.sync_cycle.max(self.omitted_cycle)) <= ACTIVE_CYCLES
     }
 
     /// Returns how many tracks the radar holds, by its own count or by its bindings.
     pub fn count_tracks(&self) -> usize {
         self.sensor.map_or(0, |sensor| sensor.track_count as usize).max(self.bindings.len())
+    }
+
+    /// Returns how many tracks the radar sends to the heads in a cycle.
+    pub fn count_reported_tracks(&self) -> usize {
+        self.get_reporting().map_or(self.count_tracks(), |state| state.reported_count as usize)
+    }
+
+    pub fn get_reporting(&self) -> Option<ReportingState> {
+        self.sensor?.reporting
+    }
+
+    /// Takes a report of `cycle` in place of a request, unless the last request is too old for that.
+    pub fn record_omitted_request(&mut self, cycle: Cycle) {
+        if self.get_reporting().is_some() && cycle <= self.sync_cycle + MAX_OMITTED_CYCLES {
+            self.omitted_cycle = self.omitted_cycle.max(cycle);
+        }
     }
 
     pub fn count_unbound(&self) -> usize {
@@ -136,7 +160,7 @@ impl RadarState {
     }
 
     pub fn compute_age_cycles(&self, cycle: Cycle) -> u32 {
-        cycle.cycles_since(self.sync_cycle + 1) as u32
+        cycle.cycles_since(self.sync_cycle.max(self.omitted_cycle) + 1) as u32
     }
 
     /// Returns its entry in a picture that leaves out `unpublished_count` of its bound sources.
@@ -151,6 +175,8 @@ impl RadarState {
     ) -> Option<RadarCoverage> {
         let SensorState { position, range_m, domains, health, track_count, is_starting, .. } =
             self.sensor?;
+        let withheld_count = self.get_reporting().map_or(0, |state| state.withheld_count);
+        let track_count = track_count.saturating_add(withheld_count);
         let listed_count = self.bindings.len().saturating_sub(unpublished_count);
         let unlisted_count = (track_count as usize).saturating_sub(listed_count);
         let is_incomplete = unlisted_count > MAX_UNLISTED_COUNT

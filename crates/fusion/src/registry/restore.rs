@@ -93,6 +93,8 @@ fn restore_track(store: &mut Store, saved: &Picture, track: &Track, earlier: Opt
             changed,
             is_relabelled: false,
             is_restored: !is_new,
+            is_redundant: false,
+            assigned_cycle: Cycle(0),
         };
         radar.bindings.insert(source.number, binding);
     }

@@ -94,6 +94,8 @@ impl Store {
                 changed: cycle,
                 is_relabelled: false,
                 is_restored: false,
+                is_redundant: false,
+                assigned_cycle: Cycle(0),
             };
             self.get_radar_mut(source).bindings.insert(source.number, binding);
         }

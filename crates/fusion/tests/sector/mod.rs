@@ -219,6 +219,7 @@ impl Sector {
             let id = NodeId(index as u16);
             let sensor = Some(SensorState {
                 alignment: None,
+                reporting: None,
                 position: lists[index].sensor_position.into(),
                 range_m: lists[index].sensor_range_m as u32,
                 domains: lists[index].profile.domains,

@@ -7,9 +7,9 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use trackmesh_fusion::{BiasSolver, BiasStatistics, Progress, Registry, SyncRequest};
 use trackmesh_types::{Cycle, Instant, NetworkTotals, NodeId, Picture, RadarStatus, Scope};
-use trackmesh_wire::{ClusterMessage, encode_label_changes, encode_track_numbers};
+use trackmesh_wire::ClusterMessage;
 
-use crate::message::SyncReply;
+use crate::{message::SyncReply, rate_control::SinkLoad};
 
 /// The state that tasks work on.
 pub struct Fuser {
@@ -98,8 +98,9 @@ impl Fuser {
         self.registry.compute_totals(cycle)
     }
 
-    pub fn count_unbound_sources(&self, cycle: Cycle) -> usize {
-        self.registry.count_unbound_sources(cycle)
+    pub fn compute_sink_load(&self, cycle: Cycle, sink_rate_bit_s: f64) -> SinkLoad {
+        let unbound_count = self.registry.count_unbound_sources(cycle);
+        SinkLoad::new(self.registry.compute_network_level(cycle), unbound_count, sink_rate_bit_s)
     }
 
     pub fn list_radars(&self, cycle: Cycle) -> Vec<RadarStatus> {
@@ -155,12 +156,8 @@ impl Fuser {
     ) -> Option<SyncReply> {
         let labels = self.registry.handle_sync(radar, request, released_cycle)?;
         tracing::debug!(%radar, upload = ?request.upload.as_ref().map(Vec::len), end_count = request.ended.len(), change_count = labels.changes.len(), "sync");
-        Some(SyncReply {
-            packed_changes: encode_label_changes(&labels.changes),
-            packed_tentative_numbers: encode_track_numbers(&labels.tentative_numbers),
-            labels,
-            bias: self.solver.get_estimate(radar),
-            totals: None,
-        })
+        let has_changed = self.solver.has_changed_since(radar, request.assignment_cycle);
+        let bias = self.solver.get_estimate(radar).filter(|_| has_changed);
+        Some(SyncReply::new(labels, bias))
     }
 }

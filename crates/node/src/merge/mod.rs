@@ -27,7 +27,9 @@ pub use self::{
     job::{Job, Requester},
     standby::Standby,
 };
-use crate::{arrivals::ArrivalTimes, context::Context, message::HeadSummary};
+use crate::{
+    arrivals::ArrivalTimes, context::Context, message::HeadSummary, rate_control::SinkLoad,
+};
 
 /// The share of a cycle's tracks whose arrival time the deadlines follow.
 const ARRIVAL_SHARE: f64 = 0.98;
@@ -83,8 +85,7 @@ pub struct Merge {
     heads: BTreeMap<NodeId, (Cycle, HeadStatus)>,
     pub detours: detours::Detours,
     totals: Option<NetworkTotals>,
-    /// Heads are introducing their tracks over several cycles, and report late.
-    is_paced_start: bool,
+    sink_load: SinkLoad,
     /// The last picture with very many new tracks.
     burst_cycle: Cycle,
 }
@@ -135,7 +136,7 @@ impl Merge {
                 false => detours::Detours::default(),
             },
             totals: None,
-            is_paced_start: false,
+            sink_load: SinkLoad::default(),
             burst_cycle: Cycle(0),
         }
     }

@@ -9,13 +9,15 @@ use super::{
     closing::{MAJOR_OUTAGE_TIME, MAX_CLOSING_TIME, compute_closing_time, is_nearly_complete},
     job::{Job, Outcome, Task},
 };
-use crate::{Event, Stage, admission::compute_share, context::Context, message::SyncReply};
+use crate::{Event, Stage, context::Context, message::SyncReply};
 
 /// A new merge gives the other replicas this long to pass on the reports that they have kept.
 const START_DELAY: Duration = Duration::from_millis(30);
 /// An urgent first picture closes this long after the start of the merge, at the latest.
 const URGENT_CLOSING_TIME: Duration = Duration::from_millis(150);
-/// The work between cycles starts this long after the closing, when most late reports have arrived.
+/// The work between cycles waits for the deferred rows of the heads, for as long again as the cycle
+/// took. It starts by this time, when the first requests arrive, but not within the delay below.
+const MAX_MAINTENANCE_TIME: Duration = Duration::from_millis(400);
 const MAINTENANCE_DELAY: Duration = Duration::from_millis(40);
 /// For this long after a picture, that work waits for the queued tasks.
 const MAX_MAINTENANCE_POSTPONEMENT: Duration = Duration::from_millis(500);
@@ -30,8 +32,6 @@ const MAX_BURST_REQUEST_HOLD: Duration = Duration::from_millis(1400);
 const BURST_CYCLES: u64 = 5;
 /// The typical arrival time counts as at most this multiple of that of the open cycle.
 const MAX_TYPICAL_TIME_RATIO: f64 = 1.25;
-/// A paced start lasts while more than this share of the sources are unbound.
-const MIN_UNBOUND_SHARE: f64 = 0.5;
 const HEAD_TIMEOUT_CYCLES: u64 = 2;
 
 /// What a finished job has for other nodes.
@@ -82,11 +82,12 @@ impl Merge {
         let mut results = JobResults::default();
         for outcome in job.outcomes {
             match outcome {
-                Outcome::Reply(requester, reply) => {
+                Outcome::Reply(requester, mut reply) => {
                     if self.totals.is_none() {
                         self.update_totals(context, context.get_cycle());
                     }
-                    results.replies.push((requester, SyncReply { totals: self.totals, ..*reply }));
+                    reply.totals = self.totals.map(|totals| (totals, self.sink_load));
+                    results.replies.push((requester, *reply));
                 }
                 Outcome::Maintained { cycle, radars } => {
                     (self.maintenance_deadline, self.last_radars) = (Instant::NEVER, radars);
@@ -96,7 +97,10 @@ impl Merge {
                     tracing::debug!(cycle = %picture.cycle, scope = ?picture.scope, track_count = picture.tracks.len(), "built a picture");
                     context.emit_stage(picture.cycle, Stage::RootFused);
                     self.closed_at = job.start_time;
-                    self.maintenance_deadline = job.start_time + MAINTENANCE_DELAY;
+                    let elapsed = job.start_time - context.get_cycle_start(picture.cycle);
+                    let room = MAX_MAINTENANCE_TIME.saturating_sub(elapsed);
+                    self.maintenance_deadline =
+                        job.start_time + MAINTENANCE_DELAY.max(elapsed.min(room));
                     results.picture = Some(picture);
                 }
             }
@@ -150,7 +154,7 @@ impl Merge {
         }
         let cycle_start = context.get_cycle_start(context.get_cycle().max(self.next_cycle));
         // `progress` does not count the reports in the queue.
-        let closing_time = if self.queue.is_empty() && !self.is_paced_start {
+        let closing_time = if self.queue.is_empty() && !self.sink_load.has_backlog() {
             // After a disturbance, the open cycle is the first to show that tracks are early again.
             let limit = self
                 .completed_at
@@ -191,10 +195,8 @@ impl Merge {
         let head_count = self.heads.len() as u32;
         let totals = fuser.map(|fuser| NetworkTotals { head_count, ..fuser.compute_totals(cycle) });
         self.totals = totals.filter(|totals| totals.radar_count > 0);
-        self.is_paced_start = self.totals.zip(fuser).is_some_and(|(totals, fuser)| {
-            compute_share(totals, context.mesh.get_sink_rate_bit_s()) < 1.0
-                && fuser.count_unbound_sources(cycle) as f64
-                    > MIN_UNBOUND_SHARE * f64::from(totals.track_count)
-        });
+        let sink_rate_bit_s = context.mesh.get_sink_rate_bit_s();
+        self.sink_load =
+            fuser.map(|fuser| fuser.compute_sink_load(cycle, sink_rate_bit_s)).unwrap_or_default();
     }
 }

@@ -68,6 +68,7 @@ fn describe_sensor(list: &TrackList, cycle: Cycle) -> SensorState {
     let ages_s = list.tracks.iter().map(|track| cycle.start_time().seconds_since(track.time));
     SensorState {
         alignment: None,
+        reporting: None,
         position: list.sensor_position.into(),
         range_m: list.sensor_range_m as u32,
         domains: list.profile.domains,

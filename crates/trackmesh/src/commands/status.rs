@@ -9,7 +9,9 @@ use std::{
 use tabwriter::TabWriter;
 use trackmesh_client::{ClientConfig, ClientError, NodeClient};
 use trackmesh_formats::json::get_scope_name;
-use trackmesh_types::{Alignment, NodeStatus, RadarHealth, RadarStatus, ReplicaState, Scope};
+use trackmesh_types::{
+    Alignment, NodeStatus, RadarHealth, RadarStatus, ReplicaState, Scope, Shedding,
+};
 
 use super::{
     Outcome, connection::ConnectionArguments, output::write_stdout, roster::describe_age,
@@ -164,12 +166,15 @@ fn write_report(output: impl Write, answers: &[Answer], alarms: &[String]) -> io
     if let Some(status) = find_fleet_view(answers) {
         write_fleet(&mut table, status)?;
     }
-    writeln!(table, "NODE\tROLE\tVERSION\tSCOPE\tCLOCK MS\tNEIGHBOURS\tCHANNEL\tHOLDS\tURL")?;
+    writeln!(
+        table,
+        "NODE\tROLE\tVERSION\tSCOPE\tCLOCK MS\tNEIGHBOURS\tCHANNEL\tSHEDS\tHOLDS\tURL"
+    )?;
     for (url, status) in statuses() {
         let (role, holdings) = describe_role(status);
         writeln!(
             table,
-            "{}\t{role}\t{}\t{}\t{:+.0}\t{}\t{}\t{holdings}\t{url}",
+            "{}\t{role}\t{}\t{}\t{:+.0}\t{}\t{}\t{}\t{holdings}\t{url}",
             status.id,
             status.version.escape_debug(),
             status.scope.map_or("none", get_scope_name),
@@ -180,11 +185,24 @@ fn write_report(output: impl Write, answers: &[Answer], alarms: &[String]) -> io
                 100.0 * status.channel.busy_share,
                 status.channel.queue_delay_ms
             ),
+            describe_shedding(status.shedding),
         )?;
     }
     writeln!(table, "{}", if alarms.is_empty() { "\nNo alarms." } else { "" })?;
     alarms.iter().try_for_each(|alarm| writeln!(table, "ALARM {alarm}"))?;
     table.flush()
+}
+
+fn describe_shedding(shedding: Shedding) -> String {
+    let counts = [
+        (shedding.redundant_count, "redundant"),
+        (shedding.waiting_count, "new"),
+        (shedding.clutter_count, "clutter"),
+        (shedding.omitted_request_count, "requests"),
+    ];
+    let parts = counts.iter().filter(|(count, _)| *count > 0);
+    let parts: Vec<_> = parts.map(|(count, kind)| format!("{count} {kind}")).collect();
+    if parts.is_empty() { "nothing".into() } else { parts.join(", ") }
 }
 
 /// Returns the role of the node, and the data that it holds in that role.

@@ -20,7 +20,7 @@ use crate::{
     bits::{BitReader, BitWriter},
 };
 
-/// A smaller message is no part of a base: it would save few bytes, and is one more to lose.
+/// A message with fewer confirmed tracks is no part of a base: it would save few bytes, and is one more to lose.
 const MIN_BASE_ROW_COUNT: usize = 12;
 /// After a request to resend, a receiver gets full tracks for this many more cycles. Under overload a
 /// message with residuals is lost with any message of its base, and is then sent twice.
@@ -55,7 +55,8 @@ impl<M: Report> ReportDecoder<M> {
         let iterate_rows = || message.get_tracks().iter().filter_map(to_base_row::<M>);
         let mut rows = Vec::with_capacity(iterate_rows().count());
         rows.extend(iterate_rows());
-        if rows.len() >= MIN_BASE_ROW_COUNT {
+        let is_confirmed = |track: &&M::Track| matches!(M::get_key(track), TrackKey::Labelled(_));
+        if message.get_tracks().iter().filter(is_confirmed).count() >= MIN_BASE_ROW_COUNT {
             self.parts.insert(id, Arc::new(BasePart { origin, rows }));
         }
         Ok(message)

@@ -2,7 +2,10 @@
 
 use trackmesh_types::{TrackId, TrackNumber};
 
-use super::column::{Distribution, read_column, read_sorted, write_column, write_sorted};
+use super::{
+    MAX_ROW_COUNT,
+    column::{Distribution, read_column, read_sorted, write_column, write_sorted},
+};
 use crate::{
     DecodeError,
     bits::{BitReader, BitWriter},
@@ -14,8 +17,11 @@ pub type LabelChange = (TrackNumber, TrackId);
 /// Whether the labels of each group are partial.
 const GROUPS: [bool; 2] = [false, true];
 
-/// Encodes up to 4,096 changes, without their order.
+/// Encodes up to 4,096 changes, without their order. None take no bytes.
 pub fn encode_label_changes(changes: &[LabelChange]) -> Vec<u8> {
+    if changes.is_empty() {
+        return Vec::new();
+    }
     let mut writer = BitWriter::default();
     for group in GROUPS {
         let is_member = |(_, label): &LabelChange| label.is_partial() == group;
@@ -32,7 +38,7 @@ pub fn encode_label_changes(changes: &[LabelChange]) -> Vec<u8> {
 pub fn decode_label_changes(bytes: &[u8]) -> Result<Vec<LabelChange>, DecodeError> {
     let reader = &mut BitReader::new(bytes);
     let mut changes = Vec::new();
-    for _ in GROUPS {
+    for _ in GROUPS.iter().filter(|_| !bytes.is_empty()) {
         let labels = read_sorted(reader)?;
         let numbers = read_column(reader, Distribution::Uniform, labels.len())?;
         let labels = labels.into_iter().map(TrackId);
@@ -41,19 +47,28 @@ pub fn decode_label_changes(bytes: &[u8]) -> Result<Vec<LabelChange>, DecodeErro
     Ok(changes)
 }
 
-/// Encodes up to 4,096 sorted `numbers`. None take no bytes.
+/// Encodes distinct sorted `numbers`. None take no bytes.
 pub fn encode_track_numbers(numbers: &[TrackNumber]) -> Vec<u8> {
     let mut writer = BitWriter::default();
-    if !numbers.is_empty() {
-        write_sorted(&mut writer, numbers.iter().map(|&number| number.into()));
+    let mut chunks = numbers.chunks(MAX_ROW_COUNT).peekable();
+    while let Some(chunk) = chunks.next() {
+        write_sorted(&mut writer, chunk.iter().map(|&number| number.into()));
+        writer.write_bits(chunks.peek().is_some().into(), 1);
     }
     writer.finish()
 }
 
 pub fn decode_track_numbers(bytes: &[u8]) -> Result<Vec<TrackNumber>, DecodeError> {
-    let numbers =
-        if bytes.is_empty() { Vec::new() } else { read_sorted(&mut BitReader::new(bytes))? };
-    Ok(numbers.into_iter().map(|number| number as TrackNumber).collect())
+    let (reader, mut numbers) = (&mut BitReader::new(bytes), Vec::new());
+    let mut has_chunk = !bytes.is_empty();
+    while has_chunk {
+        if numbers.len() > TrackNumber::MAX.into() {
+            return Err(DecodeError::InvalidField("track number count"));
+        }
+        numbers.extend(read_sorted(reader)?.into_iter().map(|number| number as TrackNumber));
+        has_chunk = reader.read_bits(1)? == 1;
+    }
+    Ok(numbers)
 }
 
 #[cfg(test)]
@@ -61,6 +76,14 @@ mod tests {
     use trackmesh_types::{Cycle, NodeId};
 
     use super::*;
+
+    #[test]
+    fn track_numbers_round_trip_in_any_count() {
+        for count in [0, 1, 4096, 4097, 65_536] {
+            let expected: Vec<_> = (0..=TrackNumber::MAX).take(count).collect();
+            assert_eq!(decode_track_numbers(&encode_track_numbers(&expected)), Ok(expected));
+        }
+    }
 
     #[test]
     fn changes_round_trip_in_under_3_bytes_each() {

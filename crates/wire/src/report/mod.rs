@@ -107,6 +107,7 @@ fn read_labels(reader: &mut BitReader) -> Result<Vec<TrackId>, DecodeError> {
 /// `absences` must be sorted.
 fn write_absences(writer: &mut BitWriter, absences: &[Absence]) {
     let (mut radars, mut numbers, mut labels) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut omitting_radars, mut samples) = (Vec::new(), Vec::new());
     for &absence in absences {
         match absence {
             Absence::Ended { radar, number } => {
@@ -114,11 +115,16 @@ fn write_absences(writer: &mut BitWriter, absences: &[Absence]) {
                 numbers.push(i64::from(number));
             }
             Absence::Coasting(label) => labels.push(label),
+            Absence::Waiting(point) => samples.push(point),
+            Absence::Request(radar) => omitting_radars.push(u64::from(radar.0)),
         }
     }
     column::write_sorted(writer, radars.into_iter());
     write_column(writer, Distribution::Uniform, numbers.into_iter());
     write_labels(writer, labels.into_iter());
+    column::write_sorted(writer, omitting_radars.into_iter());
+    column::write_sorted(writer, samples.iter().map(|point| point[0].abs_diff(i16::MIN).into()));
+    write_column(writer, Distribution::Uniform, samples.iter().map(|point| point[1].into()));
 }
 
 fn read_absences(reader: &mut BitReader) -> Result<Vec<Absence>, DecodeError> {
@@ -128,7 +134,14 @@ fn read_absences(reader: &mut BitReader) -> Result<Vec<Absence>, DecodeError> {
         radar: NodeId(radar as u16),
         number: number as u16,
     });
-    Ok(ends.chain(read_labels(reader)?.into_iter().map(Absence::Coasting)).collect())
+    let coasting = read_labels(reader)?.into_iter().map(Absence::Coasting);
+    let requests = (column::read_sorted(reader)?.into_iter())
+        .map(|radar| Absence::Request(NodeId(radar as u16)));
+    let easts = column::read_sorted(reader)?;
+    let norths = read_column(reader, Distribution::Uniform, easts.len())?;
+    let samples = (easts.into_iter().zip(norths))
+        .map(|(east, north)| Absence::Waiting([i16::MIN.wrapping_add(east as i16), north as i16]));
+    Ok(ends.chain(coasting).chain(requests).chain(samples).collect())
 }
 
 fn write_ages(writer: &mut BitWriter, ages: impl Iterator<Item = SourceAges> + Clone) {

@@ -1,0 +1,152 @@
+//! Assigns reporting responsibility: which sources of a track report in every cycle.
+//!
+//! The others are *redundant*. They stay bound and listed, and report only often enough to keep
+//! their binding tested. See journal/reporting-responsibility.md.
+
+use std::sync::Arc;
+
+use slotmap::SecondaryMap;
+use smallvec::SmallVec;
+use trackmesh_types::{Covariance, Cycle, Domain, Source};
+
+use super::{
+    radar::RadarState,
+    store::Store,
+    track::{Handle, TrackState},
+};
+use crate::{
+    estimate::{CovarianceExt, split_vector, subtract},
+    sync::Assignment,
+};
+
+/// A track whose sources are unchanged is reviewed once in this many cycles.
+const REVIEW_PERIOD_CYCLES: u64 = 4;
+/// The information of a source that is responsible already counts this much more, because each
+/// change costs a row without a residual.
+const INCUMBENT_WEIGHT: f64 = 1.4;
+/// That of a source that may belong to another target counts this much.
+const TENTATIVE_WEIGHT: f64 = 0.2;
+/// For an aircraft, that of a radar without altitude counts this much.
+const NO_ALTITUDE_WEIGHT: f64 = 1e-3;
+/// With more stale tracks than this share the cause is congestion, which more sources would worsen.
+const MAX_RECALL_SHARE: f64 = 0.05;
+
+#[derive(Debug, Default)]
+pub struct Responsibility {
+    /// The cycles of the first and of the last assignment.
+    cycles: Option<(Cycle, Cycle)>,
+    /// The sources of each track at its last review.
+    reviewed_sources: SecondaryMap<Handle, Arc<[Source]>>,
+}
+
+struct Candidate {
+    source: Source,
+    information: Covariance,
+}
+
+impl Responsibility {
+    /// Call it after the picture of `cycle`.
+    pub fn assign_sources(&mut self, store: &mut Store, cycle: Cycle) {
+        self.cycles = Some((self.cycles.map_or(cycle, |(first, _)| first), cycle));
+        let tracks = store.tracks.states.values().filter(|track| !track.is_coasting(cycle));
+        let stale_count = tracks.filter(|track| count_missed_cycles(track, cycle) > 0).count();
+        let may_recall = stale_count as f64 <= MAX_RECALL_SHARE * store.tracks.states.len() as f64;
+        for (handle, track) in &store.tracks.states {
+            let Some(id) = track.id.filter(|_| !track.has_ended) else { continue };
+            let missed_count = count_missed_cycles(track, cycle);
+            let is_unchanged = (self.reviewed_sources.get(handle))
+                .is_some_and(|sources| Arc::ptr_eq(sources, &track.sources));
+            let is_due = id.0.wrapping_add(cycle.0).is_multiple_of(REVIEW_PERIOD_CYCLES);
+            if is_unchanged && missed_count == 0 && !is_due {
+                continue;
+            }
+            self.reviewed_sources.insert(handle, track.sources.clone());
+            let (mut candidates, source_limit) = list_candidates(store, track, cycle);
+            // The fraction of the limit applies to that share of the tracks.
+            let dither = (id.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 56) as f64 / 256.0;
+            let recalled_count = if may_recall { missed_count as usize } else { 0 };
+            let count = ((source_limit + dither) as usize).saturating_add(recalled_count);
+            move_best_to_front(&mut candidates, count);
+            for (index, Candidate { source, .. }) in candidates.iter().enumerate() {
+                let radar = store.radars.get_mut(&source.radar);
+                let binding = radar.and_then(|radar| radar.bindings.get_mut(&source.number));
+                if let Some(binding) = binding.filter(|b| b.is_redundant != (index >= count)) {
+                    (binding.is_redundant, binding.assigned_cycle) = (index >= count, cycle);
+                }
+            }
+        }
+    }
+
+    /// Returns what a radar lacks that has the assignment of `known_cycle`. `is_relabelled` tells
+    /// whether the same reply gives a number its label, which also makes it responsible.
+    pub fn create_update(
+        &self,
+        state: &RadarState,
+        known_cycle: Cycle,
+        is_relabelled: impl Fn(u16) -> bool,
+    ) -> Option<Assignment> {
+        let (first_cycle, cycle) = self.cycles?;
+        // The radar may have an assignment of another root merge.
+        let is_complete = known_cycle <= first_cycle;
+        let mut update = Assignment { cycle, is_complete, ..Assignment::default() };
+        for (&number, binding) in &state.bindings {
+            let has_changed = binding.assigned_cycle > known_cycle;
+            if binding.is_redundant && (is_complete || has_changed || is_relabelled(number)) {
+                update.redundant_numbers.push(number);
+            } else if has_changed && !is_complete {
+                update.recalled_numbers.push(number);
+            }
+        }
+        update.redundant_numbers.sort_unstable();
+        update.recalled_numbers.sort_unstable();
+        Some(update)
+    }
+}
+
+fn count_missed_cycles(track: &TrackState, cycle: Cycle) -> u64 {
+    track.data.map_or(0, |data| cycle.cycles_since(data.cycle))
+}
+
+/// Returns the sources of `track` that can be relied on to report, and the mean of their radars'
+/// limits. The other sources keep their state, since their radars may not learn of a change.
+fn list_candidates(
+    store: &Store,
+    track: &TrackState,
+    cycle: Cycle,
+) -> (SmallVec<[Candidate; 16]>, f64) {
+    let mut limit_sum = 0.0;
+    let to_candidate = |&source: &Source| {
+        let (data, radar) = (track.data.as_ref()?, store.radars.get(&source.radar)?);
+        let sensor = radar.sensor.as_ref().filter(|sensor| sensor.health.feed_ok)?;
+        let is_silent =
+            !radar.is_active(cycle) || (data.cycle < cycle && radar.compute_age_cycles(cycle) > 0);
+        let reporting =
+            sensor.reporting.filter(|_| !is_silent && !radar.alignment.is_suspended())?;
+        let estimate = &data.fused.estimate;
+        let (range_m, direction) = split_vector(subtract(estimate.position_m, radar.position_m?));
+        let weigh = |applies: bool, weight: f64| if applies { weight } else { 1.0 };
+        let weight = weigh(!radar.bindings.get(&source.number)?.is_redundant, INCUMBENT_WEIGHT)
+            * weigh(radar.tentative.contains_key(&source.number), TENTATIVE_WEIGHT)
+            * weigh(estimate.domain == Domain::Air && !reporting.has_altitude, NO_ALTITUDE_WEIGHT);
+        limit_sum += reporting.level.get_source_limit();
+        let covariance = reporting.errors.compute_covariance(range_m, direction);
+        Some(Candidate { source, information: covariance.invert().scale(weight) })
+    };
+    let candidates: SmallVec<_> = track.sources.iter().filter_map(to_candidate).collect();
+    let source_limit = limit_sum / candidates.len().max(1) as f64;
+    (candidates, source_limit)
+}
+
+/// Chooses `count` candidates, each the one that most reduces the error of those before it.
+fn move_best_to_front(candidates: &mut [Candidate], count: usize) {
+    let mut information = Covariance::default();
+    for index in (0..count).take_while(|_| count < candidates.len()).collect::<SmallVec<[_; 16]>>()
+    {
+        let errors = (candidates.iter().enumerate().skip(index)).map(|(other, candidate)| {
+            (other, information.add(candidate.information).invert().trace())
+        });
+        let best = errors.min_by(|a, b| a.1.total_cmp(&b.1)).map_or(index, |(other, _)| other);
+        candidates.swap(index, best);
+        information = information.add(candidates[index].information);
+    }
+}
