@@ -1,0 +1,50 @@
+# A failover within its cycle
+
+## Problem
+
+A new leader was elected 220 ms after the failure, then restored the registry, and then waited with
+deadlines that knew nothing of the network. `failures` had a simulated p99 of 250 ms, and `blackout`
+427 ms.
+
+## Changes
+
+Simulated on `reference` with separate channels, one run each. The times are those at which the cycle
+was closed.
+
+| change | its own gain |
+|---|---|
+| A tick of 10 ms on a backbone, which the codec thread allows | The election takes at most 130 ms in 20 seeds, where the test had allowed 320 |
+| With it, a new leader inherits the arrival times that it measured as a follower, and closes at once when nothing is missing | The leader's death in `failures`: 223 to 187 ms. Its pause: 219 to 168 ms. What remains is the rerouting of the reports that were sent to its radio |
+| The standby merge | None on virtual time. It takes the restoration out of the failover: RESTORE |
+| A returning replica asks a quarter of the heads for full reports in each cycle | The worst cycle after each of four returns: 244, 228, 235, 199 ms to 152, 147, 183 and under 125 ms |
+
+The last one was a surprise. The cycle after a replica's *return* was slower than that of its death.
+I blamed the routes to the new gateway, but the follower had asked all 50 heads for full reports at once.
+
+| option for the standby | verdict |
+|---|---|
+| **Restore each saved picture in the idle half of the cycle** | Built. It is the merge that a failover would have built, so it adds no rule. It costs each follower one restoration a cycle, and the leader's memory |
+| Feed every report to a registry on each follower | Not built. Its bindings would drift from the leader's, which sees other late reports and all requests |
+
+The simulator runs the standby only in scenarios with `[stress]`, which includes every seed of the search.
+
+## What still makes cycles slow
+
+The time by which a share of a cycle's tracks had reached the leader, in ms, before these changes. In
+a quiet cycle 99% have arrived after 87 ms.
+
+| scenario and cycle | event | 90% | 99% | closed, before and after |
+|---|---|---|---|---|
+| `failures` 20, 21, 24 | three heads are dead | 85 to 96 | 166 to 229 | at most 167, 187 |
+| 110 | a corner is cut off, and its tracks are awaited | 72 | 141 | 222, 346 |
+| 145, 147, 148 | two replicas and 28% of the tracks are cut off; the first picture waits 420 ms for them | 181 to 258 | 296 to 343 | 444, 420 |
+| 180 | 60 radars die | 141 | 226 | 235, 324 |
+| 191 | they restart, and every source is new | 263 | 327 | 410, 408 |
+| `blackout` 92 | 15 heads die | 205 | 363 | 699, 705 |
+| 93 to 98 | their regions' reports take detours | 128 to 190 | 166 to 385 | 248 to 420, 309 and 462 at worst |
+| 103 | they restart | 185 | 241 | 325, 322 |
+
+The p99 of these runs is about their third-slowest cycle, and the root tier causes none of the slowest.
+So it did not improve: 250 to 357 ms on `failures` and 427 to 467 ms on `blackout`, with other changes to
+the reports in between. Even a leader that closed at the 99% mark would have about 300 ms on both.
+The room is in the repair of routes and regions, and in telling cut-off tracks from late ones.
