@@ -41,4 +41,27 @@ two syncs of one job.
 
 ## Results
 
-RESULTS
+Separate channels throughout. Simulated, `slow-disks` went from a p99 of 1,195 ms to 126 ms, and
+`reference` has 131 ms. 6,000 seeds of the root tier's tests pass.
+
+Real processes on a quiet 32-core machine, 32 cycles of `reference`, alternating on three seeds. The
+leader's syncs take 900 ms longer for 9 s, and then those of two followers 3 s longer for 9 s. Other work
+lies between the two commits.
+
+| p99, ms | seed 701 | 702 | 703 |
+|---|---|---|---|
+| slow disks, before | 1,129 | 1,178 | 2,449 |
+| slow disks, after | 177 | 433 | 170 |
+| no fault, after | 153 | 163 | 191 |
+
+In the round with 433 ms the machine's processors waited 36 s for the host's, against 1 to 5 s in the others.
+
+At 300,000 tracks, on a loaded machine, five times each:
+
+| ms | one thread | four threads |
+|---|---|---|
+| encode an entry | 95 to 143 | 48 to 64 |
+| decode it | 62 to 177 | 24 to 51 |
+
+In 24 simulated cycles of `capacity`, with the leader killed and restarted on an empty disk, the longest
+step of a root outside its jobs took 41 ms of CPU. That leaves out the sockets and the client API.

@@ -15,11 +15,21 @@ was closed.
 |---|---|
 | A tick of 10 ms on a backbone, which the codec thread allows | The election takes at most 130 ms in 20 seeds, where the test had allowed 320 |
 | With it, a new leader inherits the arrival times that it measured as a follower, and closes at once when nothing is missing | The leader's death in `failures`: 223 to 187 ms. Its pause: 219 to 168 ms. What remains is the rerouting of the reports that were sent to its radio |
-| The standby merge | None on virtual time. It takes the restoration out of the failover: RESTORE |
-| A returning replica asks a quarter of the heads for full reports in each cycle | The worst cycle after each of four returns: 244, 228, 235, 199 ms to 152, 147, 183 and under 125 ms |
+| The standby merge | None on virtual time. It takes the restoration out of the failover: about 1 s of CPU at 300,000 tracks on a loaded machine, which is longer than the idle half of a cycle |
+| A returning replica asks a quarter of the heads for full reports in each cycle | The worst cycle after each of four returns: 244, 228, 235, 199 ms to 152, 147, 183 and under 125 ms. Other work lies between the two runs |
 
 The last one was a surprise. The cycle after a replica's *return* was slower than that of its death.
 I blamed the routes to the new gateway, but the follower had asked all 50 heads for full reports at once.
+
+With real processes on a quiet 32-core machine, 32 cycles of `reference` with one kill and one pause of
+the leader, alternating on three seeds. These figures are of all changes together, and of other work:
+
+| ms | p99 | longest gap |
+|---|---|---|
+| before | 323, 328, 295 | 1,244, 1,203, 1,203 |
+| after | 312, 233, 218 | 1,175, 1,126, 1,128 |
+
+None of these runs had an election without a fault.
 
 | option for the standby | verdict |
 |---|---|
