@@ -174,7 +174,8 @@ impl Checker<'_> {
     /// Pictures whose time may be wrong are not judged, so the next one has no predecessor.
     fn restart_track_checks(&mut self) {
         let checkers = &mut self.track_checkers;
-        (self.matcher, checkers.exactly_once, checkers.stable_ids) = Default::default();
+        (self.matcher, checkers.exactly_once) = Default::default();
+        checkers.stable_ids.reset_identities();
         self.partitions.clear();
     }
 

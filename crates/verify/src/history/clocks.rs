@@ -7,17 +7,25 @@ use crate::recording::FaultAction;
 
 /// The time may stay wrong for this long after a majority of the clocks is right again.
 const RECOVERY_S: f64 = 10.0;
+/// A clock with at most this error is right. Synchronized hosts differ by about half as much.
+const CLOCK_TOLERANCE_MS: f64 = 10.0;
 
 /// Returns the times in which a majority of the replicas has a wrong clock, each with its recovery.
 pub fn list_wrong_time_intervals(history: &History) -> Vec<Interval> {
-    let is_skew = |fault: &&Fault| matches!(fault.action, FaultAction::ClockSkew { offset_ms } if offset_ms != 0.0);
-    let skews = history.faults.iter().filter(is_skew);
+    let get_error_ms = |fault: &Fault| match fault.action {
+        FaultAction::ClockSkew { offset_ms } => offset_ms.abs(),
+        _ => 0.0,
+    };
+    let skews = history.faults.iter().filter(|fault| get_error_ms(fault) > 0.0);
     let mut boundaries_s: Vec<f64> =
         skews.clone().flat_map(|fault| [fault.interval.start_s, fault.interval.end_s]).collect();
     boundaries_s.sort_by(f64::total_cmp);
     let is_majority_wrong = |time_s: f64| {
         let active = skews.clone().filter(|fault| fault.interval.contains(time_s));
-        let is_wrong = |root: &_| active.clone().any(|fault| fault.nodes.contains(root));
+        let is_wrong = |root: &_| {
+            let own_skews = active.clone().filter(|fault| fault.nodes.contains(root));
+            own_skews.map(get_error_ms).sum::<f64>() > CLOCK_TOLERANCE_MS
+        };
         history.list_roots().filter(is_wrong).count() >= history.get_majority_size()
     };
     (boundaries_s.array_windows().filter(|[start_s, _]| is_majority_wrong(*start_s)))

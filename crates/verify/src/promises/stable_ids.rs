@@ -43,6 +43,11 @@ pub struct StableIdChecker {
 }
 
 impl StableIdChecker {
+    /// Discards the ID of each target. An ended ID still must not be used again.
+    pub fn reset_identities(&mut self) {
+        *self = Self { ends: std::mem::take(&mut self.ends), ..Self::default() };
+    }
+
     /// Must be called in every cycle, also in one without a picture.
     pub fn observe_scene(&mut self, scene: &Scene) {
         self.identities.retain(|&target, identity| {
@@ -133,7 +138,7 @@ impl StableIdChecker {
     }
 
     fn check_reuse(&mut self, matched: &MatchedPicture, tally: &mut Tally) {
-        if matched.previous.is_none() {
+        if matched.previous.is_none() && matched.scene.vantage != Vantage::Global {
             self.ends.clear();
             self.prematurely_lost_ids.clear();
         }

@@ -6,7 +6,10 @@ use trackmesh_verify::{
     recording::{Entry, FaultAction},
 };
 
-use crate::ideal::*;
+use crate::{
+    defects::{UNUSED_ID, add_duplicate},
+    ideal::*,
+};
 
 const OFFSET_CYCLES: u64 = CLOCK_ERROR_S as u64;
 
@@ -73,4 +76,25 @@ fn a_majority_of_slow_disks_is_no_root_majority() {
         (0..2).for_each(|client| recording.skip_pictures(client, 21..28));
         assert_violations(&recording.verify(), expected);
     }
+}
+
+#[test]
+fn a_majority_of_clocks_within_ten_milliseconds_excuses_nothing() {
+    let missing = [("exactly_once", MissingTarget)];
+    for (offset_ms, expected) in [(10.0, &missing[..]), (-10.0, &missing), (11.0, &[])] {
+        let mut run = Run::new(BUSY_SECTOR);
+        run.add_fault(FaultAction::ClockSkew { offset_ms }, &ROOTS, 20..28);
+        run.edit_track(run.find_steady_id(0), 24..25, |track| shift_track(track, 20_000.0));
+        assert_violations(&run.verify(), expected);
+    }
+}
+
+#[test]
+fn an_id_that_ended_before_a_clock_error_is_not_used_after_it() {
+    let mut run = Run::new(BUSY_SECTOR);
+    run.add_fault(FaultAction::ClockSkew { offset_ms: 500.0 }, &ROOTS, 20..28);
+    let id = run.find_steady_id(0);
+    add_duplicate(&mut run.pictures, id, UNUSED_ID, 15..16);
+    add_duplicate(&mut run.pictures, id, UNUSED_ID, 50..51);
+    assert_violations(&run.verify(), &[("stable_ids", IdReused)]);
 }
