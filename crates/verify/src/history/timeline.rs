@@ -113,13 +113,13 @@ impl NodeTimeline {
         self.boots.iter().any(|(_, interval)| interval.covers(step))
     }
 
-    /// Returns whether a process began after the start of `step`, in place of one that was alive
-    /// in the second before that.
-    pub fn is_restarted_during(&self, step: Step) -> bool {
+    /// Returns the boot that was last alive in the second up to the start of `step`, or else the
+    /// newest one that began during `step`.
+    pub fn find_reporting_boot(&self, step: Step) -> Option<Boot> {
         let start_s = f64::from(step);
-        self.boots.array_windows().any(|[(_, old), (_, new)]| {
-            old.end_s > start_s - 1.0 && start_s < new.start_s && new.start_s < start_s + 1.0
-        })
+        let is_recent = |span: &Interval| span.start_s <= start_s && start_s - 1.0 < span.end_s;
+        let recent = self.boots.iter().rfind(|(_, interval)| is_recent(interval));
+        recent.map(|&(boot, _)| boot).or_else(|| self.list_fed_boots(step).last())
     }
 
     /// Returns the boots that can have received the track list of `step`, oldest first.

@@ -1,6 +1,7 @@
 //! `radars` shows exactly the radars that watch. `kinematics` has the rest of `true_picture`.
 
-use trackmesh_types::{NodeId, Picture};
+use trackmesh_scenario::Observation;
+use trackmesh_types::{NodeId, Picture, Source};
 
 use super::{Case, Example, Tally, ViolationKind};
 use crate::{
@@ -48,19 +49,22 @@ fn find_objection(
     {
         return Some("it has not run in this cycle or the last, so its feed gives no data".into());
     }
-    // The current records are those of a boot that held nothing at the instant of the picture.
-    if history.get_timeline(radar).is_restarted_during(step) {
-        return None;
-    }
+    // A boot that began after the instant of the picture does not replace the one that was heard.
+    let boot = history.get_timeline(radar).find_reporting_boot(step)?;
     let first_list_s = sensor.get_config().start_s + sensor.get_profile().latency_s;
-    let start_step = truth.sources.get_boot_step(radar)?.max(first_list_s.ceil() as u32);
-    let records = truth.sources.get_current_records(radar).iter();
-    let counts = (records.zip(listings.get_radar_counts(radar)))
-        .filter(|(record, _)| {
-            record.first_step + GRACE_CYCLES <= step || record.first_step <= start_step
+    let start_step = truth.sources.get_boot_step(radar, boot)?.max(first_list_s.ceil() as u32);
+    let is_owed = |observation: &Observation| {
+        let source = Source { radar, boot, number: sensor.get_number(boot, observation) };
+        truth.sources.find(source).is_some_and(|record| {
+            record.last_step == step
+                && (record.first_step + GRACE_CYCLES <= step || record.first_step <= start_step)
         })
-        .map(|(_, &count)| count);
-    let (held_count, unlisted_count) = (counts.clone().count(), counts.filter(|&c| c == 0).count());
+    };
+    let counts = sensor.get_observations().iter().zip(listings.get_radar_counts(radar));
+    let (held_count, unlisted_count) = (counts.filter(|(observation, _)| is_owed(observation)))
+        .fold((0, 0), |(held, unlisted), (_, &count)| {
+            (held + 1, unlisted + usize::from(count == 0))
+        });
     (unlisted_count >= MIN_UNLISTED_COUNT && 10 * unlisted_count > held_count).then(|| {
         format!("no track lists {unlisted_count} of the {held_count} local tracks that it has held")
     })

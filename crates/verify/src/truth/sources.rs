@@ -117,9 +117,10 @@ impl SourceTable {
         &self.radars[self.to_sensor_index(radar)].current_records
     }
 
-    /// Returns the first step in which the newest boot of `radar` got a list.
-    pub fn get_boot_step(&self, radar: NodeId) -> Option<Step> {
-        Some(self.radars.get(self.to_sensor_index(radar))?.boots.last()?.1)
+    /// Returns the first step in which `boot` of `radar` got a list.
+    pub fn get_boot_step(&self, radar: NodeId, boot: Boot) -> Option<Step> {
+        let boots = &self.radars.get(self.to_sensor_index(radar))?.boots;
+        Some(boots.iter().rfind(|entry| entry.0 == boot)?.1)
     }
 
     pub fn find(&self, source: Source) -> Option<SourceRecord> {

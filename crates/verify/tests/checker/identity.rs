@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use trackmesh_types::{EndReason, NodeId, Picture, Source, Track, TrackId};
+use trackmesh_types::{EndReason, EndedTrack, NodeId, Picture, Source, Track, TrackId};
 use trackmesh_verify::{ViolationKind::*, recording::FaultAction};
 
 use crate::{
@@ -188,17 +188,22 @@ fn a_live_track_drops_an_ended_source_within_three_cycles() {
     }
 }
 
-#[test]
-fn a_number_that_a_cut_off_radar_reuses_does_not_change_a_stale_track() {
+/// The only radar is cut off from step 15. Its ships vanish at `end_s`, and aircraft appear at 90 s.
+fn make_run_with_reused_numbers(end_s: u32) -> Run {
     let scenario = "
         duration_s = 150
         targets = [
-            { domain = 'surface', count = 200, area_km = [2, 2, 8, 8], speed_mps = [0, 0], end_s = 20 },
+            { domain = 'surface', count = 200, area_km = [2, 2, 8, 8], speed_mps = [0, 0], end_s = END_S },
             { domain = 'air', count = 200, area_km = [2, 2, 8, 8], speed_mps = [0, 0], start_s = 90 },
         ]
         radars = [{ kind = 'truck', count = 1, area_km = [0, 0, 1, 1], speed_mps = [0, 0], track_break_rate = 0, false_track_rate = 0 }]";
-    let mut run =
-        Run::with_partition(scenario, &Partition { nodes: vec![NodeId(4)], steps: 15..150 });
+    let partition = Partition { nodes: vec![NodeId(4)], steps: 15..150 };
+    Run::with_partition(&scenario.replace("END_S", &end_s.to_string()), &partition)
+}
+
+#[test]
+fn a_number_that_a_cut_off_radar_reuses_does_not_change_a_stale_track() {
+    let mut run = make_run_with_reused_numbers(20);
     let new_tracks = &run.partial_pictures[100].tracks;
     let is_reused = |track: &&Track| new_tracks.iter().any(|new| new.sources == track.sources);
     let id = run.pictures[100].tracks.iter().find(is_reused).unwrap().id;
@@ -206,4 +211,20 @@ fn a_number_that_a_cut_off_radar_reuses_does_not_change_a_stale_track() {
     run.edit_track(id, 120..121, |track| track.observation_age_s = 0);
     let kinds = run.verify().promises.no_silent_drop.kinds;
     assert!(kinds[&WrongObservationAge].by_step.keys().eq(&[120]));
+}
+
+#[test]
+fn a_track_of_a_reused_number_may_be_lost_but_not_one_of_a_live_local_track() {
+    for (end_s, is_true) in [(20, true), (150, false)] {
+        let mut run = make_run_with_reused_numbers(end_s);
+        let new_tracks = &run.partial_pictures[100].tracks;
+        let is_held = |track: &&Track| new_tracks.iter().any(|new| new.sources == track.sources);
+        let id = run.pictures[100].tracks.iter().find(is_held).unwrap().id;
+        // The track states data from after the reuse, as when another radar has updated it.
+        run.edit_track(id, 119..120, |track| track.age_cycles = 6);
+        run.pictures[120..].iter_mut().for_each(|p| p.tracks.retain(|track| track.id != id));
+        run.pictures[120].ended.push(EndedTrack { id, reason: EndReason::Lost });
+        let kinds = run.verify().promises.no_silent_drop.kinds;
+        assert_eq!(kinds.contains_key(&UntrueEndReason), !is_true, "end_s = {end_s}");
+    }
 }

@@ -92,7 +92,8 @@ fn wrong_velocities_altitudes_and_accuracies_are_caught() {
 #[test]
 fn a_boot_owes_its_tracks_only_to_pictures_of_a_later_instant() {
     // The ideal system goes on listing the sources of the first boot.
-    for (death_s, start_s, expected_step) in [(15.2, 15.5, 16), (14.5, 15.0, 15), (13.5, 15.5, 15)]
+    for (death_s, start_s, expected_step) in
+        [(15.2, 15.5, 16), (14.5, 15.5, 16), (14.5, 15.0, 15), (13.5, 15.5, 15)]
     {
         let mut run = Run::new(&describe_ships(10));
         run.events.push((death_s, Entry::NodeDied { node: RADAR, is_crash: false }));
@@ -100,4 +101,14 @@ fn a_boot_owes_its_tracks_only_to_pictures_of_a_later_instant() {
         let kinds = run.verify().promises.true_picture.kinds;
         assert_eq!(kinds[&FalseCoverage].by_step.keys().next(), Some(&expected_step));
     }
+}
+
+#[test]
+fn a_boot_that_runs_at_the_instant_of_a_picture_owes_its_tracks_despite_a_restart() {
+    let mut run = Run::new(&describe_ships(10));
+    run.events.push((15.8, Entry::NodeDied { node: RADAR, is_crash: false }));
+    run.events.push((15.9, Entry::NodeStarted { node: RADAR, boot: 2 }));
+    remove_sources(&mut run.pictures[15], 10);
+    let kinds = run.verify().promises.true_picture.kinds;
+    assert_eq!(kinds[&FalseCoverage].by_step.keys().next(), Some(&15));
 }
