@@ -7,7 +7,7 @@ use super::{compute_ratio, compute_root_ratio};
 use crate::{
     history::Step,
     truth::extrapolate_position,
-    view::{MatchedPicture, Scene},
+    view::{Candidates, MatchedPicture, Scene},
 };
 
 const MIN_RADARS_FOR_ACCURACY: u16 = 5;
@@ -244,7 +244,7 @@ fn compute_distance_km(area_km: Area, target: &TargetState) -> f64 {
 fn compute_best_radar_error_m(scene: &Scene, target_index: usize) -> Option<f64> {
     let get_rank =
         |o: &Observation| Some((o.sigma_m, o.covariance.xx + o.covariance.yy, -o.time_s));
-    let best = scene.find_best_observation(target_index, get_rank)?;
+    let best = scene.find_best_observation(target_index, Candidates::Aligned, get_rank)?;
     let lag_s = f64::from(scene.step) - best.time_s;
     let position = extrapolate_position(best.position, best.velocity_mps, lag_s);
     Some(position.distance_m(scene.truth.get_frame().targets[target_index].state.position))

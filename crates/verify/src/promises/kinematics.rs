@@ -5,7 +5,10 @@ use trackmesh_scenario::Observation;
 use trackmesh_types::Track;
 
 use super::{Case, Example, Tally, ViolationKind};
-use crate::{history::History, view::MatchedPicture};
+use crate::{
+    history::History,
+    view::{Candidates, MatchedPicture},
+};
 
 const MIN_SAMPLE_COUNT: u64 = 1000;
 const MAX_ERROR_RATIO: f64 = 1.2;
@@ -15,6 +18,9 @@ const MAX_OUTLIER_SHARE: f64 = 0.01;
 /// At most `MAX_INLIER_SHARE` of the tracks lie within this multiple of `accuracy_m`.
 const INLIER_FACTOR: f64 = 0.2;
 const MAX_INLIER_SHARE: f64 = 0.5;
+/// The velocity must meet both limits. A large heading error raises the first, and leaving out an
+/// accurate radar raises the second.
+const VELOCITY_CANDIDATES: [Candidates; 2] = [Candidates::All, Candidates::Aligned];
 
 /// The sums of the squared errors of one quantity.
 #[derive(Clone, Copy, Default)]
@@ -49,14 +55,15 @@ impl SquaredErrors {
 struct Sample {
     position_error_m: f64,
     accuracy_m: f64,
-    velocity_errors_mps: Option<[f64; 2]>,
+    /// For each of `VELOCITY_CANDIDATES`.
+    velocity_errors_mps: [Option<[f64; 2]>; 2],
     altitude_errors_m: Option<[f64; 2]>,
 }
 
 /// Sums over the fresh tracks of settled pairs.
 #[derive(Default)]
 pub struct KinematicsChecker {
-    velocity: SquaredErrors,
+    velocities: [SquaredErrors; 2],
     altitude: SquaredErrors,
     sample_count: u64,
     outlier_count: u64,
@@ -75,7 +82,9 @@ impl KinematicsChecker {
                 u64::from(sample.position_error_m > OUTLIER_FACTOR * sample.accuracy_m);
             self.inlier_count +=
                 u64::from(sample.position_error_m <= INLIER_FACTOR * sample.accuracy_m);
-            self.velocity.add_sample(sample.velocity_errors_mps);
+            for (sums, errors) in self.velocities.iter_mut().zip(sample.velocity_errors_mps) {
+                sums.add_sample(errors);
+            }
             self.altitude.add_sample(sample.altitude_errors_m);
         }
     }
@@ -93,7 +102,10 @@ impl KinematicsChecker {
         );
         let inliers =
             find_excess(self.inlier_count, MAX_INLIER_SHARE, "within a fifth of accuracy_m");
-        let Self { velocity, altitude, .. } = self;
+        let Self { velocities: [all, aligned], altitude, .. } = self;
+        let is_broken = aligned.sample_count >= MIN_SAMPLE_COUNT
+            && aligned.find_objection("velocity", "m/s").is_some();
+        let velocity = if is_broken { aligned } else { all };
         let results = [
             (
                 ViolationKind::VelocityError,
@@ -150,22 +162,26 @@ fn measure_track(matched: &MatchedPicture, track_index: usize) -> Option<Sample>
     let target_index = matching.pairs.target_of_track[track_index]
         .filter(|_| matching.is_settled[track_index] && !track.is_stale())?;
     let target = &scene.truth.get_frame().targets[target_index].state;
-    let find_best = |get_sigma: fn(&Observation) -> Option<f64>| {
-        scene.find_best_observation(target_index, |o| Some((get_sigma(o)?, -o.time_s, o.sigma_m)))
+    let find_best = |candidates, get_sigma: fn(&Observation) -> Option<f64>| {
+        scene.find_best_observation(target_index, candidates, |o| {
+            Some((get_sigma(o)?, -o.time_s, o.sigma_m))
+        })
     };
     let compute_velocity_error = |[east, north]: [f64; 2]| {
         ((east - target.velocity_mps[0]).powi(2) + (north - target.velocity_mps[1]).powi(2)).sqrt()
     };
     let compute_altitude_errors = || {
         let (shown_m, true_m) = track.altitude_m.zip(target.altitude_m)?;
-        let measured_m = find_best(|observation| observation.altitude_sigma_m)?.altitude_m?;
+        let measured_m = find_best(Candidates::All, |o| o.altitude_sigma_m)?.altitude_m?;
         Some([f64::from(shown_m) - true_m, measured_m - true_m])
     };
     Some(Sample {
         position_error_m: matching.tracks[track_index].position.distance_m(target.position),
         accuracy_m: track.accuracy_m.into(),
-        velocity_errors_mps: find_best(|observation| Some(observation.velocity_sigma_mps))
-            .map(|best| [track.velocity_mps(), best.velocity_mps].map(compute_velocity_error)),
+        velocity_errors_mps: VELOCITY_CANDIDATES.map(|candidates| {
+            let best = find_best(candidates, |observation| Some(observation.velocity_sigma_mps))?;
+            Some([track.velocity_mps(), best.velocity_mps].map(compute_velocity_error))
+        }),
         altitude_errors_m: compute_altitude_errors(),
     })
 }

@@ -33,6 +33,13 @@ pub struct Coverage {
     pub is_due: bool,
 }
 
+/// The radars that can be the best one of a target. A sigma leaves out the error of `misalign`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Candidates {
+    All,
+    Aligned,
+}
+
 /// The truth of one cycle, from one vantage.
 pub struct Scene<'a> {
     pub history: &'a History,
@@ -93,14 +100,18 @@ impl<'a> Scene<'a> {
     }
 
     /// Returns the observation of a target with the smallest `get_rank`, among those of established
-    /// radars that are not coasting and have a rank. The sigmas of a misaligned radar are no rank.
+    /// radars that are not coasting and have a rank.
     pub fn find_best_observation<R: PartialOrd>(
         &self,
         target_index: usize,
+        candidates: Candidates,
         get_rank: impl Fn(&Observation) -> Option<R>,
     ) -> Option<&Observation> {
         (self.list_established_holdings(target_index).filter(|holding| !holding.is_coasting()))
-            .filter(|holding| !self.truth.faulty_radars.is_misaligned(holding.radar))
+            .filter(|holding| {
+                candidates == Candidates::All
+                    || !self.truth.faulty_radars.is_misaligned(holding.radar)
+            })
             .map(|holding| self.truth.get_observation(holding.radar, holding.observation_index))
             .filter_map(|observation| Some((get_rank(observation)?, observation)))
             .reduce(|best, other| if other.0 < best.0 { other } else { best })

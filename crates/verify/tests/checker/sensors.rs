@@ -169,3 +169,17 @@ fn a_misaligned_radar_does_not_raise_the_limit_of_the_velocity_error() {
     tracks.for_each(|track| track.velocity_dm_s[0] += 100);
     assert!(run.verify().promises.true_picture.kinds.contains_key(&VelocityError));
 }
+
+#[test]
+fn the_errors_of_targets_that_only_misaligned_radars_hold_are_judged() {
+    let mut run = Run::new(BUSY_SECTOR);
+    let radars: Vec<_> = (4..34).map(trackmesh_types::NodeId).collect();
+    run.add_fault(FaultAction::Misalign { heading_deg: 0.0, offset_m: [1.0, 0.0] }, &radars, 0..80);
+    assert!(run.clone().verify().promises.true_picture.has_held());
+    for track in run.pictures.iter_mut().flat_map(|picture| &mut picture.tracks) {
+        track.velocity_dm_s[0] += 100;
+        track.altitude_m = track.altitude_m.map(|altitude_m| altitude_m + 500);
+    }
+    let kinds = run.verify().promises.true_picture.kinds;
+    assert!(kinds.keys().eq(&[VelocityError, AltitudeError]), "{:?}", kinds.keys());
+}
