@@ -16,7 +16,7 @@ use trackmesh_types::{GeoPoint, LocalPlane, NodeId, Source, Track, TrackId};
 use super::{Case, Example, Tally, ViolationKind, dead_reckoning};
 use crate::{
     history::Step,
-    truth::{SourceRecord, TargetTruth},
+    truth::{SourceRecord, TargetTruth, Truth},
     view::MatchedPicture,
 };
 
@@ -42,8 +42,8 @@ struct TrackState {
 struct Sample {
     cosine: f64,
     /// The correlation to expect between the data in the track and that of all its sources. It is
-    /// below 1 if the claimed accuracy shows that only some sources arrived in time. It is 0 with a
-    /// source that plots slant range, whose error can change far faster than its noise.
+    /// below 1 if the claimed accuracy shows that only some sources arrived in time, or if a turn or
+    /// slant range can change the error by more than the noise does.
     coupling: f64,
     sector_position_m: [f64; 2],
     dead_reckoning_evidence: [f64; 2],
@@ -160,7 +160,8 @@ impl FreshnessChecker {
             let cosine = dot_product / (innovation_length_m * change_length_m).max(1e-12);
             // In a turn, the error of extrapolating an older observation changes by this in a cycle.
             let turn_m = target.max_acceleration_mps2 * f64::from(limits.max_scan_lag_s);
-            let coupling = coupling / (1.0 + (turn_m / innovation_length_m).powi(2)).sqrt();
+            let disturbance_m = turn_m + compute_slant_change_m(matched.scene.truth, target_index);
+            let coupling = coupling / (1.0 + (disturbance_m / innovation_length_m).powi(2)).sqrt();
             (innovation_length_m >= MIN_INNOVATION_M).then(|| Sample {
                 cosine,
                 coupling,
@@ -179,6 +180,22 @@ impl FreshnessChecker {
             .and_then(measure);
         Some((track, TrackState { target: target.id, error_m, cusum }, sample))
     }
+}
+
+/// Returns by how much slant range can change the error of a track in one cycle: by the error of a
+/// plot if the weight of its source changes, and by more as the bearing and the range change.
+fn compute_slant_change_m(truth: &Truth, target_index: usize) -> f64 {
+    let target = &truth.get_frame().targets[target_index].state;
+    let Some(altitude_m) = target.altitude_m else { return 0.0 };
+    let step_m = target.velocity_mps[0].hypot(target.velocity_mps[1]);
+    (truth.get_holdings(target_index).iter())
+        .filter(|h| truth.get_observation(h.radar, h.observation_index).altitude_m.is_none())
+        .filter_map(|holding| truth.world.get_sensor(holding.radar))
+        .map(|sensor| {
+            let range_m = sensor.get_true_position().to_ecef().distance_m(target.position);
+            (range_m.hypot(altitude_m) - range_m) * (1.0 + step_m / range_m.max(1.0))
+        })
+        .fold(0.0, f64::max)
 }
 
 /// Returns the track in the last picture, unless a source that is data lacks a new observation. A
@@ -239,7 +256,6 @@ fn fuse_innovations(matched: &MatchedPicture, track_index: usize) -> Option<([f6
     if contributions.is_empty() {
         contributions = list_contributions(matched, track_index, |_| true);
     }
-    let has_slant_range = contributions.iter().any(|o| o.is_air && o.altitude_m.is_none());
     for observation in contributions {
         let covariance = observation.covariance;
         let determinant = covariance.xx * covariance.yy - covariance.xy * covariance.xy;
@@ -255,7 +271,6 @@ fn fuse_innovations(matched: &MatchedPicture, track_index: usize) -> Option<([f6
     // No fresh track is worse than its worst source, whatever it claims.
     let claimed_variance_m2 = f64::from(track.accuracy_m).powi(2).min(worst_variance_m2);
     let coupling = ((xx + yy) / determinant / claimed_variance_m2).sqrt().min(1.0);
-    let coupling = if has_slant_range { 0.0 } else { coupling };
     (determinant > 0.0).then(|| (fused.map(|value| value / determinant), coupling))
 }
 

@@ -135,3 +135,23 @@ fn a_track_is_fresh_although_its_slant_range_error_changes_faster_than_its_noise
     let report = Run::new(&format!("{scenario}\nmeasures_altitude = false")).verify();
     assert!(report.promises.no_silent_drop.has_held(), "{}", report.format_summary());
 }
+
+#[test]
+fn displaced_predictions_of_aircraft_are_caught_although_their_sources_plot_slant_range() {
+    let targets = "{ domain = 'air', count = 100, area_km = [4, 4, 7, 7], speed_mps = [5, 10] }";
+    let scenario = describe_still_sector(targets).replace("duration_s = 20", "duration_s = 80");
+    let mut run = Run::new(&format!("{scenario}\nmeasures_altitude = false"));
+    assert_eq!(list_alarm_steps(run.clone()), [0; 0]);
+    // These lie 5 m beside their dead reckoning, so only their angles reveal them.
+    for step in 1..run.pictures.len() {
+        let previous = run.pictures[step - 1].clone();
+        for track in &mut run.pictures[step].tracks {
+            let previous_track = previous.find_track(track.id).unwrap();
+            (track.position, track.velocity_dm_s) =
+                (previous_track.position, previous_track.velocity_dm_s);
+            predict_track(track);
+            shift_track(track, if step % 2 == 0 { 5.0 } else { -5.0 });
+        }
+    }
+    assert!(run.verify().promises.no_silent_drop.kinds.contains_key(&NotFresh));
+}
