@@ -5,6 +5,7 @@
 //! the node logic.
 
 mod checker;
+mod deliveries;
 mod figures;
 mod history;
 mod matching;

@@ -12,6 +12,7 @@ use trackmesh_types::{Cycle, Domain, GeoPoint, Instant, Interface};
 
 use crate::{
     VerifyError, checker,
+    deliveries::write_deliveries,
     history::{History, Step},
     recording::{FaultAction, PictureStore},
     truth::{Connectivity, Truth, Vantage, collect_link_faults},
@@ -37,6 +38,8 @@ pub enum Table {
     Sensors,
     /// One row for each node that a fault hit.
     Faults,
+    /// Every picture that a client received, as JSON lines.
+    Deliveries,
 }
 
 impl Table {
@@ -69,6 +72,8 @@ pub fn write_table(
         Table::Motion => write_motion(&history, steps, output),
         Table::Sensors => write_sensors(&history, output),
         Table::Faults => write_faults(&history, output),
+        Table::Deliveries => PictureStore::open(run_directories)
+            .and_then(|store| write_deliveries(&history, store, steps, output)),
         Table::Pictures => PictureStore::open(run_directories)
             .and_then(|store| write_pictures(&history, store, steps, output)),
     };

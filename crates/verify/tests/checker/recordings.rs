@@ -154,6 +154,11 @@ fn the_tables_follow_the_node_states() {
     assert!(read(Table::Targets)[1..].iter().all(|row| row.ends_with(",3,true")));
     assert_eq!(read(Table::Pictures), read_table(directory.path(), Table::Pictures, Cycle(6)));
     assert_eq!(read(Table::Pictures).len(), 1 + 4);
+    let deliveries = read(Table::Deliveries);
+    assert_eq!(deliveries.len(), 2);
+    let delivery: serde_json::Value = serde_json::from_str(&deliveries[1]).unwrap();
+    assert_eq!([&delivery["client"], &delivery["picture"]["cycle"]], [1, 1_800_000_006]);
+    assert_eq!(delivery["picture"]["tracks"].as_array().unwrap().len(), 4);
 }
 
 proptest! {
