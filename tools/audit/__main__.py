@@ -10,18 +10,22 @@ import sys
 import time
 from pathlib import Path
 
-from .checks import check_recording
-from .findings import PROMISES
+from .checks import check_deliveries, check_recording
+from .deliveries import read_deliveries
 from .recorder import Recorder
 from .recording import read_recording
-from .truth import read_truth
+from .truth import build_truth_command, read_truth
 
 START_TIMEOUT_S = 120
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m tools.audit", description=__doc__)
-    parser.add_argument("command", choices=["record", "check"])
+    parser.add_argument(
+        "command",
+        choices=["record", "check", "check-deliveries"],
+        help="`check-deliveries` judges what the built-in clients got, also in a simulated run",
+    )
     parser.add_argument("run_directory", type=Path, help="the --out directory of `trackmesh up`")
     parser.add_argument(
         "other_directories", type=Path, nargs="*", help="for `check`: those of the other hosts"
@@ -61,15 +65,19 @@ def main() -> int:
             return 0
         # The tables hold millions of tuples and no reference cycles, so collection only costs time.
         gc.disable()
-        recording = read_recording(arguments.run_directory / "audit")
         directories = [arguments.run_directory, *arguments.other_directories]
-        truth = read_truth(arguments.binary, directories, arguments.faults)
+        truth_command = build_truth_command(arguments.binary, directories, arguments.faults)
+        truth = read_truth(truth_command, arguments.run_directory)
+        if arguments.command == "check":
+            recording, check = read_recording(arguments.run_directory / "audit"), check_recording
+        else:
+            recording, check = read_deliveries(truth_command, truth.first_cycle), check_deliveries
     except (OSError, KeyError, ValueError, subprocess.CalledProcessError) as error:
         print(f"audit: {type(error).__name__}: {error}", file=sys.stderr)
         return 2
-    findings = check_recording(recording, truth)
+    findings = check(recording, truth)
     print(findings.format_summary())
-    return 0 if all(map(findings.is_held, PROMISES)) else 1
+    return 0 if all(map(findings.is_held, findings.promises)) else 1
 
 
 if __name__ == "__main__":

@@ -6,9 +6,9 @@ from collections import defaultdict
 
 from .api_checks import ApiChecks
 from .client_checks import ClientChecks
-from .findings import Findings
+from .findings import PROMISES, Findings
 from .holdings import HoldingIndex
-from .recording import Recording
+from .recording import Picture, Recording
 from .scene import Scene
 from .topology import Topology
 from .track_checks import check_tracks
@@ -23,9 +23,30 @@ def check_recording(recording: Recording, truth: Truth) -> Findings:
     findings, topology = Findings(), Topology(truth)
     client_checks = ClientChecks(recording, topology, findings)
     client_checks.run_checks()
+    ApiChecks(recording, topology, findings, check_pictures(client_checks)).run_checks()
+    check_balance(recording, topology, findings)
+    return findings
 
+
+def check_deliveries(recording: Recording, truth: Truth) -> Findings:
+    """Leaves out the checks that need requests of the audit's own clients."""
+    findings = Findings(tuple(key for key in PROMISES if key not in ("balance", "api")))
+    client_checks = ClientChecks(recording, Topology(truth), findings)
+    client_checks.check_agreement()
+    client_checks.check_global_labels()
+    for answers in client_checks.polls_by_client.values():
+        client_checks.check_poll_sequence(answers)
+    check_pictures(client_checks)
+    return findings
+
+
+def check_pictures(client_checks: ClientChecks) -> list[Picture]:
+    """Judges the tracks of every scope. Returns the global pictures whose time is reliable."""
+    recording, topology = client_checks.recording, client_checks.topology
+    findings, truth = client_checks.findings, topology.truth
     # An archived picture takes precedence, because its `ended` does not depend on an `after`.
-    answers = recording.list_answers("poll") + recording.list_answers("saved")
+    answers = sorted(recording.list_answers("poll"), key=lambda answer: not answer[1].reset)
+    answers += recording.list_answers("saved")
     pictures = {picture.cycle: picture for _, picture in answers if picture.partition is None}
     index, reliable_pictures = HoldingIndex(truth), []
     for is_reliable, sequence in itertools.groupby(
@@ -35,15 +56,15 @@ def check_recording(recording: Recording, truth: Truth) -> Findings:
             group = [pictures[cycle] for cycle in sequence]
             check_tracks(Scene(index, topology, findings, None), group)
             reliable_pictures += [picture for picture in group if picture.time < truth.end_cycle]
-    ApiChecks(recording, topology, findings, reliable_pictures).run_checks()
 
     for polls in client_checks.polls_by_client.values():
-        for partition, run in itertools.groupby(polls, lambda answer: answer[1].partition):
+        for (node, partition), run in itertools.groupby(
+            polls, lambda answer: (answer[0].node, answer[1].partition)
+        ):
             if partition is not None:
-                scene = Scene(index, topology, findings, polls[0][0].node)
+                scene = Scene(index, topology, findings, node)
                 check_tracks(scene, (p for e, p in run if truth.is_time_reliable(e.received_at)))
-    check_balance(recording, topology, findings)
-    return findings
+    return reliable_pictures
 
 
 def is_membership_change(topology: Topology, cycle: int) -> bool:

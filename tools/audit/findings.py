@@ -22,6 +22,8 @@ MAX_EXAMPLES_PER_KIND = 8
 class Findings:
     """Counts by promise. A promise with no checks fails."""
 
+    promises: tuple[str, ...] = PROMISES
+    """Those that the recording can show."""
     checked: Counter[str] = field(default_factory=Counter)
     ambiguous: Counter[str] = field(default_factory=Counter)
     violations: Counter[tuple[str, str]] = field(default_factory=Counter)
@@ -51,7 +53,7 @@ class Findings:
 
     def format_summary(self) -> str:
         lines = [f"{'promise':16}{'result':8}{'checked':>10}{'violations':>12}{'ambiguous':>11}"]
-        for promise in PROMISES:
+        for promise in self.promises:
             lines.append(
                 f"{promise:16}{'held' if self.is_held(promise) else 'BROKEN':8}"
                 f"{self.checked[promise]:10}{self.count_violations(promise):12}"

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from .recording import get_radar, pack_source
-from .truth import Array, Truth
+from .truth import Array, Fault, Truth
 
 DUE_CYCLES = 4
 MAX_FALSE_TRACK_COUNT = 1000
@@ -101,16 +101,21 @@ class HoldingIndex:
         return holdings
 
     def find_radar_faults(self, cycles: range) -> dict[int, RadarFaults]:
-        is_clutter, was_faulty = np.zeros(self.target_count, bool), np.zeros(self.node_count, bool)
+        is_clutter, was_flooded = np.zeros(self.target_count, bool), np.zeros(self.node_count, bool)
         change_cycles, faults = np.zeros(self.node_count, np.int64), {}
+        previous_misalignments: set[Fault] = set()
         for cycle in cycles:
             holdings = self.holdings[cycle]
             is_clutter[self.motion_targets[cycle]] = self.truth.cycles[cycle].targets["is_clutter"]
             counts = np.bincount(holdings.radars, is_clutter[holdings.targets], self.node_count)
-            misaligned = {fault.node for fault in self.truth.list_faults("misalign", cycle)}
-            is_faulty = self.build_node_mask(misaligned) | (counts > MAX_FALSE_TRACK_COUNT)
-            change_cycles[is_faulty != was_faulty], was_faulty = cycle, is_faulty
-            faults[cycle] = RadarFaults(is_faulty, cycle - change_cycles <= FAULT_GRACE_CYCLES)
+            misalignments = set(self.truth.list_faults("misalign", cycle))
+            is_flooded = counts > MAX_FALSE_TRACK_COUNT
+            change_cycles[is_flooded != was_flooded] = cycle
+            for fault in misalignments ^ previous_misalignments:
+                change_cycles[fault.node] = cycle
+            previous_misalignments, was_flooded = misalignments, is_flooded
+            is_faulty = is_flooded | self.build_node_mask({fault.node for fault in misalignments})
+            faults[cycle] = RadarFaults(is_faulty, cycle - change_cycles < FAULT_GRACE_CYCLES)
         return faults
 
     def list_holders(self, target: int, cycle: int) -> set[int]:

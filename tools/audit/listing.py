@@ -53,6 +53,8 @@ class Listing:
         self.radars = scene.index.source_radars[self.sources]
         self.targets = scene.source_targets[self.sources]
         self.rows = scene.source_rows[self.sources]
+        self.is_replaced: Array = self.find_replaced_sources(scene, previous)
+        """By source index: its number now names a later local track than the listed one."""
         self.observation_times_s: Array = self.carry_values(
             previous.observation_times_s if previous else np.zeros(0), 0
         )
@@ -60,6 +62,16 @@ class Listing:
         np.maximum.at(
             self.observation_times_s, self.owners, scene.observation_times_s[self.sources]
         )
+
+    def find_replaced_sources(self, scene: Scene, previous: "Listing | None") -> Array:
+        """Only a radar that is not established can reuse a number while a picture lists it."""
+        is_replaced = np.zeros(scene.index.source_count, bool)
+        if previous is not None:
+            is_new = scene.holdings.held_counts <= self.cycle - previous.cycle
+            is_replaced[scene.holdings.sources[is_new]] = True
+            is_replaced |= previous.is_replaced
+            is_replaced &= np.bincount(previous.sources, minlength=len(is_replaced)) > 0
+        return np.asarray(is_replaced & ~scene.is_established[scene.index.source_radars])
 
     def count_sources(self, mask: Array) -> Array:
         """Returns for each track the number of its sources that `mask` selects."""

@@ -125,8 +125,9 @@ class SourceChecks:
                 scene.add_violation("no_silent_drop", "id_left_without_end", describe_track(track))
                 continue
             if end.reason == "lost":
-                rows = scene.source_rows[previous.sources[previous.get_span(index)]]
-                is_true = age_cycles >= LOST_CYCLES and not (track.sources and (rows >= 0).any())
+                sources = previous.sources[previous.get_span(index)]
+                is_live = (scene.source_rows[sources] >= 0) & ~previous.is_replaced[sources]
+                is_true = age_cycles >= LOST_CYCLES and not (track.sources and is_live.any())
             elif end.reason == "expired":
                 is_true = age_cycles > EXPIRY_CYCLES
             else:

@@ -32,6 +32,7 @@ class TargetChecks:
         self.scene.count_checks("exactly_once", self.scene.is_due.sum())
         self.check_duplicates()
         self.check_moved_ids()
+        self.check_merges()
         due_targets = np.flatnonzero(self.scene.is_due)
         indices = matching.track_indices[due_targets]
         for target, index in zip(due_targets.tolist(), indices.tolist(), strict=True):
@@ -108,6 +109,26 @@ class TargetChecks:
             if is_settled:
                 self.settled_pairs[track.id] = target, sources, scene.cycle
 
+    def check_merges(self) -> None:
+        """A survivor shares a target with the merged track, or one that sensors could confuse."""
+        if self.previous is None:
+            return
+        scene, listing, previous = self.scene, self.listing, self.previous.listing
+        for track_id in previous.indices.keys() - listing.indices.keys():
+            end, index = self.ends.get(track_id), previous.indices[track_id]
+            if end is None or end.into is None or end.into not in listing.indices:
+                continue
+            span, track = previous.get_span(index), previous.tracks[index]
+            targets = set(previous.targets[span].tolist())
+            others = set(listing.targets[listing.get_span(listing.indices[end.into])].tolist())
+            if targets & others or previous.is_replaced[previous.sources[span]].any():
+                continue
+            self.search = self.search or NeighbourSearch(scene)
+            age_cycles = track.age_cycles + listing.cycle - previous.cycle
+            if all(others.isdisjoint(self.search.find_neighbours(t, age_cycles)) for t in targets):
+                detail = f"{describe_track(track)}: {end}"
+                scene.add_violation("no_silent_drop", "untrue_end_reason", detail)
+
     def has_survived(self, source: Source, cycle: int) -> bool:
         """Whether `source` has not ended since `cycle`. A reused number is another source."""
         scene, index = self.scene, self.index.find_sources(np.array([source]))[0]
@@ -152,9 +173,12 @@ class TargetChecks:
         scene = self.scene
         sources = self.index.find_sources(np.array(self.last_sources.get(track_id, ()), np.int64))
         start = 1 + int(scene.last_held_cycles[sources].max(initial=0))
+        # The root cannot tell whether a radar that reported an end stayed connected for that cycle.
+        established = scene.topology.get_established(start - 1, None)
+        is_reported = np.isin(self.index.source_radars[sources], list(established))
         return (
             scene.serving_node is None
-            and bool((scene.end_cycles[sources] <= start).all())
+            and bool((is_reported | (scene.end_cycles[sources] <= start)).all())
             and all(
                 scene.topology.connected[cycle].isdisjoint(self.index.list_holders(target, cycle))
                 for cycle in range(start, min(start + GHOST_CYCLES, scene.cycle) + 1)

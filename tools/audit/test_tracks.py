@@ -186,4 +186,4 @@ class SourceTest(RecordedRun):
             self.pictures[step].tracks.append(
                 build_track((5, 1, 0), observation)._replace(id="900")
             )
-        self.assert_count("exactly_once", "duplicate_track", 1)
+        self.assert_count("exactly_once", "duplicate_track", 2)

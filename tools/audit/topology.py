@@ -101,11 +101,26 @@ class Topology:
         )
 
     def is_partition_settled(self, node: int, cycle: int, cycle_count: int) -> bool:
-        """Whether `node` was cut off with the same members from `cycle - cycle_count` on."""
+        """Whether `node` was cut off with the same members from `cycle - cycle_count` on.
+
+        The first usable link to a node of another partition is a change of the members too.
+        """
         return self.is_cut_off(node, cycle) and all(
             self.audible[earlier][node] == self.audible[cycle][node]
+            and not any(
+                self._is_first_joined(node, member, earlier + 1)
+                for member in self.usable[earlier + 1][node] - self.usable[earlier][node]
+            )
             for earlier in range(cycle - cycle_count, cycle)
         )
+
+    def _is_first_joined(self, node: int, member: int, cycle: int) -> bool:
+        """Whether only unusable links have joined the two since they were in two partitions."""
+        cycle -= 1
+        while member in self.audible[cycle][node] - self.usable[cycle][node]:
+            cycle -= 1
+        is_separate = member not in self.audible[cycle][node]
+        return is_separate and self.is_cut_off(node, cycle) and self.is_cut_off(member, cycle)
 
     def get_established(self, cycle: int, serving_node: int | None) -> frozenset[int]:
         """Returns the nodes joined for 4 cycles to `serving_node`, or else to the root majority."""

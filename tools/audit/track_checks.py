@@ -46,7 +46,9 @@ def check_tracks(scene: Scene, pictures: Iterable[Picture]) -> None:
             )
         source_checks = SourceChecks(scene, listing, previous_listing)
         source_checks.run_checks()
-        if not (picture.reset and scene.serving_node is not None):
+        # After a reset, the ends may be in pictures that no client received.
+        is_successor = previous_listing is not None and previous_listing.cycle == picture.time - 1
+        if not picture.reset or (is_successor and scene.serving_node is None):
             source_checks.check_ends(ends)
         target_checks.check_picture(matching, previous_matching)
         coverage_checks.check_denied_coverage()

@@ -30,6 +30,15 @@ class CoverageChecks:
         scene, holdings, node_count = self.scene, self.scene.holdings, self.scene.index.node_count
         is_required = (holdings.held_counts >= DUE_CYCLES) | holdings.is_since_start
         is_required &= holdings.current_counts > 0
+        step = scene.cycle - scene.truth.first_cycle
+        # The list from the cycle before such a kill is not yet coasting, so it is usable data.
+        kills = [f for f in scene.truth.list_faults("kill", scene.cycle) if f.start_s > step - 1]
+        boots = scene.state.observations["boot"]
+        for kill in kills:
+            if kill.end_s < step + 1:
+                # The next boot held nothing at the instant of the picture.
+                is_own = holdings.radars == kill.node
+                is_required &= ~(is_own & (boots == boots[is_own].max(initial=0)))
         is_unlisted = is_required.copy()
         is_unlisted[listing.rows[(listing.rows >= 0) & listing.is_listed]] = False
         required_counts = np.bincount(holdings.radars[is_required], minlength=node_count)
@@ -38,7 +47,8 @@ class CoverageChecks:
         is_false &= unlisted_counts >= MIN_UNLISTED_COUNT
         # A radar that dies in a cycle may have reported that cycle.
         is_dead = scene.index.build_node_mask(
-            scene.state.dead & scene.truth.cycles[scene.cycle - 1].dead
+            (scene.state.dead & scene.truth.cycles[scene.cycle - 1].dead)
+            - {kill.node for kill in kills}
         )
         scene.count_checks("true_picture", scene.is_watching.sum())
         for radar in np.flatnonzero(scene.is_watching & (is_false | is_dead)):

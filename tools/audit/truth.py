@@ -2,7 +2,6 @@
 
 import csv
 import itertools
-import json
 import math
 import subprocess
 import tomllib
@@ -123,11 +122,13 @@ def compute_distance_m(first: Position, second: Position) -> float:
 
 
 @contextmanager
-def open_table(truth_command: list[str], table: str) -> Iterator[Iterable[str]]:
+def open_table(
+    truth_command: list[str], table: str, header_line_count: int = 1
+) -> Iterator[Iterable[str]]:
     """Yields the lines of `table` after its header."""
     command = [*truth_command, "--table", table]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
-        yield itertools.islice(process.stdout or [], 1, None)
+        yield itertools.islice(process.stdout or [], header_line_count, None)
     if process.returncode != 0:
         raise subprocess.CalledProcessError(process.returncode, command)
 
@@ -145,15 +146,18 @@ def read_columns(truth_command: list[str], table: str, columns: np.dtype[Any]) -
     return {int(block["cycle"][0]): block for block in blocks if len(block)}
 
 
-def read_truth(binary: Path, run_directories: list[Path], faults_file: Path | None) -> Truth:
-    command = [str(binary), "truth", *map(str, run_directories)]
-    if faults_file is not None:
-        command += ["--faults", str(faults_file)]
-    truth = Truth(
-        json.loads((run_directories[0] / "nodes.json").read_text())["first_cycle"],
-        tomllib.loads((run_directories[0] / "scenario.toml").read_text()),
-    )
-    for cycle, node, state, lat, lon in read_rows(command, "nodes"):
+def build_truth_command(
+    binary: Path, run_directories: list[Path], faults_file: Path | None
+) -> list[str]:
+    options = [] if faults_file is None else ["--faults", str(faults_file)]
+    return [str(binary), "truth", *map(str, run_directories), *options]
+
+
+def read_truth(command: list[str], run_directory: Path) -> Truth:
+    scenario = tomllib.loads((run_directory / "scenario.toml").read_text())
+    node_rows = list(read_rows(command, "nodes"))
+    truth = Truth(min(int(row[0]) for row in node_rows), scenario)
+    for cycle, node, state, lat, lon in node_rows:
         cycle_truth = truth.cycles[int(cycle)]
         cycle_truth.positions[int(node)] = (float(lat), float(lon))
         if state == "running":
