@@ -199,3 +199,69 @@ Two suspected false alarms were real. Both changes have a test on each side of t
 |---|---|---|
 | `false_coverage` for the tracks of a boot that began after the picture's instant | The old boot was heard within the second, so the radar is rightly watching, and the new one held nothing at that instant. | That one picture is not judged for that radar. It is judged if the old boot died earlier, or if the new one began at the instant. |
 | `partial_label` when two partitions meet | "Unchanged" counted from the first contact, at up to 99% loss, but "joined" means usable links. The 5 cycles could pass before any protocol could merge. | They also restart at the first usable link to each node of the other partition. The history of IDs is kept, and the time between the two events is judged. Restarting at every change of the usable links was rejected: flapping would switch the check off. |
+
+## Review of the corrections to the stricter checker
+
+Another author, who wrote none of the checker, compared the later changes with the stated promises. Each restored rule has a test
+that fails on the checker before it.
+
+| change | as strict as the promise? | action |
+|---|---|---|
+| `lost` uses the matching's reading of a reused number | Yes. A number is reused only after its local track has ended, and the reading stops when the radar is established. | It had no test. There is now one on each side. |
+| A picture is not judged for a radar that restarts during its cycle | No. It also excused a boot that ran at the picture's instant, so a watching radar could lack all its tracks. | The boot that was last alive in the second up to the instant is judged. |
+| The 5 cycles restart at the first usable link between two partitions | Yes. "Joined" means usable links, so that is a change of the partition, and it happens once for each contact. | None. |
+| A misaligned radar is never the best | No. The promise ranks by sigma alone. A misalignment does not change altitudes, and a target that only misaligned radars held gave no sample: with a 1 m offset on every radar, errors of 10 m/s and 500 m passed. | Altitude uses every established radar. Velocity must meet the limit both with and without the misaligned ones. |
+| A track with a source that plots slant range gives no evidence from angles | No. Predictions that lay 5 m beside their dead reckoning passed as fresh for 79 cycles. This replaces that rule of [freshness-test.md](freshness-test.md#slant-range-and-slow-scans). | The sample is weakened by the true slant error, as for a turn. No alarm on `field`: the ideal fusion of all sources (120 cycles), of the best two (70), and the product (60, seed 7011). |
+| The coupling of the freshness test falls with a turn between slow scans | Yes. It comes from the truth, and stays above 0. | None. |
+| Any skew of a majority suspends the checks of tracks | No. No clock is exact, so "wrong" needs a limit. The interval also erased the ended IDs. | A clock within 10 ms is right, as for an event at a cycle boundary. `small` holds with all replicas 10 ms ahead or behind (seed 7009). An ID that ended before the interval stays ended. A change of ID across it is not judged, since only `saved_cycles` is promised there. |
+| The cycle offset may grow after a majority was *behind* | Looser than "ahead", but needed: a step back cannot be told from the end of an error ahead, after which the time must be right in 10 s. | None. The audit applies the literal rule. |
+| New fields in the digest, `misalign` in external faults, the radio figures, the heading figure | Stricter, or no promise depends on them. | None. |
+
+### Duplicates that a head discards by their headers
+
+They are rightly no load. The promise counts *local tracks*, and a second copy of a report holds no other local track. It costs the
+head no decoding and no fusion, and its airtime stays in the radio figures. A copy that reaches *another* head counts there, so
+the limit of 1.1 still bounds rerouting. This replaces "repeated ones too" above, for copies that are not decoded.
+
+The count is not independent of the node logic, before this change or after it: the head emits `ReportDelivered`, and the driver
+only logs it. The checker bounds the sum by the fresh tracks and by the generator's count, but cannot see a head that
+understates its own share. A count beneath the node logic would need the drivers to decode reports.
+
+### Both checkers on simulated runs
+
+The audit could read only its own HTTP clients. `trackmesh truth --table deliveries` now exports what the built-in clients received, and
+`python3 -m tools.audit check-deliveries DIR` judges it. That leaves out `balance`, `api`, delays, read-back and `no_partial`.
+
+The first 8 runs (commit 842660f) disagreed in these cases:
+
+| case | cause | verdict |
+|---|---|---|
+| `air-formations` 7006: only the audit has a `false_coverage` | A radar was killed at 57.7 s, and picture 58 showed it as watching. | The audit was wrong, on a close reading: that radar's list is 1 s old and not yet coasting, and an age of 0 has always meant "heard within the past second". It now allows that one picture. |
+| `radio-roots` 7008: only the audit has 3 `id_left_without_end` | The ends were in saved pictures that no client got, and every client got a reset. | The audit was wrong without its archive reads. Corrected. |
+| `arctic-slow-scans` 7007: only the audit has an `id_changed` | A radar reported an end at 60 s, and was cut off at 60.4 s. | The audit was wrong: the root cannot know whether the cut came before 61 s, and so whether the rule against ghosts applies. Corrected. |
+| 7007 and `harbour-restarts` 7003: only the checker has an untrue `merged` | The audit asked only that the survivor exists. | The audit was loose. It now finds both, and a third in the partial picture of step 65, which the checker judges from step 66: the tables count the cut at 60.4 s from step 60. |
+| 7007: an `id_moved` is ambiguous only for the audit | The other target is at 5.0 sigma, and the audit's distances are 0.3% short at 82° N. | Left. |
+| 7003: 2 duplicate tracks against 1 | The checker needs the target to be due only in the fourth picture, and the audit in all four. | Both readings are allowed. Left. |
+| 7003: 30 ambiguous cases of `stable_ids` against 27 | Not traced. Each tool breaks ties among mixed tracks in its own way. | Left. |
+
+The audit also gave a misaligned radar 21 cycles instead of 20, and missed the start of a second, overlapping fault. It now has the
+readings for a later boot, for a meeting of partitions, and for `lost` after a reused number.
+
+The next 12 runs (commit 7311adb) followed these corrections. Each cell has violations, then ambiguous cases.
+
+| scenario | seed | checker | audit |
+|---|---|---|---|
+| `tiny` | 7101 | 0, 0 | 0, 0 |
+| `small` | 7102 | 0, 4 | 0, 4 |
+| `harbour-restarts` | 7103 | 4, 13 | 4, 13 |
+| `strait-cuts` | 7104 | 0, 0 | 0, 0 |
+| `convoy-rendezvous` | 7105 | 0, 0 | 0, 0 |
+| `air-formations` | 7106 | 0, 4 | 0, 4 |
+| `arctic-slow-scans` | 7107 | 0, 0 | 0, 0 |
+| `radio-roots` | 7108 | 0, 0 | 0, 0 |
+| `fleet-churn` | 7109 | 0, 0 | 0, 0 |
+| `pauses-and-clocks` | 7110 | 0, 0 | 0, 0 |
+| `disk-faults` | 7111 | 0, 0 | 0, 0 |
+| `river-chain` | 7112 | 0, 0 | 0, 0 |
+
+The traced violations of 7103 are a false track that is bound to, or merged into, the track of a vessel nearby.
