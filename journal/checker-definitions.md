@@ -242,7 +242,7 @@ The first 8 runs (commit 842660f) disagreed in these cases:
 | 7007 and `harbour-restarts` 7003: only the checker has an untrue `merged` | The audit asked only that the survivor exists. | The audit was loose. It now finds both, and a third in the partial picture of step 65, which the checker judges from step 66: the tables count the cut at 60.4 s from step 60. |
 | 7007: an `id_moved` is ambiguous only for the audit | The other target is at 5.0 sigma, and the audit's distances are 0.3% short at 82° N. | Left. |
 | 7003: 2 duplicate tracks against 1 | The checker needs the target to be due only in the fourth picture, and the audit in all four. | Both readings are allowed. Left. |
-| 7003: 30 ambiguous cases of `stable_ids` against 27 | Not traced. Each tool breaks ties among mixed tracks in its own way. | Left. |
+| 7003: 30 ambiguous cases of `stable_ids` against 27 | Three targets left a settled pair while they were not due. The audit asked only whether the pair of the last picture was settled. | The audit was loose. It now has 30. |
 
 The audit also gave a misaligned radar 21 cycles instead of 20, and missed the start of a second, overlapping fault. It now has the
 readings for a later boot, for a meeting of partitions, and for `lost` after a reused number.

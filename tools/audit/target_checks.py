@@ -19,6 +19,7 @@ class TargetChecks:
         """The track of each target when it was last due, and that cycle."""
         self.settled_pairs: dict[str, tuple[int, tuple[Source, ...], int]] = {}
         """By ID: the target, sources and cycle of the last picture of a settled pair."""
+        self.ever_settled_pairs: set[tuple[str, int]] = set()
         self.last_sources: dict[str, tuple[Source, ...]] = {}
         self.extra_counts = np.zeros(self.index.target_count, int)
 
@@ -108,6 +109,7 @@ class TargetChecks:
                     )
             if is_settled:
                 self.settled_pairs[track.id] = target, sources, scene.cycle
+                self.ever_settled_pairs.add((track.id, target))
 
     def check_merges(self) -> None:
         """A survivor shares a target with the merged track, or one that sensors could confuse."""
@@ -161,9 +163,9 @@ class TargetChecks:
         """Whether an unsettled pair changed to a track that already listed the target."""
         if self.previous is None or old_id not in self.listing.indices:
             return False
-        listing, old_index = self.previous.listing, self.previous.track_indices[target]
+        listing = self.previous.listing
         return (
-            not (old_index >= 0 and self.previous.is_settled[old_index])
+            (old_id, target) not in self.ever_settled_pairs
             and track.id in listing.indices
             and target in listing.targets[listing.get_span(listing.indices[track.id])]
         )
