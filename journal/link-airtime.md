@@ -152,3 +152,26 @@ Each 200 kB costs 1 to 5 ms, and the delay is what counts, so the redundancy sta
 A process that is descheduled between stamping a frame and sending it measures a wait. With real processes on a saturated host,
 `small` on separate channels found contention 13 times in 25 s. With each wait capped, so that it takes three, it found none.
 On a shared channel of 2 Mbit/s its 63 nodes still found it 66 times.
+
+## Broadcast against unicast
+
+A trial put every frame with messages on air as a broadcast, which implicit acknowledgements and one frame for several heads would need.
+With separate channels, `reference` then took 514 / 804 ms against 102 / 120, because each frame occupies every radio in reach.
+Merging was not built on top of that: on a shared channel it could save at most the 68 bytes of some frames, a tenth of the clique's bytes.
+
+## Before and after
+
+The same commit with and without these changes, on seeds that tuned nothing except those of `reference`:
+
+| scenario | seeds | before: mean / slowest tenth, kB | after |
+|---|---|---|---|
+| `reference` | 8 | 102 / 122, 4,625 | 102 / 121, 4,517 |
+| `storm` | 4 | 118 / 144, 5,578 | 118 / 141, 5,511 |
+| `narrowband`, from cycle 18 | 4 | 284 / 363, 4,025 | 277 / 352, 3,915 |
+| `shared-channel`, from cycle 18 | 4 | 274 / 359, 4,590 | 246 / 308, 3,992 |
+| `thin` | 8 | 53 / 69, 443 | 53 / 71, 437 |
+| `split` | 8 | 41 / 58, 350 | 41 / 58, 337 |
+| `one-way` | 8 | 47 / 65, 371 | 48 / 66, 363 |
+
+The p99 of `shared-channel` went from 403, 288, 727 and 396 ms to 301, 255, 372 and 291, and its accuracy ratio from 0.505 to 0.525.
+Its cold start lasts past the warm-up, and most runs break `stable_ids` before and after. `river-chain` passed on 6 of 8 seeds with both.
