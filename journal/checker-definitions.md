@@ -241,7 +241,7 @@ The first 8 runs (commit 842660f) disagreed in these cases:
 | `arctic-slow-scans` 7007: only the audit has an `id_changed` | A radar reported an end at 60 s, and was cut off at 60.4 s. | The audit was wrong: the root cannot know whether the cut came before 61 s, and so whether the rule against ghosts applies. Corrected. |
 | 7007 and `harbour-restarts` 7003: only the checker has an untrue `merged` | The audit asked only that the survivor exists. | The audit was loose. It now finds both, and a third in the partial picture of step 65, which the checker judges from step 66: the tables count the cut at 60.4 s from step 60. |
 | 7007: an `id_moved` is ambiguous only for the audit | The other target is at 5.0 sigma, and the audit's distances are 0.3% short at 82° N. | Left. |
-| 7003: 2 duplicate tracks against 1 | The checker needs the target to be due only in the fourth picture, and the audit in all four. | Both readings are allowed. Left. |
+| 7003: 2 duplicate tracks against 1 | The checker needs the target to be due only in the fourth picture, and the audit needed it in all four. | The text allows both. The audit takes the stricter now, because the other missed 6 more on seed 7203. |
 | 7003: 30 ambiguous cases of `stable_ids` against 27 | Three targets left a settled pair while they were not due. The audit asked only whether the pair of the last picture was settled. | The audit was loose. It now has 30. |
 
 The audit also gave a misaligned radar 21 cycles instead of 20, and missed the start of a second, overlapping fault. It now has the
@@ -265,3 +265,15 @@ The next 12 runs (commit 7311adb) followed these corrections. Each cell has viol
 | `river-chain` | 7112 | 0, 0 | 0, 0 |
 
 The traced violations of 7103 are a false track that is bound to, or merged into, the track of a vessel nearby.
+
+A last 8 runs (commit 46c3ec1), after the audit took the stricter reading of duplicate tracks:
+
+| scenario | seed | checker | audit | cause |
+|---|---|---|---|---|
+| `tiny`, `small` | 7201, 7202 | 0, 0 | 0, 0 | |
+| `harbour-restarts` | 7203 | 9, 4 | 9, 4 | After all radars restart, 4 sources of radar 17 stay separate tracks (6 duplicates). After a restart, 2 false tracks do not resume their IDs (2 too old, 1 changed). |
+| `strait-cuts` | 7204 | 0, 0 | 0, 0 | |
+| `convoy-rendezvous` | 7205 | 0, 1 | 0, 1 | |
+| `air-formations` | 7206 | 1, 0 | 1, 0 | Picture 78, just after a kill of three replicas, states `observation_age_s` 1 for a true 2.18 s. |
+| `arctic-slow-scans` | 7207 | 0, 3 | 0, 3 | |
+| `radio-roots` | 7208 | 0, 0 | 0, 0 | |

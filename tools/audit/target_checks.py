@@ -75,7 +75,7 @@ class TargetChecks:
 
     def check_duplicates(self) -> None:
         scene, listing = self.scene, self.listing
-        is_extra = (self.matching.targets[listing.owners] < 0) & scene.is_due[listing.targets]
+        is_extra = self.matching.targets[listing.owners] < 0
         is_extra &= ~scene.radar_faults.is_in_grace[listing.radars]
         pairs = zip(
             listing.targets[is_extra].tolist(), listing.owners[is_extra].tolist(), strict=True
@@ -86,7 +86,8 @@ class TargetChecks:
             if (listing.tracks[index].id, target) not in self.matching.unrecognized
         }
         self.extra_counts = extend_runs(self.extra_counts, np.array(list(extra_tracks), int))
-        for target in np.flatnonzero(self.extra_counts >= DUPLICATE_PICTURE_COUNT).tolist():
+        is_duplicate = (self.extra_counts >= DUPLICATE_PICTURE_COUNT) & scene.is_due
+        for target in np.flatnonzero(is_duplicate).tolist():
             detail = f"has the extra {describe_track(extra_tracks[target])}"
             self.add_case("exactly_once", "duplicate_track", target, detail)
 

@@ -57,6 +57,11 @@ class ReadingTest(RecordedRun):
         del self.pictures[20].tracks[:3]
         self.assert_count("true_picture", "false_coverage", 1)
 
+    def test_duplicate_counts_from_before_its_target_is_due(self) -> None:
+        self.truth.cycles[FIRST_CYCLE + 16].running.remove(4)
+        self.edit_first_track(range(17, 21), lambda track: [track, track._replace(id="900")])
+        self.assert_count("exactly_once", "duplicate_track", 1)
+
     def test_merge_into_another_target(self) -> None:
         self.end_first_track(End("merged", "101"))
         self.assert_count("no_silent_drop", "untrue_end_reason", 1)
