@@ -68,6 +68,21 @@ One radar with 1,000 false tracks a second that live 10 to 30 s, 45 cycles of se
 113 and 209 with the filter. The first version judged by lifetimes alone. A fast swarm that crosses the edge of a radar's range has
 the same lifetimes, so the root must now agree that nobody confirms the tracks.
 
+## All changes together
+
+Fresh seeds. p99 in ms, and the violations of all promises in brackets.
+
+| scenario | seeds | before | after |
+|---|---|---|---|
+| `reference` | 301 to 303 | 114, 132, 121 | 118, 120, 119 |
+| `narrowband` | 301 to 303 | 492 (2), 471, 373 (9) | 349, 352 (1), 396 (12) |
+| the same at 1 Mbit/s | 301 | 2,907 (8,745) | 1,905 (317) |
+| `shared-channel` | 301 | 305 | 268 (1) |
+| `shared-narrowband`, before the last changes of the period | 201 | 10,000, accuracy ratio 2.7 | 5,907, accuracy ratio 1.08 |
+| one flooded radar | 301 | 1,261 (96) | 156 |
+| `reference` without a backbone | 201 to 206 | 1 of 6 hold | 3 of 6 hold, but seed 206 has 10,475 violations against 36 |
+| random faults | 7000 to 7419 | 387 of 420 hold | 386 hold |
+
 ## What the start of `shared-narrowband` must cost
 
 The corridor has about 75,000 sources. An estimate for each is 9 bytes over 1.7 hops, 6 over 3 hops to the root and 3 back, or 52
