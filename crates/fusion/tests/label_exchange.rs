@@ -23,6 +23,7 @@ struct Radar {
     /// The reports to the head are lost, and the requests to the root merge are not.
     has_dead_head: bool,
     loses_requests: bool,
+    observation_age_s: u32,
 }
 
 struct Network {
@@ -58,8 +59,13 @@ impl Network {
     }
 
     fn run_cycle(&mut self) -> Picture {
+        self.send_reports();
+        self.close_cycle()
+    }
+
+    fn send_reports(&mut self) {
         self.cycle = self.cycle + 1;
-        let (cycle, scope) = (self.cycle, self.registry.get_scope());
+        let cycle = self.cycle;
         let mut combiner = Combiner::default();
         self.reported_count = 0;
         for (index, radar) in self.radars.iter_mut().enumerate() {
@@ -76,8 +82,17 @@ impl Network {
         }
         self.registry.begin_cycle(cycle);
         combiner.flush(cycle).iter().for_each(|report| self.registry.add_report(report));
-        let picture = self.registry.build_picture(cycle);
-        self.registry.reassociate(cycle);
+    }
+
+    fn close_cycle(&mut self) -> Picture {
+        let picture = self.registry.build_picture(self.cycle);
+        self.registry.reassociate(self.cycle);
+        self.exchange_labels();
+        picture
+    }
+
+    fn exchange_labels(&mut self) {
+        let (cycle, scope) = (self.cycle, self.registry.get_scope());
         for (index, radar) in self
             .radars
             .iter_mut()
@@ -91,7 +106,7 @@ impl Network {
                 range_m: 100_000,
                 domains: DomainSet::ALL,
                 is_starting: false,
-                max_observation_age_s: 0,
+                max_observation_age_s: radar.observation_age_s,
                 track_count: radar.number_by_target.len() as u32,
                 health: RadarHealth { feed_ok: true, ..RadarHealth::default() },
                 has_barometric_altitude: false,
@@ -107,7 +122,6 @@ impl Network {
                 }
             }
         }
-        picture
     }
 
     /// Asserts that the fresh tracks list each local track once, under the label that its radar has.
@@ -135,7 +149,7 @@ fn create_report(id: NodeId, radar: &Radar, cycle: Cycle) -> RadarReport {
         position_m: [f64::from(target % 50 + 1) * 1000.0, f64::from(target / 50) * 1000.0],
         velocity_mps: [0.0; 2],
         altitude_m: None,
-        prediction_s: 0.0,
+        prediction_s: radar.observation_age_s.into(),
         acceleration_mps2: 0.0,
         is_steady: false,
         ages: SourceAges::default(),
@@ -483,6 +497,18 @@ fn a_track_whose_sources_reboot_in_turn_is_never_younger_than_the_sources_that_i
             assert!(u64::from(track.observation_age_s) >= source_age_s, "{track:?}");
         }
     }
+}
+
+#[test]
+fn a_fresh_track_does_not_keep_the_observation_age_of_a_source_that_ended_in_its_cycle() {
+    let mut network = Network::new(3, 1);
+    network.radars[0].observation_age_s = 3;
+    assert_eq!(network.run_cycles(5).tracks[0].observation_age_s, 0);
+    network.send_reports();
+    network.radars[1..].fill_with(|| Radar { boot: 1, ..Radar::default() });
+    network.exchange_labels();
+    let track = &network.close_cycle().tracks[0];
+    assert_eq!((track.sources.len(), track.age_cycles, track.observation_age_s), (1, 0, 3));
 }
 
 #[test]

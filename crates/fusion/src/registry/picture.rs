@@ -222,13 +222,19 @@ fn bound_observation_age_s(store: &Store, track: &TrackState, listed: &[Source])
         |ended: &EndedSource| listed.contains(&ended.source) && ended.end_cycle > data_cycle;
     let is_complete =
         track.ended_sources.len() > 1 && track.ended_sources.iter().all(has_seen_data);
-    if data_cycle == store.open_cycle
-        || is_complete
-        || (!track.has_unlisted_data && listed.len() == track.sources.len())
-    {
+    let omits_source = match data_cycle == store.open_cycle {
+        // A reboot ends a source within a cycle, before or after its data has arrived.
+        true => !track.has_ended && !track.ended_sources.is_empty(),
+        false => listed.len() != track.sources.len(),
+    };
+    if is_complete || !(track.has_unlisted_data || omits_source) {
         return None;
     }
     let ages_s = listed.iter().filter_map(|source| {
+        if let Some(input) = track.inputs.iter().find(|input| input.source == Some(*source)) {
+            let age_s = input.measurement.estimate.observation_age_s.round() as u64;
+            return Some((age_s + store.open_cycle.cycles_since(data_cycle)) as u32);
+        }
         let radar = store.radars.get(&source.radar)?;
         let end = track.ended_sources.iter().find(|ended| ended.source == *source);
         let oldest_cycle =
