@@ -177,8 +177,9 @@ impl RadarState {
             self.sensor?;
         let withheld_count = self.get_reporting().map_or(0, |state| state.withheld_count);
         let track_count = track_count.saturating_add(withheld_count);
-        let listed_count = self.bindings.len().saturating_sub(unpublished_count);
-        let unlisted_count = (track_count as usize).saturating_sub(listed_count);
+        // `bindings` can hold sources that began after the request which stated `track_count`.
+        let unbound_count = (track_count as usize).saturating_sub(self.bindings.len());
+        let unlisted_count = unbound_count + unpublished_count;
         let is_incomplete = unlisted_count > MAX_UNLISTED_COUNT
             && unlisted_count as f64 > MAX_UNLISTED_SHARE * f64::from(track_count);
         Some(RadarCoverage {
@@ -196,5 +197,34 @@ impl RadarState {
             feed_fault: health.feed_fault,
             ..RadarCoverage::create_watching(id, position, range_m)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_types::FixedPoint;
+
+    use super::*;
+
+    #[test]
+    fn sources_that_began_after_the_last_request_do_not_offset_unpublished_ones() {
+        let (id, cycle) = (NodeId(1), Cycle(100));
+        let coverage = RadarCoverage::create_watching(id, FixedPoint::default(), 10_000);
+        let mut radar = RadarState::restore(&coverage, cycle, 0);
+        radar.sensor.as_mut().unwrap().track_count = 27;
+        let binding = Binding {
+            track: Handle::default(),
+            first_cycle: cycle,
+            bound_cycle: cycle,
+            label: None,
+            changed: cycle,
+            is_relabelled: false,
+            is_restored: false,
+            is_redundant: false,
+            assigned_cycle: cycle,
+        };
+        radar.bindings.extend((0..28).map(|number| (number, binding)));
+        let ages = [2, 3].map(|count| radar.to_coverage(id, cycle, count).unwrap().age_cycles);
+        assert_eq!(ages, [0, 1]);
     }
 }
