@@ -83,6 +83,25 @@ Fresh seeds. p99 in ms, and the violations of all promises in brackets.
 | `reference` without a backbone | 201 to 206 | 1 of 6 hold | 3 of 6 hold, but seed 206 has 10,475 violations against 36 |
 | random faults | 7000 to 7419 | 387 of 420 hold | 386 hold |
 
+A radar with over 12 tentative or unlabelled tracks then stopped omitting requests, since its reply confirms some. That alone took
+the three `narrowband` seeds to 300, 382 and 313 ms, and their violations from 0, 1 and 12 to 0, 1 and 1. Of the random seeds 8000 to
+8419, 392 then held, against 395 before all changes.
+
+On one frequency of 5 Mbit/s, seed 401 had 169 violations before and 12 after. One cycle of each of three seeds still breaks `balance`.
+Shedding sources more slowly (a gain of 0.06 against 0.3) made that 5 to 7 cycles, so the shedding is not the cause.
+
+`overload` still fails: a p99 at the cap of 10 s, a completeness of 0.85, and 39 heads.
+
+## Recovery paths
+
+Each was switched off by itself on the same 420 random seeds, and none has been deleted yet.
+
+| without | seeds that hold | a track too old, missing or unlisted in the global picture | `head_overloaded` |
+|---|---|---|---|
+| nothing | 392 | 0 | 7 |
+| the root's request to resend, leaving the reset | 392 | 1 | 10 |
+| direct tracks | 396 | 2 | 4 |
+
 ## What the start of `shared-narrowband` must cost
 
 The corridor has about 75,000 sources. An estimate for each is 9 bytes over 1.7 hops, 6 over 3 hops to the root and 3 back, or 52
