@@ -175,3 +175,5 @@ The same commit with and without these changes, on seeds that tuned nothing exce
 
 The p99 of `shared-channel` went from 403, 288, 727 and 396 ms to 301, 255, 372 and 291, and its accuracy ratio from 0.505 to 0.525.
 Its cold start lasts past the warm-up, and most runs break `stable_ids` before and after. `river-chain` passed on 6 of 8 seeds with both.
+The fault search, with both channel models, passed 263 of 300 seeds before and 257 after. Most failing seeds and their kinds were the
+same, and the rest were not traced. No figure here is from real processes.
