@@ -4,7 +4,6 @@
 //! the groups that the other radars form. It does so radar after radar, for a bounded number of
 //! rounds. An element that scores below zero everywhere forms a group of its own.
 
-use rayon::prelude::*;
 use smallvec::SmallVec;
 use trackmesh_types::Cycle;
 
@@ -17,15 +16,12 @@ use super::{
     group::{Group, Lineage, MIN_SENIORITY_CYCLES, Summary},
     history::History,
     row::Row,
-    schedule::arrange_in_stages,
 };
 
 /// A binding is confirmed once every alternative is less likely by this many nats.
 pub const CONFIRMATION_MARGIN: f64 = 6.0;
 /// What an element must gain by leaving its group.
 const HYSTERESIS: f64 = 1.5;
-/// Fewer rows or groups do not pay for handing them to another thread.
-pub const MIN_TASK_SIZE: usize = 32;
 pub const MAX_CANDIDATE_COUNT: usize = 6;
 const MAX_ROUND_COUNT: usize = 4;
 
@@ -43,11 +39,9 @@ pub struct Associator<K> {
     holders: Vec<Option<usize>>,
     /// The groups whose summaries are out of date.
     changed_groups: Vec<usize>,
-    /// For each group, whether it has gained an element since its summary.
-    is_grown: Vec<bool>,
 }
 
-impl<K: Copy + PartialEq + Sync> Associator<K> {
+impl<K: Copy + PartialEq> Associator<K> {
     pub fn new(cycle: Cycle, long_hull_share: f64) -> Self {
         Self {
             cycle,
@@ -59,20 +53,13 @@ impl<K: Copy + PartialEq + Sync> Associator<K> {
             has_uncertain_domain: false,
             round: 0,
             holders: Vec::new(),
-            is_grown: Vec::new(),
             changed_groups: Vec::new(),
         }
-    }
-
-    pub fn reserve_rows(&mut self, count: usize) {
-        self.elements.reserve(count);
-        self.rows.reserve(count);
     }
 
     pub fn add_group(&mut self, track: Option<Lineage<K>>) -> usize {
         self.groups.push(Group { track, elements: SmallVec::new(), summary: None });
         self.holders.push(None);
-        self.is_grown.push(false);
         self.groups.len() - 1
     }
 
@@ -113,9 +100,6 @@ impl<K: Copy + PartialEq + Sync> Associator<K> {
         }
         let mut pending: Vec<usize> = (0..self.rows.len()).collect();
         pending.sort_by_cached_key(|&row| self.rows[row].batch_key);
-        let to_bounds =
-            |row: &Row<K>| Gate::new(&self.elements[row.element].measurement, 0.0).to_bounds();
-        let bounds: Vec<_> = self.rows.iter().map(to_bounds).collect();
         for round in 0..MAX_ROUND_COUNT {
             self.round = round;
             let mut batches: Vec<&[usize]> = pending
@@ -124,8 +108,7 @@ impl<K: Copy + PartialEq + Sync> Associator<K> {
             // The radar that holds the most targets makes the fewest wrong first groups.
             batches.sort_by_key(|batch| std::cmp::Reverse(batch.len()));
             let old_group_count = self.groups.len();
-            let stages = arrange_in_stages(&batches, &bounds);
-            let move_count: usize = stages.iter().map(|stage| self.assign_stage(stage)).sum();
+            let move_count: usize = batches.into_iter().map(|batch| self.assign_batch(batch)).sum();
             if move_count == 0 {
                 return;
             }
@@ -151,48 +134,24 @@ impl<K: Copy + PartialEq + Sync> Associator<K> {
     fn update_summaries(&mut self) {
         self.changed_groups.sort_unstable();
         self.changed_groups.dedup();
-        let summarize = |&group: &usize| {
-            Summary::compute(self.groups[group].elements.iter().map(|&i| &self.elements[i]))
-        };
-        let summaries: Vec<_> =
-            self.changed_groups.par_iter().with_min_len(2 * MIN_TASK_SIZE).map(summarize).collect();
-        for (group, summary) in self.changed_groups.drain(..).zip(summaries) {
-            (self.groups[group].summary, self.is_grown[group]) = (summary, false);
+        for index in self.changed_groups.drain(..) {
+            let group = &mut self.groups[index];
+            group.summary = Summary::compute(group.elements.iter().map(|&i| &self.elements[i]));
         }
     }
 
-    /// Assigns batches that lie apart. Returns how many of their rows have changed their group.
-    fn assign_stage(&mut self, batches: &[&[usize]]) -> usize {
-        let rows = batches.concat();
-        for &row in &rows {
+    /// Assigns `batch`, the rows of one radar. Returns how many of them have changed their group.
+    fn assign_batch(&mut self, batch: &[usize]) -> usize {
+        for &row in batch {
             if let Row { group: Some(group), element, .. } = self.rows[row] {
                 self.groups[group].elements.retain(|other| *other != element);
                 self.changed_groups.push(group);
             }
         }
-        self.score_rows(&rows);
-        let assign_batch = |batch: &&[usize]| {
-            // A track with a wide gate can be a candidate in two batches of one stage.
-            let mut choices = batch.iter().flat_map(|&row| &self.rows[row].options);
-            if choices.any(|choice| self.is_grown[choice.group]) {
-                self.score_rows(batch);
-            }
-            self.assign_batch(batch)
-        };
-        batches.iter().map(assign_batch).sum()
-    }
-
-    fn score_rows(&mut self, rows: &[usize]) {
         self.update_summaries();
-        let tasks = rows.par_iter().with_min_len(MIN_TASK_SIZE);
-        let options: Vec<_> = tasks.map(|&row| self.list_options(row)).collect();
-        rows.iter().zip(options).for_each(|(&row, options)| self.rows[row].options = options);
-    }
-
-    /// Assigns `batch`, the scored rows of one radar. Returns how many have changed their group.
-    fn assign_batch(&mut self, batch: &[usize]) -> usize {
         let (mut candidates, mut columns) = (Vec::new(), Vec::new());
         for (index, &row) in batch.iter().enumerate() {
+            self.rows[row].options = self.list_options(row);
             let Row { options, group: own_group, .. } = &self.rows[row];
             for choice in options {
                 let is_own = Some(choice.group) == *own_group;
@@ -223,7 +182,7 @@ impl<K: Copy + PartialEq + Sync> Associator<K> {
         let group = own_group.unwrap_or_else(|| self.add_group(None));
         self.groups[group].elements.push(self.rows[row].element);
         self.changed_groups.push(group);
-        (self.holders[group], self.is_grown[group]) = (Some(row), true);
+        self.holders[group] = Some(row);
         self.rows[row].group = Some(group);
         if own_group.is_none() {
             let measurement = &self.elements[self.rows[row].element].measurement;

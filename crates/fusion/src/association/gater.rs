@@ -71,12 +71,6 @@ impl Gate {
         std::iter::once(self).chain(crosses_domains.then_some(Self { domain, ..self }))
     }
 
-    /// Returns the south-west and the north-east corner of the square around the disc of positions.
-    pub fn to_bounds(self) -> [[f64; 2]; 2] {
-        [-self.radius_m, self.radius_m]
-            .map(|offset_m| self.position_m.map(|value| value + offset_m))
-    }
-
     /// Returns whether the gates overlap if their noise terms are multiplied by `share`.
     #[inline(always)]
     fn overlaps(&self, other: &Self, share: f64) -> bool {

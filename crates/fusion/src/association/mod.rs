@@ -10,4 +10,3 @@ pub mod gater;
 pub mod group;
 pub mod history;
 pub mod row;
-mod schedule;

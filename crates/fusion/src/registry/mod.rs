@@ -11,9 +11,11 @@ mod identity;
 mod ingest;
 mod jumps;
 mod overdue;
+mod passes;
 mod picture;
 mod problem;
 mod radar;
+mod regions;
 mod responsibility;
 mod restore;
 mod store;
@@ -30,7 +32,7 @@ use trackmesh_types::{
 pub use self::tracks::Progress;
 use self::{
     overdue::{MAX_DIRECT_TRACKS_PER_CYCLE, OverdueTracks},
-    problem::{Granularity, Problem},
+    passes::associate_tracks,
     radar::RadarState,
     responsibility::Responsibility,
     store::Store,
@@ -39,7 +41,6 @@ use self::{
 };
 use crate::{
     BiasSolver,
-    association::gater::Gate,
     sync::{LabelUpdate, SyncRequest},
 };
 
@@ -164,7 +165,7 @@ impl Registry {
         let is_new = |&&handle: &&Handle| tracks.states.get(handle).is_some_and(|t| t.id.is_none());
         let selected: Vec<_> =
             tracks.unpublished.iter().filter(is_new).map(|&h| (h, true)).collect();
-        self.associate_tracks(&selected, cycle, false);
+        associate_tracks(&mut self.store, &mut self.survey, selected, cycle, false);
         self.picture_count += 1;
         let may_expire = self.picture_count > MIN_UPTIME_CYCLES.min(self.stale_limit_cycles);
         let expiry_cycle = if may_expire { cycle - self.stale_limit_cycles } else { Cycle(0) };
@@ -189,7 +190,7 @@ impl Registry {
         }
         let mut selected: Vec<_> = selected.into_iter().collect();
         selected.sort_unstable();
-        self.associate_tracks(&selected, cycle, true);
+        associate_tracks(&mut self.store, &mut self.survey, selected, cycle, true);
         let unbound_count = self.count_unbound_sources(cycle);
         if unbound_count > MAX_DIRECT_TRACKS_PER_CYCLE {
             self.forming_cycle = cycle;
@@ -289,30 +290,6 @@ impl Registry {
 
     fn list_active_radars(&self, cycle: Cycle) -> impl Iterator<Item = &RadarState> + Clone {
         self.store.radars.values().filter(move |radar| radar.is_active(cycle))
-    }
-
-    /// Associates the sources of the `selected` tracks, and then the suspects among those as wholes.
-    fn associate_tracks(&mut self, selected: &[(Handle, bool)], cycle: Cycle, adds_history: bool) {
-        let mut selected = selected.to_vec();
-        for granularity in [Granularity::Sources, Granularity::Tracks] {
-            let mut problem =
-                Problem::build(&mut self.store, &self.survey, &selected, cycle, granularity);
-            problem.associator.assign_rows();
-            if adds_history {
-                problem.associator.update_histories(cycle);
-            }
-            let split_suspects = std::mem::take(&mut problem.split_suspects);
-            let changed = decisions::apply_decisions(&mut self.store, &mut self.survey, problem);
-            let states = &self.store.tracks.states;
-            for handle in changed.into_iter().filter(|_| adds_history) {
-                if let Some(data) = states.get(handle).and_then(|track| track.data) {
-                    self.survey.gater.insert_gate(Gate::new(&data.predict_to(cycle), 1.0), handle);
-                }
-            }
-            let remaining =
-                split_suspects.into_iter().filter(|&handle| states.contains_key(handle));
-            selected = remaining.map(|handle| (handle, true)).collect();
-        }
     }
 
     /// Asks for as many tentative sources as the radios carry: the most doubtful ones, and those

@@ -1,24 +1,24 @@
 //! Turns some tracks and their neighbours into a problem for the associator.
 
-use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 use smallvec::{SmallVec, smallvec};
-use trackmesh_types::{Cycle, Source};
+use trackmesh_types::{Cycle, Estimate, Source};
 
 use super::{
     radar::Binding,
+    regions::{Region, Selection},
     store::Store,
     survey::Survey,
     track::{Handle, Input, TrackData, TrackState},
 };
 use crate::{
     association::{
-        associator::{Associator, MAX_CANDIDATE_COUNT, MIN_TASK_SIZE},
+        associator::{Associator, MAX_CANDIDATE_COUNT},
         element::{Element, compute_radar_mask},
-        evidence::Prior,
         group::{Lineage, MAX_BREAK_CYCLES},
         history::History,
     },
+    estimate::{CovarianceExt, Measurement},
     model::{
         fuse::{Measurements, REASSOCIATION_GATE, fuse_measurements},
         score::compute_rough_distance,
@@ -27,8 +27,8 @@ use crate::{
 
 /// A history that has had no cycle for this long says little about the present neighbours.
 const MAX_HISTORY_GAP_CYCLES: u64 = 8;
-/// The elements of this many tracks stay in the cache between their creation and their insertion.
-const CHUNK_TRACK_COUNT: usize = 4096;
+/// A source this near to the edge of its region may have new sources of its target beyond it.
+const EDGE_SIGMA_COUNT: f64 = 1.5;
 
 /// Where an element has come from.
 pub struct Origin {
@@ -46,6 +46,8 @@ pub struct Problem {
     pub granularity: Granularity,
     /// The suspect tracks that consist of several elements.
     pub split_suspects: Vec<Handle>,
+    /// The selected tracks that are left out, because they reach beyond the region.
+    pub edge_tracks: Vec<Selection>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -60,10 +62,12 @@ pub enum Granularity {
 impl Problem {
     /// The tentative sources of the `selected` tracks are movable. So is the rest of such a track
     /// if its flag is set. A track must not be selected twice.
+    ///
+    /// The problem has only tracks of `region`, so those of disjoint regions are independent.
     pub fn build(
-        store: &mut Store,
+        store: &Store,
         survey: &Survey,
-        selected: &[(Handle, bool)],
+        (region, selected): (Region, &[Selection]),
         cycle: Cycle,
         granularity: Granularity,
     ) -> Self {
@@ -73,96 +77,93 @@ impl Problem {
             cycle,
             granularity,
             split_suspects: Vec::new(),
+            edge_tracks: Vec::new(),
         };
-        let mut loaded: FxHashSet<Handle> = selected.iter().map(|&(handle, _)| handle).collect();
-        problem.associator.reserve_rows(selected.len());
-        for selected in selected.chunks(CHUNK_TRACK_COUNT) {
-            let create_parts = |&(handle, is_suspect): &(Handle, bool)| {
-                let parts = split_track(store, handle, cycle, granularity).into_iter();
-                let create_part = |(origin, data): (Origin, TrackData)| {
-                    let is_movable = is_suspect || origin.tentative.is_some();
-                    Part::create(store, survey, origin, data, cycle, is_movable)
-                };
-                parts.map(create_part).collect()
-            };
-            let tasks = selected.par_iter().with_min_len(MIN_TASK_SIZE);
-            let parts: Vec<_> = tasks.map(create_parts).collect();
-            for (&(handle, is_suspect), parts) in selected.iter().zip(parts) {
-                problem.add_selected_track(store, handle, is_suspect, parts);
+        let (mut loaded, mut neighbours) = (FxHashSet::default(), Vec::new());
+        for &(handle, is_suspect) in selected {
+            let parts = split_track(store, handle, cycle, granularity);
+            let movable = parts.iter().filter(|part| is_suspect || part.0.tentative.is_some());
+            let old_count = neighbours.len();
+            let measurements = movable.map(|(_, data)| data.predict_to(cycle));
+            if problem.add_neighbours(store, survey, region, measurements, &mut neighbours) {
+                loaded.insert(handle);
+                problem.add_selected_track(store, survey, handle, is_suspect, parts);
+            } else {
+                neighbours.truncate(old_count);
+                // A new source must not attract others before it has had its own turn.
+                loaded.extend(store.tracks[handle].id.is_none().then_some(handle));
+                problem.edge_tracks.push((handle, is_suspect));
             }
         }
-        if loaded.len() == store.tracks.states.len() {
-            return problem;
-        }
-        let mut neighbours = problem.list_neighbours(store, survey);
-        neighbours.retain(|&handle| loaded.insert(handle));
-        let create_neighbour = |&handle: &Handle| {
-            let track =
-                store.tracks.states.get(handle).filter(|track| !track.sources.is_empty())?;
-            let origin =
-                Origin { track: handle, sources: track.sources[..].into(), tentative: None };
-            Some(Part::create(store, survey, origin, track.data?, cycle, false))
-        };
-        let tasks = neighbours.par_iter().with_min_len(2 * MIN_TASK_SIZE);
-        let parts: Vec<_> = tasks.map(create_neighbour).collect();
-        for Part { origin, element, .. } in parts.into_iter().flatten() {
-            let group = problem.add_group(origin.track, &store.tracks[origin.track]);
-            problem.associator.add_element(element, Some(group), None);
-            problem.origins.push(origin);
+        for handle in neighbours.into_iter().filter(|&handle| loaded.insert(handle)) {
+            let track = &store.tracks[handle];
+            if let Some(data) = track.data.filter(|_| !track.sources.is_empty()) {
+                let group = problem.add_group(handle, track);
+                let origin =
+                    Origin { track: handle, sources: track.sources[..].into(), tentative: None };
+                problem.add_element(store, survey, origin, data, Some(group), None);
+            }
         }
         problem
     }
 
-    /// Returns the tracks nearest to each row, with repetitions.
-    fn list_neighbours(&self, store: &Store, survey: &Survey) -> Vec<Handle> {
-        let Associator { rows, elements, .. } = &self.associator;
+    /// Adds the tracks nearest to `measurements`. Returns whether all of these lie in `region`.
+    fn add_neighbours(
+        &self,
+        store: &Store,
+        survey: &Survey,
+        region: Region,
+        measurements: impl Iterator<Item = Measurement>,
+        neighbours: &mut Vec<Handle>,
+    ) -> bool {
         let predict = |handle| Some(store.tracks.states.get(handle)?.data?.predict_to(self.cycle));
-        let mut queries: Vec<usize> = rows.iter().map(|row| row.element).collect();
-        // The elements of one track that agree have the same neighbours.
-        queries.dedup_by(|&mut a, &mut b| {
-            self.origins[a].track == self.origins[b].track
-                && compute_rough_distance(&elements[a].measurement, &elements[b].measurement)
-                    < REASSOCIATION_GATE
-        });
-        let queries = queries.par_iter().with_min_len(MIN_TASK_SIZE);
-        queries
-            .flat_map_iter(|&element| {
-                let measurement = &elements[element].measurement;
-                survey.gater.list_nearest(
-                    measurement,
-                    survey.has_uncertain_domain,
-                    MAX_CANDIDATE_COUNT,
-                    predict,
-                )
-            })
-            .collect()
+        let (old_count, mut last_query) = (neighbours.len(), None);
+        for measurement in measurements {
+            // The elements of one track that agree have the same neighbours.
+            let is_near = |last| compute_rough_distance(&measurement, &last) < REASSOCIATION_GATE;
+            if last_query.is_some_and(is_near) {
+                continue;
+            }
+            let Estimate { position_m, position_covariance, .. } = measurement.estimate;
+            let margin_m = EDGE_SIGMA_COUNT * position_covariance.trace().sqrt();
+            if region != Region::PLANE && !region.contains(position_m, margin_m) {
+                return false;
+            }
+            let (gater, crosses_domains) = (&survey.gater, survey.has_uncertain_domain);
+            let count = MAX_CANDIDATE_COUNT;
+            neighbours.extend(gater.list_nearest(&measurement, crosses_domains, count, predict));
+            last_query = Some(measurement);
+        }
+        let mut found = neighbours[old_count..].iter().filter_map(|&handle| predict(handle));
+        region == Region::PLANE
+            || found.all(|other| region.contains(other.estimate.position_m, 0.0))
     }
 
     fn add_selected_track(
         &mut self,
-        store: &mut Store,
+        store: &Store,
+        survey: &Survey,
         handle: Handle,
         is_suspect: bool,
-        parts: SmallVec<[Part; 1]>,
+        parts: SmallVec<[(Origin, TrackData); 2]>,
     ) {
         self.split_suspects.extend((is_suspect && parts.len() > 1).then_some(handle));
         let track = &store.tracks[handle];
         // A new source has no group until its radar's turn, which keeps the first round small.
         let has_group = !parts.is_empty() && (parts.len() > 1 || track.id.is_some() || !is_suspect);
         let group = has_group.then(|| self.add_group(handle, track));
-        for Part { origin, element, prior } in parts {
+        for (origin, data) in parts {
             let history = match origin.tentative {
-                Some(source) => store.find_tentative(source).map(|state| &mut state.history),
-                None => is_suspect.then(|| &mut store.tracks[handle].history),
+                Some(source) => store.radars.get(&source.radar).and_then(|radar| {
+                    radar.tentative.get(&source.number).map(|state| &state.history)
+                }),
+                None => is_suspect.then_some(&track.history),
             };
-            let mut history = history.map(std::mem::take);
-            for history in history.iter_mut() {
-                if history.count_idle_cycles(self.cycle) > MAX_HISTORY_GAP_CYCLES {
-                    *history = History::default();
-                }
-            }
-            self.associator.add_element(element, group, prior.zip(history));
-            self.origins.push(origin);
+            let history = history.map(|history| match history.count_idle_cycles(self.cycle) {
+                0..=MAX_HISTORY_GAP_CYCLES => history.clone(),
+                _ => History::default(),
+            });
+            self.add_element(store, survey, origin, data, group, history);
         }
     }
 
@@ -171,24 +172,18 @@ impl Problem {
         let vacancies = vacancies.filter(|v| v.end_cycle + MAX_BREAK_CYCLES > self.cycle).collect();
         self.associator.add_group(Some(Lineage { key, fresh_since: track.fresh_since, vacancies }))
     }
-}
 
-/// An element of a problem, with its prior if it is movable.
-struct Part {
-    origin: Origin,
-    element: Element,
-    prior: Option<Prior>,
-}
-
-impl Part {
-    fn create(
+    /// The element is movable if it has a `history`.
+    fn add_element(
+        &mut self,
         store: &Store,
         survey: &Survey,
         origin: Origin,
         data: TrackData,
-        cycle: Cycle,
-        is_movable: bool,
-    ) -> Self {
+        group: Option<usize>,
+        history: Option<History<Handle>>,
+    ) {
+        let cycle = self.cycle;
         let (track, sources) = (&store.tracks[origin.track], &origin.sources);
         let measurement = data.predict_to(cycle);
         let tentative = origin.tentative.and_then(|source| store.find_binding(source));
@@ -232,9 +227,10 @@ impl Part {
             has_ended: track.has_ended,
             is_domain_uncertain: survey.has_uncertain_domain && sources.iter().all(lacks_air),
         };
-        let prior = (radar.filter(|_| is_movable))
-            .map(|radar| survey.compute_prior(radar, &measurement.estimate));
-        Self { origin, element, prior }
+        let evidence = (history.zip(radar))
+            .map(|(history, radar)| (survey.compute_prior(radar, &measurement.estimate), history));
+        self.associator.add_element(element, group, evidence);
+        self.origins.push(origin);
     }
 }
 

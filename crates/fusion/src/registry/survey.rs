@@ -20,6 +20,8 @@ use crate::{
 
 /// A track is compared with its neighbours for this many cycles after its data has begun or resumed.
 const YOUNG_CYCLES: u64 = 6;
+/// More young tracks than this, as on a cold start, take turns, unless they are suspect otherwise.
+const MAX_YOUNG_TRACK_COUNT: usize = 4000;
 /// So it is while the radars that cover it and lack it weigh this share of those that hold it. The
 /// smaller of two duplicates has a share of at least 1.
 const SUSPECT_MISS_SHARE: f64 = 0.5;
@@ -83,6 +85,7 @@ impl Survey {
             radar.unconfirmed_count = 0;
             radar.alignment.agreement = Default::default();
         }
+        let mut young_tracks = Vec::new();
         for (handle, track) in &store.tracks.states {
             let sources = track.get_live_sources();
             if track.data.is_none_or(|data| data.cycle < cycle) {
@@ -93,15 +96,32 @@ impl Survey {
             }
             let Some(data) = track.data else { continue };
             let measurement = data.predict_to(cycle);
-            self.gater.insert_gate(Gate::new(&measurement, 1.0), handle);
+            // The sources of the open cycle are indexed once they have formed their tracks.
+            if track.id.is_some() || cycle < store.open_cycle {
+                self.gater.insert_gate(Gate::new(&measurement, 1.0), handle);
+            }
             let is_suspect = if track.is_coasting(cycle) {
                 !track.has_ended && measurement.estimate.observation_age_s <= MAX_MANOEUVRE_GAP_S
             } else {
                 let age_cycles = cycle.cycles_since(track.get_earliest_cycle());
-                self.count_detections(&mut store.radars, sources, &measurement.estimate, age_cycles)
-                    || track.fresh_since + YOUNG_CYCLES >= cycle
+                let estimate = &measurement.estimate;
+                let is_suspect =
+                    self.count_detections(&mut store.radars, sources, estimate, age_cycles);
+                let is_young = !is_suspect && track.fresh_since + YOUNG_CYCLES >= cycle;
+                young_tracks.extend(is_young.then_some(handle));
+                is_suspect
             };
             self.suspects.extend(is_suspect.then_some(handle));
+        }
+        let period = young_tracks.len().div_ceil(MAX_YOUNG_TRACK_COUNT).max(1);
+        self.suspects.extend(young_tracks.iter().skip(cycle.0 as usize % period).step_by(period));
+    }
+
+    /// Adds a track that is new or has moved since `examine_tracks`.
+    pub fn index_track(&mut self, store: &Store, handle: Handle) {
+        let data = store.tracks.states.get(handle).and_then(|track| track.data);
+        if let Some((data, cycle)) = data.zip(self.cycle) {
+            self.gater.insert_gate(Gate::new(&data.predict_to(cycle.max(data.cycle)), 1.0), handle);
         }
     }
 
