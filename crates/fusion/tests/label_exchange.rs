@@ -512,6 +512,34 @@ fn a_fresh_track_does_not_keep_the_observation_age_of_a_source_that_ended_in_its
 }
 
 #[test]
+fn an_ended_track_does_not_keep_the_observation_age_of_a_source_that_it_has_forgotten() {
+    let mut network = Network::new(4, 1);
+    network.radars[1..].iter_mut().for_each(|radar| radar.observation_age_s = 3);
+    network.run_cycles(5);
+    // The end of radar 1 arrives late, so the track forgets the source of radar 0.
+    network.radars[1..].iter_mut().for_each(|radar| radar.loses_requests = true);
+    network.radars[1].number_by_target.clear();
+    network.run_cycles(6);
+    network.radars.iter_mut().for_each(|radar| radar.number_by_target.clear());
+    network.run_cycle();
+    network.radars.iter_mut().for_each(|radar| radar.loses_requests = false);
+    let track = &network.run_cycles(2).tracks[0];
+    assert!(track.sources.iter().all(|source| source.radar != NodeId(0)), "{track:?}");
+    assert!(track.observation_age_s >= track.age_cycles + 3, "{track:?}");
+}
+
+#[test]
+fn a_radar_whose_reports_end_many_sources_stays_watching() {
+    let mut network = Network::new(1, 10);
+    network.run_cycles(5);
+    network.radars[0].number_by_target.retain(|&target, _| target >= 4);
+    network.send_reports();
+    let ends = [0, 1, 2, 3].map(|number| Absence::Ended { radar: NodeId(0), number });
+    network.registry.add_absences(&ends, network.cycle);
+    assert_eq!(network.close_cycle().radars[0].age_cycles, 0);
+}
+
+#[test]
 fn a_track_that_breaks_while_its_radar_joins_a_partition_root_keeps_its_id() {
     let mut network = Network::new(1, 2);
     let expected_ids = list_ids(&network.run_cycles(3));

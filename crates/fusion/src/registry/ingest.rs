@@ -84,6 +84,7 @@ pub fn add_absence(store: &mut Store, absence: Absence, cycle: Cycle) -> Option<
             let source = Source { radar, boot: state.boot, number };
             let track = store.find_binding(source).filter(|b| b.first_cycle < cycle)?.track;
             store.end_source(source, cycle, cycle);
+            store.radars.get_mut(&radar)?.discount_ended_source(cycle);
             let is_active = |source: &Source| store.radars[&source.radar].is_active(cycle);
             (!store.tracks[track].get_live_sources().iter().any(is_active)).then_some(track)?
         }
@@ -181,7 +182,13 @@ impl Row {
             }
         }
         let source = last_source.filter(|_| members.len() == 1);
-        tracks.into_iter().for_each(|track| self.add_input(store, track, source));
+        for track in tracks {
+            self.add_input(store, track, source);
+            let state = &mut store.tracks[track];
+            let is_listed =
+                |member: &Member| state.find_live_source(member.reporter.radar).is_some();
+            state.has_unlisted_data |= !members.iter().all(is_listed);
+        }
         new_sources.len()
     }
 }

@@ -220,8 +220,9 @@ fn bound_observation_age_s(store: &Store, track: &TrackState, listed: &[Source])
     let data_cycle = track.data?.cycle;
     let has_seen_data =
         |ended: &EndedSource| listed.contains(&ended.source) && ended.end_cycle > data_cycle;
-    let is_complete =
-        track.ended_sources.len() > 1 && track.ended_sources.iter().all(has_seen_data);
+    let is_complete = !track.has_forgotten_sources
+        && track.ended_sources.len() > 1
+        && track.ended_sources.iter().all(has_seen_data);
     let omits_source = match data_cycle == store.open_cycle {
         // A reboot ends a source within a cycle, before or after its data has arrived.
         true => !track.has_ended && !track.ended_sources.is_empty(),

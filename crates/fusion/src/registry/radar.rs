@@ -146,6 +146,14 @@ impl RadarState {
         }
     }
 
+    /// Takes a bound source that a report has ended in `end_cycle` out of the stated track count,
+    /// where it would count as unbound until the next request.
+    pub fn discount_ended_source(&mut self, end_cycle: Cycle) {
+        if let Some(sensor) = self.sensor.as_mut().filter(|_| self.sync_cycle < end_cycle) {
+            sensor.track_count = sensor.track_count.saturating_sub(1);
+        }
+    }
+
     pub fn count_unbound(&self) -> usize {
         self.count_tracks() - self.bindings.len()
     }

@@ -152,8 +152,7 @@ impl Store {
         let track = &mut self.tracks[handle];
         let is_late = end_cycle + MAX_END_DELAY_CYCLES < cycle;
         if is_late || track.end_cycle + MAX_END_DELAY_CYCLES < cycle {
-            // Their radars may have given those numbers to other targets since.
-            track.ended_sources.retain(|ended| !ended.is_reusable);
+            track.forget_reusable_sources();
         }
         track.end_cycle = track.end_cycle.max(if is_late { cycle } else { end_cycle.min(cycle) });
         track.end_source(ended);
@@ -163,7 +162,7 @@ impl Store {
         if track.has_ended {
             self.tracks.set_awaited(handle, false);
         } else if is_late {
-            track.ended_sources.retain(|ended| !ended.is_reusable);
+            track.forget_reusable_sources();
         }
     }
 

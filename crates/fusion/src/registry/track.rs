@@ -113,6 +113,8 @@ pub struct TrackState {
     pub end_cycle: Cycle,
     /// The sources that have ended since the cycle of `data`, and may be part of it.
     pub ended_sources: SmallVec<[EndedSource; 1]>,
+    /// `ended_sources` lacks some of those sources.
+    pub has_forgotten_sources: bool,
     /// `data` may be that of a source which `sources` lacks.
     pub has_unlisted_data: bool,
     /// `None` while only an upload of labels has named the track.
@@ -185,6 +187,12 @@ impl TrackState {
         }
     }
 
+    /// Drops the ended sources whose radars may have given their numbers to other targets.
+    pub fn forget_reusable_sources(&mut self) {
+        self.has_forgotten_sources |= self.ended_sources.iter().any(|ended| ended.is_reusable);
+        self.ended_sources.retain(|ended| !ended.is_reusable);
+    }
+
     /// Returns the newest measured altitude.
     pub fn find_altitude(&self) -> Option<MeasuredAltitude> {
         let data = self.data.as_ref().filter(|data| data.fused.estimate.domain == Domain::Air);
@@ -217,7 +225,7 @@ impl TrackState {
                 self.absent_since = last_cycle.unwrap_or_default();
             }
             self.inputs.clear();
-            self.has_unlisted_data = false;
+            (self.has_unlisted_data, self.has_forgotten_sources) = (false, false);
             self.ended_sources.retain(|ended| cycle < ended.end_cycle);
             self.data = Some(TrackData { cycle, fused: input.measurement });
         }
