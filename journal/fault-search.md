@@ -181,3 +181,41 @@ The goal that 1,000 seeds pass is missed: about 7 fail. Most break one promise f
 - Not traced: 21796, 21958, 140166, 140411, 140725, 140913.
 
 A seed shows its failure only with the build that found it, because any change of timing changes the run.
+
+## After the rewrite of the association
+
+| build | seeds | passed |
+|---|---|---|
+| before the fixes below | 1 to 240 | 221 of 240 |
+| with the first | 1001 to 1240 | 220 of 240 |
+| with all but the last | 5001 to 5300 | 275 of 300 |
+
+Each fix removes its failure from the listed seeds, but the pass rate did not measurably change: the
+failures are spread over about 20 kinds, none above 2% of the seeds. No seed broke `saved_cycles`.
+
+| symptom | cause | fix |
+|---|---|---|
+| `wrong_observation_age` of a fresh track (13) | A reboot removed a source whose data of that cycle was already fused. | The bound on the age also applies to fresh tracks. |
+| the same (1204) | A track got the estimate of a proposal, but only some of its members. | Its data counts as unlisted. |
+| the same, of an ended track (187) | A late end made it forget earlier ends, and the rest looked complete. | It records that it has forgotten some. |
+| `false_coverage` after healing (78, 83, 1116, 1196) | Sources bound since the last request offset unpublished ones. | Unbound and unpublished sources are added. |
+| `not_watching` of a fast radar (1078, 1232) | Sources that a report had ended counted as unbound until the next request. | They leave the stated count. |
+| `wrong_observation_age` after a long cut (5003, 5191) | The first report ended a later source with the same number, and that end dated the last observation of the old one. | A report proves a source alive only until the last request. |
+
+Still open:
+
+- `ghost` and `ended_source_listed` in a partition (15, 187, 237). The radar reported the end to an
+  earlier partition of the serving node, and never joins the present root, which has the track from a
+  saved picture. The checker keeps such ends across changes of the partition, although the promise
+  judges them within it. Counting from the last change removes these violations. Leaving out inherited
+  tracks should too, but would empty the picture of a replica that is cut off from all radars.
+- `id_changed` after a reboot within a long cut (21, 1191, 1199). The ships had slowed down unseen, and
+  `RECOGNITION_MARGIN` also applies to a track that has ended and so can hide no target. A margin of -2
+  for such tracks passes 21 and 1191, and leaves 2 of the 3 changes of 1199. On seeds 7001 to 7160,
+  margins of 1.5, -2 and -4 all pass the same 149. On 8 seeds of `rejoin` all pass 1, and -2 lowers the
+  ambiguous cases of `exactly_once` from 712 to 676.
+- Doubles and ambiguous cases beside tracks that have been stale for over 22 s (78, 83, 134, 139, 177).
+- `id_moved` to an aircraft on the opposite course, 1.7 km away after a gap of 6 s (46).
+- `wrong_observation_age` of a fresh track that lists only sources of radars which have not synced yet (5242, 5295).
+- `false_coverage` in the first picture of a fast radar, whose new tracks offset missing ones (1050).
+- Not traced: `head_overloaded` (88, 96, 111, 136), `wrong_age` (1102, 5106, 5295), 5105, 5246.

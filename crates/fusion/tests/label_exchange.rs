@@ -529,6 +529,20 @@ fn an_ended_track_does_not_keep_the_observation_age_of_a_source_that_it_has_forg
 }
 
 #[test]
+fn an_end_in_the_first_report_after_a_cut_does_not_date_the_last_observation() {
+    let mut network = Network::new(2, 1);
+    let last_cycle = network.run_cycles(5).cycle;
+    network.radars[0].is_cut_off = true;
+    network.run_cycles(5);
+    network.radars[1].number_by_target.clear();
+    network.run_cycles(10);
+    network.send_reports();
+    network.registry.add_absences(&[Absence::Ended { radar: NodeId(0), number: 0 }], network.cycle);
+    let track = &network.close_cycle().tracks[0];
+    assert_eq!(u64::from(track.observation_age_s), network.cycle.cycles_since(last_cycle));
+}
+
+#[test]
 fn a_radar_whose_reports_end_many_sources_stays_watching() {
     let mut network = Network::new(1, 10);
     network.run_cycles(5);

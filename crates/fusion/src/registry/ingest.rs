@@ -83,7 +83,7 @@ pub fn add_absence(store: &mut Store, absence: Absence, cycle: Cycle) -> Option<
             state.recent_ends.insert(number, cycle);
             let source = Source { radar, boot: state.boot, number };
             let track = store.find_binding(source).filter(|b| b.first_cycle < cycle)?.track;
-            store.end_source(source, cycle, cycle);
+            store.end_reported_source(source, cycle, cycle);
             store.radars.get_mut(&radar)?.discount_ended_source(cycle);
             let is_active = |source: &Source| store.radars[&source.radar].is_active(cycle);
             (!store.tracks[track].get_live_sources().iter().any(is_active)).then_some(track)?
@@ -163,7 +163,7 @@ impl Row {
             if store.find_binding(source).is_some_and(|binding| binding.is_older_than(first_cycle))
             {
                 // The radar has used the number again, so the source that had it has ended.
-                store.end_source(source, first_cycle, self.report_cycle);
+                store.end_reported_source(source, first_cycle, self.report_cycle);
             }
             match store.find_binding(source) {
                 Some(binding) if tracks.contains(&binding.track) => {}

@@ -142,6 +142,17 @@ impl Store {
         self.add_end(EndedSource { source, end_cycle, observed_cycle, is_reusable: true }, cycle);
     }
 
+    /// Like `end_source`, on the evidence of a report. That may concern a later source with the same
+    /// number, so `source` is known to have been alive only until the last request of its radar.
+    pub fn end_reported_source(&mut self, source: Source, end_cycle: Cycle, cycle: Cycle) {
+        let Some(radar) = self.radars.get(&source.radar) else { return };
+        let alive_cycle = radar.sync_cycle.max(radar.omitted_cycle).min(end_cycle - 1);
+        let first_cycle = self.find_binding(source).map_or(Cycle(0), |binding| binding.first_cycle);
+        let observed_cycle =
+            self.bound_observation_cycle(source.radar, alive_cycle.max(first_cycle));
+        self.add_end(EndedSource { source, end_cycle, observed_cycle, is_reusable: true }, cycle);
+    }
+
     fn add_end(&mut self, ended: EndedSource, cycle: Cycle) {
         let EndedSource { source, end_cycle, .. } = ended;
         // The root learns of a reboot only after it, so no source of the new boot has overlapped.
