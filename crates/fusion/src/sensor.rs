@@ -43,6 +43,14 @@ impl DetectionModel {
         self.track_count = 0;
     }
 
+    pub fn add_counts(&mut self, other: &Self) {
+        self.shared_count += other.shared_count;
+        self.missed_count += other.missed_count;
+        self.covered_count += other.covered_count;
+        self.unconfirmed_count += other.unconfirmed_count;
+        self.track_count += other.track_count;
+    }
+
     pub fn count_shared_track(&mut self, is_missed: bool) {
         self.shared_count += 1.0;
         self.missed_count += f64::from(is_missed);

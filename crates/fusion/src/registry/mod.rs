@@ -6,6 +6,7 @@
 mod alignment;
 mod alignment_state;
 mod decisions;
+mod detections;
 mod exchange;
 mod identity;
 mod ingest;

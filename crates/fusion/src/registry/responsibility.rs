@@ -5,9 +5,10 @@
 
 use std::sync::Arc;
 
+use rayon::prelude::*;
 use slotmap::SecondaryMap;
 use smallvec::SmallVec;
-use trackmesh_types::{Covariance, Cycle, Domain, Source};
+use trackmesh_types::{Covariance, Cycle, Domain, Source, TrackId};
 
 use super::{
     radar::RadarState,
@@ -30,6 +31,8 @@ const TENTATIVE_WEIGHT: f64 = 0.2;
 const NO_ALTITUDE_WEIGHT: f64 = 1e-3;
 /// With more stale tracks than this share the cause is congestion, which more sources would worsen.
 const MAX_RECALL_SHARE: f64 = 0.05;
+/// Fewer tracks do not pay for handing them to another thread.
+const MIN_REVIEW_COUNT: usize = 512;
 
 #[derive(Debug, Default)]
 pub struct Responsibility {
@@ -42,6 +45,7 @@ pub struct Responsibility {
 struct Candidate {
     source: Source,
     information: Covariance,
+    is_redundant: bool,
 }
 
 impl Responsibility {
@@ -51,6 +55,7 @@ impl Responsibility {
         let tracks = store.tracks.states.values().filter(|track| !track.is_coasting(cycle));
         let stale_count = tracks.filter(|track| count_missed_cycles(track, cycle) > 0).count();
         let may_recall = stale_count as f64 <= MAX_RECALL_SHARE * store.tracks.states.len() as f64;
+        let mut reviews = Vec::new();
         for (handle, track) in &store.tracks.states {
             let Some(id) = track.id.filter(|_| !track.has_ended) else { continue };
             let missed_count = count_missed_cycles(track, cycle);
@@ -61,18 +66,23 @@ impl Responsibility {
                 continue;
             }
             self.reviewed_sources.insert(handle, track.sources.clone());
+            reviews.push((id, track, missed_count));
+        }
+        let list_changes = |&(id, track, missed_count): &(TrackId, &TrackState, u64)| {
             let (mut candidates, source_limit) = list_candidates(store, track, cycle);
             // The fraction of the limit applies to that share of the tracks.
             let dither = (id.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 56) as f64 / 256.0;
             let recalled_count = if may_recall { missed_count as usize } else { 0 };
             let count = ((source_limit + dither) as usize).saturating_add(recalled_count);
             move_best_to_front(&mut candidates, count);
-            for (index, Candidate { source, .. }) in candidates.iter().enumerate() {
-                let radar = store.radars.get_mut(&source.radar);
-                let binding = radar.and_then(|radar| radar.bindings.get_mut(&source.number));
-                if let Some(binding) = binding.filter(|b| b.is_redundant != (index >= count)) {
-                    (binding.is_redundant, binding.assigned_cycle) = (index >= count, cycle);
-                }
+            let changed = candidates.into_iter().enumerate();
+            changed.filter_map(move |(i, c)| (c.is_redundant != (i >= count)).then_some(c.source))
+        };
+        let reviews = reviews.par_iter().with_min_len(MIN_REVIEW_COUNT);
+        for source in reviews.flat_map_iter(list_changes).collect::<Vec<_>>() {
+            let radar = store.radars.get_mut(&source.radar);
+            if let Some(binding) = radar.and_then(|radar| radar.bindings.get_mut(&source.number)) {
+                (binding.is_redundant, binding.assigned_cycle) = (!binding.is_redundant, cycle);
             }
         }
     }
@@ -125,12 +135,13 @@ fn list_candidates(
         let estimate = &data.fused.estimate;
         let (range_m, direction) = split_vector(subtract(estimate.position_m, radar.position_m?));
         let weigh = |applies: bool, weight: f64| if applies { weight } else { 1.0 };
-        let weight = weigh(!radar.bindings.get(&source.number)?.is_redundant, INCUMBENT_WEIGHT)
+        let is_redundant = radar.bindings.get(&source.number)?.is_redundant;
+        let weight = weigh(!is_redundant, INCUMBENT_WEIGHT)
             * weigh(radar.tentative.contains_key(&source.number), TENTATIVE_WEIGHT)
             * weigh(estimate.domain == Domain::Air && !reporting.has_altitude, NO_ALTITUDE_WEIGHT);
         limit_sum += reporting.level.get_source_limit();
         let covariance = reporting.errors.compute_covariance(range_m, direction);
-        Some(Candidate { source, information: covariance.invert().scale(weight) })
+        Some(Candidate { source, information: covariance.invert().scale(weight), is_redundant })
     };
     let candidates: SmallVec<_> = track.sources.iter().filter_map(to_candidate).collect();
     let source_limit = limit_sum / candidates.len().max(1) as f64;

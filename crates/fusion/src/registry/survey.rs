@@ -3,10 +3,13 @@
 
 use std::{collections::BTreeSet, f64::consts::PI};
 
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use trackmesh_types::{Cycle, Domain, Estimate, NodeId, Source};
 
-use super::{radar::RadarState, store::Store, track::Handle};
+use super::{
+    detections::DetectionCounts, radar::RadarState, store::Store, track::Handle, track::TrackState,
+};
 use crate::{
     association::{
         element::ClutterPrior,
@@ -22,9 +25,8 @@ use crate::{
 const YOUNG_CYCLES: u64 = 6;
 /// More young tracks than this, as on a cold start, take turns, unless they are suspect otherwise.
 const MAX_YOUNG_TRACK_COUNT: usize = 4000;
-/// So it is while the radars that cover it and lack it weigh this share of those that hold it. The
-/// smaller of two duplicates has a share of at least 1.
-const SUSPECT_MISS_SHARE: f64 = 0.5;
+/// The tracks of one parallel task.
+const CHUNK_TRACK_COUNT: usize = 2048;
 /// A false merge hides a target, and is this many nats worse than a duplicate.
 const FALSE_MERGE_COST: f64 = 1.0;
 /// Per m². Clutter comes in bursts and patches, so a radar that has shown none may have this much.
@@ -85,33 +87,58 @@ impl Survey {
             radar.unconfirmed_count = 0;
             radar.alignment.agreement = Default::default();
         }
-        let mut young_tracks = Vec::new();
-        for (handle, track) in &store.tracks.states {
-            let sources = track.get_live_sources();
+        let tracks: Vec<_> = store.tracks.states.iter().collect();
+        let examine_chunk = |tracks: &[(Handle, &TrackState)]| {
+            let mut counts = DetectionCounts::default();
+            let examine_track = |(_, track): &(Handle, &TrackState)| {
+                let (measurement, sources) = (track.data?.predict_to(cycle), &track.sources);
+                let verdict = (!track.is_coasting(cycle)).then(|| {
+                    counts.count_track(
+                        &store.radars,
+                        &self.coverage,
+                        sources,
+                        &measurement.estimate,
+                    )
+                });
+                Some((Gate::new(&measurement, 1.0), verdict))
+            };
+            let findings: Vec<_> = tracks.iter().map(examine_track).collect();
+            (counts, findings)
+        };
+        let chunks: Vec<_> = tracks.par_chunks(CHUNK_TRACK_COUNT).map(examine_chunk).collect();
+        chunks.iter().for_each(|(counts, _)| counts.add_to_radars(&mut store.radars));
+        let (findings, mut young_tracks) = (chunks.into_iter().flat_map(|c| c.1), Vec::new());
+        for ((handle, track), finding) in tracks.into_iter().zip(findings) {
             if track.data.is_none_or(|data| data.cycle < cycle) {
-                for source in sources {
+                for source in track.get_live_sources() {
                     let radar = store.radars.get_mut(&source.radar);
                     radar.into_iter().for_each(|radar| radar.stale_numbers.push(source.number));
                 }
             }
-            let Some(data) = track.data else { continue };
-            let measurement = data.predict_to(cycle);
+            let Some(((gate, verdict), data)) = finding.zip(track.data.as_ref()) else { continue };
             // The sources of the open cycle are indexed once they have formed their tracks.
             if track.id.is_some() || cycle < store.open_cycle {
-                self.gater.insert_gate(Gate::new(&measurement, 1.0), handle);
+                self.gater.insert_gate(gate, handle);
             }
-            let is_suspect = if track.is_coasting(cycle) {
-                !track.has_ended && measurement.estimate.observation_age_s <= MAX_MANOEUVRE_GAP_S
-            } else {
-                let age_cycles = cycle.cycles_since(track.get_earliest_cycle());
-                let estimate = &measurement.estimate;
-                let is_suspect =
-                    self.count_detections(&mut store.radars, sources, estimate, age_cycles);
-                let is_young = !is_suspect && track.fresh_since + YOUNG_CYCLES >= cycle;
-                young_tracks.extend(is_young.then_some(handle));
-                is_suspect
+            let Some(verdict) = verdict else {
+                let age_s = data.predict_to(cycle).estimate.observation_age_s;
+                let is_suspect = !track.has_ended && age_s <= MAX_MANOEUVRE_GAP_S;
+                self.suspects.extend(is_suspect.then_some(handle));
+                continue;
             };
-            self.suspects.extend(is_suspect.then_some(handle));
+            let (estimate, age_cycles) =
+                (&data.fused.estimate, cycle.cycles_since(track.get_earliest_cycle()));
+            let clutter = &mut self.clutter[estimate.domain as usize];
+            match verdict.is_clutter {
+                Some(true) => clutter.count_clutter(age_cycles, estimate),
+                Some(false) => clutter.count_target(age_cycles),
+                None => {}
+            }
+            if verdict.is_suspect {
+                self.suspects.push(handle);
+            } else if track.fresh_since + YOUNG_CYCLES >= cycle {
+                young_tracks.push(handle);
+            }
         }
         let period = young_tracks.len().div_ceil(MAX_YOUNG_TRACK_COUNT).max(1);
         self.suspects.extend(young_tracks.iter().skip(cycle.0 as usize % period).step_by(period));
@@ -166,54 +193,6 @@ impl Survey {
             range_m: get_range_m(radar),
             expected_support: self.coverage.sum_weights(estimate.position_m, estimate.domain),
         }
-    }
-
-    /// Counts a track in the models of the radars that cover it. Returns whether it is a suspect.
-    fn count_detections(
-        &mut self,
-        radars: &mut FxHashMap<NodeId, RadarState>,
-        sources: &[Source],
-        estimate: &Estimate,
-        age_cycles: u64,
-    ) -> bool {
-        let domain = estimate.domain as usize;
-        let (mut support, mut missing_support, mut missing_count) = (0.0, 0.0, 0);
-        for coverage in self.coverage.list_radars(estimate.position_m, estimate.domain) {
-            let Some(radar) = radars.get_mut(&coverage.radar) else { continue };
-            let is_missed = sources.iter().all(|source| source.radar != coverage.radar);
-            if sources.len() >= 3 - usize::from(is_missed)
-                && radar.count_unbound() <= radar.bindings.len() / 4
-            {
-                radar.detection[domain].count_shared_track(is_missed);
-            }
-            radar.alignment.agreement.missed_count += usize::from(is_missed);
-            radar.alignment.agreement.missed_shared_count +=
-                usize::from(is_missed && sources.len() > 1);
-            radar.alignment.agreement.shared_count += usize::from(!is_missed && sources.len() > 1);
-            if is_missed {
-                (missing_support, missing_count) =
-                    (missing_support + coverage.weights[domain], missing_count + 1);
-            } else {
-                support += coverage.weights[domain];
-                radar.detection[domain].track_count += 1;
-                if sources.len() >= 3 {
-                    radar.detection[domain].count_covered_track(false);
-                }
-            }
-        }
-        if let [source] = sources
-            && let Some(radar) = radars.get_mut(&source.radar)
-        {
-            radar.unconfirmed_count += 1;
-            radar.alignment.agreement.disputed_count += usize::from(missing_count > 0);
-            if missing_count >= 2 {
-                radar.detection[domain].count_covered_track(true);
-                self.clutter[domain].count_clutter(age_cycles, estimate);
-            }
-        } else if sources.len() >= 3 || missing_count == 0 {
-            self.clutter[domain].count_target(age_cycles);
-        }
-        sources.len() == 1 || missing_support >= SUSPECT_MISS_SHARE * support
     }
 }
 
