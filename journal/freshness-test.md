@@ -90,6 +90,7 @@ An ideal fusion of all sources raised 10 false alarms in 70 cycles of `field`, a
 radars. The slant range error of such a track changes by far more than its noise, so its angles are nearly uniform.
 Weakening a sample by the size of the change left one alarm: that size depends on the angle, and the bias cancels the
 signal to first order. Tracks with such a source now give no evidence from angles. The dead-reckoning test still covers them.
+The [review](checker-definitions.md#review-of-the-corrections-to-the-stricter-checker) found that too loose, and replaced it.
 
 That left 7 alarms in 120 cycles, on fast aircraft. Extrapolating a scan that is seconds old through a turn changes
 the error by tens of metres a cycle. c is now scaled by the share of the noise in that change, which comes from the
