@@ -104,6 +104,7 @@ and take 0.5 to 0.85 s of the first close. Half of the steady work after a pictu
 ## Result
 
 Fresh seeds from 500000, after the last change of the model. Ambiguous cases are per million checks.
+A seed counts as held here if it has no violation of the kinds that association causes.
 
 | scenario | network: held | ambiguous | `impure_share` | floor: held | ambiguous | `impure_share` |
 |---|---|---|---|---|---|---|
