@@ -224,6 +224,19 @@ Neither of the two changes above is made. Counting from the last change of a par
 unchanged root merge has learned, and the margin of -2 was chosen on the failing seeds and gains nothing on fresh ones. So the
 test of seeds 1 to 32 names the failures of seeds 15 and 21 as known, and allows no other.
 
-Three more tests state what the product does now. Root input counts each tentative source, and is 1.32 on `clumped` and 1.16 on
-`one-way` in runs of 20 and 25 cycles, against the former limit of 1.15. The test of long uploads allows 6 ambiguous changes of ID
-(it has 4), of the same cause as seed 21.
+Three more tests tolerate defects, and are to be restored:
+
+- Root input has grown, because tentative sources travel singly: 1.32 on `clumped` and 1.16 on `one-way` in runs of 20 and 25
+  cycles. Their former limit of 1.15 was right.
+- The test of long uploads has 4 ambiguous changes of ID after a reboot within a long gap, where the promise allows 2. It allows
+  those 4. They resemble seed 21, but are not traced.
+
+Another author reviewed these changes, and found that they and the two known seeds are unmet promises or regressions, not wrong
+tests. The same review of other changed tests:
+
+| test | verdict |
+|---|---|
+| A stalled merge finishes 5 or 6 consecutive cycles, instead of exactly 5 | Sound: the count depends on where the window ends. |
+| The pure layers may use `rayon` | Sound in principle. The test across thread counts is probably too small to split the survey's chunks. |
+| Boats that start within their errors end over 60 m apart | 10 m asked too much, but 30 to 60 m is now untested. |
+| Clutter of two radars, with buoys | Its warm-up also grew from 5 to 20 cycles. A sparse or new sector, where 16 of 20 pairs merged, is now untested. |

@@ -134,6 +134,6 @@ fn a_root_merge_without_time_for_its_maintenance_finishes_each_cycle() {
         _ => None,
     });
     let finished_cycles: Vec<_> = finished_cycles.collect();
-    assert!(finished_cycles.len() >= 5, "{finished_cycles:?}");
+    assert!((5..=6).contains(&finished_cycles.len()), "{finished_cycles:?}");
     assert!(finished_cycles.windows(2).all(|pair| pair[0] + 1 == pair[1]), "{finished_cycles:?}");
 }

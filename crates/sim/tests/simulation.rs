@@ -148,16 +148,14 @@ fn a_search_replaces_the_seed_and_keeps_only_failing_recordings() {
 
 #[test]
 fn a_fixed_batch_has_no_failure_but_the_known_ones() {
-    // Both causes are open, and journal/fault-search.md describes them.
+    // These promises are not met. Both causes are open, and journal/fault-search.md describes them.
     let known = [
         (15, "partial_label/ghost"),
         (15, "partial_label/ended_source_listed"),
         (21, "stable_ids/id_changed"),
         (21, "stable_ids/ambiguous"),
     ];
-    let mut failures = search_failures(1..=32);
-    failures.retain(|(seed, kind)| !known.contains(&(*seed, kind.as_str())));
-    assert_eq!(failures, []);
+    assert_eq!(search_failures(1..=32), known.map(|(seed, kind)| (seed, kind.to_owned())));
 }
 
 #[test]
@@ -175,9 +173,9 @@ fn long_messages_reach_a_partition_root_through_another_replica() {
     let scenario = Scenario::parse(&text, Path::new("partial-gateway.toml")).unwrap();
     let directory = tempfile::tempdir().unwrap();
     let report = run_scenario(&scenario, Options::default(), directory.path());
-    // After 30 cycles unseen and a reboot, a few boats with a near neighbour are not resumed.
+    // `stable_ids` is not met: 4 boats change their IDs after the gap, and it allows 2.
     let mut failures = list_broken_promises(&report);
     failures.retain(|failure| failure.kind != "stable_ids/ambiguous");
     assert_eq!(failures, []);
-    assert!(report.promises.stable_ids.ambiguous <= 6);
+    assert!(report.promises.stable_ids.ambiguous <= 4);
 }
