@@ -10,6 +10,25 @@ export type Domain = "air" | "surface";
 /** Radar, boot and track number. */
 export type Source = [number, number, number];
 
+export type TransponderStatus = "confirmed" | "disagrees" | "unverified" | "unseen" | "silent";
+
+/** Its texts come from transponders, and are never markup. */
+export interface Identity {
+  mmsi?: string;
+  icao?: string;
+  /** Absent if only a radar states the callsign or the squawk. */
+  transponder?: TransponderStatus;
+  /** Another transmitter sends the same MMSI or ICAO address. */
+  duplicate?: boolean;
+  /** From the track to the self-reported position, if the two disagree. */
+  offset_m?: number;
+  name?: string;
+  callsign?: string;
+  squawk?: string;
+  ship_type?: number;
+  length_m?: number;
+}
+
 export interface Track extends Position {
   id: string;
   domain: Domain;
@@ -22,6 +41,7 @@ export interface Track extends Position {
   sources: Source[];
   split_from?: string;
   replaces?: string;
+  identity?: Identity;
 }
 
 export interface TrackEnd {

@@ -52,6 +52,7 @@ fn add_rare_values(mut picture: Picture, index: usize) -> Picture {
     tracks[5].origin = Some(TrackOrigin::SplitFrom(TrackId(3)));
     tracks[6].sources = [Source { radar: NodeId(65_000), boot: u32::MAX, number: 65_535 }].into();
     (tracks[7].velocity_dm_s, tracks[7].velocity_remainder) = ([3, -1], [-9, 7]);
+    add_identities(tracks, index);
     let radars = &mut picture.radars[index / 2..];
     radars[0] = RadarCoverage::create_unheard(radars[0].id);
     (radars[1].feed_ok, radars[1].feed_fault) = (false, Some(FeedFault::TrackerNogo));
@@ -64,4 +65,28 @@ fn add_rare_values(mut picture: Picture, index: usize) -> Picture {
         picture.tracks.iter_mut().for_each(|track| track.id.0 += partial_id.0);
     }
     picture
+}
+
+/// From one picture to the next, identities begin, end, and change only their status.
+fn add_identities(tracks: &mut [Track], index: usize) {
+    let ship = Description {
+        name: "<B>\"NORD\" & CO".to_owned(),
+        callsign: "LA1B".to_owned(),
+        ship_type: Some(70),
+        length_m: Some(183),
+        squawk: None,
+    };
+    let aircraft = Description { squawk: Some(0o23), ..Description::default() };
+    let status = TransponderStatus::ALL[index % TransponderStatus::ALL.len()];
+    let create_transponder = |id| {
+        Some(Transponder { id, status, is_duplicate: index > 6, offset_m: 100 * index as u32 })
+    };
+    let identities = [
+        (create_transponder(TransponderId::Mmsi(2_570_001)), ship),
+        (create_transponder(TransponderId::Icao(0xA2D6)), aircraft.clone()),
+        (None, aircraft),
+    ];
+    for (track, (transponder, description)) in tracks.iter_mut().zip(identities) {
+        track.identity = Some(Identity { transponder, description }.into());
+    }
 }

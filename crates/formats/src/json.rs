@@ -8,6 +8,8 @@ use trackmesh_types::{
     RadarCoverage, Scope, Source, Track, TrackId, TrackOrigin,
 };
 
+use crate::identity_json::IdentityJson;
+
 /// Writes `picture` as one line of JSON, with the ends and origins of `changes`.
 pub fn write_picture(writer: impl Write, picture: &Picture, changes: &Changes) -> io::Result<()> {
     #[derive(Serialize)]
@@ -122,6 +124,8 @@ pub struct TrackJson<'a> {
     pub split_from: Option<IdText>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub replaces: Option<IdText>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub identity: Option<IdentityJson<'a>>,
 }
 
 impl<'a> TrackJson<'a> {
@@ -147,6 +151,7 @@ impl<'a> TrackJson<'a> {
             sources: &track.sources,
             split_from,
             replaces,
+            identity: track.identity.as_deref().map(IdentityJson::from),
         }
     }
 }

@@ -5,6 +5,7 @@ mod continuity;
 pub mod cot;
 pub mod csv_table;
 pub mod geojson;
+mod identity_json;
 pub mod json;
 pub mod native_feed;
 pub mod nmea;

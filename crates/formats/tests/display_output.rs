@@ -23,6 +23,7 @@ fn build_picture(scope: Scope, ids: impl IntoIterator<Item = u64>) -> Picture {
         observation_age_s: 0,
         sources: [Source { radar: NodeId(4), boot: 1, number: 2 }].into(),
         origin: None,
+        identity: None,
     };
     Picture {
         cycle: Cycle(1_800_000_042),

@@ -18,6 +18,7 @@ fn build_picture() -> Picture {
         observation_age_s: 3,
         sources: [source(17, 1, 4012), source(230, 2, 77)].into(),
         origin: Some(TrackOrigin::SplitFrom(TrackId(5))),
+        identity: None,
     };
     let reason = EndReason::Merged { into: TrackId(47_002) };
     let position = FixedPoint { lat_e5: 6_369_000, lon_e5: 741_000 };

@@ -36,6 +36,7 @@ pub fn build_own_picture(report: &RadarReport, range_m: u32, labels: &LabelTable
             observation_age_s: track.prediction_s as u32,
             sources: [Source { radar, boot, number }].into(),
             origin: None,
+            identity: None,
         })
     });
     let mut tracks: Vec<Track> = tracks.collect();

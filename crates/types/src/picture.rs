@@ -5,8 +5,8 @@ use std::{fmt, str::FromStr, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BoundingBox, Cycle, Domain, DomainSet, FeedFault, GeoPoint, NodeId, RadarRecord, Source,
-    TrackId, UnixTime,
+    BoundingBox, Cycle, Domain, DomainSet, FeedFault, GeoPoint, Identity, NodeId, RadarRecord,
+    Source, TrackId, UnixTime,
 };
 
 /// Names the node that runs the root merge, and thereby the origin of labels and pictures.
@@ -95,12 +95,21 @@ pub struct Track {
     pub age_cycles: u32,
     /// Whole seconds from the newest observation in this track to the start of the cycle.
     pub observation_age_s: u32,
-    /// Sorted. A track whose sources have all ended keeps the last of them.
+    /// Sorted. A track whose sources have all ended keeps the last of them. One that only
+    /// a transponder supports has none.
     pub sources: Arc<[Source]>,
     pub origin: Option<TrackOrigin>,
+    /// Only the picture encoding carries it. The tracks that a radar uploads have none.
+    #[serde(skip)]
+    pub identity: Option<Arc<Identity>>,
 }
 
 impl Track {
+    /// Returns whether a transponder of this track has been heard lately.
+    pub fn is_transmitting(&self) -> bool {
+        self.identity.as_ref().is_some_and(|identity| identity.is_transmitting())
+    }
+
     pub fn is_stale(&self) -> bool {
         self.age_cycles > 0
     }

@@ -3,8 +3,9 @@
  * tests/decoder.test.ts checks it against the encoder of the nodes.
  */
 
-import type { Source } from "../api";
+import type { Identity, Source } from "../api";
 import { applyEdit, type BitReader } from "./bits";
+import { readIdentity } from "./identity";
 
 const VERSION = 2;
 const TRACKS_PER_BLOCK = 256;
@@ -12,6 +13,7 @@ const MAX_AGE_CYCLES = 2 ** 32 - 1;
 const DOMAIN_CHANGED = 1;
 const ALTITUDE_PRESENCE_CHANGED = 2;
 const ORIGIN_FLAGS = 4 | 8;
+const IDENTITY_CHANGED = 16;
 const BLANK_RADAR = { latE5: 0, lonE5: 0, rangeM: 0, feedOk: 0, age: 0, flags: 0, faultCode: 0 };
 const BLANK_TRACK = {
   isAir: false,
@@ -27,6 +29,7 @@ const BLANK_TRACK = {
   age: 0,
   observationLagS: 0,
   sources: [] as Source[],
+  identity: undefined as Identity | undefined,
 };
 
 export type EncodedRadar = typeof BLANK_RADAR & { id: number };
@@ -126,6 +129,7 @@ function decodeBlock(reader: BitReader, bases: EncodedTrack[], elapsed: number):
       age: predictAge(base.age, elapsed) + age[row],
       observationLagS: base.observationLagS + observationLag[row],
       sources: sourceLists[row],
+      identity: flags[row] & IDENTITY_CHANGED ? readIdentity(reader, base.identity) : base.identity,
     };
   });
 }

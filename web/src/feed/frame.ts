@@ -1,6 +1,6 @@
 /** A picture with its tracks in typed arrays, which move from the worker without a copy. */
 
-import type { Picture, RadarState, Source, Track } from "../api";
+import type { Identity, Picture, RadarState, Source, Track } from "../api";
 
 /** The numbers of one track in `Frame.rows`. */
 export const COLUMN = {
@@ -32,12 +32,15 @@ export interface Frame extends Omit<Picture, "tracks" | "unlocated_radars"> {
   sources: Uint32Array<ArrayBuffer>;
   /** Maps the IDs that a partition gave to the global IDs that replace them. */
   replacements: Map<string, string>;
+  /** By the index of the track. */
+  identities: Map<number, Identity>;
 }
 
 export function packFrame({ tracks, unlocated_radars = [], ...summary }: Picture): Frame {
   const rows = new Float64Array(tracks.length * ROW_LENGTH);
   const sources = new Uint32Array(3 * tracks.reduce((sum, track) => sum + track.sources.length, 0));
   const replacements = new Map<string, string>();
+  const identities = new Map<number, Identity>();
   let [sourceEnd, staleCount] = [0, 0];
   tracks.forEach((track, index) => {
     const row = index * ROW_LENGTH;
@@ -56,12 +59,14 @@ export function packFrame({ tracks, unlocated_radars = [], ...summary }: Picture
     for (const source of track.sources) for (const value of source) sources[sourceEnd++] = value;
     if (track.age_cycles > 0) staleCount++;
     if (track.replaces) replacements.set(track.replaces, track.id);
+    if (track.identity) identities.set(index, track.identity);
   });
   const roster = [...summary.radars, ...unlocated_radars].sort((a, b) => a.id - b.id);
-  return { ...summary, roster, trackCount: tracks.length, staleCount, rows, sources, replacements };
+  const counts = { trackCount: tracks.length, staleCount };
+  return { ...summary, ...counts, roster, rows, sources, replacements, identities };
 }
 
-export function readTrack({ rows, sources }: Frame, index: number): Track {
+export function readTrack({ rows, sources, identities }: Frame, index: number): Track {
   const row = rows.subarray(index * ROW_LENGTH);
   const [node, sequence] = [row[COLUMN.idNode], row[COLUMN.idSequence]];
   const readSource = (_: unknown, position: number): Source => {
@@ -80,6 +85,7 @@ export function readTrack({ rows, sources }: Frame, index: number): Track {
     age_cycles: row[COLUMN.ageCycles],
     observation_age_s: row[COLUMN.observationAgeS],
     sources: Array.from({ length: row[COLUMN.sourceCount] }, readSource),
+    ...(identities.has(index) && { identity: identities.get(index) }),
   };
 }
 

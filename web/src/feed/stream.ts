@@ -107,6 +107,7 @@ function convertTrack(track: EncodedTrack, origin?: Origin): Track {
     age_cycles: track.age,
     observation_age_s: track.age + track.observationLagS,
     sources: track.sources,
+    identity: track.identity,
     ...origin,
   };
 }

@@ -52,11 +52,13 @@ fn hash_track(track: &Track, hasher: &mut ChunkHasher) {
         observation_age_s,
         sources,
         origin,
+        identity,
     } = track;
     (id, domain, position, velocity_dm_s, altitude_m, accuracy_m).hash(hasher);
     (age_cycles, sources, origin).hash(hasher);
     hash_unless_default(observation_age_s, age_cycles, hasher);
     hash_unless_default(*velocity_remainder, [0; 2], hasher);
+    hash_unless_default(identity, &None, hasher);
 }
 
 fn hash_radar(radar: &RadarCoverage, hasher: &mut ChunkHasher) {

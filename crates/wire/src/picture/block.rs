@@ -12,6 +12,7 @@ use super::{
         trace_items,
     },
     column::{decode_residual, encode_residual, read_column, write_column},
+    identity::IdentityEdit,
     sections::Version,
 };
 use crate::{
@@ -40,6 +41,7 @@ const DOMAIN_CHANGED: u64 = 1;
 const ALTITUDE_PRESENCE_CHANGED: u64 = 2;
 const SPLIT_FROM: u64 = 4;
 const REPLACES: u64 = 8;
+const IDENTITY_CHANGED: u64 = 16;
 
 const TRACK_NUMBER_WIDTH: u32 = 16;
 
@@ -58,6 +60,7 @@ pub fn create_blank_track(id: TrackId) -> Track {
         // All threads would contend for the one reference count of `Arc::default`.
         sources: Arc::from([]),
         origin: None,
+        identity: None,
     }
 }
 
@@ -99,6 +102,7 @@ pub struct Block {
     source_edits: Alignment,
     inserted_sources: Vec<Source>,
     origin_ids: Vec<u64>,
+    identity_edits: Vec<IdentityEdit>,
     cursor: Cursor,
     /// Replaced source lists by length. Unlike the allocator's free blocks, they are in the cache.
     spare_lists: [Vec<Arc<[Source]>>; 32],
@@ -111,6 +115,7 @@ struct Cursor {
     removed_offset: usize,
     inserted_offset: usize,
     origin_offset: usize,
+    identity_offset: usize,
 }
 
 impl Block {
@@ -144,6 +149,10 @@ impl Block {
             };
             row[FLAGS] |= flag;
             self.origin_ids.push(id.0);
+        }
+        if let Some(edit) = IdentityEdit::compute(&track.identity, &base.identity) {
+            row[FLAGS] |= IDENTITY_CHANGED;
+            self.identity_edits.push(edit);
         }
         if !Arc::ptr_eq(&track.sources, &base.sources) {
             [row[REMOVED_SOURCE_COUNT], row[INSERTED_SOURCE_COUNT]] =
@@ -184,6 +193,7 @@ impl Block {
         for source in self.inserted_sources.drain(..) {
             writer.write_bits(source.number.into(), TRACK_NUMBER_WIDTH);
         }
+        self.identity_edits.drain(..).for_each(|edit| edit.write(writer));
     }
 
     /// Replaces this block with the `track_count` tracks that `bytes` hold.
@@ -220,6 +230,10 @@ impl Block {
             let number = reader.read_bits(TRACK_NUMBER_WIDTH)? as u16;
             self.inserted_sources.push(Source { radar: NodeId(radar as u16), boot, number });
         }
+        self.identity_edits.clear();
+        for _ in self.columns[FLAGS].iter().filter(|&flags| flags & IDENTITY_CHANGED != 0) {
+            self.identity_edits.push(IdentityEdit::read(reader)?);
+        }
         self.cursor = Cursor::default();
         Ok(())
     }
@@ -247,6 +261,8 @@ impl Block {
         cursor.removed_offset += self.columns[REMOVED_SOURCE_COUNT][cursor.row] as usize;
         cursor.inserted_offset += self.columns[INSERTED_SOURCE_COUNT][cursor.row] as usize;
         cursor.origin_offset += usize::from(has_origin(self.columns[FLAGS][cursor.row]));
+        cursor.identity_offset +=
+            usize::from(self.columns[FLAGS][cursor.row] & IDENTITY_CHANGED != 0);
         cursor.row += 1;
     }
 
@@ -301,6 +317,9 @@ impl Block {
                 TrackOrigin::SplitFrom(id)
             }
         });
+        if flags & IDENTITY_CHANGED != 0 {
+            self.identity_edits[self.cursor.identity_offset].apply_to(&mut track.identity);
+        }
         if removed_count | inserted_count != 0 {
             self.apply_source_edit(
                 &mut track.sources,

@@ -9,6 +9,7 @@ mod column;
 mod cursor;
 mod decoder;
 mod header;
+mod identity;
 mod optional;
 mod radars;
 mod roster;

@@ -92,6 +92,7 @@ fn draw_track(id: TrackId, rng: &mut Pcg64Mcg) -> Track {
         observation_age_s: 0,
         sources: sources.into(),
         origin: None,
+        identity: None,
     }
 }
 

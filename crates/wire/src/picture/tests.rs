@@ -28,7 +28,36 @@ fn any_position() -> impl Strategy<Value = FixedPoint> {
 }
 
 prop_compose! {
+    fn any_transponder()(
+        id in prop_oneof![any::<u32>().prop_map(TransponderId::Mmsi), Just(TransponderId::Icao(7))],
+        status in prop::sample::select(TransponderStatus::ALL.to_vec()),
+        (is_duplicate, offset_m) in any::<(bool, u32)>(),
+    ) -> Transponder {
+        Transponder { id, status, is_duplicate, offset_m }
+    }
+}
+
+prop_compose! {
+    fn any_description()(
+        (name, callsign) in any::<(String, String)>(),
+        (squawk, ship_type, length_m) in any::<(Option<u16>, Option<u8>, Option<u16>)>(),
+    ) -> Description {
+        Description { name, callsign, squawk, ship_type, length_m }
+    }
+}
+
+prop_compose! {
+    fn any_identity()(
+        transponder in option::of(any_transponder()),
+        description in prop_oneof![Just(Description::default()), any_description()],
+    ) -> std::sync::Arc<Identity> {
+        Identity { transponder, description }.into()
+    }
+}
+
+prop_compose! {
     fn any_track()(
+        identity in option::of(any_identity()),
         id in any_id(),
         position in any_position(),
         (is_air, velocity_dm_s, velocity_remainder, altitude_m, accuracy_m, age_cycles) in any::<(bool, [i16; 2], [i8; 2], Option<i32>, u32, u32)>(),
@@ -44,7 +73,7 @@ prop_compose! {
             .into_iter()
             .map(|(radar, boot, number)| Source { radar: NodeId(radar), boot, number })
             .collect();
-        Track { id, domain, position, velocity_dm_s, velocity_remainder, altitude_m, accuracy_m, age_cycles, observation_age_s, sources, origin }
+        Track { id, domain, position, velocity_dm_s, velocity_remainder, altitude_m, accuracy_m, age_cycles, observation_age_s, sources, origin, identity }
     }
 }
 

@@ -1,0 +1,51 @@
+//! The identity of a track as clients read it, in JSON and in CSV.
+
+use serde::Serialize;
+use trackmesh_types::{Description, Identity, TransponderId, TransponderStatus};
+
+/// An unknown member is left out.
+#[derive(Default, Serialize)]
+pub struct IdentityJson<'a> {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mmsi: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub icao: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub transponder: Option<TransponderStatus>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub duplicate: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub offset_m: Option<u32>,
+    #[serde(skip_serializing_if = "str::is_empty")]
+    pub name: &'a str,
+    #[serde(skip_serializing_if = "str::is_empty")]
+    pub callsign: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub squawk: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ship_type: Option<u8>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub length_m: Option<u16>,
+}
+
+impl<'a> From<&'a Identity> for IdentityJson<'a> {
+    fn from(Identity { transponder, description }: &'a Identity) -> Self {
+        let Description { name, callsign, squawk, ship_type, length_m } = description;
+        let (mmsi, icao) = match transponder.map(|transponder| transponder.id) {
+            Some(id @ TransponderId::Mmsi(_)) => (Some(id.to_string()), None),
+            id => (None, id.map(|id| id.to_string())),
+        };
+        Self {
+            mmsi,
+            icao,
+            transponder: transponder.map(|transponder| transponder.status),
+            duplicate: transponder.is_some_and(|transponder| transponder.is_duplicate),
+            offset_m: transponder.map(|transponder| transponder.offset_m).filter(|&m| m > 0),
+            name,
+            callsign,
+            squawk: squawk.map(|code| format!("{code:04o}")),
+            ship_type: *ship_type,
+            length_m: *length_m,
+        }
+    }
+}

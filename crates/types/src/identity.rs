@@ -1,0 +1,120 @@
+//! Who a track is: what its transponder or a radar states, and how that agrees with the radars.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// The address that a transponder sends. Two transmitters can have the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum TransponderId {
+    /// AIS: the Maritime Mobile Service Identity.
+    Mmsi(u32),
+    /// ADS-B: the 24-bit address of the aircraft.
+    Icao(u32),
+}
+
+/// Writes an MMSI as nine decimal digits, and an ICAO address as six hexadecimal ones.
+impl fmt::Display for TransponderId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Mmsi(mmsi) => write!(formatter, "{mmsi:09}"),
+            Self::Icao(address) => write!(formatter, "{address:06X}"),
+        }
+    }
+}
+
+/// What a target states of itself. An empty text is unknown.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Description {
+    pub name: String,
+    pub callsign: String,
+    /// The Mode 3/A code: four octal digits in 12 bits.
+    pub squawk: Option<u16>,
+    /// The code of ITU-R M.1371, such as 70 for a cargo ship.
+    pub ship_type: Option<u8>,
+    pub length_m: Option<u16>,
+}
+
+impl Description {
+    /// The length of a name in AIS, which is the longest text of any input.
+    pub const MAX_TEXT_LENGTH: usize = 20;
+
+    /// Returns the printable ASCII of `text`, trimmed and cut to `MAX_TEXT_LENGTH`.
+    pub fn clean_text(text: &str) -> String {
+        let printable = text.trim().chars().filter(|c| matches!(c, ' '..='~'));
+        printable.take(Self::MAX_TEXT_LENGTH).collect::<String>().trim().to_owned()
+    }
+
+    /// Overwrites the fields that `newer` knows.
+    pub fn update_from(&mut self, newer: &Self) {
+        for (text, newer) in [(&mut self.name, &newer.name), (&mut self.callsign, &newer.callsign)]
+        {
+            if !newer.is_empty() {
+                *text = Self::clean_text(newer);
+            }
+        }
+        self.squawk = newer.squawk.or(self.squawk);
+        self.ship_type = newer.ship_type.or(self.ship_type);
+        self.length_m = newer.length_m.or(self.length_m);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+/// How a transponder relates to the radars. The discriminants are those of the picture encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TransponderStatus {
+    /// Radars hold the target where it says that it is.
+    Confirmed = 0,
+    /// Radars hold the target elsewhere. The track has their position.
+    Disagrees = 1,
+    /// The track has the self-reported position, which no watching radar covers.
+    Unverified = 2,
+    /// The track has the self-reported position. A watching radar covers it, and sees nothing.
+    Unseen = 3,
+    /// It has not been heard for several of its reporting intervals.
+    Silent = 4,
+}
+
+impl TransponderStatus {
+    /// In the order of the discriminants.
+    pub const ALL: [Self; 5] =
+        [Self::Confirmed, Self::Disagrees, Self::Unverified, Self::Unseen, Self::Silent];
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Transponder {
+    pub id: TransponderId,
+    pub status: TransponderStatus,
+    /// A transmitter at another position sends the same `id`.
+    pub is_duplicate: bool,
+    /// With `Disagrees`, about how far the self-reported position is from the track. Otherwise 0.
+    pub offset_m: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Identity {
+    /// `None` if only a radar states the description.
+    pub transponder: Option<Transponder>,
+    pub description: Description,
+}
+
+impl Identity {
+    /// A squawk that a radar states is the reply of a transponder too.
+    pub fn is_transmitting(&self) -> bool {
+        match self.transponder {
+            Some(transponder) => transponder.status != TransponderStatus::Silent,
+            None => self.description.squawk.is_some(),
+        }
+    }
+
+    /// Returns the name, or else the callsign, or else the address of the transponder.
+    pub fn find_label(&self) -> Option<String> {
+        let texts = [&self.description.name, &self.description.callsign];
+        let text = texts.into_iter().find(|text| !text.is_empty()).cloned();
+        text.or_else(|| Some(self.transponder?.id.to_string()))
+    }
+}

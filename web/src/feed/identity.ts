@@ -1,0 +1,48 @@
+/** Decodes the identity records of docs/archive-format.md. */
+
+import type { Identity } from "../api";
+import type { BitReader } from "./bits";
+
+export const TRANSPONDER_STATUSES = [
+  "confirmed",
+  "disagrees",
+  "unverified",
+  "unseen",
+  "silent",
+] as const;
+const EDIT_KIND = { remove: 0, setTransponder: 1 };
+
+/** Reads one record, and returns the identity that it turns `base` into. */
+export function readIdentity(reader: BitReader, base?: Identity): Identity | undefined {
+  const kind = reader.readInteger();
+  if (kind === EDIT_KIND.remove) return undefined;
+  const transponder = reader.readBit() ? readTransponder(reader) : {};
+  const { name, callsign, squawk, ship_type, length_m } =
+    kind === EDIT_KIND.setTransponder ? (base ?? {}) : readDescription(reader);
+  return { ...transponder, name, callsign, squawk, ship_type, length_m };
+}
+
+function readTransponder(reader: BitReader): Identity {
+  const [isIcao, address] = [reader.readBit(), reader.readBits(32)];
+  return {
+    ...(isIcao
+      ? { icao: address.toString(16).toUpperCase().padStart(6, "0") }
+      : { mmsi: String(address).padStart(9, "0") }),
+    transponder: TRANSPONDER_STATUSES[reader.readInteger()],
+    duplicate: reader.readBit() === 1 || undefined,
+    offset_m: reader.readInteger() || undefined,
+  };
+}
+
+function readDescription(reader: BitReader): Identity {
+  const readText = () =>
+    new TextDecoder().decode(Uint8Array.from(reader.readList(() => reader.readBits(8))));
+  const readOptional = () => (reader.readBit() ? reader.readInteger() : undefined);
+  return {
+    name: readText() || undefined,
+    callsign: readText() || undefined,
+    squawk: readOptional()?.toString(8).padStart(4, "0"),
+    ship_type: readOptional(),
+    length_m: readOptional(),
+  };
+}
