@@ -35,6 +35,9 @@ pub struct Plan {
     pub placement: Placement,
     /// The memory that each root touches before the first cycle.
     pub root_heap_bytes: usize,
+    /// Set in the launcher only, which passes them to each child process.
+    #[serde(skip)]
+    pub log_arguments: Vec<String>,
     /// The scenario without its targets, which spares each node from loading replay files.
     pub network: Scenario,
 }

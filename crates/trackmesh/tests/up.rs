@@ -88,13 +88,15 @@ fn assert_read_back(entries: &[Entry]) {
 fn a_run_applies_its_faults_reads_back_and_stops_every_process() {
     let directory = create_directory(&format!("{SCENARIO}{FAULTS}"));
     let run_directory = directory.path().join("run");
-    let launcher = Program::start(directory.path(), "up tiny.toml --out run");
+    let arguments = "up tiny.toml --out run --log-filter trackmesh_replication=debug";
+    let launcher = Program::start(directory.path(), arguments);
     let pids = list_pids(&run_directory);
     assert_eq!(BTreeSet::from_iter(&pids).len(), 8);
     let second_launcher = Program::start(directory.path(), "up tiny.toml --out run");
     assert_eq!(second_launcher.wait_for_exit_code(), Some(2));
     assert!(matches!(launcher.wait_for_exit_code(), Some(0 | 1)));
     assert!(pids.into_iter().chain(list_pids(&run_directory)).all(has_ended));
+    assert!(fs::read_to_string(run_directory.join("nodes.log")).unwrap().contains("DEBUG"));
 
     let entries = list_entries(&run_directory);
     assert_eq!(count_entries(&entries, |e| matches!(e, Entry::NodeDied { .. })), 1);

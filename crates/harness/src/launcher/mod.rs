@@ -44,6 +44,8 @@ pub struct RunOptions {
     pub is_endless: bool,
     /// Adds the explanations of the tour to the narration.
     pub is_tour: bool,
+    /// The logging options for the command line of each child process.
+    pub log_arguments: Vec<String>,
     /// `None` runs every node on loopback.
     pub share: Option<HostShare>,
 }

@@ -279,6 +279,7 @@ impl Spawner {
         Command::new("/proc/self/exe")
             .arg0("trackmesh")
             .args([CHILD_SUBCOMMAND, &serde_json::to_string(&spec)?])
+            .args(&self.plan.log_arguments)
             .stdin(input)
             .stdout(self.message_pipe.try_clone()?)
             .stderr(self.log_file.try_clone()?)

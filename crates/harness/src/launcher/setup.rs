@@ -178,6 +178,7 @@ fn build_plan(options: &RunOptions) -> anyhow::Result<(Plan, UdpSocket)> {
         is_recorded: !options.is_endless,
         api_token: None,
         root_heap_bytes: ROOT_BYTES_PER_TARGET * count_targets(&options.scenario),
+        log_arguments: options.log_arguments.clone(),
         placement,
         network: Scenario { targets: Vec::new(), faults: Vec::new(), ..options.scenario.clone() },
     };

@@ -28,6 +28,8 @@ mod watch;
 
 use clap::Subcommand;
 
+use crate::logging::LogArguments;
+
 #[derive(Subcommand)]
 pub enum Command {
     /// Run a scenario with one process for each node, and check it; exits 1 if a promise broke
@@ -78,9 +80,9 @@ pub enum Outcome {
 }
 
 impl Command {
-    pub fn run(self) -> anyhow::Result<Outcome> {
+    pub fn run(self, log: &LogArguments) -> anyhow::Result<Outcome> {
         match self {
-            Self::Up(arguments) => up::run(arguments),
+            Self::Up(arguments) => up::run(arguments, log),
             Self::UpChild(arguments) => up_child::run(arguments),
             Self::Radar(arguments) => radar::run(arguments),
             Self::Root(arguments) => root::run(arguments),

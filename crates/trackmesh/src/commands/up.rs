@@ -7,6 +7,7 @@ use trackmesh_scenario::Scenario;
 use trackmesh_types::Cycle;
 
 use super::{Outcome, output::print_line, run_arguments::RunArguments};
+use crate::logging::LogArguments;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -43,7 +44,7 @@ struct ShareArguments {
     key_file: PathBuf,
 }
 
-pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
+pub fn run(arguments: Arguments, log: &LogArguments) -> anyhow::Result<Outcome> {
     let Arguments { scenario: name, run, forever, data, share } = arguments;
     let scenario = name.as_ref().map_or_else(build_tour, |name| Ok(Scenario::load(name)?))?;
     if scenario.stress.is_some() {
@@ -59,6 +60,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
             data_directory: data,
             is_endless: forever,
             is_tour: name.is_none(),
+            log_arguments: log.to_command_line(),
             share: share.map(|ShareArguments { hosts, host_index, start_time, key_file }| {
                 HostShare { hosts, host_index, first_cycle: Cycle(start_time.into()), key_file }
             }),
