@@ -3,9 +3,10 @@
 use std::error::Error;
 
 use serde_json::{Value, json};
+use trackmesh_formats::annotations_json::AnnotationsJson;
 use trackmesh_types::*;
 use trackmesh_wire::{
-    encode_picture, generate_sample_picture,
+    encode_picture, generate_sample_annotations, generate_sample_picture,
     stream::{StreamFrame, StreamHeader},
 };
 
@@ -18,7 +19,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     for (index, step) in CYCLE_STEPS.into_iter().enumerate() {
         let cycle = Cycle(FIRST_CYCLE + step);
         let plain = generate_sample_picture(sample.as_ref(), cycle, 2000, 1);
-        let picture = add_rare_values(plain.clone(), index);
+        let mut picture = add_rare_values(plain.clone(), index);
+        if let Some(Picture { annotations, .. }) = base.as_ref().filter(|_| index != 9) {
+            picture.annotations = generate_sample_annotations(annotations, cycle);
+        }
         let changes = Changes::from_picture(&picture);
         let mut text = Vec::new();
         trackmesh_formats::json::write_picture(&mut text, &picture, &changes)?;
@@ -26,6 +30,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             StreamHeader::Picture { base: base.as_ref().map(|b: &Picture| b.cycle), changes };
         records.push(json!({
             "frame": StreamFrame { header, body: &encode_picture(&picture, base.as_ref()) }.encode(),
+            "annotations": AnnotationsJson::new(&picture),
             "scope_name": picture.scope.to_string(),
             "picture": serde_json::from_slice::<Value>(&text)?,
         }));

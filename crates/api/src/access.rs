@@ -2,6 +2,7 @@
 //!
 //! With a token, the token alone decides. Without one, the server is on loopback, and it refuses
 //! other host names and origins, so that no web page from elsewhere can read the picture.
+//! Every request that changes something needs the write token, also on loopback.
 
 use std::{net::IpAddr, sync::Arc};
 
@@ -13,24 +14,23 @@ use axum::{
 };
 use subtle::ConstantTimeEq;
 
-use crate::{error::ApiError, hub::Hub};
+use crate::{ApiConfig, error::ApiError, hub::Hub};
 
 pub async fn check_access(State(hub): State<Arc<Hub>>, request: Request, next: Next) -> Response {
     let origin = request.headers().get(header::ORIGIN).cloned();
-    let token = hub.config.token.as_deref();
-    if token.is_none() && !is_from_loopback(request.headers()) {
+    if hub.config.token.is_none() && !is_from_loopback(request.headers()) {
         let message = "without a token, the Host and Origin headers must name a loopback address";
         return ApiError::new(StatusCode::FORBIDDEN, message).into_response();
     }
     let mut response = if request.method() == Method::OPTIONS {
         let headers = [
-            (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization"),
+            (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type"),
+            (header::ACCESS_CONTROL_ALLOW_METHODS, "GET, PATCH, PUT, POST, DELETE"),
             (header::ACCESS_CONTROL_MAX_AGE, "7200"),
         ];
         (StatusCode::NO_CONTENT, headers).into_response()
-    } else if token.is_some_and(|token| !has_token(request.headers(), token)) {
-        let message = "the header `Authorization: Bearer <token>` is missing or wrong";
-        ApiError::new(StatusCode::UNAUTHORIZED, message).into_response()
+    } else if let Err(error) = check_token(&hub.config, &request) {
+        error.into_response()
     } else {
         next.run(request).await
     };
@@ -40,6 +40,25 @@ pub async fn check_access(State(hub): State<Arc<Hub>>, request: Request, next: N
         headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin);
     }
     response
+}
+
+fn check_token(config: &ApiConfig, request: &Request) -> Result<(), ApiError> {
+    let is_sent = |token: &Option<String>| {
+        token.as_ref().is_some_and(|token| has_token(request.headers(), token))
+    };
+    let is_read = request.method().is_safe();
+    if is_sent(&config.write_token)
+        || (is_read && (config.token.is_none() || is_sent(&config.token)))
+    {
+        return Ok(());
+    }
+    if !is_read && config.write_token.is_none() {
+        let message = "this node takes no changes, because it has no api.write_token_file";
+        return Err(ApiError::new(StatusCode::FORBIDDEN, message));
+    }
+    let name = if is_read { "token" } else { "write token" };
+    let message = format!("the header `Authorization: Bearer <{name}>` is missing or wrong");
+    Err(ApiError::new(StatusCode::UNAUTHORIZED, message))
 }
 
 fn has_token(headers: &HeaderMap, expected: &str) -> bool {

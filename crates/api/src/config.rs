@@ -17,6 +17,8 @@ pub struct ApiConfig {
     pub address: SocketAddr,
     /// The bearer token that clients must send. Required unless `address` is on loopback.
     pub token: Option<String>,
+    /// The bearer token that changes marks, zones and alarms. It also reads.
+    pub write_token: Option<String>,
     /// Required unless `address` is on loopback or `tls_proxy` is set.
     pub tls: Option<TlsConfig>,
     /// A proxy that terminates TLS. Connections from other addresses beyond loopback are closed.
@@ -54,6 +56,7 @@ impl Default for ApiConfig {
         Self {
             address: (Ipv4Addr::LOCALHOST, 0).into(),
             token: None,
+            write_token: None,
             tls: None,
             tls_proxy: None,
             thread_count: 1,
@@ -71,9 +74,11 @@ impl ApiConfig {
             token.len() >= MIN_TOKEN_LENGTH && token.bytes().all(|byte| byte.is_ascii_graphic())
         };
         let is_protected = self.tls.is_some() || self.tls_proxy.is_some();
+        let has_weak_token = self.token.iter().chain(&self.write_token).any(|t| !is_well_formed(t));
         match &self.token {
             None if !self.address.ip().is_loopback() => Err(StartError::NoToken(self.address)),
-            Some(token) if !is_well_formed(token) => Err(StartError::WeakToken(MIN_TOKEN_LENGTH)),
+            _ if has_weak_token => Err(StartError::WeakToken(MIN_TOKEN_LENGTH)),
+            Some(_) if self.token == self.write_token => Err(StartError::SameTokens),
             _ if !self.address.ip().is_loopback() && !is_protected => {
                 Err(StartError::NoTls(self.address))
             }

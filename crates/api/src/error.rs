@@ -4,7 +4,7 @@ use std::{fmt::Display, io, net::SocketAddr, path::PathBuf};
 
 use axum::{
     Json,
-    extract::rejection::{PathRejection, QueryRejection},
+    extract::rejection::{JsonRejection, PathRejection, QueryRejection},
     http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
 };
@@ -15,8 +15,10 @@ pub enum StartError {
     NoToken(SocketAddr),
     #[error("the API address {0} is not on loopback, so it requires TLS or a TLS proxy")]
     NoTls(SocketAddr),
-    #[error("the API token must have at least {0} printable ASCII characters and no spaces")]
+    #[error("each API token must have at least {0} printable ASCII characters and no spaces")]
     WeakToken(usize),
+    #[error("the write token must differ from the API token, or every reader could write")]
+    SameTokens,
     #[error("cannot use the TLS file {}: {reason}", path.display())]
     Tls { path: PathBuf, reason: String },
     #[error("cannot listen on the API address {address}")]
@@ -62,6 +64,15 @@ impl From<io::Error> for ApiError {
 impl From<QueryRejection> for ApiError {
     fn from(rejection: QueryRejection) -> Self {
         Self::from_bad_request(rejection.body_text())
+    }
+}
+
+impl From<JsonRejection> for ApiError {
+    fn from(rejection: JsonRejection) -> Self {
+        match rejection.status() {
+            StatusCode::UNPROCESSABLE_ENTITY => Self::from_bad_request(rejection.body_text()),
+            status => Self::new(status, rejection.body_text()),
+        }
     }
 }
 

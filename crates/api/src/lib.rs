@@ -5,6 +5,7 @@
 //! has no timer while no client is connected.
 
 mod access;
+mod annotations;
 mod archive;
 mod area;
 mod backlog;
@@ -31,4 +32,4 @@ pub use config::{ApiConfig, TlsConfig, Tour};
 pub use console::get_console_requirement;
 pub use error::StartError;
 pub use history::{History, HistorySummary, TrackHistory};
-pub use server::{ApiServer, NodeRequest, StatusReply};
+pub use server::{ApiServer, EditReply, NodeRequest, StatusReply};

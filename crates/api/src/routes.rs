@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use trackmesh_types::{Cycle, NodeStatus, Scope};
 
 use crate::{
-    access,
+    access, annotations,
     backlog::lock_mutex,
     connection::Connection,
     console,
@@ -39,6 +39,7 @@ pub fn build_router(hub: Arc<Hub>) -> Router {
         .route("/v1/timeline", get(saved::get_timeline))
         .route("/v1/timeline/{time}", get(saved::get_time_lookup))
         .route("/v1/tracks/{id}", get(saved::get_track_history))
+        .merge(annotations::build_router())
         .route("/v1/status", get(get_status))
         .route("/v1/console", get(console::get_settings))
         .route("/v1/coastline", get(console::get_coastline))

@@ -9,7 +9,7 @@ use axum::{
 };
 use serde::Deserialize;
 use tokio::time::Instant;
-use trackmesh_types::{Cycle, Scope, Timeline, TrackId};
+use trackmesh_types::{Cycle, Picture, Scope, Timeline, TrackId};
 
 use crate::{
     History,
@@ -123,16 +123,34 @@ pub async fn get_saved_picture(
     let (format, area) = (query.format.unwrap_or(Format::Json), parse_area(query.bbox.as_deref())?);
     let base = query.base.filter(|_| format == Format::Binary).map(Cycle);
     connection.lower_priority().await;
-    let mut answer = encode_saved_picture(&hub, cycle, base, format, area).await?;
-    if answer.is_none() {
+    let encode = || encode_saved_picture(&hub, cycle, base, format, area);
+    Ok(build_answer_response(&hub, format, require_cycle(&hub, cycle, encode).await?))
+}
+
+/// Returns the saved picture of `cycle`.
+pub async fn read_saved_picture(hub: &Arc<Hub>, cycle: Cycle) -> Result<Arc<Picture>, ApiError> {
+    let history = get_history(hub)?;
+    let load = || {
+        let history = history.clone();
+        hub.build_saved_answer(move |hub| load_picture(hub, &*history, cycle))
+    };
+    Ok(require_cycle(hub, cycle, load).await?.picture.clone())
+}
+
+/// `read` returns `None` if this replica lacks `cycle`.
+async fn require_cycle<T, F: Future<Output = Result<Option<T>, ApiError>>>(
+    hub: &Hub,
+    cycle: Cycle,
+    read: impl Fn() -> F,
+) -> Result<T, ApiError> {
+    let mut result = read().await?;
+    if result.is_none() {
         // The archive may have gained the cycle since the first attempt.
-        read_range_up_to(&hub, cycle).await?;
-        answer = encode_saved_picture(&hub, cycle, base, format, area).await?;
+        read_range_up_to(hub, cycle).await?;
+        result = read().await?;
     }
-    let answer = answer.ok_or_else(|| {
-        ApiError::from_not_found(format!("this replica has no saved cycle {cycle}"))
-    })?;
-    Ok(build_answer_response(&hub, format, answer))
+    result
+        .ok_or_else(|| ApiError::from_not_found(format!("this replica has no saved cycle {cycle}")))
 }
 
 /// Returns `None` if this replica lacks `cycle`, and a keyframe if it cannot read `base`.

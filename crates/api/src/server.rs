@@ -5,7 +5,9 @@ use std::{net::TcpListener, sync::Arc, thread};
 use bytes::Bytes;
 use socket2::{Domain, Socket, Type};
 use tokio::{runtime, sync::oneshot};
-use trackmesh_types::{BoundingBox, ChangeLog, Cycle, NodeStatus, Picture, Publication};
+use trackmesh_types::{
+    BoundingBox, ChangeLog, Cycle, Edit, EditResult, NodeStatus, Picture, Publication,
+};
 
 use crate::{
     ApiConfig, History, StartError, changes, connection,
@@ -32,6 +34,8 @@ pub enum NodeRequest {
         area: Option<BoundingBox>,
     },
     Status(StatusReply),
+    /// An officer's change, which is valid as far as that can be told without a picture.
+    Edit(Edit, EditReply),
     /// Answers [`ApiServer::read_archived_changes`] with what the archive has.
     ArchivedChanges {
         after: Cycle,
@@ -46,6 +50,16 @@ impl StatusReply {
     pub fn send_status(self, status: NodeStatus) {
         // The client may have disconnected.
         let _ = self.0.send(status);
+    }
+}
+
+#[derive(Debug)]
+pub struct EditReply(pub(crate) oneshot::Sender<EditResult>);
+
+impl EditReply {
+    pub fn send_result(self, result: EditResult) {
+        // The client may have disconnected.
+        let _ = self.0.send(result);
     }
 }
 

@@ -254,3 +254,15 @@ fn the_current_format_is_read_and_written_unchanged() {
         assert_eq!(golden.read_file(&path).unwrap(), bytes, "{path}");
     }
 }
+
+/// If this fails, the format has changed, although the files above have no annotations.
+#[test]
+fn the_section_of_the_annotations_is_written_unchanged() {
+    let mut picture = Picture::create_empty(Cycle(1_800_000_000), trackmesh_types::Scope::Global);
+    for cycle in (1..=4).map(|step| picture.cycle + step) {
+        picture.annotations =
+            trackmesh_wire::generate_sample_annotations(&picture.annotations, cycle);
+    }
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden/annotations.bin");
+    assert_eq!(trackmesh_wire::encode_picture(&picture, None), std::fs::read(path).unwrap());
+}

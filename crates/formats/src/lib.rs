@@ -1,5 +1,6 @@
 //! ASTERIX, NMEA, Cursor on Target, GeoJSON and CSV. Nothing here opens a socket or reads a clock.
 
+pub mod annotations_json;
 pub mod asterix;
 mod continuity;
 pub mod cot;

@@ -8,9 +8,12 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 use trackmesh_mesh::Destination;
 use trackmesh_replication::Replica;
-use trackmesh_types::{Cycle, Edit, EditError, EditResult, Instant, NodeId, Picture};
+use trackmesh_types::{ChangeLog, Cycle, Edit, EditError, EditResult, Instant, NodeId, Picture};
 
-use crate::{Output, context::Context, message::Message, roster::apply_action};
+use crate::{
+    Output, annotations::apply_annotation_edit, context::Context, message::Message,
+    roster::apply_action,
+};
 
 /// Outlasts a failover and the cycle after it.
 pub const EDIT_TIMEOUT: Duration = Duration::from_secs(8);
@@ -20,6 +23,10 @@ const RETRY_PERIOD: Duration = Duration::from_millis(300);
 const RETENTION_TIME: Duration = Duration::from_secs(20);
 /// The leader ignores further requests until older ones expire.
 const MAX_RECEIVED_COUNT: usize = 1024;
+/// Further edits wait for the next picture, so that a burst of them does not delay this one.
+const MAX_EDITS_PER_PICTURE: usize = 64;
+/// An edit of a track that merged up to this long ago applies to the surviving track.
+const MAX_MERGE_AGE_CYCLES: u64 = 30;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum EditMessage {
@@ -106,17 +113,38 @@ impl Edits {
     }
 
     /// Applies the edits that no saved picture holds to `picture`, which the leader then proposes.
-    pub fn apply_edits(&mut self, replica: &Replica, picture: &mut Arc<Picture>) {
-        let saved_cycle = get_saved_cycle(replica);
-        for received in self.received.iter_mut().filter(|received| !received.is_saved(saved_cycle))
-        {
+    pub fn apply_edits(
+        &mut self,
+        replica: &Replica,
+        change_log: &ChangeLog,
+        picture: &mut Arc<Picture>,
+    ) {
+        let (saved, saved_cycle) = (replica.get_newest_saved(), get_saved_cycle(replica));
+        let find_recent_end = |id| {
+            let saved = saved.as_deref()?;
+            let entries = change_log.iterate_entries(saved.cycle - MAX_MERGE_AGE_CYCLES, saved);
+            let mut ends = entries.flat_map(|entry| &entry.changes.ended);
+            ends.find(|ended| ended.id == id).map(|ended| ended.reason)
+        };
+        let unsaved = self.received.iter_mut().filter(|received| !received.is_saved(saved_cycle));
+        for received in unsaved.take(MAX_EDITS_PER_PICTURE) {
             let result = match &received.edit {
                 Edit::Roster { action, radars } => {
                     apply_action(Arc::make_mut(picture), *action, radars)
+                        .map_err(EditError::Invalid)
+                }
+                Edit::Annotation(edit) => {
+                    apply_annotation_edit(Arc::make_mut(picture), edit, find_recent_end)
                 }
             };
-            let result = result.map(|()| picture.cycle).map_err(EditError::Invalid);
-            received.outcome = Some((picture.cycle, result));
+            received.outcome = Some((picture.cycle, result.map(|()| picture.cycle)));
+        }
+    }
+
+    /// Call it if the picture of `cycle` was not proposed after all.
+    pub fn discard_outcomes(&mut self, cycle: Cycle) {
+        for received in &mut self.received {
+            received.outcome.take_if(|(applied_cycle, _)| *applied_cycle == cycle);
         }
     }
 

@@ -9,7 +9,7 @@ use trackmesh_types::{
     Interface, KeyRing, LinkConfig, NodeId, Picture, Publication, TrackList,
 };
 
-use crate::Job;
+use crate::{Evaluation, Job};
 
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
@@ -90,6 +90,8 @@ pub enum Output {
         request_id: u64,
         result: EditResult,
     },
+    /// The driver may call `Evaluation::run` on another thread, which spares the next picture that.
+    Evaluation(Arc<Evaluation>),
     Event(Event),
     /// The driver calls `Job::run` on another thread. Only after `Node::delegate_jobs`.
     Job(Job),

@@ -4,6 +4,7 @@
 //! and the simulator are two such drivers.
 
 mod admission;
+mod annotations;
 mod arrivals;
 mod backlog;
 mod clustering;
@@ -28,6 +29,7 @@ mod sink;
 mod sync_reply;
 mod uplink;
 
+pub use annotations::Evaluation;
 pub use edits::EDIT_TIMEOUT;
 pub use io::*;
 pub use merge::Job;

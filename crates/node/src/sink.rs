@@ -257,13 +257,17 @@ impl Sink {
         context.stamp_picture(&mut picture);
         let saved = self.replica.as_ref().and_then(Replica::get_newest_saved);
         pictures.roster.complete_picture(Arc::make_mut(&mut picture), saved.as_deref());
+        let base = self.replica.as_ref().and_then(Replica::get_newest_proposed);
+        pictures.annotations.complete_picture(Arc::make_mut(&mut picture), base);
         match self.replica.as_mut().filter(|_| picture.scope == Scope::Global) {
             Some(replica) => {
                 self.continuity.link_picture(&mut picture);
-                self.edits.apply_edits(replica, &mut picture);
+                self.edits.apply_edits(replica, &pictures.change_log, &mut picture);
+                let cycle = picture.cycle;
                 if replica.propose(context.now.monotonic, picture).is_err() {
                     // The registry is now ahead of the log. It starts again from the saved picture.
                     self.merge = None;
+                    self.edits.discard_outcomes(cycle);
                 }
                 self.drain_replica(context, pictures);
             }

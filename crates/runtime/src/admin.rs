@@ -114,10 +114,7 @@ fn serve_stream(stream: UnixStream, sender: &RequestSender) -> anyhow::Result<()
     let response = match serde_json::from_str(&line)? {
         Operation::Replica(request) => ask_node(sender, |reply| Request::Admin(request, reply)),
         Operation::GetRoster => ask_node(sender, Request::Roster),
-        Operation::Edit(edit) => {
-            let request_id = getrandom::u64()?;
-            ask_node(sender, |reply| Request::Edit { request_id, edit, reply })
-        }
+        Operation::Edit(edit) => ask_node(sender, |reply| Request::Edit(edit, reply)),
     }?;
     Ok(writeln!(&stream, "{response}")?)
 }

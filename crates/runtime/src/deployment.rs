@@ -4,7 +4,7 @@ use std::{
     fs::{self, Permissions},
     io,
     os::unix::fs::PermissionsExt,
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
@@ -101,10 +101,13 @@ pub fn get_api_thread_count(role: Role) -> usize {
 
 fn load_api_config(config: &Config) -> anyhow::Result<ApiConfig> {
     let api = config.api.clone();
-    let token = api.token_file.map(|path| {
-        let text = keys::read_text_file(&path);
-        text.with_context(|| format!("cannot read api.token_file {}", path.display()))
-    });
+    let read_token = |key: &str, path: Option<PathBuf>| {
+        let read = |path: PathBuf| {
+            let text = keys::read_text_file(&path).map(|text| text.trim().to_owned());
+            text.with_context(|| format!("cannot read api.{key} {}", path.display()))
+        };
+        path.map(read).transpose()
+    };
     if let Some(path) = api.tls_certificate_file.as_ref().filter(|path| !path.exists()) {
         bail!(
             "api.listen {} is served with TLS, which is required beyond loopback, but the \
@@ -117,7 +120,8 @@ fn load_api_config(config: &Config) -> anyhow::Result<ApiConfig> {
     }
     let api_config = ApiConfig {
         address: api.listen,
-        token: token.transpose()?.map(|text| text.trim().to_owned()),
+        token: read_token("token_file", api.token_file)?,
+        write_token: read_token("write_token_file", api.write_token_file)?,
         tls: config.api.get_tls_files(),
         tls_proxy: api.tls_proxy,
         thread_count: get_api_thread_count(config.get_role()),

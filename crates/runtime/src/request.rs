@@ -18,7 +18,7 @@ pub enum Request {
     Api(NodeRequest),
     Admin(AdminRequest, mpsc::Sender<AdminResponse>),
     Roster(mpsc::Sender<RosterReport>),
-    Edit { request_id: u64, edit: Edit, reply: mpsc::Sender<EditResult> },
+    Edit(Edit, mpsc::Sender<EditResult>),
 }
 
 pub struct RequestQueue {

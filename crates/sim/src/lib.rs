@@ -9,6 +9,7 @@ mod clients;
 pub mod entries;
 mod faults;
 mod host;
+mod officer;
 mod options;
 mod read_probe;
 mod scheduler;
@@ -16,5 +17,6 @@ pub mod search;
 mod settle;
 mod simulation;
 
+pub use officer::Officer;
 pub use options::Options;
-pub use simulation::{Outcome, SlowEvent, simulate};
+pub use simulation::{Outcome, SlowEvent, simulate, simulate_with_officer};

@@ -1,19 +1,26 @@
 //! The main loop, and the timeline of everything that is not an event of a single host.
 
-use std::{collections::BTreeSet, path::Path, sync::atomic::AtomicU64, time::Duration};
+use std::{
+    cell::RefCell,
+    collections::BTreeSet,
+    path::Path,
+    rc::Rc,
+    sync::{Arc, atomic::AtomicU64},
+    time::Duration,
+};
 
 use anyhow::Context;
 use trackmesh_scenario::{
     ChannelModel, DiskState, FaultAction, LinkFaults, Network, PartitionClients, Scenario,
     Selector, SharedChannel, Transceiver, World,
 };
-use trackmesh_types::{Instant, NodeId, NodeStatus, Role};
+use trackmesh_types::{Instant, NodeId, NodeStatus, Picture, Role};
 use trackmesh_verify::recording::{
     Entry, EventLog, Manifest, Mode, NodeList, NodeListEntry, prepare_run_directory,
 };
 
 use crate::{
-    Options,
+    Officer, Options,
     central::simulate_central,
     clients::Clients,
     faults::{Fault, list_active_actions},
@@ -84,6 +91,7 @@ pub(crate) struct Simulation {
     timeline: BTreeSet<(Instant, Action)>,
     partition_clients: PartitionClients,
     read_probe: ReadProbe,
+    officer: Option<Rc<RefCell<dyn Officer>>>,
     event_log: EventLog,
 }
 
@@ -94,14 +102,26 @@ pub fn simulate(
     scenario: &Scenario,
     options: Options,
     run_directory: &Path,
-    mut report_progress: impl FnMut(u32),
+    report_progress: impl FnMut(u32),
 ) -> anyhow::Result<Outcome> {
     if options.is_central {
         return simulate_central(scenario, run_directory, report_progress)
             .map(|()| Outcome::default());
     }
+    simulate_with_officer(scenario, options, run_directory, None, report_progress)
+}
+
+/// Equals [`simulate`], with the edits of `officer`.
+pub fn simulate_with_officer(
+    scenario: &Scenario,
+    options: Options,
+    run_directory: &Path,
+    officer: Option<Rc<RefCell<dyn Officer>>>,
+    mut report_progress: impl FnMut(u32),
+) -> anyhow::Result<Outcome> {
     let mut simulation = Simulation::create(scenario, options, run_directory)
         .with_context(|| format!("cannot write to {}", run_directory.display()))?;
+    simulation.officer = officer;
     for cycle_count in 1..=scenario.duration_s {
         simulation.run_until(to_instant(cycle_count.into()))?;
         report_progress(cycle_count);
@@ -149,6 +169,7 @@ impl Simulation {
             timeline: build_timeline(scenario),
             partition_clients: PartitionClients::default(),
             read_probe: ReadProbe::default(),
+            officer: None,
             event_log: EventLog::create(run_directory, "simulator")?,
         };
         let mut roots = simulation.list_roots();
@@ -245,6 +266,14 @@ impl Simulation {
         self.timeline.insert((self.now + READ_PROBE_INTERVAL, Action::ProbeReads));
     }
 
+    fn submit_edits(&mut self, node: NodeId, picture: &Arc<Picture>) {
+        let Some(officer) = &self.officer else { return };
+        for (request_id, edit) in officer.borrow_mut().handle_picture(node, picture) {
+            let event = HostEvent::Input(HostInput::Edit { request_id, edit: Box::new(edit) });
+            self.scheduler.update_host(node, |host| host.schedule_event(self.now, event));
+        }
+    }
+
     fn list_roots(&self) -> Vec<NodeId> {
         let nodes = self.environment.network.get_nodes().iter();
         nodes.take_while(|node| node.role == Role::Root).map(|node| node.id).collect()
@@ -262,6 +291,7 @@ impl Simulation {
                     self.event_log.append(to_unix_time(time), entry)?;
                 }
                 Notification::Picture(publication) => {
+                    self.submit_edits(node, &publication.picture);
                     self.clients.publish_picture(time, node, *publication);
                     self.clients.poll(time, self.now, &mut self.scheduler)?;
                 }
@@ -269,6 +299,11 @@ impl Simulation {
                     let answer = self.clients.get_newest_picture(node);
                     let violation = self.read_probe.check_answer(request_id, answer);
                     self.outcome.problems.extend(violation.map(describe));
+                }
+                Notification::EditFinished { request_id, result } => {
+                    if let Some(officer) = &self.officer {
+                        officer.borrow_mut().handle_result(request_id, result);
+                    }
                 }
                 Notification::Disconnected => self.clients.disconnect_server(time, node),
             }

@@ -2,12 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cycle, Duty, NodeId};
+use crate::{AnnotationEdit, Cycle, Duty, NodeId};
 
 /// An edit applies wholly or not at all, and applying it twice equals applying it once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Edit {
     Roster { action: RosterAction, radars: Vec<NodeId> },
+    Annotation(AnnotationEdit),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +26,9 @@ pub type EditResult = Result<Cycle, EditError>;
 pub enum EditError {
     #[error("nothing was changed: {0}")]
     Invalid(String),
+    /// The edit is well formed, but the saved state does not allow it.
+    #[error("nothing was changed: {0}")]
+    Conflict(String),
     #[error("nothing was changed: this node is not a replica in a root majority")]
     NoMajority,
     #[error(

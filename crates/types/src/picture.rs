@@ -5,8 +5,8 @@ use std::{fmt, str::FromStr, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BoundingBox, Cycle, Domain, DomainSet, FeedFault, GeoPoint, Identity, NodeId, RadarRecord,
-    Source, TrackId, UnixTime,
+    Annotations, BoundingBox, Cycle, Domain, DomainSet, FeedFault, GeoPoint, Identity, NodeId,
+    RadarRecord, Source, TrackId, UnixTime,
 };
 
 /// Names the node that runs the root merge, and thereby the origin of labels and pictures.
@@ -245,6 +245,8 @@ pub struct Picture {
     pub radars: Vec<RadarCoverage>,
     #[serde(default)]
     pub roster: Roster,
+    #[serde(default)]
+    pub annotations: Annotations,
     /// The smallest ID that this scope has not issued.
     pub next_track_id: TrackId,
 }
@@ -262,6 +264,7 @@ impl Picture {
             ending: Vec::new(),
             radars: Vec::new(),
             roster: Roster::default(),
+            annotations: Annotations::default(),
             next_track_id: TrackId(1),
         }
     }
@@ -269,6 +272,21 @@ impl Picture {
     pub fn find_track(&self, id: TrackId) -> Option<&Track> {
         let index = self.tracks.binary_search_by_key(&id, |track| track.id).ok()?;
         Some(&self.tracks[index])
+    }
+
+    pub fn find_end(&self, id: TrackId) -> Option<EndReason> {
+        let index = self.ended.binary_search_by_key(&id, |ended| ended.id).ok()?;
+        Some(self.ended[index].reason)
+    }
+
+    /// Returns the ID that continues the ID `id` of the previous picture.
+    pub fn follow_merges(&self, id: TrackId) -> TrackId {
+        let find_survivor = |&id: &TrackId| match self.find_end(id)? {
+            EndReason::Merged { into } => Some(into),
+            _ => None,
+        };
+        let chain = std::iter::successors(Some(id), find_survivor);
+        chain.take(self.ended.len() + 1).last().unwrap_or(id)
     }
 
     /// Returns whether a barometric altitude may have entered that of `track`.
@@ -288,6 +306,7 @@ impl Picture {
             ending: self.ending.clone(),
             radars: self.radars.clone(),
             roster: self.roster.clone(),
+            annotations: self.annotations.clone(),
             ..*self
         }
     }

@@ -1,6 +1,7 @@
 //! Tests the server and the client library over loopback, against a scripted node.
 
 mod access;
+mod annotations;
 mod areas;
 mod client;
 mod pictures;

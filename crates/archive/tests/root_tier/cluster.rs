@@ -13,7 +13,7 @@ use trackmesh_replication::{
     AdminRequest, AdminResponse, JobKind, Replica, ReplicaConfig, ReplicaEvent, ReplicaJob,
 };
 use trackmesh_types::{Cycle, Instant, NodeId, Picture, ReplicaState, ReplicaStatus};
-use trackmesh_wire::generate_sample_picture;
+use trackmesh_wire::{generate_sample_annotations, generate_sample_picture};
 
 const FIRST_CYCLE: u64 = 1_800_000_000;
 /// As in the mesh, longer messages queue behind each other at the sender, and are repaired.
@@ -334,8 +334,10 @@ impl Cluster {
         {
             return;
         }
-        let picture =
+        let mut picture =
             generate_sample_picture(base.as_deref(), cycle, self.track_count, self.rng.random());
+        let previous = base.map(|base| base.annotations.clone()).unwrap_or_default();
+        picture.annotations = generate_sample_annotations(&previous, cycle);
         if replica.propose(self.now, Arc::new(picture)).is_ok() {
             station.proposed_cycle = Some(cycle);
         }

@@ -14,6 +14,7 @@ use trackmesh_types::{
 use self::{selection::Selection, server::Server, subscriber::Subscriber};
 use crate::{
     Output,
+    annotations::AnnotationKeeper,
     context::Context,
     message::{PictureReply, PictureRequest},
     roster::RosterKeeper,
@@ -72,10 +73,11 @@ pub struct Pictures {
     reads: VecDeque<Read>,
     selection: Selection,
     pub roster: RosterKeeper,
+    pub annotations: AnnotationKeeper,
     /// The newest local picture was too old to publish, so what is published is not the newest.
     is_behind: bool,
     /// Also covers the pictures that were not published.
-    change_log: ChangeLog,
+    pub change_log: ChangeLog,
 }
 
 impl Pictures {
@@ -87,6 +89,7 @@ impl Pictures {
             reads: VecDeque::new(),
             selection: Selection::new(own_id),
             roster,
+            annotations: AnnotationKeeper::default(),
             is_behind: true,
             change_log: ChangeLog::default(),
         }
@@ -98,7 +101,7 @@ impl Pictures {
         } else {
             Instant::NEVER
         };
-        self.subscriber.next_deadline().min(retry_time)
+        self.subscriber.next_deadline().min(retry_time).min(self.annotations.next_deadline())
     }
 
     pub fn subscribe(&mut self, now: Instant, area: Option<BoundingBox>, after: Option<Cycle>) {
@@ -128,6 +131,7 @@ impl Pictures {
     pub fn add_local_picture(&mut self, context: &mut Context, picture: Arc<Picture>) {
         let publication = self.create_publication(picture.clone());
         self.offer_publication(context, publication);
+        self.annotations.schedule_evaluation(context.now.monotonic, &picture);
         self.server.add_picture(picture);
     }
 
@@ -166,7 +170,9 @@ impl Pictures {
         self.roster.complete_picture(&mut picture, None);
         // A scope that no other picture has makes this one and the next a reset for every client.
         let scope = context.mesh.reserve_partial_scope();
-        let mut picture = Arc::new(Picture { scope, ..picture });
+        picture.scope = scope;
+        self.annotations.complete_picture(&mut picture, None);
+        let mut picture = Arc::new(picture);
         context.stamp_picture(&mut picture);
         let publication = self.create_publication(picture);
         self.selection.record_own_picture(context.now.monotonic, publication.picture.clone());
@@ -225,6 +231,7 @@ impl Pictures {
         let now = context.now.monotonic;
         self.reads.retain(|read| read.expiry > now);
         self.server.remove_expired_requests(now);
+        context.outputs.extend(self.annotations.take_due_evaluation(now).map(Output::Evaluation));
         if context.is_due(self.tokens.retry_time) {
             self.tokens.requested = 0;
             self.tokens.retry_time = now + CONFIRMATION_RETRY_PERIOD;
@@ -273,6 +280,7 @@ impl Pictures {
     /// Hands `publication` to the clients, unless it is too old or the selection rejects it.
     fn offer_publication(&mut self, context: &mut Context, publication: Publication) {
         self.roster.record_picture(&publication.picture);
+        self.annotations.record_picture(&publication.picture);
         let start_time = publication.picture.cycle.start_time();
         let delay_s = context.mesh.get_network_time(context.now).seconds_since(start_time);
         self.is_behind = delay_s > MAX_PICTURE_DELAY.as_secs_f64();

@@ -42,14 +42,19 @@ impl Consensus {
             return Err(NotReady::Backlog);
         }
         let term = self.node.raft.term;
-        let last_proposal = proposed.back().filter(|(proposal_term, _)| *proposal_term == term);
-        let base = last_proposal.map(|(_, base)| Arc::clone(base)).or_else(|| self.get_base());
+        let base = self.get_newest_proposed();
         if base.as_ref().is_some_and(|base| base.cycle >= picture.cycle) {
             return Err(NotReady::CycleNotNewer);
         }
         self.pictures.proposed.push_back((term, Arc::clone(&picture)));
         self.codec_tasks.push_back(CodecTask::Encode { term, picture, base });
         Ok(())
+    }
+
+    /// Returns the picture that the next proposal follows in the log.
+    pub fn get_newest_proposed(&self) -> Option<Arc<Picture>> {
+        let last = self.pictures.proposed.back().filter(|(term, _)| *term == self.node.raft.term);
+        last.map(|(_, picture)| Arc::clone(picture)).or_else(|| self.get_base())
     }
 
     pub fn finish_encoding(&mut self, term: u64, picture: Arc<Picture>, encoded: EncodedPicture) {

@@ -231,6 +231,11 @@ impl Replica {
         self.consensus.applied.picture.clone()
     }
 
+    /// Returns the picture that a proposal would follow in the log. It may not be saved yet.
+    pub fn get_newest_proposed(&self) -> Option<Arc<Picture>> {
+        self.consensus.get_newest_proposed()
+    }
+
     /// Returns the newest saved picture as the log holds it, which spares encoding it for clients.
     pub fn get_newest_encoding(&self) -> Option<Bytes> {
         self.consensus.applied.encoding.as_ref().map(|encoding| encoding.bytes.clone())

@@ -21,6 +21,8 @@ pub struct ApiConfig {
     /// differ from `listen`.
     pub url: Option<String>,
     pub token_file: Option<PathBuf>,
+    /// Without it, this node refuses to change marks, zones and alarms.
+    pub write_token_file: Option<PathBuf>,
     pub tls_certificate_file: Option<PathBuf>,
     pub tls_key_file: Option<PathBuf>,
     /// The address of a proxy that terminates TLS. Beyond loopback, only it may connect.
@@ -36,6 +38,7 @@ impl Default for ApiConfig {
             listen: (Ipv4Addr::LOCALHOST, 7480).into(),
             url: None,
             token_file: None,
+            write_token_file: None,
             tls_certificate_file: None,
             tls_key_file: None,
             tls_proxy: None,

@@ -123,6 +123,7 @@ impl Config {
         api.set_default_tls_files(self.id);
         let api_paths = [
             &mut api.token_file,
+            &mut api.write_token_file,
             &mut api.tls_certificate_file,
             &mut api.tls_key_file,
             &mut api.coastline_file,

@@ -1,10 +1,6 @@
 //! Sleeps until there is input or a deadline, and passes it to the node.
 
-use std::{
-    collections::BTreeMap,
-    sync::{atomic::Ordering, mpsc},
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::atomic::Ordering, time::Duration};
 
 use anyhow::Context;
 use nix::{
@@ -15,7 +11,7 @@ use smallvec::SmallVec;
 use trackmesh_api::NodeRequest;
 use trackmesh_node::{Input, Node, Output};
 use trackmesh_replication::JobKind;
-use trackmesh_types::{EditResult, Instant, Now, UnixTime};
+use trackmesh_types::{Edit, EditResult, Instant, Now, UnixTime};
 
 use super::{
     Platform, Services,
@@ -49,7 +45,8 @@ pub(super) struct EventLoop<P> {
     feed_deadline: Instant,
     beacon_deadline: Instant,
     status_log: StatusLog,
-    edit_replies: BTreeMap<u64, mpsc::Sender<EditResult>>,
+    edit_replies: BTreeMap<u64, Box<dyn FnOnce(EditResult)>>,
+    last_edit_id: u64,
     wake_count: u64,
     timeout_count: u64,
 }
@@ -82,12 +79,15 @@ impl<P: Platform> EventLoop<P> {
             is_waiting_for_acks: false,
             status_log: StatusLog::default(),
             edit_replies: BTreeMap::new(),
+            last_edit_id: 0,
             wake_count: 0,
             timeout_count: 0,
         }
     }
 
     pub fn run(mut self) -> anyhow::Result<()> {
+        // The leader may remember the IDs of the previous start.
+        self.last_edit_id = getrandom::u64()?;
         let mut frames = Vec::new();
         self.drain_node();
         while !self.services.is_stop_requested.load(Ordering::Relaxed) {
@@ -243,9 +243,14 @@ impl<P: Platform> EventLoop<P> {
                 self.services.api.read_archived_changes(after, picture);
             }
             Output::EditFinished { request_id, result } => {
-                // The operator may have disconnected.
-                let _ = self.edit_replies.remove(&request_id).map(|reply| reply.send(result));
+                if let Some(reply) = self.edit_replies.remove(&request_id) {
+                    reply(result);
+                }
             }
+            Output::Evaluation(evaluation) => self.workers.start_task(Worker::Codec, move || {
+                evaluation.run();
+                None
+            }),
             Output::Job(mut job) => self.workers.start_task(Worker::Merge, || {
                 job.run();
                 Some(Input::JobFinished(job))
@@ -293,9 +298,12 @@ impl<P: Platform> EventLoop<P> {
                     let _ = reply.send(RosterReport::from_replica(replica, now.monotonic));
                 }
             }
-            Request::Edit { request_id, edit, reply } => {
-                self.edit_replies.insert(request_id, reply);
-                self.handle_input(Input::Edit { request_id, edit });
+            Request::Api(NodeRequest::Edit(edit, reply)) => {
+                self.submit_edit(edit, Box::new(|result| reply.send_result(result)));
+            }
+            Request::Edit(edit, reply) => {
+                // The operator may have disconnected.
+                self.submit_edit(edit, Box::new(move |result| drop(reply.send(result))));
             }
             Request::Admin(request, reply) => {
                 if let Some(replica) = self.node.replica_mut() {
@@ -305,6 +313,12 @@ impl<P: Platform> EventLoop<P> {
                 self.handle_input(Input::Timeout);
             }
         }
+    }
+
+    fn submit_edit(&mut self, edit: Edit, reply: Box<dyn FnOnce(EditResult)>) {
+        self.last_edit_id = self.last_edit_id.wrapping_add(1);
+        self.edit_replies.insert(self.last_edit_id, reply);
+        self.handle_input(Input::Edit { request_id: self.last_edit_id, edit });
     }
 
     fn store_cycle_offset(&mut self) {

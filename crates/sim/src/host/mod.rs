@@ -18,7 +18,9 @@ use tracing::{Level, level_filters::LevelFilter};
 use trackmesh_node::{Input, Node, Output};
 use trackmesh_replication::JobKind;
 use trackmesh_scenario::{LinkFaults, Network, NodeSpec, Scenario, World};
-use trackmesh_types::{Boot, Cycle, Instant, NodeStatus, Now, Publication, Role, TrackList};
+use trackmesh_types::{
+    Boot, Cycle, Edit, EditResult, Instant, NodeStatus, Now, Publication, Role, TrackList,
+};
 use trackmesh_verify::recording::Entry;
 
 pub(crate) use self::links::Datagram;
@@ -64,6 +66,7 @@ pub(crate) enum HostInput {
     TrackList(Box<TrackList>),
     Subscribe { after: Option<Cycle> },
     Read { request_id: u64 },
+    Edit { request_id: u64, edit: Box<Edit> },
 }
 
 pub(crate) enum Notification {
@@ -71,6 +74,10 @@ pub(crate) enum Notification {
     Picture(Box<Publication>),
     ReadReady {
         request_id: u64,
+    },
+    EditFinished {
+        request_id: u64,
+        result: EditResult,
     },
     /// The connections of the clients broke.
     Disconnected,
@@ -201,6 +208,7 @@ impl Host {
             HostInput::TrackList(list) => Input::TrackList(*list),
             HostInput::Subscribe { after } => Input::Subscribe { area: None, after },
             HostInput::Read { request_id } => Input::Read { request_id, area: None },
+            HostInput::Edit { request_id, edit } => Input::Edit { request_id, edit: *edit },
         };
         self.drive_node(now, Some(input), environment);
     }
@@ -286,7 +294,11 @@ fn convert_output(spec: &NodeSpec, output: Output) -> Option<Notification> {
             publication.area.is_none().then(|| Notification::Picture(Box::new(publication)))
         }
         Output::ReadReady { request_id } => Some(Notification::ReadReady { request_id }),
-        Output::EditFinished { .. } => unreachable!("the simulator submits no edits"),
+        Output::EditFinished { request_id, result } => {
+            Some(Notification::EditFinished { request_id, result })
+        }
+        // The node evaluates the picture itself when it needs the result.
+        Output::Evaluation(_) => None,
         Output::Job(_) | Output::ReplicaJob(_) | Output::ReadArchivedChanges { .. } => {
             unreachable!("`drive_node` answers these")
         }

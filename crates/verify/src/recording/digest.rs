@@ -26,6 +26,7 @@ impl PictureDigest {
             ending,
             radars,
             roster,
+            annotations,
             next_track_id,
         } = picture;
         (cycle, scope, previous_cycle, tracks.len()).hash(&mut hasher);
@@ -35,6 +36,7 @@ impl PictureDigest {
         next_track_id.hash(&mut hasher);
         hash_unless_default(*time, cycle.start_time(), &mut hasher);
         hash_unless_default(roster, &Default::default(), &mut hasher);
+        hash_unless_default(annotations, &Default::default(), &mut hasher);
         Self(hasher.finish())
     }
 }

@@ -99,6 +99,7 @@ fn are_equal(first: &Picture, second: &Picture) -> bool {
         ending,
         radars,
         roster,
+        annotations,
         next_track_id,
     } = first;
     let mut chunks =
@@ -114,6 +115,7 @@ fn are_equal(first: &Picture, second: &Picture) -> bool {
         )
         && (ended, ending, radars, roster)
             == (&second.ended, &second.ending, &second.radars, &second.roster)
+        && *annotations == second.annotations
         && chunks.all(|(own, other)| {
             black_box(
                 own.iter().chain(other).fold(0, |bits, track| bits | prefetch_sources(track)),

@@ -3,7 +3,7 @@
 use std::{hint::black_box, mem, sync::Arc};
 
 use rayon::prelude::*;
-use trackmesh_types::{Picture, Roster, Track, TrackId};
+use trackmesh_types::{Annotations, Picture, Roster, Track, TrackId};
 
 use super::{
     alignment::{IdEdit, Provenance},
@@ -120,6 +120,7 @@ struct Decoder<'a> {
     block: Block,
     blank_track: Track,
     base_roster: Roster,
+    base_annotations: Annotations,
     elapsed_cycles: u32,
     decoded_count: usize,
     track_count: usize,
@@ -160,6 +161,7 @@ impl<'a> Decoder<'a> {
             ending,
             radars,
             roster: Roster::default(),
+            annotations: Annotations::default(),
             next_track_id,
         };
         let (block, track_count) = (Block::default(), track_edit.count_items());
@@ -168,6 +170,7 @@ impl<'a> Decoder<'a> {
             block,
             blank_track: create_blank_track(TrackId(0)),
             base_roster: base.map(|base| base.roster.clone()).unwrap_or_default(),
+            base_annotations: base.map(|base| base.annotations.clone()).unwrap_or_default(),
             elapsed_cycles,
             decoded_count: 0,
             track_count,
@@ -208,6 +211,7 @@ impl<'a> Decoder<'a> {
             self.sections,
             &mut picture,
             &self.base_roster,
+            &self.base_annotations,
             self.elapsed_cycles,
         )?;
         Ok(picture)

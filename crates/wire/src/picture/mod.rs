@@ -4,6 +4,7 @@
 //! block of tracks, and tagged optional sections. `docs/archive-format.md` specifies them.
 
 mod alignment;
+mod annotations;
 mod block;
 mod column;
 mod cursor;
@@ -15,6 +16,8 @@ mod radars;
 mod roster;
 #[cfg(any(test, feature = "samples"))]
 mod sample;
+#[cfg(any(test, feature = "samples"))]
+mod sample_annotations;
 mod sections;
 mod subset;
 #[cfg(test)]
@@ -23,8 +26,6 @@ mod tests;
 use rayon::prelude::*;
 use trackmesh_types::{Picture, Track, TrackId};
 
-#[cfg(any(test, feature = "samples"))]
-pub use self::sample::generate_sample_picture;
 use self::{
     alignment::Provenance,
     block::{Block, TRACKS_PER_BLOCK, create_blank_track},
@@ -37,6 +38,8 @@ pub use self::{
     header::PictureHeader,
     subset::SubsetEncoder,
 };
+#[cfg(any(test, feature = "samples"))]
+pub use self::{sample::generate_sample_picture, sample_annotations::generate_sample_annotations};
 use crate::{DecodeError, bits::BitReader};
 
 /// A smaller picture is done before other threads have woken.

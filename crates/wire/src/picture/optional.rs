@@ -2,10 +2,11 @@
 //!
 //! To add one, take the next tag, and list it in `docs/archive-format.md`.
 
-use trackmesh_types::{Cycle, Picture, Roster, TrackId};
+use trackmesh_types::{Annotations, Cycle, Picture, Roster, TrackId};
 
 use super::{
     alignment::read_list_length,
+    annotations::{read_annotations, write_annotations},
     roster::{read_roster, write_roster},
     sections::{Sections, Version, append_section},
 };
@@ -16,6 +17,7 @@ use crate::{
 
 const ENDING_TAG: u8 = 1;
 const ROSTER_TAG: u8 = 2;
+const ANNOTATIONS_TAG: u8 = 3;
 
 pub fn append_optional_sections(
     bytes: &mut Vec<u8>,
@@ -40,6 +42,12 @@ pub fn append_optional_sections(
             write_roster(writer, &picture.roster, base, elapsed_cycles)
         });
     }
+    if picture.annotations.revision > 0 {
+        let base = base.map(|base| base.annotations.clone()).unwrap_or_default();
+        append_tagged_section(ANNOTATIONS_TAG, &|writer| {
+            write_annotations(writer, &picture.annotations, &base)
+        });
+    }
 }
 
 /// Reads the rest of `sections` into `picture`.
@@ -47,6 +55,7 @@ pub fn read_optional_sections(
     mut sections: Sections,
     picture: &mut Picture,
     base_roster: &Roster,
+    base_annotations: &Annotations,
     elapsed_cycles: u32,
 ) -> Result<(), DecodeError> {
     // Version 1 has neither a count nor tags, and at most the section of the ending tracks.
@@ -55,10 +64,12 @@ pub fn read_optional_sections(
         if is_tagged { sections.take_byte()? } else { (!sections.is_empty()).into() };
     for _ in 0..section_count {
         let tag = if is_tagged { sections.take_byte()? } else { ENDING_TAG };
-        let reader = &mut BitReader::new(sections.take_section()?);
+        let bytes = sections.take_section()?;
+        let reader = &mut BitReader::new(bytes);
         match tag {
             ENDING_TAG => picture.ending = read_ending(reader, picture.cycle)?,
             ROSTER_TAG => picture.roster = read_roster(reader, base_roster, elapsed_cycles)?,
+            ANNOTATIONS_TAG => picture.annotations = read_annotations(bytes, base_annotations)?,
             _ => {}
         }
     }

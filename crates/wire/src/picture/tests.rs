@@ -123,6 +123,7 @@ prop_compose! {
         radars in vec(any_radar(), 0..5),
         (retired, records) in (vec(any_radar(), 0..3), vec(any_record(), 0..3)),
         next_track_id in any_id(),
+        edit_cycles in vec((1..100u64).prop_map(Cycle), 0..6),
     ) -> Picture {
         Picture {
             cycle: Cycle(cycle),
@@ -136,6 +137,9 @@ prop_compose! {
             ending,
             radars,
             roster: Roster { retired, records },
+            annotations: edit_cycles.into_iter().fold(Default::default(), |previous, cycle| {
+                generate_sample_annotations(&previous, cycle)
+            }),
             next_track_id,
         }
     }

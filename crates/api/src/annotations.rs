@@ -1,0 +1,197 @@
+//! The request handlers that read and change marks, zones and alarms.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    Extension, Json, Router,
+    extract::{
+        DefaultBodyLimit, Path, Request, State,
+        rejection::{JsonRejection, PathRejection},
+    },
+    http::StatusCode,
+    middleware::{self, Next},
+    response::Response,
+    routing::{get, patch, post, put},
+};
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::{Semaphore, oneshot},
+    time::timeout,
+};
+use trackmesh_formats::annotations_json::{AnnotationsJson, ZoneJson};
+use trackmesh_types::{
+    AnnotationEdit, BoundingBox, Classification, Cycle, Edit, EditError, MarkPatch, TrackId,
+};
+
+use crate::{
+    EditReply, NodeRequest,
+    connection::Connection,
+    encodings::Format,
+    error::ApiError,
+    hub::Hub,
+    message::{Parameters, build_job_response},
+    saved::read_saved_picture,
+};
+
+const MAX_BODY_BYTES: usize = 32 << 10;
+/// A change takes about a cycle, so this also limits their rate.
+const MAX_CONCURRENT_CHANGES: usize = 16;
+/// For the body of a request and the answer of the node, which gives up sooner.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(15);
+/// Every area has all annotations, so a radar need not pull any track for them.
+const EMPTY_AREA: BoundingBox =
+    BoundingBox { west_deg: 0.0, south_deg: 0.0, east_deg: 0.0, north_deg: 0.0 };
+
+type Body<T> = Result<Json<T>, JsonRejection>;
+type ChangeResult = Result<Json<Confirmation>, ApiError>;
+
+#[derive(Serialize)]
+struct Confirmation {
+    cycle: Cycle,
+}
+
+pub fn build_router() -> Router<Arc<Hub>> {
+    let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_CHANGES));
+    Router::new()
+        .route("/v1/marks/{track}", patch(patch_mark).delete(delete_mark))
+        .route("/v1/zones/{id}", put(put_zone).delete(delete_zone))
+        .route("/v1/acknowledgements", post(post_acknowledgement))
+        .route_layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .route_layer(middleware::from_fn_with_state(permits, limit_changes))
+        .route("/v1/annotations", get(get_annotations))
+}
+
+async fn limit_changes(
+    State(permits): State<Arc<Semaphore>>,
+    Extension(connection): Extension<Connection>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let _permit = permits.try_acquire().map_err(|_| {
+        let message =
+            format!("nothing was changed: {MAX_CONCURRENT_CHANGES} changes are in progress");
+        ApiError::new(StatusCode::TOO_MANY_REQUESTS, message)
+    })?;
+    connection.lower_priority().await;
+    let response = timeout(CHANGE_TIMEOUT, next.run(request)).await;
+    response.map_err(|_| convert_error(EditError::Unconfirmed))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct AnnotationsQuery {
+    cycle: Option<u64>,
+}
+
+async fn get_annotations(
+    State(hub): State<Arc<Hub>>,
+    Extension(connection): Extension<Connection>,
+    query: Parameters<AnnotationsQuery>,
+) -> Result<Response, ApiError> {
+    let cycle = query?.cycle.map(Cycle);
+    connection.lower_priority().await;
+    let picture = match cycle {
+        Some(cycle) => read_saved_picture(&hub, cycle).await?,
+        None => hub.read_newest(Some(EMPTY_AREA)).await?.picture.clone(),
+    };
+    let encode = move || Ok(serde_json::to_vec(&AnnotationsJson::new(&picture))?);
+    build_job_response(&hub, Format::Json, encode).await
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct MarkRequest {
+    name: Option<String>,
+    classification: Option<Classification>,
+    note: Option<String>,
+    watched: Option<bool>,
+    #[serde(default)]
+    expected: MarkPatch,
+}
+
+async fn patch_mark(
+    State(hub): State<Arc<Hub>>,
+    track: Result<Path<String>, PathRejection>,
+    body: Body<MarkRequest>,
+) -> ChangeResult {
+    let MarkRequest { name, classification, note, watched, expected } = body?.0;
+    let [name, note] = [name, note].map(|text| text.map(|text| text.trim().to_owned()));
+    let changes = MarkPatch { name, classification, note, watched };
+    submit_edit(&hub, AnnotationEdit::Mark { track: parse_track(track)?, changes, expected }).await
+}
+
+async fn delete_mark(
+    State(hub): State<Arc<Hub>>,
+    track: Result<Path<String>, PathRejection>,
+) -> ChangeResult {
+    let (changes, expected) = (MarkPatch::create_removal(), MarkPatch::default());
+    submit_edit(&hub, AnnotationEdit::Mark { track: parse_track(track)?, changes, expected }).await
+}
+
+fn parse_track(path: Result<Path<String>, PathRejection>) -> Result<TrackId, ApiError> {
+    path?.parse().map_err(ApiError::from_bad_request)
+}
+
+async fn put_zone(
+    State(hub): State<Arc<Hub>>,
+    id: Result<Path<u64>, PathRejection>,
+    body: Body<ZoneJson>,
+) -> ChangeResult {
+    let (id, zone) = (id?.0, body?.0);
+    if zone.id.is_some_and(|stated_id| stated_id != id) {
+        return Err(ApiError::from_bad_request(format!("id differs from {id} in the path")));
+    }
+    let fields = Some(zone.to_fields().map_err(|text| convert_error(EditError::Invalid(text)))?);
+    submit_edit(&hub, AnnotationEdit::Zone { id, fields, expected_revision: zone.revision }).await
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct DeletionQuery {
+    revision: Option<u64>,
+}
+
+async fn delete_zone(
+    State(hub): State<Arc<Hub>>,
+    id: Result<Path<u64>, PathRejection>,
+    query: Parameters<DeletionQuery>,
+) -> ChangeResult {
+    let (id, expected_revision) = (id?.0, query?.revision);
+    submit_edit(&hub, AnnotationEdit::Zone { id, fields: None, expected_revision }).await
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct AcknowledgementRequest {
+    alarms: Vec<u64>,
+}
+
+async fn post_acknowledgement(
+    State(hub): State<Arc<Hub>>,
+    body: Body<AcknowledgementRequest>,
+) -> ChangeResult {
+    submit_edit(&hub, AnnotationEdit::Acknowledge { alarms: body?.0.alarms }).await
+}
+
+async fn submit_edit(hub: &Hub, edit: AnnotationEdit) -> ChangeResult {
+    if hub.history.is_none() {
+        return Err(ApiError::from_not_found("nothing was changed: only a root replica saves"));
+    }
+    edit.validate().map_err(|text| convert_error(EditError::Invalid(text)))?;
+    let (sender, receiver) = oneshot::channel();
+    hub.send_request(NodeRequest::Edit(Edit::Annotation(edit), EditReply(sender)));
+    let result = receiver.await.unwrap_or(Err(EditError::Unconfirmed));
+    result.map(|cycle| Json(Confirmation { cycle })).map_err(convert_error)
+}
+
+fn convert_error(error: EditError) -> ApiError {
+    match error {
+        EditError::Invalid(_) => ApiError::from_bad_request(error),
+        EditError::Conflict(_) => ApiError::new(StatusCode::CONFLICT, error),
+        EditError::NoMajority => ApiError::from_unavailable(
+            "nothing was changed: this replica is cut off from the majority, so it cannot save. \
+             Use another replica, or repeat the change when the picture is global again",
+        ),
+        EditError::Unconfirmed => ApiError::new(StatusCode::GATEWAY_TIMEOUT, error),
+    }
+}

@@ -1,0 +1,174 @@
+//! The JSON form of the marks, zones and alarms of a picture.
+
+use serde::{Deserialize, Serialize};
+use trackmesh_types::{
+    Alarm, AlarmCause, Cycle, Domain, EndedTrack, FixedPoint, GeoPoint, Mark, MarkFields, Picture,
+    Sighting, Zone, ZoneFields, ZoneFilter, ZoneKind, convert_to_cm_s,
+};
+
+use crate::json::{EndJson, IdText, get_scope_name};
+
+#[derive(Serialize)]
+pub struct AnnotationsJson<'a> {
+    cycle: Cycle,
+    time: i64,
+    scope: &'static str,
+    revision: u64,
+    marks: Vec<MarkJson<'a>>,
+    zones: Vec<ZoneJson>,
+    alarms: Vec<AlarmJson>,
+}
+
+impl<'a> AnnotationsJson<'a> {
+    pub fn new(picture: &'a Picture) -> Self {
+        let annotations = &picture.annotations;
+        Self {
+            cycle: picture.cycle,
+            time: picture.time.to_seconds(),
+            scope: get_scope_name(picture.scope),
+            revision: annotations.revision,
+            marks: annotations.marks.iter().map(|mark| MarkJson::new(mark)).collect(),
+            zones: annotations.zones.iter().map(|zone| ZoneJson::new(zone)).collect(),
+            alarms: annotations.alarms.iter().map(AlarmJson::new).collect(),
+        }
+    }
+}
+
+#[derive(Serialize)]
+struct MarkJson<'a> {
+    track: IdText,
+    #[serde(flatten)]
+    fields: &'a MarkFields,
+    edit_time: i64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    end: Option<EndJson>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sighting: Option<SightingJson>,
+}
+
+impl<'a> MarkJson<'a> {
+    fn new(mark: &'a Mark) -> Self {
+        Self {
+            track: IdText(mark.track),
+            fields: &mark.fields,
+            edit_time: mark.edit_time,
+            end: mark.end.map(|(reason, _)| EndJson::from(&EndedTrack { id: mark.track, reason })),
+            sighting: mark.end.map(|(_, sighting)| sighting.into()),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PositionJson {
+    lat: f64,
+    lon: f64,
+}
+
+impl From<FixedPoint> for PositionJson {
+    fn from(point: FixedPoint) -> Self {
+        let GeoPoint { lat_deg, lon_deg } = point.into();
+        Self { lat: lat_deg, lon: lon_deg }
+    }
+}
+
+#[derive(Serialize)]
+struct SightingJson {
+    time: i64,
+    #[serde(flatten)]
+    position: PositionJson,
+    speed_mps: f64,
+    course_deg: u16,
+}
+
+impl From<Sighting> for SightingJson {
+    fn from(Sighting { time, position, speed_cm_s, course_deg }: Sighting) -> Self {
+        Self { time, position: position.into(), speed_mps: convert_to_mps(speed_cm_s), course_deg }
+    }
+}
+
+fn convert_to_mps(speed_cm_s: u32) -> f64 {
+    f64::from(speed_cm_s) / 100.0
+}
+
+/// A zone as it is read, and as it is written back.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ZoneJson {
+    pub id: Option<u64>,
+    pub revision: Option<u64>,
+    name: String,
+    kind: ZoneKind,
+    vertices: Vec<PositionJson>,
+    domain: Option<Domain>,
+    min_speed_mps: Option<f64>,
+    max_speed_mps: Option<f64>,
+    #[serde(default)]
+    not_transmitting: bool,
+}
+
+impl ZoneJson {
+    fn new(zone: &Zone) -> Self {
+        let ZoneFields { name, kind, vertices, filter } = &zone.fields;
+        Self {
+            id: Some(zone.id),
+            revision: Some(zone.revision),
+            name: name.clone(),
+            kind: *kind,
+            vertices: vertices.iter().map(|&vertex| vertex.into()).collect(),
+            domain: filter.domain,
+            min_speed_mps: filter.min_speed_cm_s.map(convert_to_mps),
+            max_speed_mps: filter.max_speed_cm_s.map(convert_to_mps),
+            not_transmitting: filter.not_transmitting,
+        }
+    }
+
+    /// Drops each vertex that repeats the next, such as the closing one of a GeoJSON ring.
+    pub fn to_fields(&self) -> Result<ZoneFields, String> {
+        let convert_vertex = |&PositionJson { lat, lon }| {
+            let point = Some(GeoPoint { lat_deg: lat, lon_deg: lon }).filter(|p| p.is_valid());
+            point.map(FixedPoint::from).ok_or(format!("lat {lat}, lon {lon} is not a position"))
+        };
+        let mut vertices =
+            self.vertices.iter().map(convert_vertex).collect::<Result<Vec<_>, _>>()?;
+        vertices.dedup();
+        let first = vertices.first().copied();
+        vertices.pop_if(|last| Some(*last) == first);
+        let convert_speed = |name, speed_mps: Option<f64>| match speed_mps {
+            Some(speed_mps) if speed_mps < 0.0 => Err(format!("{name} {speed_mps} is negative")),
+            _ => Ok(speed_mps.map(convert_to_cm_s)),
+        };
+        let filter = ZoneFilter {
+            domain: self.domain,
+            min_speed_cm_s: convert_speed("min_speed_mps", self.min_speed_mps)?,
+            max_speed_cm_s: convert_speed("max_speed_mps", self.max_speed_mps)?,
+            not_transmitting: self.not_transmitting,
+        };
+        Ok(ZoneFields { name: self.name.trim().into(), kind: self.kind, vertices, filter })
+    }
+}
+
+#[derive(Serialize)]
+struct AlarmJson {
+    id: u64,
+    cause: &'static str,
+    zone: Option<u64>,
+    track: IdText,
+    time: i64,
+    sighting: SightingJson,
+    overflow_count: u32,
+    acknowledgement_time: Option<i64>,
+}
+
+impl AlarmJson {
+    fn new(alarm: &Alarm) -> Self {
+        let Alarm { id, track, time, sighting, overflow_count, acknowledgement_time, .. } = *alarm;
+        let (cause, zone) = match alarm.cause {
+            AlarmCause::Entry { zone } => ("entry", Some(zone)),
+            AlarmCause::Stale => ("stale", None),
+            AlarmCause::Ended => ("ended", None),
+        };
+        let (track, sighting) = (IdText(track), sighting.into());
+        Self { id, cause, zone, track, time, sighting, overflow_count, acknowledgement_time }
+    }
+}

@@ -1,0 +1,92 @@
+//! The list of alarms: raising, acknowledging, and keeping it bounded.
+
+use std::collections::BTreeMap;
+
+use trackmesh_types::{
+    Alarm, AlarmCause, Annotations, GeoPoint, LocalPlane, Picture, Sighting, Track, TrackId,
+    convert_to_cm_s,
+};
+
+/// Each zone has its own limit, so that a flood in one displaces no other alarm.
+pub const MAX_OPEN_COUNT_PER_ZONE: usize = 100;
+const MAX_OPEN_WATCH_COUNT: usize = 1000;
+pub const MAX_ACKNOWLEDGED_COUNT: usize = 100;
+
+/// Returns where `track` of `picture` was `age_s` earlier, by dead reckoning.
+pub fn create_sighting(picture: &Picture, track: &Track, age_s: u32) -> Sighting {
+    let offset_m = track.velocity_mps().map(|component| -component * f64::from(age_s));
+    let plane = LocalPlane::new(GeoPoint::from(track.position));
+    Sighting {
+        time: picture.time.to_seconds() - i64::from(age_s),
+        position: plane.unproject(offset_m).to_geo_point().into(),
+        speed_cm_s: convert_to_cm_s(track.speed_mps()),
+        course_deg: track.course_deg().round() as u16 % 360,
+    }
+}
+
+pub fn raise_alarm(
+    annotations: &mut Annotations,
+    picture: &Picture,
+    cause: AlarmCause,
+    track: TrackId,
+    sighting: Sighting,
+) {
+    let (id, time) = (annotations.advance_revision(picture.cycle), picture.time.to_seconds());
+    let (overflow_count, acknowledgement_time) = (0, None);
+    let alarm = Alarm { id, cause, track, time, sighting, overflow_count, acknowledgement_time };
+    annotations.alarms.insert_record(alarm);
+}
+
+/// Acknowledges the open alarms that satisfy `predicate`.
+pub fn acknowledge_alarms(picture: &mut Picture, predicate: impl Fn(&Alarm) -> bool) {
+    let acknowledgement_time = Some(picture.time.to_seconds());
+    let annotations = &mut picture.annotations;
+    for alarm in annotations.alarms.clone().iter() {
+        if alarm.acknowledgement_time.is_none() && predicate(alarm) {
+            annotations.alarms.insert_record(Alarm { acknowledgement_time, ..*alarm });
+            annotations.advance_revision(picture.cycle);
+        }
+    }
+}
+
+pub fn follow_merges(annotations: &mut Annotations, picture: &Picture) {
+    for alarm in annotations.alarms.clone().iter() {
+        let track = picture.follow_merges(alarm.track);
+        if track != alarm.track {
+            annotations.alarms.insert_record(Alarm { track, ..*alarm });
+            annotations.advance_revision(picture.cycle);
+        }
+    }
+}
+
+/// Drops the alarms that were acknowledged longest ago. Open ones beyond a limit are the oldest of
+/// their zone or of the watch list, and are counted in the oldest that remains.
+pub fn limit_alarms(annotations: &mut Annotations) {
+    let mut open_groups: BTreeMap<Option<u64>, Vec<Alarm>> = BTreeMap::new();
+    let mut acknowledged = Vec::new();
+    for &alarm in annotations.alarms.iter() {
+        let zone = if let AlarmCause::Entry { zone } = alarm.cause { Some(zone) } else { None };
+        match alarm.acknowledgement_time {
+            Some(time) => acknowledged.push((time, alarm.id)),
+            None => open_groups.entry(zone).or_default().push(alarm),
+        }
+    }
+    acknowledged.sort_unstable();
+    let expired = acknowledged.iter().rev().skip(MAX_ACKNOWLEDGED_COUNT);
+    let mut dropped_ids: Vec<u64> = expired.map(|&(_, id)| id).collect();
+    for (zone, group) in open_groups {
+        let max_count = if zone.is_some() { MAX_OPEN_COUNT_PER_ZONE } else { MAX_OPEN_WATCH_COUNT };
+        let (overflow, kept) = group.split_at(group.len().saturating_sub(max_count));
+        if !overflow.is_empty() {
+            let counts = overflow.iter().map(|alarm| alarm.overflow_count.saturating_add(1));
+            let overflow_count = counts.fold(kept[0].overflow_count, u32::saturating_add);
+            annotations.alarms.insert_record(Alarm { overflow_count, ..kept[0] });
+            dropped_ids.extend(overflow.iter().map(|alarm| alarm.id));
+        }
+    }
+    if !dropped_ids.is_empty() {
+        dropped_ids.sort_unstable();
+        annotations.alarms.retain_records(|alarm| dropped_ids.binary_search(&alarm.id).is_err());
+        annotations.revision += 1;
+    }
+}

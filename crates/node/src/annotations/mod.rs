@@ -1,0 +1,114 @@
+//! Carries the marks, zones and alarms from each picture to the next.
+//!
+//! The annotations of a global picture are those of its predecessor in the log after three steps:
+//!
+//! 1. The evaluation of the predecessor raises alarms. It depends on that saved picture alone, so
+//!    every replica computes the same, and does so between two pictures.
+//! 2. The marks follow the merges and ends of the new picture.
+//! 3. The officers' edits are applied.
+
+mod alarms;
+mod edit;
+mod marks;
+#[cfg(test)]
+mod tests;
+mod zones;
+
+use std::{
+    fmt,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use trackmesh_types::{Annotations, Instant, Picture, Scope};
+
+pub use self::edit::apply_annotation_edit;
+
+/// The clients of a picture have the processor for this long before its evaluation starts.
+const EVALUATION_DELAY: Duration = Duration::from_millis(100);
+
+/// The alarms that one saved picture raises. The node needs the result for the next picture, and
+/// computes it then unless a driver has called `run`.
+pub struct Evaluation {
+    picture: Arc<Picture>,
+    result: OnceLock<Annotations>,
+}
+
+impl fmt::Debug for Evaluation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Evaluation of cycle {}", self.picture.cycle)
+    }
+}
+
+impl Evaluation {
+    pub fn new(picture: Arc<Picture>) -> Self {
+        Self { picture, result: OnceLock::new() }
+    }
+
+    pub fn run(&self) -> &Annotations {
+        self.result.get_or_init(|| {
+            let mut annotations = self.picture.annotations.clone();
+            alarms::follow_merges(&mut annotations, &self.picture);
+            zones::detect_entries(&mut annotations, &self.picture);
+            marks::detect_stale_tracks(&mut annotations, &self.picture);
+            alarms::limit_alarms(&mut annotations);
+            annotations
+        })
+    }
+
+    /// Gives `picture`, which follows the evaluated one in the log, its annotations.
+    pub fn continue_annotations(&self, picture: &mut Picture) {
+        let mut annotations = self.run().clone();
+        marks::follow_tracks(&mut annotations, &self.picture, picture);
+        picture.annotations = annotations;
+    }
+}
+
+#[derive(Default)]
+pub struct AnnotationKeeper {
+    /// The newest that this node has saved or pulled.
+    newest: Annotations,
+    /// Of the newest saved picture, if it has annotations.
+    evaluation: Option<Arc<Evaluation>>,
+    start_time: Option<Instant>,
+}
+
+impl AnnotationKeeper {
+    pub fn next_deadline(&self) -> Instant {
+        self.start_time.unwrap_or(Instant::NEVER)
+    }
+
+    pub fn record_picture(&mut self, picture: &Picture) {
+        if picture.scope == Scope::Global || picture.annotations.revision > self.newest.revision {
+            self.newest = picture.annotations.clone();
+        }
+    }
+
+    /// Takes a picture that this node has saved, or built as a partition root.
+    pub fn schedule_evaluation(&mut self, now: Instant, picture: &Arc<Picture>) {
+        let is_needed = picture.scope == Scope::Global && picture.annotations.revision > 0;
+        self.evaluation = is_needed.then(|| Arc::new(Evaluation::new(picture.clone())));
+        self.start_time = is_needed.then_some(now + EVALUATION_DELAY);
+    }
+
+    pub fn take_due_evaluation(&mut self, now: Instant) -> Option<Arc<Evaluation>> {
+        self.start_time.take_if(|start_time| now >= *start_time)?;
+        self.evaluation.clone()
+    }
+
+    /// `base` is the last picture in the log of this replica. A partial picture shows the newest
+    /// known annotations unchanged, because it can save neither an alarm nor an acknowledgement.
+    pub fn complete_picture(&self, picture: &mut Picture, base: Option<Arc<Picture>>) {
+        if picture.scope != Scope::Global {
+            let saved = base.iter().map(|base| &base.annotations);
+            let newest = saved.chain([&self.newest]).max_by_key(|known| known.revision);
+            let annotations = newest.cloned().unwrap_or_default();
+            picture.annotations = Annotations { occupants: Default::default(), ..annotations };
+        } else if let Some(base) = base.filter(|base| base.annotations.revision > 0) {
+            match self.evaluation.as_ref().filter(|known| known.picture.cycle == base.cycle) {
+                Some(evaluation) => evaluation.continue_annotations(picture),
+                None => Evaluation::new(base).continue_annotations(picture),
+            }
+        }
+    }
+}

@@ -1,0 +1,340 @@
+use std::sync::Arc;
+
+use trackmesh_types::*;
+
+use super::{
+    Evaluation,
+    alarms::{MAX_ACKNOWLEDGED_COUNT, MAX_OPEN_COUNT_PER_ZONE},
+    apply_annotation_edit,
+    edit::{MAX_MARK_COUNT, MAX_ZONE_COUNT},
+    marks::MAX_TOLERATED_AGE_CYCLES,
+    zones::MAX_ALARM_ZONE_COUNT,
+};
+
+const ENTRY: AlarmCause = AlarmCause::Entry { zone: 1 };
+
+/// Returns the position that lies `east_m` and `north_m` from the antimeridian at 63° north.
+fn locate_point(east_m: f64, north_m: f64) -> FixedPoint {
+    let plane = LocalPlane::new(GeoPoint { lat_deg: 63.0, lon_deg: 180.0 });
+    plane.unproject([east_m, north_m]).to_geo_point().into()
+}
+
+fn build_track(id: u64, east_m: f64) -> Track {
+    Track {
+        id: TrackId(id),
+        domain: Domain::Surface,
+        position: locate_point(east_m, 0.0),
+        velocity_dm_s: [50, 0],
+        velocity_remainder: [0; 2],
+        altitude_m: None,
+        accuracy_m: 10,
+        age_cycles: 0,
+        observation_age_s: 0,
+        sources: Arc::new([]),
+        origin: None,
+        identity: None,
+    }
+}
+
+/// Returns a square alarm zone around the origin of `locate_point`.
+fn build_zone(half_side_m: f64, filter: ZoneFilter) -> ZoneFields {
+    let corners = [(-1.0, -1.0), (1.0, -1.0), (1.0, 1.0), (-1.0, 1.0)];
+    let vertices = corners.map(|(x, y)| locate_point(x * half_side_m, y * half_side_m)).into();
+    ZoneFields { name: "Harbour".into(), kind: ZoneKind::Alarm, vertices, filter }
+}
+
+fn build_name_patch(name: &str) -> MarkPatch {
+    MarkPatch { name: Some(name.into()), ..MarkPatch::default() }
+}
+
+/// A sequence of global pictures.
+struct Log {
+    picture: Picture,
+}
+
+impl Log {
+    fn new(tracks: Vec<Track>) -> Self {
+        Self { picture: Picture { tracks, ..Picture::create_empty(Cycle(1000), Scope::Global) } }
+    }
+
+    fn create_with_zone(tracks: Vec<Track>, zone: ZoneFields) -> Self {
+        let mut log = Self::new(tracks);
+        log.put_zone(1, Some(zone), Some(0)).unwrap();
+        log
+    }
+
+    fn append_ends(&mut self, tracks: Vec<Track>, ends: &[(u64, EndReason)]) {
+        let (cycle, previous_cycle) = (self.picture.cycle + 1, Some(self.picture.cycle));
+        let ended =
+            ends.iter().map(|&(id, reason)| EndedTrack { id: TrackId(id), reason }).collect();
+        let mut picture = Picture {
+            tracks,
+            ended,
+            previous_cycle,
+            ..Picture::create_empty(cycle, Scope::Global)
+        };
+        Evaluation::new(self.picture.clone().into()).continue_annotations(&mut picture);
+        self.picture = picture;
+    }
+
+    /// Appends two pictures, so that the last one holds the alarms of the first.
+    fn append_tracks(&mut self, tracks: Vec<Track>) {
+        self.append_ends(tracks.clone(), &[]);
+        self.append_ends(tracks, &[]);
+    }
+
+    fn apply_edit(&mut self, edit: AnnotationEdit) -> Result<(), EditError> {
+        edit.validate().unwrap();
+        let find_end = |id| (id == TrackId(99)).then_some(EndReason::Merged { into: TrackId(1) });
+        apply_annotation_edit(&mut self.picture, &edit, find_end)
+    }
+
+    fn put_zone(
+        &mut self,
+        id: u64,
+        fields: Option<ZoneFields>,
+        expected_revision: Option<u64>,
+    ) -> Result<(), EditError> {
+        self.apply_edit(AnnotationEdit::Zone { id, fields, expected_revision })
+    }
+
+    fn patch_mark(&mut self, id: u64, changes: MarkPatch) -> Result<(), EditError> {
+        let expected = MarkPatch::default();
+        self.apply_edit(AnnotationEdit::Mark { track: TrackId(id), changes, expected })
+    }
+
+    fn watch_track(&mut self, id: u64) {
+        self.patch_mark(id, MarkPatch { watched: Some(true), ..MarkPatch::default() }).unwrap();
+    }
+
+    fn find_mark(&self, id: u64) -> Option<&Mark> {
+        self.picture.annotations.marks.find_record(id).map(Arc::as_ref)
+    }
+
+    fn list_open_alarms(&self) -> Vec<(AlarmCause, u64)> {
+        let alarms = self.picture.annotations.alarms.iter();
+        let open_alarms = alarms.filter(|alarm| alarm.acknowledgement_time.is_none());
+        open_alarms.map(|alarm| (alarm.cause, alarm.track.0)).collect()
+    }
+}
+
+#[test]
+fn a_track_on_the_border_raises_one_alarm_and_another_after_it_has_left() {
+    let tracks = vec![build_track(1, 0.0), build_track(2, -1200.0)];
+    let mut log = Log::create_with_zone(tracks, build_zone(1000.0, ZoneFilter::default()));
+    let mut move_track = |east_m| {
+        log.append_tracks(vec![build_track(1, 0.0), build_track(2, east_m)]);
+        log.list_open_alarms()
+    };
+    assert_eq!(move_track(-1010.0), []);
+    for east_m in [-990.0, -1050.0, -980.0, 500.0, 1090.0, 990.0, 1120.0] {
+        assert_eq!(move_track(east_m), [(ENTRY, 2)]);
+    }
+    assert_eq!(move_track(990.0), [(ENTRY, 2); 2]);
+}
+
+#[test]
+fn a_track_that_crosses_a_zone_between_two_pictures_raises_an_alarm() {
+    let build_jet = |east_m| vec![Track { velocity_dm_s: [3000, 0], ..build_track(1, east_m) }];
+    let mut log = Log::create_with_zone(build_jet(-450.0), build_zone(50.0, ZoneFilter::default()));
+    for east_m in [-150.0, 150.0, 450.0, 750.0] {
+        log.append_ends(build_jet(east_m), &[]);
+    }
+    assert_eq!(log.list_open_alarms(), [(ENTRY, 1)]);
+}
+
+#[test]
+fn a_track_inside_raises_an_alarm_when_it_first_matches_the_filter() {
+    let filter = ZoneFilter {
+        domain: Some(Domain::Surface),
+        min_speed_cm_s: Some(400),
+        max_speed_cm_s: Some(600),
+        not_transmitting: true,
+    };
+    let description = Description { squawk: Some(0o7000), ..Description::default() };
+    let identity = Identity { transponder: None, description };
+    let plain = build_track(1, 0.0);
+    let mut log = Log::create_with_zone(Vec::new(), build_zone(1000.0, filter));
+    for track in [
+        Track { domain: Domain::Air, ..plain.clone() },
+        Track { velocity_dm_s: [39, 0], ..plain.clone() },
+        Track { velocity_dm_s: [0, -61], ..plain.clone() },
+        Track { identity: Some(identity.into()), ..plain.clone() },
+        Track { age_cycles: 1, ..plain.clone() },
+    ] {
+        log.append_tracks(vec![track]);
+        assert_eq!(log.list_open_alarms(), []);
+    }
+    let drifted = Track { age_cycles: 90, ..build_track(1, 5000.0) };
+    let stopped = Track { velocity_dm_s: [0; 2], ..plain.clone() };
+    for track in [plain.clone(), stopped, plain.clone(), drifted, plain] {
+        log.append_tracks(vec![track]);
+        assert_eq!(log.list_open_alarms(), [(ENTRY, 1)]);
+    }
+}
+
+#[test]
+fn marks_alarms_and_occupancy_follow_a_chain_of_merges() {
+    let tracks = vec![build_track(1, -1010.0), build_track(2, -1020.0)];
+    let mut log = Log::create_with_zone(tracks.clone(), build_zone(1000.0, ZoneFilter::default()));
+    log.append_tracks([tracks, vec![build_track(3, -990.0)]].concat());
+    log.patch_mark(3, build_name_patch("Trawler")).unwrap();
+    log.watch_track(3);
+    log.patch_mark(1, MarkPatch { note: Some("nets out".into()), ..Default::default() }).unwrap();
+    let merges = [2, 3].map(|id| (id, EndReason::Merged { into: TrackId(id - 1) }));
+    log.append_ends(vec![build_track(1, -980.0)], &merges);
+    let MarkFields { name, note, watched, .. } = &log.find_mark(1).unwrap().fields;
+    assert_eq!((&**name, &**note, *watched), ("Trawler", "nets out", true));
+    assert_eq!(log.picture.annotations.marks.len(), 1);
+    log.append_tracks(vec![build_track(1, -970.0)]);
+    assert_eq!(log.list_open_alarms(), [(ENTRY, 1)]);
+}
+
+#[test]
+fn a_merge_of_contradicting_marks_keeps_both() {
+    let mut log = Log::new([1, 2, 3].map(|id| build_track(id, 0.0)).into());
+    log.patch_mark(2, build_name_patch("Alpha")).unwrap();
+    log.patch_mark(3, build_name_patch("Bravo")).unwrap();
+    for id in [2, 1] {
+        let tracks = (1..=id).map(|id| build_track(id, 0.0)).collect();
+        let reason = EndReason::Merged { into: TrackId(id) };
+        log.append_ends(tracks, &[(id + 1, reason)]);
+        assert_eq!(log.find_mark(id).unwrap().fields.name, "Alpha");
+        let merged = log.find_mark(3).unwrap();
+        assert_eq!((&*merged.fields.name, merged.end.unwrap().0), ("Bravo", reason));
+    }
+    log.watch_track(3);
+    for _ in 0..2 {
+        log.patch_mark(3, MarkPatch::create_removal()).unwrap();
+        assert!(log.find_mark(3).is_none() && log.find_mark(1).unwrap().fields.watched);
+    }
+}
+
+#[test]
+fn an_edit_of_a_track_that_has_just_merged_applies_to_the_survivor() {
+    let mut log = Log::new(vec![build_track(1, 0.0)]);
+    log.patch_mark(99, build_name_patch("Alpha")).unwrap();
+    assert_eq!(log.find_mark(1).unwrap().fields.name, "Alpha");
+    let error = log.patch_mark(98, build_name_patch("Bravo")).unwrap_err();
+    assert_eq!(error, EditError::Conflict("track 98 is not in the picture".into()));
+}
+
+#[test]
+fn a_watched_track_reports_its_last_observation_when_it_goes_stale_and_when_it_ends() {
+    let build_stale = |id, age_cycles| {
+        let track = build_track(id, 5.0 * f64::from(age_cycles));
+        Track { age_cycles, observation_age_s: age_cycles, ..track }
+    };
+    let build_tracks = |age_cycles| vec![build_stale(1, age_cycles), build_stale(2, age_cycles)];
+    let mut log = Log::new(build_tracks(0));
+    log.watch_track(1);
+    log.patch_mark(2, build_name_patch("Not watched")).unwrap();
+    log.append_tracks(build_tracks(MAX_TOLERATED_AGE_CYCLES));
+    assert_eq!(log.list_open_alarms(), []);
+    for age_cycles in [4, 5, 1, 6, 0, 600] {
+        log.append_tracks(build_tracks(age_cycles));
+    }
+    log.append_ends(Vec::new(), &[(1, EndReason::Expired), (2, EndReason::Lost)]);
+    log.append_tracks(Vec::new());
+    let causes = [AlarmCause::Stale, AlarmCause::Stale, AlarmCause::Ended];
+    assert_eq!(log.list_open_alarms(), causes.map(|cause| (cause, 1)));
+    for alarm in log.picture.annotations.alarms.iter() {
+        let [actual, expected] =
+            [alarm.sighting.position, locate_point(0.0, 0.0)].map(|p| GeoPoint::from(p).to_ecef());
+        assert!(actual.distance_m(expected) < 5.0, "{alarm:?}");
+    }
+    assert_eq!(log.find_mark(2).unwrap().end.unwrap().0, EndReason::Lost);
+}
+
+#[test]
+fn concurrent_edits_of_one_field_conflict_and_those_of_two_fields_combine() {
+    let mut log = Log::new(vec![build_track(1, 0.0)]);
+    let mut patch_mark = |changes, expected| {
+        log.apply_edit(AnnotationEdit::Mark { track: TrackId(1), changes, expected })
+    };
+    for _ in 0..2 {
+        patch_mark(build_name_patch("Alpha"), build_name_patch("")).unwrap();
+    }
+    let error = patch_mark(build_name_patch("Bravo"), build_name_patch("")).unwrap_err();
+    assert!(error.to_string().ends_with("another officer has changed the name of track 1"));
+    let [old, new] =
+        ["", "x"].map(|note| MarkPatch { note: Some(note.into()), ..Default::default() });
+    patch_mark(new, old).unwrap();
+    let MarkFields { name, note, .. } = &log.find_mark(1).unwrap().fields;
+    assert_eq!((&**name, &**note), ("Alpha", "x"));
+}
+
+#[test]
+fn an_edit_of_a_zone_needs_its_revision_and_raises_no_alarm_for_the_tracks_inside() {
+    let tracks = vec![build_track(1, 1500.0)];
+    let [small, large] = [1000.0, 2000.0].map(|size_m| build_zone(size_m, ZoneFilter::default()));
+    let mut log = Log::create_with_zone(tracks.clone(), small.clone());
+    log.append_tracks(tracks.clone());
+    let revision = Some(log.picture.annotations.zones[0].revision);
+    for _ in 0..2 {
+        log.put_zone(1, Some(large.clone()), revision).unwrap();
+    }
+    for (fields, expected_revision) in [(Some(small.clone()), revision), (None, revision)] {
+        assert!(matches!(log.put_zone(1, fields, expected_revision), Err(EditError::Conflict(_))));
+    }
+    log.append_tracks(tracks.clone());
+    // An entry in the cycle of a renaming counts.
+    log.append_ends([tracks.clone(), vec![build_track(2, 0.0)]].concat(), &[]);
+    log.put_zone(1, Some(ZoneFields { name: "Fjord".into(), ..large }), None).unwrap();
+    log.append_tracks(tracks);
+    assert_eq!(log.list_open_alarms(), [(ENTRY, 2)]);
+    log.put_zone(1, None, None).unwrap();
+    assert_eq!(log.list_open_alarms(), []);
+    assert!(log.put_zone(1, Some(small), revision).unwrap_err().to_string().contains("deleted"));
+}
+
+#[test]
+fn a_flood_in_one_zone_is_counted_and_displaces_no_other_alarm() {
+    let mut log =
+        Log::create_with_zone(vec![build_track(1, 0.0)], build_zone(1000.0, ZoneFilter::default()));
+    log.watch_track(1);
+    log.append_ends(Vec::new(), &[(1, EndReason::Lost)]);
+    for end_id in [152, 402] {
+        log.append_tracks((2..end_id).map(|id| build_track(id, 0.0)).collect());
+    }
+    let alarms = log.picture.annotations.alarms.clone();
+    assert_eq!((alarms.len(), alarms[0].cause), (1 + MAX_OPEN_COUNT_PER_ZONE, AlarmCause::Ended));
+    assert_eq!(alarms[1..].iter().map(|alarm| 1 + alarm.overflow_count).sum::<u32>(), 400);
+    let ids: Vec<u64> = alarms.iter().map(|alarm| alarm.id).collect();
+    for _ in 0..2 {
+        log.apply_edit(AnnotationEdit::Acknowledge { alarms: ids.clone() }).unwrap();
+        log.append_tracks(Vec::new());
+        assert_eq!(log.list_open_alarms(), []);
+        assert_eq!(log.picture.annotations.alarms.len(), MAX_ACKNOWLEDGED_COUNT);
+    }
+    assert!(log.apply_edit(AnnotationEdit::Acknowledge { alarms: vec![u64::MAX] }).is_err());
+}
+
+#[test]
+fn the_counts_of_marks_and_zones_are_limited() {
+    let last_id = MAX_MARK_COUNT as u64;
+    let tracks: Vec<_> = (0..=last_id).map(|id| build_track(id + 100, 0.0)).collect();
+    let mut log = Log::new(tracks.clone());
+    (100..100 + last_id).for_each(|id| log.patch_mark(id, build_name_patch("x")).unwrap());
+    log.watch_track(100);
+    assert!(log.patch_mark(100 + last_id, build_name_patch("x")).is_err());
+    log.append_ends(tracks[2..].into(), &[(100, EndReason::Lost), (101, EndReason::Lost)]);
+    log.patch_mark(100 + last_id, build_name_patch("x")).unwrap();
+    assert!(log.find_mark(100).is_some() && log.find_mark(101).is_none());
+
+    let alarm_zone = build_zone(1000.0, ZoneFilter::default());
+    let mask_zone = ZoneFields { kind: ZoneKind::Mask, ..alarm_zone.clone() };
+    for (zone, first_id, count) in [
+        (alarm_zone, 0, MAX_ALARM_ZONE_COUNT),
+        (mask_zone, 1000, MAX_ZONE_COUNT - MAX_ALARM_ZONE_COUNT),
+    ] {
+        let ids = first_id..first_id + 1000;
+        assert_eq!(
+            ids.filter(|&id| log.put_zone(id, Some(zone.clone()), None).is_ok()).count(),
+            count
+        );
+    }
+    log.append_tracks(vec![build_track(5000, 0.0)]);
+    let alarms = log.list_open_alarms();
+    assert_eq!(alarms.iter().filter(|&&(_, id)| id == 5000).count(), MAX_ALARM_ZONE_COUNT);
+}

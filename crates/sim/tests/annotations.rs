@@ -1,0 +1,191 @@
+//! Marks, zones and alarms while replicas fail, lose their disks and are cut off.
+
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+    rc::Rc,
+    sync::Arc,
+};
+
+use trackmesh_node::Evaluation;
+use trackmesh_scenario::Scenario;
+use trackmesh_sim::{Officer, Options, simulate_with_officer};
+use trackmesh_types::*;
+
+const RADAR: NodeId = NodeId(5);
+const SCENARIO: &str = "
+    duration_s = 110
+    clients = 1
+    roots = [{ position_km = [0, 0] }, { position_km = [10, 0] }, { position_km = [20, 0] }]
+    radars = [{ kind = 'boat', count = 8, area_km = [0, 0, 20, 8], speed_mps = [5, 10] }]
+    targets = [
+        { domain = 'air', count = 60, area_km = [0, 0, 20, 8], speed_mps = [100, 200] },
+        { domain = 'surface', count = 9, area_km = [0, 0, 20, 8], speed_mps = [1, 9], end_s = 47 },
+    ]
+    faults = [
+        { action = 'kill', select = 'root_leader', at_s = 12, duration_s = 2, repeat = 5, every_s = 6.05 },
+        { action = 'kill', select = 'root_leader', at_s = 44.03, duration_s = 3, disk = 'empty' },
+        { action = 'pause', select = 'root_leader', at_s = 55.06, duration_s = 4 },
+        { action = 'kill', select = 'root_leader', at_s = 65, duration_s = 2, disk = 'old' },
+        { action = 'partition', area_km = [15, -1, 25, 9], at_s = 75, duration_s = 12 },
+        { action = 'kill', select = 'root', count = 3, at_s = 95.1, duration_s = 3 },
+    ]";
+
+/// With each picture of a replica, it marks a new track there and acknowledges an alarm.
+#[derive(Default)]
+struct BusyOfficer {
+    saved: BTreeMap<Cycle, Arc<Picture>>,
+    partial: Vec<Arc<Picture>>,
+    radar_picture_count: usize,
+    edits: Vec<(AnnotationEdit, Option<EditResult>)>,
+    marked_ids: BTreeSet<TrackId>,
+}
+
+impl BusyOfficer {
+    fn choose_edits(&mut self, picture: &Picture) -> Vec<AnnotationEdit> {
+        let mut edits = Vec::new();
+        if picture.annotations.zones.is_empty() && picture.radars.len() == 8 {
+            let center = GeoPoint::from(picture.radars[0].position.unwrap());
+            let locate = |offset| LocalPlane::new(center).unproject(offset).to_geo_point().into();
+            let vertices = [[-4e3, -3e3], [4e3, -3e3], [0.0, 4e3]].map(locate).into();
+            let (kind, filter) = (ZoneKind::Alarm, ZoneFilter::default());
+            let fields = Some(ZoneFields { name: "Bay".into(), kind, vertices, filter });
+            edits.push(AnnotationEdit::Zone { id: 1, fields, expected_revision: None });
+        }
+        let mut tracks = picture.tracks.iter().filter(|track| !track.id.is_partial());
+        let unmarked = tracks.find(|track| !self.marked_ids.contains(&track.id));
+        if let Some(&Track { id: track, .. }) = unmarked {
+            self.marked_ids.insert(track);
+            let name = Some(format!("Contact {track}"));
+            let changes = MarkPatch { name, watched: Some(true), ..MarkPatch::default() };
+            edits.push(AnnotationEdit::Mark { track, changes, expected: MarkPatch::default() });
+        }
+        let mut alarms = picture.annotations.alarms.iter();
+        let oldest = alarms.find(|alarm| alarm.acknowledgement_time.is_none());
+        let alarms = oldest.into_iter().map(|alarm| alarm.id).collect();
+        edits.push(AnnotationEdit::Acknowledge { alarms });
+        edits
+    }
+}
+
+impl Officer for BusyOfficer {
+    fn handle_picture(&mut self, node: NodeId, picture: &Arc<Picture>) -> Vec<(u64, Edit)> {
+        if picture.scope == Scope::Global {
+            assert_eq!(self.saved.entry(picture.cycle).or_insert(picture.clone()), picture);
+            let has_marks = !picture.annotations.marks.is_empty();
+            self.radar_picture_count += usize::from(node == RADAR && has_marks);
+        } else if node.0 <= 3 && !self.saved.is_empty() {
+            self.partial.push(picture.clone());
+        }
+        if node.0 > 3 {
+            return Vec::new();
+        }
+        let edits = self.choose_edits(picture);
+        let record_edit = |edit: AnnotationEdit| {
+            self.edits.push((edit.clone(), None));
+            (self.edits.len() as u64 - 1, Edit::Annotation(edit))
+        };
+        edits.into_iter().map(record_edit).collect()
+    }
+
+    fn handle_result(&mut self, request_id: u64, result: EditResult) {
+        assert_eq!(self.edits[request_id as usize].1.replace(result), None);
+    }
+}
+
+/// A confirmed edit shows in the picture of its cycle and in all later ones, and a refused one in none.
+fn check_edits(officer: &BusyOfficer) {
+    let (mut confirmed_count, mut refused_count) = (0, 0);
+    for (edit, result) in &officer.edits {
+        let is_in_effect = |picture: &Arc<Picture>| {
+            let Annotations { marks, zones, alarms, .. } = &picture.annotations;
+            match edit {
+                AnnotationEdit::Mark { changes, .. } => {
+                    marks.iter().any(|mark| Some(&mark.fields.name) == changes.name.as_ref())
+                }
+                AnnotationEdit::Zone { id, .. } => zones.find_record(*id).is_some(),
+                AnnotationEdit::Acknowledge { alarms: ids } => (ids.iter())
+                    .filter_map(|&id| alarms.find_record(id))
+                    .all(|alarm| alarm.acknowledgement_time.is_some()),
+            }
+        };
+        match result {
+            Some(Ok(cycle)) => {
+                confirmed_count += 1;
+                assert!(officer.saved.range(cycle..).all(|(_, p)| is_in_effect(p)), "{edit:?}");
+            }
+            Some(Err(EditError::Unconfirmed)) | None => {}
+            Some(Err(error)) => {
+                refused_count += usize::from(*error == EditError::NoMajority);
+                let is_mark = matches!(edit, AnnotationEdit::Mark { .. });
+                assert!(!is_mark || !officer.saved.values().any(is_in_effect), "{edit:?}");
+            }
+        }
+    }
+    assert!(confirmed_count > 200 && refused_count > 5, "{confirmed_count}, {refused_count}");
+}
+
+/// The saved alarms equal those of one replica that never fails, and which has the same edits.
+fn check_alarms(officer: &BusyOfficer) {
+    let collect_alarms = |annotations: &Annotations, alarms: &mut BTreeMap<u64, _>| {
+        for alarm in annotations.alarms.iter() {
+            alarms.entry(alarm.id).or_insert((alarm.cause, alarm.track, alarm.time));
+        }
+    };
+    let (mut expected, mut actual) = (BTreeMap::new(), BTreeMap::new());
+    let mut pair_count = 0;
+    for picture in officer.saved.values() {
+        // A picture that was saved too late for any client is only in the archive.
+        if let Some(previous) = picture.previous_cycle.and_then(|cycle| officer.saved.get(&cycle)) {
+            let mut continued = Picture::clone(picture);
+            Evaluation::new(previous.clone()).continue_annotations(&mut continued);
+            collect_alarms(&continued.annotations, &mut expected);
+            assert_eq!(continued.annotations.occupants, picture.annotations.occupants);
+            pair_count += 1;
+        } else {
+            collect_alarms(&picture.annotations, &mut expected);
+        }
+        collect_alarms(&picture.annotations, &mut actual);
+    }
+    assert!(pair_count + 5 > officer.saved.len());
+    assert_eq!(actual, expected);
+    let events: BTreeSet<_> = actual.values().map(|event| format!("{event:?}")).collect();
+    assert_eq!(events.len(), actual.len(), "an alarm was repeated");
+    for (cause, min_count) in [(AlarmCause::Entry { zone: 1 }, 10), (AlarmCause::Stale, 5)] {
+        assert!(actual.values().filter(|event| event.0 == cause).count() >= min_count, "{cause:?}");
+    }
+    let marks = &officer.saved.last_key_value().unwrap().1.annotations.marks;
+    let is_lost = |mark: &&Arc<Mark>| matches!(mark.end, Some((EndReason::Lost, _)));
+    let lost_count = marks.iter().filter(is_lost).count();
+    assert_eq!(actual.values().filter(|event| event.0 == AlarmCause::Ended).count(), lost_count);
+    assert!(lost_count >= 5);
+}
+
+#[test]
+fn no_confirmed_edit_and_no_alarm_is_lost_or_repeated() {
+    for (seed, has_backbone) in [(1, true), (2, true), (3, false)] {
+        let mut scenario = Scenario::parse(SCENARIO, Path::new("test.toml")).unwrap();
+        (scenario.seed, scenario.backbone.enabled) = (seed, has_backbone);
+        let officer = Rc::new(RefCell::new(BusyOfficer::default()));
+        let directory = tempfile::tempdir().unwrap();
+        let options = Options { client_radar: Some(RADAR), ..Options::default() };
+        let outcome = simulate_with_officer(
+            &scenario,
+            options,
+            directory.path(),
+            Some(officer.clone()),
+            drop,
+        );
+        assert_eq!(outcome.unwrap().problems, [""; 0]);
+        let officer = officer.borrow();
+        check_edits(&officer);
+        check_alarms(&officer);
+        assert!(officer.radar_picture_count > 30 && officer.partial.len() > 5);
+        for picture in
+            officer.partial.iter().filter(|picture| picture.time.to_seconds() % 1000 > 20)
+        {
+            assert!(!picture.annotations.zones.is_empty(), "cycle {}", picture.cycle);
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! What officers add to the picture: marks on tracks, zones, and the alarms that these raise.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Cycle, Domain, EndReason, FixedPoint, Record, Table, Track, TrackId};
+
+/// Part of every picture, so it is saved, replayed and backed up with it.
+///
+/// The picture encoding holds the records in postcard: a new field changes the archive format.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Annotations {
+    /// Increases with each change of `marks`, `zones` or `alarms`.
+    pub revision: u64,
+    pub marks: Table<Arc<Mark>>,
+    pub zones: Table<Arc<Zone>>,
+    pub alarms: Table<Alarm>,
+    pub occupants: Table<Occupant>,
+}
+
+impl Annotations {
+    /// Revisions start from the cycle, so those that a restore has lost are not issued again.
+    /// They stay below 2^53.
+    const REVISIONS_PER_CYCLE: u64 = 1 << 14;
+
+    /// Returns the new revision, for a change in `cycle`.
+    pub fn advance_revision(&mut self, cycle: Cycle) -> u64 {
+        self.revision = (self.revision + 1).max(cycle.0 * Self::REVISIONS_PER_CYCLE);
+        self.revision
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Classification {
+    #[default]
+    Unknown,
+    Friendly,
+    Neutral,
+    Suspect,
+    Hostile,
+}
+
+/// What officers have stated about a track. The default states nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MarkFields {
+    pub name: String,
+    pub classification: Classification,
+    pub note: String,
+    pub watched: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Mark {
+    pub track: TrackId,
+    pub fields: MarkFields,
+    /// The Unix second of the last edit.
+    pub edit_time: i64,
+    /// An alarm has reported the present period in which the track is stale.
+    pub has_stale_alarm: bool,
+    /// Set once the track has left the picture. After a merge the mark remains only if it
+    /// contradicts that of the surviving track.
+    pub end: Option<(EndReason, Sighting)>,
+}
+
+/// Where a track was at one time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Sighting {
+    /// A Unix second.
+    pub time: i64,
+    pub position: FixedPoint,
+    pub speed_cm_s: u32,
+    pub course_deg: u16,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ZoneKind {
+    /// Raises an alarm for each track that enters.
+    Alarm,
+    /// Hides its tracks from the console.
+    Mask,
+}
+
+/// The tracks that a zone applies to. The default passes all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ZoneFilter {
+    pub domain: Option<Domain>,
+    pub min_speed_cm_s: Option<u32>,
+    pub max_speed_cm_s: Option<u32>,
+    /// Passes only tracks without a transponder that has been heard lately.
+    pub not_transmitting: bool,
+}
+
+impl ZoneFilter {
+    pub fn is_match(&self, track: &Track) -> bool {
+        let speeds = self.min_speed_cm_s.unwrap_or(0)..=self.max_speed_cm_s.unwrap_or(u32::MAX);
+        self.domain.is_none_or(|domain| domain == track.domain)
+            && speeds.contains(&convert_to_cm_s(track.speed_mps()))
+            && !(self.not_transmitting && track.is_transmitting())
+    }
+}
+
+pub fn convert_to_cm_s(speed_mps: f64) -> u32 {
+    (speed_mps * 100.0).round() as u32
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ZoneFields {
+    pub name: String,
+    pub kind: ZoneKind,
+    /// The corners of a [`crate::Polygon`].
+    pub vertices: Vec<FixedPoint>,
+    pub filter: ZoneFilter,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Zone {
+    /// Chosen by the client that created the zone, which makes the creation safe to repeat.
+    pub id: u64,
+    /// The revision of the last edit.
+    pub revision: u64,
+    pub fields: ZoneFields,
+    /// The bit of this alarm zone in `Occupant::zone_bits`. Unset until its first evaluation, which
+    /// records the tracks inside without alarms.
+    pub bit_index: Option<u8>,
+}
+
+/// A track that has entered alarm zones and has not left them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Occupant {
+    pub track: TrackId,
+    pub zone_bits: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum AlarmCause {
+    Entry {
+        zone: u64,
+    },
+    /// A watched track has gone stale.
+    Stale,
+    /// A watched track was lost or has expired.
+    Ended,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Alarm {
+    /// The revision that raised it.
+    pub id: u64,
+    pub cause: AlarmCause,
+    /// Follows merges.
+    pub track: TrackId,
+    /// The Unix second of the picture that showed the cause.
+    pub time: i64,
+    /// For a watched track, its last observation.
+    pub sighting: Sighting,
+    /// The earlier open alarms of the same zone, or of the watch list, that overflowed into this one.
+    pub overflow_count: u32,
+    /// Unset while the alarm is open.
+    pub acknowledgement_time: Option<i64>,
+}
+
+impl Record for Mark {
+    fn get_key(&self) -> u64 {
+        self.track.0
+    }
+}
+
+impl Record for Zone {
+    fn get_key(&self) -> u64 {
+        self.id
+    }
+}
+
+impl Record for Alarm {
+    fn get_key(&self) -> u64 {
+        self.id
+    }
+}
+
+impl Record for Occupant {
+    fn get_key(&self) -> u64 {
+        self.track.0
+    }
+}

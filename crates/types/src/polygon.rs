@@ -1,0 +1,178 @@
+//! A polygon whose edges are rhumb lines, which are straight on the console's Mercator chart.
+
+use std::f64::consts::{PI, TAU};
+
+use crate::{FixedPoint, GeoPoint};
+
+/// The chart ends there.
+const MAX_LATITUDE_DEG: f64 = 89.0;
+const MEAN_EARTH_RADIUS_M: f64 = 6_371_008.8;
+
+/// Mercator coordinates in radians, east and north.
+pub type ChartPoint = [f64; 2];
+
+type Segment = [ChartPoint; 2];
+
+pub fn project_to_chart(point: GeoPoint) -> ChartPoint {
+    let latitude = point.lat_deg.clamp(-MAX_LATITUDE_DEG, MAX_LATITUDE_DEG).to_radians();
+    [point.lon_deg.to_radians(), libm::asinh(libm::tan(latitude))]
+}
+
+/// Returns the length on the chart of one metre at `point`.
+pub fn compute_chart_scale(point: ChartPoint) -> f64 {
+    libm::cosh(point[1]) / MEAN_EARTH_RADIUS_M
+}
+
+/// Each edge takes the short way in longitude, so the antimeridian is no border.
+pub struct Polygon {
+    /// With continuous longitudes, and the first one again at the end.
+    ring: Vec<ChartPoint>,
+    min: ChartPoint,
+    max: ChartPoint,
+}
+
+impl Polygon {
+    pub fn new(vertices: &[FixedPoint]) -> Self {
+        let mut ring: Vec<ChartPoint> = Vec::new();
+        for &vertex in vertices.iter().chain(vertices.first()) {
+            let point = project_to_chart(vertex.into());
+            ring.push(ring.last().map_or(point, |previous| shift_near(point, previous[0])));
+        }
+        let find_extremes = |initial, select: fn(f64, f64) -> f64| {
+            [0, 1].map(|axis| ring.iter().map(|point| point[axis]).fold(initial, select))
+        };
+        let min = find_extremes(f64::INFINITY, f64::min);
+        Self { min, max: find_extremes(f64::NEG_INFINITY, f64::max), ring }
+    }
+
+    /// Checks that the polygon has one inside. It takes time quadratic in the number of vertices.
+    pub fn validate(&self) -> Result<(), String> {
+        let edges: Vec<Segment> = self.iterate_edges().collect();
+        if edges.len() < 3 {
+            return Err(format!("a zone needs 3 vertices or more, and has {}", edges.len()));
+        }
+        if self.max[0] - self.min[0] > PI {
+            return Err("the zone spans over 180° of longitude, or encloses a pole".into());
+        }
+        for (index, &edge) in edges.iter().enumerate() {
+            if edges[..index].iter().any(|&earlier| is_crossing(earlier, edge)) {
+                return Err(format!("the edge from vertex {} crosses another edge", index + 1));
+            }
+        }
+        let double_area: f64 = edges.iter().map(|&edge| compute_turn(edge, self.ring[0])).sum();
+        if double_area.abs() < 2.0 * compute_chart_scale(self.ring[0]).powi(2) {
+            return Err("the zone encloses no area".into());
+        }
+        Ok(())
+    }
+
+    /// Returns whether any part of the line from `end` back by `displacement` is inside.
+    pub fn is_touched(&self, end: ChartPoint, displacement: [f64; 2]) -> bool {
+        let end = self.shift_to_polygon(end);
+        let start = [end[0] - displacement[0], end[1] - displacement[1]];
+        let is_apart = |axis: usize| {
+            start[axis].max(end[axis]) < self.min[axis]
+                || start[axis].min(end[axis]) > self.max[axis]
+        };
+        if is_apart(0) || is_apart(1) {
+            return false;
+        }
+        let (south, north) = (start[1].min(end[1]), start[1].max(end[1]));
+        let mut is_inside = false;
+        for edge @ [from, to] in self.iterate_edges() {
+            if from[1].max(to[1]) < south || from[1].min(to[1]) > north {
+                continue;
+            }
+            if is_crossing(edge, [start, end]) {
+                return true;
+            }
+            // The even-odd rule, with a ray to the east.
+            let is_spanning = (from[1] > end[1]) != (to[1] > end[1]);
+            is_inside ^= is_spanning && (compute_turn(edge, end) > 0.0) == (to[1] > from[1]);
+        }
+        is_inside
+    }
+
+    /// Returns whether an edge is within `distance` of `point`, on the chart.
+    pub fn is_near_border(&self, point: ChartPoint, distance: f64) -> bool {
+        let point = self.shift_to_polygon(point);
+        self.iterate_edges().any(|[from, to]| {
+            let [edge, offset] = [to, point].map(|end| [end[0] - from[0], end[1] - from[1]]);
+            let compute_dot = |other: [f64; 2]| edge[0] * other[0] + edge[1] * other[1];
+            let share = (compute_dot(offset) / compute_dot(edge)).clamp(0.0, 1.0);
+            let [east, north] = [0, 1].map(|axis| offset[axis] - share * edge[axis]);
+            east * east + north * north <= distance * distance
+        })
+    }
+
+    fn iterate_edges(&self) -> impl Iterator<Item = Segment> {
+        self.ring.windows(2).map(|pair| [pair[0], pair[1]])
+    }
+
+    fn shift_to_polygon(&self, point: ChartPoint) -> ChartPoint {
+        shift_near(point, (self.min[0] + self.max[0]) / 2.0)
+    }
+}
+
+/// Moves `point` by a whole turn if that brings it within 180° of `longitude`.
+fn shift_near([x, y]: ChartPoint, longitude: f64) -> ChartPoint {
+    let is_far = (x - longitude).abs() > PI;
+    [if is_far { x - TAU * ((x - longitude) / TAU).round() } else { x }, y]
+}
+
+/// Is positive if `point` lies to the left of the segment.
+fn compute_turn([from, to]: Segment, point: ChartPoint) -> f64 {
+    (to[0] - from[0]) * (point[1] - from[1]) - (to[1] - from[1]) * (point[0] - from[0])
+}
+
+/// Segments that only share an end do not cross.
+fn is_crossing(first: Segment, second: Segment) -> bool {
+    let is_dividing =
+        |line, [from, to]: Segment| compute_turn(line, from) * compute_turn(line, to) < 0.0;
+    is_dividing(first, second) && is_dividing(second, first)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_polygon(vertices: &[(f64, f64)]) -> Polygon {
+        let convert = |&(lat_deg, lon_deg)| GeoPoint { lat_deg, lon_deg }.into();
+        Polygon::new(&vertices.iter().map(convert).collect::<Vec<_>>())
+    }
+
+    fn contains_point(polygon: &Polygon, lat_deg: f64, lon_deg: f64) -> bool {
+        polygon.is_touched(project_to_chart(GeoPoint { lat_deg, lon_deg }), [0.0; 2])
+    }
+
+    #[test]
+    fn a_concave_polygon_across_the_antimeridian_contains_both_sides() {
+        let mut vertices = [(60., 179.), (60., -179.), (62., -179.), (61., 180.), (62., 179.)];
+        for _ in 0..2 {
+            let polygon = build_polygon(&vertices);
+            assert_eq!(polygon.validate(), Ok(()));
+            for lon_deg in [179.5, 180.0, -180.0, -179.5] {
+                assert!(contains_point(&polygon, 60.5, lon_deg));
+                assert!(!contains_point(&polygon, 61.9, lon_deg));
+            }
+            for lon_deg in [178.9, 0.0, -178.9] {
+                assert!(!contains_point(&polygon, 60.5, lon_deg));
+            }
+            vertices.reverse();
+        }
+    }
+
+    #[test]
+    fn a_polygon_without_one_inside_is_invalid() {
+        for (vertices, expected) in [
+            (&[][..], "needs 3 vertices"),
+            (&[(0., 0.), (1., 1.)], "needs 3 vertices"),
+            (&[(0., 0.), (0., 1.), (0., 2.)], "no area"),
+            (&[(0., 0.), (1., 1.), (0., 1.), (1., 0.)], "from vertex 3 crosses"),
+            (&[(80., 0.), (80., 120.), (80., -120.)], "encloses a pole"),
+        ] {
+            let error = build_polygon(vertices).validate().unwrap_err();
+            assert!(error.contains(expected), "{error}");
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! The annotations of a picture in postcard, as the records that differ from those of the base.
+
+use serde::{Deserialize, Serialize};
+use trackmesh_types::{Annotations, Record, Table};
+
+use crate::{DecodeError, bits::BitWriter};
+
+/// Both lists ascend by key.
+#[derive(Serialize, Deserialize)]
+struct TableDelta<T> {
+    removed_keys: Vec<u64>,
+    /// The new and the changed records.
+    records: Vec<T>,
+}
+
+fn compute_delta<'a, T: Record + Eq>(table: &'a Table<T>, base: &Table<T>) -> TableDelta<&'a T> {
+    let mut delta = TableDelta { removed_keys: Vec::new(), records: Vec::new() };
+    if table == base {
+        return delta;
+    }
+    let mut base_records = base.iter().peekable();
+    for record in table.iter() {
+        while let Some(removed) = base_records.next_if(|old| old.get_key() < record.get_key()) {
+            delta.removed_keys.push(removed.get_key());
+        }
+        if base_records.next_if(|old| old.get_key() == record.get_key()) != Some(record) {
+            delta.records.push(record);
+        }
+    }
+    delta.removed_keys.extend(base_records.map(T::get_key));
+    delta
+}
+
+fn apply_delta<T: Record + Eq>(
+    delta: TableDelta<T>,
+    base: &Table<T>,
+) -> Result<Table<T>, DecodeError> {
+    if delta.removed_keys.is_empty() && delta.records.is_empty() {
+        return Ok(base.clone());
+    }
+    let mut records = Vec::with_capacity(base.len() + delta.records.len());
+    let mut removed_keys = delta.removed_keys.into_iter().peekable();
+    let mut new_records = delta.records.into_iter().peekable();
+    for old in base.iter().filter(|old| removed_keys.next_if_eq(&old.get_key()).is_none()) {
+        while let Some(new) = new_records.next_if(|new| new.get_key() < old.get_key()) {
+            records.push(new);
+        }
+        let replacement = new_records.next_if(|new| new.get_key() == old.get_key());
+        records.push(replacement.unwrap_or_else(|| old.clone()));
+    }
+    records.extend(new_records);
+    let table = Table::from_sorted(records).filter(|_| removed_keys.next().is_none());
+    table.ok_or(DecodeError::InvalidField("annotation keys"))
+}
+
+pub fn write_annotations(writer: &mut BitWriter, annotations: &Annotations, base: &Annotations) {
+    let deltas = (
+        annotations.revision,
+        compute_delta(&annotations.marks, &base.marks),
+        compute_delta(&annotations.zones, &base.zones),
+        compute_delta(&annotations.alarms, &base.alarms),
+        compute_delta(&annotations.occupants, &base.occupants),
+    );
+    let bytes = postcard::to_extend(&deltas, Vec::new()).expect("every list has a known length");
+    bytes.into_iter().for_each(|byte| writer.write_bits(byte.into(), 8));
+}
+
+pub fn read_annotations(bytes: &[u8], base: &Annotations) -> Result<Annotations, DecodeError> {
+    let (revision, marks, zones, alarms, occupants) =
+        postcard::from_bytes(bytes).map_err(|_| DecodeError::InvalidField("annotations"))?;
+    Ok(Annotations {
+        revision,
+        marks: apply_delta(marks, &base.marks)?,
+        zones: apply_delta(zones, &base.zones)?,
+        alarms: apply_delta(alarms, &base.alarms)?,
+        occupants: apply_delta(occupants, &base.occupants)?,
+    })
+}
