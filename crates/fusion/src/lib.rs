@@ -16,6 +16,7 @@ mod registry;
 mod scene;
 mod sensor;
 mod sync;
+mod transponder;
 
 pub use bias::{
     BiasSolver, BiasStatistics, correct_alignment, get_bias_prior, reset_alignment_bias,
@@ -28,3 +29,4 @@ pub use own_picture::build_own_picture;
 pub use prepare::prepare_report;
 pub use registry::{Progress, Registry};
 pub use sync::{ErrorProfile, LabelUpdate, ReportingState, SensorState, SyncRequest};
+pub use transponder::{TransponderOutbox, TransponderReply, TransponderReport};

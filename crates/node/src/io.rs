@@ -5,8 +5,9 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 use trackmesh_replication::{FinishedJob, ReplicaJob};
 use trackmesh_types::{
-    Boot, BoundingBox, ChangeLog, ClusteringPolicy, Cycle, Edit, EditResult, FeedFault, GeoPoint,
-    Interface, KeyRing, LinkConfig, NodeId, Picture, Publication, TrackList,
+    Boot, BoundingBox, ChangeLog, ClusteringPolicy, Cycle, Description, Edit, EditResult,
+    FeedFault, GeoPoint, Interface, KeyRing, LinkConfig, NodeId, Picture, Publication, SelfReport,
+    TrackList, TrackNumber,
 };
 
 use crate::{Evaluation, Job};
@@ -40,6 +41,10 @@ pub enum Input<'a> {
     TrackList(TrackList),
     /// Why the input of the feed is unusable from now on, or `None` once it is usable again.
     FeedFault(Option<FeedFault>),
+    /// What the radar states of its local tracks. It replaces the last such input.
+    TrackDescriptions(Vec<(TrackNumber, Description)>),
+    /// Messages of transponders. Any node takes them.
+    SelfReports(Vec<SelfReport>),
     /// The time that `Node::next_deadline` named has come.
     Timeout,
     /// Clients of this node want pictures of `area` (`None`: all). Holds for 3 s, so repeat it.

@@ -27,6 +27,7 @@ mod rate_control;
 mod roster;
 mod sink;
 mod sync_reply;
+mod transponders;
 mod uplink;
 
 pub use annotations::Evaluation;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trackmesh_fusion::{BiasStatistics, SyncRequest};
+use trackmesh_fusion::{BiasStatistics, SyncRequest, TransponderReply, TransponderReport};
 use trackmesh_mesh::Priority;
 use trackmesh_types::{BoundingBox, ChangeLogEntry, Cycle, NodeId, Scope};
 use trackmesh_wire::{CLUSTER_MESSAGE_TAG, CLUSTER_REPORT_TAG, MessageId, RADAR_REPORT_TAG};
@@ -146,6 +146,8 @@ pub enum Message {
         is_head: bool,
     },
     Edit(crate::edits::EditMessage),
+    TransponderReport(TransponderReport),
+    TransponderReply(TransponderReply),
 }
 
 impl Message {

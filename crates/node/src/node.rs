@@ -24,6 +24,7 @@ use crate::{
     radar::Radar,
     roster::RosterKeeper,
     sink::{Sink, return_payload},
+    transponders::TransponderReceiver,
 };
 
 /// When, after the start of a cycle, a node next to the sink starts its background work.
@@ -59,6 +60,7 @@ struct Roles {
     intake: Intake,
     sink: Sink,
     pictures: Pictures,
+    transponders: TransponderReceiver,
     backlog: Backlog,
     /// A track list, and when to handle it.
     deferred_list: Option<(Instant, CycleList)>,
@@ -103,6 +105,7 @@ impl Node {
             intake: Intake::default(),
             sink: Sink::new(replica, backbone.is_some(), stale_limit),
             pictures: Pictures::new(id, radio.rate_bit_s, RosterKeeper::new(declared_radars)),
+            transponders: TransponderReceiver::new(boot),
             backlog: Backlog::default(),
             deferred_list: None,
             idle_phase_deadline: Instant::NEVER,
@@ -149,6 +152,8 @@ impl Node {
             Input::FeedFault(fault) => {
                 roles.radar.iter_mut().for_each(|radar| radar.feed.set_driver_fault(fault))
             }
+            Input::TrackDescriptions(list) => roles.transponders.set_statements(list),
+            Input::SelfReports(reports) => roles.transponders.add_self_reports(&context, reports),
             Input::Timeout => {
                 roles.drive_feed(&mut context, |feed, network_time| {
                     feed.handle_timeout(now, network_time)
@@ -274,6 +279,7 @@ impl Node {
                 .mesh
                 .get_counters()
                 .chain([("messages_shed", self.roles.backlog.get_dropped_count())])
+                .chain(self.roles.transponders.list_counters())
                 .chain(
                     sink.get_merge().map(|merge| ("merge_tasks_shed", merge.get_dropped_count())),
                 )
@@ -429,6 +435,7 @@ impl Roles {
             radar.handle_cycle(context);
             self.head.set_limits(&radar.rate_control);
         }
+        self.transponders.send_reports(context);
         self.own_picture_deadline = if context.mesh.is_receiving_long_message() {
             context.get_cycle_start(cycle) + LATE_OWN_PICTURE_TIME
         } else {
@@ -512,7 +519,10 @@ impl Roles {
             Payload::ClusterReport
             | Payload::Detoured { .. }
             | Payload::Message(
-                Message::SyncRequest(_) | Message::HeadSummary(_) | Message::DetourReceipt { .. },
+                Message::SyncRequest(_)
+                | Message::TransponderReport(_)
+                | Message::HeadSummary(_)
+                | Message::DetourReceipt { .. },
             ) => {
                 self.sink.handle_payload(context, origin, &bytes);
             }
@@ -535,6 +545,9 @@ impl Roles {
                 if let Some(radar) = &mut self.radar {
                     radar.handle_sync_reply(context, *reply);
                 }
+            }
+            Payload::Message(Message::TransponderReply(reply)) => {
+                self.transponders.handle_reply(context, &reply)
             }
             Payload::Message(Message::Edit(message)) => {
                 self.sink.edits.handle_message(now.monotonic, origin, message)

@@ -253,6 +253,9 @@ impl Sink {
         for (Requester { radar, entry }, reply) in results.replies {
             send_reply(context, entry, radar, &Message::SyncReply(Box::new(reply)));
         }
+        for (Requester { radar, entry }, reply) in results.transponder_replies {
+            send_reply(context, entry, radar, &Message::TransponderReply(reply));
+        }
         let Some(mut picture) = results.picture else { return };
         context.stamp_picture(&mut picture);
         let saved = self.replica.as_ref().and_then(Replica::get_newest_saved);
@@ -406,6 +409,9 @@ fn merge_payload(
     match payload {
         Payload::Message(Message::SyncRequest(request)) => {
             merge.handle_sync_request(context, Requester { radar: origin, entry }, request);
+        }
+        Payload::Message(Message::TransponderReport(report)) => {
+            merge.handle_transponders(context, Requester { radar: origin, entry }, report);
         }
         Payload::Message(Message::HeadSummary(summary)) => {
             merge.detours.record_head(origin);

@@ -111,6 +111,13 @@ impl Identity {
         }
     }
 
+    /// Returns whether the transponder is heard, and its track has the position that it reports.
+    pub fn is_self_reported(&self) -> bool {
+        use TransponderStatus::{Unseen, Unverified};
+        self.transponder
+            .is_some_and(|transponder| matches!(transponder.status, Unverified | Unseen))
+    }
+
     /// Returns the name, or else the callsign, or else the address of the transponder.
     pub fn find_label(&self) -> Option<String> {
         let texts = [&self.description.name, &self.description.callsign];

@@ -110,6 +110,11 @@ impl Track {
         self.identity.as_ref().is_some_and(|identity| identity.is_transmitting())
     }
 
+    /// Returns whether its position and its ages are those of a transponder and not of radars.
+    pub fn is_self_reported(&self) -> bool {
+        self.identity.as_ref().is_some_and(|i| self.sources.is_empty() || i.is_self_reported())
+    }
+
     pub fn is_stale(&self) -> bool {
         self.age_cycles > 0
     }
@@ -291,10 +296,11 @@ impl Picture {
 
     /// Returns whether a barometric altitude may have entered that of `track`.
     pub fn is_altitude_barometric(&self, track: &Track) -> bool {
-        track.sources.iter().any(|source| {
-            let index = self.radars.binary_search_by_key(&source.radar, |radar| radar.id);
-            index.is_ok_and(|index| self.radars[index].has_barometric_altitude)
-        })
+        track.is_self_reported()
+            || track.sources.iter().any(|source| {
+                let index = self.radars.binary_search_by_key(&source.radar, |radar| radar.id);
+                index.is_ok_and(|index| self.radars[index].has_barometric_altitude)
+            })
     }
 
     /// Returns a copy with only the tracks that satisfy `predicate`. All ends and radars remain.

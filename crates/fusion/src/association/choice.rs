@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// The evidence against a ship's radar holding an aircraft, which must also fly below the altitude.
-const CROSS_DOMAIN_COST: f64 = 5.0;
+pub const CROSS_DOMAIN_COST: f64 = 5.0;
 
 /// A single source that fits an element at a lower cost may well be of the same target.
 const MAX_FRAGMENT_COST: f64 = 7.0;
@@ -29,7 +29,7 @@ const OVERLAP_CYCLE_COST: f64 = 2.5;
 pub const MAX_DOUBT_CYCLES: u64 = 2;
 /// Until then it joins current data only with this score, because a false merge does harm at once and a
 /// short duplicate does none.
-const EARLY_MERGE_SCORE: f64 = 5.0;
+pub const EARLY_MERGE_SCORE: f64 = 5.0;
 
 /// One group that an element could belong to.
 #[derive(Clone, Copy)]
@@ -137,7 +137,7 @@ impl<K: Copy + PartialEq> Context<'_, K> {
 }
 
 /// Returns the density of targets like an element, from all its candidates but the likeliest.
-fn compute_local_density(fits: &[Fit]) -> f64 {
+pub fn compute_local_density(fits: &[Fit]) -> f64 {
     let likeliest = fits.iter().max_by(|a, b| a.log_density.total_cmp(&b.log_density));
     let total: f64 = fits.iter().map(|fit| fit.kernel_density).sum();
     (total - likeliest.map_or(0.0, |fit| fit.kernel_density)).max(0.0)

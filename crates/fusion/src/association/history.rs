@@ -7,7 +7,7 @@ use trackmesh_types::Cycle;
 const CYCLE_WEIGHT: f64 = 0.11;
 const DECAY_FACTOR: f64 = 0.97;
 /// A cycle whose fit costs less than this speaks for a track, and one that costs more against it.
-const NEUTRAL_COST: f64 = 5.0;
+pub const NEUTRAL_COST: f64 = 5.0;
 /// That of a track to which a source has been confirmed.
 const CONFIRMED_SCORE: f64 = 6.0;
 /// The most that one cycle speaks against a track. It also stands for a track outside the gate.

@@ -23,6 +23,7 @@ mod store;
 mod survey;
 mod track;
 mod tracks;
+mod transponders;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_types::{
@@ -39,9 +40,10 @@ use self::{
     store::Store,
     survey::Survey,
     track::Handle,
+    transponders::Transponders,
 };
 use crate::{
-    BiasSolver,
+    BiasSolver, TransponderReply, TransponderReport,
     sync::{LabelUpdate, SyncRequest},
 };
 
@@ -60,6 +62,7 @@ pub struct Registry {
     survey: Survey,
     overdue: OverdueTracks,
     responsibility: Responsibility,
+    transponders: Transponders,
     stale_limit_cycles: u64,
     max_tentative_count: usize,
     last_picture_cycle: Option<Cycle>,
@@ -98,6 +101,7 @@ impl Registry {
             survey: Survey::default(),
             overdue: OverdueTracks::default(),
             responsibility: Responsibility::default(),
+            transponders: Transponders::new(scope, saved.map(|s| s.0), stale_limit_cycles),
             stale_limit_cycles,
             max_tentative_count: usize::MAX,
             last_picture_cycle,
@@ -170,8 +174,14 @@ impl Registry {
         self.picture_count += 1;
         let may_expire = self.picture_count > MIN_UPTIME_CYCLES.min(self.stale_limit_cycles);
         let expiry_cycle = if may_expire { cycle - self.stale_limit_cycles } else { Cycle(0) };
-        let picture =
+        let first_new_id = self.store.tracks.next_id;
+        let mut picture =
             picture::build_picture(&mut self.store, self.last_picture_cycle, expiry_cycle);
+        self.transponders.complete_picture(
+            (&mut self.store, &self.survey),
+            &mut picture,
+            first_new_id,
+        );
         (self.expected_count, self.new_source_count) = (self.store.tracks.awaited_count, 0);
         self.store.open_cycle = cycle + 1;
         self.last_picture_cycle = Some(cycle);
@@ -192,6 +202,7 @@ impl Registry {
         let mut selected: Vec<_> = selected.into_iter().collect();
         selected.sort_unstable();
         associate_tracks(&mut self.store, &mut self.survey, selected, cycle, true);
+        self.transponders.reassociate(&self.store, &self.survey, cycle);
         let unbound_count = self.count_unbound_sources(cycle);
         if unbound_count > MAX_DIRECT_TRACKS_PER_CYCLE {
             self.forming_cycle = cycle;
@@ -235,6 +246,15 @@ impl Registry {
         }
         let direct_numbers = self.overdue.request_direct_tracks(&mut self.store, radar, request);
         Some(LabelUpdate { direct_numbers, ..update })
+    }
+
+    /// Takes in the transponders that `node` hears. Returns the reply, if one is needed.
+    pub fn handle_transponders(
+        &mut self,
+        node: NodeId,
+        report: &TransponderReport,
+    ) -> Option<TransponderReply> {
+        self.transponders.handle_report(node, report)
     }
 
     /// Returns the totals of the radars that were heard lately. The caller counts the heads.

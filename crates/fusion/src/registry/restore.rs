@@ -20,7 +20,8 @@ const MAX_STALE_SIGMA_M: f64 = 50.0;
 /// Fills an empty `store` from `saved`. `earlier` is the picture before it, which tells what is new.
 pub fn restore_picture(store: &mut Store, saved: &Picture, earlier: Option<&Picture>) {
     // A picture holds no scan periods, so each radar may have the slowest that its tracks show.
-    let fresh_tracks = saved.tracks.iter().filter(|track| !track.is_stale());
+    let fresh_tracks =
+        saved.tracks.iter().filter(|track| !track.is_stale() && !track.is_self_reported());
     let max_observation_age_s = fresh_tracks.map(|track| track.observation_age_s).max();
     for coverage in &saved.radars {
         let mut radar =
@@ -37,7 +38,7 @@ pub fn restore_picture(store: &mut Store, saved: &Picture, earlier: Option<&Pict
         let radar = store.radars.entry(source.radar).or_default();
         radar.boot = radar.boot.max(source.boot);
     }
-    for track in &saved.tracks {
+    for track in saved.tracks.iter().filter(|track| !track.sources.is_empty()) {
         restore_track(store, saved, track, earlier);
     }
     for ended in &saved.ended {

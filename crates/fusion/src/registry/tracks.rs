@@ -113,18 +113,41 @@ impl TrackManager {
 
     /// Makes a track part of the next picture, and returns its ID.
     pub fn publish_track(&mut self, handle: Handle) -> TrackId {
-        let id = self.states[handle].id.unwrap_or_else(|| {
-            // A partition root that restarts within a cycle can adopt IDs of its own range.
-            while self.handles.contains_key(&self.next_id) {
-                self.next_id.0 += 1;
-            }
-            self.next_id.0 += 1;
-            TrackId(self.next_id.0 - 1)
-        });
+        let id = self.states[handle].id.unwrap_or_else(|| self.issue_id());
         (self.states[handle].id, self.states[handle].is_published) = (Some(id), true);
         self.handles.insert(id, handle);
         self.published.push((id, handle));
         id
+    }
+
+    pub fn issue_id(&mut self) -> TrackId {
+        // A partition root that restarts within a cycle can adopt IDs of its own range.
+        while self.handles.contains_key(&self.next_id) {
+            self.next_id.0 += 1;
+        }
+        self.next_id.0 += 1;
+        TrackId(self.next_id.0 - 1)
+    }
+
+    /// Gives a published track the `id` of a transponder's track, unless another track has that ID.
+    /// Its old ID stays as an alias.
+    pub fn rename_track(&mut self, handle: Handle, id: TrackId, cycle: Cycle) -> bool {
+        if let Some(holder) = self.resolve_label(id) {
+            if self.states[holder].id == Some(id) {
+                return false;
+            }
+            self.states[holder].aliases.retain(|&(label, _)| label != id);
+        }
+        let old_id = self.states[handle].id.replace(id);
+        self.states[handle].aliases.extend(old_id.map(|old_id| (old_id, cycle)));
+        self.handles.insert(id, handle);
+        self.retired_ids.remove(&id);
+        self.published
+            .iter_mut()
+            .rfind(|entry| entry.1 == handle)
+            .into_iter()
+            .for_each(|entry| entry.0 = id);
+        true
     }
 
     /// Deletes a track that has lost its sources to `survivor`, which inherits its labels.

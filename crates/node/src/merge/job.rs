@@ -5,7 +5,10 @@
 
 use std::{fmt, sync::Arc, time::Duration};
 
-use trackmesh_fusion::{BiasSolver, BiasStatistics, Progress, Registry, SyncRequest};
+use trackmesh_fusion::{
+    BiasSolver, BiasStatistics, Progress, Registry, SyncRequest, TransponderReply,
+    TransponderReport,
+};
 use trackmesh_types::{Cycle, Instant, NetworkTotals, NodeId, Picture, RadarStatus, Scope};
 use trackmesh_wire::ClusterMessage;
 
@@ -42,6 +45,7 @@ pub enum Task {
         request: SyncRequest,
     },
     BiasStatistics(Vec<BiasStatistics>),
+    Transponders(Requester, TransponderReport),
     /// The work that follows the picture of this cycle.
     Maintain(Cycle),
     Close(Cycle),
@@ -49,6 +53,7 @@ pub enum Task {
 
 pub enum Outcome {
     Reply(Requester, Box<SyncReply>),
+    TransponderReply(Requester, TransponderReply),
     Maintained { cycle: Cycle, radars: Vec<RadarStatus> },
     Picture(Arc<Picture>),
 }
@@ -122,6 +127,10 @@ impl Fuser {
                 return Some(Outcome::Reply(requester, Box::new(reply)));
             }
             Task::BiasStatistics(statistics) => self.solver.add_statistics(&statistics),
+            Task::Transponders(requester, report) => {
+                let reply = self.registry.handle_transponders(requester.radar, &report)?;
+                return Some(Outcome::TransponderReply(requester, reply));
+            }
             Task::Maintain(cycle) => {
                 self.registry.reassociate(cycle);
                 self.registry.correct_radars(&mut self.solver, cycle);

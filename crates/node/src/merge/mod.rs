@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use trackmesh_fusion::{Progress, SyncRequest};
+use trackmesh_fusion::{Progress, SyncRequest, TransponderReport};
 use trackmesh_types::{
     Cycle, HeadStatus, Instant, NetworkTotals, NodeId, Picture, RadarStatus, Scope,
 };
@@ -210,6 +210,17 @@ impl Merge {
     ) {
         if context.get_valid_cycles().contains(&request.cycle) {
             self.queue.push_task(context.now.monotonic, Task::Sync { requester, request });
+        }
+    }
+
+    pub fn handle_transponders(
+        &mut self,
+        context: &Context,
+        requester: Requester,
+        report: TransponderReport,
+    ) {
+        if context.get_valid_cycles().contains(&report.cycle) {
+            self.queue.push_task(context.now.monotonic, Task::Transponders(requester, report));
         }
     }
 

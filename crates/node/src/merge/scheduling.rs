@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use trackmesh_fusion::TransponderReply;
 use trackmesh_types::{Cycle, Instant, NetworkTotals, Picture, Scope};
 
 use super::{
@@ -38,6 +39,7 @@ const HEAD_TIMEOUT_CYCLES: u64 = 2;
 #[derive(Default)]
 pub struct JobResults {
     pub replies: Vec<(Requester, SyncReply)>,
+    pub transponder_replies: Vec<(Requester, TransponderReply)>,
     /// The next picture waits for `Merge::release_picture`.
     pub picture: Option<Arc<Picture>>,
 }
@@ -88,6 +90,9 @@ impl Merge {
                     }
                     reply.totals = self.totals.map(|totals| (totals, self.sink_load));
                     results.replies.push((requester, *reply));
+                }
+                Outcome::TransponderReply(requester, reply) => {
+                    results.transponder_replies.push((requester, reply))
                 }
                 Outcome::Maintained { cycle, radars } => {
                     (self.maintenance_deadline, self.last_radars) = (Instant::NEVER, radars);

@@ -1,0 +1,293 @@
+//! Binds emitters to radar tracks, with the fit, the history and the assignment of radar sources.
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use slotmap::SlotMap;
+use smallvec::SmallVec;
+use trackmesh_types::{Cycle, Domain, Estimate, GeoPoint, TrackId, TrackOrigin};
+
+use super::emitter::{Emitter, EmitterKey};
+use crate::{
+    association::{
+        assignment::{Candidate, solve_assignment},
+        choice::{CROSS_DOMAIN_COST, EARLY_MERGE_SCORE, MAX_DOUBT_CYCLES, compute_local_density},
+        gater::{Gate, Gater},
+        history::{History, NEUTRAL_COST},
+    },
+    estimate::{Measurement, split_vector, subtract},
+    model::{
+        hull::LONG_HULL_SHARE,
+        score::{Fit, compute_fit},
+        slant::MAX_CROSS_DOMAIN_ALTITUDE_M,
+    },
+    registry::{store::Store, survey::Survey, track::Handle},
+};
+
+type Emitters = SlotMap<EmitterKey, Emitter>;
+
+const CANDIDATE_COUNT: usize = 6;
+/// The probability that a transmitter is not where it says, or that all radars miss it together.
+const FALSE_POSITION_SHARE: f64 = 0.02;
+/// The score of a binding that no data can test. Any track that fits outweighs it.
+const UNTESTED_SCORE: f64 = 0.5;
+/// One fix counts in the history for the cycles since the one before, up to this many.
+const MAX_FIX_WEIGHT_CYCLES: u64 = 8;
+/// A position is covered if the radars there would miss a target with under e to the minus this.
+const MIN_COVERAGE_WEIGHT: f64 = 1.5;
+/// The plane of the registry is of no use farther from its origin.
+const MAX_PLANE_DISTANCE_M: f64 = 3e6;
+/// The offset of a transponder that disagrees is shown in these steps, so that it rarely changes.
+const OFFSET_STEP_M: f64 = 100.0;
+
+/// One radar track that an emitter could belong to.
+#[derive(Clone, Copy)]
+struct Choice {
+    handle: Handle,
+    id: TrackId,
+    /// Of this cycle alone, and with the earlier ones.
+    fit_score: f64,
+    score: f64,
+    /// What the history counts for it.
+    cost: f64,
+    distance_m: f64,
+}
+
+struct Row {
+    key: EmitterKey,
+    choices: SmallVec<[Choice; 2]>,
+    /// The emitter has a fix that its history lacks, and radar data to test it against.
+    is_tested: bool,
+}
+
+struct Context<'a> {
+    store: &'a Store,
+    survey: &'a Survey,
+    gater: &'a Gater<Handle>,
+    cycle: Cycle,
+}
+
+/// Associates the emitters that have no binding or a new fix, and those whose tracks they contest.
+pub fn associate_emitters(emitters: &mut Emitters, store: &Store, survey: &Survey, cycle: Cycle) {
+    let context = Context { store, survey, gater: &survey.gater, cycle };
+    let (mut holders, mut pending) = (FxHashMap::default(), Vec::new());
+    for (key, emitter) in emitters.iter() {
+        let handle = emitter.label.and_then(|label| store.tracks.resolve_label(label));
+        // Two tracks with a transponder each can merge.
+        let rival = handle.and_then(|handle| holders.insert(handle, key));
+        let has_news = match emitter.label {
+            Some(_) => emitter.time != emitter.scored_time || rival.is_some(),
+            None => emitter.fix_count > 0 && !emitter.is_silent(cycle),
+        };
+        pending.extend(has_news.then_some(key).into_iter().chain(rival));
+    }
+    let (mut rows, mut selected) = (Vec::new(), FxHashSet::default());
+    while let Some(key) = pending.pop() {
+        if selected.insert(key) {
+            let row = context.create_row(key, &emitters[key]);
+            let contested = row.choices.iter().filter(|choice| choice.score > 0.0);
+            pending.extend(contested.filter_map(|choice| holders.get(&choice.handle)));
+            rows.push(row);
+        }
+    }
+    for (row, choice) in rows.iter().zip(assign_rows(&rows)) {
+        apply_choice(&mut emitters[row.key], row, choice, cycle);
+    }
+}
+
+/// Binds emitters that have tracks of their own to the radar tracks of `new_ids`, if that is beyond
+/// doubt. Such a radar track then has the ID of the emitter's from its first picture on.
+pub fn bind_new_tracks(
+    emitters: &mut Emitters,
+    (store, survey): (&Store, &Survey),
+    new_ids: impl Iterator<Item = TrackId>,
+    cycle: Cycle,
+) {
+    let (mut gater, mut is_empty) = (Gater::default(), true);
+    for handle in new_ids.filter_map(|id| store.tracks.resolve_label(id)) {
+        if let Some(data) = store.tracks[handle].data {
+            gater.insert_gate(Gate::new(&data.predict_to(cycle), 0.0), handle);
+            is_empty = false;
+        }
+    }
+    let context = Context { store, survey, gater: &gater, cycle };
+    let is_own = |emitter: &Emitter| emitter.own_id.is_some() && emitter.label.is_none();
+    let rows = emitters.iter().filter(|(_, e)| !is_empty && is_own(e) && e.doubt_cycle.is_none());
+    let rows = rows.map(|(key, emitter)| context.create_row(key, emitter));
+    let rows: Vec<_> = rows.filter(|row| !row.choices.is_empty()).collect();
+    for (row, choice) in rows.iter().zip(assign_rows(&rows)) {
+        emitters[row.key].label = choice.filter(|choice| is_clear(row, choice)).map(|c| c.id);
+    }
+}
+
+/// Returns whether watching radars should detect `emitter`.
+pub fn is_covered(emitter: &Emitter, store: &Store, survey: &Survey, cycle: Cycle) -> bool {
+    predict_in_plane(emitter, store, cycle).is_some_and(
+        |Estimate { position_m, domain, .. }| {
+            survey.coverage.sum_weights(position_m, domain) >= MIN_COVERAGE_WEIGHT
+        },
+    )
+}
+
+fn predict_in_plane(emitter: &Emitter, store: &Store, cycle: Cycle) -> Option<Estimate> {
+    let plane = store.plane.as_ref()?;
+    let point = GeoPoint::from(emitter.fix.position).to_ecef();
+    (point.distance_m(plane.get_origin().to_ecef()) < MAX_PLANE_DISTANCE_M)
+        .then(|| emitter.predict_estimate(plane, cycle))
+}
+
+fn assign_rows(rows: &[Row]) -> Vec<Option<Choice>> {
+    let (mut columns, mut candidates) = (FxHashMap::<Handle, u32>::default(), Vec::new());
+    for (row, Row { choices, .. }) in (0..).zip(rows) {
+        for choice in choices {
+            let column_count = columns.len() as u32;
+            let column = *columns.entry(choice.handle).or_insert(column_count);
+            candidates.push(Candidate { row, column, gain: choice.score });
+        }
+    }
+    let assigned = solve_assignment(rows.len(), columns.len(), &candidates);
+    let find_choice = |(row, column): (&Row, Option<u32>)| {
+        row.choices.iter().find(|choice| Some(columns[&choice.handle]) == column).copied()
+    };
+    rows.iter().zip(assigned).map(find_choice).collect()
+}
+
+fn is_clear(row: &Row, choice: &Choice) -> bool {
+    let others = row.choices.iter().filter(|other| other.handle != choice.handle);
+    choice.score - others.fold(0.0, |best, other| other.score.max(best)) >= EARLY_MERGE_SCORE
+}
+
+fn apply_choice(emitter: &mut Emitter, row: &Row, choice: Option<Choice>, cycle: Cycle) {
+    let old_label = emitter.label;
+    emitter.is_examined = true;
+    emitter.doubt_cycle = choice.and(emitter.doubt_cycle.or(Some(cycle)));
+    // A false merge ends an ID, so a first binding that is in doubt waits for more evidence.
+    let may_wait = old_label.is_none() && emitter.doubt_cycle > Some(cycle - MAX_DOUBT_CYCLES);
+    let choice = choice.filter(|choice| !may_wait || is_clear(row, choice));
+    emitter.label = choice.map(|choice| choice.id);
+    if emitter.label.is_some() {
+        emitter.doubt_cycle = None;
+    } else if let Some(label) = old_label {
+        (emitter.origin, emitter.history) =
+            (Some(TrackOrigin::SplitFrom(label)), History::default());
+    }
+    if emitter.label != old_label {
+        emitter.misfit_count = 0;
+    }
+    if row.is_tested {
+        let elapsed_s = emitter.time.seconds_since(emitter.scored_time).round() as u64;
+        for age_cycles in (0..elapsed_s.clamp(1, MAX_FIX_WEIGHT_CYCLES)).rev() {
+            let costs = row.choices.iter().map(|choice| (choice.id, cycle + 1, choice.cost));
+            emitter.history.add_cycle(cycle - age_cycles, costs);
+        }
+        let misfit = choice.filter(|choice| choice.fit_score <= 0.0);
+        emitter.misfit_count = misfit.map_or(0, |_| emitter.misfit_count + 1);
+        let distance_m = misfit.map_or(0.0, |choice| choice.distance_m);
+        if (distance_m - f64::from(emitter.offset_m)).abs() >= OFFSET_STEP_M {
+            emitter.offset_m = ((distance_m / OFFSET_STEP_M).round() * OFFSET_STEP_M) as u32;
+        }
+    }
+    emitter.scored_time = emitter.time;
+}
+
+impl Context<'_> {
+    fn create_row(&self, key: EmitterKey, emitter: &Emitter) -> Row {
+        let bound = emitter.label.and_then(|label| self.store.tracks.resolve_label(label));
+        let bound = bound.and_then(|handle| Some((handle, self.store.tracks[handle].id?)));
+        let has_data = |handle| {
+            // A restored track has no inputs, and may have the position of its transponder.
+            let track = &self.store.tracks[handle];
+            !track.is_coasting(self.cycle) && !track.inputs.is_empty()
+        };
+        let is_testable = emitter.fix_count > 0 && !emitter.is_silent(self.cycle);
+        let own = predict_in_plane(emitter, self.store, self.cycle).filter(|_| is_testable);
+        let tested = bound.map(|(handle, _)| handle).filter(|&h| own.is_some() && has_data(h));
+        // An ended track keeps its emitter, which gives its ID to the track that resumes it.
+        let may_move = bound.is_none_or(|(handle, _)| !self.store.tracks[handle].has_ended);
+        let mut choices = (own.filter(|_| may_move))
+            .map_or_else(SmallVec::new, |own| self.list_choices(emitter, &own.into(), tested));
+        if let Some((handle, id)) = bound.filter(|_| tested.is_none()) {
+            let (score, cost) = (UNTESTED_SCORE, NEUTRAL_COST);
+            choices.retain(|choice| choice.handle != handle);
+            choices.push(Choice { handle, id, fit_score: score, score, cost, distance_m: 0.0 });
+        }
+        let is_new = emitter.time != emitter.scored_time || !emitter.is_examined;
+        Row { key, choices, is_tested: is_new && (bound.is_none() || tested.is_some()) }
+    }
+
+    fn find_measurement(&self, handle: Handle) -> Option<Measurement> {
+        let track = self.store.tracks.states.get(handle).filter(|track| track.is_published)?;
+        Some(track.data?.predict_to(self.cycle))
+    }
+
+    /// Scores the `bound` track, and unless that fits well the others nearby.
+    fn list_choices(
+        &self,
+        emitter: &Emitter,
+        own: &Measurement,
+        bound: Option<Handle>,
+    ) -> SmallVec<[Choice; 2]> {
+        let fit_track = |handle| {
+            let measurement = self.find_measurement(handle)?;
+            Some((handle, measurement, compute_fit(own, &measurement, LONG_HULL_SHARE)))
+        };
+        let mut candidates: SmallVec<[_; 8]> = bound.and_then(fit_track).into_iter().collect();
+        if candidates.first().is_none_or(|(.., fit)| fit.cost > NEUTRAL_COST) {
+            // A radar without the air domain reports a low aircraft as a ship.
+            let crosses_domains = self.survey.has_uncertain_domain
+                && own.estimate.altitude_m.is_some_and(|m| m < MAX_CROSS_DOMAIN_ALTITUDE_M);
+            let find_measurement = |handle| self.find_measurement(handle);
+            for handle in
+                self.gater.list_nearest(own, crosses_domains, CANDIDATE_COUNT, find_measurement)
+            {
+                if candidates.iter().all(|&(other, ..)| other != handle) {
+                    candidates.extend(fit_track(handle));
+                }
+            }
+        }
+        let fits: SmallVec<[Fit; 8]> = candidates.iter().map(|&(.., fit)| fit).collect();
+        let local_density = compute_local_density(&fits);
+        let create_choice = |&(handle, other, fit): &(Handle, Measurement, Fit)| {
+            let id = self.store.tracks[handle].id?;
+            let fit_score = self.score_fit(handle, [own, &other], fit, local_density)?;
+            let history_score = emitter.history.get_score(id, self.cycle + 1);
+            let offset_m = subtract(own.estimate.position_m, other.estimate.position_m);
+            let (mut score, mut cost) = (fit_score + history_score, fit.cost);
+            if bound == Some(handle) {
+                // A false position leaves the velocity, and the history, as evidence of the binding.
+                let Estimate { position_m, altitude_m, .. } = other.estimate;
+                let moved = Estimate { position_m, altitude_m, ..own.estimate };
+                cost = cost.min(compute_fit(&moved.into(), &other, LONG_HULL_SHARE).cost);
+                score = score.max(libm::log(FALSE_POSITION_SHARE) + history_score);
+            }
+            Some(Choice {
+                handle,
+                id,
+                fit_score,
+                score,
+                cost,
+                distance_m: split_vector(offset_m).0,
+            })
+        };
+        candidates.iter().filter_map(create_choice).collect()
+    }
+
+    /// Returns the log-likelihood ratio that the track is the transmitter, against its being
+    /// another target while no radar holds the transmitter at that position.
+    fn score_fit(
+        &self,
+        handle: Handle,
+        [own, other]: [&Measurement; 2],
+        fit: Fit,
+        local_density: f64,
+    ) -> Option<f64> {
+        let sources = self.store.tracks[handle].sources.iter();
+        let radar = sources.filter_map(|source| self.store.radars.get(&source.radar)).next()?;
+        let prior = self.survey.compute_prior(radar, &own.estimate);
+        let missed_share = libm::exp(-prior.expected_support).max(FALSE_POSITION_SHARE);
+        let is_cross_domain =
+            own.estimate.domain == Domain::Air && other.estimate.domain == Domain::Surface;
+        let score = fit.log_density
+            - libm::log((prior.target_density + local_density) * missed_share)
+            - if is_cross_domain { CROSS_DOMAIN_COST } else { 0.0 };
+        Some(score.max(-1e3))
+    }
+}

@@ -1,0 +1,272 @@
+//! Adds the transponders to a picture of the radar tracks.
+//!
+//! A target keeps one ID whichever sensors hold it. An emitter inherits the ID of a radar track that
+//! ends, and of an emitter's own track and the radar track that it joins, the older ID survives.
+
+use std::sync::Arc;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use trackmesh_types::{
+    Cycle, EndReason, EndedTrack, Identity, Picture, Track, TrackId, Transponder, TransponderStatus,
+};
+
+use super::{
+    Transponders, association,
+    emitter::{Emitter, EmitterKey},
+};
+use crate::{
+    association::history::History,
+    registry::{store::Store, survey::Survey, track::MAX_LATE_CYCLES},
+};
+
+/// A position that another transmitter of its address cannot have reached may be a wild one. It
+/// gets a track of its own after this many fixes.
+const MIN_DUPLICATE_FIX_COUNT: u32 = 3;
+
+impl Transponders {
+    /// `first_new_id` is `next_id` from before the registry built `picture`.
+    pub fn complete_picture(
+        &mut self,
+        (store, survey): (&mut Store, &Survey),
+        picture: &mut Picture,
+        first_new_id: TrackId,
+    ) {
+        if self.emitters.is_empty() {
+            return self.statements.describe_tracks(store, picture);
+        }
+        let ids = picture.tracks.iter().rev().map(|track| track.id);
+        let new_ids = first_new_id..picture.next_track_id;
+        let ids = ids.take_while(|&id| id >= first_new_id).filter(|id| new_ids.contains(id));
+        association::bind_new_tracks(&mut self.emitters, (store, survey), ids, picture.cycle);
+        self.reconcile_ids(store, picture, |id| new_ids.contains(&id));
+        self.statements.describe_tracks(store, picture);
+        let keys: Vec<_> = self.emitters.keys().collect();
+        let mut own_tracks = Vec::new();
+        for key in keys {
+            match self.emitters[key].label {
+                Some(label) => self.describe_radar_track(key, label, picture),
+                None => own_tracks.extend(self.update_own_track(key, store, picture)),
+            }
+        }
+        own_tracks.sort_unstable_by_key(|track| track.id);
+        picture.tracks.append(&mut own_tracks);
+        picture.tracks.sort_by_key(|track| track.id);
+        picture.ended.sort_unstable_by_key(|ended| ended.id);
+        picture.next_track_id = store.tracks.next_id;
+    }
+
+    /// Leaves no emitter with both a `label` and an `own_id`.
+    fn reconcile_ids(
+        &mut self,
+        store: &mut Store,
+        picture: &mut Picture,
+        is_new: impl Fn(TrackId) -> bool,
+    ) {
+        let mut inherited = FxHashSet::default();
+        let mut survivors = FxHashMap::<TrackId, TrackId>::default();
+        let mut renamed = FxHashMap::<TrackId, TrackId>::default();
+        for emitter in self.emitters.values_mut() {
+            follow_label(emitter, store, picture, &mut inherited);
+        }
+        for emitter in self.emitters.values_mut() {
+            let Some((own_id, label)) = emitter.own_id.zip(emitter.label) else { continue };
+            let handle = store.tracks.resolve_label(label);
+            let Some(handle) = handle.filter(|&handle| store.tracks[handle].is_published) else {
+                emitter.label = None;
+                continue;
+            };
+            let id = store.tracks[handle].id.unwrap_or(label);
+            if own_id < id && !renamed.contains_key(&label) {
+                if !store.tracks.rename_track(handle, own_id, picture.cycle) {
+                    emitter.label = None;
+                    continue;
+                }
+                store.label_sources(handle, own_id);
+                renamed.insert(id, own_id);
+                survivors.extend((!is_new(id)).then_some((id, own_id)));
+                emitter.history = History::create_confirmed(own_id);
+            } else if own_id != id && !emitter.is_inherited {
+                survivors.insert(own_id, id);
+            }
+            (emitter.own_id, emitter.is_inherited) = (None, false);
+        }
+        picture.ended.retain(|ended| !inherited.contains(&ended.id));
+        let to_end = |(id, into)| EndedTrack { id, reason: EndReason::Merged { into } };
+        picture.ended.extend(survivors.into_iter().map(to_end));
+        if !renamed.is_empty() {
+            rename_tracks(picture, &renamed);
+            for label in self.emitters.values_mut().filter_map(|emitter| emitter.label.as_mut()) {
+                *label = renamed.get(label).copied().unwrap_or(*label);
+            }
+        }
+    }
+
+    fn describe_radar_track(&mut self, key: EmitterKey, label: TrackId, picture: &mut Picture) {
+        let Ok(index) = picture.tracks.binary_search_by_key(&label, |track| track.id) else {
+            return;
+        };
+        let (cycle, track) = (picture.cycle, &mut picture.tracks[index]);
+        let is_duplicate = self.has_duplicate(key, cycle);
+        let emitter = &mut self.emitters[key];
+        // Until the next association, two emitters can be bound to a track that has merged.
+        let rival = track.identity.as_ref().and_then(|identity| identity.transponder);
+        if rival.is_some_and(|rival| rival.status != TransponderStatus::Silent) {
+            return;
+        }
+        // A transponder that agreed carries the track on while the radars have no data.
+        let is_carrying = !emitter.disagrees()
+            && (u64::from(track.age_cycles) > MAX_LATE_CYCLES
+                || (track.is_stale() && emitter.is_self_reported()))
+            && emitter.compute_age_s(cycle)
+                < f64::from(track.observation_age_s) + emitter.fix.compute_coasting_age_s();
+        if is_carrying {
+            let (sources, identity) = (track.sources.clone(), track.identity.take());
+            let origin = track.origin;
+            *track = Track { sources, identity, origin, ..emitter.build_track(label, cycle) };
+        }
+        let status = match () {
+            () if emitter.is_silent(cycle) => TransponderStatus::Silent,
+            () if is_carrying => emitter.get_self_reported_status(),
+            () if emitter.disagrees() => TransponderStatus::Disagrees,
+            () => TransponderStatus::Confirmed,
+        };
+        set_identity(track, emitter, status, is_duplicate);
+    }
+
+    /// Returns the track of an emitter without a binding, or ends it.
+    fn update_own_track(
+        &mut self,
+        key: EmitterKey,
+        store: &mut Store,
+        picture: &mut Picture,
+    ) -> Option<Track> {
+        let (cycle, emitter) = (picture.cycle, &self.emitters[key]);
+        let listed_id = emitter.own_id.filter(|_| !emitter.is_inherited);
+        if emitter.is_silent(cycle) {
+            let reason = self.find_end_reason(emitter, cycle);
+            if listed_id.is_none() || reason.is_some() {
+                picture
+                    .ended
+                    .extend(listed_id.zip(reason).map(|(id, reason)| EndedTrack { id, reason }));
+                self.remove_emitter(key);
+                return None;
+            }
+        }
+        let may_be_wild =
+            self.keys[&emitter.id].len() > 1 && emitter.fix_count < MIN_DUPLICATE_FIX_COUNT;
+        let is_ready = emitter.is_examined
+            && emitter.fix_count > 0
+            && emitter.doubt_cycle.is_none()
+            && !emitter.is_coasting(cycle)
+            && !may_be_wild;
+        if listed_id.is_none() && !is_ready {
+            return None;
+        }
+        let is_duplicate = self.has_duplicate(key, cycle);
+        let emitter = &mut self.emitters[key];
+        // A radar of the partition may hold that ID, and not have reported its track yet.
+        emitter
+            .own_id
+            .take_if(|id| listed_id.is_none() && store.tracks.resolve_label(*id).is_some());
+        let id = *emitter.own_id.get_or_insert_with(|| store.tracks.issue_id());
+        emitter.is_inherited = false;
+        let mut track = Track { origin: emitter.origin.take(), ..emitter.build_track(id, cycle) };
+        let status = match emitter.is_silent(cycle) {
+            true => TransponderStatus::Silent,
+            false => emitter.get_self_reported_status(),
+        };
+        set_identity(&mut track, emitter, status, is_duplicate);
+        Some(track)
+    }
+
+    /// A silent emitter is lost, unless its receiver is out of contact and may still hear it.
+    fn find_end_reason(&self, emitter: &Emitter, cycle: Cycle) -> Option<EndReason> {
+        let receiver = emitter.receiver.map(|id| self.receivers.get(&id));
+        if receiver.is_none_or(|state| state.is_some_and(|state| state.is_up_to_date(cycle))) {
+            return Some(EndReason::Lost);
+        }
+        let stale_s = emitter.compute_age_s(cycle) - emitter.fix.compute_coasting_age_s();
+        (stale_s > self.stale_limit_cycles as f64).then_some(EndReason::Expired)
+    }
+
+    /// Returns whether another transmitter of the same address has a track, and is being heard.
+    fn has_duplicate(&self, key: EmitterKey, cycle: Cycle) -> bool {
+        let others = self.keys[&self.emitters[key].id].iter().filter(|&&other| other != key);
+        others.map(|&other| &self.emitters[other]).any(|other| {
+            (other.label.is_some() || other.own_id.is_some()) && !other.is_silent(cycle)
+        })
+    }
+}
+
+/// Updates the label of `emitter` after merges. If its radar track has ended, the emitter inherits
+/// the ID, and adds it to `inherited`.
+fn follow_label(
+    emitter: &mut Emitter,
+    store: &Store,
+    picture: &Picture,
+    inherited: &mut FxHashSet<TrackId>,
+) {
+    // The radars of a partition can bring a label that the emitter has as its own ID.
+    if emitter.own_id.is_some_and(|id| picture.find_track(id).is_some()) {
+        (emitter.label, emitter.own_id) = (emitter.own_id, None);
+    }
+    let Some(label) = emitter.label else { return };
+    if let Some(track) = store.tracks.resolve_label(label).map(|handle| &store.tracks[handle]) {
+        let id = track.id.unwrap_or(label);
+        if id != label {
+            (emitter.label, emitter.history) = (Some(id), History::create_confirmed(id));
+        }
+        // A partition that hears the emitter need not have its radars.
+        if !track.is_published && emitter.fix_count > 0 {
+            emitter.label = None;
+        }
+        return;
+    }
+    let has_ended = picture.ended.binary_search_by_key(&label, |ended| ended.id).is_ok();
+    let is_trusted = !emitter.disagrees() && !emitter.is_silent(picture.cycle);
+    if has_ended && is_trusted && emitter.own_id.is_none() && inherited.insert(label) {
+        (emitter.own_id, emitter.is_inherited) = (Some(label), false);
+    }
+    (emitter.label, emitter.misfit_count, emitter.history) = (None, 0, History::default());
+}
+
+fn rename_tracks(picture: &mut Picture, renamed: &FxHashMap<TrackId, TrackId>) {
+    let rename = |id: &mut TrackId| renamed.get(id).map(|&new_id| *id = new_id).is_some();
+    for track in &mut picture.tracks {
+        if rename(&mut track.id) {
+            track.origin = None;
+        }
+    }
+    picture.tracks.sort_by_key(|track| track.id);
+    picture.ending.iter_mut().for_each(|(id, _)| _ = rename(id));
+    picture.ending.sort_unstable();
+    for ended in &mut picture.ended {
+        if let EndReason::Merged { into } = &mut ended.reason {
+            rename(into);
+        }
+    }
+}
+
+/// The description of `emitter` goes before the one that radars have stated for `track`.
+fn set_identity(
+    track: &mut Track,
+    emitter: &mut Emitter,
+    status: TransponderStatus,
+    is_duplicate: bool,
+) {
+    let offset_m = if status == TransponderStatus::Disagrees { emitter.offset_m } else { 0 };
+    let transponder = Some(Transponder { id: emitter.id, status, is_duplicate, offset_m });
+    let stated = track.identity.take().filter(|identity| identity.transponder.is_none());
+    let combined = stated.map(|stated| {
+        let mut description = stated.description.clone();
+        description.update_from(&emitter.description);
+        description
+    });
+    let description = combined.as_ref().unwrap_or(&emitter.description);
+    let is_current =
+        |old: &Arc<Identity>| old.transponder == transponder && old.description == *description;
+    if !emitter.identity.as_ref().is_some_and(is_current) {
+        emitter.identity = Some(Identity { transponder, description: description.clone() }.into());
+    }
+    track.identity = emitter.identity.clone();
+}

@@ -1,0 +1,234 @@
+//! What a node has heard of transponders, and what of it the root merge still needs.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use smallvec::SmallVec;
+use trackmesh_types::{
+    Boot, Cycle, Description, Fix, SelfReport, TrackNumber, TransponderId, UnixTime,
+};
+
+use super::{
+    HEARTBEAT_CYCLES, ReportedFix, TransponderReply, TransponderReport, compute_description_digest,
+    compute_pause_cycles,
+};
+
+/// Further addresses are refused, so a flood displaces no transmitter that is being heard.
+const MAX_ENTRY_COUNT: usize = 10_000;
+/// A fix is sent again after this long, because its report may have been lost.
+const REPEAT_CYCLES: u64 = 15;
+/// Ships send their descriptions every 6 minutes, so one is kept through a gap in the reception.
+const DESCRIPTION_LIFETIME_S: f64 = 400.0;
+/// The typical sizes in a report.
+const FIX_BYTES: usize = 26;
+const DESCRIPTION_BYTES: usize = 40;
+/// A report of this size fits one frame of the default size.
+const MAX_REPORT_BYTES: usize = 1000;
+
+struct HeldFix {
+    time: UnixTime,
+    fix: Fix,
+    /// It is sent from this cycle on.
+    due_cycle: Cycle,
+}
+
+#[derive(Default)]
+struct Entry {
+    /// One for each transmitter of the address.
+    fixes: SmallVec<[HeldFix; 1]>,
+    description: Description,
+    heard_time: UnixTime,
+    paused_until: Cycle,
+}
+
+/// All times are network times.
+#[derive(Default)]
+pub struct TransponderOutbox {
+    entries: BTreeMap<TransponderId, Entry>,
+    requested: BTreeSet<TransponderId>,
+    statements: BTreeMap<TrackNumber, Description>,
+    /// The numbers whose statement, or its withdrawal, the root has not acknowledged.
+    unacknowledged: BTreeSet<TrackNumber>,
+    epoch: u32,
+    report_cycle: Cycle,
+    refused_count: u64,
+}
+
+impl TransponderOutbox {
+    pub fn count_transponders(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Returns how many messages were dropped because `MAX_ENTRY_COUNT` addresses were held.
+    pub fn get_refused_count(&self) -> u64 {
+        self.refused_count
+    }
+
+    pub fn add_self_report(&mut self, report: &SelfReport) {
+        if self.entries.len() >= MAX_ENTRY_COUNT && !self.entries.contains_key(&report.id) {
+            self.refused_count += 1;
+            return;
+        }
+        let entry = self.entries.entry(report.id).or_default();
+        entry.heard_time = report.time;
+        report.fix.into_iter().for_each(|fix| entry.add_fix(report.time, fix));
+        entry.add_description(&report.description, report.time.to_cycle());
+    }
+
+    /// Replaces the descriptions that the radar states for its local tracks.
+    pub fn set_statements(&mut self, statements: Vec<(TrackNumber, Description)>) {
+        let old = std::mem::replace(&mut self.statements, statements.into_iter().collect());
+        let numbers = old.keys().chain(self.statements.keys());
+        self.unacknowledged.extend(numbers.filter(|&n| old.get(n) != self.statements.get(n)));
+    }
+
+    pub fn handle_reply(&mut self, cycle: Cycle, reply: &TransponderReply) {
+        if std::mem::replace(&mut self.epoch, reply.epoch) != reply.epoch {
+            self.entries.values_mut().for_each(|entry| entry.resume_reports(cycle));
+            self.unacknowledged.extend(self.statements.keys());
+        }
+        let is_held = |id: &&TransponderId| self.entries.contains_key(id);
+        self.requested.extend(reply.requested_descriptions.iter().filter(is_held));
+        for &id in &reply.paused {
+            if let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.fixes.len() == 1) {
+                entry.paused_until = cycle + compute_pause_cycles(id);
+            }
+        }
+        for id in &reply.resumed {
+            self.entries.get_mut(id).into_iter().for_each(|entry| entry.resume_reports(cycle));
+        }
+        for (number, digest) in &reply.received_statements {
+            if self.statements.get(number).map_or(0, compute_description_digest) == *digest {
+                self.unacknowledged.remove(number);
+            }
+        }
+    }
+
+    /// Returns the reports of the cycle of `now`, with about `budget_bytes` at most. The fixes that
+    /// have waited longest go first.
+    pub fn take_reports(
+        &mut self,
+        now: UnixTime,
+        boot: Boot,
+        budget_bytes: usize,
+    ) -> Vec<TransponderReport> {
+        self.remove_old_entries(now);
+        let cycle = now.to_cycle();
+        let empty = TransponderReport { cycle, boot, epoch: self.epoch, ..Default::default() };
+        let mut packer = Packer { empty, reports: Vec::new(), report_bytes: 0, budget_bytes };
+        // Descriptions take half of the budget at most, so that they never stop the fixes.
+        let description_count = (budget_bytes / 4).div_ceil(DESCRIPTION_BYTES);
+        for id in std::iter::from_fn(|| self.requested.pop_first()).take(description_count) {
+            if let Some(entry) = self.entries.get(&id) {
+                let description = entry.description.clone();
+                packer.reserve_bytes(DESCRIPTION_BYTES).descriptions.push((id, description));
+            }
+        }
+        for &number in self.unacknowledged.iter().take(description_count) {
+            let description = self.statements.get(&number).cloned().unwrap_or_default();
+            packer.reserve_bytes(DESCRIPTION_BYTES).statements.push((number, description));
+        }
+        self.pack_fixes(cycle, &mut packer);
+        let holds_anything = !self.entries.is_empty() || !self.statements.is_empty();
+        if holds_anything && cycle.0.abs_diff(self.report_cycle.0) >= HEARTBEAT_CYCLES {
+            packer.reserve_bytes(0);
+        }
+        if !packer.reports.is_empty() {
+            self.report_cycle = cycle;
+        }
+        packer.reports
+    }
+
+    fn pack_fixes(&mut self, cycle: Cycle, packer: &mut Packer) {
+        let mut due = Vec::new();
+        for (&id, entry) in self.entries.iter_mut().filter(|(_, e)| e.paused_until <= cycle) {
+            let fixes = entry.fixes.iter_mut().filter(|held| held.due_cycle <= cycle);
+            due.extend(fixes.map(|held| (id, held, &entry.description)));
+        }
+        due.sort_by_key(|(_, held, _)| held.due_cycle);
+        due.truncate(packer.budget_bytes.div_ceil(FIX_BYTES));
+        for (id, held, description) in due {
+            held.due_cycle = cycle + REPEAT_CYCLES;
+            packer.reserve_bytes(FIX_BYTES).fixes.push(ReportedFix {
+                id,
+                fix: held.fix,
+                age_ds: ((cycle + 1).start_time().seconds_since(held.time) * 10.0).round() as u16,
+                description_digest: compute_description_digest(description),
+            });
+        }
+    }
+
+    fn remove_old_entries(&mut self, now: UnixTime) {
+        // A step of the clock can put an entry into the future.
+        let is_within = |time, limit_s| (-2.0..=limit_s).contains(&now.seconds_since(time));
+        self.entries.retain(|_, entry| {
+            entry.fixes.retain(|held| is_within(held.time, held.fix.compute_timeout_s()));
+            !entry.fixes.is_empty()
+                || (!entry.description.is_empty()
+                    && is_within(entry.heard_time, DESCRIPTION_LIFETIME_S))
+        });
+    }
+}
+
+impl Entry {
+    fn add_fix(&mut self, time: UnixTime, fix: Fix) {
+        let measure_distance = |held: &HeldFix| {
+            held.fix.measure_reachable_distance_m(&fix, time.seconds_since(held.time))
+        };
+        let nearest = (self.fixes.iter_mut())
+            .filter_map(|held| Some((measure_distance(held)?, held)))
+            .min_by(|a, b| a.0.total_cmp(&b.0));
+        let due_cycle = time.to_cycle();
+        match nearest {
+            Some((_, held)) if held.time > time => {}
+            Some((_, held)) => {
+                *held = HeldFix { time, fix, due_cycle: held.due_cycle.min(due_cycle) }
+            }
+            None => {
+                if self.fixes.len() >= Fix::MAX_TRANSMITTER_COUNT {
+                    self.fixes.sort_by_key(|held| held.time);
+                    self.fixes.remove(0);
+                }
+                self.fixes.push(HeldFix { time, fix, due_cycle });
+                self.paused_until = Cycle(0);
+            }
+        }
+    }
+
+    fn add_description(&mut self, description: &Description, cycle: Cycle) {
+        let old = self.description.clone();
+        self.description.update_from(description);
+        // A description has no position, so with two transmitters it would alternate.
+        if self.fixes.len() > 1 {
+            self.description.update_from(&old);
+        }
+        if self.description != old {
+            self.fixes.iter_mut().for_each(|held| held.due_cycle = held.due_cycle.min(cycle));
+        }
+    }
+
+    fn resume_reports(&mut self, cycle: Cycle) {
+        self.paused_until = Cycle(0);
+        self.fixes.iter_mut().for_each(|held| held.due_cycle = held.due_cycle.min(cycle));
+    }
+}
+
+/// Fills reports of at most `MAX_REPORT_BYTES`, so that a lost frame costs only its own part.
+struct Packer {
+    empty: TransponderReport,
+    reports: Vec<TransponderReport>,
+    report_bytes: usize,
+    budget_bytes: usize,
+}
+
+impl Packer {
+    /// Returns the report that has room for `byte_count` more bytes.
+    fn reserve_bytes(&mut self, byte_count: usize) -> &mut TransponderReport {
+        if self.reports.is_empty() || self.report_bytes + byte_count > MAX_REPORT_BYTES {
+            self.reports.push(self.empty.clone());
+            self.report_bytes = 0;
+        }
+        self.report_bytes += byte_count;
+        self.budget_bytes = self.budget_bytes.saturating_sub(byte_count);
+        self.reports.last_mut().expect("a report was pushed above")
+    }
+}
