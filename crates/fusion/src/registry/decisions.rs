@@ -5,6 +5,7 @@ use trackmesh_types::{Cycle, Domain, Source, TrackOrigin};
 
 use super::{
     identity::assign_identities,
+    prefetch::{prefetch_bindings, prefetch_tracks},
     problem::{Granularity, Origin, Problem},
     store::Store,
     survey::Survey,
@@ -18,15 +19,33 @@ const RETEST_MARGIN: f64 = 13.0;
 const RETEST_CYCLES: std::ops::Range<u64> = 20..80;
 const MAX_RETEST_BACKOFF_CYCLES: u64 = 600;
 
-/// Changes the bindings as `problem` has decided. Returns the tracks that have gained sources.
+/// A solved problem, with the tracks whose identity goes to each of its groups.
+pub struct Decisions {
+    pub problem: Problem,
+    rows: Vec<Row<Handle>>,
+    owners: Vec<SmallVec<[Handle; 2]>>,
+}
+
+impl Decisions {
+    /// Reads only the tracks of `problem`, so it can run in parallel for disjoint regions.
+    pub fn new(store: &Store, mut problem: Problem) -> Self {
+        let rows = std::mem::take(&mut problem.associator.rows);
+        rows.iter().for_each(|row| postpone_doubtful_resumption(store, &mut problem, row));
+        Self { owners: assign_identities(store, &problem), problem, rows }
+    }
+}
+
+/// Changes the bindings as decided. Returns the tracks that have gained sources.
 pub fn apply_decisions(
     store: &mut Store,
     survey: &mut Survey,
-    mut problem: Problem,
+    decisions: Decisions,
 ) -> Vec<Handle> {
-    let rows = std::mem::take(&mut problem.associator.rows);
-    rows.iter().for_each(|row| postpone_doubtful_resumption(store, &mut problem, row));
-    let owners = assign_identities(store, &problem);
+    let Decisions { problem, rows, owners } = decisions;
+    let origins = rows.iter().map(|row| &problem.origins[row.element]);
+    let survivors = rows.iter().filter_map(|row| owners[row.group?].first().copied());
+    prefetch_tracks(store, origins.clone().map(|origin| origin.track).chain(survivors));
+    prefetch_bindings(store, origins.filter_map(|origin| origin.tentative));
     let mut moves = Vec::new();
     let mut destinations = vec![Handle::default(); problem.origins.len()];
     for (group, owners) in problem.associator.groups.iter().zip(&owners) {

@@ -7,6 +7,7 @@ use trackmesh_types::{
 
 use super::{
     jumps::defer_jump,
+    prefetch::{BATCH_LENGTH, prefetch_bindings, prefetch_rows, prefetch_tracks},
     radar::Binding,
     store::Store,
     track::{Handle, Input},
@@ -27,7 +28,13 @@ pub fn add_report(store: &mut Store, report: &ClusterReport) -> usize {
     let plane = store.get_or_create_plane(report.origin.into());
     let transform = PlaneTransform::new(&LocalPlane::new(report.origin.into()), &plane);
     let mut new_count = 0;
-    for ClusterTrack { label, estimate, members } in &report.tracks {
+    for (index, ClusterTrack { label, estimate, members }) in report.tracks.iter().enumerate() {
+        if index % BATCH_LENGTH == 0 {
+            prefetch_rows(
+                store,
+                &report.tracks[index..report.tracks.len().min(index + BATCH_LENGTH)],
+            );
+        }
         let mut measurement = Measurement::from(transform.transform_estimate(estimate));
         let mut cycle = report.cycle;
         if let [member] = members[..] {
@@ -70,8 +77,22 @@ fn has_plausible_source(store: &Store, track: Handle, cycle: Cycle) -> bool {
         || track.ended_sources.iter().any(|ended| cycle < ended.end_cycle)
 }
 
+pub fn add_absences(store: &mut Store, absences: &[Absence], cycle: Cycle) {
+    for batch in absences.chunks(BATCH_LENGTH) {
+        let ended_sources = batch.iter().filter_map(|absence| match *absence {
+            Absence::Ended { radar, number } => {
+                Some(Source { radar, boot: store.radars.get(&radar)?.boot, number })
+            }
+            _ => None,
+        });
+        prefetch_bindings(store, ended_sources.clone());
+        prefetch_tracks(store, ended_sources.filter_map(|s| Some(store.find_binding(s)?.track)));
+        batch.iter().for_each(|&absence| _ = add_absence(store, absence, cycle));
+    }
+}
+
 /// Ends a source or notes that it coasts, and stops waiting for a track that no other radar refreshes.
-pub fn add_absence(store: &mut Store, absence: Absence, cycle: Cycle) -> Option<()> {
+fn add_absence(store: &mut Store, absence: Absence, cycle: Cycle) -> Option<()> {
     let track = match absence {
         Absence::Coasting(label) => store.tracks.resolve_label(label)?,
         Absence::Waiting(_) => return None,

@@ -14,6 +14,7 @@ mod jumps;
 mod overdue;
 mod passes;
 mod picture;
+mod prefetch;
 mod problem;
 mod radar;
 mod regions;
@@ -96,7 +97,7 @@ impl Registry {
             restore::restore_picture(&mut store, picture, earlier);
         }
         let mut registry = Self {
-            expected_count: store.tracks.awaited_count,
+            expected_count: store.tracks.count_awaited(),
             store,
             survey: Survey::default(),
             overdue: OverdueTracks::default(),
@@ -134,7 +135,7 @@ impl Registry {
 
     pub fn get_progress(&self) -> Progress {
         let missing_count =
-            self.store.tracks.awaited_count + self.overdue.count_awaited_radars(&self.store);
+            self.store.tracks.count_awaited() + self.overdue.count_awaited_radars(&self.store);
         let expected_count = self.expected_count.max(missing_count);
         let new_count = self.new_source_count.div_ceil(self.sources_per_track);
         Progress { expected_count, missing_count, new_count }
@@ -152,9 +153,7 @@ impl Registry {
 
     /// Takes in the absences of a head's report of `cycle`.
     pub fn add_absences(&mut self, absences: &[Absence], cycle: Cycle) {
-        absences
-            .iter()
-            .for_each(|&absence| _ = ingest::add_absence(&mut self.store, absence, cycle));
+        ingest::add_absences(&mut self.store, absences, cycle);
     }
 
     /// Closes `cycle`, which must be later than the cycle of the last picture.
@@ -182,7 +181,7 @@ impl Registry {
             &mut picture,
             first_new_id,
         );
-        (self.expected_count, self.new_source_count) = (self.store.tracks.awaited_count, 0);
+        (self.expected_count, self.new_source_count) = (self.store.tracks.count_awaited(), 0);
         self.store.open_cycle = cycle + 1;
         self.last_picture_cycle = Some(cycle);
         picture

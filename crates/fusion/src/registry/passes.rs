@@ -4,7 +4,7 @@ use rayon::prelude::*;
 use trackmesh_types::Cycle;
 
 use super::{
-    decisions::apply_decisions,
+    decisions::{Decisions, apply_decisions},
     problem::{Granularity, Problem},
     regions::{Region, Selection, split_into_regions},
     store::Store,
@@ -57,9 +57,9 @@ impl Passes<'_> {
             let problems: Vec<_> = (regions.par_iter().with_max_len(1))
                 .map(|(region, selected)| self.solve_region(*region, selected, granularity))
                 .collect();
-            for mut problem in problems {
-                selected.append(&mut problem.edge_tracks);
-                self.apply_problem(problem, &mut split_suspects);
+            for mut decisions in problems {
+                selected.append(&mut decisions.problem.edge_tracks);
+                self.apply_problem(decisions, &mut split_suspects);
             }
         }
         split_suspects
@@ -70,23 +70,24 @@ impl Passes<'_> {
         region: Region,
         selected: &[Selection],
         granularity: Granularity,
-    ) -> Problem {
+    ) -> Decisions {
         let mut problem =
             Problem::build(self.store, self.survey, (region, selected), self.cycle, granularity);
         problem.associator.assign_rows();
         if self.adds_history {
             problem.associator.update_histories(self.cycle);
         }
-        problem
+        Decisions::new(self.store, problem)
     }
 
-    fn apply_problem(&mut self, mut problem: Problem, split_suspects: &mut Vec<Selection>) {
-        split_suspects.extend(problem.split_suspects.drain(..).map(|handle| (handle, true)));
-        let tracks = problem.origins.iter().map(|origin| origin.track);
+    fn apply_problem(&mut self, mut decisions: Decisions, split_suspects: &mut Vec<Selection>) {
+        let Problem { split_suspects: suspects, origins, .. } = &mut decisions.problem;
+        split_suspects.extend(suspects.drain(..).map(|handle| (handle, true)));
+        let tracks = origins.iter().map(|origin| origin.track);
         let is_new =
             |&handle: &Handle| !self.adds_history && self.store.tracks[handle].id.is_none();
         let mut changed: Vec<_> = tracks.filter(is_new).collect();
-        changed.extend(apply_decisions(self.store, self.survey, problem));
+        changed.extend(apply_decisions(self.store, self.survey, decisions));
         changed.sort_unstable();
         changed.dedup();
         let has_moved = |&handle: &Handle| {

@@ -7,6 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_types::{Cycle, Domain, EndReason, NodeId, Picture, Scope, Source, Track, TrackId};
 
 use super::{
+    prefetch::{iterate_in_batches, prefetch_tracks},
     radar::RadarState,
     store::Store,
     track::{EndedSource, GeodeticState, Handle, TrackState},
@@ -35,8 +36,8 @@ const MAX_INHERITED_AGE_CYCLES: u64 = 4;
 const COMMON_ERROR_M: f64 = 5.0;
 /// An altitude is shown for this much longer than a source can hold it, since reports can be lost.
 const ALTITUDE_HOLD_CYCLES: u64 = 10;
-/// Fewer tracks do not pay for handing them to another thread.
-const MIN_CONVERSION_COUNT: usize = 2048;
+/// The tracks of one parallel task.
+const CHUNK_TRACK_COUNT: usize = 1024;
 
 /// What the picture of the open cycle does with a published track.
 enum Outcome {
@@ -72,10 +73,16 @@ pub fn build_picture(
             is_awaited: (is_fresh || track.awaited_cycle > cycle) && !track.has_ended,
         })
     };
-    let outcomes: Vec<_> =
-        published.par_iter().with_min_len(MIN_CONVERSION_COUNT).map(decide_outcome).collect();
+    let decide_outcomes = |chunk: &[(TrackId, Handle)]| {
+        let prefetch = |batch: &[(_, Handle)]| prefetch_tracks(store, batch.iter().map(|t| t.1));
+        let mut outcomes = Vec::with_capacity(chunk.len());
+        outcomes.extend(iterate_in_batches(chunk, prefetch).map(decide_outcome));
+        outcomes
+    };
+    let outcomes: Vec<_> = published.par_chunks(CHUNK_TRACK_COUNT).map(decide_outcomes).collect();
     picture.tracks.reserve(published.len());
-    for ((id, handle), outcome) in published.into_iter().zip(outcomes) {
+    store.tracks.published.reserve(published.len());
+    for ((id, handle), outcome) in published.into_iter().zip(outcomes.into_iter().flatten()) {
         match outcome {
             Some(Outcome::Listed { track, end_cycle, is_awaited }) => {
                 if track.origin.is_some() {

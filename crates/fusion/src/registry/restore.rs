@@ -1,13 +1,18 @@
 //! Rebuilds the tracks and their bindings from a saved picture.
 
+use std::sync::Arc;
+
+use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 use trackmesh_types::{
-    Covariance, Cycle, EndReason, Estimate, GeoPoint, LocalPlane, Picture, Scope, Track,
+    Covariance, Cycle, EndReason, Estimate, GeoPoint, LocalPlane, NodeId, Picture, Scope, Source,
+    Track, TrackId,
 };
 
 use super::{
     radar::{Binding, RESTORED_START_CYCLES, RadarState},
     store::Store,
-    track::{TrackData, TrackState},
+    track::{Handle, TrackData, TrackState},
 };
 use crate::estimate::{CovarianceExt, add_scaled};
 
@@ -16,6 +21,45 @@ const RESTORED_VELOCITY_VARIANCE: f64 = 1.0;
 const RESTORED_ALTITUDE_VARIANCE: f64 = 1e4;
 /// The `accuracy_m` of a stale track is mostly its prediction, which its data does not have.
 const MAX_STALE_SIGMA_M: f64 = 50.0;
+/// The tracks of one parallel task.
+const CHUNK_TRACK_COUNT: usize = 8192;
+
+/// What a parallel task has prepared of one track.
+struct SavedTrack {
+    id: TrackId,
+    sources: Arc<[Source]>,
+    data: TrackData,
+    end_cycle: Option<Cycle>,
+    is_stale: bool,
+    /// The earlier picture is at hand, and lacks it.
+    is_new: bool,
+}
+
+/// A live source of a saved track.
+struct SavedSource {
+    source: Source,
+    /// Of its track in its `Chunk`.
+    index: u16,
+    /// The earlier picture lists it in the same track.
+    is_known: bool,
+}
+
+#[derive(Default)]
+struct Chunk {
+    tracks: Vec<SavedTrack>,
+    /// By track.
+    summaries: Vec<TrackSummary>,
+    sources: FxHashMap<NodeId, Vec<SavedSource>>,
+}
+
+/// What the bindings need of a track, in a list that is small enough to stay in the cache.
+struct TrackSummary {
+    handle: Handle,
+    id: TrackId,
+    /// The cycle of its data, if it has only one source.
+    single_source_cycle: Option<Cycle>,
+    is_new: bool,
+}
 
 /// Fills an empty `store` from `saved`. `earlier` is the picture before it, which tells what is new.
 pub fn restore_picture(store: &mut Store, saved: &Picture, earlier: Option<&Picture>) {
@@ -33,13 +77,28 @@ pub fn restore_picture(store: &mut Store, saved: &Picture, earlier: Option<&Pict
         radar.is_inherited = store.scope != Scope::Global;
         store.radars.insert(coverage.id, radar);
     }
-    let is_live = |track: &&Track| saved.ending.binary_search_by_key(&track.id, |e| e.0).is_err();
-    for source in saved.tracks.iter().filter(is_live).flat_map(|track| track.sources.iter()) {
-        let radar = store.radars.entry(source.radar).or_default();
-        radar.boot = radar.boot.max(source.boot);
+    let Some(first_track) = saved.tracks.first() else { return };
+    let plane = store.get_or_create_plane(first_track.position.into());
+    let prepare_chunk = |tracks| prepare_chunk(&plane, saved, tracks, earlier);
+    let mut chunks: Vec<_> =
+        saved.tracks.par_chunks(CHUNK_TRACK_COUNT).map(prepare_chunk).collect();
+    // The spare capacity keeps the first new tracks from moving all others.
+    store.tracks.reserve_tracks(saved.tracks.len() + saved.tracks.len() / 4);
+    for chunk in &mut chunks {
+        let tracks = std::mem::take(&mut chunk.tracks).into_iter();
+        chunk.summaries = tracks.map(|track| insert_track(store, saved.cycle, track)).collect();
+        chunk.sources.keys().for_each(|&radar| _ = store.radars.entry(radar).or_default());
     }
-    for track in saved.tracks.iter().filter(|track| !track.sources.is_empty()) {
-        restore_track(store, saved, track, earlier);
+    let cycles = (saved.cycle, earlier.map_or(saved.cycle, |earlier| earlier.cycle));
+    let radars = store.radars.par_iter_mut();
+    let mut ended_sources: Vec<_> =
+        radars.flat_map_iter(|(&id, radar)| restore_bindings(id, radar, &chunks, cycles)).collect();
+    ended_sources.sort_unstable();
+    for (handle, source) in ended_sources {
+        match &mut store.tracks[handle] {
+            state if state.sources.len() > 1 => state.remove_sources(&[source]),
+            state => (state.has_ended, state.end_cycle) = (true, saved.cycle),
+        }
     }
     for ended in &saved.ended {
         if let EndReason::Merged { into } = ended.reason
@@ -50,55 +109,93 @@ pub fn restore_picture(store: &mut Store, saved: &Picture, earlier: Option<&Pict
     }
 }
 
-fn restore_track(store: &mut Store, saved: &Picture, track: &Track, earlier: Option<&Picture>) {
-    let ending = saved.ending.binary_search_by_key(&track.id, |&(id, _)| id).ok();
-    let data = restore_data(&store.get_or_create_plane(track.position.into()), track, saved.cycle);
-    let known = earlier.and_then(|earlier| Some((earlier.cycle, earlier.find_track(track.id)?)));
-    let is_new = earlier.is_some() && known.is_none();
-    let is_published = store.scope == Scope::Global;
+fn prepare_chunk(
+    plane: &LocalPlane,
+    saved: &Picture,
+    tracks: &[Track],
+    earlier: Option<&Picture>,
+) -> Chunk {
+    let mut chunk = Chunk { tracks: Vec::with_capacity(tracks.len()), ..Chunk::default() };
+    for (index, track) in (0..).zip(tracks.iter().filter(|track| !track.sources.is_empty())) {
+        let ending = saved.ending.binary_search_by_key(&track.id, |&(id, _)| id).ok();
+        let known = earlier.and_then(|earlier| earlier.find_track(track.id));
+        for &source in track.sources.iter().filter(|_| ending.is_none()) {
+            let is_known = known.is_some_and(|known| known.sources.contains(&source));
+            chunk.sources.entry(source.radar).or_default().push(SavedSource {
+                source,
+                index,
+                is_known,
+            });
+        }
+        chunk.tracks.push(SavedTrack {
+            id: track.id,
+            sources: track.sources.clone(),
+            data: restore_data(plane, track, saved.cycle),
+            end_cycle: ending.map(|index| saved.ending[index].1),
+            is_stale: track.is_stale(),
+            is_new: earlier.is_some() && known.is_none(),
+        });
+    }
+    chunk
+}
+
+fn insert_track(store: &mut Store, saved_cycle: Cycle, track: SavedTrack) -> TrackSummary {
+    let SavedTrack { id, sources, data, end_cycle, is_stale, is_new } = track;
+    let single_source_cycle = (sources.len() == 1).then_some(data.cycle);
     let handle = store.tracks.insert_track(TrackState {
-        id: Some(track.id),
-        is_published,
-        sources: track.sources.clone(),
-        has_ended: ending.is_some(),
-        end_cycle: ending.map_or(Cycle(0), |index| saved.ending[index].1),
+        id: Some(id),
+        is_published: store.scope == Scope::Global,
+        sources,
+        has_ended: end_cycle.is_some(),
+        end_cycle: end_cycle.unwrap_or_default(),
         data: Some(data),
-        has_unlisted_data: track.is_stale(),
-        fresh_since: if is_new { saved.cycle } else { Cycle(0) },
-        is_awaited: !track.is_stale(),
+        has_unlisted_data: is_stale,
+        fresh_since: if is_new { saved_cycle } else { Cycle(0) },
         ..TrackState::default()
     });
-    for &source in track.sources.iter().filter(|_| ending.is_none()) {
-        let radar = store.radars.entry(source.radar).or_default();
-        // A picture of archive version 1 can list an ended source beside live ones.
+    store.tracks.set_awaited(handle, !is_stale);
+    TrackSummary { handle, id, single_source_cycle, is_new }
+}
+
+/// Returns the sources of `radar` that must have ended. A picture of archive version 1 can list
+/// those beside live ones.
+fn restore_bindings(
+    id: NodeId,
+    radar: &mut RadarState,
+    chunks: &[Chunk],
+    (saved_cycle, earlier_cycle): (Cycle, Cycle),
+) -> Vec<(Handle, Source)> {
+    let sources = chunks.iter().flat_map(|chunk| {
+        let sources = chunk.sources.get(&id).into_iter().flatten();
+        sources.map(|saved| (saved, &chunk.summaries[usize::from(saved.index)]))
+    });
+    radar.boot = sources.clone().map(|(saved, _)| saved.source.boot).fold(radar.boot, Ord::max);
+    radar.bindings.reserve(sources.clone().count());
+    let mut ended_sources = Vec::new();
+    for (&SavedSource { source, is_known, .. }, track) in sources {
         if radar.boot != source.boot || radar.bindings.contains_key(&source.number) {
-            match &mut store.tracks[handle] {
-                state if state.sources.len() > 1 => state.remove_sources(&[source]),
-                state => (state.has_ended, state.end_cycle) = (true, saved.cycle),
-            }
+            ended_sources.push((track.handle, source));
             continue;
         }
-        // A radar that has not synced since `saved` then needs only the labels that are new in it.
-        let known = known.filter(|(_, known)| known.sources.contains(&source));
-        let changed = known.map_or(saved.cycle, |(cycle, _)| cycle);
+        // A radar that has not synced since `saved_cycle` then needs only the labels that are new in it.
+        let changed = if is_known { earlier_cycle } else { saved_cycle };
         // The only source of a track was alive in the cycle of its data, also without a request.
-        let alive_cycle = match track.sources.len() {
-            1 => radar.sync_cycle.max(data.cycle - RESTORED_START_CYCLES),
-            _ => radar.sync_cycle,
-        };
+        let alive_cycle = (track.single_source_cycle)
+            .map_or(radar.sync_cycle, |cycle| radar.sync_cycle.max(cycle - RESTORED_START_CYCLES));
         let binding = Binding {
-            track: handle,
-            first_cycle: if is_new { changed } else { changed.min(alive_cycle) },
-            bound_cycle: if known.is_some() { changed - 10 } else { changed },
+            track: track.handle,
+            first_cycle: if track.is_new { changed } else { changed.min(alive_cycle) },
+            bound_cycle: if is_known { changed - 10 } else { changed },
             label: Some(track.id),
             changed,
             is_relabelled: false,
-            is_restored: !is_new,
+            is_restored: !track.is_new,
             is_redundant: false,
             assigned_cycle: Cycle(0),
         };
         radar.bindings.insert(source.number, binding);
     }
+    ended_sources
 }
 
 /// Gives a track that has no data the state that its only source had in its last `cycle`.

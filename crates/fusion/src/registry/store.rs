@@ -271,8 +271,9 @@ impl Store {
         for radar in self.radars.values() {
             assert!(radar.tentative.keys().all(|number| radar.bindings.contains_key(number)));
         }
-        let awaited_count = self.tracks.states.values().filter(|track| track.is_awaited).count();
-        assert_eq!(awaited_count, self.tracks.awaited_count);
+        let awaited_count =
+            self.tracks.states.keys().filter(|&h| self.tracks.is_awaited(h)).count();
+        assert_eq!(awaited_count, self.tracks.count_awaited());
     }
 
     fn get_radar_mut(&mut self, source: Source) -> &mut RadarState {

@@ -8,7 +8,11 @@ use rustc_hash::FxHashMap;
 use trackmesh_types::{Cycle, Domain, Estimate, NodeId, Source};
 
 use super::{
-    detections::DetectionCounts, radar::RadarState, store::Store, track::Handle, track::TrackState,
+    detections::DetectionCounts,
+    prefetch::{iterate_in_batches, prefetch_tracks},
+    radar::RadarState,
+    store::Store,
+    track::Handle,
 };
 use crate::{
     association::{
@@ -52,6 +56,19 @@ pub struct Survey {
     pub retests: BTreeSet<(Cycle, Source)>,
 }
 
+/// What one parallel task has found.
+#[derive(Default)]
+struct Findings {
+    counts: DetectionCounts,
+    stale_sources: Vec<Source>,
+    gates: Vec<(Gate, Handle)>,
+    /// Like `targets`, each with the age of its track in cycles.
+    clutter: Vec<(u64, Estimate)>,
+    targets: Vec<(u64, Domain)>,
+    suspects: Vec<Handle>,
+    young_tracks: Vec<Handle>,
+}
+
 impl Survey {
     /// Follows the positions of the radars, and how many of their tracks are bound.
     pub fn update_coverage(&mut self, store: &Store, cycle: Cycle) {
@@ -87,61 +104,71 @@ impl Survey {
             radar.unconfirmed_count = 0;
             radar.alignment.agreement = Default::default();
         }
-        let tracks: Vec<_> = store.tracks.states.iter().collect();
-        let examine_chunk = |tracks: &[(Handle, &TrackState)]| {
-            let mut counts = DetectionCounts::default();
-            let examine_track = |(_, track): &(Handle, &TrackState)| {
-                let (measurement, sources) = (track.data?.predict_to(cycle), &track.sources);
-                let verdict = (!track.is_coasting(cycle)).then(|| {
-                    counts.count_track(
-                        &store.radars,
-                        &self.coverage,
-                        sources,
-                        &measurement.estimate,
-                    )
-                });
-                Some((Gate::new(&measurement, 1.0), verdict))
-            };
-            let findings: Vec<_> = tracks.iter().map(examine_track).collect();
-            (counts, findings)
-        };
-        let chunks: Vec<_> = tracks.par_chunks(CHUNK_TRACK_COUNT).map(examine_chunk).collect();
-        chunks.iter().for_each(|(counts, _)| counts.add_to_radars(&mut store.radars));
-        let (findings, mut young_tracks) = (chunks.into_iter().flat_map(|c| c.1), Vec::new());
-        for ((handle, track), finding) in tracks.into_iter().zip(findings) {
-            if track.data.is_none_or(|data| data.cycle < cycle) {
-                for source in track.get_live_sources() {
-                    let radar = store.radars.get_mut(&source.radar);
-                    radar.into_iter().for_each(|radar| radar.stale_numbers.push(source.number));
-                }
+        let handles: Vec<_> = store.tracks.states.keys().collect();
+        let examine_chunk = |handles| self.examine_chunk(store, handles, cycle);
+        let chunks: Vec<_> = handles.par_chunks(CHUNK_TRACK_COUNT).map(examine_chunk).collect();
+        let mut young_tracks = Vec::new();
+        for mut findings in chunks {
+            findings.counts.add_to_radars(&mut store.radars);
+            for source in findings.stale_sources {
+                let radar = store.radars.get_mut(&source.radar);
+                radar.into_iter().for_each(|radar| radar.stale_numbers.push(source.number));
             }
-            let Some(((gate, verdict), data)) = finding.zip(track.data.as_ref()) else { continue };
-            // The sources of the open cycle are indexed once they have formed their tracks.
-            if track.id.is_some() || cycle < store.open_cycle {
-                self.gater.insert_gate(gate, handle);
+            findings.gates.into_iter().for_each(|(gate, h)| self.gater.insert_gate(gate, h));
+            for (age_cycles, estimate) in findings.clutter {
+                self.clutter[estimate.domain as usize].count_clutter(age_cycles, &estimate);
             }
-            let Some(verdict) = verdict else {
-                let age_s = data.predict_to(cycle).estimate.observation_age_s;
-                let is_suspect = !track.has_ended && age_s <= MAX_MANOEUVRE_GAP_S;
-                self.suspects.extend(is_suspect.then_some(handle));
-                continue;
-            };
-            let (estimate, age_cycles) =
-                (&data.fused.estimate, cycle.cycles_since(track.get_earliest_cycle()));
-            let clutter = &mut self.clutter[estimate.domain as usize];
-            match verdict.is_clutter {
-                Some(true) => clutter.count_clutter(age_cycles, estimate),
-                Some(false) => clutter.count_target(age_cycles),
-                None => {}
+            for (age_cycles, domain) in findings.targets {
+                self.clutter[domain as usize].count_target(age_cycles);
             }
-            if verdict.is_suspect {
-                self.suspects.push(handle);
-            } else if track.fresh_since + YOUNG_CYCLES >= cycle {
-                young_tracks.push(handle);
-            }
+            self.suspects.append(&mut findings.suspects);
+            young_tracks.append(&mut findings.young_tracks);
         }
         let period = young_tracks.len().div_ceil(MAX_YOUNG_TRACK_COUNT).max(1);
         self.suspects.extend(young_tracks.iter().skip(cycle.0 as usize % period).step_by(period));
+    }
+
+    fn examine_chunk(&self, store: &Store, handles: &[Handle], cycle: Cycle) -> Findings {
+        let mut findings =
+            Findings { gates: Vec::with_capacity(handles.len()), ..Findings::default() };
+        let prefetch = |batch: &[Handle]| prefetch_tracks(store, batch.iter().copied());
+        for &handle in iterate_in_batches(handles, prefetch) {
+            let track = &store.tracks[handle];
+            if track.data.is_none_or(|data| data.cycle < cycle) {
+                findings.stale_sources.extend_from_slice(track.get_live_sources());
+            }
+            let Some(data) = &track.data else { continue };
+            let measurement = data.predict_to(cycle);
+            // The sources of the open cycle are indexed once they have formed their tracks.
+            if track.id.is_some() || cycle < store.open_cycle {
+                findings.gates.push((Gate::new(&measurement, 1.0), handle));
+            }
+            if track.is_coasting(cycle) {
+                let age_s = measurement.estimate.observation_age_s;
+                let is_suspect = !track.has_ended && age_s <= MAX_MANOEUVRE_GAP_S;
+                findings.suspects.extend(is_suspect.then_some(handle));
+                continue;
+            }
+            let verdict = findings.counts.count_track(
+                &store.radars,
+                &self.coverage,
+                &track.sources,
+                &measurement.estimate,
+            );
+            let (estimate, age_cycles) =
+                (data.fused.estimate, cycle.cycles_since(track.get_earliest_cycle()));
+            match verdict.is_clutter {
+                Some(true) => findings.clutter.push((age_cycles, estimate)),
+                Some(false) => findings.targets.push((age_cycles, estimate.domain)),
+                None => {}
+            }
+            if verdict.is_suspect {
+                findings.suspects.push(handle);
+            } else if track.fresh_since + YOUNG_CYCLES >= cycle {
+                findings.young_tracks.push(handle);
+            }
+        }
+        findings
     }
 
     /// Adds a track that is new or has moved since `examine_tracks`.

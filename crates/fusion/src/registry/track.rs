@@ -133,8 +133,6 @@ pub struct TrackState {
     pub vacancies: SmallVec<[Vacancy; 1]>,
     /// The evidence that its confirmed sources belong to other tracks.
     pub history: History<Handle>,
-    /// The open cycle waits for its data.
-    pub is_awaited: bool,
     /// The cycle for which a radar was asked to send its data directly.
     pub awaited_cycle: Cycle,
 }

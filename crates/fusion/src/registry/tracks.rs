@@ -3,7 +3,7 @@
 use std::ops::{Index, IndexMut};
 
 use rustc_hash::FxHashMap;
-use slotmap::SlotMap;
+use slotmap::{SecondaryMap, SlotMap};
 use trackmesh_types::{Cycle, EndReason, EndedTrack, Scope, TrackId, TrackOrigin};
 
 use super::track::{Handle, TrackState};
@@ -31,8 +31,8 @@ pub struct TrackManager {
     pub unpublished: Vec<Handle>,
     /// Since the last picture.
     pub ended: Vec<EndedTrack>,
-    /// The tracks with `is_awaited`.
-    pub awaited_count: usize,
+    /// The tracks whose data the open cycle waits for.
+    awaited: SecondaryMap<Handle, ()>,
 }
 
 impl Index<Handle> for TrackManager {
@@ -60,8 +60,13 @@ impl TrackManager {
             published: Vec::new(),
             unpublished: Vec::new(),
             ended: Vec::new(),
-            awaited_count: 0,
+            awaited: SecondaryMap::default(),
         }
+    }
+
+    pub fn reserve_tracks(&mut self, count: usize) {
+        self.states.reserve(count);
+        self.handles.reserve(count);
     }
 
     pub fn create_track(&mut self, cycle: Cycle, origin: Option<TrackOrigin>) -> Handle {
@@ -70,7 +75,6 @@ impl TrackManager {
 
     pub fn insert_track(&mut self, track: TrackState) -> Handle {
         let (id, is_published) = (track.id, track.is_published);
-        self.awaited_count += usize::from(track.is_awaited);
         let handle = self.states.insert(track);
         self.handles.extend(id.map(|id| (id, handle)));
         match id.filter(|_| is_published) {
@@ -192,9 +196,18 @@ impl TrackManager {
     }
 
     pub fn set_awaited(&mut self, handle: Handle, is_awaited: bool) {
-        let was_awaited = std::mem::replace(&mut self.states[handle].is_awaited, is_awaited);
-        self.awaited_count =
-            self.awaited_count + usize::from(is_awaited) - usize::from(was_awaited);
+        match is_awaited {
+            true => self.awaited.insert(handle, ()),
+            false => self.awaited.remove(handle),
+        };
+    }
+
+    pub fn is_awaited(&self, handle: Handle) -> bool {
+        self.awaited.contains_key(handle)
+    }
+
+    pub fn count_awaited(&self) -> usize {
+        self.awaited.len()
     }
 
     /// Returns the labels of the track, each with the cycle since which it is an alias.

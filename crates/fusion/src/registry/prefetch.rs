@@ -1,0 +1,64 @@
+//! Loads tracks and bindings into the cache before the loops that use them.
+//!
+//! A registry is far larger than the caches, and a lookup is a chain of dependent loads. The misses
+//! of a short loop overlap, whereas those of a long one wait for each other. No function here
+//! changes a result (journal/merge-on-all-cores.md).
+
+use std::hint::black_box;
+
+use trackmesh_types::{ClusterTrack, Source};
+
+use super::{store::Store, track::Handle};
+
+const CACHE_LINE_BYTES: usize = 64;
+/// The tracks of a batch fit into the first-level cache.
+pub const BATCH_LENGTH: usize = 32;
+
+fn prefetch_value<T: ?Sized>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    for offset in (0..size_of_val(value) + CACHE_LINE_BYTES - 1).step_by(CACHE_LINE_BYTES) {
+        branches::prefetch_read_data::<_, 0>(start.wrapping_add(offset));
+    }
+}
+
+/// Loads the tracks of `handles`, and then their lists of sources.
+pub fn prefetch_tracks(store: &Store, handles: impl Iterator<Item = Handle> + Clone) {
+    let tracks = handles.filter_map(|handle| store.tracks.states.get(handle));
+    tracks.clone().for_each(prefetch_value);
+    // The reference count precedes the list.
+    let lists = tracks.map(|track| track.sources.as_ptr().cast::<usize>().wrapping_sub(2));
+    for list in lists {
+        branches::prefetch_read_data::<_, 0>(list);
+        branches::prefetch_read_data::<_, 0>(list.wrapping_byte_add(CACHE_LINE_BYTES));
+    }
+}
+
+pub fn prefetch_bindings(store: &Store, sources: impl Iterator<Item = Source>) {
+    for source in sources {
+        if let Some(radar) = store.radars.get(&source.radar) {
+            radar.bindings.get(&source.number).into_iter().for_each(prefetch_value);
+            black_box(radar.tentative.contains_key(&source.number));
+        }
+    }
+}
+
+/// Loads the tracks and the bindings that `rows` name.
+pub fn prefetch_rows(store: &Store, rows: &[ClusterTrack]) {
+    let labels = rows.iter().filter_map(|row| row.label);
+    let handles: smallvec::SmallVec<[Handle; BATCH_LENGTH]> =
+        labels.filter_map(|label| store.tracks.resolve_label(label)).collect();
+    let sources = rows.iter().flat_map(|row| &row.members).filter_map(|member| {
+        let (radar, boot) = (member.reporter.radar, member.reporter.boot);
+        Some(Source { radar, boot, number: member.number? })
+    });
+    prefetch_tracks(store, handles.iter().copied());
+    prefetch_bindings(store, sources);
+}
+
+/// Iterates over `items`, and calls `prefetch` with each batch before its first item.
+pub fn iterate_in_batches<T>(
+    items: &[T],
+    mut prefetch: impl FnMut(&[T]),
+) -> impl Iterator<Item = &T> {
+    items.chunks(BATCH_LENGTH).inspect(move |batch| prefetch(batch)).flatten()
+}
