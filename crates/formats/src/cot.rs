@@ -1,11 +1,14 @@
-//! Pictures as Cursor on Target events. No text of a user enters them, so nothing needs escaping.
+//! Pictures as Cursor on Target events.
 
 use std::collections::BTreeSet;
 
 use jiff::Timestamp;
-use trackmesh_types::{Domain, GeoPoint, Picture, Scope, Track, TrackId, UnixTime};
+use quick_xml::escape::escape;
+use trackmesh_types::{
+    Domain, GeoPoint, Identity, Picture, Scope, Track, TrackId, TransponderStatus, UnixTime,
+};
 
-use crate::json::get_scope_name;
+use crate::{identity_json::IdentityJson, json::get_scope_name};
 
 /// An event that is not renewed expires after this time, so a dead feed shows.
 const VALID_TIME_S: f64 = 5.0;
@@ -61,16 +64,34 @@ fn format_track(track: &Track, picture: &Picture, times: &str) -> String {
     };
     let (course_deg, speed_mps) = (track.course_deg(), track.speed_mps());
     let source_count = track.sources.len();
+    let identity = track.identity.as_deref();
+    let label = escape(identity.and_then(Identity::find_label).unwrap_or_else(|| id.to_string()));
+    let identity_remarks = escape(identity.map(|i| format_identity(*id, i)).unwrap_or_default());
+    let warning =
+        identity.and_then(|identity| identity.transponder).map_or("", |t| match t.status {
+            TransponderStatus::Disagrees => " DISAGREES",
+            TransponderStatus::Unseen => " UNSEEN",
+            _ => "",
+        });
     [
         format!(r#"<event version="2.0" uid="trackmesh.{id}" type="{event_type}" how="{how}" "#),
         format!(r#"{times}><point lat="{lat_deg}" lon="{lon_deg}" hae="{height_m}" "#),
         format!(r#"ce="{accuracy_m}" le="{UNKNOWN}"/><detail>"#),
-        format!(r#"<contact callsign="{id}{stale_label}{scope_label}"/>"#),
+        format!(r#"<contact callsign="{label}{warning}{stale_label}{scope_label}"/>"#),
         format!(r#"<track course="{course_deg:.1}" speed="{speed_mps:.2}"/>"#),
         format!("<remarks>{scope_name} picture; age {observation_age_s} s; sources {source_count}"),
-        format!("{altitude_remark}</remarks></detail></event>"),
+        format!("{altitude_remark}{identity_remarks}</remarks></detail></event>"),
     ]
     .concat()
+}
+
+/// Lists the ID, which the label no longer shows, and each member that the JSON of `identity` has.
+fn format_identity(id: TrackId, identity: &Identity) -> String {
+    let json = serde_json::to_value(IdentityJson::from(identity)).unwrap_or_default();
+    let members = json.as_object().into_iter().flatten().map(|(key, value)| {
+        format!("; {key} {}", value.as_str().map_or_else(|| value.to_string(), str::to_owned))
+    });
+    format!("; track {id}{}", members.collect::<String>())
 }
 
 fn format_deletion(id: TrackId, times: &str) -> String {

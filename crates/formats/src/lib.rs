@@ -1,4 +1,6 @@
-//! ASTERIX, NMEA, Cursor on Target, GeoJSON and CSV. Nothing here opens a socket or reads a clock.
+//! ASTERIX, NMEA, AIS, ADS-B, Cursor on Target, GeoJSON and CSV.
+//!
+//! Nothing here opens a socket or reads a clock.
 
 pub mod annotations_json;
 pub mod asterix;
@@ -15,3 +17,4 @@ pub mod sensor;
 pub mod text;
 pub mod toml_document;
 pub mod track_table;
+pub mod transponder;

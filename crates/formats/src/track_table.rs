@@ -6,7 +6,7 @@ use trackmesh_types::Picture;
 
 use crate::json::{TrackJson, get_scope_name};
 
-const COLUMNS: [&str; 17] = [
+const COLUMNS: [&str; 27] = [
     "cycle",
     "time",
     "scope",
@@ -24,6 +24,16 @@ const COLUMNS: [&str; 17] = [
     "split_from",
     "replaces",
     "observation_age_s",
+    "mmsi",
+    "icao",
+    "name",
+    "callsign",
+    "squawk",
+    "ship_type",
+    "length_m",
+    "transponder",
+    "duplicate",
+    "offset_m",
 ];
 
 pub struct TableWriter<W: Write>(csv::Writer<W>);
@@ -45,11 +55,20 @@ impl<W: Write> TableWriter<W> {
             let sources: Vec<_> = (row.sources.iter())
                 .map(|source| format!("{}/{}/{}", source.radar, source.boot, source.number))
                 .collect();
+            let identity = row.identity.unwrap_or_default();
+            let [name, callsign] = [identity.name, identity.callsign].map(escape_formula);
             self.0.serialize((
                 (picture.cycle, &time, get_scope_name(picture.scope), row.id, row.domain),
                 (row.lat, row.lon, row.alt_m, row.speed_mps, row.course_deg, row.accuracy_m),
                 (row.stale, row.age_cycles, sources.join(" "), row.split_from, row.replaces),
                 row.observation_age_s,
+                (identity.mmsi, identity.icao, name, callsign, identity.squawk, identity.ship_type),
+                (
+                    identity.length_m,
+                    identity.transponder,
+                    identity.duplicate.then_some(true),
+                    identity.offset_m,
+                ),
             ))?;
         }
         Ok(())
@@ -58,4 +77,10 @@ impl<W: Write> TableWriter<W> {
     pub fn finish(mut self) -> io::Result<()> {
         self.0.flush()
     }
+}
+
+/// A spreadsheet evaluates a cell that starts with one of these, unless an apostrophe precedes it.
+fn escape_formula(text: &str) -> String {
+    let prefix = if text.starts_with(['=', '+', '-', '@']) { "'" } else { "" };
+    format!("{prefix}{text}")
 }

@@ -121,7 +121,7 @@ fn trk_is_the_age_of_the_track_and_psr_that_of_its_observation() {
         picture.time = picture.time.add_seconds(seconds.into());
         (picture.next_track_id, picture.tracks[0].observation_age_s) = (TrackId(id + 1), 3);
         let datagrams = encoder.encode_picture(&picture);
-        let record = *decode_tracks(&datagrams).last().unwrap();
+        let record = decode_tracks(&datagrams).pop().unwrap();
         assert_eq!(record.observation_age_s, Some(3.0));
         assert_eq!(record.time_of_day_s, Some(f64::from(8 * 3600 + 42 + seconds)));
         // I062/290 is followed only by the five bytes of I062/500.

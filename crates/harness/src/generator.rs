@@ -16,7 +16,7 @@ use std::{
 use rayon::prelude::*;
 use trackmesh_formats::native_feed::encode_track_list;
 use trackmesh_runtime::{clock, socket::MAX_DATAGRAM_BYTES};
-use trackmesh_scenario::{NodeSpec, Scenario, World};
+use trackmesh_scenario::{NodeSpec, Scenario, TRANSMISSION_DELAY_S, World};
 use trackmesh_types::{Boot, Cycle, Role, UnixTime};
 use trackmesh_verify::recording::Entry;
 
@@ -24,6 +24,7 @@ use crate::{
     child::{ChildMessage, send_message, wait_for_schedule},
     event_sink::EventSink,
     plan::{Plan, Port},
+    receivers::send_receptions,
     schedule::{ChosenFault, Schedule},
 };
 
@@ -88,6 +89,10 @@ pub fn run_generator(
             let send_time = send_lists(&handovers, &sockets, boundary, &events);
             let delay_ms = 1e3 * send_time.seconds_since(boundary);
             events.flush_events()?;
+            if scenario.has_transponders() {
+                clock::sleep_until(boundary.add_seconds(TRANSMISSION_DELAY_S));
+                send_receptions(&world, &plan.placement, &sockets[0]);
+            }
             clock::sleep_until(boundary.add_seconds(1.0 - COMPUTE_LEAD_S));
             send_message(&ChildMessage::Handover { delay_ms })?;
         }

@@ -12,6 +12,7 @@ mod launcher;
 mod node;
 mod plan;
 mod priority;
+mod receivers;
 mod schedule;
 
 pub use child::{CHILD_SUBCOMMAND, run_child};

@@ -40,6 +40,8 @@ pub struct Plan {
     pub log_arguments: Vec<String>,
     /// The scenario without its targets, which spares each node from loading replay files.
     pub network: Scenario,
+    /// The nodes that hear transponders.
+    pub receivers: Vec<NodeId>,
 }
 
 impl Plan {

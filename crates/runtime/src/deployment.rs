@@ -70,6 +70,9 @@ pub fn run_node(config: &Config) -> anyhow::Result<()> {
     if config.get_role() == Role::Radar {
         daemon.keep_cycle_offset(&config.data_directory);
     }
+    for receiver in &config.transponders {
+        daemon.add_input(feed::open_transponder_feed(receiver)?);
+    }
     tracing::info!(
         boot,
         version = env!("CARGO_PKG_VERSION"),

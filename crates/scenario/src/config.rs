@@ -25,6 +25,7 @@ pub struct Scenario {
     pub clients: u32,
     pub radio: RadioConfig,
     pub backbone: BackboneConfig,
+    pub transponders: TransponderConfig,
     pub stress: Option<StressConfig>,
     pub roots: Vec<RootConfig>,
     pub radars: Vec<RadarGroup>,
@@ -43,6 +44,7 @@ impl Default for Scenario {
             clients: 5,
             radio: RadioConfig::default(),
             backbone: BackboneConfig::default(),
+            transponders: TransponderConfig::default(),
             stress: None,
             roots: Vec::new(),
             radars: Vec::new(),
@@ -147,6 +149,24 @@ impl BackboneConfig {
     pub fn to_link_config(&self) -> Option<LinkConfig> {
         let config = LinkConfig { rate_bit_s: self.rate_mbit_s * 1e6, mtu_bytes: self.mtu_bytes };
         self.enabled.then_some(config)
+    }
+}
+
+/// The receivers of transponders. Without a `transponder_share` there are none.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TransponderConfig {
+    pub range_km: f64,
+    pub loss: f64,
+    /// Of the radars. Every root has a receiver.
+    pub receiver_share: f64,
+    #[serde(deserialize_with = "deserialize_whole_seconds")]
+    pub description_period_s: u32,
+}
+
+impl Default for TransponderConfig {
+    fn default() -> Self {
+        Self { range_km: 30.0, loss: 0.1, receiver_share: 0.25, description_period_s: 30 }
     }
 }
 
@@ -276,6 +296,11 @@ pub struct TargetGroup {
     pub acceleration_mps2: f64,
     #[serde(default)]
     pub climb_mps: f64,
+    #[serde(default)]
+    pub transponder_share: f64,
+    /// Of the targets with a transponder.
+    #[serde(default)]
+    pub false_position_share: f64,
     #[serde(default)]
     pub drift_mps: [f64; 2],
     #[serde(default)]

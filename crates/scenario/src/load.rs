@@ -42,7 +42,8 @@ pub const SHIPPED_SCENARIOS: &[(&str, &str)] = embed_scenarios!(
     "split",
     "one-way",
     "travelling-crowd",
-    "sudden-crowd"
+    "sudden-crowd",
+    "tour"
 );
 
 const SAVED_FILE_NAME: &str = "scenario.toml";

@@ -16,6 +16,10 @@ pub(crate) enum Stream {
     Detection,
     TargetSetpoints,
     Hull,
+    Transponder,
+    TransponderNoise,
+    Receiver,
+    Reception,
 }
 
 /// Mixes `value` into `key` with the finalizer of SplitMix64.

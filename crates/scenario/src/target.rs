@@ -106,6 +106,10 @@ pub(crate) fn compute_hull_axis(velocity_mps: [f64; 2]) -> Option<[f64; 2]> {
 }
 
 impl Target {
+    pub fn get_group_and_length_m(&self) -> (usize, f64) {
+        (self.group as usize, self.length_m)
+    }
+
     /// Returns the state at `time_s`, which must not decrease between calls. `None` when absent.
     pub fn advance_to(
         &mut self,

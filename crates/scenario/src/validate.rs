@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use crate::{
     ActionKind, Area, BackboneConfig, FaultConfig, Motion, RadarGroup, RadioConfig, Scenario,
-    StressConfig, TargetGroup,
+    StressConfig, TargetGroup, TransponderConfig,
 };
 
 type Limits = RangeInclusive<f64>;
@@ -92,6 +92,7 @@ impl Scenario {
         table.check_values("clients", [f64::from(self.clients)], 0.0..=10_000.0)?;
         validate_radio(&self.radio)?;
         validate_backbone(&self.backbone)?;
+        validate_transponders(&self.transponders)?;
         validate_stress(&self.stress.unwrap_or_default())?;
         let message = format!("expected 1, 3 or 5 [[roots]] entries, found {}", self.roots.len());
         table.require("roots", matches!(self.roots.len(), 1 | 3 | 5), &message)?;
@@ -123,6 +124,14 @@ fn validate_backbone(backbone: &BackboneConfig) -> Validation {
     table.check_values("delay_ms", [backbone.delay_ms], DELAY_MS)?;
     table.check_values("mtu_bytes", [backbone.mtu_bytes as f64], MTU_BYTES)?;
     table.check_values("queue_frames", [backbone.queue_frames as f64], QUEUE_FRAMES)
+}
+
+fn validate_transponders(config: &TransponderConfig) -> Validation {
+    let table = Table("transponders.".to_owned());
+    table.check_values("range_km", [config.range_km], RANGE_KM)?;
+    table.check_values("loss", [config.loss], SHARE)?;
+    table.check_values("receiver_share", [config.receiver_share], SHARE)?;
+    table.check_values("description_period_s", [config.description_period_s.into()], 1.0..=1e9)
 }
 
 fn validate_stress(stress: &StressConfig) -> Validation {
@@ -217,6 +226,8 @@ fn validate_target_group(table: &Table, group: &TargetGroup) -> Result<u32, Inva
     table.check_values("drift_mps", group.drift_mps, DRIFT_MPS)?;
     for (key, value, limits) in [
         ("formation_size", f64::from(group.formation_size), 1.0..=MAX_TARGET_COUNT),
+        ("transponder_share", group.transponder_share, SHARE),
+        ("false_position_share", group.false_position_share, SHARE),
         ("spacing_m", group.spacing_m, 0.0..=100_000.0),
         ("turn_rate_deg_s", group.turn_rate_deg_s, 0.0..=360.0),
         ("start_s", group.start_s, TIME_S),

@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 
 use rayon::prelude::*;
-use trackmesh_types::{LocalPlane, NodeId, Role};
+use trackmesh_types::{Ecef, LocalPlane, NodeId, Role, SelfReport, UnixTime};
 
 use crate::{
-    Misalignment, Projection, Scenario, Sensor, TargetGroup, TargetState,
+    Misalignment, Projection, Scenario, Sensor, TargetGroup, TargetState, Transmission,
+    Transponders,
     grid::TargetGrid,
     lag::LagFilter,
     scene::Scene,
@@ -28,6 +29,10 @@ pub struct World {
     history_limit: usize,
     /// One for each distinct `tracker_lag_s` above 0.
     lag_filters: Vec<LagFilter>,
+    transponders: Transponders,
+    /// The modelled nodes that hear transponders, sorted.
+    receivers: Vec<NodeId>,
+    root_positions: Vec<Ecef>,
     next_step: u32,
 }
 
@@ -51,9 +56,20 @@ impl World {
         lags_s.retain(|&lag_s| lag_s > 0.0);
         lags_s.sort_by(f64::total_cmp);
         lags_s.dedup();
+        let receivers = nodes.iter().filter(|n| is_included(n.id) && scenario.has_receiver(n));
+        let projection = Projection::new(scenario.get_origin());
+        let roots = scenario.roots.iter().map(|root| root.position_km.map(|km| km * 1e3));
         Self {
+            transponders: Transponders::new(
+                scenario,
+                targets.iter().map(Target::get_group_and_length_m),
+            ),
+            receivers: receivers.map(|node| node.id).collect(),
+            root_positions: roots
+                .map(|position_m| projection.unproject(position_m).to_ecef())
+                .collect(),
             groups: scenario.targets.clone(),
-            projection: Projection::new(scenario.get_origin()),
+            projection,
             plane: LocalPlane::new(scenario.get_origin()),
             row_height_m: 500.0 * radars.fold(0.001, |max, g| g.sensor_range_km.max(max)),
             history: VecDeque::from([vec![None; targets.len()]]),
@@ -77,6 +93,7 @@ impl World {
         let grid = TargetGrid::new(self.plane, self.row_height_m, &states);
         (self.lag_filters.par_iter_mut())
             .for_each(|filter| filter.advance(&self.history[0], &states, self.history_limit));
+        self.transponders.advance_to(step, &states);
         self.history.push_front(states);
         let Self { history, projection, lag_filters, .. } = self;
         let scene = Scene { step, grid, history, projection, lag_filters };
@@ -106,6 +123,29 @@ impl World {
     /// Returns the sensors in the order of their IDs, also those that have not powered on.
     pub fn get_sensors(&self) -> &[Sensor] {
         &self.sensors
+    }
+
+    pub fn get_transponders(&self) -> &Transponders {
+        &self.transponders
+    }
+
+    pub fn get_receivers(&self) -> &[NodeId] {
+        &self.receivers
+    }
+
+    /// Returns the transmissions that `node` hears in this step: none if it has no receiver.
+    pub fn list_receptions(&self, node: NodeId) -> impl Iterator<Item = &Transmission> {
+        let position = self.receivers.binary_search(&node).ok().and_then(|_| {
+            let root = self.root_positions.get(usize::from(node.0) - 1).copied();
+            root.or_else(|| Some(self.get_sensor(node)?.get_true_position().to_ecef()))
+        });
+        position.into_iter().flat_map(move |p| self.transponders.list_receptions(node, p))
+    }
+
+    /// Returns `list_receptions` as messages, for a step that begins at `cycle_start`.
+    pub fn list_self_reports(&self, node: NodeId, cycle_start: UnixTime) -> Vec<SelfReport> {
+        let receptions = self.list_receptions(node);
+        receptions.filter_map(|sent| self.transponders.build_report(sent, cycle_start)).collect()
     }
 
     pub fn get_sensor(&self, id: NodeId) -> Option<&Sensor> {

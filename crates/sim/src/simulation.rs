@@ -12,7 +12,7 @@ use std::{
 use anyhow::Context;
 use trackmesh_scenario::{
     ChannelModel, DiskState, FaultAction, LinkFaults, Network, PartitionClients, Scenario,
-    Selector, SharedChannel, Transceiver, World,
+    Selector, SharedChannel, TRANSMISSION_DELAY_S, Transceiver, World,
 };
 use trackmesh_types::{Instant, NodeId, NodeStatus, Picture, Role};
 use trackmesh_verify::recording::{
@@ -238,6 +238,10 @@ impl Simulation {
             }
             host.links.update_reach(&self.environment.network);
             host.schedule_event(now + FEED_DELAY, HostEvent::Scan);
+            if self.environment.world.get_receivers().contains(&host.spec.id) {
+                let delay = Duration::from_secs_f64(TRANSMISSION_DELAY_S);
+                host.schedule_event(now + delay, HostEvent::Reception);
+            }
         });
         self.timeline.insert((to_instant(f64::from(step + 1)), Action::BeginStep(step + 1)));
         if step < self.environment.scenario.duration_s {

@@ -141,6 +141,7 @@ impl Checker<'_> {
 
         let (checkers, promises) = (&mut self.track_checkers, &mut self.promises);
         checkers.stable_ids.observe_scene(&scene);
+        checkers.transponders.observe_scene(&scene);
         if let Some(matched) = &matched {
             rayon::scope(|scope| {
                 scope.spawn(|_| {
@@ -156,6 +157,7 @@ impl Checker<'_> {
                         tally,
                     );
                     checkers.not_watching.check_picture(matched, tally);
+                    checkers.transponders.check_picture(matched, tally);
                     self.global_kinematics.check_picture(matched, tally);
                 });
                 checkers.exactly_once.check_picture(matched, &mut promises.exactly_once);
@@ -174,7 +176,7 @@ impl Checker<'_> {
     /// Pictures whose time may be wrong are not judged, so the next one has no predecessor.
     fn restart_track_checks(&mut self) {
         let checkers = &mut self.track_checkers;
-        (self.matcher, checkers.exactly_once) = Default::default();
+        (self.matcher, checkers.exactly_once, checkers.transponders) = Default::default();
         checkers.stable_ids.reset_identities();
         self.partitions.clear();
     }

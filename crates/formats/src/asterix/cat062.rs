@@ -1,9 +1,12 @@
 //! The items of a CAT062 record that Trackmesh reads and writes.
 
-use trackmesh_types::{Covariance, GeoPoint};
+use std::sync::Arc;
+
+use trackmesh_types::{Covariance, GeoPoint, Identity};
 
 use super::{
     AsterixError, DataSource, TIME_UNIT_S,
+    identity::{self, AIRCRAFT_DATA_380, IDENTIFICATION_245, MODE_3A_060, SPECIAL_PURPOSE},
     layout::{ACCURACIES, AGES, Fields, join_fields},
 };
 use crate::continuity::METRES_PER_DEGREE;
@@ -25,6 +28,7 @@ const ACCURACIES_500: usize = 27;
 // Subfield numbers of I062/290 and I062/500.
 const TRACK_AGE: usize = 1;
 const PRIMARY_RADAR_AGE: usize = 2;
+const ADS_B_AGE: usize = 6;
 const POSITION_SIGMAS: usize = 1;
 const POSITION_COVARIANCE: usize = 2;
 const GEODETIC_SIGMAS: usize = 3;
@@ -98,7 +102,7 @@ impl Altitude {
 }
 
 /// One CAT062 record.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct SystemTrack {
     pub source: DataSource,
     pub number: u16,
@@ -112,7 +116,8 @@ pub struct SystemTrack {
     pub altitude: Option<Altitude>,
     /// The time since the track began. Only encoded.
     pub track_age_s: Option<f64>,
-    /// The time from the newest plot to `time_of_day_s`. It is encoded as that of a primary radar.
+    /// The time from the newest plot to `time_of_day_s`. It is encoded as that of a primary radar,
+    /// or as that of ADS-B for a self-reported position.
     pub observation_age_s: Option<f64>,
     /// Only the diagonal is encoded.
     pub position_covariance: Option<Covariance>,
@@ -120,6 +125,8 @@ pub struct SystemTrack {
     pub velocity_sigma_mps: Option<f64>,
     /// Only decoded.
     pub altitude_sigma_m: Option<f64>,
+    /// Only the callsign and the squawk are decoded.
+    pub identity: Option<Arc<Identity>>,
 }
 
 pub(super) fn decode_record(fields: &Fields<'_>) -> Result<SystemTrack, AsterixError> {
@@ -138,6 +145,7 @@ pub(super) fn decode_record(fields: &Fields<'_>) -> Result<SystemTrack, AsterixE
         Some(AltitudeKind::Barometric) => (BAROMETRIC_ALTITUDE_SIGMA, FLIGHT_LEVEL_UNIT_M),
         _ => (GEOMETRIC_ALTITUDE_SIGMA, GEOMETRIC_ALTITUDE_UNIT_M),
     };
+    let description = Some(identity::decode_description(fields)).filter(|d| !d.is_empty());
     Ok(SystemTrack {
         source: DataSource { sac, sic },
         number: u16::from_be_bytes(number),
@@ -157,6 +165,7 @@ pub(super) fn decode_record(fields: &Fields<'_>) -> Result<SystemTrack, AsterixE
         altitude_sigma_m: get_accuracy(altitude_sigma_number)
             .map(|bytes| read_unsigned(bytes) * altitude_unit_m)
             .filter(is_known),
+        identity: description.map(|description| Identity { transponder: None, description }.into()),
     })
 }
 
@@ -251,7 +260,13 @@ pub(super) fn encode_record(track: &SystemTrack) -> Vec<u8> {
         Some(((value_m / unit_m).round() as i16 as u16 & mask).to_be_bytes().to_vec())
     };
     let geometric_altitude = encode_altitude(false, GEOMETRIC_ALTITUDE_UNIT_M, 0xffff);
-    let ages = [(TRACK_AGE, track.track_age_s), (PRIMARY_RADAR_AGE, track.observation_age_s)]
+    let identity = track.identity.as_deref();
+    let sensor_age = if identity.is_some_and(Identity::is_self_reported) {
+        ADS_B_AGE
+    } else {
+        PRIMARY_RADAR_AGE
+    };
+    let ages = [(TRACK_AGE, track.track_age_s), (sensor_age, track.observation_age_s)]
         .map(|(number, age_s)| (number, age_s.map(|age_s| vec![(age_s / AGE_UNIT_S) as u8])));
     let encode_sigma =
         |variance: f64| ((variance.sqrt() / LENGTH_UNIT_M).ceil() as u16).to_be_bytes();
@@ -263,6 +278,9 @@ pub(super) fn encode_record(track: &SystemTrack) -> Vec<u8> {
         (TIME_070, track.time_of_day_s.map(encode_time)),
         (POSITION_105, track.position.map(encode_position)),
         (VELOCITY_185, track.velocity_mps.map(|velocity| velocity.map(encode_speed).concat())),
+        (MODE_3A_060, identity.and_then(identity::encode_mode_3a)),
+        (IDENTIFICATION_245, identity.and_then(identity::encode_identification)),
+        (AIRCRAFT_DATA_380, identity.and_then(identity::encode_aircraft_data)),
         (NUMBER_040, Some(track.number.to_be_bytes().to_vec())),
         (STATUS_080, Some(encode_status(track.status, geometric_altitude.is_some()))),
         (AGES_290, ages.iter().any(|age| age.1.is_some()).then(|| join_fields(&ages))),
@@ -270,6 +288,7 @@ pub(super) fn encode_record(track: &SystemTrack) -> Vec<u8> {
         // The top bit is the QNH flag.
         (BAROMETRIC_ALTITUDE_135, encode_altitude(true, FLIGHT_LEVEL_UNIT_M, 0x7fff)),
         (ACCURACIES_500, track.position_covariance.map(encode_accuracies)),
+        (SPECIAL_PURPOSE, identity.and_then(identity::encode_special_purpose)),
     ])
 }
 

@@ -42,7 +42,7 @@ pub const SERVICE_RECORD: &[Layout] = &[
 ];
 
 #[rustfmt::skip]
-const AIRCRAFT_DATA: &[Layout] = &[
+pub const AIRCRAFT_DATA: &[Layout] = &[
     Fixed(3), Fixed(6), Fixed(2), Fixed(2), Fixed(2), Fixed(2), Fixed(2),
     Extended(1), Repetitive(15), Fixed(2), Fixed(2), Fixed(7), Fixed(2), Fixed(2),
     Fixed(2), Fixed(2), Fixed(2), Fixed(2), Fixed(1), Fixed(8), Fixed(1),
@@ -56,7 +56,7 @@ pub const AGES: &[Layout] = &[
 ];
 
 #[rustfmt::skip]
-const PLAN: &[Layout] = &[
+pub const PLAN: &[Layout] = &[
     Fixed(2), Fixed(7), Fixed(4), Fixed(1), Fixed(4), Fixed(1), Fixed(4),
     Fixed(4), Fixed(3), Fixed(2), Fixed(2), Repetitive(4), Fixed(6), Fixed(1),
     Fixed(7), Fixed(7), Fixed(2), Fixed(7),

@@ -3,6 +3,7 @@
 mod cat062;
 mod cat065;
 mod decoder;
+mod identity;
 mod layout;
 mod output;
 

@@ -58,7 +58,7 @@ impl PictureEncoder {
             let is_present = picture.find_track(id).is_some();
             if !is_present || source != previous_source {
                 let status = TrackStatus { is_first: false, is_last: true, ..record.status };
-                records.push(SystemTrack { status, ..*record });
+                records.push(SystemTrack { status, ..record.clone() });
             }
             released_numbers.extend((!is_present).then_some(record.number));
             is_present
@@ -119,8 +119,10 @@ impl PictureEncoder {
         let mut record =
             SystemTrack { source, number, track_age_s, ..convert_track(track, picture) };
         record.status.is_first = known.is_none() || is_new_source;
-        self.sent_tracks
-            .insert(track.id, SentTrack { last_record: record, first_time, is_start_known });
+        self.sent_tracks.insert(
+            track.id,
+            SentTrack { last_record: record.clone(), first_time, is_start_known },
+        );
         Some(record)
     }
 }
@@ -150,6 +152,7 @@ fn convert_track(track: &Track, picture: &Picture) -> SystemTrack {
         altitude: track.altitude_m.map(|value_m| Altitude { kind, value_m: value_m.into() }),
         observation_age_s: Some(track.observation_age_s.into()),
         position_covariance: Some(Covariance { xx: variance, xy: 0.0, yy: variance }),
+        identity: track.identity.clone(),
         ..SystemTrack::default()
     }
 }

@@ -8,7 +8,7 @@ use trackmesh_types::GeoPoint;
 
 use self::fields::{Fields, MAGNITUDE_RANGE, NAUTICAL_MILE_M};
 
-const KNOT_MPS: f64 = NAUTICAL_MILE_M / 3600.0;
+pub(crate) const KNOT_MPS: f64 = NAUTICAL_MILE_M / 3600.0;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NmeaError {
@@ -95,7 +95,7 @@ pub fn convert_polar(length: f64, direction_deg: f64) -> [f64; 2] {
 }
 
 /// Returns the tag blocks of `line`, and what follows its start character.
-fn split_line(line: &[u8]) -> Option<(&[u8], &[u8])> {
+pub(crate) fn split_line(line: &[u8]) -> Option<(&[u8], &[u8])> {
     let start = line.iter().position(|byte| b"$!".contains(byte))?;
     Some((&line[..start], line[start + 1..].trim_ascii_end()))
 }

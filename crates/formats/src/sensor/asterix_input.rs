@@ -93,6 +93,9 @@ impl Sensor {
             self.has_barometric_altitude |=
                 altitude.is_some_and(|a| a.kind == AltitudeKind::Barometric);
             self.update_track(now, key, track)?;
+            if let Some(identity) = &record.identity {
+                self.tracks.describe_track(now, key, &identity.description);
+            }
         } else {
             self.tracks.coast_track(now, key);
         }

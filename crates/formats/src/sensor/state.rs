@@ -1,7 +1,8 @@
 //! The state of a sensor, and the steps that CAT062 and TTM input share.
 
 use trackmesh_types::{
-    DomainSet, FeedFault, GeoPoint, LocalTrack, SensorProfile, TrackList, TrackNumber, UnixTime,
+    Description, DomainSet, FeedFault, GeoPoint, LocalTrack, SensorProfile, TrackList, TrackNumber,
+    UnixTime,
 };
 
 use super::{
@@ -73,6 +74,11 @@ impl Sensor {
             self.own_ship.find_position(now).or(self.own_ship.get_last_position())?;
         let sensor_range_m = self.config.range_km * 1e3;
         Some(TrackList { time: now, sensor_position, sensor_range_m, profile, tracks })
+    }
+
+    /// Returns the callsigns and squawks of the tracks in the last list.
+    pub fn list_descriptions(&self) -> Vec<(TrackNumber, Description)> {
+        self.tracks.list_descriptions()
     }
 
     /// Returns why the feed is unusable, or `None` while it works.

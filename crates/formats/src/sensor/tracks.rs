@@ -5,7 +5,7 @@ use std::{
     ops::RangeInclusive,
 };
 
-use trackmesh_types::{Domain, LocalTrack, TrackNumber, UnixTime};
+use trackmesh_types::{Description, Domain, LocalTrack, TrackNumber, UnixTime};
 
 use super::{
     duplicates::{Candidate, mark_duplicates},
@@ -33,6 +33,7 @@ struct Entry {
     is_displaced: bool,
     /// The track of another sender that is listed for the same target.
     original: Option<TrackNumber>,
+    description: Description,
 }
 
 /// How long a track can go unmentioned, and how old its observation can be, in seconds.
@@ -88,7 +89,13 @@ impl TrackTable {
             oldest.into_iter().for_each(|key| self.remove_entry(key));
         }
         let track = LocalTrack { number, ..track };
-        let entry = Entry { track, last_message_time: now, is_displaced: false, original: None };
+        let entry = Entry {
+            track,
+            last_message_time: now,
+            is_displaced: false,
+            original: None,
+            description: Description::default(),
+        };
         self.entries.insert((key, number), entry);
         Update::Started
     }
@@ -97,6 +104,19 @@ impl TrackTable {
     pub fn coast_track(&mut self, now: UnixTime, key: SenderTrack) {
         let entries = self.entries.range_mut(get_key_range(key)).map(|(_, entry)| entry);
         entries.filter(|entry| !entry.is_displaced).for_each(|entry| entry.last_message_time = now);
+    }
+
+    /// Adds to the description of the track under `key` that has just been updated.
+    pub fn describe_track(&mut self, now: UnixTime, key: SenderTrack, description: &Description) {
+        let entries = self.entries.range_mut(get_key_range(key)).map(|(_, entry)| entry);
+        let updated = entries.filter(|entry| !entry.is_displaced && entry.last_message_time == now);
+        updated.for_each(|entry| entry.description.update_from(description));
+    }
+
+    /// Returns the descriptions that are known, by the numbers of the last list.
+    pub fn list_descriptions(&self) -> Vec<(TrackNumber, Description)> {
+        let described = self.entries.values().filter(|entry| !entry.description.is_empty());
+        described.map(|e| (e.original.unwrap_or(e.track.number), e.description.clone())).collect()
     }
 
     /// Returns whether every track under `key` was last observed before `time`.

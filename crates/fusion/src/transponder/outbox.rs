@@ -201,8 +201,9 @@ impl Entry {
         if self.fixes.len() > 1 {
             self.description.update_from(&old);
         }
+        // The receiver that reports this transmitter may have missed the message.
         if self.description != old {
-            self.fixes.iter_mut().for_each(|held| held.due_cycle = held.due_cycle.min(cycle));
+            self.resume_reports(cycle);
         }
     }
 

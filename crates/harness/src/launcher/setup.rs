@@ -180,6 +180,10 @@ fn build_plan(options: &RunOptions) -> anyhow::Result<(Plan, UdpSocket)> {
         root_heap_bytes: ROOT_BYTES_PER_TARGET * count_targets(&options.scenario),
         log_arguments: options.log_arguments.clone(),
         placement,
+        receivers: (options.scenario.list_nodes().iter())
+            .filter(|node| options.scenario.has_receiver(node))
+            .map(|node| node.id)
+            .collect(),
         network: Scenario { targets: Vec::new(), faults: Vec::new(), ..options.scenario.clone() },
     };
     Ok((plan, socket))

@@ -2,40 +2,14 @@
 
 use std::path::Path;
 
-use trackmesh_scenario::{DiskState, FaultAction, SHIPPED_SCENARIOS, Scenario, Selector};
+use trackmesh_scenario::{DiskState, FaultAction, Scenario, Selector};
 
 use super::faults::FaultChange;
 
-const TOUR_DURATION_S: u32 = 90;
-const TOUR_FAULTS: &str = r#"
-[[faults]]
-at_s = 20
-action = "kill"
-select = "busiest_head"
-duration_s = 10
-
-[[faults]]
-at_s = 38
-action = "kill"
-select = "root_leader"
-duration_s = 10
-
-[[faults]]
-at_s = 56
-action = "partition"
-area_km = [66, 0, 100, 45]
-duration_s = 18
-"#;
-/// The coast of Asturias runs east through the sector, between the trucks and the boats.
-const TOUR_ORIGIN: [f64; 2] = [43.43, -7.25];
 const MAX_LISTED_NODE_COUNT: usize = 5;
 
-/// Returns `small` with the faults of the tour.
 pub fn build_tour() -> anyhow::Result<Scenario> {
-    let small = SHIPPED_SCENARIOS.iter().find(|(name, _)| *name == "small");
-    let (_, text) = anyhow::Context::context(small, "the scenario `small` is not shipped")?;
-    let scenario = Scenario::parse(&format!("{text}{TOUR_FAULTS}"), Path::new("tour"))?;
-    Ok(Scenario { duration_s: TOUR_DURATION_S, origin: TOUR_ORIGIN, ..scenario })
+    Ok(Scenario::parse(include_str!("../../../../scenarios/tour.toml"), Path::new("tour"))?)
 }
 
 pub fn get_step_narration(step: u32) -> Option<&'static str> {
@@ -47,6 +21,10 @@ pub fn get_step_narration(step: u32) -> Option<&'static str> {
         10 => Some(
             "Every second, the heads merge duplicate tracks, and a majority of the root replicas \
              saves the picture before any client sees it.",
+        ),
+        15 => Some(
+            "Most ships and aircraft have a transponder, and so a name. Rings mark those that the \
+             radars contradict, and \"Transmitting\" hides all that have one.",
         ),
         83 => Some("The run ends soon. The checker then holds the recording against ground truth."),
         _ => None,

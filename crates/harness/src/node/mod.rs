@@ -15,7 +15,8 @@ use trackmesh_runtime::{
     config::DEFAULT_STALE_LIMIT,
     daemon::{Daemon, DaemonSetup, RoleSetup},
     deployment::get_api_thread_count,
-    feed::{FeedConfig, open_feed},
+    endpoint::Endpoint,
+    feed::{FeedConfig, TransponderConfig, open_feed, open_transponder_feed},
     keys, memory,
 };
 use trackmesh_types::{Boot, Instant, NodeId, Role};
@@ -26,6 +27,7 @@ use crate::{
     child::wait_for_schedule,
     event_sink::EventSink,
     plan::{Plan, Port},
+    receivers::{FORMATS, get_receiver_address},
 };
 
 /// Opens the sockets of node `id`, and runs it from scenario time `start_s`.
@@ -80,6 +82,11 @@ pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Re
     };
     let key_file = plan.key_file.clone();
     let mut daemon = Daemon::open(DaemonSetup { node, role: role_setup, api, key_file })?;
+    for format in FORMATS.into_iter().filter(|_| plan.receivers.contains(&id)) {
+        let input = Endpoint::Udp(get_receiver_address(&plan.placement, id, format).into());
+        let config = TransponderConfig { format, input, multicast_interface: None };
+        daemon.add_input(open_transponder_feed(&config)?);
+    }
     if !is_root {
         let data_directory = plan.data_directory.join(format!("radar-{id}"));
         std::fs::create_dir_all(&data_directory)?;

@@ -5,8 +5,8 @@ use std::{collections::BTreeSet, ops::RangeInclusive};
 use anyhow::{Context, ensure};
 use trackmesh_types::Role;
 
-use super::{Config, RadioConfig};
-use crate::feed::FeedConfig;
+use super::{Config, RadioConfig, host::is_conflicting};
+use crate::{endpoint::Endpoint, feed::FeedConfig};
 
 const RATE_RANGE_MBIT_S: RangeInclusive<f64> = 0.001..=1e6;
 const MTU_RANGE_BYTES: RangeInclusive<usize> = 256..=65_000;
@@ -21,6 +21,7 @@ pub fn check_config(config: &Config) -> anyhow::Result<()> {
     }
     ensure!(config.stale_limit_s.is_none_or(|limit| limit >= 10), "stale_limit_s is below 10");
     config.feed.as_ref().map_or(Ok(()), FeedConfig::check_rules)?;
+    check_transponders(config)?;
     if config.get_role() == Role::Root {
         return check_root(config);
     }
@@ -64,6 +65,34 @@ impl Config {
         ];
         warnings.into_iter().filter_map(|(applies, text)| applies.then_some(text)).collect()
     }
+}
+
+/// Two sockets on one unicast port would each get a part of the datagrams, or fail to open.
+fn check_transponders(config: &Config) -> anyhow::Result<()> {
+    let feed_inputs = config.feed.as_ref().map(FeedConfig::list_endpoints).unwrap_or_default();
+    for (index, receiver) in config.transponders.iter().enumerate() {
+        let (input, key) = (receiver.input, format!("transponders[{index}]"));
+        let is_shared = |other: &Endpoint| match (input, *other) {
+            (Endpoint::Udp(own), Endpoint::Udp(other)) => {
+                is_conflicting(own, other) && !own.ip().is_multicast()
+            }
+            _ => false,
+        };
+        ensure!(
+            !feed_inputs.iter().any(is_shared),
+            "{key}.input {input} has the port of [feed]; give it its own"
+        );
+        let mut earlier = config.transponders[..index].iter().map(|other| other.input);
+        ensure!(
+            !earlier.any(|other| other == input || is_shared(&other)),
+            "{key}.input {input} repeats an earlier input"
+        );
+        ensure!(
+            receiver.multicast_interface.is_none() || input.is_ipv4_multicast(),
+            "{key}.multicast_interface needs a multicast input, and {input} is none"
+        );
+    }
+    Ok(())
 }
 
 fn check_radio(radio: &RadioConfig) -> anyhow::Result<()> {

@@ -53,7 +53,7 @@ impl Config {
     }
 }
 
-fn is_conflicting(first: SocketAddr, second: SocketAddr) -> bool {
+pub fn is_conflicting(first: SocketAddr, second: SocketAddr) -> bool {
     let has_wildcard = first.ip().is_unspecified() || second.ip().is_unspecified();
     first.port() == second.port()
         && first.port() != 0

@@ -25,7 +25,10 @@ pub use self::{
     api::ApiConfig,
     fleet::{Fleet, FleetSettings},
 };
-use crate::{feed::FeedConfig, keys::read_text_file};
+use crate::{
+    feed::{FeedConfig, TransponderConfig},
+    keys::read_text_file,
+};
 
 pub const DEFAULT_STALE_LIMIT: Duration = Duration::from_secs(600);
 /// The keys, in any table, whose value is a keyword in any letter case.
@@ -43,6 +46,9 @@ pub struct Config {
     pub radio: RadioConfig,
     #[serde(default)]
     pub api: ApiConfig,
+
+    #[serde(default)]
+    pub transponders: Vec<TransponderConfig>,
 
     /// Only on a radar.
     pub feed: Option<FeedConfig>,
@@ -184,6 +190,13 @@ fn lowercase_keywords(table: &mut DeTable<'_>) {
     for (key, value) in table.iter_mut() {
         match value.get_mut() {
             DeValue::Table(inner) => lowercase_keywords(inner),
+            DeValue::Array(items) => {
+                for item in items.iter_mut() {
+                    if let DeValue::Table(inner) = item.get_mut() {
+                        lowercase_keywords(inner);
+                    }
+                }
+            }
             DeValue::String(text) if KEYWORD_KEYS.contains(&key.get_ref().as_ref()) => {
                 *text = text.to_lowercase().into();
             }

@@ -59,6 +59,8 @@ pub struct Daemon {
     node: NodeConfig,
     role: RoleSetup,
     services: Services,
+    /// Beside the feed of a radar.
+    inputs: Vec<Box<dyn Feed>>,
 }
 
 /// Everything that asks the node for something, other than frames and tracks.
@@ -108,12 +110,16 @@ impl Daemon {
             is_stop_requested,
             is_reload_requested,
         };
-        Ok(Self { node, role, services })
+        Ok(Self { node, role, services, inputs: Vec::new() })
     }
 
     /// For a radar. A root has the cycle offset in its archive.
     pub fn keep_cycle_offset(&mut self, data_directory: &Path) {
         self.services.cycle_offset_file = Some(CycleOffsetFile::open(data_directory));
+    }
+
+    pub fn add_input(&mut self, input: Box<dyn Feed>) {
+        self.inputs.push(input);
     }
 
     pub fn get_api_url(&self) -> &str {
@@ -122,7 +128,7 @@ impl Daemon {
 
     /// Starts the node, and runs it until SIGINT or SIGTERM.
     pub fn run(self, mut platform: impl Platform) -> anyhow::Result<()> {
-        let Self { node: config, role, services } = self;
+        let Self { node: config, role, services, inputs } = self;
         let now = platform.read_clocks();
         let (mut node, feed) = match role {
             RoleSetup::Radar { feed } => (Node::new_radar(config, now), Some(feed)),
@@ -140,6 +146,8 @@ impl Daemon {
         if let Some(file) = &services.cycle_offset_file {
             node.restore_cycle_offset(file.offset_s);
         }
+        let feeds: Vec<_> = feed.into_iter().chain(inputs).collect();
+        let feed = (!feeds.is_empty()).then(|| Box::new(feeds) as Box<dyn Feed>);
         EventLoop::new(node, platform, feed, services, now.monotonic).run()
     }
 }

@@ -3,6 +3,7 @@
 mod native;
 mod port;
 mod sensor;
+mod transponders;
 
 use std::net::SocketAddr;
 
@@ -12,8 +13,11 @@ use trackmesh_formats::sensor::{NativeConfig, NmeaInput};
 use trackmesh_node::Input;
 use trackmesh_types::{Instant, Now, UnixTime};
 
-pub use self::sensor::SensorFeedConfig;
 use self::sensor::{Protocol, SensorFeed};
+pub use self::{
+    sensor::SensorFeedConfig,
+    transponders::{TransponderConfig, open_transponder_feed},
+};
 use crate::endpoint::Endpoint;
 use crate::socket::Descriptors;
 
@@ -34,6 +38,15 @@ pub enum FeedConfig {
 }
 
 impl FeedConfig {
+    pub fn list_endpoints(&self) -> Vec<Endpoint> {
+        match self {
+            Self::Native { listen, .. } => vec![Endpoint::Udp(*listen)],
+            Self::Cat062(feed) | Self::Ttm(feed) => {
+                feed.navigation.into_iter().chain([feed.input]).collect()
+            }
+        }
+    }
+
     pub fn check_rules(&self) -> anyhow::Result<()> {
         let feed = match self {
             Self::Native { sensor, .. } => return Ok(sensor.check_ranges()?),
@@ -56,7 +69,7 @@ impl FeedConfig {
     }
 }
 
-/// A source of track lists. No method blocks.
+/// A source of track lists or of transponder messages. No method blocks.
 pub trait Feed {
     /// Reads the waiting input, and returns the lists that are due and the changes of the fault.
     ///
@@ -67,6 +80,21 @@ pub trait Feed {
 
     /// Returns when to poll although no input has arrived.
     fn next_deadline(&self) -> Instant;
+}
+
+/// All inputs of one node.
+impl Feed for Vec<Box<dyn Feed>> {
+    fn poll_inputs(&mut self, now: Now, network_time: UnixTime) -> Vec<Input<'static>> {
+        self.iter_mut().flat_map(|feed| feed.poll_inputs(now, network_time)).collect()
+    }
+
+    fn list_descriptors<'a>(&'a self, descriptors: &mut Descriptors<'a>) {
+        self.iter().for_each(|feed| feed.list_descriptors(descriptors));
+    }
+
+    fn next_deadline(&self) -> Instant {
+        self.iter().map(|feed| feed.next_deadline()).fold(Instant::NEVER, Instant::min)
+    }
 }
 
 pub fn open_feed(config: &FeedConfig) -> anyhow::Result<Box<dyn Feed>> {

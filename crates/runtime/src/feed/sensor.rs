@@ -93,7 +93,9 @@ impl Feed for SensorFeed {
             return Vec::new();
         }
         let list = self.sensor.take_list(now.wall).map(Input::TrackList);
-        [Input::FeedFault(self.sensor.find_fault(now.wall))].into_iter().chain(list).collect()
+        let fault = Input::FeedFault(self.sensor.find_fault(now.wall));
+        let descriptions = Input::TrackDescriptions(self.sensor.list_descriptions());
+        [fault].into_iter().chain(list).chain([descriptions]).collect()
     }
 
     fn list_descriptors<'a>(&'a self, descriptors: &mut Descriptors<'a>) {
@@ -119,7 +121,9 @@ mod tests {
         let network_time = UnixTime(time_ms as i64 * 1000);
         let now = Now { monotonic: Instant(time_ms * 1000), wall: network_time.add_seconds(0.3) };
         match &feed.poll_inputs(now, network_time)[..] {
-            [Input::FeedFault(fault), Input::TrackList(list)] => Some((list.tracks.len(), *fault)),
+            [Input::FeedFault(fault), Input::TrackList(list), _] => {
+                Some((list.tracks.len(), *fault))
+            }
             _ => None,
         }
     }

@@ -19,7 +19,8 @@ use trackmesh_node::{Input, Node, Output};
 use trackmesh_replication::JobKind;
 use trackmesh_scenario::{LinkFaults, Network, NodeSpec, Scenario, World};
 use trackmesh_types::{
-    Boot, Cycle, Edit, EditResult, Instant, NodeStatus, Now, Publication, Role, TrackList,
+    Boot, Cycle, Edit, EditResult, Instant, NodeStatus, Now, Publication, Role, SelfReport,
+    TrackList,
 };
 use trackmesh_verify::recording::Entry;
 
@@ -58,12 +59,15 @@ pub(crate) enum HostEvent {
     Arrival(Datagram),
     /// The sensor hands over its list of the current step.
     Scan,
+    /// The receiver hands over the transponder messages of the current step.
+    Reception,
     Input(HostInput),
 }
 
 pub(crate) enum HostInput {
     Datagram(Datagram),
     TrackList(Box<TrackList>),
+    SelfReports(Vec<SelfReport>),
     Subscribe { after: Option<Cycle> },
     Read { request_id: u64 },
     Edit { request_id: u64, edit: Box<Edit> },
@@ -189,6 +193,12 @@ impl Host {
                 let list = Box::new(sensor.build_track_list(self.boot, cycle_start));
                 self.deliver_input(now, HostInput::TrackList(list), environment);
             }
+            Some(HostEvent::Reception) => {
+                let world = &environment.world;
+                let cycle_start = self.read_clocks(to_instant(world.get_step().into())).wall;
+                let reports = world.list_self_reports(self.spec.id, cycle_start);
+                self.deliver_input(now, HostInput::SelfReports(reports), environment);
+            }
             Some(HostEvent::Input(input)) => self.deliver_input(now, input, environment),
         }
     }
@@ -206,6 +216,7 @@ impl Host {
                 Input::Frame { interface, bytes }
             }
             HostInput::TrackList(list) => Input::TrackList(*list),
+            HostInput::SelfReports(reports) => Input::SelfReports(reports),
             HostInput::Subscribe { after } => Input::Subscribe { area: None, after },
             HostInput::Read { request_id } => Input::Read { request_id, area: None },
             HostInput::Edit { request_id, edit } => Input::Edit { request_id, edit: *edit },

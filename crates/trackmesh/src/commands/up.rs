@@ -11,7 +11,7 @@ use crate::logging::LogArguments;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A scenario file, or the name of a shipped scenario [default: a narrated tour of `small`]
+    /// A scenario file, or the name of a shipped scenario [default: `tour`, narrated]
     scenario: Option<PathBuf>,
     #[command(flatten)]
     run: RunArguments,

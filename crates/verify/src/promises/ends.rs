@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, VecDeque};
 use rustc_hash::FxHashMap;
 use trackmesh_types::{Cycle, EndReason, Picture, Source, Track, TrackId};
 
-use super::{Case, Example, Tally, ViolationKind, ambiguity, example::format_source};
+use super::{
+    Case, Example, Tally, ViolationKind, ambiguity, example::format_source,
+    transponders::find_transponder_target,
+};
 use crate::{
     matching::ResolvedTrack,
     truth::STALE_LIMIT_CYCLES,
@@ -198,8 +201,14 @@ fn find_objection(
                 let has_ended_too = !is_successor(matched) && ends.contains_key(&into);
                 return (!has_ended_too).then(|| format!("the picture lacks ID {into}"));
             };
-            let [mut own, other] =
-                [track, survivor].map(|t| ResolvedTrack::resolve(t, scene.truth).targets);
+            let [mut own, other] = [track, survivor].map(|track| {
+                let mut targets = ResolvedTrack::resolve(track, scene.truth).targets;
+                targets.extend(
+                    find_transponder_target(scene.truth, track)
+                        .filter(|_| track.sources.is_empty()),
+                );
+                targets
+            });
             let update_step = scene.step.saturating_sub(age_cycles as u32);
             // A number that was reused after the last update meant the earlier local track.
             let sources = &scene.truth.sources;

@@ -135,7 +135,9 @@ fn add_case(
 fn check_ghosts(matched: &MatchedPicture, tally: &mut Tally) {
     let scene = matched.scene;
     for (track, resolved) in matched.picture.tracks.iter().zip(&matched.matching.tracks) {
-        if resolved.sources.iter().flatten().any(|record| record.last_step == scene.step) {
+        let is_held =
+            resolved.sources.iter().flatten().any(|record| record.last_step == scene.step);
+        if is_held || track.sources.is_empty() && track.is_self_reported() {
             continue;
         }
         let last_end_step = track.sources.iter().try_fold(0, |last_step, &source| {

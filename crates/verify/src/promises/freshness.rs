@@ -174,7 +174,7 @@ impl FreshnessChecker {
                 ),
             })
         };
-        let is_testable = is_successive && !track.is_stale();
+        let is_testable = is_successive && !track.is_stale() && !track.is_self_reported();
         let sample = previous
             .filter(|previous| is_testable && previous.target == target.id)
             .and_then(measure);

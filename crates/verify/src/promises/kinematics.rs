@@ -142,6 +142,7 @@ fn check_altitudes(matched: &MatchedPicture, tally: &mut Tally) {
             |&id| scene.truth.get_frame().find(id).is_some_and(|t| t.state.altitude_m.is_some());
         let mut observations = resolved.list_observations(track, scene.truth);
         !track.is_stale()
+            && !track.is_self_reported()
             && track.altitude_m.is_none()
             && resolved.targets.iter().any(is_air)
             && observations.any(|o| o.altitude_m.is_some())
@@ -159,8 +160,9 @@ fn check_altitudes(matched: &MatchedPicture, tally: &mut Tally) {
 fn measure_track(matched: &MatchedPicture, track_index: usize) -> Option<Sample> {
     let (scene, matching) = (matched.scene, &matched.matching);
     let track = &matched.picture.tracks[track_index];
-    let target_index = matching.pairs.target_of_track[track_index]
-        .filter(|_| matching.is_settled[track_index] && !track.is_stale())?;
+    let target_index = matching.pairs.target_of_track[track_index].filter(|_| {
+        matching.is_settled[track_index] && !track.is_stale() && !track.is_self_reported()
+    })?;
     let target = &scene.truth.get_frame().targets[target_index].state;
     let find_best = |candidates, get_sigma: fn(&Observation) -> Option<f64>| {
         scene.find_best_observation(target_index, candidates, |o| {

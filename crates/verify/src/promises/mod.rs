@@ -16,6 +16,7 @@ mod partition;
 pub mod saved_cycles;
 mod stable_ids;
 mod tally;
+mod transponders;
 
 pub use example::{Example, TargetEvidence, TrackEvidence, format_source};
 pub use partition::PartitionChecker;
@@ -74,4 +75,5 @@ pub struct TrackCheckers {
     pub stable_ids: stable_ids::StableIdChecker,
     pub no_silent_drop: no_silent_drop::NoSilentDropChecker,
     pub not_watching: coverage::NotWatchingChecker,
+    pub transponders: transponders::TransponderChecker,
 }

@@ -91,7 +91,9 @@ fn check_observation_ages(matched: &MatchedPicture, tally: &mut Tally) {
     let scene = matched.scene;
     for (track, resolved) in matched.picture.tracks.iter().zip(&matched.matching.tracks) {
         let times_s = resolved.sources.iter().flatten().map(|record| record.observation_time_s);
-        let Some(newest_s) = times_s.reduce(f32::max) else { continue };
+        let Some(newest_s) = times_s.reduce(f32::max).filter(|_| !track.is_self_reported()) else {
+            continue;
+        };
         let source_age_s = f64::from(scene.step) - f64::from(newest_s);
         if source_age_s - f64::from(track.observation_age_s) > 1.0 {
             let case = Case::new(ViolationKind::WrongObservationAge, scene.step, track.id.0);
@@ -135,6 +137,10 @@ fn find_age_objection(
     let previous = matched.previous.as_ref().and_then(|picture| {
         Some((picture.find_track(track.id)?, matched.picture.cycle.cycles_since(picture.cycle)))
     });
+    // `transponders` tests the ages of a self-reported position.
+    if track.is_self_reported() || previous.is_some_and(|(track, _)| track.is_self_reported()) {
+        return None;
+    }
     if let Some((previous_track, elapsed_cycles)) = previous {
         let coasting_age = u64::from(previous_track.age_cycles) + elapsed_cycles;
         if u64::from(track.age_cycles) == coasting_age {

@@ -41,6 +41,7 @@ impl PartitionChecker {
         promises: &mut Promises,
     ) {
         self.checkers.stable_ids.observe_scene(scene);
+        self.checkers.transponders.observe_scene(scene);
         let Some(matched) = self.matcher.match_picture(scene, picture) else { return };
         kinematics.check_picture(&matched, &mut promises.true_picture);
         let mut discarded = Promises::new(0);
@@ -50,5 +51,6 @@ impl PartitionChecker {
         self.checkers.stable_ids.check_picture(&matched, partial_label);
         self.checkers.no_silent_drop.check_picture(&matched, partial_label);
         self.checkers.not_watching.check_picture(&matched, true_picture);
+        self.checkers.transponders.check_picture(&matched, true_picture);
     }
 }

@@ -59,6 +59,11 @@ pub enum ViolationKind {
     AltitudeError,
     AccuracyOptimistic,
     AccuracyPessimistic,
+    MissingTransponder,
+    WrongIdentity,
+    WrongMark,
+    TransponderIdChanged,
+    UntrueTransponder,
 
     HeadOverloaded,
     TooFewHeads,

@@ -64,6 +64,7 @@ impl KnownEnds {
         picture.radars.iter().for_each(|radar| record_data(radar.id, radar.age_cycles));
         for (track, resolved) in picture.tracks.iter().zip(&matching.tracks) {
             if let ([source], [Some(record)]) = (&track.sources[..], &resolved.sources[..])
+                && !track.is_self_reported()
                 && record.last_step + track.age_cycles.min(step) >= step
             {
                 record_data(source.radar, track.age_cycles);

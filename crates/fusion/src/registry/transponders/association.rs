@@ -33,6 +33,8 @@ const UNTESTED_SCORE: f64 = 0.5;
 const MAX_FIX_WEIGHT_CYCLES: u64 = 8;
 /// A position is covered if the radars there would miss a target with under e to the minus this.
 const MIN_COVERAGE_WEIGHT: f64 = 1.5;
+/// A radar does not see the vessel or the aircraft that carries it.
+const MIN_RANGE_M: f64 = 300.0;
 /// The plane of the registry is of no use farther from its origin.
 const MAX_PLANE_DISTANCE_M: f64 = 3e6;
 /// The offset of a transponder that disagrees is shown in these steps, so that it rarely changes.
@@ -122,7 +124,10 @@ pub fn bind_new_tracks(
 pub fn is_covered(emitter: &Emitter, store: &Store, survey: &Survey, cycle: Cycle) -> bool {
     predict_in_plane(emitter, store, cycle).is_some_and(
         |Estimate { position_m, domain, .. }| {
-            survey.coverage.sum_weights(position_m, domain) >= MIN_COVERAGE_WEIGHT
+            let radars = survey.coverage.list_radars(position_m, domain);
+            let others =
+                radars.filter(|r| split_vector(subtract(position_m, r.position_m)).0 > MIN_RANGE_M);
+            others.map(|radar| radar.weights[domain as usize]).sum::<f64>() >= MIN_COVERAGE_WEIGHT
         },
     )
 }

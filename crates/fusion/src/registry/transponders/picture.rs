@@ -115,6 +115,7 @@ impl Transponders {
         }
         // A transponder that agreed carries the track on while the radars have no data.
         let is_carrying = !emitter.disagrees()
+            && !emitter.is_silent(cycle)
             && (u64::from(track.age_cycles) > MAX_LATE_CYCLES
                 || (track.is_stale() && emitter.is_self_reported()))
             && emitter.compute_age_s(cycle)

@@ -1,0 +1,94 @@
+//! The items of a CAT062 record that say who a track is.
+
+use trackmesh_types::{Description, Identity, Transponder, TransponderId};
+
+use super::layout::{AIRCRAFT_DATA, Fields, PLAN, join_fields};
+
+// Field reference numbers of a record.
+pub const MODE_3A_060: usize = 9;
+pub const IDENTIFICATION_245: usize = 10;
+pub const AIRCRAFT_DATA_380: usize = 11;
+const PLAN_390: usize = 21;
+pub const SPECIAL_PURPOSE: usize = 35;
+
+// Subfield numbers of I062/380 and I062/390.
+const AIRCRAFT_ADDRESS: usize = 1;
+const AIRCRAFT_IDENTIFICATION: usize = 2;
+const PLAN_CALLSIGN: usize = 2;
+
+/// The flags of I062/060 for a code that is not validated, or garbled.
+const UNRELIABLE_CODE_MASK: u16 = 0xC000;
+const CODE_MASK: u16 = 0o7777;
+const CHARACTER_COUNT: usize = 8;
+
+/// Prefers the callsign that the aircraft sends to that of its flight plan.
+pub fn decode_description(fields: &Fields<'_>) -> Description {
+    let get_subfield = |number, layouts, subfield| {
+        Fields::take(&mut fields.get_slice(number)?, layouts).ok()?.get_slice(subfield)
+    };
+    let callsigns = [
+        get_subfield(AIRCRAFT_DATA_380, AIRCRAFT_DATA, AIRCRAFT_IDENTIFICATION).map(decode_text),
+        fields.get_slice(IDENTIFICATION_245).map(|bytes| decode_text(&bytes[1..])),
+        get_subfield(PLAN_390, PLAN, PLAN_CALLSIGN).map(|b| String::from_utf8_lossy(b).into()),
+    ];
+    let mut callsigns = callsigns.iter().flatten().map(|text| Description::clean_text(text));
+    let code = fields.get_array(MODE_3A_060).map(u16::from_be_bytes);
+    Description {
+        callsign: callsigns.find(|callsign| !callsign.is_empty()).unwrap_or_default(),
+        squawk: code.filter(|code| code & UNRELIABLE_CODE_MASK == 0).map(|code| code & CODE_MASK),
+        ..Description::default()
+    }
+}
+
+/// The characters of ICAO Annex 10 have 6 bits, and are letters, digits and the space.
+fn decode_text(bytes: &[u8]) -> String {
+    let bits = bytes.iter().fold(0, |bits, &byte| bits << 8 | u64::from(byte));
+    let decode_character = |index| match (bits >> (6 * index)) as u8 & 0x3f {
+        code @ 1..=26 => char::from(code | 0x40),
+        code @ b'0'..=b'9' => char::from(code),
+        _ => ' ',
+    };
+    (0..CHARACTER_COUNT).rev().map(decode_character).collect()
+}
+
+fn encode_text(text: &str) -> Option<Vec<u8>> {
+    let to_code =
+        |byte: u8| if byte.is_ascii_alphanumeric() { byte.to_ascii_uppercase() } else { b' ' };
+    let codes = text.bytes().chain([b' '; CHARACTER_COUNT]).take(CHARACTER_COUNT).map(to_code);
+    let bits = codes.fold(0, |bits, code| bits << 6 | u64::from(code & 0x3f));
+    (!text.is_empty()).then(|| bits.to_be_bytes()[2..].to_vec())
+}
+
+pub fn encode_mode_3a(identity: &Identity) -> Option<Vec<u8>> {
+    identity.description.squawk.map(|code| (code & CODE_MASK).to_be_bytes().to_vec())
+}
+
+/// A ship without a callsign has the start of its name.
+pub fn encode_identification(Identity { description, .. }: &Identity) -> Option<Vec<u8>> {
+    let text = encode_text(&description.callsign).or_else(|| encode_text(&description.name))?;
+    Some([&[0][..], &text].concat())
+}
+
+pub fn encode_aircraft_data(identity: &Identity) -> Option<Vec<u8>> {
+    let TransponderId::Icao(address) = identity.transponder?.id else { return None };
+    Some(join_fields(&[
+        (AIRCRAFT_ADDRESS, Some(address.to_be_bytes()[1..].to_vec())),
+        (AIRCRAFT_IDENTIFICATION, encode_text(&identity.description.callsign)),
+    ]))
+}
+
+/// Holds what CAT062 has no item for. `docs/formats.md` specifies it.
+pub fn encode_special_purpose(identity: &Identity) -> Option<Vec<u8>> {
+    let Transponder { id, status, is_duplicate, .. } = identity.transponder?;
+    let Description { name, ship_type, length_m, .. } = &identity.description;
+    let mmsi = if let TransponderId::Mmsi(mmsi) = id { mmsi } else { 0 };
+    let content = [
+        &[status as u8 | u8::from(is_duplicate) << 7][..],
+        &mmsi.to_be_bytes(),
+        &[ship_type.unwrap_or(0)],
+        &length_m.unwrap_or(0).to_be_bytes(),
+        Description::clean_text(name).as_bytes(),
+    ]
+    .concat();
+    Some([&[1 + content.len() as u8][..], &content].concat())
+}

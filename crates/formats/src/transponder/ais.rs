@@ -1,0 +1,190 @@
+//! AIS as ITU-R M.1371 defines it, in the VDM and VDO sentences of IEC 61162-1.
+
+use std::net::IpAddr;
+
+use ais::{
+    AisFragments, AisParser,
+    messages::{
+        AisMessage,
+        position_report::NavigationStatus::{AtAnchor, Moored},
+        static_data_report::MessagePart,
+        types::ShipType,
+    },
+};
+use trackmesh_types::{Description, Domain, Fix, SelfReport, TransponderId, UnixTime};
+
+use super::{TransponderError, convert_position};
+use crate::nmea::{KNOT_MPS, Line, convert_polar, split_line};
+
+/// The first characters of the payloads that are used: messages 1 to 3, 5, 9, 18, 19, 21 and 24.
+const USED_PAYLOAD_TYPES: &[u8] = b"12359BCEH";
+const MAX_MMSI: u32 = 999_999_999;
+/// The craft of a parent ship have these, and state its MMSI in place of their dimensions.
+const AUXILIARY_MMSIS: std::ops::Range<u32> = 980_000_000..990_000_000;
+const MAX_SEQUENCE_COUNT: usize = 64;
+/// The sentences of one message follow each other at once.
+const SEQUENCE_TIMEOUT_S: f64 = 2.0;
+/// A ship that is slower than this often reports no course.
+const MAX_STILL_SPEED_KN: f32 = 0.5;
+/// The reporting intervals of Annex 1, and the speeds up to which the longest applies. A class A
+/// ship under way reports at least every 10 s.
+const STILL_INTERVAL_S: u8 = 180;
+const CLASS_A_INTERVAL_S: u8 = 10;
+const CLASS_B_INTERVAL_S: u8 = 30;
+const CLASS_A_STILL_SPEED_KN: f32 = 3.0;
+const CLASS_B_STILL_SPEED_KN: f32 = 2.0;
+
+/// A message of several sentences that has not ended.
+struct Sequence {
+    /// The host of the sender, and the identifier and the channel in the sentences.
+    key: (Option<IpAddr>, Vec<u8>),
+    start_time: UnixTime,
+    next_number: u8,
+    parser: AisParser,
+}
+
+#[derive(Default)]
+pub struct AisDecoder {
+    /// Oldest first.
+    sequences: Vec<Sequence>,
+}
+
+impl AisDecoder {
+    /// Returns `None` for other sentences and messages, and for all but the last of a sequence.
+    pub fn decode_line(&mut self, line: &Line) -> Result<Option<SelfReport>, TransponderError> {
+        let (_, body) = split_line(&line.bytes).ok_or(TransponderError::NotNmea)?;
+        if !matches!(body.get(2..5), Some(b"VDM" | b"VDO")) {
+            return Ok(None);
+        }
+        let fields: Vec<_> = body.split(|&byte| byte == b',').collect();
+        let [_, [count @ b'1'..=b'9'], [number], id, channel, payload, ..] = fields[..] else {
+            return Err(TransponderError::Ais("it lacks fields".to_owned()));
+        };
+        let key = (line.address.map(|address| address.ip()), [id, channel].concat());
+        let is_first = *number == b'1';
+        let is_recent =
+            |s: &Sequence| line.arrival.seconds_since(s.start_time).abs() <= SEQUENCE_TIMEOUT_S;
+        self.sequences.retain(is_recent);
+        let index = self.sequences.iter().position(|s| s.key == key && *count > b'1');
+        let sequence = index.map(|index| self.sequences.remove(index));
+        let mut parser = match sequence.filter(|sequence| sequence.next_number == *number) {
+            Some(sequence) => sequence.parser,
+            None if is_first && payload.first().is_some_and(|b| USED_PAYLOAD_TYPES.contains(b)) => {
+                AisParser::new()
+            }
+            None => return Ok(None),
+        };
+        match parser.parse(&[b"!", body].concat(), true) {
+            Ok(AisFragments::Complete(sentence)) => {
+                Ok(sentence.message.and_then(|message| convert_message(message, line.arrival)))
+            }
+            Ok(AisFragments::Incomplete(_)) => {
+                if self.sequences.len() >= MAX_SEQUENCE_COUNT {
+                    self.sequences.remove(0);
+                }
+                let (start_time, next_number) = (line.arrival, number + 1);
+                self.sequences.push(Sequence { key, start_time, next_number, parser });
+                Ok(None)
+            }
+            Err(error) => Err(TransponderError::Ais(error.to_string())),
+        }
+    }
+}
+
+fn convert_message(message: AisMessage, time: UnixTime) -> Option<SelfReport> {
+    // The position reports are distinct types with the same fields.
+    macro_rules! read_fix {
+        ($report:expr, $interval_s:expr) => {{
+            let velocity = convert_velocity($report.speed_over_ground, $report.course_over_ground);
+            create_fix($report.latitude, $report.longitude, velocity, $interval_s)
+        }};
+    }
+    let none = Description::default();
+    let (mmsi, fix, description) = match message {
+        AisMessage::PositionReport(report) => {
+            let is_still = matches!(report.navigation_status, Some(AtAnchor | Moored))
+                && report.speed_over_ground.is_none_or(|knots| knots <= CLASS_A_STILL_SPEED_KN);
+            let interval_s = if is_still { STILL_INTERVAL_S } else { CLASS_A_INTERVAL_S };
+            (report.mmsi, read_fix!(report, interval_s), none)
+        }
+        AisMessage::StandardClassBPositionReport(report) => {
+            (report.mmsi, read_fix!(report, get_class_b_interval_s(report.speed_over_ground)), none)
+        }
+        AisMessage::ExtendedClassBPositionReport(report) => {
+            let fix = read_fix!(report, get_class_b_interval_s(report.speed_over_ground));
+            let length_m = report.dimension_to_bow + report.dimension_to_stern;
+            (
+                report.mmsi,
+                fix,
+                describe_ship([&report.name, ""], report.type_of_ship_and_cargo, length_m),
+            )
+        }
+        AisMessage::StandardAircraftPositionReport(report) => {
+            let altitude_m = report.altitude.map(i32::from);
+            let fix = read_fix!(report, CLASS_A_INTERVAL_S);
+            (report.mmsi, fix.map(|fix| Fix { domain: Domain::Air, altitude_m, ..fix }), none)
+        }
+        AisMessage::AidToNavigationReport(report) if !report.virtual_aid => {
+            let fix = create_fix(report.latitude, report.longitude, Some([0; 2]), STILL_INTERVAL_S);
+            (report.mmsi, fix, describe_ship([&report.name, ""], None, 0))
+        }
+        AisMessage::StaticAndVoyageRelatedData(data) => {
+            let length_m = data.dimension_to_bow + data.dimension_to_stern;
+            (
+                data.mmsi,
+                None,
+                describe_ship([&data.vessel_name, &data.callsign], data.ship_type, length_m),
+            )
+        }
+        AisMessage::StaticDataReport(data) => {
+            (data.mmsi, None, describe_class_b_ship(data.mmsi, data.message_part))
+        }
+        _ => return None,
+    };
+    let is_usable = (1..=MAX_MMSI).contains(&mmsi) && (fix.is_some() || !description.is_empty());
+    is_usable.then_some(SelfReport { id: TransponderId::Mmsi(mmsi), time, fix, description })
+}
+
+fn get_class_b_interval_s(speed_kn: Option<f32>) -> u8 {
+    let is_still = speed_kn.is_none_or(|knots| knots <= CLASS_B_STILL_SPEED_KN);
+    if is_still { STILL_INTERVAL_S } else { CLASS_B_INTERVAL_S }
+}
+
+fn create_fix(
+    lat_deg: Option<f32>,
+    lon_deg: Option<f32>,
+    velocity_dm_s: Option<[i16; 2]>,
+    interval_s: u8,
+) -> Option<Fix> {
+    let position = convert_position(lat_deg?.into(), lon_deg?.into())?;
+    Some(Fix { domain: Domain::Surface, position, velocity_dm_s, altitude_m: None, interval_s })
+}
+
+fn convert_velocity(speed_kn: Option<f32>, course_deg: Option<f32>) -> Option<[i16; 2]> {
+    let Some(course_deg) = course_deg.filter(|&degrees| degrees < 360.0) else {
+        return (speed_kn? <= MAX_STILL_SPEED_KN).then_some([0; 2]);
+    };
+    Some(Fix::quantize_velocity(convert_polar(f64::from(speed_kn?) * KNOT_MPS, course_deg.into())))
+}
+
+fn describe_class_b_ship(mmsi: u32, part: MessagePart) -> Description {
+    match part {
+        MessagePart::PartA { vessel_name } => describe_ship([&vessel_name, ""], None, 0),
+        MessagePart::PartB {
+            ship_type, callsign, dimension_to_bow, dimension_to_stern, ..
+        } => {
+            let is_auxiliary = AUXILIARY_MMSIS.contains(&mmsi);
+            let length_m = if is_auxiliary { 0 } else { dimension_to_bow + dimension_to_stern };
+            describe_ship(["", &callsign], ship_type, length_m)
+        }
+        _ => Description::default(),
+    }
+}
+
+/// `texts` are the name and the callsign. `@` ends a text, and a length of 0 is unknown.
+fn describe_ship(texts: [&str; 2], ship_type: Option<ShipType>, length_m: u16) -> Description {
+    let [name, callsign] =
+        texts.map(|text| Description::clean_text(text.split('@').next().unwrap_or_default()));
+    let (ship_type, length_m) = (ship_type.map(u8::from), (length_m > 0).then_some(length_m));
+    Description { name, callsign, squawk: None, ship_type, length_m }
+}

@@ -1,0 +1,103 @@
+//! The messages of AIS and ADS-B receivers. A position is dated by its arrival.
+
+mod ais;
+mod base_station;
+mod encoder;
+
+use std::net::SocketAddr;
+
+use serde::Deserialize;
+use trackmesh_types::{FixedPoint, GeoPoint, SelfReport, UnixTime};
+
+pub use self::encoder::encode_self_report;
+use self::{ais::AisDecoder, base_station::BaseStationDecoder};
+use crate::nmea::Framer;
+
+/// Further lines in one second are dropped unread, so a flood cannot delay the node.
+pub const MAX_LINES_PER_SECOND: u32 = 10_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum TransponderFormat {
+    /// NMEA 0183 VDM and VDO sentences.
+    Ais,
+    /// The text that ADS-B decoders serve on port 30003.
+    BaseStation,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TransponderError {
+    #[error("a line is neither an NMEA sentence nor AIS; check the format of the input")]
+    NotNmea,
+    #[error("an AIS sentence is invalid: {0}")]
+    Ais(String),
+    #[error("a line is not a BaseStation message; check the format of the input")]
+    NotBaseStation,
+    #[error("field {index} of a BaseStation message holds {text:?}, which is invalid")]
+    BaseStationField { index: usize, text: String },
+    #[error("over {MAX_LINES_PER_SECOND} lines arrive in a second, and the rest is dropped")]
+    Flood,
+}
+
+enum LineDecoder {
+    Ais(Framer, AisDecoder),
+    BaseStation(BaseStationDecoder),
+}
+
+/// Decodes the bytes of one input.
+pub struct TransponderDecoder {
+    lines: LineDecoder,
+    /// The current second, and the lines that have arrived in it.
+    rate: (i64, u32),
+}
+
+impl TransponderDecoder {
+    pub fn new(format: TransponderFormat) -> Self {
+        let lines = match format {
+            TransponderFormat::Ais => LineDecoder::Ais(Framer::default(), AisDecoder::default()),
+            TransponderFormat::BaseStation => LineDecoder::BaseStation(Default::default()),
+        };
+        Self { lines, rate: (0, 0) }
+    }
+
+    /// Appends the usable messages of a datagram, or of whole lines of a stream, to `reports`.
+    /// Returns the first error.
+    pub fn decode_bytes(
+        &mut self,
+        now: UnixTime,
+        sender: Option<SocketAddr>,
+        bytes: &[u8],
+        reports: &mut Vec<SelfReport>,
+    ) -> Result<(), TransponderError> {
+        let (second, line_count) = &mut self.rate;
+        if std::mem::replace(second, now.to_seconds()) != *second {
+            *line_count = 0;
+        }
+        if *line_count >= MAX_LINES_PER_SECOND {
+            return Err(TransponderError::Flood);
+        }
+        let results: Vec<_> = match &mut self.lines {
+            LineDecoder::Ais(framer, decoder) => {
+                let lines = framer.add_bytes(now, sender, bytes);
+                lines.iter().map(|line| decoder.decode_line(line)).collect()
+            }
+            LineDecoder::BaseStation(decoder) => {
+                let text = String::from_utf8_lossy(bytes);
+                let lines = text.split(['\r', '\n']).filter(|line| !line.trim().is_empty());
+                lines.map(|line| decoder.decode_line(now, line)).collect()
+            }
+        };
+        *line_count += results.len().max(1) as u32;
+        let mut outcome = Ok(());
+        for result in results {
+            outcome = outcome.and(result.map(|report| reports.extend(report)));
+        }
+        outcome
+    }
+}
+
+/// A receiver without a position fix often reports 0° N 0° E.
+fn convert_position(lat_deg: f64, lon_deg: f64) -> Option<FixedPoint> {
+    let point = Some(GeoPoint { lat_deg, lon_deg }).filter(|point| point.is_valid())?;
+    Some(point.into()).filter(|&position| position != FixedPoint::default())
+}
