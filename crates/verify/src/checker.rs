@@ -166,7 +166,8 @@ impl Checker<'_> {
             });
         }
         let tracks = matched.iter().flat_map(|matched| &matched.picture.tracks);
-        let fresh_count = tracks.filter(|track| !track.is_stale()).count() as u64;
+        let fresh_count =
+            tracks.filter(|track| !track.is_stale() && !track.is_self_reported()).count() as u64;
         let is_balance_checked =
             self.balance.check_step(&scene, fresh_count, &mut promises.balance);
         self.cycles

@@ -12,7 +12,7 @@ use trackmesh_types::{
 use super::{
     radar::{Binding, RESTORED_START_CYCLES, RadarState},
     store::Store,
-    track::{Handle, TrackData, TrackState},
+    track::{Handle, MAX_LATE_CYCLES, TrackData, TrackState},
 };
 use crate::estimate::{CovarianceExt, add_scaled};
 
@@ -77,7 +77,7 @@ pub fn restore_picture(store: &mut Store, saved: &Picture, earlier: Option<&Pict
         radar.is_inherited = store.scope != Scope::Global;
         store.radars.insert(coverage.id, radar);
     }
-    let Some(first_track) = saved.tracks.first() else { return };
+    let Some(first_track) = saved.tracks.iter().find(|t| !t.sources.is_empty()) else { return };
     let plane = store.get_or_create_plane(first_track.position.into());
     let prepare_chunk = |tracks| prepare_chunk(&plane, saved, tracks, earlier);
     let mut chunks: Vec<_> =
@@ -118,6 +118,13 @@ fn prepare_chunk(
     let mut chunk = Chunk { tracks: Vec::with_capacity(tracks.len()), ..Chunk::default() };
     for (index, track) in (0..).zip(tracks.iter().filter(|track| !track.sources.is_empty())) {
         let ending = saved.ending.binary_search_by_key(&track.id, |&(id, _)| id).ok();
+        let end_cycle = ending.map(|index| saved.ending[index].1);
+        // The ages of a self-reported track are those of its transponder. Its radar data is older.
+        let radar_track = track.is_self_reported().then(|| {
+            let ended_cycles = end_cycle.map_or(0, |cycle| saved.cycle.cycles_since(cycle));
+            Track { age_cycles: ended_cycles.max(MAX_LATE_CYCLES) as u32 + 1, ..track.clone() }
+        });
+        let track = radar_track.as_ref().unwrap_or(track);
         let known = earlier.and_then(|earlier| earlier.find_track(track.id));
         for &source in track.sources.iter().filter(|_| ending.is_none()) {
             let is_known = known.is_some_and(|known| known.sources.contains(&source));
@@ -131,7 +138,7 @@ fn prepare_chunk(
             id: track.id,
             sources: track.sources.clone(),
             data: restore_data(plane, track, saved.cycle),
-            end_cycle: ending.map(|index| saved.ending[index].1),
+            end_cycle,
             is_stale: track.is_stale(),
             is_new: earlier.is_some() && known.is_none(),
         });

@@ -30,9 +30,10 @@ const LATENCY_TOLERANCE_S: f64 = 1.0;
 #[derive(Default)]
 struct Record {
     /// The last steps in which it sent a fix, and in which an established node heard one.
-    sent_step: Step,
+    sent_step: Option<Step>,
     heard_step: Option<Step>,
-    is_description_heard: bool,
+    /// The last node that heard its description, and when, while that node stays established.
+    description_reception: Option<(NodeId, Step)>,
     problem: Option<Problem>,
     /// Its only track in the last picture, and whether that had no sources.
     track: Option<(TrackId, bool)>,
@@ -70,7 +71,12 @@ impl TransponderChecker {
         let world = &scene.truth.world;
         for sent in world.get_transponders().get_transmissions() {
             let record = self.records.entry(sent.target).or_default();
-            record.sent_step = if sent.fix.is_some() { scene.step } else { record.sent_step };
+            record.sent_step = sent.fix.map(|_| scene.step).or(record.sent_step);
+        }
+        for record in self.records.values_mut() {
+            (record.description_reception).take_if(|(node, step)| {
+                !scene.is_established(*node) || *step + DUE_CYCLES < scene.step
+            });
         }
         let list_receptions = |node| {
             world.list_receptions(node).map(move |sent| {
@@ -85,7 +91,9 @@ impl TransponderChecker {
         {
             for reception in receptions.iter().filter(|r| scene.is_established(r.node)) {
                 let record = self.records.entry(reception.target).or_default();
-                record.is_description_heard |= reception.has_description && reception.has_fix;
+                if reception.has_description && reception.has_fix {
+                    record.description_reception = Some((reception.node, step));
+                }
                 if reception.has_fix && record.heard_step.replace(step) != Some(step) {
                     let problem = record.problem.iter_mut().filter(|p| p.first_step <= step);
                     problem.for_each(|problem| problem.reception_count += 1);
@@ -100,8 +108,8 @@ impl TransponderChecker {
         for (index, track) in matched.picture.tracks.iter().enumerate() {
             let target = find_transponder_target(scene.truth, track);
             target.into_iter().for_each(|target| tracks.entry(target).or_default().push(index));
-            let record = target.and_then(|target| self.records.get(&target));
-            if let Some(problem) = find_untrue_statement(scene, track, target.zip(record)) {
+            let sent_step = target.and_then(|target| self.records.get(&target)?.sent_step);
+            if let Some(problem) = find_untrue_statement(scene, track, target, sent_step) {
                 let case = Case::new(ViolationKind::UntrueTransponder, scene.step, track.id.0);
                 tally.add_case(case, |case| {
                     let message = format!("track {} {problem}", track.id);
@@ -182,7 +190,7 @@ impl Subject<'_> {
             Unverified | Unseen if is_held && !is_false => {
                 (WrongIdentity, "is not on its radar track")
             }
-            _ if record.is_description_heard && identity.description.is_empty() => {
+            _ if record.description_reception.is_some() && identity.description.is_empty() => {
                 (MissingTransponder, "lacks its description")
             }
             _ => return None,
@@ -229,12 +237,13 @@ impl Subject<'_> {
 fn find_untrue_statement(
     scene: &Scene,
     track: &Track,
-    target: Option<(TargetId, &Record)>,
+    target: Option<TargetId>,
+    sent_step: Option<Step>,
 ) -> Option<&'static str> {
-    let Some((target, record)) = target else {
+    let Some(target) = target else {
         let has_transponder = track.identity.as_ref().is_some_and(|i| i.transponder.is_some());
         return (has_transponder || track.sources.is_empty())
-            .then_some("has no transponder that has transmitted, and needs one");
+            .then_some("shows a transponder that does not exist, or has neither one nor a source");
     };
     let (spec, identity) =
         (scene.truth.world.get_transponders().get_spec(target)?, track.identity.as_ref()?);
@@ -243,7 +252,7 @@ fn find_untrue_statement(
     if completed != spec.description {
         return Some("has the description of another transponder");
     }
-    let silent_cycles = scene.step - record.sent_step;
+    let silent_cycles = scene.step - sent_step.unwrap_or(scene.step);
     if track.is_transmitting() && silent_cycles > MAX_HEARD_CYCLES {
         return Some("is shown as transmitting long after its last fix");
     }

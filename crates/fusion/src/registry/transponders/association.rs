@@ -16,7 +16,7 @@ use crate::{
     estimate::{Measurement, split_vector, subtract},
     model::{
         hull::LONG_HULL_SHARE,
-        score::{Fit, compute_fit},
+        score::{Fit, MAX_MANOEUVRE_GAP_S, compute_fit},
         slant::MAX_CROSS_DOMAIN_ALTITUDE_M,
     },
     registry::{store::Store, survey::Survey, track::Handle},
@@ -64,12 +64,12 @@ struct Context<'a> {
     store: &'a Store,
     survey: &'a Survey,
     gater: &'a Gater<Handle>,
+    holders: &'a FxHashMap<Handle, EmitterKey>,
     cycle: Cycle,
 }
 
 /// Associates the emitters that have no binding or a new fix, and those whose tracks they contest.
 pub fn associate_emitters(emitters: &mut Emitters, store: &Store, survey: &Survey, cycle: Cycle) {
-    let context = Context { store, survey, gater: &survey.gater, cycle };
     let (mut holders, mut pending) = (FxHashMap::default(), Vec::new());
     for (key, emitter) in emitters.iter() {
         let handle = emitter.label.and_then(|label| store.tracks.resolve_label(label));
@@ -77,10 +77,11 @@ pub fn associate_emitters(emitters: &mut Emitters, store: &Store, survey: &Surve
         let rival = handle.and_then(|handle| holders.insert(handle, key));
         let has_news = match emitter.label {
             Some(_) => emitter.time != emitter.scored_time || rival.is_some(),
-            None => emitter.fix_count > 0 && !emitter.is_silent(cycle),
+            None => emitter.fix_count > 0 && !emitter.is_coasting(cycle),
         };
         pending.extend(has_news.then_some(key).into_iter().chain(rival));
     }
+    let context = Context { store, survey, gater: &survey.gater, holders: &holders, cycle };
     let (mut rows, mut selected) = (Vec::new(), FxHashSet::default());
     while let Some(key) = pending.pop() {
         if selected.insert(key) {
@@ -95,8 +96,8 @@ pub fn associate_emitters(emitters: &mut Emitters, store: &Store, survey: &Surve
     }
 }
 
-/// Binds emitters that have tracks of their own to the radar tracks of `new_ids`, if that is beyond
-/// doubt. Such a radar track then has the ID of the emitter's from its first picture on.
+/// Binds emitters that no radar track fitted to the radar tracks of `new_ids`, if that is beyond
+/// doubt. Such a radar track has the ID of the emitter's own from its first picture on.
 pub fn bind_new_tracks(
     emitters: &mut Emitters,
     (store, survey): (&Store, &Survey),
@@ -110,13 +111,17 @@ pub fn bind_new_tracks(
             is_empty = false;
         }
     }
-    let context = Context { store, survey, gater: &gater, cycle };
-    let is_own = |emitter: &Emitter| emitter.own_id.is_some() && emitter.label.is_none();
+    let context = Context { store, survey, gater: &gater, holders: &FxHashMap::default(), cycle };
+    let is_own = |e: &Emitter| {
+        e.is_examined && e.fix_count > 0 && e.label.is_none() && !e.is_coasting(cycle)
+    };
     let rows = emitters.iter().filter(|(_, e)| !is_empty && is_own(e) && e.doubt_cycle.is_none());
     let rows = rows.map(|(key, emitter)| context.create_row(key, emitter));
     let rows: Vec<_> = rows.filter(|row| !row.choices.is_empty()).collect();
     for (row, choice) in rows.iter().zip(assign_rows(&rows)) {
-        emitters[row.key].label = choice.filter(|choice| is_clear(row, choice)).map(|c| c.id);
+        let emitter = &mut emitters[row.key];
+        emitter.label = choice.filter(|choice| is_clear(row, choice)).map(|choice| choice.id);
+        emitter.doubt_cycle = choice.filter(|_| emitter.label.is_none()).map(|_| cycle);
     }
 }
 
@@ -165,7 +170,9 @@ fn apply_choice(emitter: &mut Emitter, row: &Row, choice: Option<Choice>, cycle:
     emitter.is_examined = true;
     emitter.doubt_cycle = choice.and(emitter.doubt_cycle.or(Some(cycle)));
     // A false merge ends an ID, so a first binding that is in doubt waits for more evidence.
-    let may_wait = old_label.is_none() && emitter.doubt_cycle > Some(cycle - MAX_DOUBT_CYCLES);
+    let may_wait = old_label.is_none()
+        && (emitter.doubt_cycle > Some(cycle - MAX_DOUBT_CYCLES)
+            || emitter.compute_age_s(cycle) > MAX_MANOEUVRE_GAP_S);
     let choice = choice.filter(|choice| !may_wait || is_clear(row, choice));
     emitter.label = choice.map(|choice| choice.id);
     if emitter.label.is_some() {
@@ -197,14 +204,9 @@ impl Context<'_> {
     fn create_row(&self, key: EmitterKey, emitter: &Emitter) -> Row {
         let bound = emitter.label.and_then(|label| self.store.tracks.resolve_label(label));
         let bound = bound.and_then(|handle| Some((handle, self.store.tracks[handle].id?)));
-        let has_data = |handle| {
-            // A restored track has no inputs, and may have the position of its transponder.
-            let track = &self.store.tracks[handle];
-            !track.is_coasting(self.cycle) && !track.inputs.is_empty()
-        };
         let is_testable = emitter.fix_count > 0 && !emitter.is_silent(self.cycle);
         let own = predict_in_plane(emitter, self.store, self.cycle).filter(|_| is_testable);
-        let tested = bound.map(|(handle, _)| handle).filter(|&h| own.is_some() && has_data(h));
+        let tested = bound.map(|(handle, _)| handle).filter(|&h| own.is_some() && self.has_data(h));
         // An ended track keeps its emitter, which gives its ID to the track that resumes it.
         let may_move = bound.is_none_or(|(handle, _)| !self.store.tracks[handle].has_ended);
         let mut choices = (own.filter(|_| may_move))
@@ -216,6 +218,12 @@ impl Context<'_> {
         }
         let is_new = emitter.time != emitter.scored_time || !emitter.is_examined;
         Row { key, choices, is_tested: is_new && (bound.is_none() || tested.is_some()) }
+    }
+
+    /// A restored track has no inputs, and may have the position of its transponder.
+    fn has_data(&self, handle: Handle) -> bool {
+        let track = &self.store.tracks[handle];
+        !track.is_coasting(self.cycle) && !track.inputs.is_empty()
     }
 
     fn find_measurement(&self, handle: Handle) -> Option<Measurement> {
@@ -239,7 +247,12 @@ impl Context<'_> {
             // A radar without the air domain reports a low aircraft as a ship.
             let crosses_domains = self.survey.has_uncertain_domain
                 && own.estimate.altitude_m.is_some_and(|m| m < MAX_CROSS_DOMAIN_ALTITUDE_M);
-            let find_measurement = |handle| self.find_measurement(handle);
+            // A track without data fits many emitters, and must not draw one from its track.
+            let is_available = |handle| {
+                self.has_data(handle)
+                    || (emitter.label.is_none() && !self.holders.contains_key(&handle))
+            };
+            let find_measurement = |h| self.find_measurement(h).filter(|_| is_available(h));
             for handle in
                 self.gater.list_nearest(own, crosses_domains, CANDIDATE_COUNT, find_measurement)
             {
@@ -292,7 +305,8 @@ impl Context<'_> {
             own.estimate.domain == Domain::Air && other.estimate.domain == Domain::Surface;
         let score = fit.log_density
             - libm::log((prior.target_density + local_density) * missed_share)
-            - if is_cross_domain { CROSS_DOMAIN_COST } else { 0.0 };
+            - if is_cross_domain { CROSS_DOMAIN_COST } else { 0.0 }
+            - if self.has_data(handle) { 0.0 } else { EARLY_MERGE_SCORE };
         Some(score.max(-1e3))
     }
 }

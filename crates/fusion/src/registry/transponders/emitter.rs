@@ -160,6 +160,14 @@ impl Emitter {
         self.misfit_count >= MIN_MISFIT_COUNT
     }
 
+    /// Returns whether its position may be shown in place of that of the radars. A fix that was
+    /// restored from a radar track is none of the transponder's.
+    pub fn is_trusted(&self, cycle: Cycle) -> bool {
+        !self.disagrees()
+            && !self.is_silent(cycle)
+            && (self.fix_count > 0 || self.is_self_reported())
+    }
+
     /// Returns whether the last picture showed its position.
     pub fn is_self_reported(&self) -> bool {
         self.identity.as_ref().is_some_and(|identity| identity.is_self_reported())

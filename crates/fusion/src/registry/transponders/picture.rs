@@ -114,8 +114,7 @@ impl Transponders {
             return;
         }
         // A transponder that agreed carries the track on while the radars have no data.
-        let is_carrying = !emitter.disagrees()
-            && !emitter.is_silent(cycle)
+        let is_carrying = emitter.is_trusted(cycle)
             && (u64::from(track.age_cycles) > MAX_LATE_CYCLES
                 || (track.is_stale() && emitter.is_self_reported()))
             && emitter.compute_age_s(cycle)
@@ -224,7 +223,7 @@ fn follow_label(
         return;
     }
     let has_ended = picture.ended.binary_search_by_key(&label, |ended| ended.id).is_ok();
-    let is_trusted = !emitter.disagrees() && !emitter.is_silent(picture.cycle);
+    let is_trusted = emitter.is_trusted(picture.cycle);
     if has_ended && is_trusted && emitter.own_id.is_none() && inherited.insert(label) {
         (emitter.own_id, emitter.is_inherited) = (Some(label), false);
     }
