@@ -185,7 +185,10 @@ impl Checker<'_> {
     fn check_partitions(&mut self, truth: &Truth) -> io::Result<()> {
         let (history, connectivity, step) =
             (self.history, self.connectivity, truth.get_frame().step);
-        self.partitions.retain(|&server, _| connectivity.is_partition_unchanged(server, step));
+        self.partitions.retain(|&server, _| connectivity.is_cut_off(server, step));
+        (self.partitions.iter_mut())
+            .filter(|(server, _)| !connectivity.is_partition_unchanged(**server, step))
+            .for_each(|(_, partition)| partition.restart());
         for &server in self.deliveries.keys().flatten() {
             let picture = load_picture(&mut self.store, self.deliveries, Some(server), step)?;
             if let Some((picture, _)) = picture.as_ref().filter(|_| step < history.step_count) {

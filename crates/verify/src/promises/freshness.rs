@@ -16,7 +16,7 @@ use trackmesh_types::{GeoPoint, LocalPlane, NodeId, Source, Track, TrackId};
 use super::{Case, Example, Tally, ViolationKind, dead_reckoning};
 use crate::{
     history::Step,
-    truth::{SourceRecord, TargetTruth, Truth},
+    truth::{GRACE_CYCLES, SourceRecord, TargetTruth, Truth},
     view::MatchedPicture,
 };
 
@@ -174,7 +174,11 @@ impl FreshnessChecker {
                 ),
             })
         };
-        let is_testable = is_successive && !track.is_stale() && !track.is_self_reported();
+        // The error of a long prediction hides the new noise.
+        let last_track = matched.previous.as_ref().and_then(|picture| picture.find_track(track.id));
+        let was_predicted = last_track.is_some_and(|last| last.age_cycles > GRACE_CYCLES);
+        let is_testable =
+            is_successive && !track.is_stale() && !track.is_self_reported() && !was_predicted;
         let sample = previous
             .filter(|previous| is_testable && previous.target == target.id)
             .and_then(measure);

@@ -27,6 +27,11 @@ impl PartitionChecker {
             })
     }
 
+    /// Forgets the partition that has changed.
+    pub fn restart(&mut self) {
+        *self = Self { matcher: self.matcher.restart(), ..Self::default() };
+    }
+
     pub fn get_matcher(&self) -> &Matcher {
         &self.matcher
     }

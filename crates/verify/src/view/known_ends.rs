@@ -54,6 +54,17 @@ impl KnownEnds {
         }
     }
 
+    /// Call it when the pictures come from another root merge. That answers only for the ends since
+    /// the last change of its partition.
+    pub fn change_scope(&mut self, scene: &Scene) {
+        let Vantage::Partition(server) = scene.vantage else { return };
+        let is_change = |&step: &Step| !scene.connectivity.is_partition_unchanged(server, step);
+        let first_step = (0..=scene.step).rev().find(is_change).unwrap_or(0);
+        for radar in &mut self.radars {
+            radar.established_steps.retain(|&step| step >= first_step);
+        }
+    }
+
     /// A picture holds data of a radar if `radars` says so, or if only that radar feeds a track.
     pub fn add_picture(&mut self, step: Step, picture: &Picture, matching: &Matching) {
         let mut record_data = |radar: NodeId, age_cycles: u32| {

@@ -10,7 +10,7 @@ use known_ends::KnownEnds;
 pub use listings::ListingCounts;
 use rayon::prelude::*;
 use trackmesh_scenario::{Observation, TargetId};
-use trackmesh_types::{NodeId, Picture, RadarCoverage, Track};
+use trackmesh_types::{NodeId, Picture, RadarCoverage, Scope, Track};
 use unrecognizable::UnrecognizableTracks;
 
 use crate::{
@@ -189,9 +189,16 @@ pub struct Matcher {
     known_ends: KnownEnds,
     unrecognizable: UnrecognizableTracks,
     previous: Option<Arc<Picture>>,
+    /// Of the last picture, also if that was before a change of the partition.
+    scope: Option<Scope>,
 }
 
 impl Matcher {
+    /// Returns the matcher for the same node after a change of its partition.
+    pub fn restart(&self) -> Self {
+        Self { scope: self.scope, ..Self::default() }
+    }
+
     /// Returns `radars` of `picture`, or of the last picture if this cycle has none.
     pub fn get_radars<'a>(&'a self, picture: Option<&'a DeliveredPicture>) -> &'a [RadarCoverage] {
         let newest = picture.map(|(picture, _)| picture).or(self.previous.as_ref());
@@ -207,6 +214,9 @@ impl Matcher {
         self.known_ends.add_scene(scene);
         let (picture, deliveries) = picture?;
         let previous = self.previous.replace(picture.clone());
+        if self.scope.replace(picture.scope) != Some(picture.scope) {
+            self.known_ends.change_scope(scene);
+        }
         let is_established = |radar| scene.is_established(radar);
         let matching = Matching::compute(
             &picture,

@@ -49,6 +49,42 @@ fn a_partial_picture_is_judged_after_five_cycles() {
     }
 }
 
+/// Returns the index of the first partial picture that ends a track of other radars than the
+/// serving one, and the last state of that track.
+fn find_ended_track(run: &Run) -> (usize, Track) {
+    let pictures = &run.partial_pictures;
+    let ends =
+        (1..18).flat_map(|index| pictures[index].ended.iter().map(move |end| (index, end.id)));
+    ends.map(|(index, id)| (index, pictures[index - 1].find_track(id).unwrap().clone()))
+        .find(|(_, track)| track.sources.iter().all(|source| source.radar != NodeId(20)))
+        .unwrap()
+}
+
+#[test]
+fn only_another_root_merge_of_a_changed_partition_may_lack_an_earlier_end() {
+    for (changes_scope, changes_partition) in [(true, true), (true, false), (false, true)] {
+        let mut run = make_partitioned_run();
+        let (end_index, mut track) = find_ended_track(&run);
+        run.partial_pictures[end_index].ended.retain(|ended| ended.id != track.id);
+        for (index, picture) in run.partial_pictures.iter_mut().enumerate().skip(end_index) {
+            track.age_cycles += 1;
+            track.observation_age_s += 1;
+            picture.tracks.push(track.clone());
+            picture.tracks.sort_by_key(|track| track.id);
+            if changes_scope && index >= 18 {
+                picture.scope = Scope::Partial { root: NodeId(20), since: to_cycle(38) };
+            }
+        }
+        if changes_partition {
+            let radars: Vec<_> = track.sources.iter().map(|source| source.radar).collect();
+            run.add_fault(FaultAction::Partition { one_way: false }, &radars, 37..50);
+        }
+        let kinds = run.verify().promises.partial_label.kinds;
+        let has_ghost = kinds.get(&Ghost).is_some_and(|kind| kind.by_step.contains_key(&48));
+        assert_eq!(has_ghost, !(changes_scope && changes_partition));
+    }
+}
+
 #[test]
 fn a_meeting_of_partitions_restarts_the_five_cycles_at_the_first_usable_link_only() {
     let mut run = make_partitioned_run();
