@@ -10,7 +10,7 @@ use trackmesh_types::{
 
 use crate::build_own_picture;
 use crate::sync::{
-    Assignment, EndedSource, LabelCursor, LabelUpdate, SensorState, SyncRequest,
+    Assignment, EndedSource, LabelCursor, LabelUpdate, SensorState, SyncRequest, UploadedLabel,
     compute_label_digest,
 };
 
@@ -34,6 +34,8 @@ struct Entry {
     /// The last cycle whose list held the track.
     listed: Cycle,
     first_cycle: Cycle,
+    /// The lists that have held it. Unlike the cycles, these do not jump with the clocks.
+    list_count: u32,
     /// The last report had no data of the track.
     was_coasting: bool,
     is_tentative: bool,
@@ -74,6 +76,8 @@ pub struct WithheldTracks {
 pub struct LabelTable {
     /// Of the channel around the radar.
     pub level: LoadLevel,
+    /// Of the root merge that gets the next report.
+    pub sink_scope: Option<Scope>,
     entries: FxHashMap<TrackNumber, Entry>,
     ends: Vec<End>,
     /// Confirmed ends that the root merge of another scope may lack. Each upload repeats them.
@@ -102,7 +106,8 @@ impl LabelTable {
         self.last_states.retain(|&(last_cycle, _)| last_cycle + LAST_STATE_CYCLES >= cycle);
         for number in numbers {
             let create_entry = || Entry { first_cycle: cycle, ..Entry::default() };
-            self.entries.entry(number).or_insert_with(create_entry).listed = cycle;
+            let entry = self.entries.entry(number).or_insert_with(create_entry);
+            (entry.listed, entry.list_count) = (cycle, entry.list_count.saturating_add(1));
         }
         let ended: Vec<_> = self.entries.extract_if(|_, entry| entry.listed != cycle).collect();
         for (number, entry) in &ended {
@@ -135,6 +140,7 @@ impl LabelTable {
         // One batch needs no further messages in the other cycles, but a large one would overload a head.
         let is_one_batch = report.tracks.len() <= MAX_AUDIT_BATCH_LENGTH;
         let audit_period = self.level.get_audit_period();
+        let has_changed_scope = self.scope != self.sink_scope;
         report.tracks.retain_mut(|track| {
             let Some(number) = track.key.get_number() else { return true };
             let Some(entry) = self.entries.get_mut(&number) else { return true };
@@ -142,7 +148,15 @@ impl LabelTable {
                 None => {
                     track.ages.held_cycles = report.cycle.cycles_since(entry.first_cycle) as u32
                 }
-                Some(label) if entry.is_tentative => track.key = TrackKey::Tentative(label, number),
+                // Another root merge has other sources under an ID that a partition has passed on.
+                Some(label)
+                    if entry.is_tentative
+                        || (has_changed_scope
+                            && entry.is_from_partition
+                            && !label.is_partial()) =>
+                {
+                    track.key = TrackKey::Tentative(label, number)
+                }
                 Some(label) => track.key = TrackKey::Labelled(label),
             }
             let is_coasting = track.ages.coasting_cycles > 0;
@@ -207,7 +221,10 @@ impl LabelTable {
         };
         let uploaded = (self.entries.iter())
             .filter(|(_, entry)| cursor.is_none() || entry.is_from_partition)
-            .filter_map(|(&number, entry)| Some((number, entry.label?)));
+            .filter_map(|(&number, entry)| {
+                let held_cycles = entry.list_count - 1;
+                Some(UploadedLabel { number, label: entry.label?, held_cycles })
+            });
         let is_joining = sink_scope != Scope::Global
             && (needs_upload || cycle <= self.scope_cycle + JOINING_CYCLES);
         self.next_sequence += 1;

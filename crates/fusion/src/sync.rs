@@ -33,6 +33,15 @@ pub struct EndedSource {
     pub cycles_ago: u32,
 }
 
+/// A local track with a label that the root merge may not know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UploadedLabel {
+    pub number: TrackNumber,
+    pub label: TrackId,
+    /// The track began at least this long before the cycle of the request.
+    pub held_cycles: u32,
+}
+
 /// What a radar reports about its sensor.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SensorState {
@@ -130,7 +139,7 @@ pub struct SyncRequest {
     pub has_overdue_track: bool,
     /// Without a `cursor`, every label of the radar. With one, which is then that of the global
     /// scope, only the labels that partitions have changed.
-    pub upload: Option<Vec<(TrackNumber, TrackId)>>,
+    pub upload: Option<Vec<UploadedLabel>>,
     /// The labelled tracks that have just ended, each as of its last cycle. Only a partition root
     /// that the radar is joining gets them, since it needs their data to resume them.
     pub last_states: Vec<(Cycle, Track)>,

@@ -277,7 +277,8 @@ fn healing_uploads_only_the_ends_and_labels_of_the_partition() {
     network.run_cycles(15);
 
     let request = network.radars[0].labels.create_request(network.cycle, 0, None, Scope::Global);
-    assert_eq!(request.upload, Some(vec![(400, saved.tracks[4].id)]));
+    let uploaded = request.upload.iter().flatten().map(|entry| (entry.number, entry.label));
+    assert_eq!(uploaded.collect::<Vec<_>>(), [(400, saved.tracks[4].id)]);
     assert!(request.ended.iter().map(|end| end.number).eq([4]));
     network.registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
     let healed = network.run_cycles(2);

@@ -164,6 +164,7 @@ impl Radar {
         let (level, errors) =
             (self.rate_control.get_own_level(), ErrorProfile::from_report(report));
         self.labels.level = level;
+        self.labels.sink_scope = context.mesh.get_sink().map(|sink| sink.scope);
         let withheld = self.labels.label_report(report);
         self.shedding.redundant_count = withheld.redundant_count;
         self.shedding.omitted_request_count =

@@ -147,15 +147,8 @@ fn a_search_replaces_the_seed_and_keeps_only_failing_recordings() {
 }
 
 #[test]
-fn a_fixed_batch_has_no_failure_but_the_known_ones() {
-    // These promises are not met. Both causes are open, and journal/fault-search.md describes them.
-    let known = [
-        (15, "partial_label/ghost"),
-        (15, "partial_label/ended_source_listed"),
-        (21, "stable_ids/id_changed"),
-        (21, "stable_ids/ambiguous"),
-    ];
-    assert_eq!(search_failures(1..=32), known.map(|(seed, kind)| (seed, kind.to_owned())));
+fn a_fixed_batch_keeps_every_promise() {
+    assert_eq!(search_failures(1..=32), []);
 }
 
 #[test]
@@ -173,9 +166,5 @@ fn long_messages_reach_a_partition_root_through_another_replica() {
     let scenario = Scenario::parse(&text, Path::new("partial-gateway.toml")).unwrap();
     let directory = tempfile::tempdir().unwrap();
     let report = run_scenario(&scenario, Options::default(), directory.path());
-    // `stable_ids` is not met: 4 boats change their IDs after the gap, and it allows 2.
-    let mut failures = list_broken_promises(&report);
-    failures.retain(|failure| failure.kind != "stable_ids/ambiguous");
-    assert_eq!(failures, []);
-    assert!(report.promises.stable_ids.ambiguous <= 4);
+    assert_eq!(list_broken_promises(&report), []);
 }

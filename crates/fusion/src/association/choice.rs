@@ -131,7 +131,10 @@ impl<K: Copy + PartialEq> Context<'_, K> {
         let overlaps = elements.iter().map(|&i| element.count_overlap_cycles(&self.elements[i]));
         // Without a vacancy, the root has not learned which radars have lost the target.
         let track = track.as_ref().filter(|t| !element.is_coasting && !t.vacancies.is_empty());
-        scorer.score_coasting(summary, track)
+        let members = elements.iter().map(|&index| &self.elements[index]);
+        let newest = members.max_by_key(|member| member.data_cycle);
+        let stale = newest.filter(|member| member.has_long_gap());
+        stale.map_or_else(|| scorer.score_coasting(summary, track), |s| scorer.score_recognition(s))
             - OVERLAP_CYCLE_COST * overlaps.max().unwrap_or(0) as f64
     }
 }

@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 use trackmesh_types::{Cycle, NodeId};
 
-use crate::estimate::Measurement;
+use crate::{estimate::Measurement, model::score::MAX_MANOEUVRE_GAP_S};
 
 /// Two elements that the root has compared in more cycles than this have had their chance to merge.
 const MAX_OVERLAP_CYCLES: u64 = 3;
@@ -17,6 +17,31 @@ pub struct ClutterPrior {
     pub track_density: f64,
     /// Of its source.
     pub first_cycle: Cycle,
+}
+
+/// A source of a track that has ended lately.
+#[derive(Clone, Copy, Debug)]
+pub struct Vacancy {
+    pub radar: NodeId,
+    pub first_cycle: Cycle,
+    pub end_cycle: Cycle,
+}
+
+impl Vacancy {
+    /// Returns whether one radar held both sources at once. An overlap of one cycle does not count,
+    /// since a tracker may list both numbers when it renumbers a track.
+    fn overlaps(&self, other: &Self) -> bool {
+        self.radar == other.radar
+            && self.first_cycle.max(other.first_cycle) + 1 < self.end_cycle.min(other.end_cycle)
+    }
+}
+
+/// A track that has begun in the gap of a stale one, and may be its target.
+#[derive(Clone, Debug)]
+pub struct Rival {
+    pub measurement: Measurement,
+    /// Of `measurement`, if it is that target.
+    pub density: f64,
 }
 
 #[derive(Clone, Debug)]
@@ -43,6 +68,10 @@ pub struct Element {
     pub has_ended: bool,
     /// Its radars track no aircraft, and report a low one as a ship.
     pub is_domain_uncertain: bool,
+    /// Those of its track, if it has all sources of that.
+    pub vacancies: SmallVec<[Vacancy; 1]>,
+    /// Empty unless it has a long gap.
+    pub rivals: Vec<Rival>,
 }
 
 /// Whether two elements can be one target, whatever their states are.
@@ -60,6 +89,11 @@ pub fn compute_radar_mask(radars: &[NodeId]) -> u128 {
 }
 
 impl Element {
+    /// Returns whether its target can have manoeuvred unseen for so long that it is like a newcomer.
+    pub fn has_long_gap(&self) -> bool {
+        self.measurement.estimate.observation_age_s > MAX_MANOEUVRE_GAP_S
+    }
+
     pub fn shares_radar(&self, other: &Self) -> bool {
         self.radar_mask & other.radar_mask != 0
             && self.radars.iter().any(|radar| other.radars.contains(radar))
@@ -88,7 +122,9 @@ impl Element {
         let (earlier, later) = self.order_by_data(other);
         let has_overlapped = later.fresh_since + MAX_OVERLAP_CYCLES < earlier.data_cycle
             || earlier.fresh_since + MAX_OVERLAP_CYCLES < later.absent_since;
-        if (earlier.is_coasting && has_overlapped) || later.has_ended {
+        let were_held_together = earlier.has_ended
+            && earlier.vacancies.iter().any(|a| later.vacancies.iter().any(|b| a.overlaps(b)));
+        if (earlier.is_coasting && has_overlapped) || later.has_ended || were_held_together {
             return Compatibility::Distinct;
         }
         match (self.shares_radar(other), earlier.has_ended) {
@@ -120,7 +156,34 @@ pub(crate) mod tests {
             is_coasting: false,
             has_ended: false,
             is_domain_uncertain: false,
+            vacancies: SmallVec::new(),
+            rivals: Vec::new(),
         }
+    }
+
+    #[test]
+    fn tracks_whose_ended_sources_one_radar_held_together_are_distinct() {
+        let create_track = |first, end| Element {
+            vacancies: [Vacancy {
+                radar: NodeId(1),
+                first_cycle: Cycle(first),
+                end_cycle: Cycle(end),
+            }]
+            .into(),
+            ..create_element(1, 0.0)
+        };
+        let ended = Element {
+            data_cycle: Cycle(97),
+            is_coasting: true,
+            has_ended: true,
+            ..create_track(95, 98)
+        };
+        let [together, apart] = [98, 95].map(|end| {
+            let resumed =
+                Element { first_cycle: Cycle(99), fresh_since: Cycle(99), ..create_track(1, end) };
+            ended.find_compatibility(&resumed)
+        });
+        assert_eq!([together, apart], [Compatibility::Distinct, Compatibility::Compatible]);
     }
 
     #[test]

@@ -6,18 +6,23 @@ use std::cmp::Reverse;
 use trackmesh_types::{Cycle, Estimate};
 
 use super::{
-    element::{ClutterPrior, Element},
+    element::{ClutterPrior, Element, Rival},
     group::{Lineage, Summary},
 };
 use crate::{
     estimate::{CovarianceExt, Measurement, split_vector, subtract},
-    model::{score::MAX_MANOEUVRE_GAP_S, slant::SlantPlot},
+    model::{score::compute_rough_distance, slant::SlantPlot},
 };
 
 /// Radars miss a small target together, so their misses add up to no more than this.
 const MAX_MISS_EVIDENCE: f64 = 16.0;
 /// A false merge hides a target, so a track is resumed after a long gap only on this much evidence.
 const RECOGNITION_MARGIN: f64 = 1.5;
+const RECOGNITION_RADIUS_M: f64 = 300.0;
+/// A target can leave the coverage in a long gap, which limits the odds that it is detected again.
+const MAX_RECOGNITION_ODDS: f64 = 2.0;
+/// A rival within this chi-square of an element is taken for the same target.
+const MIN_RIVAL_DISTANCE: f64 = 40.0;
 /// How exactly a radar's detections end at its range, and the most that a target beyond it costs.
 const RANGE_LIMIT_SIGMA_M: f64 = 30.0;
 const MAX_RANGE_COST: f64 = 10.0;
@@ -79,25 +84,43 @@ impl<'a> Scorer<'a> {
     }
 
     /// Like `score_current`, if the element or `group` is coasting. Other radars miss the target of
-    /// the current one whether or not it resumes the other, so those misses are no evidence.
+    /// the current one whether or not it resumes the other, so those misses are no evidence. Nor
+    /// are those of its own radars, which may not have been heard while the other had data.
     pub fn score_coasting<K>(&self, group: &Summary, track: Option<&Lineage<K>>) -> f64 {
-        let mut pair =
-            [(group.clutter, group.support), (self.element.clutter, self.element.support)];
+        let mut pair = [group.clutter, self.element.clutter];
         pair.rotate_left(usize::from(self.element.is_coasting));
-        let [(coasting, coasting_support), (current, _)] = pair;
-        let ages_s =
-            [&self.element.measurement, &group.fused].map(|m| m.estimate.observation_age_s);
-        if ages_s[0].max(ages_s[1]) > MAX_MANOEUVRE_GAP_S {
-            // `RECOGNITION_MARGIN` allows for clutter.
-            return -libm::log(self.target_density) - RECOGNITION_MARGIN;
-        }
+        let ([coasting, current], support) = (pair, group.support + self.element.support);
         // A radar also restarts its own clutter.
         let mut vacancies = track.iter().flat_map(|track| &track.vacancies);
         let is_restart = vacancies.any(|vacancy| self.element.radars[..] == [vacancy.radar]);
         let target_odds =
-            if is_restart { 0.0 } else { self.compute_target_odds(coasting_support, coasting) };
+            if is_restart { 0.0 } else { self.compute_target_odds(support, coasting) };
         self.compute_holding_odds(track) + target_odds
             - libm::log(self.target_density + current.density)
+    }
+
+    /// Like `score_coasting`, for a `stale` element that has had no data for a long time. Its target
+    /// is this element, one of its rivals, or unseen.
+    ///
+    /// While its sources last, a false merge hides a target, so it is recognized only near its
+    /// prediction. Once they have ended, it would be lost, and its target is most likely seen.
+    pub fn score_recognition(&self, stale: &Element) -> f64 {
+        let (own, other) = (&self.element.measurement.estimate, &stale.measurement.estimate);
+        let sigma_m = own.position_covariance.add(other.position_covariance).trace().sqrt();
+        let distance_m = split_vector(subtract(own.position_m, other.position_m)).0;
+        let (seen_odds, margin) = match stale.has_ended {
+            true => (self.prior.detection_odds.min(MAX_RECOGNITION_ODDS), 0.0),
+            false if distance_m > RECOGNITION_RADIUS_M + 2.0 * sigma_m => return f64::NEG_INFINITY,
+            false => (0.0, RECOGNITION_MARGIN),
+        };
+        let is_other = |rival: &&Rival| {
+            compute_rough_distance(&self.element.measurement, &rival.measurement)
+                > MIN_RIVAL_DISTANCE
+        };
+        let rival_density: f64 = stale.rivals.iter().filter(is_other).map(|r| r.density).sum();
+        let unseen_density =
+            self.target_density * libm::exp(-seen_odds) + stale.clutter.track_density;
+        -libm::log(unseen_density + rival_density) - margin
     }
 
     fn compute_holding_odds<K>(&self, track: Option<&Lineage<K>>) -> f64 {
@@ -172,6 +195,41 @@ pub(crate) mod tests {
     #[test]
     fn misses_of_covering_radars_count_against_a_pair() {
         assert!(score_pair(7, [0.0; 2]) < score_pair(2, [0.0; 2]) - 3.0);
+    }
+
+    #[test]
+    fn a_rival_counts_against_recognition_and_only_an_ended_track_is_recognized_far_away() {
+        let (prior, own) = (create_prior(1), create_element(1, 0.0));
+        let scorer = Scorer::new(&prior, &own, Cycle(100), 0.0);
+        let create_stale = |east_m, rival_m: &[f64], has_ended| {
+            let create_rival = |&east_m: &f64| Rival {
+                measurement: create_element(3, east_m).measurement,
+                density: 1e-4,
+            };
+            let rivals = rival_m.iter().map(create_rival).collect();
+            Element { rivals, has_ended, ..create_element(2, east_m) }
+        };
+        let [alone, contested, same, far, ended] = [
+            create_stale(100.0, &[], false),
+            create_stale(100.0, &[700.0], false),
+            create_stale(100.0, &[10.0], false),
+            create_stale(600.0, &[], false),
+            create_stale(600.0, &[], true),
+        ]
+        .map(|stale| scorer.score_recognition(&stale));
+        assert!(contested < alone - 4.0 && same == alone && ended > alone);
+        assert_eq!(far, f64::NEG_INFINITY);
+    }
+
+    #[test]
+    fn a_single_stale_source_is_no_clutter_for_lacking_the_radars_of_its_successor() {
+        let stale = Element { is_coasting: true, ..create_element(1, 0.0) };
+        let group = Summary::compute([&stale].into_iter()).unwrap();
+        let [unexplained, explained] = [3.0, 18.0].map(|support| {
+            let own = Element { support, ..create_element(2, 0.0) };
+            Scorer::new(&create_prior(7), &own, Cycle(100), 0.0).score_coasting::<()>(&group, None)
+        });
+        assert!(explained > unexplained + 5.0);
     }
 
     #[test]

@@ -1,9 +1,9 @@
 //! The elements that form one target, and what the score needs of them.
 
 use smallvec::SmallVec;
-use trackmesh_types::{Cycle, Domain, NodeId};
+use trackmesh_types::{Cycle, Domain};
 
-use super::element::{ClutterPrior, Compatibility, Element};
+use super::element::{ClutterPrior, Compatibility, Element, Vacancy};
 use crate::{
     estimate::Measurement,
     model::fuse::{Measurements, fuse_measurements},
@@ -19,14 +19,6 @@ const OVERLAP_COST: f64 = 25.0;
 /// The log odds that a radar begins to detect a target that it has missed, in place of its
 /// detection odds.
 const ACQUISITION_ODDS: f64 = 0.0;
-
-/// A source of a track that has ended lately.
-#[derive(Clone, Copy, Debug)]
-pub struct Vacancy {
-    pub radar: NodeId,
-    pub first_cycle: Cycle,
-    pub end_cycle: Cycle,
-}
 
 /// The track that a group was at the start. `K` names it.
 pub struct Lineage<K> {
@@ -134,6 +126,8 @@ impl Summary {
 
 #[cfg(test)]
 mod tests {
+    use trackmesh_types::NodeId;
+
     use super::*;
     use crate::association::element::tests::create_element;
 

@@ -9,7 +9,7 @@ const TURN_RATE_SIGMA_RAD_S: f64 = 0.05;
 /// The standard deviation of the acceleration along the course in a manoeuvre.
 const ACCELERATION_SIGMA_MPS2: f64 = 0.5;
 /// The limits of the changes of course and speed that those two accumulate.
-const COURSE_CHANGE_SIGMA_RAD: f64 = 1.2;
+pub const COURSE_CHANGE_SIGMA_RAD: f64 = 1.2;
 const SPEED_CHANGE_SIGMA_MPS: f64 = 8.0;
 pub const CLIMB_RATE_SIGMA_MPS: f64 = 5.0;
 /// The share of a manoeuvre's acceleration that a track without a sign of one is allowed.
@@ -79,7 +79,7 @@ pub fn compute_manoeuvre_probability(seconds: f64) -> f64 {
 pub fn compute_manoeuvre_error(velocity_mps: [f64; 2], seconds: f64) -> ManoeuvreError {
     let (speed, course) = split_vector(velocity_mps);
     let turn_rad = saturate(TURN_RATE_SIGMA_RAD_S * seconds, COURSE_CHANGE_SIGMA_RAD);
-    let speed_change_mps = saturate(ACCELERATION_SIGMA_MPS2 * seconds, SPEED_CHANGE_SIGMA_MPS);
+    let speed_change_mps = compute_speed_change_sigma_mps(seconds);
     let across_m = 0.5 * speed * turn_rad * seconds;
     let turn_covariance =
         CovarianceExt::from_axes(course, (across_m * turn_rad).powi(2), across_m * across_m);
@@ -90,6 +90,11 @@ pub fn compute_manoeuvre_error(velocity_mps: [f64; 2], seconds: f64) -> Manoeuvr
         ),
         velocity_variance: (speed * turn_rad).powi(2) + speed_change_mps.powi(2),
     }
+}
+
+#[inline]
+pub fn compute_speed_change_sigma_mps(seconds: f64) -> f64 {
+    saturate(ACCELERATION_SIGMA_MPS2 * seconds, SPEED_CHANGE_SIGMA_MPS)
 }
 
 #[inline]

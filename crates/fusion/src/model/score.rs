@@ -10,7 +10,10 @@ use trackmesh_types::{Covariance, Domain, Estimate};
 use super::{
     gap::compute_gap_density,
     hull::compute_hull_covariance,
-    motion::{compute_manoeuvre_error, compute_manoeuvre_probability},
+    motion::{
+        COURSE_CHANGE_SIGMA_RAD, compute_manoeuvre_error, compute_manoeuvre_probability,
+        compute_speed_change_sigma_mps,
+    },
     slant::{SlantPlot, SquaredAltitude, infer_altitude},
 };
 use crate::estimate::{
@@ -29,6 +32,12 @@ const RECOGNITION_SIGMA_M: f64 = 150.0;
 /// The share of the manoeuvres that are sharp turns, and the sigma of their turn rate.
 const SHARP_TURN_SHARE: f64 = 0.1;
 const SHARP_TURN_RATE_RAD_S: f64 = 0.25;
+/// The share of a manoeuvre's position variance that its change of velocity does not explain, and
+/// the relative sigma of the time for which that change has acted.
+const UNEXPLAINED_MANOEUVRE_SHARE: f64 = 0.1;
+const LEVER_SIGMA_SHARE: f64 = 0.5;
+/// The sigma of the change of speed in a turn, as a share of its change of velocity.
+const TURN_SPEED_SHARE: f64 = 0.25;
 /// The width of the kernel that estimates the local density of targets, in sigmas of the noise.
 const KERNEL_SIGMA_COUNT: f64 = 6.0;
 
@@ -63,10 +72,9 @@ pub fn compute_fit(a: &Measurement, b: &Measurement, long_hull_share: f64) -> Fi
     let older = if a.observation_age_s > b.observation_age_s { &a } else { &b };
     let probability = compute_manoeuvre_probability(older.observation_age_s);
     if probability > 0.0 {
-        let (covariance, variance) = compute_unseen_error(older);
-        let (sharp_covariance, sharp_variance) = compute_sharp_turn_error(older);
-        let sharp_density = difference.compute_density(sharp_covariance, sharp_variance);
-        let usual_density = difference.compute_density(covariance, variance);
+        let [usual_density, sharp_density] =
+            [compute_unseen_error(older), compute_sharp_turn_error(older)]
+                .map(|error| difference.compute_manoeuvre_density(error, &a, &b));
         density += probability
             * (usual_density + SHARP_TURN_SHARE * (sharp_density - usual_density) - density);
     }
@@ -121,7 +129,8 @@ pub fn compute_sharp_turn_error(estimate: &Estimate) -> (Covariance, f64) {
     }
     // The target can at most reverse its course.
     let speed_mps = split_vector(estimate.velocity_mps).0;
-    let change_mps = (SHARP_TURN_RATE_RAD_S * seconds).min(1.2) * speed_mps;
+    let turn_rad = (SHARP_TURN_RATE_RAD_S * seconds).min(COURSE_CHANGE_SIGMA_RAD);
+    let change_mps = turn_rad * speed_mps;
     let change_m = 0.5 * change_mps * seconds;
     (covariance.add_isotropic(change_m * change_m / 2.0), variance + change_mps * change_mps / 2.0)
 }
@@ -132,13 +141,14 @@ fn bring_to_ground(a: &Measurement, b: &Measurement) -> (Estimate, Estimate, f64
     if plots.iter().all(Option::is_none) {
         return (a.estimate, b.estimate, 1.0);
     }
-    let known = [a, b].into_iter().find_map(|Measurement { estimate, .. }| {
-        Some(SquaredAltitude::new(estimate.altitude_m?, estimate.altitude_variance))
-    });
-    let (altitude, reduction) = known.map(|altitude| (altitude, 1.0)).unwrap_or_else(|| {
-        let (altitude, reduction) = infer_altitude(&[*a, *b]);
-        (SquaredAltitude { variance: 0.0, ..altitude }, reduction)
-    });
+    if let Some(own) = plots[0].and_then(|plot| plot.project_towards(&a.estimate, &b.estimate)) {
+        return (own, b.estimate, 1.0);
+    }
+    if let Some(own) = plots[1].and_then(|plot| plot.project_towards(&b.estimate, &a.estimate)) {
+        return (a.estimate, own, 1.0);
+    }
+    let (altitude, reduction) = infer_altitude(&[*a, *b]);
+    let altitude = SquaredAltitude { variance: 0.0, ..altitude };
     let project = |plot: Option<SlantPlot>, Measurement { estimate, .. }: &Measurement| {
         plot.map_or(*estimate, |plot| plot.project_to_ground(estimate, altitude))
     };
@@ -156,7 +166,7 @@ pub fn compute_velocity_prior(estimate: &Estimate) -> f64 {
 struct Difference {
     position_m: [f64; 2],
     position_covariance: Covariance,
-    squared_velocity: f64,
+    velocity_mps: [f64; 2],
     velocity_variance: f64,
     /// The squared difference and its variance.
     altitude: Option<(f64, f64)>,
@@ -164,12 +174,11 @@ struct Difference {
 
 impl Difference {
     fn new(a: &Estimate, b: &Estimate) -> Self {
-        let velocity_mps = subtract(a.velocity_mps, b.velocity_mps);
         let altitude_variance = a.altitude_variance + b.altitude_variance;
         Self {
             position_m: subtract(a.position_m, b.position_m),
             position_covariance: a.position_covariance.add(b.position_covariance),
-            squared_velocity: dot(velocity_mps, velocity_mps),
+            velocity_mps: subtract(a.velocity_mps, b.velocity_mps),
             velocity_variance: a.velocity_variance + b.velocity_variance,
             altitude: (a.altitude_m.zip(b.altitude_m))
                 .map(|(a, b)| ((a - b).powi(2), altitude_variance)),
@@ -183,7 +192,7 @@ impl Difference {
     /// Like the next two, it adds `covariance` and `variance` to those of position and velocity.
     fn compute_distance(&self, covariance: Covariance, variance: f64) -> f64 {
         self.position_covariance.add(covariance).compute_chi_square(self.position_m)
-            + self.squared_velocity / (self.velocity_variance + variance)
+            + dot(self.velocity_mps, self.velocity_mps) / (self.velocity_variance + variance)
             + self.altitude.map_or(0.0, |(square, variance)| square / variance)
     }
 
@@ -192,6 +201,38 @@ impl Difference {
         let altitude_factor =
             self.altitude.map_or(1.0, |(_, variance)| ALTITUDE_SPAN_M / (TAU * variance).sqrt());
         altitude_factor / (TAU * TAU * area * (self.velocity_variance + variance))
+    }
+
+    /// Returns the density after a manoeuvre between `a` and `b`, with the given errors of position
+    /// and velocity. It changes the course more than the speed, and its change of velocity explains
+    /// most of the displacement.
+    fn compute_manoeuvre_density(
+        &self,
+        (covariance, variance): (Covariance, f64),
+        a: &Estimate,
+        b: &Estimate,
+    ) -> f64 {
+        let lever_s = (a.observation_age_s + b.observation_age_s) / 2.0;
+        let gain = variance / (variance + self.velocity_variance);
+        let displacement_m = self.velocity_mps.map(|change_mps| gain * change_mps * lever_s);
+        let residual_covariance = (covariance.scale(UNEXPLAINED_MANOEUVRE_SHARE))
+            .add_along(displacement_m, LEVER_SIGMA_SHARE.powi(2))
+            .add_isotropic(gain * self.velocity_variance * lever_s * lever_s);
+        let speed_change_mps = split_vector(a.velocity_mps).0 - split_vector(b.velocity_mps).0;
+        let turn_mps =
+            (dot(self.velocity_mps, self.velocity_mps) - speed_change_mps.powi(2)).max(0.0).sqrt();
+        let seconds = a.observation_age_s.max(b.observation_age_s);
+        let speed_variance =
+            compute_speed_change_sigma_mps(seconds).powi(2) + TURN_SPEED_SHARE.powi(2) * variance;
+        let speed_factor = ((self.velocity_variance + variance)
+            / (self.velocity_variance + speed_variance))
+            .sqrt();
+        let residual = Self {
+            position_m: subtract(self.position_m, displacement_m),
+            velocity_mps: [speed_factor * speed_change_mps, turn_mps],
+            ..*self
+        };
+        speed_factor * residual.compute_density(residual_covariance, variance)
     }
 
     fn compute_density(&self, covariance: Covariance, variance: f64) -> f64 {
@@ -223,7 +264,7 @@ mod tests {
     }
 
     #[test]
-    fn a_turn_is_recognized_after_a_short_gap_and_not_after_a_long_one() {
+    fn a_turn_is_far_likelier_to_fit_after_a_short_gap_than_after_a_long_one() {
         let start = create_estimate([0.0; 2], [200.0, 0.0]);
         let [short_gap, long_gap] = [10.0, 60.0].map(|seconds| {
             let (sin, cos) = libm::sincos(0.05 * seconds);
@@ -231,7 +272,32 @@ mod tests {
             let turned = create_estimate(position_m, [200.0 * cos, 200.0 * sin]);
             compute_cost(turned, predict_straight(&start, seconds), 0.0)
         });
-        assert!(short_gap < 16.0 && long_gap > 45.0, "{short_gap}, {long_gap}");
+        assert!(short_gap < 16.0 && long_gap > short_gap + 6.0, "{short_gap}, {long_gap}");
+    }
+
+    #[test]
+    fn a_reversed_aircraft_lies_where_its_change_of_velocity_has_taken_it() {
+        let predicted = predict_straight(&create_estimate([0.0; 2], [240.0, 0.0]), 7.0);
+        let [reachable, abeam] = [[900.0, 700.0], [1100.0, -1700.0]].map(|position_m| {
+            compute_cost(create_estimate(position_m, [0.0, 240.0]), predicted, 0.0)
+        });
+        assert!(abeam > reachable + 10.0, "{reachable}, {abeam}");
+    }
+
+    #[test]
+    fn a_plot_from_overhead_does_not_fit_an_aircraft_beyond_its_radar() {
+        let plot = create_plot([500.0, 0.0], 9e3);
+        let [near, beyond] = [0.0, 7e3].map(|east_m| {
+            let position_m = [east_m, 0.0];
+            let estimate = Estimate {
+                position_m,
+                altitude_m: Some(9e3),
+                altitude_variance: 1e4,
+                ..plot.estimate
+            };
+            compute_fit(&plot, &estimate.into(), 0.0).cost
+        });
+        assert!(near < 1.0 && beyond > 25.0, "{near}, {beyond}");
     }
 
     #[test]

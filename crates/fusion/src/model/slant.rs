@@ -26,6 +26,7 @@ const ITERATION_COUNT: usize = 6;
 pub struct SlantPlot {
     slant_range_m: f64,
     line_of_sight: [f64; 2],
+    radar_position_m: [f64; 2],
 }
 
 /// The square of an altitude. Slant ranges are linear in it.
@@ -57,9 +58,9 @@ impl SlantPlot {
         }
         let observed_m =
             add_scaled(estimate.position_m, -estimate.observation_age_s, estimate.velocity_mps);
-        let (slant_range_m, line_of_sight) =
-            split_vector(subtract(observed_m, (*radar_position_m)?));
-        Some(Self { slant_range_m, line_of_sight })
+        let radar_position_m = (*radar_position_m)?;
+        let (slant_range_m, line_of_sight) = split_vector(subtract(observed_m, radar_position_m));
+        Some(Self { slant_range_m, line_of_sight, radar_position_m })
     }
 
     /// Returns how far the aircraft can be from its plot.
@@ -77,14 +78,34 @@ impl SlantPlot {
 
     /// Returns the sigma of the ground range that the error of `altitude` causes.
     pub fn compute_ground_sigma_m(self, altitude: SquaredAltitude) -> f64 {
-        let ground_range_m = self.compute_ground_range_m(altitude.mean_m2);
-        (altitude.variance / (4.0 * ground_range_m.powi(2) + altitude.variance.sqrt() + 1.0)).sqrt()
+        compute_range_sigma_m(self.compute_ground_range_m(altitude.mean_m2), altitude.variance)
     }
 
     /// Returns `plot` at the ground range that `altitude` gives.
     pub fn project_to_ground(self, plot: &Estimate, altitude: SquaredAltitude) -> Estimate {
+        self.project_linearly(plot, altitude, self.compute_ground_range_m(altitude.mean_m2))
+    }
+
+    /// Like `project_to_ground`, for a comparison with `track`, if that has an altitude.
+    ///
+    /// A plot from nearly overhead has a large error on the ground, but only near its radar. So
+    /// the projection is linearized midway between its ground range and that of `track`.
+    pub fn project_towards(self, plot: &Estimate, track: &Estimate) -> Option<Estimate> {
+        let altitude = SquaredAltitude::new(track.altitude_m?, track.altitude_variance);
+        let observed_m = add_scaled(track.position_m, -plot.observation_age_s, track.velocity_mps);
+        let track_range_m = split_vector(subtract(observed_m, self.radar_position_m)).0;
+        let range_m = (self.compute_ground_range_m(altitude.mean_m2) + track_range_m) / 2.0;
+        Some(self.project_linearly(plot, altitude, range_m.min(self.slant_range_m)))
+    }
+
+    /// Projects `plot` to the ground, with the errors that it would have at `ground_range_m`.
+    fn project_linearly(
+        self,
+        plot: &Estimate,
+        altitude: SquaredAltitude,
+        ground_range_m: f64,
+    ) -> Estimate {
         let (direction, age_s) = (self.line_of_sight, plot.observation_age_s);
-        let ground_range_m = self.compute_ground_range_m(altitude.mean_m2);
         let mut estimate = *plot;
         if std::mem::take(&mut estimate.has_slant_velocity) {
             self.convert_velocity(&mut estimate, ground_range_m);
@@ -94,14 +115,11 @@ impl SlantPlot {
         let variance = altitude.variance
             + 4.0 * altitude.mean_m2 * (CLIMB_RATE_SIGMA_MPS * age_s).powi(2)
             + 4.0 * self.slant_range_m.powi(2) * range_variance;
-        let ground_sigma_m = self.compute_ground_sigma_m(SquaredAltitude { variance, ..altitude });
+        let ground_sigma_m = compute_range_sigma_m(ground_range_m, variance);
         let added_variance = (ground_sigma_m.powi(2) - range_variance).max(0.0);
+        let shift_m = self.compute_ground_range_m(altitude.mean_m2) - self.slant_range_m;
         Estimate {
-            position_m: add_scaled(
-                estimate.position_m,
-                ground_range_m - self.slant_range_m,
-                direction,
-            ),
+            position_m: add_scaled(estimate.position_m, shift_m, direction),
             position_covariance: estimate.position_covariance.add_along(direction, added_variance),
             ..estimate
         }
@@ -133,6 +151,11 @@ impl SlantPlot {
     fn compute_ground_range_m(self, squared_altitude_m2: f64) -> f64 {
         (self.slant_range_m.powi(2) - squared_altitude_m2).max(0.0).sqrt()
     }
+}
+
+/// Returns the sigma of `range_m`, if its square has `variance`.
+fn compute_range_sigma_m(range_m: f64, variance: f64) -> f64 {
+    (variance / (4.0 * range_m.powi(2) + variance.sqrt() + 1.0)).sqrt()
 }
 
 /// Returns the altitude at which `measurements` agree best, by Gauss-Newton iteration, and the

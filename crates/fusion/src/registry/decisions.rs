@@ -93,8 +93,12 @@ fn postpone_doubtful_resumption(store: &Store, problem: &mut Problem, row: &Row<
     let associator = &mut problem.associator;
     let Some(group) = row.group.filter(|_| row.margin < CONFIRMATION_MARGIN) else { return };
     let (members, elements) = (&associator.groups[group].elements, &associator.elements);
+    let own = &elements[row.element];
+    // The rivals for a track with a long gap are known only once all radars that return are heard.
+    let has_long_gap = members.iter().any(|&member| elements[member].has_long_gap());
+    let first_cycle = if has_long_gap { own.fresh_since } else { own.first_cycle };
     let is_new = store.tracks[problem.origins[row.element].track].id.is_none()
-        && problem.cycle < elements[row.element].first_cycle + MAX_DOUBT_CYCLES;
+        && problem.cycle < first_cycle + MAX_DOUBT_CYCLES;
     let is_coasting = |&other: &usize| other == row.element || elements[other].is_coasting;
     if is_new && members.len() > 1 && members.iter().all(is_coasting) {
         associator.groups[group].elements.retain(|other| *other != row.element);

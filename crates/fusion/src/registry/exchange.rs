@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 use trackmesh_types::{Cycle, EndReason, GeoPoint, NodeId, Scope, Source, TrackId, TrackNumber};
 
 use super::{radar::RadarState, restore::restore_last_state, store::Store};
-use crate::sync::{LabelCursor, LabelUpdate, SyncRequest, compute_label_digest};
+use crate::sync::{LabelCursor, LabelUpdate, SyncRequest, UploadedLabel, compute_label_digest};
 
 /// The radar asks for the rest at once, so a large table flows at the pace of its links.
 const MAX_CHANGES_PER_UPDATE: usize = 2000;
@@ -49,8 +49,9 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
             store.end_source(source, end_cycle, request.cycle);
         }
     }
-    for &(number, label) in request.upload.iter().flatten() {
-        adopt_label(store, Source { radar, boot: request.boot, number }, label, request);
+    for &UploadedLabel { number, label, held_cycles } in request.upload.iter().flatten() {
+        let source = Source { radar, boot: request.boot, number };
+        adopt_label(store, (source, request.cycle - held_cycles.into()), label, request);
     }
     request.last_states.iter().for_each(|(cycle, track)| restore_last_state(store, *cycle, track));
     Some(())
@@ -58,7 +59,12 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
 
 /// Binds a source that the registry does not know. A partition also follows a label that is newer
 /// than the picture from which it has started.
-fn adopt_label(store: &mut Store, source: Source, label: TrackId, request: &SyncRequest) {
+fn adopt_label(
+    store: &mut Store,
+    (source, first_cycle): (Source, Cycle),
+    label: TrackId,
+    request: &SyncRequest,
+) {
     let old_track = store.find_binding(source).map(|binding| binding.track);
     let is_newer =
         store.scope != Scope::Global && request.scope != Some(store.scope) && !label.is_partial();
@@ -67,11 +73,11 @@ fn adopt_label(store: &mut Store, source: Source, label: TrackId, request: &Sync
     }
     let track = store.tracks.adopt_label(label, request.cycle);
     // The radar has one source for each label, so the other one has ended or has moved.
-    for displaced in store.tracks[track].find_live_source(source.radar).into_iter().chain([source])
-    {
-        store.end_source(displaced, request.cycle, request.cycle);
+    if let Some(displaced) = store.tracks[track].find_live_source(source.radar) {
+        store.end_source(displaced, first_cycle, request.cycle);
     }
-    store.bind_sources(track, &[(source, request.cycle)]);
+    store.end_source(source, request.cycle, request.cycle);
+    store.bind_sources(track, &[(source, first_cycle)]);
     if let Some(old_track) = old_track.filter(|&old| store.tracks[old].has_ended) {
         match store.tracks[old_track].is_published {
             true => store.tracks.merge_track(old_track, track, request.cycle),
@@ -94,7 +100,8 @@ pub fn create_update(
     scope: Scope,
     version: Cycle,
 ) -> LabelUpdate {
-    let uploaded: FxHashMap<_, _> = request.upload.iter().flatten().copied().collect();
+    let uploaded: FxHashMap<_, _> =
+        request.upload.iter().flatten().map(|entry| (entry.number, entry.label)).collect();
     let requested = state.tentative.iter().filter(|(_, tentative)| tentative.is_requested);
     let mut tentative_numbers: Vec<TrackNumber> = requested.map(|(&number, _)| number).collect();
     let (mut changes, mut is_complete) = (Vec::new(), true);

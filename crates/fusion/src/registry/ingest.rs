@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 use trackmesh_types::{
-    Absence, ClusterReport, ClusterTrack, Cycle, LocalPlane, Member, Source, TrackId,
+    Absence, ClusterReport, ClusterTrack, Cycle, LocalPlane, Member, Reporter, Source, TrackId,
 };
 
 use super::{
@@ -67,12 +67,12 @@ pub fn add_report(store: &mut Store, report: &ClusterReport) -> usize {
 fn has_plausible_source(store: &Store, track: Handle, cycle: Cycle) -> bool {
     let track = &store.tracks[track];
     let was_heard = |source: &Source| {
-        store.radars.get(&source.radar).is_some_and(|r| r.heard_cycle + MAX_SILENT_CYCLES >= cycle)
+        store
+            .radars
+            .get(&source.radar)
+            .is_some_and(|r| r.heard_cycle.max(r.omitted_cycle) + MAX_SILENT_CYCLES >= cycle)
     };
-    let is_steady =
-        track.end_cycle + 1 < cycle && track.data.is_some_and(|data| data.cycle + 1 >= cycle);
-    is_steady
-        || !track.is_published
+    !track.is_published
         || track.get_live_sources().iter().any(was_heard)
         || track.ended_sources.iter().any(|ended| cycle < ended.end_cycle)
 }
@@ -161,12 +161,14 @@ impl Row {
             store.reopen_source(source);
             return Some(());
         }
-        store.observe_boot(member.reporter.radar, member.reporter.boot, self.report_cycle)?;
+        let Reporter { radar, boot, label_version } = member.reporter;
+        let is_foreign =
+            store.observe_boot(radar, boot, self.report_cycle)?.is_foreign(label_version);
         let track = store.tracks.adopt_label(label, self.report_cycle);
-        let source = store.tracks[track].find_live_source(member.reporter.radar);
+        let source = store.tracks[track].find_live_source(radar).filter(|_| !is_foreign);
         // Until the radar has learned of a change, its label may be that of another source.
         let is_current = |&source: &Source| {
-            store.find_binding(source).is_some_and(|b| b.changed <= member.reporter.label_version)
+            store.find_binding(source).is_some_and(|b| b.changed <= label_version)
         };
         (source.is_some() || !store.tracks[track].is_published)
             .then(|| source.filter(is_current))

@@ -135,7 +135,12 @@ fn publish_new_tracks(store: &mut Store, expiry_cycle: Cycle) -> FxHashMap<NodeI
 fn is_publishable(store: &Store, track: &TrackState) -> bool {
     let Some(data) = track.data.filter(|_| !track.sources.is_empty()) else { return false };
     if track.id.is_some() {
-        return data.cycle + MAX_INHERITED_AGE_CYCLES >= store.open_cycle;
+        // An ended one is kept only so that a restart can resume it. New data must be that of a
+        // source which this scope knows.
+        let is_known = track.inputs.is_empty() || track.sources.iter().any(|s| is_joined(store, s));
+        return !track.has_ended
+            && is_known
+            && data.cycle + MAX_INHERITED_AGE_CYCLES >= store.open_cycle;
     }
     let is_due = |&source: &Source| {
         let (binding, radar) = (store.find_binding(source)?, store.radars.get(&source.radar)?);
@@ -231,11 +236,10 @@ fn bound_observation_age_s(store: &Store, track: &TrackState, listed: &[Source])
     let is_complete = !track.has_forgotten_sources
         && track.ended_sources.len() > 1
         && track.ended_sources.iter().all(has_seen_data);
-    let omits_source = match data_cycle == store.open_cycle {
-        // A reboot ends a source within a cycle, before or after its data has arrived.
-        true => !track.has_ended && !track.ended_sources.is_empty(),
-        false => listed.len() != track.sources.len(),
-    };
+    // A reboot ends a source within a cycle, before or after its data has arrived.
+    let has_just_lost_source =
+        data_cycle == store.open_cycle && !track.has_ended && !track.ended_sources.is_empty();
+    let omits_source = has_just_lost_source || listed.len() != track.sources.len();
     if is_complete || !(track.has_unlisted_data || omits_source) {
         return None;
     }
@@ -271,14 +275,18 @@ fn list_unused_names(store: &Store, track: &TrackState) -> impl Iterator<Item = 
     track.sources.iter().copied().filter(|&source| store.find_binding(source).is_none())
 }
 
+fn is_joined(store: &Store, source: &Source) -> bool {
+    store.radars.get(&source.radar).is_some_and(|radar| !radar.is_inherited)
+}
+
 /// A partition cannot know whether a radar outside it has ended a source, so it lists such sources
 /// only for a track that has no other.
 fn list_sources(store: &Store, track: &TrackState) -> Arc<[Source]> {
-    let is_known =
-        |source: &Source| store.radars.get(&source.radar).is_some_and(|r| !r.is_inherited);
     let sources: Arc<[Source]> = match store.scope {
         _ if track.has_ended => list_unused_names(store, track).collect(),
-        Scope::Partial { .. } => track.sources.iter().copied().filter(is_known).collect(),
+        Scope::Partial { .. } => {
+            track.sources.iter().copied().filter(|s| is_joined(store, s)).collect()
+        }
         Scope::Global => return track.sources.clone(),
     };
     if sources.is_empty() { track.sources.clone() } else { sources }

@@ -205,11 +205,11 @@ impl Problem {
         let clutter = radar.filter(|_| sources.len() == 1).map(|radar| {
             let first_cycles =
                 [oldest_cycle.unwrap_or(track.fresh_since), track.get_earliest_cycle()];
-            survey.compute_clutter_prior(radar, &measurement.estimate, first_cycles, cycle)
+            survey.compute_clutter_prior(radar, &measurement.estimate, first_cycles, data.cycle)
         });
         let radars: SmallVec<_> =
             sources.iter().filter(is_of_current_boot).map(|source| source.radar).collect();
-        let element = Element {
+        let mut element = Element {
             clutter: clutter.unwrap_or_default(),
             measurement,
             radar_mask: compute_radar_mask(&radars),
@@ -226,7 +226,15 @@ impl Problem {
             is_coasting: track.is_coasting(cycle),
             has_ended: track.has_ended,
             is_domain_uncertain: survey.has_uncertain_domain && sources.iter().all(lacks_air),
+            vacancies: match sources.len() == track.sources.len() {
+                true => track.vacancies.clone(),
+                false => SmallVec::new(),
+            },
+            rivals: Vec::new(),
         };
+        if element.has_long_gap() {
+            element.rivals = survey.list_rivals(store, &element, cycle);
+        }
         let evidence = (history.zip(radar))
             .map(|(history, radar)| (survey.compute_prior(radar, &measurement.estimate), history));
         self.associator.add_element(element, group, evidence);

@@ -16,6 +16,8 @@ use crate::{
 const ACTIVE_CYCLES: u64 = 2;
 /// The longest period of the label exchange, and one lost request.
 const MAX_OMITTED_CYCLES: u64 = 6;
+/// The labels in a reply are at most this much newer than the last request that a root merge knows.
+const MAX_REPLY_CYCLES: u64 = 4;
 /// A radar is not watching while the picture lacks more of its tracks than both of these.
 const MAX_UNLISTED_COUNT: usize = 2;
 const MAX_UNLISTED_SHARE: f64 = 0.08;
@@ -123,6 +125,12 @@ impl RadarState {
 
     pub fn is_active(&self, cycle: Cycle) -> bool {
         cycle.cycles_since(self.sync_cycle.max(self.omitted_cycle)) <= ACTIVE_CYCLES
+    }
+
+    /// Returns whether labels of `version` are from another root merge, which may have given them to
+    /// other sources. A report can cross a marginal link between two partitions.
+    pub fn is_foreign(&self, version: Cycle) -> bool {
+        version > self.sync_cycle.max(self.omitted_cycle) + MAX_REPLY_CYCLES
     }
 
     /// Returns how many tracks the radar holds, by its own count or by its bindings.

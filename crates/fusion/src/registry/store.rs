@@ -8,10 +8,7 @@ use super::{
     track::{EndedSource, Handle, Input},
     tracks::TrackManager,
 };
-use crate::association::{
-    group::{MAX_BREAK_CYCLES, Vacancy},
-    history::History,
-};
+use crate::association::{element::Vacancy, group::MAX_BREAK_CYCLES, history::History};
 
 /// An end that is reported later than this has left no time for a restart to be associated, so the
 /// time to resume its track counts from the report.
@@ -162,8 +159,10 @@ impl Store {
         tracing::trace!(%cycle, scope = %self.scope, ?source, ?handle, %end_cycle, "ending");
         let track = &mut self.tracks[handle];
         let is_late = end_cycle + MAX_END_DELAY_CYCLES < cycle;
-        if is_late || track.end_cycle + MAX_END_DELAY_CYCLES < cycle {
-            track.forget_reusable_sources();
+        if track.end_cycle + MAX_END_DELAY_CYCLES < cycle {
+            track.forget_ended_sources(|_| true);
+        } else if is_late {
+            track.forget_ended_sources(|ended| ended.is_reusable);
         }
         track.end_cycle = track.end_cycle.max(if is_late { cycle } else { end_cycle.min(cycle) });
         track.end_source(ended);
@@ -173,7 +172,7 @@ impl Store {
         if track.has_ended {
             self.tracks.set_awaited(handle, false);
         } else if is_late {
-            track.forget_reusable_sources();
+            track.forget_ended_sources(|ended| ended.is_reusable);
         }
     }
 

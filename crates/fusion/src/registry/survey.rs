@@ -16,11 +16,11 @@ use super::{
 };
 use crate::{
     association::{
-        element::ClutterPrior,
+        element::{ClutterPrior, Element, Rival},
         evidence::Prior,
         gater::{Gate, Gater},
     },
-    model::score::MAX_MANOEUVRE_GAP_S,
+    model::score::{MAX_MANOEUVRE_GAP_S, compute_fit},
     scene::{ClutterModel, HullModel},
     sensor::{Coverage, CoverageMap},
 };
@@ -179,6 +179,23 @@ impl Survey {
         }
     }
 
+    /// Returns the tracks with current data that have begun since the last data of `stale`.
+    pub fn list_rivals(&self, store: &Store, stale: &Element, cycle: Cycle) -> Vec<Rival> {
+        let mut handles = Vec::new();
+        self.gater.visit_candidates(&Gate::new(&stale.measurement, 0.0), |h| handles.push(h));
+        handles.sort_unstable();
+        handles.dedup();
+        let to_rival = |handle| {
+            let track = store.tracks.states.get(handle).filter(|track| {
+                !track.is_coasting(cycle) && track.get_earliest_cycle() > stale.data_cycle
+            })?;
+            let measurement = track.data?.predict_to(cycle);
+            let fit = compute_fit(&measurement, &stale.measurement, 0.0);
+            Some(Rival { measurement, density: libm::exp(fit.log_density) })
+        };
+        handles.into_iter().filter_map(to_rival).collect()
+    }
+
     /// Returns the sum of the detection weights of the radars of `sources`.
     pub fn sum_support(&self, sources: &[Source], domain: Domain) -> f64 {
         let weights = sources.iter().filter_map(|source| self.weights.get(&source.radar));
@@ -230,5 +247,8 @@ fn get_range_m(radar: &RadarState) -> f64 {
 /// Returns the targets per m² in the coverage of `radar`.
 fn compute_target_density(radar: &RadarState, domain: Domain) -> f64 {
     let track_count = f64::from(radar.detection[domain as usize].track_count);
-    (track_count.max(radar.count_unbound() as f64 / 2.0) + 1.0) / (PI * get_range_m(radar).powi(2))
+    // The last survey has not counted the sources of a radar that has just started or returned.
+    let surveyed_count: u32 = radar.detection.iter().map(|model| model.track_count).sum();
+    let new_count = radar.count_tracks().saturating_sub(surveyed_count as usize);
+    (track_count.max(new_count as f64 / 2.0) + 1.0) / (PI * get_range_m(radar).powi(2))
 }

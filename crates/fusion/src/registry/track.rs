@@ -8,7 +8,7 @@ use trackmesh_types::{
 };
 
 use crate::{
-    association::{group::Vacancy, history::History},
+    association::{element::Vacancy, history::History},
     estimate::Measurement,
     model::{
         fuse::{Measurements, REASSOCIATION_GATE, fuse_consistent, project_plot},
@@ -185,10 +185,10 @@ impl TrackState {
         }
     }
 
-    /// Drops the ended sources whose radars may have given their numbers to other targets.
-    pub fn forget_reusable_sources(&mut self) {
-        self.has_forgotten_sources |= self.ended_sources.iter().any(|ended| ended.is_reusable);
-        self.ended_sources.retain(|ended| !ended.is_reusable);
+    /// Drops some ended sources, whose radars may have gone on to other targets.
+    pub fn forget_ended_sources(&mut self, is_forgotten: impl Fn(&EndedSource) -> bool) {
+        self.has_forgotten_sources |= self.ended_sources.iter().any(&is_forgotten);
+        self.ended_sources.retain(|ended| !is_forgotten(ended));
     }
 
     /// Returns the newest measured altitude.
@@ -228,6 +228,9 @@ impl TrackState {
             self.data = Some(TrackData { cycle, fused: input.measurement });
         }
         self.inputs.retain(|other| other.source.is_none() || other.source != input.source);
+        // The radars that use a label of another scope may not all have uploaded it yet.
+        let is_adopted = !self.is_published && (self.id.is_some() || !self.aliases.is_empty());
+        self.has_unlisted_data |= is_adopted && input.source.is_none();
         self.inputs.push(input);
         self.geodetic = None;
         true
