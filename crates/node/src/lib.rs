@@ -26,6 +26,7 @@ mod radar;
 mod rate_control;
 mod roster;
 mod sink;
+mod source_budget;
 mod sync_reply;
 mod transponders;
 mod uplink;

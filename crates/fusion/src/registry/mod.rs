@@ -5,6 +5,7 @@
 
 mod alignment;
 mod alignment_state;
+mod backlog;
 mod decisions;
 mod detections;
 mod exchange;
@@ -170,6 +171,8 @@ impl Registry {
         let selected: Vec<_> =
             tracks.unpublished.iter().filter(is_new).map(|&h| (h, true)).collect();
         associate_tracks(&mut self.store, &mut self.survey, selected, cycle, false);
+        let has_backlog = self.count_unbound_sources(cycle) > MAX_DIRECT_TRACKS_PER_CYCLE;
+        backlog::mark_incomplete_tracks(&mut self.store, &self.survey.coverage, has_backlog, cycle);
         self.picture_count += 1;
         let may_expire = self.picture_count > MIN_UPTIME_CYCLES.min(self.stale_limit_cycles);
         let expiry_cycle = if may_expire { cycle - self.stale_limit_cycles } else { Cycle(0) };

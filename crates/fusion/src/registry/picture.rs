@@ -154,7 +154,7 @@ fn is_publishable(store: &Store, track: &TrackState) -> bool {
         let is_overdue = first_cycle + MAX_DOUBT_CYCLES <= store.open_cycle;
         Some(!track.is_doubtful || binding.label.is_some() || is_overdue)
     };
-    track.sources.iter().any(|source| is_due(source) == Some(true))
+    !track.is_incomplete && track.sources.iter().any(|source| is_due(source) == Some(true))
 }
 
 fn find_end_reason(

@@ -9,10 +9,12 @@ use trackmesh_fusion::{
     BiasSolver, BiasStatistics, Progress, Registry, SyncRequest, TransponderReply,
     TransponderReport,
 };
-use trackmesh_types::{Cycle, Instant, NetworkTotals, NodeId, Picture, RadarStatus, Scope};
+use trackmesh_types::{
+    Cycle, Instant, LoadLevel, NetworkTotals, NodeId, Picture, RadarStatus, Scope,
+};
 use trackmesh_wire::ClusterMessage;
 
-use crate::{message::SyncReply, rate_control::SinkLoad};
+use crate::message::SyncReply;
 
 /// The state that tasks work on.
 pub struct Fuser {
@@ -103,9 +105,9 @@ impl Fuser {
         self.registry.compute_totals(cycle)
     }
 
-    pub fn compute_sink_load(&self, cycle: Cycle, sink_rate_bit_s: f64) -> SinkLoad {
-        let unbound_count = self.registry.count_unbound_sources(cycle);
-        SinkLoad::new(self.registry.compute_network_level(cycle), unbound_count, sink_rate_bit_s)
+    /// Returns the level of the busiest part of the network, and the number of unbound sources.
+    pub fn compute_load(&self, cycle: Cycle) -> (LoadLevel, usize) {
+        (self.registry.compute_network_level(cycle), self.registry.count_unbound_sources(cycle))
     }
 
     pub fn list_radars(&self, cycle: Cycle) -> Vec<RadarStatus> {

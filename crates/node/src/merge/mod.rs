@@ -15,7 +15,7 @@ use std::{
 
 use trackmesh_fusion::{Progress, SyncRequest, TransponderReport};
 use trackmesh_types::{
-    Cycle, HeadStatus, Instant, NetworkTotals, NodeId, Picture, RadarStatus, Scope,
+    Cycle, HeadStatus, Instant, LoadLevel, NetworkTotals, NodeId, Picture, RadarStatus, Scope,
 };
 use trackmesh_wire::{ClusterMessage, MessageId};
 
@@ -28,7 +28,10 @@ pub use self::{
     standby::Standby,
 };
 use crate::{
-    arrivals::ArrivalTimes, context::Context, message::HeadSummary, rate_control::SinkLoad,
+    arrivals::ArrivalTimes,
+    context::Context,
+    message::HeadSummary,
+    source_budget::{Backlog, SourceBudget},
 };
 
 /// The share of a cycle's tracks whose arrival time the deadlines follow.
@@ -85,7 +88,10 @@ pub struct Merge {
     heads: BTreeMap<NodeId, (Cycle, HeadStatus)>,
     pub detours: detours::Detours,
     totals: Option<NetworkTotals>,
-    sink_load: SinkLoad,
+    /// Of the busiest part of the network.
+    level: LoadLevel,
+    backlog: Backlog,
+    budget: SourceBudget,
     /// The last picture with very many new tracks.
     burst_cycle: Cycle,
 }
@@ -136,7 +142,9 @@ impl Merge {
                 false => detours::Detours::default(),
             },
             totals: None,
-            sink_load: SinkLoad::default(),
+            level: LoadLevel::default(),
+            backlog: Backlog::default(),
+            budget: SourceBudget::default(),
             burst_cycle: Cycle(0),
         }
     }
@@ -183,6 +191,7 @@ impl Merge {
         let (cycle, track_count) = (message.report.cycle, message.report.tracks.len());
         let elapsed = now - context.get_cycle_start(cycle);
         self.arrival_times.record_arrival(cycle, elapsed, track_count);
+        self.budget.record_report(elapsed, &message.report.tracks);
         tracing::trace!(%cycle, %head, track_count, self.progress.missing_count, ?elapsed, "report");
         if cycle >= arrival_cycle {
             self.record_progress(now, track_count);

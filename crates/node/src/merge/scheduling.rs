@@ -10,7 +10,10 @@ use super::{
     closing::{MAJOR_OUTAGE_TIME, MAX_CLOSING_TIME, compute_closing_time, is_nearly_complete},
     job::{Job, Outcome, Task},
 };
-use crate::{Event, Stage, context::Context, message::SyncReply};
+use crate::{
+    Event, Stage, context::Context, message::SyncReply, rate_control::SinkLoad,
+    source_budget::Backlog,
+};
 
 /// A new merge gives the other replicas this long to pass on the reports that they have kept.
 const START_DELAY: Duration = Duration::from_millis(30);
@@ -81,6 +84,7 @@ impl Merge {
         let now = context.now.monotonic;
         self.completed_at =
             self.completed_at.or(Some(now)).filter(|_| is_nearly_complete(self.progress));
+        self.budget.record_job(now - job.start_time);
         let mut results = JobResults::default();
         for outcome in job.outcomes {
             match outcome {
@@ -88,7 +92,7 @@ impl Merge {
                     if self.totals.is_none() {
                         self.update_totals(context, context.get_cycle());
                     }
-                    reply.totals = self.totals.map(|totals| (totals, self.sink_load));
+                    reply.totals = self.totals.map(|totals| (totals, self.get_sink_load()));
                     results.replies.push((requester, *reply));
                 }
                 Outcome::TransponderReply(requester, reply) => {
@@ -101,6 +105,7 @@ impl Merge {
                 Outcome::Picture(picture) => {
                     tracing::debug!(cycle = %picture.cycle, scope = ?picture.scope, track_count = picture.tracks.len(), "built a picture");
                     context.emit_stage(picture.cycle, Stage::RootFused);
+                    self.budget.finish_cycle(context.mesh.get_sink_rate_bit_s());
                     self.closed_at = job.start_time;
                     let elapsed = job.start_time - context.get_cycle_start(picture.cycle);
                     let room = MAX_MAINTENANCE_TIME.saturating_sub(elapsed);
@@ -159,7 +164,7 @@ impl Merge {
         }
         let cycle_start = context.get_cycle_start(context.get_cycle().max(self.next_cycle));
         // `progress` does not count the reports in the queue.
-        let closing_time = if self.queue.is_empty() && !self.sink_load.has_backlog() {
+        let closing_time = if self.queue.is_empty() && self.get_sink_load().backlog_exponent == 0 {
             // After a disturbance, the open cycle is the first to show that tracks are early again.
             let limit = self
                 .completed_at
@@ -200,8 +205,13 @@ impl Merge {
         let head_count = self.heads.len() as u32;
         let totals = fuser.map(|fuser| NetworkTotals { head_count, ..fuser.compute_totals(cycle) });
         self.totals = totals.filter(|totals| totals.radar_count > 0);
+        let (level, unbound_count) =
+            fuser.map(|fuser| fuser.compute_load(cycle)).unwrap_or_default();
         let sink_rate_bit_s = context.mesh.get_sink_rate_bit_s();
-        self.sink_load =
-            fuser.map(|fuser| fuser.compute_sink_load(cycle, sink_rate_bit_s)).unwrap_or_default();
+        (self.level, self.backlog) = (level, Backlog { unbound_count, sink_rate_bit_s });
+    }
+
+    fn get_sink_load(&self) -> SinkLoad {
+        SinkLoad { level: self.level, backlog_exponent: self.budget.compute_exponent(self.backlog) }
     }
 }

@@ -1,0 +1,153 @@
+//! Decides at the root merge how many new sources the whole network introduces in a cycle.
+//!
+//! All radars follow this one budget, so the sources of a target arrive together. It starts from the
+//! rate of the root radios, and follows the measured lateness of the radio and of the merge itself.
+
+use std::time::Duration;
+
+use trackmesh_types::ClusterTrack;
+
+use crate::context::REPORT_LIFETIME;
+
+/// The new sources that the root tier takes in each cycle, for each bit/s of its radios.
+const SOURCES_PER_BIT_S: f64 = 0.0058;
+/// The budgets of the radios and of the merge until a burst has measured them.
+const INITIAL_BUDGET: f64 = 60_000.0;
+/// The budget of the radios grows while rows arrive earlier in their cycle than this, on average.
+/// It shrinks while they arrive so late that some expire.
+const EARLY_ARRIVAL_TIME_S: f64 = 0.45;
+const LATE_ARRIVAL_TIME_S: f64 = REPORT_LIFETIME.as_secs_f64();
+/// An overload that new sources have not caused must leave room for the ordinary ones.
+const MIN_RADIO_SHARE: f64 = 0.25;
+/// The jobs of one picture are to take this long.
+const MAX_JOB_TIME: Duration = Duration::from_millis(700);
+/// The time of the jobs says nothing about the cost of fewer new sources than this.
+const MIN_MERGE_BUDGET: f64 = 20_000.0;
+
+/// What has been measured since the last picture.
+#[derive(Default)]
+struct Measurements {
+    row_count: usize,
+    new_source_count: usize,
+    arrival_time_sum_s: f64,
+    job_time: Duration,
+}
+
+pub struct SourceBudget {
+    measurements: Measurements,
+    /// Both in new sources a cycle.
+    radio_budget: f64,
+    merge_budget: f64,
+}
+
+impl Default for SourceBudget {
+    fn default() -> Self {
+        let measurements = Measurements::default();
+        Self { measurements, radio_budget: INITIAL_BUDGET, merge_budget: INITIAL_BUDGET }
+    }
+}
+
+impl SourceBudget {
+    /// `arrival_time` counts from the start of the cycle of `tracks`.
+    pub fn record_report(&mut self, arrival_time: Duration, tracks: &[ClusterTrack]) {
+        let new_tracks = tracks.iter().filter(|track| track.label.is_none());
+        self.measurements.new_source_count += new_tracks.map(|t| t.members.len()).sum::<usize>();
+        self.measurements.row_count += tracks.len();
+        self.measurements.arrival_time_sum_s += arrival_time.as_secs_f64() * tracks.len() as f64;
+    }
+
+    pub fn record_job(&mut self, duration: Duration) {
+        self.measurements.job_time += duration;
+    }
+
+    /// Call it after each picture.
+    pub fn finish_cycle(&mut self, sink_rate_bit_s: f64) {
+        let Measurements { row_count, new_source_count, arrival_time_sum_s, job_time } =
+            std::mem::take(&mut self.measurements);
+        let mean_arrival_time_s = arrival_time_sum_s / row_count.max(1) as f64;
+        let max_budget = SOURCES_PER_BIT_S * sink_rate_bit_s;
+        let goal_s = mean_arrival_time_s.clamp(EARLY_ARRIVAL_TIME_S, LATE_ARRIVAL_TIME_S);
+        if mean_arrival_time_s > 0.0 {
+            self.radio_budget = (self.radio_budget.min(max_budget) * goal_s / mean_arrival_time_s)
+                .max(MIN_RADIO_SHARE * max_budget);
+        }
+        if new_source_count as f64 >= MIN_MERGE_BUDGET / 2.0 {
+            let capacity = new_source_count as f64 * MAX_JOB_TIME.div_duration_f64(job_time);
+            self.merge_budget = capacity.max(MIN_MERGE_BUDGET);
+        }
+    }
+
+    /// Returns the power of two of the cycles that the sources of `backlog` need.
+    pub fn compute_exponent(&self, backlog: Backlog) -> u8 {
+        let max_budget = SOURCES_PER_BIT_S * backlog.sink_rate_bit_s;
+        let budget = max_budget.min(self.radio_budget).min(self.merge_budget);
+        libm::log2(backlog.unbound_count as f64 / budget).ceil() as u8
+    }
+}
+
+/// The sources that wait, and the root radios that they must pass.
+#[derive(Clone, Copy, Default)]
+pub struct Backlog {
+    pub unbound_count: usize,
+    pub sink_rate_bit_s: f64,
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_types::*;
+
+    use super::*;
+
+    const BACKLOG: Backlog = Backlog { unbound_count: 1_000_000, sink_rate_bit_s: 50e6 };
+
+    fn record_sources(budget: &mut SourceBudget, source_count: usize, arrival_time_ms: u64) {
+        let reporter = Reporter { radar: NodeId(1), boot: 1, label_version: Cycle(0) };
+        let members = vec![Member { reporter, number: Some(0), ages: SourceAges::default() }; 10];
+        let track = ClusterTrack { label: None, estimate: Estimate::default(), members };
+        let arrival_time = Duration::from_millis(arrival_time_ms);
+        budget.record_report(arrival_time, &vec![track; source_count / 10]);
+    }
+
+    /// Returns the exponent for `BACKLOG` after a cycle with timely reports.
+    fn run_cycle(budget: &mut SourceBudget, source_count: usize, job_time_ms: u64) -> u8 {
+        record_sources(budget, source_count, 90);
+        budget.record_job(Duration::from_millis(job_time_ms));
+        budget.finish_cycle(BACKLOG.sink_rate_bit_s);
+        budget.compute_exponent(BACKLOG)
+    }
+
+    #[test]
+    fn the_period_follows_the_backlog() {
+        let compute_exponent = |unbound_count| {
+            let backlog = Backlog { unbound_count, sink_rate_bit_s: 1e6 };
+            SourceBudget::default().compute_exponent(backlog)
+        };
+        assert_eq!([0, 5000, 6000, 20_000].map(compute_exponent), [0, 0, 1, 2]);
+    }
+
+    #[test]
+    fn the_period_starts_long_and_follows_the_speed_of_the_merge() {
+        let mut budget = SourceBudget::default();
+        assert_eq!(budget.compute_exponent(BACKLOG), 5);
+        assert_eq!(run_cycle(&mut budget, 60_000, 100), 2, "the radios are the limit");
+        assert_eq!(run_cycle(&mut budget, 250_000, 2500), 4);
+        assert_eq!(run_cycle(&mut budget, 60_000, 300), 3);
+    }
+
+    #[test]
+    fn late_reports_lengthen_the_period_and_a_straggler_does_not() {
+        let mut budget = SourceBudget::default();
+        record_sources(&mut budget, 100, 2500);
+        assert_eq!(run_cycle(&mut budget, 60_000, 0), 2);
+        record_sources(&mut budget, 60_000, 1800);
+        assert_eq!(run_cycle(&mut budget, 0, 0), 3);
+        assert_eq!(run_cycle(&mut budget, 60_000, 0), 2);
+    }
+
+    #[test]
+    fn a_merge_that_is_slow_without_new_sources_keeps_its_budget() {
+        let mut budget = SourceBudget::default();
+        run_cycle(&mut budget, 60_000, 100);
+        assert_eq!(run_cycle(&mut budget, 500, 3000), 2);
+    }
+}
