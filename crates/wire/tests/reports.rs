@@ -258,6 +258,31 @@ fn a_cluster_track_with_flickering_variances_takes_under_10_bits() {
     }
 }
 
+#[test]
+fn the_velocity_step_of_a_row_follows_its_own_sigma() {
+    let sigmas_mps = [0.25, 0.5, 8.0];
+    let create_track = |index: usize| {
+        let velocity_mps = [index as f64 / 97.0, 0.0];
+        let velocity_variance = sigmas_mps[index % 3] * sigmas_mps[index % 3];
+        let estimate = Estimate { velocity_mps, velocity_variance, ..create_coarse_estimate() };
+        ClusterTrack { label: Some(TrackId(index as u64)), estimate, members: Vec::new() }
+    };
+    let tracks: Vec<_> = (0..150).map(create_track).collect();
+    let report = ClusterReport { cycle: CYCLE, origin: ORIGIN, tracks: tracks.clone() };
+    let message = ClusterMessage { report, absences: Vec::new() };
+    let messages = ReportEncoder::new(SENDER).encode(None, &message, MAX_BYTES);
+    let decoded: Vec<ClusterMessage> = decode_all(&mut ReportDecoder::default(), &messages);
+    let mut max_errors_mps = [0.0; 3];
+    for (index, track) in decoded[0].report.tracks.iter().enumerate() {
+        let error_mps = track.estimate.velocity_mps[0] - tracks[index].estimate.velocity_mps[0];
+        max_errors_mps[index % 3] = error_mps.abs().max(max_errors_mps[index % 3]);
+    }
+    // Half a step each: a sigma, a sigma, and the limit of 2.5 times the smallest.
+    for (actual, expected) in max_errors_mps.into_iter().zip([0.125, 0.25, 0.3125]) {
+        assert!((0.8 * expected..=expected).contains(&actual), "{max_errors_mps:?}");
+    }
+}
+
 /// Decodes `first`, and then `second` with `mutations` applied to its encoding.
 fn decode_mutated<M: Report>(first: &M, second: &M, mutations: &[(usize, u8)]) -> Option<M> {
     let (mut encoder, mut decoder) = (ReportEncoder::new(SENDER), ReportDecoder::default());

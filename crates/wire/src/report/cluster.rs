@@ -9,7 +9,10 @@ use super::{
     codec::{Codec, Preamble},
     column::{Distribution, Scale, read_column, write_column},
     decode_duration, decode_magnitude, encode_duration, encode_magnitude,
-    kinematics::{Kinematics, MinSigmas, find_min, read_kinematics, write_kinematics},
+    kinematics::{
+        Kinematics, MinSigmas, StepFactors, find_min, read_kinds, read_values, write_kinds,
+        write_values,
+    },
     members::{read_members, write_members},
     read_labels, read_row_count, write_labels,
 };
@@ -33,6 +36,14 @@ const COARSE_STEP_FACTOR: f64 = 2.0;
 /// step that followed it would round the new observation away.
 const MAX_STEP_SIGMA_M: f64 = 8.0;
 
+/// These steps follow the sigmas of their row, up to this multiple of the smallest in the message.
+/// A sigma beyond that is mostly an allowance for a manoeuvre, and overstates the usual error.
+const MAX_STEP_FACTOR: f64 = 2.5;
+
+/// The codes by which a variance of a fused row may fall and rise before it is sent. Its sigma is then
+/// stated up to 30% too large, or 16% too small.
+const FUSED_DEADBAND: [i32; 2] = [3, 2];
+
 const SHARED_SIGMA_UNIT_M: f64 = 8.0;
 
 /// The indexes in `VarianceCodes` of the codes that are no variance of position or velocity.
@@ -41,6 +52,8 @@ const AGE_CODE_INDEX: usize = 5;
 /// `is_altitude_inferred` with an altitude, and `has_slant_velocity` without one.
 const SLANT_CODE_INDEX: usize = 6;
 const ALTITUDE_CODE_INDEX: usize = 7;
+/// Those of the variances of position, velocity and altitude.
+const SIGMA_CODE_INDICES: [usize; 3] = [0, 3, ALTITUDE_CODE_INDEX];
 
 type Variance = Scale<2>;
 
@@ -166,11 +179,11 @@ fn write_estimates(writer: &mut BitWriter, tracks: &[&ClusterTrack], predictions
         altitude_m: find_min(altitude_variances).sqrt() * COARSE_STEP_FACTOR,
     };
     let rows: Vec<_> = tracks.iter().map(|track| ClusterMessage::get_kinematics(track)).collect();
-    write_kinematics(writer, &rows, predictions, &sigmas);
+    write_kinds(writer, &rows, predictions.len());
     let mut codes: Vec<_> =
         tracks.iter().map(|track| ClusterMessage::get_variance_codes(track)).collect();
-    for (codes, row) in codes.iter_mut().zip(predictions) {
-        keep_similar_codes(codes, row.variance_codes);
+    for ((codes, row), track) in codes.iter_mut().zip(predictions).zip(tracks) {
+        keep_similar_codes(codes, row.variance_codes, track.members.is_empty());
     }
     for (code_index, indices) in list_variance_columns(&rows, predictions.len()) {
         let compute_residual = |index: usize| {
@@ -179,23 +192,46 @@ fn write_estimates(writer: &mut BitWriter, tracks: &[&ClusterTrack], predictions
         };
         write_column(writer, Distribution::Peaked, indices.into_iter().map(compute_residual));
     }
+    write_values(writer, &rows, predictions, &sigmas, fit_step_factors(&rows, &codes));
 }
 
-/// Replaces each code that is one step from its prediction by the prediction. Variances flicker with
+/// Returns the factors of a row by its index: its sigmas over the smallest ones among `rows`.
+fn fit_step_factors<'a>(
+    rows: &[Kinematics],
+    codes: &'a [VarianceCodes],
+) -> impl Fn(usize) -> StepFactors + use<'a> {
+    let [_, code_indices @ ..] = SIGMA_CODE_INDICES;
+    let min_variances = code_indices.map(|code_index| {
+        let has_code = |(row, _): &(&Kinematics, _)| {
+            code_index != ALTITUDE_CODE_INDEX || row.altitude_m.is_some()
+        };
+        let row_codes = rows.iter().zip(codes).filter(has_code).map(|(_, codes)| codes[code_index]);
+        Variance::decode(row_codes.min().unwrap_or(0).into())
+    });
+    move |index| {
+        [0, 1].map(|field| {
+            let variance = Variance::decode(codes[index][code_indices[field]].into());
+            (variance / min_variances[field]).sqrt().min(MAX_STEP_FACTOR)
+        })
+    }
+}
+
+/// Replaces each code that is near its prediction by the prediction. Variances flicker with
 /// the radars that arrive in time, and their changes would take a quarter of a report.
-fn keep_similar_codes(codes: &mut VarianceCodes, predicted: VarianceCodes) {
+fn keep_similar_codes(codes: &mut VarianceCodes, predicted: VarianceCodes, is_fused: bool) {
     // One step of a shape term can double the minor axis of a flat ellipse.
     let is_round = |codes: &VarianceCodes| {
         codes[1].unsigned_abs().max(codes[2].unsigned_abs()) <= MAX_ROUND_SHAPE_CODE
     };
     let may_keep_shape = is_round(codes) && is_round(&predicted);
     for (index, (code, predicted)) in codes.iter_mut().zip(predicted).enumerate() {
-        let may_keep = match index {
-            1 | 2 => may_keep_shape,
-            AGE_CODE_INDEX | SLANT_CODE_INDEX => false,
-            _ => true,
+        let [max_fall, max_rise] = match index {
+            1 | 2 => [may_keep_shape.into(); 2],
+            AGE_CODE_INDEX | SLANT_CODE_INDEX => [0; 2],
+            _ if is_fused && SIGMA_CODE_INDICES.contains(&index) => FUSED_DEADBAND,
+            _ => [1; 2],
         };
-        if may_keep && code.abs_diff(predicted) <= 1 {
+        if (-max_fall..=max_rise).contains(&(i32::from(*code) - i32::from(predicted))) {
             *code = predicted;
         }
     }
@@ -206,7 +242,7 @@ fn read_estimates(
     predictions: &[BaseRow],
     row_count: usize,
 ) -> Result<Vec<Estimate>, DecodeError> {
-    let rows = read_kinematics(reader, predictions, row_count - predictions.len())?;
+    let mut rows = read_kinds(reader, predictions, row_count - predictions.len())?;
     let mut codes: Vec<VarianceCodes> = predictions.iter().map(|row| row.variance_codes).collect();
     codes.resize(row_count, VarianceCodes::default());
     for (code_index, indices) in list_variance_columns(&rows, predictions.len()) {
@@ -216,12 +252,14 @@ fn read_estimates(
             codes[index][code_index] = codes[index][code_index].wrapping_add(residual as i16);
         }
     }
+    let get_factors = fit_step_factors(&rows, &codes);
+    read_values(reader, &mut rows, predictions.len(), get_factors)?;
     Ok(rows.into_iter().zip(codes).map(|(row, codes)| build_estimate(row, codes)).collect())
 }
 
 fn build_estimate(row: Kinematics, codes: VarianceCodes) -> Estimate {
     let [mean, velocity_variance, altitude_variance] =
-        [0, 3, ALTITUDE_CODE_INDEX].map(|index| Variance::decode(codes[index].into()));
+        SIGMA_CODE_INDICES.map(|index| Variance::decode(codes[index].into()));
     let [difference, cross_term] = [1, 2].map(|index| f64::from(codes[index]) / SHAPE_STEP_COUNT);
     let eccentricity = (difference * difference + cross_term * cross_term).sqrt();
     let scale = mean * (MAX_ECCENTRICITY / eccentricity).min(1.0);

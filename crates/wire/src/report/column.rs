@@ -3,10 +3,12 @@
 use super::MAX_ROW_COUNT;
 use crate::{
     DecodeError,
-    bits::{BitReader, BitWriter, count_significant_bits, decode_zigzag, encode_zigzag},
+    bits::{
+        BitReader, BitWriter, count_rice_bits, count_significant_bits, decode_zigzag, encode_zigzag,
+    },
 };
 
-/// A Rice code takes a bit a row. If at most one row in this many differs from the base, the column
+/// A Rice code takes a bit a row. If at most one row in this many differs from the others, the column
 /// lists only those rows.
 const SPARSE_RATIO: usize = 5;
 const MIN_SPARSE_ROW_COUNT: usize = 24;
@@ -36,22 +38,29 @@ pub fn write_column(
             (mean.round() as i64).clamp(min, max)
         }
     };
-    writer.write_signed(base);
+    if !matches!(distribution, Distribution::Uniform) && min != max {
+        let usual = find_majority_value(&values);
+        let exceptions = || (0..).zip(&values).filter(|&(_, &value)| value != usual);
+        if values.len() >= MIN_SPARSE_ROW_COUNT
+            && exceptions().count() * SPARSE_RATIO <= values.len()
+        {
+            write_large(writer, encode_zigzag(usual));
+            writer.write_bits(0b10, 2);
+            write_sorted(
+                writer,
+                exceptions().map(|(index, _)| index).collect::<Vec<_>>().into_iter(),
+            );
+            let offsets = exceptions().map(|(_, &value)| encode_zigzag(usual.wrapping_sub(value)));
+            return offsets.for_each(|offset| writer.write_exp_golomb(offset - 1));
+        }
+    }
+    write_large(writer, encode_zigzag(base));
+    if values.len() == 1 {
+        return;
+    }
     writer.write_bool(min == max);
     if min == max {
         return;
-    }
-    if !matches!(distribution, Distribution::Uniform) {
-        let exceptions = || (0..).zip(&values).filter(|&(_, &value)| value != base);
-        let is_sparse = values.len() >= MIN_SPARSE_ROW_COUNT
-            && exceptions().count() * SPARSE_RATIO <= values.len();
-        writer.write_bool(is_sparse);
-        if is_sparse {
-            let indices: Vec<u64> = exceptions().map(|(index, _)| index).collect();
-            write_sorted(writer, indices.into_iter());
-            let offsets = exceptions().map(|(_, &value)| encode_offset(distribution, value, base));
-            return offsets.for_each(|offset| writer.write_exp_golomb(offset - 1));
-        }
     }
     let offsets = values.iter().map(|&value| encode_offset(distribution, value, base));
     if let Distribution::Uniform = distribution {
@@ -59,11 +68,45 @@ pub fn write_column(
         writer.write_exp_golomb((width - 1).into());
         offsets.for_each(|offset| writer.write_bits(offset, width));
     } else {
-        // The mean bit length, unlike the mean value, is robust against an outlier.
-        let bit_count: u32 = offsets.clone().map(count_significant_bits).sum();
-        let parameter = (4 * bit_count / values.len() as u32).saturating_sub(1).min(255) / 4;
+        let offsets: Vec<u64> = offsets.collect();
+        let parameter = fit_rice_parameter(&offsets);
+        writer.write_bool(false);
         writer.write_exp_golomb(parameter.into());
-        offsets.for_each(|offset| writer.write_rice(offset, parameter));
+        writer.write_rice_values(&offsets, parameter);
+    }
+}
+
+/// Returns the value of over half of `values`, if there is one (Boyer and Moore).
+fn find_majority_value(values: &[i64]) -> i64 {
+    let count_vote = |(candidate, lead): (i64, usize), &value: &i64| match lead {
+        0 => (value, 1),
+        _ if value == candidate => (candidate, lead + 1),
+        _ => (candidate, lead - 1),
+    };
+    values.iter().fold((0, 0), count_vote).0
+}
+
+fn fit_rice_parameter(offsets: &[u64]) -> u32 {
+    // The mean bit length, unlike the mean value, is robust against an outlier.
+    let bit_count: u32 = offsets.iter().copied().map(count_significant_bits).sum();
+    let mean_length = (bit_count / offsets.len() as u32).min(63);
+    let count_bits =
+        |&parameter: &u32| offsets.iter().map(|&o| count_rice_bits(o, parameter)).sum::<u32>();
+    (mean_length.saturating_sub(1)..=(mean_length + 1).min(63)).min_by_key(count_bits).unwrap_or(0)
+}
+
+/// Writes an Elias delta code, which is shorter than an Exp-Golomb code from 32 on.
+pub fn write_large(writer: &mut BitWriter, value: u64) {
+    let width = count_significant_bits(value);
+    writer.write_exp_golomb(width.into());
+    writer.write_bits(value, width.saturating_sub(1));
+}
+
+pub fn read_large(reader: &mut BitReader) -> Result<u64, DecodeError> {
+    match reader.read_exp_golomb()? {
+        0 => Ok(0),
+        width @ ..=64 => Ok(1 << (width - 1) | reader.read_bits(width as u32 - 1)?),
+        _ => Err(DecodeError::InvalidField("integer width")),
     }
 }
 
@@ -75,19 +118,12 @@ fn encode_offset(distribution: Distribution, value: i64, base: i64) -> u64 {
 }
 
 /// Adds the offsets of a sparse column to `values`.
-fn read_exceptions(
-    reader: &mut BitReader,
-    distribution: Distribution,
-    values: &mut [i64],
-) -> Result<(), DecodeError> {
+fn read_exceptions(reader: &mut BitReader, values: &mut [i64]) -> Result<(), DecodeError> {
     // The limit also bounds the recursion, since the indices are a column again.
     for index in read_sorted_up_to(reader, values.len() / SPARSE_RATIO)? {
         let value = values.get_mut(index as usize).ok_or(DecodeError::InvalidField("row index"))?;
         let offset = reader.read_exp_golomb()?.wrapping_add(1);
-        *value = value.wrapping_add(match distribution {
-            Distribution::Peaked => decode_zigzag(offset),
-            _ => offset as i64,
-        });
+        *value = value.wrapping_sub(decode_zigzag(offset));
     }
     Ok(())
 }
@@ -100,12 +136,12 @@ pub fn read_column(
     if row_count == 0 {
         return Ok(Vec::new());
     }
-    let mut values = vec![reader.read_signed()?; row_count];
-    if reader.read_bool()? {
+    let mut values = vec![decode_zigzag(read_large(reader)?); row_count];
+    if row_count == 1 || reader.read_bool()? {
         return Ok(values);
     }
     if !matches!(distribution, Distribution::Uniform) && reader.read_bool()? {
-        read_exceptions(reader, distribution, &mut values)?;
+        read_exceptions(reader, &mut values)?;
         return Ok(values);
     }
     let parameter = reader.read_exp_golomb()?.min(63) as u32;
@@ -124,7 +160,7 @@ pub fn write_sorted(writer: &mut BitWriter, values: impl Iterator<Item = u64>) {
     let values: Vec<u64> = values.collect();
     writer.write_exp_golomb(values.len() as u64);
     if let Some(&first) = values.first() {
-        writer.write_exp_golomb(first);
+        write_large(writer, first);
         let gaps = values.windows(2).map(|pair| pair[1].wrapping_sub(pair[0]) as i64);
         write_column(writer, Distribution::Geometric, gaps);
     }
@@ -140,7 +176,7 @@ fn read_sorted_up_to(reader: &mut BitReader, max_count: usize) -> Result<Vec<u64
         return Err(DecodeError::InvalidField("row count"));
     }
     let Some(gap_count) = count.checked_sub(1) else { return Ok(Vec::new()) };
-    let mut value = reader.read_exp_golomb()?;
+    let mut value = read_large(reader)?;
     let gaps = read_column(reader, Distribution::Geometric, gap_count)?;
     let values = std::iter::once(0).chain(gaps).map(|gap| {
         value = value.wrapping_add(gap as u64);
@@ -207,5 +243,12 @@ mod tests {
         let mut writer = BitWriter::default();
         write_sorted(&mut writer, (0..1000).filter(|index| index % 50 != 7));
         assert!(writer.finish().len() * 8 < 250);
+    }
+
+    #[test]
+    fn a_repeated_index_leaves_the_other_gaps_free() {
+        let mut writer = BitWriter::default();
+        write_sorted(&mut writer, (0..500).chain(499..1000));
+        assert!(writer.finish().len() < 10);
     }
 }

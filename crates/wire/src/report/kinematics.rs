@@ -105,30 +105,37 @@ fn group_rows(rows: &[Kinematics], predicted_count: usize) -> [(Distribution, Ve
     groups
 }
 
+/// By how much the steps of velocity and of altitude of one row exceed those of its message.
+/// A coarser position would too often equal its prediction, and so hide the new observation.
+pub type StepFactors = [f64; 2];
+
 /// Returns the step of each field of `row`, from those of position, velocity and altitude.
-fn select_steps(row: &Kinematics, [position, velocity, altitude]: [f64; 3]) -> [f64; 5] {
+fn select_steps(row: &Kinematics, steps: [f64; 3], factors: StepFactors) -> [f64; 5] {
+    let [position, velocity, altitude] = [steps[0], steps[1] * factors[0], steps[2] * factors[1]];
     let velocity = if row.is_steady { velocity.min(STEADY_VELOCITY_STEP_MPS) } else { velocity };
     [position, position, velocity, velocity, altitude]
 }
 
-/// Writes `rows`. The first of them are stored as residuals against `predictions`.
-pub fn write_kinematics(
+/// Writes all of `rows` but their values. The first `predicted_count` have the kinds of their bases.
+pub fn write_kinds(writer: &mut BitWriter, rows: &[Kinematics], predicted_count: usize) {
+    let kinds = rows[predicted_count..].iter().map(Kinematics::get_kind);
+    write_column(writer, Distribution::Uniform, kinds);
+    write_column(writer, Distribution::Geometric, rows.iter().map(|row| row.is_steady.into()));
+}
+
+/// Writes the values of `rows`. The first of them are stored as residuals against `predictions`.
+pub fn write_values(
     writer: &mut BitWriter,
     rows: &[Kinematics],
     predictions: &[BaseRow],
     sigmas: &MinSigmas,
+    get_factors: impl Fn(usize) -> StepFactors,
 ) {
-    write_column(
-        writer,
-        Distribution::Uniform,
-        rows[predictions.len()..].iter().map(Kinematics::get_kind),
-    );
-    write_column(writer, Distribution::Geometric, rows.iter().map(|row| row.is_steady.into()));
     let steps = [sigmas.position_m, sigmas.velocity_mps, sigmas.altitude_m]
         .map(|sigma| write_step(writer, sigma));
     let quantize = |(index, row): (usize, &Kinematics)| -> [i64; 5] {
         let predicted = predictions.get(index).map_or([0.0; 5], |row| row.kinematics.to_values());
-        let (values, steps) = (row.to_values(), select_steps(row, steps));
+        let (values, steps) = (row.to_values(), select_steps(row, steps, get_factors(index)));
         std::array::from_fn(|field| {
             round_to_integer((values[field] - predicted[field]) / steps[field])
         })
@@ -149,8 +156,8 @@ fn round_to_integer(value: f64) -> i64 {
     (value + 0.5f64.copysign(value)) as i64
 }
 
-/// Reads the rows of `predictions`, and `other_count` rows without one.
-pub fn read_kinematics(
+/// Returns the rows of `predictions`, and `other_count` rows whose values are 0.
+pub fn read_kinds(
     reader: &mut BitReader,
     predictions: &[BaseRow],
     other_count: usize,
@@ -163,8 +170,20 @@ pub fn read_kinematics(
         .collect();
     let flags = read_column(reader, Distribution::Geometric, rows.len())?;
     rows.iter_mut().zip(flags).for_each(|(row, flag)| row.is_steady = flag != 0);
+    Ok(rows)
+}
+
+/// Adds the stored values to `rows`, which are from `read_kinds`.
+pub fn read_values(
+    reader: &mut BitReader,
+    rows: &mut [Kinematics],
+    predicted_count: usize,
+    get_factors: impl Fn(usize) -> StepFactors,
+) -> Result<(), DecodeError> {
     let steps = [read_step(reader)?, read_step(reader)?, read_step(reader)?];
-    for (distribution, mut indices) in group_rows(&rows, predictions.len()) {
+    let select_row_steps = |(index, row)| select_steps(row, steps, get_factors(index));
+    let row_steps: Vec<_> = rows.iter().enumerate().map(select_row_steps).collect();
+    for (distribution, mut indices) in group_rows(rows, predicted_count) {
         for (field, limit) in LIMITS.into_iter().enumerate() {
             if field == ALTITUDE_FIELD {
                 indices.retain(|&index| rows[index].altitude_m.is_some());
@@ -172,12 +191,12 @@ pub fn read_kinematics(
             for (&index, code) in
                 indices.iter().zip(read_column(reader, distribution, indices.len())?)
             {
-                let step = select_steps(&rows[index], steps)[field];
+                let step = row_steps[index][field];
                 if let Some(value) = rows[index].get_value_mut(field) {
                     *value = (*value + code as f64 * step).clamp(-limit, limit);
                 }
             }
         }
     }
-    Ok(rows)
+    Ok(())
 }

@@ -1,15 +1,21 @@
 //! The message from a radar to a head.
 
 use trackmesh_types::{
-    Absence, Bias, BiasEstimate, Cycle, FixedPoint, RadarReport, ReportedTrack, Reporter, TrackKey,
+    Absence, Bias, BiasEstimate, Boot, Cycle, FixedPoint, RadarReport, ReportedTrack, Reporter,
+    TrackKey,
 };
 
 use super::{
     base::{BaseRow, VarianceCodes},
     codec::{Codec, Preamble},
-    column::{Distribution, Scale, read_column, read_sorted, write_column, write_sorted},
+    column::{
+        Distribution, Scale, read_column, read_large, read_sorted, write_column, write_large,
+        write_sorted,
+    },
     decode_duration, decode_magnitude, encode_duration, encode_magnitude,
-    kinematics::{Kinematics, MinSigmas, find_min, read_kinematics, write_kinematics},
+    kinematics::{
+        Kinematics, MinSigmas, find_min, read_kinds, read_values, write_kinds, write_values,
+    },
     read_ages, read_labels, write_ages, write_labels,
 };
 use crate::{
@@ -74,7 +80,7 @@ impl Codec for RadarMessage {
         tracks: &[&ReportedTrack],
         predictions: &[BaseRow],
     ) {
-        writer.write_exp_golomb(self.report.reporter.boot.into());
+        write_large(writer, self.report.reporter.boot.into());
         writer.write_exp_golomb(self.report.cycle.cycles_since(self.report.reporter.label_version));
         write_bias(writer, &self.report.bias);
         writer.write_signed(encode_duration(self.report.tracker_lag_s));
@@ -86,7 +92,7 @@ impl Codec for RadarMessage {
         let Preamble { id, origin, absences, predictions } = preamble;
         let reporter = Reporter {
             radar: id.sender,
-            boot: reader.read_integer("boot")?,
+            boot: read_large(reader)? as Boot,
             label_version: id.cycle - reader.read_exp_golomb()?,
         };
         let bias = read_bias(reader)?;
@@ -211,7 +217,8 @@ fn write_tracks(writer: &mut BitWriter, tracks: &[&ReportedTrack], predictions: 
         altitude_m: find_min(with_altitude().map(|track| track.altitude_sigma_m)),
     };
     let rows: Vec<_> = tracks.iter().map(|track| RadarMessage::get_kinematics(track)).collect();
-    write_kinematics(writer, &rows, predictions, &sigmas);
+    write_kinds(writer, &rows, predictions.len());
+    write_values(writer, &rows, predictions, &sigmas, |_| [1.0; 2]);
     let durations = tracks.iter().map(|track| encode_duration(track.prediction_s));
     write_column(writer, Distribution::Uniform, durations);
     let accelerations = tracks
@@ -236,7 +243,8 @@ fn read_tracks(
     predictions: &[BaseRow],
 ) -> Result<Vec<ReportedTrack>, DecodeError> {
     let keys = read_keys(reader, predictions)?;
-    let rows = read_kinematics(reader, predictions, keys.len() - predictions.len())?;
+    let mut rows = read_kinds(reader, predictions, keys.len() - predictions.len())?;
+    read_values(reader, &mut rows, predictions.len(), |_| [1.0; 2])?;
     let durations = read_column(reader, Distribution::Uniform, keys.len())?;
     let accelerations = read_column(reader, Distribution::Geometric, keys.len())?;
     let ages = read_ages(reader, keys.len())?;
