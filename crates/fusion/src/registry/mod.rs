@@ -67,6 +67,8 @@ pub struct Registry {
     transponders: Transponders,
     stale_limit_cycles: u64,
     max_tentative_count: usize,
+    /// The last picture after which the tentative sources were requested.
+    requested_cycle: Cycle,
     last_picture_cycle: Option<Cycle>,
     picture_count: u64,
     expected_count: usize,
@@ -106,6 +108,7 @@ impl Registry {
             transponders: Transponders::new(scope, saved.map(|s| s.0), stale_limit_cycles),
             stale_limit_cycles,
             max_tentative_count: usize::MAX,
+            requested_cycle: Cycle(0),
             last_picture_cycle,
             picture_count: 0,
             new_source_count: 0,
@@ -209,7 +212,7 @@ impl Registry {
         if unbound_count > MAX_DIRECT_TRACKS_PER_CYCLE {
             self.forming_cycle = cycle;
         }
-        self.request_tentative_sources(cycle, unbound_count);
+        self.request_tentative_sources(cycle);
         self.responsibility.assign_sources(&mut self.store, cycle);
         self.update_sources_per_track();
         if cfg!(debug_assertions) {
@@ -229,6 +232,10 @@ impl Registry {
         request: &SyncRequest,
         version: Cycle,
     ) -> Option<LabelUpdate> {
+        // After a late picture the requests come before `reassociate`.
+        if let Some(cycle) = self.last_picture_cycle.filter(|&cycle| cycle > self.requested_cycle) {
+            self.request_tentative_sources(cycle);
+        }
         exchange::record_request(&mut self.store, radar, request)?;
         let state = self.store.radars.get(&radar)?;
         let mut update = exchange::create_update(state, request, self.store.scope, version);
@@ -316,13 +323,15 @@ impl Registry {
     }
 
     /// Asks for as many tentative sources as the radios carry: the most doubtful ones, and those
-    /// that have waited longest. Unbound sources use the same airtime first.
-    fn request_tentative_sources(&mut self, cycle: Cycle, unbound_count: usize) {
+    /// that have waited longest. Unbound sources use up to half of that airtime.
+    fn request_tentative_sources(&mut self, cycle: Cycle) {
+        self.requested_cycle = cycle;
+        let unbound_count = self.count_unbound_sources(cycle);
         let share = self.compute_network_level(cycle).get_tentative_share();
         let max_count = (share * self.max_tentative_count as f64) as usize;
         let radars = self.store.radars.values_mut().filter(|radar| radar.is_active(cycle));
         let mut sources: Vec<_> = radars.flat_map(|radar| radar.tentative.values_mut()).collect();
-        let count = max_count.saturating_sub(unbound_count).min(sources.len());
+        let count = max_count.saturating_sub(unbound_count).max(max_count / 2).min(sources.len());
         if count < sources.len() {
             sources.select_nth_unstable_by_key(count, |source| {
                 (1e3 * source.margin) as i64 - 1000 * source.history.count_idle_cycles(cycle) as i64
