@@ -12,6 +12,7 @@ mod clutter;
 mod context;
 mod continuity;
 mod dispatch;
+mod downlink;
 mod edits;
 mod feed;
 mod head;

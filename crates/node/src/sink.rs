@@ -14,6 +14,7 @@ use crate::{
     Output, Stage,
     context::{Context, REPORT_LIFETIME},
     continuity::Continuity,
+    downlink::{Downlink, send_reply},
     edits::Edits,
     merge::{Job, Merge, Requester, Standby, detours::Detour},
     message::{
@@ -51,6 +52,7 @@ pub struct Sink {
     merge_count: u64,
     standby: Standby,
     continuity: Continuity,
+    downlink: Downlink,
     pub edits: Edits,
     /// The driver runs the jobs of the merge. Otherwise they run at once.
     pub has_worker: bool,
@@ -76,6 +78,7 @@ impl Sink {
             merge_count: 0,
             standby: Standby::default(),
             continuity: Continuity::default(),
+            downlink: Downlink::default(),
             edits: Edits::default(),
             has_worker: false,
             suspended_merge: None,
@@ -105,6 +108,7 @@ impl Sink {
         let replica_deadline = self.replica.as_ref().map_or(Instant::NEVER, Replica::next_deadline);
         let merge = self.merge.as_ref();
         replica_deadline
+            .min(self.downlink.next_deadline())
             .min(merge.map_or(self.standby.next_deadline(), |m| m.next_deadline(context)))
     }
 
@@ -211,6 +215,7 @@ impl Sink {
     pub fn advance(&mut self, context: &mut Context, pictures: &mut Pictures) {
         self.drain_replica(context, pictures);
         self.update_merge(context, pictures);
+        self.downlink.handle_timeout(context);
         let Some(merge) = &mut self.merge else { return self.update_standby(context, pictures) };
         send_detours(context, merge);
         while let Some(mut job) = self.merge.as_mut().and_then(|merge| merge.start_job(context)) {
@@ -250,8 +255,8 @@ impl Sink {
             self.merge.iter_mut().chain(&mut self.suspended_merge).chain(self.standby.merge_mut());
         let Some(merge) = merges.find(|merge| merge.is_origin_of(&job)) else { return };
         let results = merge.finish_job(context, job);
-        for (Requester { radar, entry }, reply) in results.replies {
-            send_reply(context, entry, radar, &Message::SyncReply(Box::new(reply)));
+        for (requester, reply) in results.replies {
+            self.downlink.add_reply(context, requester, reply);
         }
         for (Requester { radar, entry }, reply) in results.transponder_replies {
             send_reply(context, entry, radar, &Message::TransponderReply(reply));
@@ -385,16 +390,6 @@ impl Sink {
                 forward_payload(context, leader, retained.origin, &retained.payload);
             }
         }
-    }
-}
-
-/// Sends `reply` to `origin`, whose message reached the root tier at the node `entry`.
-fn send_reply(context: &mut Context, entry: NodeId, origin: NodeId, reply: &Message) {
-    if entry == context.id {
-        context.send_message(Destination::Node(origin), reply);
-    } else {
-        let payload = wrap_returned(origin, &reply.encode());
-        context.send_payload(Destination::Node(entry), reply.get_priority(), payload);
     }
 }
 

@@ -54,6 +54,11 @@ impl SyncReply {
         self.packed_changes.iter().map(Vec::len).sum::<usize>() > BULK_LABEL_BYTES
     }
 
+    /// Returns whether its radar neither waits for it to ask again, nor lacks many labels.
+    pub fn is_routine(&self) -> bool {
+        !self.is_bulk() && !self.labels.needs_all_labels && self.totals.is_some()
+    }
+
     pub fn unpack_labels(&self) -> Result<LabelUpdate, DecodeError> {
         let [changes, redundant_changes] =
             self.packed_changes.each_ref().map(|b| decode_label_changes(b));
