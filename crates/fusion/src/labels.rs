@@ -284,9 +284,14 @@ impl LabelTable {
         update.continuation.is_some() || (self.has_mismatch && !had_mismatch)
     }
 
-    /// Returns whether the root merge of `scope` and this table agreed after the last reply.
+    /// Returns whether the root merge of `scope` and this table agreed after the last request.
     pub fn is_synchronized(&self, scope: Scope) -> bool {
-        self.scope == Some(scope) && !self.has_mismatch
+        self.scope == Some(scope) && !self.has_mismatch && self.min_sequence == self.next_sequence
+    }
+
+    /// Returns whether a track has ended that a saved picture may still list.
+    pub fn has_unsaved_ends(&self) -> bool {
+        !self.ends.is_empty()
     }
 
     fn apply_assignment(&mut self, update: &Assignment) {

@@ -626,3 +626,60 @@ fn a_report_stands_in_for_a_request_for_a_few_cycles_only() {
     };
     assert_eq!([0; 9].map(run_cycle), [0, 0, 0, 0, 0, 0, 0, 1, 2]);
 }
+
+/// Returns five radars that the root merge has heard, of which only the first reaches its head.
+fn create_partial_network(target_count: u16) -> Network {
+    let mut network = Network::new(5, target_count);
+    network.radars.iter_mut().for_each(|radar| radar.has_dead_head = true);
+    network.run_cycle();
+    network.radars[0].has_dead_head = false;
+    network
+}
+
+#[test]
+fn in_a_backlog_a_new_track_waits_for_most_of_its_sources() {
+    let mut network = create_partial_network(400);
+    assert_eq!(network.run_cycle().tracks, []);
+    (1..3).for_each(|index| network.radars[index].has_dead_head = false);
+    network.radars.truncate(3);
+    let picture = network.run_cycle();
+    assert_eq!(picture.tracks.len(), 400);
+    assert!(picture.tracks.iter().all(|track| track.sources.len() == 3));
+}
+
+#[test]
+fn a_new_track_waits_for_three_cycles_at_most_and_only_in_a_backlog() {
+    let mut network = create_partial_network(400);
+    assert_eq!([0; 4].map(|_| network.run_cycle().tracks.len()), [0, 0, 0, 400]);
+    assert_eq!(create_partial_network(40).run_cycle().tracks.len(), 40);
+}
+
+#[test]
+fn a_reply_before_the_reassociation_names_the_tentative_sources() {
+    let mut network = create_partial_network(10);
+    network.registry.keep_sources_tentative();
+    network.send_reports();
+    network.registry.build_picture(network.cycle);
+    network.exchange_labels();
+    let radar = &mut network.radars[0];
+    let mut report = create_report(NodeId(0), radar, network.cycle + 1);
+    radar.labels.label_report(&mut report);
+    let is_tentative = |track: &&ReportedTrack| matches!(track.key, TrackKey::Tentative(..));
+    assert_eq!(report.tracks.iter().filter(is_tentative).count(), 10);
+}
+
+#[test]
+fn a_radar_may_not_omit_the_request_after_a_lost_one_or_an_unsaved_end() {
+    let mut network = Network::new(1, 10);
+    network.run_cycles(3);
+    assert!(network.radars[0].labels.is_synchronized(Scope::Global));
+    network.radars[0].number_by_target.remove(&0);
+    let run_cycle = |_| {
+        network.run_cycle();
+        network.radars[0].labels.has_unsaved_ends()
+    };
+    assert_eq!([0; 2].map(run_cycle), [true, false]);
+    network.loss = 1.0;
+    network.run_cycle();
+    assert!(!network.radars[0].labels.is_synchronized(Scope::Global));
+}

@@ -193,9 +193,12 @@ impl Radar {
 
     /// On a busy channel the radars take turns with their requests.
     fn may_omit_request(&self, context: &Context, report: &RadarReport) -> bool {
-        let period = self.rate_control.get_sink_level().get_sync_period();
+        let level = self.rate_control.get_sink_level();
+        let period = level.get_sync_period();
         let pending = report.tracks.iter().filter(|track| track.key.get_number().is_some());
         pending.count() <= MAX_PENDING_COUNT
+            // Nothing confirms an end in a report, and the radar may fail before its next request.
+            && (level.is_saturated() || !self.labels.has_unsaved_ends())
             && !(report.cycle.0 + u64::from(context.id.0)).is_multiple_of(period)
             && context.mesh.get_sink().is_some_and(|sink| self.labels.is_synchronized(sink.scope))
             && self.feed.get_fault(context.now).is_none()

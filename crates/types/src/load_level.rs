@@ -36,7 +36,11 @@ impl LoadLevel {
     /// Returns the cycles from one report of a redundant source to the next. The numbers are odd, so
     /// that each source takes part in the periodic bias statistics.
     pub fn get_audit_period(self) -> u64 {
-        if self.0 < 75 { 11 } else { 33 }
+        if self.is_saturated() { 33 } else { 11 }
+    }
+
+    pub fn is_saturated(self) -> bool {
+        self.0 >= 75
     }
 
     /// Returns `first` up to the level `low`, `last` from the level `high`, and a linear ramp between.
