@@ -27,7 +27,7 @@ pub struct Downlink {
 impl Downlink {
     pub fn add_reply(&mut self, context: &mut Context, requester: Requester, reply: SyncReply) {
         let cycle_start = context.get_cycle_start(context.get_cycle());
-        if reply.is_routine() && BATCH_PHASE.contains(&(context.now.monotonic - cycle_start)) {
+        if reply.is_batchable() && BATCH_PHASE.contains(&(context.now.monotonic - cycle_start)) {
             self.deadline = cycle_start + BATCH_PHASE.end;
             self.replies.push((requester, reply));
         } else {

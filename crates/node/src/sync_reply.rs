@@ -11,6 +11,7 @@ use trackmesh_wire::{
 use crate::rate_control::SinkLoad;
 
 const BULK_LABEL_BYTES: usize = 40;
+const MIN_BATCH_RADAR_COUNT: u32 = 50;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SyncReply {
@@ -54,9 +55,12 @@ impl SyncReply {
         self.packed_changes.iter().map(Vec::len).sum::<usize>() > BULK_LABEL_BYTES
     }
 
-    /// Returns whether its radar neither waits for it to ask again, nor lacks many labels.
-    pub fn is_routine(&self) -> bool {
-        !self.is_bulk() && !self.labels.needs_all_labels && self.totals.is_some()
+    /// Returns whether it can wait for others: its radar needs no further request and few labels,
+    /// and the network is large enough for replies to share paths.
+    pub fn is_batchable(&self) -> bool {
+        !self.is_bulk()
+            && !self.labels.needs_all_labels
+            && self.totals.is_some_and(|(totals, _)| totals.radar_count >= MIN_BATCH_RADAR_COUNT)
     }
 
     pub fn unpack_labels(&self) -> Result<LabelUpdate, DecodeError> {
