@@ -122,3 +122,35 @@ fn a_slow_steady_track_keeps_its_course_and_speed() {
         assert_eq!(Track::quantize_velocity(velocity_mps, false).1, [0; 2]);
     }
 }
+
+#[test]
+fn the_text_of_a_transponder_stays_text_in_json_csv_and_cot() {
+    let name = "=A1&\"<B>\",'C".to_owned();
+    let id = TransponderId::Mmsi(2_570_001);
+    let status = TransponderStatus::Disagrees;
+    let identity = Identity {
+        transponder: Some(Transponder { id, status, is_duplicate: false, offset_m: 400 }),
+        description: Description { name: name.clone(), squawk: Some(0o23), ..Default::default() },
+    };
+    let mut picture = build_picture();
+    picture.tracks[0].identity = Some(identity.into());
+    let [mut json, mut table] = [Vec::new(), Vec::new()];
+    trackmesh_formats::json::write_picture(&mut json, &picture, &Changes::default()).unwrap();
+    let expected = serde_json::json!({
+        "mmsi": "002570001", "transponder": "disagrees", "offset_m": 400, "name": name, "squawk": "0023",
+    });
+    let document: serde_json::Value = serde_json::from_slice(&json).unwrap();
+    assert_eq!(document["tracks"][0]["identity"], expected);
+    let mut writer = TableWriter::new(&mut table).unwrap();
+    writer.write_picture(&picture).unwrap();
+    writer.finish().unwrap();
+    let row = csv::Reader::from_reader(&table[..]).records().next().unwrap().unwrap();
+    assert_eq!([&row[17], &row[19], &row[24]], ["002570001", &format!("'{name}"), "disagrees"]);
+    let event = trackmesh_formats::cot::EventEncoder::default().encode_picture(&picture).remove(0);
+    let event = String::from_utf8(event).unwrap();
+    assert!(
+        event.contains("callsign=\"=A1&amp;&quot;&lt;B&gt;&quot;,&apos;C DISAGREES"),
+        "{event}"
+    );
+    assert!(!event.contains("<B>"), "{event}");
+}

@@ -6,3 +6,4 @@ mod native;
 mod navigation;
 mod nmea;
 mod support;
+mod transponders;

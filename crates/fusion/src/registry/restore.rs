@@ -5,8 +5,8 @@ use std::sync::Arc;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use trackmesh_types::{
-    Covariance, Cycle, EndReason, Estimate, GeoPoint, LocalPlane, NodeId, Picture, Scope, Source,
-    Track, TrackId,
+    Covariance, Cycle, EndReason, Estimate, GeoPoint, LocalPlane, NodeId, Picture, RadarCoverage,
+    Scope, Source, Track, TrackId,
 };
 
 use super::{
@@ -21,6 +21,8 @@ const RESTORED_VELOCITY_VARIANCE: f64 = 1.0;
 const RESTORED_ALTITUDE_VARIANCE: f64 = 1e4;
 /// The `accuracy_m` of a stale track is mostly its prediction, which its data does not have.
 const MAX_STALE_SIGMA_M: f64 = 50.0;
+/// From a last observation to its last cycle as data, where the picture does not hold it.
+const ASSUMED_SCAN_LAG_S: u32 = 5;
 /// The tracks of one parallel task.
 const CHUNK_TRACK_COUNT: usize = 8192;
 
@@ -119,11 +121,8 @@ fn prepare_chunk(
     for (index, track) in (0..).zip(tracks.iter().filter(|track| !track.sources.is_empty())) {
         let ending = saved.ending.binary_search_by_key(&track.id, |&(id, _)| id).ok();
         let end_cycle = ending.map(|index| saved.ending[index].1);
-        // The ages of a self-reported track are those of its transponder. Its radar data is older.
-        let radar_track = track.is_self_reported().then(|| {
-            let ended_cycles = end_cycle.map_or(0, |cycle| saved.cycle.cycles_since(cycle));
-            Track { age_cycles: ended_cycles.max(MAX_LATE_CYCLES) as u32 + 1, ..track.clone() }
-        });
+        let radar_track =
+            track.is_self_reported().then(|| assume_radar_ages(saved, track, end_cycle));
         let track = radar_track.as_ref().unwrap_or(track);
         let known = earlier.and_then(|earlier| earlier.find_track(track.id));
         for &source in track.sources.iter().filter(|_| ending.is_none()) {
@@ -144,6 +143,18 @@ fn prepare_chunk(
         });
     }
     chunk
+}
+
+/// The ages of a self-reported track are those of its transponder. Its radar data is older.
+fn assume_radar_ages(saved: &Picture, track: &Track, end_cycle: Option<Cycle>) -> Track {
+    let radar_ages = track.sources.iter().filter_map(|source| {
+        let index = saved.radars.binary_search_by_key(&source.radar, |radar| radar.id).ok()?;
+        Some(saved.radars[index].age_cycles).filter(|&age| age != RadarCoverage::NEVER_HEARD_AGE)
+    });
+    let ended_cycles = end_cycle.map_or(0, |cycle| saved.cycle.cycles_since(cycle));
+    let age_cycles =
+        radar_ages.min().unwrap_or(0).max(ended_cycles.max(MAX_LATE_CYCLES) as u32) + 1;
+    Track { age_cycles, observation_age_s: age_cycles + ASSUMED_SCAN_LAG_S, ..track.clone() }
 }
 
 fn insert_track(store: &mut Store, saved_cycle: Cycle, track: SavedTrack) -> TrackSummary {

@@ -154,9 +154,9 @@ pub struct Sector {
     /// The sources that the heads have passed on singly although they had a label.
     pub tentative_count: usize,
     heads: [Combiner; 2],
-    registry: Registry,
-    plane: LocalPlane,
-    cycle: Cycle,
+    pub registry: Registry,
+    pub plane: LocalPlane,
+    pub cycle: Cycle,
     rng: Pcg64,
     target_by_source: BTreeMap<Source, usize>,
 }

@@ -50,6 +50,19 @@ fn a_file_with_a_byte_order_mark_and_crlf_gives_the_same_configuration() {
     assert!(Config::load(&path, Role::Radar).is_err());
 }
 
+fn add_receivers(text: &str, inputs: &[&str]) -> String {
+    let format_table = |input| format!("[[transponders]]\nformat = 'AIS'\ninput = '{input}'\n");
+    text.to_owned() + &inputs.iter().map(format_table).collect::<String>()
+}
+
+#[test]
+fn a_radar_and_a_root_take_transponder_inputs() {
+    for text in [RADAR, ROOT] {
+        let text = add_receivers(text, &["udp://127.0.0.1:10110", "tcp://192.0.2.9:30003"]);
+        assert_eq!(parse_config(&text).unwrap().transponders.len(), 2);
+    }
+}
+
 #[test]
 fn a_keyword_may_have_any_letter_case() {
     let text = format!("clustering = 'Balanced'{}", RADAR.replace("native", "NATIVE"));
@@ -68,6 +81,9 @@ fn each_error_names_its_key() {
         (RADAR.replace("= 10\n", "= nan\n"), "radio.rate_mbit_s NaN"),
         (format!("replicas = [1]\n{RADAR}"), "takes no replicas"),
         (format!("{RADAR}[api]\nlisten = \"0.0.0.0:80\""), "needs api.token_file"),
+        (add_receivers(RADAR, &["udp://0.0.0.0:7410"]), "transponders[0].input udp://0.0.0.0:7410"),
+        (add_receivers(ROOT, &["tcp://192.0.2.9:1"; 2]), "transponders[1].input"),
+        (add_receivers(ROOT, &["192.0.2.9:1"]), "is not udp://IP:PORT"),
         (ROOT.replace("[1, 2, 3]", "[1, 2]"), "replicas has 2 IDs"),
         (ROOT.replace("[1, 2, 3]", "[1, 2, 4]"), "backbone.addresses lacks replica 4"),
         (ROOT.replace("id = 2", "id = 9"), "replicas lacks id 9"),

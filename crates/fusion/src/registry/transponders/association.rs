@@ -16,10 +16,11 @@ use crate::{
     estimate::{Measurement, split_vector, subtract},
     model::{
         hull::LONG_HULL_SHARE,
-        score::{Fit, MAX_MANOEUVRE_GAP_S, compute_fit},
+        score::{Fit, compute_fit},
         slant::MAX_CROSS_DOMAIN_ALTITUDE_M,
     },
     registry::{store::Store, survey::Survey, track::Handle},
+    sensor::Coverage,
 };
 
 type Emitters = SlotMap<EmitterKey, Emitter>;
@@ -27,6 +28,8 @@ type Emitters = SlotMap<EmitterKey, Emitter>;
 const CANDIDATE_COUNT: usize = 6;
 /// The probability that a transmitter is not where it says, or that all radars miss it together.
 const FALSE_POSITION_SHARE: f64 = 0.02;
+/// A fit of a higher cost needs a manoeuvre or a long hull to explain it.
+const MAX_CLEAR_COST: f64 = 7.0;
 /// The score of a binding that no data can test. Any track that fits outweighs it.
 const UNTESTED_SCORE: f64 = 0.5;
 /// One fix counts in the history for the cycles since the one before, up to this many.
@@ -132,7 +135,14 @@ pub fn is_covered(emitter: &Emitter, store: &Store, survey: &Survey, cycle: Cycl
             let radars = survey.coverage.list_radars(position_m, domain);
             let others =
                 radars.filter(|r| split_vector(subtract(position_m, r.position_m)).0 > MIN_RANGE_M);
-            others.map(|radar| radar.weights[domain as usize]).sum::<f64>() >= MIN_COVERAGE_WEIGHT
+            // The weight of a radar follows the share of its tracks that are bound, so it needs some.
+            let get_weight = |coverage: &Coverage| match store.radars.get(&coverage.radar) {
+                Some(radar) if radar.count_tracks() == 0 => {
+                    -libm::log(radar.detection[domain as usize].get_miss_probability())
+                }
+                _ => coverage.weights[domain as usize],
+            };
+            others.map(get_weight).sum::<f64>() >= MIN_COVERAGE_WEIGHT
         },
     )
 }
@@ -160,24 +170,27 @@ fn assign_rows(rows: &[Row]) -> Vec<Option<Choice>> {
     rows.iter().zip(assigned).map(find_choice).collect()
 }
 
+/// A manoeuvre since an old fix can explain any track nearby, so such a fit waits for the next fix.
 fn is_clear(row: &Row, choice: &Choice) -> bool {
     let others = row.choices.iter().filter(|other| other.handle != choice.handle);
-    choice.score - others.fold(0.0, |best, other| other.score.max(best)) >= EARLY_MERGE_SCORE
+    let margin = choice.score - others.fold(0.0, |best, other| other.score.max(best));
+    margin >= EARLY_MERGE_SCORE && choice.cost <= MAX_CLEAR_COST
 }
 
 fn apply_choice(emitter: &mut Emitter, row: &Row, choice: Option<Choice>, cycle: Cycle) {
     let old_label = emitter.label;
     emitter.is_examined = true;
     emitter.doubt_cycle = choice.and(emitter.doubt_cycle.or(Some(cycle)));
-    // A false merge ends an ID, so a first binding that is in doubt waits for more evidence.
+    // A false merge ends an ID, so a first binding that is in doubt waits for a further fix.
     let may_wait = old_label.is_none()
-        && (emitter.doubt_cycle > Some(cycle - MAX_DOUBT_CYCLES)
-            || emitter.compute_age_s(cycle) > MAX_MANOEUVRE_GAP_S);
+        && (emitter.doubt_cycle > Some(cycle - MAX_DOUBT_CYCLES) || !row.is_tested);
     let choice = choice.filter(|choice| !may_wait || is_clear(row, choice));
     emitter.label = choice.map(|choice| choice.id);
     if emitter.label.is_some() {
         emitter.doubt_cycle = None;
     } else if let Some(label) = old_label {
+        // If another emitter of its address has taken the track, this one may have stopped.
+        emitter.fix_count = emitter.fix_count.min(1);
         (emitter.origin, emitter.history) =
             (Some(TrackOrigin::SplitFrom(label)), History::default());
     }

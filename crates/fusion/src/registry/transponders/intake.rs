@@ -127,14 +127,12 @@ impl Transponders {
         let is_chosen = emitter.receiver == Some(node);
         let is_known = [0, emitter.received_digest].contains(&description_digest)
             || description_digest == compute_description_digest(&emitter.description);
-        if !is_known
-            && (is_chosen || emitter.description.is_empty())
-            && emitter.request_cycle + REQUEST_CYCLES <= cycle
-        {
+        let is_needed = !is_known && (is_chosen || emitter.description.is_empty());
+        if is_needed && emitter.request_cycle + REQUEST_CYCLES <= cycle {
             emitter.request_cycle = cycle;
             reply.requested_descriptions.push(id);
         }
-        if !is_chosen && is_unique && !is_late(emitter, cycle) {
+        if !is_chosen && !is_needed && is_unique && !is_late(emitter, cycle) {
             reply.paused.push(id);
         }
     }

@@ -1,0 +1,152 @@
+//! AIS and BaseStation input. `tools/check_transponders.py` checks it against pyais.
+//!
+//! The AIS sentences are real ones, from the sample that AISHub publishes, as found in the test
+//! data of pyais (MIT licence).
+
+use proptest::{prelude::*, test_runner::RngSeed};
+use trackmesh_formats::transponder::{
+    MAX_LINES_PER_SECOND, TransponderDecoder, TransponderError,
+    TransponderFormat::{self, Ais, BaseStation},
+    encode_self_report,
+};
+use trackmesh_types::*;
+
+use crate::support::*;
+
+const POSITION: &str = "!AIVDM,1,1,,A,15MrVH0000KH<:V:NtBLoqFP2H9:,0*2F";
+const STATIC_DATA: [&str; 2] = [
+    "!AIVDM,2,1,1,A,55?MbV02;H;s<HtKR20EHE:0@T4@Dn2222222216L961O5Gf0NSQEp6ClRp8,0*1C",
+    "!AIVDM,2,2,1,A,88888888880,2*25",
+];
+const AIRCRAFT: &str = "MSG,3,1,1,4ca2d6,1,2027/01/16,00:00:00.000,2027/01/16,00:00:00.000,,\
+    37000,,,51.45735,-1.02826,,,0,0,0,0";
+
+fn decode_text(
+    format: TransponderFormat,
+    text: &str,
+) -> (Vec<SelfReport>, Option<TransponderError>) {
+    let mut reports = Vec::new();
+    let result =
+        TransponderDecoder::new(format).decode_bytes(MIDNIGHT, None, text.as_bytes(), &mut reports);
+    (reports, result.err())
+}
+
+fn build_report(id: TransponderId, fix: Option<Fix>, description: Description) -> SelfReport {
+    SelfReport { id, time: MIDNIGHT, fix, description }
+}
+
+fn build_fix(lat_e5: i32, lon_e5: i32, velocity_dm_s: Option<[i16; 2]>) -> Fix {
+    let position = FixedPoint { lat_e5, lon_e5 };
+    Fix { domain: Domain::Surface, position, velocity_dm_s, altitude_m: None, interval_s: 10 }
+}
+
+#[test]
+fn public_sentences_give_a_position_and_a_description_also_when_interleaved() {
+    let text = [STATIC_DATA[0], POSITION, "$GPHDT,10.0,T*04", STATIC_DATA[1]].join("\r\n");
+    let description = Description {
+        name: "EVER DIADEM".to_owned(),
+        callsign: "3FOF8".to_owned(),
+        squawk: None,
+        ship_type: Some(70),
+        length_m: Some(295),
+    };
+    let fix = build_fix(1_832_119, -6_462_066, Some([0, 0]));
+    let expected = vec![
+        build_report(TransponderId::Mmsi(366_913_120), Some(fix), Description::default()),
+        build_report(TransponderId::Mmsi(351_759_000), None, description),
+    ];
+    assert_eq!(decode_text(Ais, &text), (expected, None));
+}
+
+#[test]
+fn a_tag_block_an_empty_payload_and_a_lost_sentence_cost_no_other_message() {
+    let tagged = format!("\\s:2573345,c:1696241893*00\\{POSITION}");
+    let text = [STATIC_DATA[1], "!AIVDM,1,1,,B,,0*25", STATIC_DATA[0], &tagged].join("\n");
+    assert_eq!(decode_text(Ais, &text), decode_text(Ais, POSITION));
+    let (reports, error) =
+        decode_text(Ais, &format!("{}\n{POSITION}", POSITION.replace("*2F", "*00")));
+    assert!(reports.len() == 1 && matches!(error, Some(TransponderError::Ais(_))));
+}
+
+#[test]
+fn an_unavailable_position_or_mmsi_is_no_report_and_an_unavailable_velocity_is_unknown() {
+    for (mmsi, fix, is_usable) in [
+        (1, build_fix(9_100_000, 18_100_000, None), false),
+        (1, build_fix(9_500_000, 400_000, None), false),
+        (1, build_fix(0, 0, None), false),
+        (0, build_fix(6_300_000, 400_000, None), false),
+        (1_000_000_000, build_fix(6_300_000, 400_000, None), false),
+        (1, build_fix(6_300_000, 400_000, None), true),
+        (1, build_fix(-3_300_000, -7_100_000, Some([-30, 40])), true),
+    ] {
+        let report = build_report(TransponderId::Mmsi(mmsi), Some(fix), Description::default());
+        let (format, text) = encode_self_report(&report);
+        assert_eq!(decode_text(format, &text), (Vec::from_iter(is_usable.then_some(report)), None));
+    }
+}
+
+#[test]
+fn an_aircraft_combines_its_messages_and_other_lines_are_skipped() {
+    let lines = [
+        "MSG,4,1,1,4CA2D6,1,,,,,,,400,90.0,,,64,,,,,",
+        "STA,,5,179,400AE7,10103,,,,,RM",
+        "MSG,3,1,1,~00A1B2,1,,,,,,1000,,,51.0,-1.0,,,0,0,0,0",
+        AIRCRAFT,
+        "MSG,1,1,1,4CA2D6,1,,,,,RYR1<2  ,,,,,,,,,,,",
+        "MSG,6,1,1,4CA2D6,1,,,,,,,,,,,,271,0,0,0,0",
+    ];
+    let id = TransponderId::Icao(0x4C_A2D6);
+    let fix = build_fix(5_145_735, -102_826, Some([2058, 0]));
+    let fix = Fix { domain: Domain::Air, altitude_m: Some(11_278), interval_s: 1, ..fix };
+    let expected = vec![
+        build_report(id, Some(fix), Description::default()),
+        build_report(id, None, Description { callsign: "RYR1<2".to_owned(), ..Default::default() }),
+        build_report(id, None, Description { squawk: Some(0o271), ..Default::default() }),
+    ];
+    assert_eq!(decode_text(BaseStation, &lines.join("\r\n")), (expected, None));
+}
+
+#[test]
+fn the_wrong_format_and_an_invalid_field_name_their_cause() {
+    assert_eq!(decode_text(BaseStation, POSITION).1, Some(TransponderError::NotBaseStation));
+    assert_eq!(decode_text(Ais, &format!("{AIRCRAFT}\n")).1, Some(TransponderError::NotNmea));
+    let error = TransponderError::BaseStationField { index: 14, text: "NaN".to_owned() };
+    assert_eq!(
+        decode_text(BaseStation, &AIRCRAFT.replace("51.45735", "NaN")),
+        (vec![], Some(error))
+    );
+}
+
+#[test]
+fn lines_beyond_the_rate_limit_are_dropped_until_the_next_second() {
+    let (mut decoder, mut reports) = (TransponderDecoder::new(Ais), Vec::new());
+    let mut add_line =
+        |seconds| decoder.decode_bytes(get_time(seconds), None, POSITION.as_bytes(), &mut reports);
+    (0..MAX_LINES_PER_SECOND).for_each(|_| add_line(0.0).unwrap());
+    assert_eq!([add_line(0.5), add_line(1.0)], [Err(TransponderError::Flood), Ok(())]);
+    assert_eq!(reports.len(), MAX_LINES_PER_SECOND as usize + 1);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        cases: 20_000,
+        rng_seed: RngSeed::Fixed(1371),
+        ..ProptestConfig::default()
+    })]
+
+    #[test]
+    fn no_message_panics_or_gives_an_invalid_position(
+        bodies in prop::collection::vec("AIVDM,[0-3],[0-3],[0-1]?,A,[12359BCEH][0-W`-w]{0,75},[0-6]", 1..4),
+        edits in prop::collection::vec((0..22usize, "[0-9A-F.~é-]{0,9}|NaN|inf"), 0..4),
+    ) {
+        let lines = bodies.iter().map(|body| String::from_utf8(build_line(body)).unwrap());
+        let mut fields: Vec<_> = AIRCRAFT.split(',').map(String::from).collect();
+        edits.into_iter().for_each(|(index, text)| fields[index] = text);
+        let mut reports = decode_text(Ais, &lines.collect::<Vec<_>>().join("\n")).0;
+        reports.extend(decode_text(BaseStation, &fields.join(",")).0);
+        for SelfReport { fix, description, .. } in reports {
+            prop_assert!(fix.is_none_or(|fix| GeoPoint::from(fix.position).is_valid()));
+            prop_assert_eq!(Description::clean_text(&description.name), description.name);
+        }
+    }
+}
