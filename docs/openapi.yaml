@@ -292,10 +292,11 @@ components:
         course_deg: { type: number, minimum: 0, exclusiveMaximum: 360 }
         accuracy_m: { type: integer, description: The expected RMS position error. }
         stale: { type: boolean }
-        age_cycles: { type: integer, description: Cycles since the newest radar data. }
+        age_cycles: { type: integer, description: Cycles since the newest data. }
         observation_age_s: { type: integer, description: Seconds since the newest observation. }
         sources:
           type: array
+          description: Empty if only a transponder supports the track.
           items:
             type: array
             description: Radar, boot and track number.
@@ -304,6 +305,26 @@ components:
             maxItems: 3
         split_from: { $ref: "#/components/schemas/TrackId" }
         replaces: { $ref: "#/components/schemas/TrackId" }
+        identity: { $ref: "#/components/schemas/Identity" }
+    Identity:
+      type: object
+      description: An unknown member is absent. Texts come from transponders, and are not markup.
+      properties:
+        mmsi: { type: string, pattern: "^[0-9]{9}$" }
+        icao: { type: string, pattern: "^[0-9A-F]{6}$" }
+        transponder:
+          type: string
+          enum: [confirmed, disagrees, unverified, unseen, silent]
+          description: >-
+            With unverified and unseen, the position is self-reported. Absent if only a radar states
+            the callsign or the squawk.
+        duplicate: { const: true, description: Another transmitter sends the same address. }
+        offset_m: { type: integer, description: To the self-reported position, if it disagrees. }
+        name: { type: string, maxLength: 20 }
+        callsign: { type: string, maxLength: 20 }
+        squawk: { type: string, pattern: "^[0-7]{4}$" }
+        ship_type: { type: integer, description: The code of ITU-R M.1371. }
+        length_m: { type: integer }
     TrackEnd:
       type: object
       required: [id, reason]

@@ -26,7 +26,7 @@ class FreshnessChecks:
         innovations_m = observations["innovation_east_m"] + 1j * observations["innovation_north_m"]
         innovations_m = np.append(innovations_m * scene.is_established[scene.holdings.radars], 0)
         innovations_m = innovations_m[listing.rows]
-        is_fresh = listing.columns["age_cycles"] == 0
+        is_fresh = listing.is_fresh
         is_sample = (is_fresh & (listing.source_counts == 1))[listing.owners] & (innovations_m != 0)
         tracks, states = (
             listing.columns[listing.owners[is_sample]],

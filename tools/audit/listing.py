@@ -11,7 +11,7 @@ from .truth import Array
 
 TRACK_COLUMNS = np.dtype(
     [(name, "f8") for name in ("lat", "lon", "alt_m", "east_mps", "north_mps", "accuracy_m")]
-    + [("age_cycles", "i8"), ("observation_age_s", "i8"), ("stale", "?")]
+    + [("age_cycles", "i8"), ("observation_age_s", "i8"), ("stale", "?"), ("self_reported", "?")]
 )
 
 
@@ -27,6 +27,7 @@ def build_record(track: Track) -> tuple[float, ...]:
         track.age_cycles,
         track.observation_age_s,
         track.stale,
+        track.is_self_reported(),
     )
 
 
@@ -40,11 +41,15 @@ class Listing:
         previous_indices = previous.indices if previous else {}
         self.predecessors = np.array([previous_indices.get(track.id, -1) for track in tracks], int)
         """The index of each track in the previous picture, or -1."""
+        self.is_fresh: Array = (self.columns["age_cycles"] == 0) & ~self.columns["self_reported"]
+        """It claims radar data of this cycle."""
         self.source_lists: list[tuple[Source, ...]] = [
-            track.sources or (previous.source_lists[index] if previous and index >= 0 else ())
+            previous.source_lists[index]
+            if previous and index >= 0 and not (track.sources or track.is_self_reported())
+            else track.sources
             for track, index in zip(tracks, self.predecessors.tolist(), strict=True)
         ]
-        """A track without sources keeps its last ones here."""
+        """A track without sources keeps its last ones here, unless a transponder carries it."""
         self.source_counts = np.array([len(sources) for sources in self.source_lists], int)
         self.owners = np.repeat(np.arange(len(tracks)), self.source_counts)
         self.is_listed = np.array([bool(track.sources) for track in tracks], bool)[self.owners]

@@ -37,6 +37,12 @@ class Track(NamedTuple):
     course_deg: float = 0
     accuracy_m: float = 0
     observation_age_s: int = 0
+    identity: tuple[tuple[str, object], ...] = ()
+
+    def is_self_reported(self) -> bool:
+        """Returns whether its position and its ages are those of a transponder."""
+        status = dict(self.identity).get("transponder")
+        return status in ("unverified", "unseen") or (status is not None and not self.sources)
 
 
 get_track_members = operator.itemgetter(*Track._fields)
@@ -179,6 +185,7 @@ class BodyParser:
     def parse_track(self, document: dict[str, Any]) -> Track:
         sources = tuple(itertools.starmap(pack_source, document["sources"]))
         document["sources"] = self._source_lists.setdefault(sources, sources)
+        document["identity"] = tuple(document.get("identity", {}).items())
         track = Track._make(get_track_members(document))
         return self._tracks.setdefault(track, track)
 

@@ -72,7 +72,9 @@ class SourceChecks:
     def check_data_ages(self) -> None:
         scene, listing = self.scene, self.listing
         ages_cycles = listing.columns["age_cycles"]
-        is_true = self.has_only_aged()
+        is_true = self.has_only_aged() | listing.columns["self_reported"]
+        if self.previous is not None:
+            is_true |= listing.carry_values(self.previous.columns["self_reported"], False)
         if scene.serving_node is not None:
             is_true |= scene.cycle - ages_cycles < scene.first_picture_cycle
         for age_cycles in np.unique(ages_cycles[~is_true]).tolist():
@@ -109,7 +111,7 @@ class SourceChecks:
         is_wrong = listing.columns["observation_age_s"] < true_ages_s - OBSERVATION_AGE_TOLERANCE_S
         # A partition's first picture can list a source that ended before the scene began.
         is_wrong &= listing.count_sources(scene.last_held_cycles[listing.sources] == 0) == 0
-        is_wrong &= listing.observation_times_s > 0
+        is_wrong &= (listing.observation_times_s > 0) & ~listing.columns["self_reported"]
         self.add_violations("no_silent_drop", "wrong_observation_age", is_wrong)
 
     def check_ends(self, ends: dict[str, End]) -> None:

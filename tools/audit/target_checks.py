@@ -124,6 +124,9 @@ class TargetChecks:
             span, track = previous.get_span(index), previous.tracks[index]
             targets = set(previous.targets[span].tolist())
             others = set(listing.targets[listing.get_span(listing.indices[end.into])].tolist())
+            # The truth tables do not name the target of a track that only a transponder supports.
+            if track.is_self_reported() and not track.sources:
+                continue
             if targets & others or previous.is_replaced[previous.sources[span]].any():
                 continue
             self.search = self.search or NeighbourSearch(scene)

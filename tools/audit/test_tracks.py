@@ -21,6 +21,21 @@ class SelectionTest(unittest.TestCase):
         self.assertEqual(selected.tolist(), [True, False])
 
 
+class TransponderTest(RecordedRun):
+    def add_track(self, *identity: tuple[str, object]) -> None:
+        for picture in self.pictures:
+            track = picture.tracks[0]._replace(id="900", lat=59.0, sources=(), identity=identity)
+            picture.tracks.append(track)
+
+    def test_track_of_a_transponder_needs_no_source(self) -> None:
+        self.add_track(("mmsi", "257000001"), ("transponder", "unseen"))
+        self.assert_all_held()
+
+    def test_track_without_a_transponder_needs_a_source(self) -> None:
+        self.add_track(("callsign", "LA1B"))
+        self.assert_count("no_silent_drop", "wrong_age", STEP_COUNT)
+
+
 class IdentityTest(RecordedRun):
     def test_id_moves_while_its_source_lives(self) -> None:
         for picture in self.pictures[20:]:

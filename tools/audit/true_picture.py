@@ -73,7 +73,7 @@ def check_altitudes(scene: Scene, listing: Listing) -> None:
     measures_altitude = ~np.isnan(scene.state.observations["alt_m"]) & (holdings.current_counts > 0)
     measures_altitude &= scene.is_established[holdings.radars]
     is_required = listing.count_sources(np.append(measures_altitude, False)[listing.rows]) > 0
-    is_required &= listing.columns["age_cycles"] == 0
+    is_required &= listing.is_fresh
     scene.count_checks("true_picture", is_required.sum())
     for index in np.flatnonzero(is_required & np.isnan(listing.columns["alt_m"])):
         scene.add_violation(
@@ -104,7 +104,7 @@ class ErrorStatistics:
         """Of the picture and of the best radar."""
 
     def add_picture(self, scene: Scene, matching: Matching) -> None:
-        is_sample = matching.is_settled & (matching.listing.columns["age_cycles"] == 0)
+        is_sample = matching.is_settled & matching.listing.is_fresh
         tracks, targets = matching.listing.columns[is_sample], matching.targets[is_sample]
         states = scene.states[targets]
         errors_m = abs(compute_offsets_m(tracks, states))

@@ -19,7 +19,10 @@ pub const LATITUDE: &[&str] = &["lat", "latitude"];
 pub const LONGITUDE: &[&str] = &["lon", "longitude", "long", "lng"];
 pub const BACKBONE: &[&str] = &["backbone"];
 pub const INPUT: &[&str] = &["input"];
-const INTERPRETED_COLUMNS: &[&[&str]] = &[ID, ROLE, NAME, LATITUDE, LONGITUDE, BACKBONE, INPUT];
+pub const AIS_INPUT: &[&str] = &["ais_input"];
+pub const ADS_B_INPUT: &[&str] = &["adsb_input"];
+const INTERPRETED_COLUMNS: &[&[&str]] =
+    &[ID, ROLE, NAME, LATITUDE, LONGITUDE, BACKBONE, INPUT, AIS_INPUT, ADS_B_INPUT];
 
 #[derive(Clone, Copy)]
 enum Kind {
@@ -116,7 +119,8 @@ fn find_key_path(name: &str) -> Option<String> {
         ("backbone.", serde_introspect::<BackboneConfig>()),
     ];
     // These would take a descriptive column, such as the model of the radio, for a whole table.
-    let is_descriptive = |path: &str| ["api", "radio", "feed", "position"].contains(&path);
+    let is_descriptive =
+        |path: &str| ["api", "radio", "feed", "position", "transponders"].contains(&path);
     let known_path = (tables.iter())
         .flat_map(|(prefix, keys)| keys.iter().map(move |key| format!("{prefix}{key}")))
         .find(|path| !is_descriptive(path) && is_same_name(name, path));

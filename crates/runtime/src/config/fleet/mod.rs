@@ -186,6 +186,7 @@ fn build_node(
     }
     set_default(&mut table, "id", i64::from(id));
     set_shared_defaults(&mut table, settings);
+    set_transponder_inputs(&mut table, cells);
     let format = table.get("feed").and_then(|feed| feed.get("format")?.as_str());
     let is_native = format == Some("native");
     if let Some(input) = cells.get_text(INPUT).map(|input| input.to_lowercase()) {
@@ -215,6 +216,18 @@ fn build_node(
     // A control character would end the comment that holds the name.
     let name = cells.get_text(NAME).unwrap_or_default().replace(char::is_control, " ");
     Ok((id, Node { line: cells.row.line, name, is_root, backbone, table }))
+}
+
+fn set_transponder_inputs(table: &mut Table, cells: &Cells<'_>) {
+    let columns = [(columns::AIS_INPUT, "ais"), (columns::ADS_B_INPUT, "basestation")];
+    let inputs = columns.into_iter().filter_map(|(names, format)| {
+        let input = cells.get_text(names)?.to_lowercase();
+        Some(toml::toml! { format = format input = input })
+    });
+    let inputs: Vec<Table> = inputs.collect();
+    if !inputs.is_empty() {
+        set_default(table, "transponders", inputs);
+    }
 }
 
 fn set_shared_defaults(table: &mut Table, settings: &FleetSettings) {
