@@ -91,7 +91,9 @@ fn check_observation_ages(matched: &MatchedPicture, tally: &mut Tally) {
     let scene = matched.scene;
     for (track, resolved) in matched.picture.tracks.iter().zip(&matched.matching.tracks) {
         let times_s = resolved.sources.iter().flatten().map(|record| record.observation_time_s);
-        let Some(newest_s) = times_s.reduce(f32::max).filter(|_| !track.is_self_reported()) else {
+        let Some(newest_s) =
+            times_s.reduce(f32::max).filter(|_| !has_transponder_data(matched, track))
+        else {
             continue;
         };
         let source_age_s = f64::from(scene.step) - f64::from(newest_s);
@@ -107,6 +109,13 @@ fn check_observation_ages(matched: &MatchedPicture, tally: &mut Tally) {
             });
         }
     }
+}
+
+/// `transponders` tests the ages of a self-reported position, which the next picture can predict.
+fn has_transponder_data(matched: &MatchedPicture, track: &Track) -> bool {
+    let find_previous = || matched.previous.as_ref()?.find_track(track.id);
+    matched.scene.history.scenario.has_transponders()
+        && (track.is_self_reported() || find_previous().is_some_and(Track::is_self_reported))
 }
 
 fn check_ages(matched: &MatchedPicture, tally: &mut Tally) {
@@ -137,8 +146,7 @@ fn find_age_objection(
     let previous = matched.previous.as_ref().and_then(|picture| {
         Some((picture.find_track(track.id)?, matched.picture.cycle.cycles_since(picture.cycle)))
     });
-    // `transponders` tests the ages of a self-reported position.
-    if track.is_self_reported() || previous.is_some_and(|(track, _)| track.is_self_reported()) {
+    if has_transponder_data(matched, track) {
         return None;
     }
     if let Some((previous_track, elapsed_cycles)) = previous {

@@ -17,9 +17,9 @@ use crate::{
 /// A transponder is due until this long after its last reception, which is below every timeout.
 const DUE_CYCLES: Step = 25;
 /// A problem counts once it has lasted for so many pictures and receptions. A mark takes more,
-/// because a jump is first a second transmitter, and two fixes must then disagree.
+/// because a jump cannot be told from a second transmitter until the first is overdue.
 const PERSISTENCE: (u32, u32) = (4, 2);
-const MARK_PERSISTENCE: (u32, u32) = (10, 4);
+const MARK_PERSISTENCE: (u32, u32) = (25, 4);
 /// No transmitter is shown as heard after this long: six of the longest intervals of a moving ship.
 const MAX_HEARD_CYCLES: Step = 190;
 /// What a self-reported position may be off by, beyond what its target's fastest turn explains.

@@ -54,6 +54,8 @@ struct Choice {
     /// What the history counts for it.
     cost: f64,
     distance_m: f64,
+    /// Otherwise its fit is no evidence for the history.
+    has_data: bool,
 }
 
 struct Row {
@@ -200,7 +202,11 @@ fn apply_choice(emitter: &mut Emitter, row: &Row, choice: Option<Choice>, cycle:
     if row.is_tested {
         let elapsed_s = emitter.time.seconds_since(emitter.scored_time).round() as u64;
         for age_cycles in (0..elapsed_s.clamp(1, MAX_FIX_WEIGHT_CYCLES)).rev() {
-            let costs = row.choices.iter().map(|choice| (choice.id, cycle + 1, choice.cost));
+            let costs = row
+                .choices
+                .iter()
+                .filter(|choice| choice.has_data)
+                .map(|choice| (choice.id, cycle + 1, choice.cost));
             emitter.history.add_cycle(cycle - age_cycles, costs);
         }
         let misfit = choice.filter(|choice| choice.fit_score <= 0.0);
@@ -227,7 +233,15 @@ impl Context<'_> {
         if let Some((handle, id)) = bound.filter(|_| tested.is_none()) {
             let (score, cost) = (UNTESTED_SCORE, NEUTRAL_COST);
             choices.retain(|choice| choice.handle != handle);
-            choices.push(Choice { handle, id, fit_score: score, score, cost, distance_m: 0.0 });
+            choices.push(Choice {
+                handle,
+                id,
+                fit_score: score,
+                score,
+                cost,
+                distance_m: 0.0,
+                has_data: false,
+            });
         }
         let is_new = emitter.time != emitter.scored_time || !emitter.is_examined;
         Row { key, choices, is_tested: is_new && (bound.is_none() || tested.is_some()) }
@@ -296,6 +310,7 @@ impl Context<'_> {
                 score,
                 cost,
                 distance_m: split_vector(offset_m).0,
+                has_data: self.has_data(handle),
             })
         };
         candidates.iter().filter_map(create_choice).collect()

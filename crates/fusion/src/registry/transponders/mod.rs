@@ -71,8 +71,8 @@ impl Transponders {
         let mut jumps = Vec::new();
         for keys in self.keys.values().filter(|keys| keys.len() > 1) {
             let list_emitters = || keys.iter().map(|&key| (key, &self.emitters[key]));
-            let stopped =
-                list_emitters().filter(|(_, e)| e.label.is_some() && e.is_coasting(cycle));
+            let stopped = list_emitters()
+                .filter(|(_, e)| e.label.is_some() && (e.fix_count == 0 || e.is_coasting(cycle)));
             let Some((old_key, old)) = stopped.max_by_key(|(_, emitter)| emitter.time) else {
                 continue;
             };
