@@ -31,7 +31,12 @@ impl Gate {
 }
 
 pub fn compute_speed_mps(track: &LocalTrack) -> f64 {
-    track.velocity_mps[0].hypot(track.velocity_mps[1])
+    compute_length(track.velocity_mps)
+}
+
+/// `f64::hypot` takes much longer, to avoid an overflow that no distance on Earth causes.
+fn compute_length([x, y]: [f64; 2]) -> f64 {
+    (x * x + y * y).sqrt()
 }
 
 /// Returns the distance between two tracks, predicted to one time with their mean velocity.
@@ -43,9 +48,8 @@ pub fn compute_distance_m(first: &LocalTrack, second: &LocalTrack) -> f64 {
         east_deg * first.position.lat_deg.to_radians().cos(),
         second.position.lat_deg - first.position.lat_deg,
     ];
-    let [east_m, north_m] = [0, 1].map(|axis| {
+    compute_length([0, 1].map(|axis| {
         let velocity_mps = f64::midpoint(first.velocity_mps[axis], second.velocity_mps[axis]);
         offset_deg[axis] * METRES_PER_DEGREE - velocity_mps * elapsed_s
-    });
-    east_m.hypot(north_m)
+    }))
 }

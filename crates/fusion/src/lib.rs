@@ -11,6 +11,7 @@ mod labels;
 mod manoeuvres;
 mod model;
 mod own_picture;
+mod prefetch;
 mod prepare;
 mod registry;
 mod scene;

@@ -4,7 +4,10 @@
 use rustc_hash::FxHashMap;
 use trackmesh_types::{Domain, LocalPlane, LocalTrack, TrackList, TrackNumber};
 
-use crate::estimate::{CovarianceExt, add_scaled, dot, split_vector, subtract, turn_clockwise};
+use crate::{
+    estimate::{CovarianceExt, add_scaled, dot, split_vector, subtract, turn_clockwise},
+    prefetch::prefetch_value,
+};
 
 /// A change of velocity up to this many of its sigmas may be noise.
 const NOISE_SIGMA_COUNT: f64 = 3.5;
@@ -66,6 +69,10 @@ impl ManoeuvreMonitor {
             (LocalPlane::new(list.sensor_position), self.has_slant_velocities());
         self.plot_lead_sums = self.plot_lead_sums.map(|sum| sum * LAG_DECAY_FACTOR);
         let noise_factor = NOISE_SIGMA_COUNT * libm::exp(log_velocity_scale.into());
+        list.tracks
+            .iter()
+            .filter_map(|track| self.tracks.get(&track.number))
+            .for_each(prefetch_value);
         // Each with whether its displacement follows its velocity.
         let mut manoeuvres = Vec::new();
         for track in &list.tracks {

@@ -119,8 +119,15 @@ impl ListReceiver {
         let previous_tracks = std::mem::replace(&mut self.last_tracks, tracks.clone());
         self.last_tracks.sort_by_key(|track| track.number);
         self.last_list_time = Some(now);
+        let mut next_index = 0;
         tracks.retain(|track| {
-            let index = previous_tracks.binary_search_by_key(&track.number, |track| track.number);
+            // Most sensors keep their lists sorted, which spares the search.
+            let is_next = previous_tracks.get(next_index).is_some_and(|t| t.number == track.number);
+            let index = match is_next {
+                true => Ok(next_index),
+                false => previous_tracks.binary_search_by_key(&track.number, |track| track.number),
+            };
+            next_index = index.map_or_else(|index| index, |index| index + 1);
             let previous = index.ok().map(|index| &previous_tracks[index]);
             self.observer.add_update(time, previous.map(|previous| previous.time), track);
             self.max_track_age_s = self.max_track_age_s.max(time.seconds_since(track.time));

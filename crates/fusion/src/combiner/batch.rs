@@ -1,6 +1,6 @@
 //! Groups the local tracks of one cycle by label, and writes the cluster tracks of each group.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
 use trackmesh_types::{
     ClusterTrack, Cycle, Domain, FixedPoint, LocalPlane, RadarReport, ReportedTrack, TrackId,
@@ -8,7 +8,7 @@ use trackmesh_types::{
 };
 
 use super::{
-    entries::{Entries, Indexes},
+    entries::{Entries, Indexes, recycle_buffer},
     proposals::find_isolated_groups,
 };
 use crate::{
@@ -50,12 +50,16 @@ pub struct Batch {
 }
 
 impl Batch {
-    pub fn new(origin: FixedPoint) -> Self {
+    /// Takes over the buffers of `spare`.
+    pub fn new(origin: FixedPoint, spare: Option<Self>) -> Self {
+        let (entries, groups, label_count) = spare.map_or((None, Vec::new(), 0), |spare| {
+            (Some(spare.entries), recycle_buffer(spare.groups), spare.group_by_label.len())
+        });
         Self {
             origin,
-            entries: Entries::new(LocalPlane::new(origin.into())),
-            groups: Vec::new(),
-            group_by_label: FxHashMap::default(),
+            entries: Entries::new(LocalPlane::new(origin.into()), entries),
+            groups,
+            group_by_label: FxHashMap::with_capacity_and_hasher(label_count, FxBuildHasher),
             first_unsent: 0,
             calibrated_count: 0,
         }
@@ -80,11 +84,16 @@ impl Batch {
         if self.entries.count_entries() >= 2 * self.calibrated_count {
             self.calibrate();
         }
-        let mut tracks = Vec::new();
-        for index in 0..self.groups.len() {
-            if self.groups[index].entries.last().is_some_and(|&last| last >= self.first_unsent) {
-                self.groups[index].sent = self.write_group(&self.groups[index], &mut tracks);
+        let is_unsent = |&index: &usize| {
+            self.groups[index].entries.last().is_some_and(|&last| last >= self.first_unsent)
+        };
+        let unsent_groups: Vec<usize> = (0..self.groups.len()).filter(is_unsent).collect();
+        let mut tracks = Vec::with_capacity(unsent_groups.len() * 3 / 2);
+        for (position, &index) in unsent_groups.iter().enumerate() {
+            if let Some(&next) = unsent_groups.get(position + 1) {
+                self.entries.prefetch_entries(&self.groups[next].entries);
             }
+            self.groups[index].sent = self.write_group(&self.groups[index], &mut tracks);
         }
         let unsent = std::mem::replace(&mut self.first_unsent, self.entries.count_entries());
         let is_new = |&index: &u32| self.get_track(index).key.get_label().is_none();

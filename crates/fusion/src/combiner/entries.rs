@@ -1,6 +1,6 @@
 //! The local tracks that one head has taken in for one cycle, and what they show of their radars.
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 use smallvec::SmallVec;
 use trackmesh_types::{
     BiasEstimate, Cycle, Domain, LocalPlane, Member, RadarReport, ReportedTrack, Reporter, TrackKey,
@@ -16,6 +16,7 @@ use crate::{
         hull::HullShares,
         motion::add_acceleration_error,
     },
+    prefetch::prefetch_value,
     prepare::{BiasVariance, is_usable},
 };
 
@@ -41,8 +42,19 @@ struct Radar {
     bias: BiasEstimate,
     position_m: [f64; 2],
     tracker_lag_s: f64,
-    /// As of the last calibration.
-    is_misaligned: bool,
+}
+
+/// Of the shared tracks of one radar in a calibration.
+#[derive(Clone, Copy, Default)]
+struct OutlierCount {
+    outlier_count: u32,
+    track_count: u32,
+}
+
+impl OutlierCount {
+    fn is_misaligned(&self) -> bool {
+        f64::from(self.outlier_count) > MISALIGNED_OUTLIER_SHARE * f64::from(self.track_count)
+    }
 }
 
 pub struct Entry {
@@ -68,18 +80,37 @@ pub struct Entries {
     entries: Vec<Entry>,
     /// A track can arrive twice, in different messages, if a report was redirected or resent.
     seen_keys: FxHashSet<(usize, TrackKey)>,
+    /// The buffers of a calibration.
+    targets: SharedTargets,
+}
+
+/// Returns `buffer` without its items, and with at most twice their capacity.
+pub fn recycle_buffer<T>(mut buffer: Vec<T>) -> Vec<T> {
+    let length = buffer.len();
+    buffer.clear();
+    buffer.shrink_to(2 * length);
+    buffer
 }
 
 impl Entries {
-    pub fn new(plane: LocalPlane) -> Self {
+    /// Takes over the buffers of `spare`.
+    pub fn new(plane: LocalPlane, spare: Option<Self>) -> Self {
+        let (entries, targets) =
+            spare.map(|spare| (spare.entries, spare.targets)).unwrap_or_default();
         Self {
             plane,
             radars: Vec::new(),
             heading_errors: Vec::new(),
             hulls: HullShares::default(),
-            entries: Vec::new(),
-            seen_keys: FxHashSet::default(),
+            seen_keys: FxHashSet::with_capacity_and_hasher(entries.len(), FxBuildHasher),
+            entries: recycle_buffer(entries),
+            targets,
         }
+    }
+
+    /// The entries of one target lie far apart, each among those of its radar.
+    pub fn prefetch_entries(&self, indexes: &[u32]) {
+        indexes.iter().for_each(|&index| prefetch_value(self.get_entry(index)));
     }
 
     pub fn count_entries(&self) -> u32 {
@@ -103,13 +134,7 @@ impl Entries {
         let heading_error = HeadingError::new(std::mem::take(&mut variance.heading_rad2));
         let known = self.radars.iter().position(|radar| radar.reporter.radar == reporter.radar);
         let radar = known.unwrap_or_else(|| {
-            self.radars.push(Radar {
-                reporter,
-                bias,
-                position_m,
-                tracker_lag_s,
-                is_misaligned: false,
-            });
+            self.radars.push(Radar { reporter, bias, position_m, tracker_lag_s });
             self.heading_errors.push(heading_error);
             self.radars.len() - 1
         });
@@ -128,28 +153,50 @@ impl Entries {
     pub fn calibrate<'a>(&mut self, groups: impl Iterator<Item = &'a Indexes>) {
         self.heading_errors.iter_mut().for_each(|error| *error = error.to_prior());
         let stride = self.entries.len().div_ceil(MAX_CALIBRATION_ENTRY_COUNT).max(1);
-        let mut groups = groups.filter(|group| group.len() >= 2).step_by(stride);
-        let fuse_group = |entries: &Self, group: &'a Indexes| (group, entries.fuse_loosely(group));
+        let groups: Vec<_> = groups.filter(|group| group.len() >= 2).step_by(stride).collect();
+        let mut targets = std::mem::take(&mut self.targets);
+        targets.clear();
         self.hulls = HullShares::default();
-        let mut fusions: Vec<_> =
-            groups.by_ref().take(HULL_SAMPLE_COUNT).map(|group| fuse_group(self, group)).collect();
-        let ships = fusions.iter().filter_map(|(_, (fusion, _))| fusion.hull_likelihoods);
-        self.hulls = HullShares::estimate(&ships.collect::<Vec<_>>());
-        fusions.extend(groups.map(|group| fuse_group(self, group)));
-        self.mark_misaligned_radars(&fusions);
-        fusions.retain(|(group, _)| !self.has_misaligned_radar(group));
-        let mut targets = SharedTargets::default();
-        for (group, (fusion, outliers)) in &fusions {
-            let kept = (0..group.len()).filter(|position| !outliers.contains(position));
-            let members = kept.zip(&fusion.members).map(|(position, member)| {
+        let (mut ships, mut counts) =
+            (Vec::new(), vec![OutlierCount::default(); self.radars.len()]);
+        for (index, group) in groups.iter().enumerate() {
+            groups.get(index + 1).into_iter().for_each(|next| self.prefetch_entries(next));
+            let fusion = self.fuse_loosely(group);
+            self.add_shared_target(group, &fusion, &mut targets, &mut counts);
+            ships.extend(fusion.0.hull_likelihoods.filter(|_| index < HULL_SAMPLE_COUNT));
+            if index + 1 == HULL_SAMPLE_COUNT.min(groups.len()) {
+                self.hulls = HullShares::estimate(&ships);
+            }
+        }
+        // The near tracks of a misaligned radar pass every gate, and would turn the others with it.
+        if counts.iter().any(OutlierCount::is_misaligned) {
+            let is_aligned = |&index: &u32| !counts[self.get_entry(index).radar].is_misaligned();
+            targets.retain_targets(|index| groups[index].iter().all(is_aligned));
+        }
+        targets.estimate_heading_errors(&mut self.heading_errors);
+        self.targets = targets;
+    }
+
+    /// Adds one target to `targets`, which has no samples if fewer than two members are fused.
+    fn add_shared_target(
+        &self,
+        group: &Indexes,
+        (fusion, outliers): &GatedFusion,
+        targets: &mut SharedTargets,
+        counts: &mut [OutlierCount],
+    ) {
+        let is_fused = |position: &usize| fusion.members.len() >= 2 && !outliers.contains(position);
+        for (position, &index) in group.iter().enumerate() {
+            let count = &mut counts[self.get_entry(index).radar];
+            count.outlier_count += u32::from(!is_fused(&position));
+            count.track_count += 1;
+        }
+        let members =
+            (0..group.len()).filter(is_fused).zip(&fusion.members).map(|(position, member)| {
                 let entry = self.get_entry(group[position]);
                 (entry.radar, entry.get_weight(), member, entry.measurement.estimate.position_m)
             });
-            if fusion.members.len() >= 2 {
-                targets.add_target(members, &self.heading_errors, fusion.mean.position_m);
-            }
-        }
-        targets.estimate_heading_errors(&mut self.heading_errors);
+        targets.add_target(members, &self.heading_errors, fusion.mean.position_m);
     }
 
     /// Leaves out only the sources that are off by more than a compass wanders.
@@ -161,27 +208,6 @@ impl Entries {
         }
         measurements.iter_mut().for_each(add_rate_error);
         self.fuse_consistent(&measurements, CALIBRATION_GATE)
-    }
-
-    /// The near tracks of such a radar pass every gate, and would turn the other radars with it.
-    fn mark_misaligned_radars(&mut self, fusions: &[(&Indexes, GatedFusion)]) {
-        let mut counts = vec![(0, 0); self.radars.len()];
-        for (group, (fusion, outliers)) in fusions {
-            for (position, &index) in group.iter().enumerate() {
-                let (outlier_count, count) = &mut counts[self.get_entry(index).radar];
-                *outlier_count +=
-                    u32::from(outliers.contains(&position) || fusion.members.len() < 2);
-                *count += 1;
-            }
-        }
-        for (radar, (outlier_count, count)) in self.radars.iter_mut().zip(counts) {
-            radar.is_misaligned =
-                f64::from(outlier_count) > MISALIGNED_OUTLIER_SHARE * f64::from(count);
-        }
-    }
-
-    fn has_misaligned_radar(&self, group: &Indexes) -> bool {
-        group.iter().any(|&index| self.radars[self.get_entry(index).radar].is_misaligned)
     }
 
     /// Returns the measurements of entries of one target. The acceleration that any of its radars

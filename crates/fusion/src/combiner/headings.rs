@@ -105,6 +105,18 @@ pub struct SharedTargets {
 }
 
 impl SharedTargets {
+    pub fn clear(&mut self) {
+        self.positions.clear();
+        self.velocities.clear();
+        self.ranges.clear();
+    }
+
+    /// Keeps the targets for whose index `is_kept` holds.
+    pub fn retain_targets(&mut self, is_kept: impl Fn(usize) -> bool) {
+        let mut indexes = 0..;
+        self.ranges.retain(|_| indexes.next().is_some_and(&is_kept));
+    }
+
     /// Each member is the index of its radar, its weight, and its measurement on the ground, which
     /// the prior of `errors` has widened along `slope`. `target_m` is their fused position.
     pub fn add_target<'a>(
@@ -152,7 +164,8 @@ fn estimate_angles(
     mut variances: Vec<f64>,
     max_sigma_deg: f64,
 ) -> Vec<Angle> {
-    let targets = ranges.iter().map(|range| &samples[range.clone()]);
+    let targets =
+        ranges.iter().filter(|range| !range.is_empty()).map(|range| &samples[range.clone()]);
     let informations = widen_priors(targets.clone(), &mut variances, max_sigma_deg);
     let compute_gain = |&radar: &usize| informations[radar] * variances[radar];
     let mut unknowns: Vec<usize> =

@@ -23,6 +23,8 @@ const MAX_OPEN_CYCLES: usize = 4;
 #[derive(Default)]
 pub struct Combiner {
     batches: BTreeMap<Cycle, Batch>,
+    /// The buffers of the last closed cycle. New ones would grow by copying, and fault on each page.
+    spare_batch: Option<Batch>,
 }
 
 impl Combiner {
@@ -34,7 +36,8 @@ impl Combiner {
             let farthest = self.batches.keys().copied().max_by_key(|key| key.0.abs_diff(cycle.0));
             self.batches.retain(|&key, _| Some(key) != farthest);
         }
-        self.batches.entry(cycle).or_insert_with(|| Batch::new(report.origin)).add_report(report);
+        let create_batch = || Batch::new(report.origin, self.spare_batch.take());
+        self.batches.entry(cycle).or_insert_with(create_batch).add_report(report);
     }
 
     /// Returns what the root still needs of `cycle`, or `None` if that is nothing.
@@ -53,6 +56,7 @@ impl Combiner {
     pub fn take_bias_statistics(&mut self, cycle: Cycle) -> Vec<BiasStatistics> {
         let batch = self.batches.remove(&cycle);
         self.batches.retain(|&key, _| key > cycle);
-        batch.map_or_else(Vec::new, |mut batch| batch.compute_statistics(cycle))
+        batch
+            .map_or_else(Vec::new, |batch| self.spare_batch.insert(batch).compute_statistics(cycle))
     }
 }

@@ -9,17 +9,10 @@ use std::hint::black_box;
 use trackmesh_types::{ClusterTrack, Source};
 
 use super::{store::Store, track::Handle};
+use crate::prefetch::{CACHE_LINE_BYTES, prefetch_value};
 
-const CACHE_LINE_BYTES: usize = 64;
 /// The tracks of a batch fit into the first-level cache.
 pub const BATCH_LENGTH: usize = 32;
-
-fn prefetch_value<T: ?Sized>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<u8>();
-    for offset in (0..size_of_val(value) + CACHE_LINE_BYTES - 1).step_by(CACHE_LINE_BYTES) {
-        branches::prefetch_read_data::<_, 0>(start.wrapping_add(offset));
-    }
-}
 
 /// Loads the tracks of `handles`, and then their lists of sources.
 pub fn prefetch_tracks(store: &Store, handles: impl Iterator<Item = Handle> + Clone) {

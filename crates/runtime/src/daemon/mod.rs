@@ -27,6 +27,8 @@ use crate::{
     request::{Request, RequestQueue},
 };
 
+const TIMER_SLACK_NS: u64 = 1000;
+
 /// The surroundings of a node. A test bed overrides these methods to skew and to observe it.
 pub trait Platform: Link {
     fn read_clocks(&mut self) -> Now {
@@ -148,6 +150,8 @@ impl Daemon {
         }
         let feeds: Vec<_> = feed.into_iter().chain(inputs).collect();
         let feed = (!feeds.is_empty()).then(|| Box::new(feeds) as Box<dyn Feed>);
+        // By default the kernel ends each sleep up to 50 µs late. A failure costs only that time.
+        let _ = nix::sys::prctl::set_timerslack(TIMER_SLACK_NS);
         EventLoop::new(node, platform, feed, services, now.monotonic).run()
     }
 }
