@@ -1,13 +1,14 @@
 //! The root merge: the single authority that binds sources to track IDs and builds the picture.
 //!
 //! The root leader and a partition root run the same code. Estimates are taken in as they arrive.
-//! New sources are associated when a cycle closes, and all tentative ones after its picture.
+//! New sources are associated by the close of a cycle, and all tentative ones after its picture.
 
 mod alignment;
 mod alignment_state;
 mod backlog;
 mod decisions;
 mod detections;
+mod early;
 mod exchange;
 mod identity;
 mod ingest;
@@ -35,8 +36,9 @@ use trackmesh_types::{
 
 pub use self::tracks::Progress;
 use self::{
+    early::EarlyPasses,
     overdue::{MAX_DIRECT_TRACKS_PER_CYCLE, OverdueTracks},
-    passes::associate_tracks,
+    passes::{associate_early, associate_tracks},
     radar::RadarState,
     responsibility::Responsibility,
     store::Store,
@@ -62,6 +64,7 @@ const LABEL_DELAY_CYCLES: u64 = 2;
 pub struct Registry {
     store: Store,
     survey: Survey,
+    early_passes: EarlyPasses,
     overdue: OverdueTracks,
     responsibility: Responsibility,
     transponders: Transponders,
@@ -103,6 +106,7 @@ impl Registry {
             expected_count: store.tracks.count_awaited(),
             store,
             survey: Survey::default(),
+            early_passes: EarlyPasses::default(),
             overdue: OverdueTracks::default(),
             responsibility: Responsibility::default(),
             transponders: Transponders::new(scope, saved.map(|s| s.0), stale_limit_cycles),
@@ -160,12 +164,27 @@ impl Registry {
         ingest::add_absences(&mut self.store, absences, cycle);
     }
 
+    /// Does a part of the work of `build_picture`, if enough has arrived since the last call.
+    pub fn associate_early(&mut self) {
+        let (cycle, progress) = (self.store.open_cycle, self.get_progress());
+        if self.survey.cycle.is_some_and(|surveyed| surveyed + 1 >= cycle)
+            && self.early_passes.is_due(cycle, progress, self.new_source_count)
+        {
+            if !self.early_passes.has_run(cycle) {
+                self.survey.update_coverage(&self.store, cycle);
+            }
+            let selected = self.early_passes.start_pass(&self.store, progress.missing_count);
+            let solved = associate_early(&mut self.store, &mut self.survey, selected);
+            self.early_passes.record_solved(solved.into_iter());
+        }
+    }
+
     /// Closes `cycle`, which must be later than the cycle of the last picture.
     pub fn build_picture(&mut self, cycle: Cycle) -> Picture {
         self.store.open_cycle = cycle;
         if self.survey.cycle.is_none_or(|surveyed| surveyed + 1 < cycle) {
             self.survey.examine_tracks(&mut self.store, cycle);
-        } else {
+        } else if !self.early_passes.has_run(cycle) {
             self.survey.update_coverage(&self.store, cycle);
         }
         jumps::resolve_jumps(&mut self.store, cycle);

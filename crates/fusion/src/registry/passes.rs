@@ -5,6 +5,8 @@ use trackmesh_types::Cycle;
 
 use super::{
     decisions::{Decisions, apply_decisions},
+    early::remove_open_rows,
+    prefetch::{iterate_in_batches, prefetch_tracks},
     problem::{Granularity, Problem},
     regions::{Region, Selection, split_into_regions},
     store::Store,
@@ -28,6 +30,43 @@ pub fn associate_tracks(
     passes.run_passes(split_suspects, Granularity::Tracks);
 }
 
+/// Binds those of the `selected` new sources that no later report is likely to concern. Returns the
+/// tracks that it has solved, whether it has bound their sources or not.
+pub fn associate_early(
+    store: &mut Store,
+    survey: &mut Survey,
+    selected: Vec<Selection>,
+) -> Vec<Handle> {
+    let cycle = store.open_cycle;
+    let solve_region = |(region, selected): &(Region, Vec<Selection>)| {
+        let mut problem =
+            Problem::build(store, survey, (*region, selected), cycle, Granularity::Sources, true);
+        problem.associator.assign_rows();
+        let rows = problem.associator.rows.iter();
+        let solved: Vec<_> = rows.map(|row| problem.origins[row.element].track).collect();
+        remove_open_rows(store, &mut problem);
+        (Decisions::new(store, problem), solved)
+    };
+    let regions = split_into_regions(locate_tracks(store, &selected, cycle), CUT_SHARES[0]);
+    let (decisions, solved): (Vec<_>, Vec<_>) =
+        regions.par_iter().with_max_len(1).map(solve_region).unzip();
+    decisions.into_iter().for_each(|decisions| _ = apply_decisions(store, survey, decisions));
+    solved.concat()
+}
+
+fn locate_tracks(
+    store: &Store,
+    selected: &[Selection],
+    cycle: Cycle,
+) -> Vec<([f64; 2], Selection)> {
+    let locate_track = |&selection: &Selection| {
+        let data = store.tracks.states.get(selection.0)?.data?;
+        Some((data.predict_to(cycle).estimate.position_m, selection))
+    };
+    let prefetch = |batch: &[Selection]| prefetch_tracks(store, batch.iter().map(|s| s.0));
+    iterate_in_batches(selected, prefetch).filter_map(locate_track).collect()
+}
+
 struct Passes<'a> {
     store: &'a mut Store,
     survey: &'a mut Survey,
@@ -44,11 +83,7 @@ impl Passes<'_> {
     ) -> Vec<Selection> {
         let mut split_suspects = Vec::new();
         for share in CUT_SHARES.map(Some).into_iter().chain([None]) {
-            let locate = |selection: Selection| {
-                let data = self.store.tracks.states.get(selection.0)?.data?;
-                Some((data.predict_to(self.cycle).estimate.position_m, selection))
-            };
-            let located: Vec<_> = selected.drain(..).filter_map(locate).collect();
+            let located = locate_tracks(self.store, &std::mem::take(&mut selected), self.cycle);
             let regions = match share {
                 _ if located.is_empty() => break,
                 Some(share) => split_into_regions(located, share),
@@ -71,8 +106,14 @@ impl Passes<'_> {
         selected: &[Selection],
         granularity: Granularity,
     ) -> Decisions {
-        let mut problem =
-            Problem::build(self.store, self.survey, (region, selected), self.cycle, granularity);
+        let mut problem = Problem::build(
+            self.store,
+            self.survey,
+            (region, selected),
+            self.cycle,
+            granularity,
+            false,
+        );
         problem.associator.assign_rows();
         if self.adds_history {
             problem.associator.update_histories(self.cycle);

@@ -48,6 +48,8 @@ pub struct Problem {
     pub split_suspects: Vec<Handle>,
     /// The selected tracks that are left out, because they reach beyond the region.
     pub edge_tracks: Vec<Selection>,
+    /// The cycle is still open. A track with an awaited neighbour then counts as an edge track.
+    is_early: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -70,6 +72,7 @@ impl Problem {
         (region, selected): (Region, &[Selection]),
         cycle: Cycle,
         granularity: Granularity,
+        is_early: bool,
     ) -> Self {
         let mut problem = Self {
             associator: Associator::new(cycle, survey.hulls.get_long_hull_share()),
@@ -78,6 +81,7 @@ impl Problem {
             granularity,
             split_suspects: Vec::new(),
             edge_tracks: Vec::new(),
+            is_early,
         };
         let (mut loaded, mut neighbours) = (FxHashSet::default(), Vec::new());
         for &(handle, is_suspect) in selected {
@@ -133,6 +137,9 @@ impl Problem {
             let count = MAX_CANDIDATE_COUNT;
             neighbours.extend(gater.list_nearest(&measurement, crosses_domains, count, predict));
             last_query = Some(measurement);
+        }
+        if self.is_early && neighbours[old_count..].iter().any(|&h| store.tracks.is_awaited(h)) {
+            return false;
         }
         let mut found = neighbours[old_count..].iter().filter_map(|&handle| predict(handle));
         region == Region::PLANE

@@ -8,6 +8,9 @@ use trackmesh_types::{Cycle, EndReason, EndedTrack, Scope, TrackId, TrackOrigin}
 
 use super::track::{Handle, TrackState};
 
+/// More new tracks than this share mean that the last picture does not predict this cycle.
+const MAX_NEW_SHARE: f64 = 0.05;
+
 /// How many of the tracks that had data in the last cycle have no newer data yet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
@@ -15,6 +18,14 @@ pub struct Progress {
     pub missing_count: usize,
     /// About how many tracks the sources that are new since the last picture could form.
     pub new_count: usize,
+}
+
+impl Progress {
+    /// Returns whether the last picture tells which tracks this cycle will bring.
+    pub fn is_predictable(self) -> bool {
+        self.expected_count > 0
+            && self.new_count as f64 <= MAX_NEW_SHARE * self.expected_count as f64
+    }
 }
 
 #[derive(Debug)]

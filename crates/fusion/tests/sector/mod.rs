@@ -209,7 +209,10 @@ impl Sector {
         let lists: Vec<_> = (0..self.radars.len()).map(|index| self.send_reports(index)).collect();
         self.registry.begin_cycle(cycle);
         for head in &mut self.heads {
-            head.flush(cycle).iter().for_each(|report| self.registry.add_report(report));
+            if let Some(report) = head.flush(cycle) {
+                self.registry.add_report(&report);
+                self.registry.associate_early();
+            }
             self.solver.add_statistics(&head.take_bias_statistics(cycle));
         }
         let picture = self.registry.build_picture(cycle);

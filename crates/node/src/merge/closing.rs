@@ -16,8 +16,6 @@ const TOLERATED_MISSING_SHARE: f64 = 0.005;
 /// With more tracks missing than this share, routes are being repaired, which is worth a wait.
 const MAJOR_MISSING_SHARE: f64 = 0.1;
 pub const MAJOR_OUTAGE_TIME: Duration = Duration::from_millis(420);
-/// More new tracks than this share mean that the last picture does not predict this cycle.
-const MAX_NEW_SHARE: f64 = 0.05;
 
 /// Returns whether the tracks that are still missing could be left to the next picture.
 pub fn is_nearly_complete(progress: Progress) -> bool {
@@ -37,8 +35,7 @@ pub fn compute_closing_time(
 ) -> Duration {
     let typical_time = typical_time.unwrap_or(INITIAL_ARRIVAL_TIME);
     let expected_count = progress.expected_count as f64;
-    let is_predictable =
-        progress.expected_count > 0 && progress.new_count as f64 <= MAX_NEW_SHARE * expected_count;
+    let is_predictable = progress.is_predictable();
     if is_predictable && progress.missing_count == 0 {
         return Duration::ZERO;
     }

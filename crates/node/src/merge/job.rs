@@ -48,6 +48,8 @@ pub enum Task {
     },
     BiasStatistics(Vec<BiasStatistics>),
     Transponders(Requester, TransponderReport),
+    /// Follows the last queued report.
+    AssociateEarly,
     /// The work that follows the picture of this cycle.
     Maintain(Cycle),
     Close(Cycle),
@@ -133,6 +135,7 @@ impl Fuser {
                 let reply = self.registry.handle_transponders(requester.radar, &report)?;
                 return Some(Outcome::TransponderReply(requester, reply));
             }
+            Task::AssociateEarly => self.registry.associate_early(),
             Task::Maintain(cycle) => {
                 self.registry.reassociate(cycle);
                 self.registry.correct_radars(&mut self.solver, cycle);

@@ -129,6 +129,9 @@ impl Merge {
         } else {
             self.queue.take_batch(self.hold_deadline.is_some())
         };
+        if self.queue.is_empty() && tasks.iter().any(|task| matches!(task, Task::Report { .. })) {
+            tasks.push(Task::AssociateEarly);
+        }
         if (tasks.is_empty() || context.is_due(self.closed_at + MAX_MAINTENANCE_POSTPONEMENT))
             && context.is_due(self.maintenance_deadline)
         {
