@@ -3,11 +3,8 @@
 use std::sync::Arc;
 
 use raft::eraftpb::Message;
-use rayon::prelude::*;
 use trackmesh_types::Picture;
-use trackmesh_wire::{
-    DecodeError, MIN_PARALLEL_TRACK_COUNT, decode_picture, decode_picture_in_parallel,
-};
+use trackmesh_wire::{DecodeError, decode_picture, decode_picture_in_place};
 
 use crate::{
     Checkpoint, EncodedPicture, Incarnation, LogPosition,
@@ -17,33 +14,33 @@ use crate::{
 
 pub enum CodecTask {
     /// For a proposal of the leader of `term`.
-    Encode {
-        term: u64,
-        picture: Arc<Picture>,
-        base: Option<Arc<Picture>>,
-    },
+    Encode { term: u64, picture: Arc<Picture>, base: Option<Arc<Picture>> },
     Decode {
         position: LogPosition,
         encoded: EncodedPicture,
         base: Option<Arc<Picture>>,
+        /// Equals `base`.
+        base_copy: Option<Picture>,
     },
+    /// For the `base_copy` of the next entry, in the idle time before it arrives.
+    Copy(Arc<Picture>),
     /// For the snapshot `message`, which is to be sent.
-    CreateCheckpoint {
-        message: Message,
-        state: AppliedState,
-    },
+    CreateCheckpoint { message: Message, state: AppliedState },
     /// For the snapshot `message`, which has arrived.
-    Restore {
-        sender: Incarnation,
-        message: RaftMessage,
-    },
+    Restore { sender: Incarnation, message: RaftMessage },
 }
 
 pub enum CodecOutcome {
     Encoded { term: u64, picture: Arc<Picture>, encoded: EncodedPicture },
     Decoded { position: LogPosition, picture: Result<Arc<Picture>, DecodeError> },
+    Copied(PictureCopy),
     CheckpointCreated { message: Message, checkpoint: Checkpoint },
     Restored { sender: Incarnation, message: RaftMessage, state: Option<AppliedState> },
+}
+
+pub struct PictureCopy {
+    pub original: Arc<Picture>,
+    pub copy: Picture,
 }
 
 impl CodecTask {
@@ -53,9 +50,15 @@ impl CodecTask {
                 let encoded = encode_with_cycle(&picture, base.as_deref());
                 CodecOutcome::Encoded { term, picture, encoded }
             }
-            Self::Decode { position, encoded, base } => {
-                let picture = decode_entry(&encoded.bytes, base.as_deref()).map(Arc::new);
-                CodecOutcome::Decoded { position, picture }
+            Self::Decode { position, encoded, base, base_copy } => {
+                let picture = match base_copy {
+                    Some(copy) => decode_picture_in_place(&encoded.bytes, copy),
+                    None => decode_picture(&encoded.bytes, base.as_deref()),
+                };
+                CodecOutcome::Decoded { position, picture: picture.map(Arc::new) }
+            }
+            Self::Copy(original) => {
+                CodecOutcome::Copied(PictureCopy { copy: Picture::clone(&original), original })
             }
             Self::CreateCheckpoint { message, state } => {
                 CodecOutcome::CheckpointCreated { message, checkpoint: state.create_checkpoint() }
@@ -65,16 +68,6 @@ impl CodecTask {
                 let state = message.checkpoint.as_ref().and_then(restore);
                 CodecOutcome::Restored { sender, message, state }
             }
-        }
-    }
-}
-
-fn decode_entry(bytes: &[u8], base: Option<&Picture>) -> Result<Picture, DecodeError> {
-    match base.filter(|base| base.tracks.len() >= MIN_PARALLEL_TRACK_COUNT) {
-        None => decode_picture(bytes, base),
-        Some(base) => {
-            let tracks = base.tracks.par_iter().cloned().collect();
-            decode_picture_in_parallel(bytes, Picture { tracks, ..base.filter_tracks(|_| false) })
         }
     }
 }

@@ -78,6 +78,8 @@ pub enum Body {
         message_id: u64,
         chunk_count: usize,
     },
+    /// The sender has synced the entries up to this position, while it was in the term of it.
+    Synced(LogPosition),
 }
 
 impl Envelope {

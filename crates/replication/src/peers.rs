@@ -94,6 +94,7 @@ pub struct Peers {
     pub round_trip: Duration,
     pub tick: Duration,
     min_tick: Duration,
+    pub is_backbone: bool,
     /// The lower bound of `measured_round_trip`.
     pub longest_step: Duration,
 }
@@ -108,6 +109,7 @@ impl Peers {
             round_trip: Duration::ZERO,
             tick: min_tick,
             min_tick,
+            is_backbone,
             longest_step: Duration::ZERO,
         }
     }

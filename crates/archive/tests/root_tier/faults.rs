@@ -170,6 +170,9 @@ fn a_checkpoint_keeps_an_entry_whose_commit_the_follower_missed() {
     let mut cluster = Cluster::new(3, BACKBONE, 1);
     let follower = cluster.list_followers()[0];
     cluster.run_for(millis(500));
+    // The leader then counts the syncs of both followers, and they cannot count its own.
+    let leader = cluster.find_leader().unwrap();
+    cluster.stations[leader].drive.set_sync_delay(cluster.now, millis(100));
     cluster.expect_progress(seconds(1));
     cluster.kill_station(follower);
     let cycle = *cluster.saved.keys().next_back().unwrap();

@@ -9,7 +9,7 @@ use trackmesh_replication::{
 };
 use trackmesh_types::Cycle;
 
-use crate::cluster::{BACKBONE, Cluster, seconds};
+use crate::cluster::{BACKBONE, Cluster, millis, seconds};
 
 const YEAR_S: u64 = 365 * 86_400;
 
@@ -29,12 +29,15 @@ fn get_oldest_cycle(cluster: &Cluster, index: usize) -> Option<Cycle> {
 }
 
 fn fill_disks(cluster: &mut Cluster, indexes: &[usize]) {
+    // Between two proposals, so that the next entry fails on the leader's disk too.
+    cluster.run_for(millis(500));
     for disk in indexes.iter().map(|&index| &cluster.stations[index].drive.file_system) {
         disk.set_capacity(disk.count_bytes());
     }
     cluster.run_for(seconds(5));
     for &index in indexes {
-        assert!(cluster.get_status(index).waiting_for.unwrap().contains("disk"));
+        let waiting_for = cluster.get_status(index).waiting_for.unwrap_or_default();
+        assert!(waiting_for.contains("disk"), "{}", cluster.describe_stations());
     }
 }
 

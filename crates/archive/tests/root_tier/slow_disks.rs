@@ -1,5 +1,7 @@
 //! Disks whose syncs take long.
 
+use std::time::Duration;
+
 use trackmesh_types::ReplicaState;
 
 use crate::cluster::{BACKBONE, Cluster, millis, seconds};
@@ -90,4 +92,34 @@ fn a_replica_whose_disk_hangs_stops_queueing_and_returns_with_it() {
     assert_eq!((status.state, status.history_complete), (ReplicaState::Recovering, false));
     set_sync_delay(&mut cluster, &[leader], 0);
     cluster.expect_convergence(&ALL[..3], seconds(20));
+}
+
+#[test]
+fn followers_have_a_picture_as_soon_as_the_leader() {
+    let mut cluster = Cluster::new(5, BACKBONE, 1);
+    for _ in 0..5 {
+        let saved_count = cluster.saved.len();
+        cluster.run_until(seconds(2), |cluster| cluster.saved.len() > saved_count).unwrap();
+        cluster.run_for(BACKBONE.delay / 2);
+        let newest_cycle = cluster.saved.keys().last().copied();
+        assert!(ALL.iter().all(|&i| cluster.get_status(i).newest_saved_cycle == newest_cycle));
+    }
+}
+
+#[test]
+fn no_read_misses_a_picture_whose_syncs_only_a_follower_has_counted() {
+    let mut cluster = Cluster::new(5, BACKBONE, 1);
+    let (leader, followers) = (cluster.find_leader().unwrap(), cluster.list_followers());
+    cluster.run_for(seconds(1) - Duration::from_micros(cluster.now.0 % 1_000_000) - millis(1));
+    set_sync_delay(&mut cluster, &followers[2..], 500);
+    // The leader and `followers[2]` miss the syncs, and then confirm reads with the slow followers.
+    let cuts = [leader, followers[2]].map(|to| [(followers[0], to), (followers[1], to)]);
+    cluster.cuts.extend(cuts.concat());
+    let saved_count = cluster.saved.len();
+    cluster.run_until(millis(50), |cluster| cluster.saved.len() > saved_count).unwrap();
+    [leader, followers[2]].into_iter().for_each(|index| cluster.request_read(index));
+    cluster.run_for(millis(30));
+    assert_eq!(cluster.pending_reads.len(), 2);
+    cluster.cuts.clear();
+    assert!(cluster.run_until(seconds(1), |cluster| cluster.pending_reads.is_empty()).is_some());
 }

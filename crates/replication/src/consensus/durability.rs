@@ -47,6 +47,10 @@ impl Consensus {
                 self.held_acknowledgement =
                     Some(HeldAcknowledgement { message, has_sent_receipt: false });
             }
+            // The library commits up to `index` of this message, and ignores its `commit`.
+            MessageType::MsgReadIndexResp => {
+                self.output.messages.push(Message { commit: self.get_min_read_index(), ..message })
+            }
             _ => self.output.messages.push(message),
         }
     }

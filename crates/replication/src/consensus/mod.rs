@@ -3,17 +3,21 @@
 mod durability;
 mod election;
 mod pictures;
+mod shortcut;
 
 use std::{collections::VecDeque, sync::Arc};
 
 use raft::{
     RawNode, ReadState, StateRole,
-    eraftpb::{self, EntryType},
+    eraftpb::{self, EntryType, MessageType},
 };
 use trackmesh_types::{NodeId, Picture};
 use trackmesh_wire::DecodeError;
 
-use self::{durability::HeldAcknowledgement, election::create_node, pictures::PendingPictures};
+use self::{
+    durability::HeldAcknowledgement, election::create_node, pictures::PendingPictures,
+    shortcut::SyncAnnouncements,
+};
 pub use self::{election::MAX_ROUND_TRIP_TICKS, pictures::NotReady};
 use crate::{
     Checkpoint, Entry, Incarnation, LogPosition, Membership, Payload, StoredLog,
@@ -45,6 +49,7 @@ pub struct Consensus {
     pub decode_error: Option<DecodeError>,
     pictures: PendingPictures,
     held_acknowledgement: Option<HeldAcknowledgement>,
+    announcements: SyncAnnouncements,
     /// The term whose election this replica last left to another.
     yielded_term: u64,
     /// The newest commit that a leader has announced.
@@ -82,6 +87,7 @@ impl Consensus {
             decode_error,
             pictures: PendingPictures::default(),
             held_acknowledgement: None,
+            announcements: SyncAnnouncements::default(),
             yielded_term: 0,
             known_commit: LogPosition::default(),
             founding_index: 0,
@@ -160,6 +166,9 @@ impl Consensus {
             metadata.set_conf_state(create_conf_state(&checkpoint.group.membership, own));
             (self.find_committed_index(&checkpoint), checkpoint, state)
         });
+        if message.msg_type == MessageType::MsgReadIndexResp {
+            self.announcements.min_read_index = message.commit;
+        }
         // An error means that the sender is not a member, and the message is dropped.
         let _ = self.node.step(message);
         self.learn_commit(self.known_commit);
@@ -210,7 +219,10 @@ impl Consensus {
 
     fn take_ready(&mut self) {
         let mut ready = self.node.ready();
-        self.output.read_states.append(&mut ready.take_read_states());
+        let min_index = self.get_min_read_index();
+        let raise_index =
+            |state: ReadState| ReadState { index: state.index.max(min_index), ..state };
+        self.output.read_states.extend(ready.take_read_states().into_iter().map(raise_index));
         // A vote is not stored, because a restart ends the incarnation that cast it.
         let entries = ready.take_entries();
         let converted = entries.iter().map(convert_from_raft_entry).collect();

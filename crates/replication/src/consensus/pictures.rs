@@ -2,16 +2,21 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
+use raft::StateRole;
 use trackmesh_types::Picture;
 use trackmesh_wire::DecodeError;
 
 use super::Consensus;
 use crate::{
-    EncodedPicture, Entry, LogPosition, Payload, codec::CodecTask, membership::set_membership,
+    EncodedPicture, Entry, LogPosition, Payload,
+    codec::{CodecTask, PictureCopy},
+    membership::set_membership,
     window::convert_from_raft_entry,
 };
 
 const MAX_PICTURES_IN_FLIGHT: usize = 4;
+/// A smaller picture is decoded from its shared base before its commit can be known.
+const MIN_COPIED_TRACK_COUNT: usize = 10_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NotReady {
@@ -30,6 +35,7 @@ pub(super) struct PendingPictures {
     /// The pictures of the first unapplied entries, by ascending index.
     decoded: VecDeque<(LogPosition, Result<Arc<Picture>, DecodeError>)>,
     is_decoding: bool,
+    base_copy: Option<PictureCopy>,
 }
 
 impl Consensus {
@@ -75,6 +81,10 @@ impl Consensus {
         self.pictures.decoded.push_back((position, picture));
     }
 
+    pub fn finish_copying(&mut self, copy: PictureCopy) {
+        self.pictures.base_copy = Some(copy);
+    }
+
     /// Applies the committed entries whose pictures are decoded, and has the next picture decoded.
     /// That overlaps its sync and its acknowledgement, so its commit is instant.
     pub(super) fn apply_entries(&mut self) {
@@ -96,11 +106,21 @@ impl Consensus {
         let mut unapplied = self.node.store().iterate_unapplied().map(convert_from_raft_entry);
         if let Some((position, encoded)) = unapplied.find_map(find_picture) {
             self.pictures.is_decoding = true;
-            self.codec_tasks.push_back(CodecTask::Decode {
-                position,
-                encoded,
-                base: self.get_base(),
-            });
+            let base = self.get_base();
+            let is_base = |copy: &PictureCopy| {
+                base.as_ref().is_some_and(|base| Arc::ptr_eq(base, &copy.original))
+            };
+            let base_copy = self.pictures.base_copy.take().filter(is_base).map(|base| base.copy);
+            self.codec_tasks.push_back(CodecTask::Decode { position, encoded, base, base_copy });
+        }
+    }
+
+    /// Call it in the idle part of a cycle.
+    pub fn prepare_base_copy(&mut self) {
+        let is_follower = self.node.raft.state == StateRole::Follower;
+        let base = self.get_base().filter(|base| base.tracks.len() >= MIN_COPIED_TRACK_COUNT);
+        if is_follower && !self.pictures.is_decoding {
+            self.codec_tasks.extend(base.map(CodecTask::Copy));
         }
     }
 

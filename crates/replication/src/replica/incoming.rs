@@ -37,6 +37,7 @@ impl Replica {
                 self.handle_relayed(now, leader, hops, message)
             }
             Body::Commit(position) => self.consensus.learn_commit(position),
+            Body::Synced(position) => self.consensus.handle_sync_announcement(sender, position),
             Body::Receipt { term, index } => self.handle_receipt(sender, term, index),
             Body::Status(status) => self.handle_status(now, sender, status),
             Body::Proposal(proposal) => self.handle_proposal(now, from, &proposal),

@@ -54,6 +54,7 @@ impl Replica {
             self.is_disk_slow = now - started_at > SLOW_WRITE_DURATION;
             self.write_error = error.map(|error| error.to_string());
             self.consensus.confirm_writes();
+            self.announce_sync();
             if self.write_error.is_some() {
                 self.deadlines.write_retry = now + self.peers.get_retry_interval();
             }
@@ -100,6 +101,7 @@ impl Replica {
             CodecOutcome::Decoded { position, picture } => {
                 self.consensus.finish_decoding(position, picture)
             }
+            CodecOutcome::Copied(copy) => self.consensus.finish_copying(copy),
             CodecOutcome::CheckpointCreated { message, checkpoint } => {
                 self.checkpoint_receivers.remove(&message.to);
                 self.send_raft_message(now, &message, Some(checkpoint));

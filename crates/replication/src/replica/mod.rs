@@ -35,6 +35,8 @@ use crate::{
 const CHECKPOINT_INTERVAL: u64 = 60;
 /// A checkpoint follows its entry by this long, which puts it into the idle part of the cycle.
 const CHECKPOINT_DELAY: Duration = Duration::from_millis(300);
+/// A follower copies a saved picture after this time, in which its clients have received it.
+const COPY_DELAY: Duration = Duration::from_millis(100);
 const BACKLOG_THRESHOLD: Duration = Duration::from_millis(700);
 const MIN_MAJORITY_GRACE: Duration = Duration::from_millis(1000);
 const MAX_MAJORITY_GRACE: Duration = Duration::from_millis(1600);
@@ -111,6 +113,7 @@ struct Deadlines {
     tick: Instant,
     status: Instant,
     checkpoint: Instant,
+    copy: Instant,
     write_retry: Instant,
 }
 
@@ -154,7 +157,13 @@ impl Replica {
             was_ready_leader: false,
             is_jammed: false,
             next_handover_at: now,
-            deadlines: Deadlines { tick: now, status: now, checkpoint: never, write_retry: never },
+            deadlines: Deadlines {
+                tick: now,
+                status: now,
+                checkpoint: never,
+                copy: never,
+                write_retry: never,
+            },
             events: VecDeque::new(),
         };
         replica.process_output(now);
@@ -312,6 +321,7 @@ impl Replica {
             if Some(picture.cycle) > self.announced_cycle {
                 (self.announced_cycle, self.last_saved_at) = (Some(picture.cycle), Some(now));
                 self.refill.record_saved_picture(now);
+                self.deadlines.copy = now + COPY_DELAY;
                 self.end_backlog(now);
                 self.events.push_back(ReplicaEvent::Saved(picture));
             }

@@ -171,6 +171,20 @@ impl Replica {
         }
     }
 
+    /// Tells the followers of a sync. On a radio that would cost more than the hop that it saves.
+    pub(super) fn announce_sync(&mut self) {
+        if self.peers.is_backbone
+            && let Some(position) = self.consensus.take_sync_announcement()
+        {
+            let skipped = [Some(self.consensus.get_incarnation()), self.consensus.get_leader()];
+            for voter in self.consensus.applied.group.membership.voters.clone() {
+                if !skipped.contains(&Some(voter)) {
+                    self.send_body(voter.get_node(), Body::Synced(position));
+                }
+            }
+        }
+    }
+
     pub(super) fn send_body(&mut self, to: NodeId, body: Body) {
         let is_bulk = matches!(body, Body::HistoryResponse { chunk: Some(_), .. });
         let bytes = self.encode_body(body);

@@ -29,8 +29,8 @@ fn take_deadline(deadline: &mut Instant, now: Instant) -> bool {
 
 impl Replica {
     pub fn next_deadline(&self) -> Instant {
-        let super::Deadlines { tick, status, checkpoint, write_retry } = self.deadlines;
-        tick.min(status).min(checkpoint).min(write_retry).min(self.refill.get_deadline())
+        let super::Deadlines { tick, status, checkpoint, copy, write_retry } = self.deadlines;
+        tick.min(status).min(checkpoint).min(copy).min(write_retry).min(self.refill.get_deadline())
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
@@ -47,6 +47,9 @@ impl Replica {
         // After a failure, the next call of `process_output` schedules another attempt.
         if take_deadline(&mut self.deadlines.checkpoint, now) && self.is_checkpoint_due() {
             self.disk.push_task(Task::SaveCheckpoint);
+        }
+        if take_deadline(&mut self.deadlines.copy, now) {
+            self.consensus.prepare_base_copy();
         }
         if self.refill.get_deadline() <= now {
             self.refill.wait_for_disk();
