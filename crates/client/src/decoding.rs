@@ -7,10 +7,10 @@ use std::sync::{
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use trackmesh_types::Picture;
-use trackmesh_wire::{DecodeError, decode_picture_in_parallel, decode_picture_in_place};
+use trackmesh_wire::{
+    DecodeError, MIN_PARALLEL_TRACK_COUNT, decode_picture_in_parallel, decode_picture_in_place,
+};
 
-/// A smaller picture decodes in about the time that waking the pool takes.
-const MIN_PARALLEL_TRACK_COUNT: usize = 10_000;
 /// Parallel decoding passes over the tracks twice, so it pays only while cores are idle.
 const MIN_THREADS_PER_PICTURE: usize = 4;
 

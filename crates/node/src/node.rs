@@ -425,6 +425,7 @@ impl Roles {
     fn run_idle_phase(&mut self, context: &mut Context) {
         let cycle = context.get_cycle();
         self.sink.remove_old_reports(cycle);
+        self.pictures.remove_oldest_picture();
         if let Some(merge) = self.sink.get_merge().filter(|m| m.get_scope() == Scope::Global) {
             self.pictures.roster.refresh_records(cycle, || merge.list_radars(cycle));
         }

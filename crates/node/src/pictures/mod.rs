@@ -135,6 +135,11 @@ impl Pictures {
         self.server.add_picture(picture);
     }
 
+    /// Call it in the idle half of each cycle, so that the next picture does not wait for it.
+    pub fn remove_oldest_picture(&mut self) {
+        self.server.remove_oldest_picture();
+    }
+
     /// Returns the saved picture before `picture`, if this node has served it recently.
     pub fn find_previous_picture(&self, picture: &Picture) -> Option<Arc<Picture>> {
         self.server.find_global_picture(picture.previous_cycle?).cloned()

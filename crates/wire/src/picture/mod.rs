@@ -43,8 +43,8 @@ pub use self::{sample::generate_sample_picture, sample_annotations::generate_sam
 use crate::{DecodeError, bits::BitReader};
 
 /// A smaller picture is done before other threads have woken.
-pub const MIN_PARALLEL_TRACK_COUNT: usize = 50_000;
-const TRACKS_PER_PART: usize = 32 * TRACKS_PER_BLOCK;
+pub const MIN_PARALLEL_TRACK_COUNT: usize = 10_000;
+const TRACKS_PER_PART: usize = 8 * TRACKS_PER_BLOCK;
 
 /// Encodes `picture` as a delta against `base`, or as a keyframe if there is none.
 ///
