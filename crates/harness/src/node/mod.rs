@@ -92,6 +92,9 @@ pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Re
         std::fs::create_dir_all(&data_directory)?;
         daemon.keep_cycle_offset(&data_directory);
     }
+    if is_root {
+        limit_thread_pool(plan)?;
+    }
     if is_root && start_s == 0.0 {
         memory::prefault_heap(plan.root_heap_bytes);
     }
@@ -103,6 +106,14 @@ pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Re
     events.append_entry_at(start_time, Entry::NodeStarted { node: id, boot });
     events.flush_events()?;
     daemon.run(platform)
+}
+
+/// Divides the cores among the roots of this host. An idle thread of a pool yields in a loop, and
+/// delays the threads that have work if there are more of them than cores.
+fn limit_thread_pool(plan: &Plan) -> anyhow::Result<()> {
+    let root_count = plan.list_replicas().filter(|&id| plan.placement.is_local(id)).count();
+    let thread_count = std::thread::available_parallelism()?.get().div_ceil(root_count);
+    Ok(rayon::ThreadPoolBuilder::new().num_threads(thread_count).build_global()?)
 }
 
 /// A replica that starts later may replace one that has voted, so it must recover first.

@@ -18,6 +18,7 @@ use super::{emulator::Emulator, usage::UsageMeter};
 use crate::{
     child::{ChildMessage, NodeReport, send_message},
     event_sink::EventSink,
+    priority::RadarPriority,
     schedule::ScheduleReader,
 };
 
@@ -41,6 +42,7 @@ pub struct EmulatedPlatform {
     report_step: u32,
     relayed_bytes: u64,
     usage_meter: UsageMeter,
+    priority: RadarPriority,
     /// A failure inside a method of `Link`, which `inspect_node` returns.
     result: anyhow::Result<()>,
 }
@@ -65,6 +67,7 @@ impl EmulatedPlatform {
             origin_us: 0,
             relayed_bytes: 0,
             usage_meter: UsageMeter::start(),
+            priority: RadarPriority::read_initial(),
             result: Ok(()),
         }
     }
@@ -118,6 +121,7 @@ impl EmulatedPlatform {
             .into_iter()
             .for_each(|entry| self.events.append_entry(entry));
         self.events.flush_events()?;
+        self.priority.apply_track_count(status.local_track_count);
         let relayed_bytes = status.counters.get("relayed_bytes").copied().unwrap_or(0);
         let replica_state = status.replica.as_ref().map(|replica| replica.state);
         Ok(send_message(&ChildMessage::Node(NodeReport {
