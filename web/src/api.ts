@@ -1,5 +1,7 @@
 /** The JSON of the HTTP API, as far as the console reads it. See docs/openapi.yaml. */
 
+import type { Annotations } from "./marks/api";
+
 export interface Position {
   lat: number;
   lon: number;
@@ -76,6 +78,8 @@ export interface Picture {
   ended: TrackEnd[];
   radars: Radar[];
   unlocated_radars?: RadarState[];
+  /** Only the binary form has them. */
+  annotations?: Annotations;
 }
 
 export interface TrackHistory {

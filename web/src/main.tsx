@@ -5,14 +5,19 @@ import { render } from "preact";
 
 import { Chart } from "./chart/chart";
 import { connectToNodes } from "./connection";
+import { startNotifications } from "./marks/notification";
+import { liveOpenAlarms } from "./marks/state";
+import { takeTokenFromUrl } from "./marks/write";
 import { startReplay } from "./replay";
 import { followPicks } from "./selection";
 import * as state from "./state";
 import { Banner, HEADLINES } from "./ui/banner";
+import { WriteTokenForm } from "./ui/change";
+import { TokenForm } from "./ui/panel";
 import { StatusLine } from "./ui/status-line";
 import { AbsenceNotice, Timeline } from "./ui/timeline";
-import { Panels } from "./ui/panels";
-import { handleKey, Toolbar, ZoomButtons } from "./ui/toolbar";
+import { Panels, WatchColumn } from "./ui/panels";
+import { ChartButtons, handleKey, Toolbar } from "./ui/toolbar";
 import { startUrlSync } from "./url";
 
 function Narration() {
@@ -24,44 +29,31 @@ function Narration() {
   ) : null;
 }
 
-function TokenForm() {
-  const submit = (event: SubmitEvent) => {
-    event.preventDefault();
-    const input = (event.target as HTMLFormElement).elements[0] as HTMLInputElement;
-    state.token.value = input.value.trim();
-    sessionStorage.setItem("token", state.token.value);
-  };
+function ReadTokenForm() {
+  const setToken = (token: string) => sessionStorage.setItem("token", (state.token.value = token));
   // A radar on loopback needs no token, although its replicas do.
   const isReplayRefused = state.replayResult.value?.absence?.reason === "refused";
   if (state.refusedToken.value !== state.token.value && !isReplayRefused) return null;
-  return (
-    <form class="panel token" onSubmit={submit}>
-      <h2>
-        {state.token.value ? "The node has not accepted the token" : "This node needs a token"}
-      </h2>
-      <input
-        type="password"
-        autocomplete="current-password"
-        aria-label="API token"
-        pattern="\s*[!-~]+\s*"
-        required
-        autoFocus
-      />
-      <button>Connect</button>
-    </form>
-  );
+  const title = state.token.value
+    ? "The node has not accepted the token"
+    : "This node needs a token";
+  return <TokenForm {...{ title, label: "API token", action: "Connect" }} onSubmit={setToken} />;
 }
 
+takeTokenFromUrl();
+addEventListener("hashchange", takeTokenFromUrl);
 render(
   <>
     <Banner />
     <Toolbar />
     <main>
       <div class="chart" />
-      <ZoomButtons />
+      <ChartButtons />
+      <WatchColumn />
       <Panels />
       <AbsenceNotice />
-      <TokenForm />
+      <ReadTokenForm />
+      <WriteTokenForm />
     </main>
     <Narration />
     <Timeline />
@@ -71,7 +63,8 @@ render(
 );
 effect(() => {
   document.body.dataset.feed = state.feedState.value;
-  document.title = `${HEADLINES[state.feedState.value][0]} · Trackmesh`;
+  const alarms = liveOpenAlarms.value.length > 0 ? `(${liveOpenAlarms.value.length}) ` : "";
+  document.title = `${alarms}${HEADLINES[state.feedState.value][0]} · Trackmesh`;
 });
 addEventListener("keydown", handleKey);
 new Chart(document.querySelector(".chart") as HTMLElement);
@@ -82,3 +75,4 @@ effect(() => {
 connectToNodes();
 startReplay();
 startUrlSync();
+startNotifications();

@@ -14,7 +14,7 @@ const TIME_PATTERN = new RegExp(
 );
 
 /** Replaces no-break spaces and full-width digits, and collapses white space. */
-function normalizeText(text: string): string {
+export function normalizeText(text: string): string {
   return text.normalize("NFKC").replace(/\s+/g, " ").trim().toUpperCase();
 }
 

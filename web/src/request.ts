@@ -30,13 +30,14 @@ export async function sendRequest(url: string, token: string, signal: AbortSigna
 
 /**
  * Sends a hedged request: each node is asked once the previous one has failed or no node has
- * reported progress for `HEDGE_DELAY_MS`, and the first to complete `request` wins.
+ * reported progress for `hedgeDelayMs`, and the first to complete `request` wins.
  * Throws an `AggregateError` if all fail.
  */
 export async function requestAny<T>(
   urls: string[],
   timeoutMs: number,
   request: (url: string, signal: AbortSignal, reportProgress: () => void) => Promise<T>,
+  hedgeDelayMs = HEDGE_DELAY_MS,
 ): Promise<T> {
   const controller = new AbortController();
   const timer = setTimeout(() => controller.abort(), timeoutMs);
@@ -45,7 +46,7 @@ export async function requestAny<T>(
   const callWhenStalled = (callback: () => void) => {
     const oldCount = progressCount;
     const check = () => (progressCount === oldCount ? callback() : callWhenStalled(callback));
-    setTimeout(check, HEDGE_DELAY_MS);
+    setTimeout(check, hedgeDelayMs);
   };
   let previousTurn = Promise.resolve();
   const attempts = urls.map((url) => {

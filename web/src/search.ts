@@ -2,15 +2,21 @@
 
 import type { Position, Track, TrackHistory } from "./api";
 import { findTrack, type Frame, readTrack } from "./feed/frame";
+import type { Mark, Sighting, Zone } from "./marks/api";
+import { listNameMatches } from "./marks/search";
+import { selectedSighting } from "./marks/state";
+import { measureBounds } from "./marks/survey";
 import { parsePosition, parseQuery } from "./parse";
 import { fetchJson } from "./request";
 import { describeEnd, NOT_IN_PICTURE, selectRadar, selectTrack } from "./selection";
 import * as state from "./state";
-import { formatTrackId } from "./units";
+import { EARTH_RADIUS_M, formatTrackId, RADIANS_PER_DEGREE } from "./units";
 
 /** The scale of a result, unless the chart is already closer. */
 const RESULT_METRES_PER_PIXEL = 10;
 const RADAR_RANGE_PIXELS = 220;
+const ZONE_PIXELS = 300;
+const MAX_LISTED_MATCH_COUNT = 5;
 /** The short history comes first, because it answers most searches with a small download. */
 const HISTORY_CYCLE_COUNTS = [120, 3600];
 const HISTORY_TIMEOUT_MS = 20_000;
@@ -29,15 +35,54 @@ export async function runSearch(text: string, movesChart = true): Promise<boolea
     zoomTo(position);
     return true;
   }
-  if (!query) return reportFailure("Not an ID or a position: try 58, R17 or 63°42.6′N 4°15′E");
+  const named = frame ? listNameMatches(frame.annotations, text) : [];
+  if (!query && named.length > 0) return showNameMatch(named);
+  if (!query)
+    return reportFailure("Not an ID, a name or a position: try 58, R17 or 63°42.6′N 4°15′E");
   if (!frame) return reportFailure("No picture to search");
   if (query.kind === "radar") return searchRadar(frame, Number(query.id), movesChart);
   const matches = listShortIdMatches(frame, query.id);
   if (matches.length > 1) return reportFailure(`Type the full ID: ${matches.join(" or ")}`);
   const track = findTrack(frame, matches.at(0) ?? query.id);
+  const endedMark = frame.annotations.marks.find((mark) => mark.track === query.id);
   if (track) selectTrack(track);
+  else if (endedMark?.sighting && !endedMark.end?.into) return showNameMatch([endedMark]);
+  else if (named.some(({ name }) => name === text.trim())) return showNameMatch(named);
   else if (!(await searchHistory(frame, query.id))) return false;
   if (movesChart && state.selection.value) zoomTo(state.selection.value.track);
+  return true;
+}
+
+/** Selects a track. If it is stale or absent, the chart marks its `sighting`. */
+export function showTrack(id: string, sighting?: Sighting) {
+  const frame = state.picture.value?.frame;
+  const track = frame && findTrack(frame, id);
+  const position = track ?? sighting;
+  searchCount++;
+  selectTrack(track);
+  if (track?.age_cycles !== 0) state.markedPosition.value = sighting;
+  if (!track) selectedSighting.value = sighting && { id, sighting };
+  if (position) zoomTo(position);
+}
+
+export function showZone({ vertices }: Zone) {
+  const { center, heightDeg, widthDeg } = measureBounds(vertices);
+  const sizeDeg = Math.max(heightDeg, widthDeg * Math.cos(center.lat * RADIANS_PER_DEGREE));
+  const metresPerPixel = (sizeDeg * RADIANS_PER_DEGREE * EARTH_RADIUS_M) / ZONE_PIXELS;
+  state.viewRequest.value = { center, metresPerPixel };
+}
+
+function showNameMatch(matches: (Mark | Zone)[]): boolean {
+  const [match] = matches;
+  if (matches.length > 1) {
+    const names = matches.map((m) => `${m.name} (${"track" in m ? `track ${m.track}` : "zone"})`);
+    const rest = names.length > MAX_LISTED_MATCH_COUNT ? ", …" : "";
+    return reportFailure(
+      `Several match: ${names.slice(0, MAX_LISTED_MATCH_COUNT).join(", ")}${rest}`,
+    );
+  }
+  if ("track" in match) showTrack(match.end?.into ?? match.track, match.sighting);
+  else showZone(match);
   return true;
 }
 

@@ -4,6 +4,7 @@ import { batch } from "@preact/signals";
 
 import type { Track, TrackEnd, TrackHistory } from "./api";
 import { findSuccessor, type Frame } from "./feed/frame";
+import { selectedSighting, zoneDraft } from "./marks/state";
 import { fetchJson } from "./request";
 import * as state from "./state";
 import { formatTime, formatTrackId } from "./units";
@@ -24,6 +25,7 @@ export function selectTrack(track: Track | undefined, details?: Partial<state.Tr
   batch(() => {
     state.selectedRadarId.value = undefined;
     state.markedPosition.value = undefined;
+    selectedSighting.value = undefined;
     state.isFollowing.value = false;
     state.searchError.value = undefined;
     state.selection.value = track && { track, cycle, time, formerIds: [], trail: [], ...details };
@@ -47,12 +49,14 @@ export function addRulerEnd(end: state.RulerEnd) {
   state.ruler.value = ends.length === 1 ? [...ends, end] : [end];
 }
 
-/** Returns a function that restores the present selection and ruler. */
+/** Returns a function that restores the present selection, ruler and draft of a zone. */
 export function savePicks(): () => void {
   const { selection, selectedRadarId, ruler, isFollowing } = state;
   const saved = [selection.value, selectedRadarId.value, ruler.value, isFollowing.value] as const;
+  const draft = zoneDraft.value;
   return () =>
     batch(() => {
+      if (zoneDraft.value?.id === draft?.id) zoneDraft.value = draft;
       [selection.value, selectedRadarId.value, ruler.value, isFollowing.value] = saved;
       followPicks(state.picture.value?.frame);
     });

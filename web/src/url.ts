@@ -2,6 +2,7 @@
 
 import { batch, computed, effect, signal, untracked } from "@preact/signals";
 
+import { appliesMasks } from "./marks/state";
 import { parseTime } from "./parse";
 import { returnToLive, seekToTime } from "./replay";
 import { runSearch } from "./search";
@@ -50,6 +51,7 @@ function formatFragment(): string {
     hide: TRACK_KINDS.filter((kind) => !filter[kind]).join(",") || undefined,
     speed: filter.minSpeedKn || undefined,
     vectors: state.showsVectors.value ? undefined : "off",
+    masks: appliesMasks.value ? undefined : "off",
     network: state.showsNetwork.value ? "on" : undefined,
     time: time === undefined ? undefined : `${formatDate(time)}T${formatTime(time)}`,
   };
@@ -70,6 +72,7 @@ function applyFragment() {
   batch(() => {
     state.filterInput.value = filter;
     state.showsVectors.value = getValue("vectors") !== "off";
+    appliesMasks.value = getValue("masks") !== "off";
     state.showsNetwork.value = getValue("network") === "on";
     state.viewRequest.value = hasView ? { center: { lat, lon }, metresPerPixel } : {};
     if (time === undefined) returnToLive();

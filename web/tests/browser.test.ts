@@ -4,12 +4,7 @@
  */
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
-import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
-import { after, before, test } from "node:test";
+import { before, test } from "node:test";
 
 import type { Page } from "playwright-core";
 
@@ -18,7 +13,6 @@ import { COLOR } from "../src/chart/paint";
 import { fetchJson } from "../src/request";
 import { formatDateTime } from "../src/units";
 import {
-  BINARY_PATH,
   countPixels,
   openPage,
   readFigure,
@@ -29,22 +23,11 @@ import {
   waitForHeadline,
   waitUntil,
 } from "./support/browser";
+import { startLauncher } from "./support/launcher";
 
 const PARTITION_ROOT_INDEX = 2;
 
-const runDirectory = mkdtempSync(join(tmpdir(), "trackmesh-console-"));
-const launcher = spawn(
-  BINARY_PATH,
-  ["up", "tests/scenario.toml", "--forever", "--out", join(runDirectory, "run")],
-  { stdio: ["ignore", "ignore", "inherit"] },
-);
-const launcherExit = once(launcher, "exit");
-
-after(async () => {
-  launcher.kill("SIGINT");
-  await launcherExit;
-  rmSync(runDirectory, { recursive: true });
-});
+const launcher = startLauncher("tests/scenario.toml");
 
 function countTrackPixels(page: Page): Promise<number> {
   return countPixels(page, COLOR.surface);
@@ -55,11 +38,7 @@ let leaderUrl: string;
 let page: Page;
 
 before(async () => {
-  rootUrls = await waitUntil(() => {
-    const text = readFileSync(join(runDirectory, "run/nodes.json"), "utf8");
-    const { nodes } = JSON.parse(text) as { nodes: { role: string; api: string }[] };
-    return nodes.filter((node) => node.role === "root").map((node) => node.api);
-  });
+  rootUrls = (await launcher.waitForNodes("root")).map(({ api }) => api);
   leaderUrl = await waitUntil(async () => {
     const fetchStatus = (url: string) =>
       fetchJson<NodeStatus>({ urls: [url], token: "" }, "/v1/status", TIMEOUT_MS);

@@ -6,6 +6,7 @@ import { resolve } from "node:path";
 import { test } from "node:test";
 
 import { type DecodedFrame, FrameDecoder } from "../src/feed/stream";
+import type { Annotations } from "../src/marks/api";
 import { HEARTBEAT_FRAME } from "./support/encoder";
 
 /** The console does not read these members, or reads them in another form. */
@@ -14,7 +15,12 @@ const IGNORED_MEMBERS = ["stale", "reset", "partition", "feed_fault", "feed_faul
 const binaryPath = process.env.TRACKMESH ?? "../target/debug/trackmesh";
 const examplePath = resolve(binaryPath, "../examples/sample_stream");
 const output = execFileSync(examplePath, { maxBuffer: 1 << 28 }).toString();
-const samples = parseJson(output) as { frame: number[]; scope_name: string; picture: object }[];
+const samples = parseJson(output) as {
+  frame: number[];
+  scope_name: string;
+  picture: object;
+  annotations: Annotations;
+}[];
 const stream = Buffer.concat(samples.flatMap(({ frame }) => [HEARTBEAT_FRAME, Buffer.from(frame)]));
 
 function parseJson(text: string): unknown {
@@ -32,7 +38,9 @@ for (const chunkLength of [3, 5000, stream.length]) {
     }
     assert.ok(samples.length > 10 && frames.length === samples.length);
     frames.forEach(({ picture, encoded }, index) => {
-      const expected = { unlocated_radars: [], ...samples[index].picture };
+      const { revision, marks, zones, alarms } = samples[index].annotations;
+      const annotations = { revision, marks, zones, alarms };
+      const expected = { unlocated_radars: [], annotations, ...samples[index].picture };
       assert.deepEqual(parseJson(JSON.stringify(picture)), expected);
       assert.equal(encoded.scopeName, samples[index].scope_name);
     });

@@ -1,6 +1,5 @@
-//! The token and the certificates of a run whose client APIs listen beyond loopback.
-//!
-//! Both derive from the key of the run, so the hosts exchange nothing.
+//! The write token of a run, and the token and the certificates if its client APIs listen beyond
+//! loopback. All derive from the key of the run, so the hosts exchange nothing.
 
 use std::path::PathBuf;
 
@@ -16,12 +15,13 @@ use trackmesh_types::NetworkKey;
 use crate::plan::{Plan, create_mac};
 
 impl Plan {
-    /// Sets `api_token`, and writes the certificates of the authority and of this host.
+    /// Sets the tokens, and writes the certificates of the authority and of this host.
     pub fn create_credentials(&mut self, key: &NetworkKey) -> anyhow::Result<()> {
+        let derive_secret = |purpose| create_mac(key, purpose).finalize().into_bytes();
+        self.api_write_token = hex::encode(&derive_secret("api write token")[..16]);
         let (Some(ca_file), Some(files)) = (self.get_ca_file(), self.get_tls_files()) else {
             return Ok(());
         };
-        let derive_secret = |purpose| create_mac(key, purpose).finalize().into_bytes();
         self.api_token = Some(hex::encode(derive_secret("api token")));
         let ca_key = SecretKey::from_slice(&derive_secret("certificate authority"))?;
         let authority = CertificateAuthority::from_key_pem(&ca_key.to_pkcs8_pem(LineEnding::LF)?)?;

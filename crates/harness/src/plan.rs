@@ -32,6 +32,9 @@ pub struct Plan {
     pub is_recorded: bool,
     /// The token of every client API of the run, or `None` if all listen on loopback.
     pub api_token: Option<String>,
+    /// The token that changes marks, zones and alarms.
+    #[serde(default)]
+    pub api_write_token: String,
     pub placement: Placement,
     /// The memory that each root touches before the first cycle.
     pub root_heap_bytes: usize,
@@ -45,7 +48,7 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// Only the owner can read the file, because it holds `api_token`.
+    /// Only the owner can read the file, because it holds the tokens.
     pub fn write(&self) -> anyhow::Result<()> {
         let path = self.run_directory.join(PLAN_FILE);
         let mut file =

@@ -162,6 +162,41 @@ fn check_alarms(officer: &BusyOfficer) {
     assert!(lost_count >= 5);
 }
 
+/// Returns how far `position` is inside the counter-clockwise triangle, or a negative number.
+fn measure_depth_m(vertices: &[FixedPoint], position: FixedPoint) -> f64 {
+    let plane = LocalPlane::new(position.into());
+    let project = |index: usize| plane.project(GeoPoint::from(vertices[index % 3]).to_ecef());
+    let measure_edge = |([x, y], [next_x, next_y]): ([f64; 2], [f64; 2])| {
+        (x * next_y - y * next_x) / (next_x - x).hypot(next_y - y)
+    };
+    (0..3).map(|index| measure_edge((project(index), project(index + 1)))).fold(f64::MAX, f64::min)
+}
+
+/// Without the geometry of the nodes: a track that goes from well outside to well inside has
+/// exactly one alarm in between.
+fn check_entries(officer: &BusyOfficer) {
+    let (mut outside_times, mut entry_count) = (BTreeMap::new(), 0);
+    for (picture, next) in officer.saved.values().zip(officer.saved.values().skip(1)) {
+        let Some(zone) = picture.annotations.zones.first() else { continue };
+        for track in picture.tracks.iter().filter(|track| !track.is_stale()) {
+            let depth_m = measure_depth_m(&zone.fields.vertices, track.position);
+            if depth_m < -1000.0 {
+                outside_times.insert(track.id, picture.time.to_seconds());
+            } else if depth_m > 20.0
+                && let Some(outside_time) = outside_times.remove(&track.id)
+            {
+                let entries = next.annotations.alarms.iter().filter(|alarm| {
+                    (alarm.track, alarm.cause) == (track.id, AlarmCause::Entry { zone: 1 })
+                        && alarm.time > outside_time
+                });
+                assert_eq!(entries.count(), 1, "track {} in cycle {}", track.id, picture.cycle);
+                entry_count += 1;
+            }
+        }
+    }
+    assert!(entry_count >= 10, "{entry_count}");
+}
+
 #[test]
 fn no_confirmed_edit_and_no_alarm_is_lost_or_repeated() {
     for (seed, has_backbone) in [(1, true), (2, true), (3, false)] {
@@ -181,6 +216,7 @@ fn no_confirmed_edit_and_no_alarm_is_lost_or_repeated() {
         let officer = officer.borrow();
         check_edits(&officer);
         check_alarms(&officer);
+        check_entries(&officer);
         assert!(officer.radar_picture_count > 30 && officer.partial.len() > 5);
         for picture in
             officer.partial.iter().filter(|picture| picture.time.to_seconds() % 1000 > 20)

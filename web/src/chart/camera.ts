@@ -6,9 +6,10 @@ import { type D3ZoomEvent, zoom, zoomIdentity, zoomTransform } from "d3-zoom";
 
 import type { Position } from "../api";
 import { COLUMN, type Frame, ROW_LENGTH } from "../feed/frame";
+import { showsWatch } from "../marks/state";
 import * as state from "../state";
 import { EARTH_RADIUS_M, RADIANS_PER_DEGREE } from "../units";
-import { type Box, LabelSpace, measureObstacles } from "./label-space";
+import { type Box, LabelSpace, measureObstacles, OBSTACLE_SELECTOR } from "./label-space";
 import { type Point, projectToWorld, View } from "./view";
 
 /** Pixels for each radian of longitude: from a hemisphere down to under a metre a pixel. */
@@ -54,7 +55,7 @@ export class Camera {
       this.scheduleReveal();
       onChange();
     });
-    for (const target of [element, ...document.querySelectorAll("main > aside")])
+    for (const target of [element, ...document.querySelectorAll(OBSTACLE_SELECTOR)])
       observer.observe(target);
     computed(() => state.selection.value?.track.id).subscribe(() => this.scheduleReveal());
     // Each step of following would interrupt an animated zoom.
@@ -152,14 +153,16 @@ export class Camera {
       [left, right] = [Math.min(left, x - radius), Math.max(right, x + radius)];
       [top, bottom] = [Math.min(top, y - radius), Math.max(bottom, y + radius)];
     }
-    const panelWidth = state.showsNetwork.value ? PANEL_PIXELS : 0;
-    const [width, height] = [this.element.clientWidth - panelWidth, this.element.clientHeight];
+    const { clientWidth, clientHeight: height } = this.element;
+    // On a narrow screen, the chart between two panels would be too small.
+    const leftWidth = showsWatch.value && clientWidth > 4 * PANEL_PIXELS ? PANEL_PIXELS : 0;
+    const width = clientWidth - leftWidth - (state.showsNetwork.value ? PANEL_PIXELS : 0);
     const scale = Math.max(
       SCALE_EXTENT[0],
       Math.min(width / (right - left), height / (bottom - top)),
     );
     const transform = zoomIdentity
-      .translate(width / 2, height / 2)
+      .translate(leftWidth + width / 2, height / 2)
       .scale(scale)
       .translate(-(left + right) / 2, -(top + bottom) / 2);
     this.zoomBehaviour.transform(select(this.element), transform);

@@ -3,8 +3,11 @@
 import { pointer, select } from "d3-selection";
 
 import { type Frame, packFrame, readTrack } from "../feed/frame";
+import { appliesMasks, zoneDraft } from "../marks/state";
+import { addHandleListeners, handleDraftClick } from "../marks/zone-editor";
 import { addRulerEnd, savePicks, selectTrack } from "../selection";
 import * as state from "../state";
+import { drawDraft, drawMarks, drawZones } from "./annotations";
 import { drawCoverage, drawGraticule, drawMargins } from "./background";
 import { Camera } from "./camera";
 import { LabelSpace } from "./label-space";
@@ -67,14 +70,15 @@ export class Chart {
       })
       .on("pointermove", (event) => this.handlePointer(pointer(event)))
       .on("pointerleave", () => this.handlePointer(undefined));
+    addHandleListeners(element, () => this.camera.getView());
     addLongPressListener(element, (point) => {
       state.markedPosition.value = this.camera.getView().unproject(point);
     });
     const { picture, filter, showsVectors, showsNetwork, network, replicas, coastline } = state;
     const inputs = [picture, filter, showsVectors, showsNetwork, network, replicas, coastline];
-    for (const input of [...inputs, state.selectedRadarId])
+    for (const input of [...inputs, state.selectedRadarId, appliesMasks])
       input.subscribe(() => this.invalidateAll());
-    for (const input of [state.selection, state.ruler, state.markedPosition])
+    for (const input of [state.selection, state.ruler, state.markedPosition, zoneDraft])
       input.subscribe(() => (this.isDirty.overlay = true));
   }
 
@@ -99,6 +103,7 @@ export class Chart {
       const time = this.sprites?.frame.time ?? 0;
       return addRulerEnd(track ? { track, time } : { position: view.unproject(point) });
     }
+    if (zoneDraft.value) return handleDraftClick(view.unproject(point));
     const radar = this.sprites?.frame.radars.find((candidate) => {
       const [x, y] = view.project(candidate);
       return state.showsNetwork.value && Math.hypot(x - point[0], y - point[1]) < PICK_PIXELS / 2;
@@ -128,8 +133,9 @@ export class Chart {
     // The position under a resting pointer changes with every move of the camera.
     if (this.isDirty.overlay) state.cursor.value = this.pointerAt && view.unproject(this.pointerAt);
     const stepM = Math.abs(elapsedS - this.drawnElapsedS) * FAST_TRACK_MPS;
-    if (this.sprites?.frame !== frame || this.sprites.filter !== state.filter.value) {
-      this.sprites = new Sprites(frame, state.filter.value, view.originLon, this.sprites);
+    const [old, filter, masks] = [this.sprites, state.filter.value, appliesMasks.value];
+    if (this.sprites?.frame !== frame || old?.filter !== filter || old.appliesMasks !== masks) {
+      this.sprites = new Sprites(frame, filter, masks, view.originLon, old);
     }
     this.background.update(view, this.isDirty.background, (context) =>
       this.drawBackground(context, view, frame),
@@ -168,6 +174,9 @@ export class Chart {
     if (showsLiveNetwork()) drawNodes(context, view, sprites.frame.radars, space);
     drawSelection(overlay, sprites.frame);
     drawRuler(overlay);
+    drawMarks(overlay, sprites.frame);
+    drawZones(overlay, sprites.frame);
+    drawDraft(overlay);
     const hovered = this.pointerAt && this.findTrackAt(this.pointerAt);
     if (hovered) drawHover(overlay, hovered);
     drawTrackLabels(overlay, sprites);

@@ -3,6 +3,7 @@
 import type { Point } from "./view";
 
 export const TAG_HEIGHT_PIXELS = 20;
+export const OBSTACLE_SELECTOR = "main > aside, main > .chart-buttons";
 const LABEL_HEIGHT_PIXELS = 13;
 const EDGE_PIXELS = 3;
 
@@ -17,7 +18,7 @@ export interface Box {
 /** Returns the boxes of the panels and the buttons that lie over `chart`. */
 export function measureObstacles(chart: HTMLElement): Box[] {
   const { x, y } = chart.getBoundingClientRect();
-  return [...document.querySelectorAll("main > aside:not(:empty), main > .zoom")].map((element) => {
+  return [...document.querySelectorAll(`:is(${OBSTACLE_SELECTOR}):not(:empty)`)].map((element) => {
     const { left, top, right, bottom } = element.getBoundingClientRect();
     return { left: left - x, top: top - y, right: right - x, bottom: bottom - y };
   });

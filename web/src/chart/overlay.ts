@@ -2,6 +2,7 @@
 
 import type { Track } from "../api";
 import { type Frame, readTrack } from "../feed/frame";
+import { marksByTrack } from "../marks/state";
 import { findRulerProblem } from "../ruler";
 import * as state from "../state";
 import {
@@ -64,7 +65,8 @@ export function drawTrackLabels({ context, space }: Overlay, sprites: Sprites) {
         .filter(Boolean)
         .join(" · ");
       const [x, y] = batch.getPosition(index);
-      if (track.id === selectedId) continue;
+      // A name takes the place of the ID.
+      if (track.id === selectedId || (!isStale && marksByTrack.value.get(track.id)?.name)) continue;
       const [size, { width }] = [sprites.sizePixels, context.measureText(text)];
       const start = space.reserveBeside([x, y + size / 3], size / 2 + 2, width, gap);
       if (start) drawLabel(context, text, start, color);
@@ -146,6 +148,9 @@ function describeTrack(track: Track): string {
     formatBearing(track.course_deg),
     formatSpeed(track.speed_mps),
   ];
+  const name = marksByTrack.value.get(track.id)?.name;
+  // The isolates keep a right-to-left name from reordering the numbers.
+  if (name) parts.unshift(`\u2068${name}\u2069`);
   if (track.alt_m !== null) parts.push(formatAltitude(track.alt_m));
   const age = formatDuration(track.observation_age_s);
   parts.push(track.age_cycles > 0 ? `stale ${age}` : `age ${age}`);

@@ -21,6 +21,8 @@ export const COLOR = {
   alarm: "#ff6262",
   network: "#c9a2ff",
   ruler: "#fff27a",
+  alarmZone: "#ff9d7a",
+  maskZone: "#b9c4cf",
 };
 
 export const PROBLEM_COLORS = { alarm: COLOR.alarm, warning: COLOR.stale, note: COLOR.muted };

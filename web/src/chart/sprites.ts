@@ -87,6 +87,7 @@ export class Sprites {
   constructor(
     readonly frame: Frame,
     readonly filter: TrackFilter,
+    readonly appliesMasks: boolean,
     originLon: number,
     previous?: Sprites,
   ) {
@@ -96,6 +97,7 @@ export class Sprites {
     }
     const members = SYMBOLS.map((): number[] => []);
     for (let index = 0, row = 0; index < frame.trackCount; index++, row += ROW_LENGTH) {
+      if (appliesMasks && frame.maskFlags[index]) continue;
       const isAir = frame.rows[row + COLUMN.isAir] > 0;
       const isStale = frame.rows[row + COLUMN.ageCycles] > 0;
       const isSingle = frame.rows[row + COLUMN.sourceCount] < 2;
@@ -107,7 +109,8 @@ export class Sprites {
       if (isShown) members[getSymbolIndex(isStale, isAir, isSingle)].push(index);
     }
     this.batches = members.map((indexes) => new SpriteBatch(frame, indexes, originLon));
-    this.hiddenCount = members.reduce((count, indexes) => count - indexes.length, frame.trackCount);
+    const unmaskedCount = frame.trackCount - (appliesMasks ? frame.maskedCount : 0);
+    this.hiddenCount = members.reduce((count, indexes) => count - indexes.length, unmaskedCount);
   }
 
   get visibleCount(): number {

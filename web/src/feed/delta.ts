@@ -4,6 +4,8 @@
  */
 
 import type { Identity, Source } from "../api";
+import type { Annotations } from "../marks/api";
+import { decodeAnnotations } from "./annotations";
 import { applyEdit, type BitReader } from "./bits";
 import { readIdentity } from "./identity";
 
@@ -43,6 +45,7 @@ export interface EncodedPicture {
   scopeName: string;
   radars: EncodedRadar[];
   tracks: EncodedTrack[];
+  annotations: Annotations;
 }
 
 /** A delta needs the `base` that it was encoded against, and a keyframe ignores it. */
@@ -74,7 +77,8 @@ export function decodePicture(reader: BitReader, base?: EncodedPicture): Encoded
     const block = baseTracks.slice(start, start + TRACKS_PER_BLOCK);
     tracks.push(...decodeBlock(reader.readSection(), block, elapsed));
   }
-  return { cycle, time, scopeName, radars, tracks };
+  const annotations = decodeAnnotations(reader, base?.annotations);
+  return { cycle, time, scopeName, radars, tracks, annotations };
 }
 
 export function formatTrackId(id: bigint): string {

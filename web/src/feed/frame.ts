@@ -1,6 +1,8 @@
 /** A picture with its tracks in typed arrays, which move from the worker without a copy. */
 
 import type { Identity, Picture, RadarState, Source, Track } from "../api";
+import { type Annotations, NO_ANNOTATIONS } from "../marks/api";
+import { type Survey, surveyTracks } from "../marks/survey";
 
 /** The numbers of one track in `Frame.rows`. */
 export const COLUMN = {
@@ -22,7 +24,8 @@ export const COLUMN = {
 } as const;
 export const ROW_LENGTH = 13;
 
-export interface Frame extends Omit<Picture, "tracks" | "unlocated_radars"> {
+export interface Frame extends Omit<Picture, "tracks" | "unlocated_radars">, Survey {
+  annotations: Annotations;
   /** Every radar in order of ID, also those without a position. */
   roster: RadarState[];
   trackCount: number;
@@ -63,7 +66,9 @@ export function packFrame({ tracks, unlocated_radars = [], ...summary }: Picture
   });
   const roster = [...summary.radars, ...unlocated_radars].sort((a, b) => a.id - b.id);
   const counts = { trackCount: tracks.length, staleCount };
-  return { ...summary, ...counts, roster, rows, sources, replacements, identities };
+  const annotations = summary.annotations ?? NO_ANNOTATIONS;
+  const marks = { annotations, ...surveyTracks(tracks, annotations) };
+  return { ...summary, ...counts, ...marks, roster, rows, sources, replacements, identities };
 }
 
 export function readTrack({ rows, sources, identities }: Frame, index: number): Track {

@@ -4,6 +4,7 @@
  */
 
 import type { Picture } from "../api";
+import { NO_ANNOTATIONS } from "../marks/api";
 import { type Nodes, sendRequest } from "../request";
 import type { EncodedPicture } from "./delta";
 import { type DecodedFrame, FrameDecoder } from "./stream";
@@ -48,6 +49,7 @@ export class LiveFeed {
   private readonly timer = setInterval(() => this.updateStreams(), TICK_MS);
   /** The scopes have separate cursors, because a partition can have a wrong clock. */
   private readonly last: Record<Picture["scope"], Delivery>;
+  private annotations = NO_ANNOTATIONS;
 
   /** `nodes.urls` begins with the node that served the page. */
   constructor(
@@ -143,7 +145,11 @@ export class LiveFeed {
   private handleFrame({ picture, encoded }: DecodedFrame, url: string) {
     if (!this.isAcceptable(picture, url)) return;
     this.last[picture.scope] = { url, encoded, receivedAt: performance.now() };
-    this.onPicture(picture, url);
+    // The root of a partition may know older annotations than this page, or none.
+    if (picture.scope === "global" || encoded.annotations.revision > this.annotations.revision) {
+      this.annotations = encoded.annotations;
+    }
+    this.onPicture({ ...picture, annotations: this.annotations }, url);
     this.updateStreams();
   }
 

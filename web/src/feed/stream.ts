@@ -78,13 +78,14 @@ function decodeFrame(reader: BitReader, base?: EncodedPicture): DecodedFrame | u
     readList((): [string, Origin] => [readId(), { [ORIGIN_NAMES[readByte()]]: readId() }]),
   );
   const encoded = decodePicture(reader, base);
-  const { cycle, time, scopeName, radars } = encoded;
+  const { cycle, time, scopeName, radars, annotations } = encoded;
   const picture: Picture = {
     cycle,
     time,
     scope: scopeName === "global" ? "global" : "partial",
     tracks: encoded.tracks.map((track) => convertTrack(track, origins.get(track.id))),
     ended,
+    annotations,
     radars: radars.filter(({ flags }) => !(flags & RADAR_FLAG.noPosition)).map(convertRadar),
     unlocated_radars: radars.filter(({ flags }) => flags & RADAR_FLAG.noPosition).map(convertState),
   };

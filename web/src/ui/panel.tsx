@@ -23,6 +23,40 @@ export function Panel(props: {
   );
 }
 
+/** A `ref` that focuses its element once. */
+export function focusOnMount(element: HTMLElement | null) {
+  element?.focus();
+}
+
+export function TokenForm(props: {
+  title: string;
+  label: string;
+  action: string;
+  onSubmit: (token: string) => void;
+  children?: ComponentChildren;
+}) {
+  const submit = (event: SubmitEvent) => {
+    event.preventDefault();
+    const input = (event.target as HTMLFormElement).elements[0] as HTMLInputElement;
+    props.onSubmit(input.value.trim());
+  };
+  return (
+    <form class="panel token" onSubmit={submit}>
+      <h2>{props.title}</h2>
+      <input
+        ref={focusOnMount}
+        type="password"
+        autocomplete="current-password"
+        aria-label={props.label}
+        pattern="\s*[!-~]+\s*"
+        required
+      />
+      <button>{props.action}</button>
+      {props.children}
+    </form>
+  );
+}
+
 export function Facts({ facts }: { facts: Record<string, string | false | undefined> }) {
   const entries = Object.entries(facts).filter(([, value]) => value);
   return <dl>{entries.flatMap(([name, value]) => [<dt>{name}</dt>, <dd>{value}</dd>])}</dl>;

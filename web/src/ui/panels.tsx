@@ -3,13 +3,21 @@
 import type { HeadStatus, Radar, RadarState, RadarStatus } from "../api";
 import { describeReplica, FULL_LOAD_RATIO, getHeadColor } from "../chart/network";
 import { computeMeanLoad, findProblem, MAX_LOAD_RATIO } from "../diagnosis";
+import { selectedSighting, showsWatch, showsZones, zoneDraft } from "../marks/state";
 import { selectRadar, selectTrack } from "../selection";
 import * as state from "../state";
 import * as units from "../units";
 import { Facts, Panel, ProblemNotice } from "./panel";
+import { SightingPanel } from "./sighting-panel";
 import { RulerPanel, TrackPanel } from "./track-panels";
+import { WatchPanel } from "./watch-panel";
+import { ZonePanel } from "./zone-panel";
 
 const SEVERITY_RANKS = { alarm: 0, warning: 1, note: 2 };
+
+export function WatchColumn() {
+  return <aside class="watch">{showsWatch.value && <WatchPanel />}</aside>;
+}
 
 export function Panels() {
   const frame = state.picture.value?.frame;
@@ -20,6 +28,7 @@ export function Panels() {
       {frame && state.feedState.value === "frozen" && (
         <p class="panel is-alarm">Everything shown is as of {units.formatTime(frame.time)}.</p>
       )}
+      {(showsZones.value || zoneDraft.value) && <ZonePanel />}
       {state.showsRoster.value && (
         <Panel name="Radars" title="Radars" onClose={() => (state.showsRoster.value = false)}>
           <RadarProblems />
@@ -27,6 +36,7 @@ export function Panels() {
       )}
       {state.ruler.value && <RulerPanel ends={state.ruler.value} />}
       {state.selection.value && <TrackPanel selection={state.selection.value} frame={frame} />}
+      {selectedSighting.value && <SightingPanel {...selectedSighting.value} />}
       {radar && <RadarPanel radar={radar} />}
       {showsNetwork && <NetworkPanel />}
     </aside>

@@ -3,6 +3,7 @@
 import type { ComponentChildren } from "preact";
 
 import { SHAPES, STALE_BAR, type TrackSymbol } from "../chart/symbols";
+import * as marks from "../marks/state";
 import { returnToLive } from "../replay";
 import { runSearch } from "../search";
 import { selectTrack, toggleFollowing } from "../selection";
@@ -20,14 +21,16 @@ const ACTIONS: Record<string, (() => void) | undefined> = {
   c: toggleFollowing,
   l: returnToLive,
   r: () => (state.showsRoster.value = !state.showsRoster.value),
+  w: () => (marks.showsWatch.value = !marks.showsWatch.value),
+  z: () => (marks.showsZones.value = !marks.showsZones.value),
   "+": () => (state.viewRequest.value = { zoomFactor: ZOOM_STEP }),
   "-": () => (state.viewRequest.value = { zoomFactor: 1 / ZOOM_STEP }),
   escape: () => (state.ruler.value ? (state.ruler.value = undefined) : selectTrack(undefined)),
 };
 
 export function handleKey(event: KeyboardEvent) {
-  const isTyping =
-    event.target instanceof HTMLInputElement && !["range", "checkbox"].includes(event.target.type);
+  const fields = "textarea, select, input:not([type=range], [type=checkbox])";
+  const isTyping = event.target instanceof Element && event.target.matches(fields);
   const action = ACTIONS[event.key.toLowerCase()];
   if (!action || isTyping || event.ctrlKey || event.metaKey || event.altKey) return;
   event.preventDefault();
@@ -35,7 +38,7 @@ export function handleKey(event: KeyboardEvent) {
 }
 
 export function Toolbar() {
-  const { hiddenCount } = state.chartSummary.value;
+  const alarmCount = marks.openAlarms.value.length;
   return (
     <nav class="toolbar">
       <Search />
@@ -46,12 +49,13 @@ export function Toolbar() {
         <FilterButton name="stale" label="Stale" symbol={{ isStale: true }} />
       </div>
       <SpeedFilter />
-      {hiddenCount > 0 && (
-        <button class="is-warning" onClick={() => (state.filterInput.value = state.ALL_TRACKS)}>
-          {formatCount(hiddenCount)} hidden · show all
-        </button>
-      )}
       <div class="group trailing">
+        <KeyButton shortcut="w" isPressed={marks.showsWatch.value}>
+          Alarms <b class={`count ${alarmCount > 0 ? "is-open" : ""}`}>{formatCount(alarmCount)}</b>
+        </KeyButton>
+        <KeyButton shortcut="z" isPressed={marks.showsZones.value}>
+          Zones
+        </KeyButton>
         <KeyButton shortcut="v" isPressed={state.showsVectors.value}>
           Vectors
         </KeyButton>
@@ -66,13 +70,37 @@ export function Toolbar() {
   );
 }
 
-export function ZoomButtons() {
+/** The counts come and go. In the toolbar they would wrap it, and so move the chart. */
+export function ChartButtons() {
+  const { hiddenCount } = state.chartSummary.value;
   return (
-    <div class="group zoom">
-      <KeyButton shortcut="-">−</KeyButton>
-      <KeyButton shortcut="f">Fit</KeyButton>
-      <KeyButton shortcut="+">+</KeyButton>
+    <div class="chart-buttons">
+      <div class="group">
+        <KeyButton shortcut="-">−</KeyButton>
+        <KeyButton shortcut="f">Fit</KeyButton>
+        <KeyButton shortcut="+">+</KeyButton>
+      </div>
+      {hiddenCount > 0 && (
+        <button class="is-warning" onClick={() => (state.filterInput.value = state.ALL_TRACKS)}>
+          {formatCount(hiddenCount)} hidden · show all
+        </button>
+      )}
+      <MaskButton />
     </div>
+  );
+}
+
+function MaskButton() {
+  const [frame, isOn] = [state.picture.value?.frame, marks.appliesMasks.value];
+  if (!frame?.annotations.zones.some(({ kind }) => kind === "mask")) return null;
+  return (
+    <button
+      class={isOn && frame.maskedCount > 0 ? "is-warning" : ""}
+      title="Mask zones hide tracks from the chart, and delete nothing"
+      onClick={() => (marks.appliesMasks.value = !isOn)}
+    >
+      {isOn ? `${formatCount(frame.maskedCount)} masked · show` : "Masks off · apply"}
+    </button>
   );
 }
 
@@ -110,7 +138,7 @@ function Search() {
       <input
         type="search"
         required
-        placeholder="Track, R17 or position"
+        placeholder="ID, name, R17 or position"
         aria-label="Search for a track, a radar or a position"
         aria-invalid={error.value !== undefined}
         onInput={() => (error.value = undefined)}

@@ -7,6 +7,7 @@ import { computeClosestApproach, findRulerProblem, getEndPosition } from "../rul
 import { selectRadar, selectTrack } from "../selection";
 import * as state from "../state";
 import * as units from "../units";
+import { MarkSection } from "./mark-form";
 import { Facts, Panel, ProblemNotice } from "./panel";
 import { KeyButton, SymbolIcon } from "./toolbar";
 
@@ -40,6 +41,7 @@ export function TrackPanel({
       {formerIds.length > 0 && (
         <p class="notice">Continues track {formerIds.map(units.formatTrackId).join(", ")}.</p>
       )}
+      <MarkSection key={formerIds.at(0) ?? track.id} id={track.id} formerIds={formerIds} />
       <Facts
         facts={{
           "Full ID": units.formatTrackId(track.id) !== track.id && track.id,

@@ -11,6 +11,7 @@ mod reports;
 mod settle;
 mod setup;
 mod tour;
+mod tour_zones;
 
 use std::{net::SocketAddrV4, path::PathBuf};
 

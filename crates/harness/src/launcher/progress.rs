@@ -7,9 +7,9 @@ use std::{
 };
 
 use trackmesh_api::Tour;
-use trackmesh_types::Scope;
+use trackmesh_types::{NodeId, Scope};
 
-use super::{RunOptions, clients::PictureSummary, faults::FaultChange, tour};
+use super::{RunOptions, clients::PictureSummary, faults::FaultChange, tour, tour_zones};
 use crate::{child::NodeReport, plan::Plan, schedule::Schedule};
 
 /// The interval of progress lines when the output is not a terminal.
@@ -23,6 +23,8 @@ pub struct Progress {
     duration_s: Option<u32>,
     tour_file: PathBuf,
     replica_urls: Vec<String>,
+    write_token: String,
+    first_replica_directory: PathBuf,
 }
 
 impl Progress {
@@ -32,6 +34,8 @@ impl Progress {
             is_tour: options.is_tour,
             duration_s: plan.is_recorded.then_some(options.scenario.duration_s),
             tour_file: plan.get_tour_file(),
+            write_token: plan.api_write_token.clone(),
+            first_replica_directory: plan.get_replica_directory(NodeId(1)),
             replica_urls: plan.list_replicas().map(|id| plan.placement.get_api_url(id)).collect(),
         };
         let nodes = plan.network.list_nodes();
@@ -43,9 +47,10 @@ impl Progress {
     }
 
     pub fn announce_start(&self, schedule: &Schedule) {
-        self.print_line(&format!("Console: {}/", self.replica_urls[0]));
+        let fragment = format!("#write_token={}", self.write_token);
+        self.print_line(&format!("Console: {}/{fragment}", self.replica_urls[0]));
         for (index, url) in self.replica_urls.iter().enumerate().skip(1) {
-            self.print_line(&format!("         {url}/ on replica {}", index + 1));
+            self.print_line(&format!("         {url}/{fragment} on replica {}", index + 1));
         }
         if let Some(requirement) = trackmesh_api::get_console_requirement() {
             self.print_line(requirement);
@@ -62,6 +67,9 @@ impl Progress {
     pub fn show_step(&self, step: u32, picture: Option<PictureSummary>, reports: &[NodeReport]) {
         if let Some(text) = tour::get_step_narration(step).filter(|_| self.is_tour) {
             self.narrate_text(text, step.into());
+        }
+        if self.is_tour && step == tour::ZONES_STEP {
+            tour_zones::start_drawing(self.first_replica_directory.clone());
         }
         let limit = self.duration_s.map(|duration_s| format!("/{duration_s}")).unwrap_or_default();
         let line = format!(

@@ -177,6 +177,7 @@ fn build_plan(options: &RunOptions) -> anyhow::Result<(Plan, UdpSocket)> {
         clustering: options.clustering,
         is_recorded: !options.is_endless,
         api_token: None,
+        api_write_token: String::new(),
         root_heap_bytes: ROOT_BYTES_PER_TARGET * count_targets(&options.scenario),
         log_arguments: options.log_arguments.clone(),
         placement,

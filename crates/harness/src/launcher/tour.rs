@@ -6,6 +6,8 @@ use trackmesh_scenario::{DiskState, FaultAction, Scenario, Selector};
 
 use super::faults::FaultChange;
 
+/// The tour draws its zones at this step.
+pub const ZONES_STEP: u32 = 25;
 const MAX_LISTED_NODE_COUNT: usize = 5;
 
 pub fn build_tour() -> anyhow::Result<Scenario> {
@@ -25,6 +27,10 @@ pub fn get_step_narration(step: u32) -> Option<&'static str> {
         15 => Some(
             "Most ships and aircraft have a transponder, and so a name. Rings mark those that the \
              radars contradict, and \"Transmitting\" hides all that have one.",
+        ),
+        ZONES_STEP => Some(
+            "An alarm zone reports entries, and a mask hides clutter on land. Click a track to name \
+             or watch it, or press Z to draw a zone. Every change is saved like a picture.",
         ),
         83 => Some("The run ends soon. The checker then holds the recording against ground truth."),
         _ => None,

@@ -63,6 +63,7 @@ pub fn run_node(plan: &Plan, id: NodeId, boot: Boot, start_s: f64) -> anyhow::Re
     let api = ApiConfig {
         address: plan.placement.get_bind_address(id, Port::Main).into(),
         token: plan.api_token.clone(),
+        write_token: Some(plan.api_write_token.clone()),
         tls: plan.get_tls_files(),
         thread_count: get_api_thread_count(role),
         tour_file: Some(plan.get_tour_file()),

@@ -1,0 +1,134 @@
+/** Decodes the section of the annotations of docs/archive-format.md, which is in postcard. */
+
+import type { Alarm, Annotations, Mark, Sighting, Vertex, Zone } from "../marks/api";
+import { CLASSIFICATIONS, NO_ANNOTATIONS } from "../marks/api";
+import type { BitReader } from "./bits";
+
+const ANNOTATIONS_TAG = 3;
+const END_REASONS = ["merged", "lost", "expired"] as const;
+const ZONE_KINDS = ["alarm", "mask"] as const;
+const DOMAINS = ["surface", "air"] as const;
+const ALARM_CAUSES = ["entry", "stale", "ended"] as const;
+
+const textDecoder = new TextDecoder("utf-8", { ignoreBOM: true });
+
+/** `reader` is at the count of the optional sections. */
+export function decodeAnnotations(reader: BitReader, base = NO_ANNOTATIONS): Annotations {
+  for (let count = reader.readBits(8); count > 0; count--) {
+    const [tag, section] = [reader.readBits(8), reader.readSection()];
+    if (tag !== ANNOTATIONS_TAG) continue;
+    // The occupants follow, which only the replicas need.
+    return {
+      revision: readUnsigned(section),
+      marks: readTable(section, base.marks, readMark, (mark) => BigInt(mark.track)),
+      zones: readTable(section, base.zones, readZone, (zone) => BigInt(zone.id)),
+      alarms: readTable(section, base.alarms, readAlarm, (alarm) => BigInt(alarm.id)),
+    };
+  }
+  return NO_ANNOTATIONS;
+}
+
+function readTable<T>(
+  reader: BitReader,
+  base: T[],
+  readRecord: (reader: BitReader) => T,
+  getKey: (record: T) => bigint,
+): T[] {
+  const removedKeys = readList(reader, () => reader.readVarint());
+  const records = readList(reader, readRecord);
+  if (removedKeys.length + records.length === 0) return base;
+  const table = new Map([...base, ...records].map((record) => [getKey(record), record]));
+  for (const key of removedKeys) table.delete(key);
+  return [...table].sort(([a], [b]) => (a < b ? -1 : 1)).map(([, record]) => record);
+}
+
+function readMark(reader: BitReader): Mark {
+  const mark = {
+    track: readTrackId(reader),
+    name: readText(reader),
+    classification: CLASSIFICATIONS[readUnsigned(reader)],
+    note: readText(reader),
+    watched: readBoolean(reader),
+    edit_time: readSigned(reader),
+  };
+  // Whether an alarm has reported the track as stale.
+  readBoolean(reader);
+  if (!readBoolean(reader)) return mark;
+  const reason = END_REASONS[readUnsigned(reader)];
+  const end = { id: mark.track, reason, ...(reason === "merged" && { into: readTrackId(reader) }) };
+  return { ...mark, end, sighting: readSighting(reader) };
+}
+
+function readZone(reader: BitReader): Zone {
+  const zone = {
+    id: readUnsigned(reader),
+    revision: readUnsigned(reader),
+    name: readText(reader),
+    kind: ZONE_KINDS[readUnsigned(reader)],
+    vertices: readList(reader, readVertex),
+    domain: readOption(reader, () => DOMAINS[readUnsigned(reader)]),
+    min_speed_mps: readOption(reader, readSpeed),
+    max_speed_mps: readOption(reader, readSpeed),
+    not_transmitting: readBoolean(reader),
+  };
+  // The index of its bit in the occupants.
+  readOption(reader, () => reader.readBits(8));
+  return zone;
+}
+
+function readAlarm(reader: BitReader): Alarm {
+  const [id, cause] = [readUnsigned(reader), ALARM_CAUSES[readUnsigned(reader)]];
+  return {
+    id,
+    cause,
+    zone: cause === "entry" ? readUnsigned(reader) : null,
+    track: readTrackId(reader),
+    time: readSigned(reader),
+    sighting: readSighting(reader),
+    overflow_count: readUnsigned(reader),
+    acknowledgement_time: readOption(reader, readSigned),
+  };
+}
+
+function readSighting(reader: BitReader): Sighting {
+  const [time, vertex] = [readSigned(reader), readVertex(reader)];
+  return { time, ...vertex, speed_mps: readSpeed(reader), course_deg: readUnsigned(reader) };
+}
+
+function readVertex(reader: BitReader): Vertex {
+  return { lat: readSigned(reader) / 1e5, lon: readSigned(reader) / 1e5 };
+}
+
+function readSpeed(reader: BitReader): number {
+  return readUnsigned(reader) / 100;
+}
+
+/** Only a global ID can be marked. */
+function readTrackId(reader: BitReader): string {
+  return String(reader.readVarint());
+}
+
+function readText(reader: BitReader): string {
+  return textDecoder.decode(Uint8Array.from(readList(reader, () => reader.readBits(8))));
+}
+
+function readList<T>(reader: BitReader, readItem: (reader: BitReader) => T): T[] {
+  return reader.readList(() => readItem(reader), readUnsigned(reader));
+}
+
+function readOption<T>(reader: BitReader, readValue: (reader: BitReader) => T): T | null {
+  return readBoolean(reader) ? readValue(reader) : null;
+}
+
+function readBoolean(reader: BitReader): boolean {
+  return reader.readBits(8) !== 0;
+}
+
+function readUnsigned(reader: BitReader): number {
+  return Number(reader.readVarint());
+}
+
+function readSigned(reader: BitReader): number {
+  const value = readUnsigned(reader);
+  return value % 2 ? -(value + 1) / 2 : value / 2;
+}

@@ -1,0 +1,75 @@
+/** The JSON of marks, zones and alarms. See docs/marks.md. */
+
+export const CLASSIFICATIONS = ["unknown", "friendly", "neutral", "suspect", "hostile"] as const;
+export const MAX_NAME_LENGTH = 64;
+export const MAX_NOTE_LENGTH = 500;
+export const MAX_VERTEX_COUNT = 100;
+
+export interface Vertex {
+  lat: number;
+  lon: number;
+}
+
+export interface Sighting extends Vertex {
+  time: number;
+  speed_mps: number;
+  course_deg: number;
+}
+
+export interface MarkFields {
+  name: string;
+  classification: (typeof CLASSIFICATIONS)[number];
+  note: string;
+  watched: boolean;
+}
+
+export interface Mark extends MarkFields {
+  track: string;
+  edit_time: number;
+  /** Set with `sighting` once the track has left the picture. */
+  end?: { id: string; reason: "merged" | "lost" | "expired"; into?: string };
+  sighting?: Sighting;
+}
+
+export interface Zone {
+  id: number;
+  revision: number;
+  name: string;
+  kind: "alarm" | "mask";
+  vertices: Vertex[];
+  domain: "air" | "surface" | null;
+  min_speed_mps: number | null;
+  max_speed_mps: number | null;
+  not_transmitting: boolean;
+}
+
+export interface Alarm {
+  id: number;
+  cause: "entry" | "stale" | "ended";
+  zone: number | null;
+  track: string;
+  time: number;
+  sighting: Sighting;
+  overflow_count: number;
+  acknowledgement_time: number | null;
+}
+
+export interface Annotations {
+  revision: number;
+  marks: Mark[];
+  zones: Zone[];
+  /** In the order in which they were raised. */
+  alarms: Alarm[];
+}
+
+export const NO_ANNOTATIONS: Annotations = { revision: 0, marks: [], zones: [], alarms: [] };
+export const NO_MARK: MarkFields = {
+  name: "",
+  classification: "unknown",
+  note: "",
+  watched: false,
+};
+
+export function isOpen(alarm: Alarm): boolean {
+  return alarm.acknowledgement_time === null;
+}

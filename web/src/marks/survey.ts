@@ -1,0 +1,84 @@
+/** Relates the tracks of a picture to its marks and zones. It runs in the worker. */
+
+import type { Track } from "../api";
+import { type Point, projectToWorld } from "../chart/view";
+import { isTransmitting } from "../identity";
+import { wrapLongitude } from "../units";
+import { type Annotations, isOpen, type Vertex, type Zone } from "./api";
+
+export interface Survey {
+  /** The index of each track that has a mark or an open alarm, by its ID. */
+  notableIndexes: Map<string, number>;
+  /** For each track, 1 if a mask zone hides it. */
+  maskFlags: Uint8Array;
+  maskedCount: number;
+  /** By the ID of a zone, the number of tracks inside that pass its filter. */
+  zoneCounts: Map<number, number>;
+}
+
+/** A mask never hides a track that has a mark or an open alarm. */
+export function surveyTracks(tracks: Track[], { marks, zones, alarms }: Annotations): Survey {
+  const notableIds = new Set([...marks, ...alarms.filter(isOpen)].map(({ track }) => track));
+  const notableIndexes = new Map<string, number>();
+  tracks.forEach(({ id }, index) => notableIds.has(id) && notableIndexes.set(id, index));
+  const [maskFlags, zoneCounts] = [new Uint8Array(tracks.length), new Map<number, number>()];
+  for (const zone of zones) {
+    const isInside = buildContainmentTest(zone.vertices);
+    let count = 0;
+    tracks.forEach((track, index) => {
+      if (!isInside(track) || !passesFilter(zone, track)) return;
+      if (zone.kind === "mask" && notableIds.has(track.id)) return;
+      if (zone.kind === "mask") maskFlags[index] = 1;
+      count++;
+    });
+    zoneCounts.set(zone.id, count);
+  }
+  const maskedCount = maskFlags.reduce((sum, flag) => sum + flag, 0);
+  return { notableIndexes, maskFlags, maskedCount, zoneCounts };
+}
+
+function passesFilter(zone: Zone, { domain, speed_mps, identity }: Track): boolean {
+  return (
+    (zone.domain ?? domain) === domain &&
+    speed_mps >= (zone.min_speed_mps ?? 0) &&
+    speed_mps <= (zone.max_speed_mps ?? Infinity) &&
+    !(zone.not_transmitting && isTransmitting(identity))
+  );
+}
+
+/** Returns the centre and the size of the box around a zone, which spans at most 180°. */
+export function measureBounds(vertices: Vertex[]) {
+  const lats = vertices.map(({ lat }) => lat);
+  const lons = vertices.map(({ lon }) => wrapLongitude(lon - vertices[0].lon));
+  const [south, north] = [Math.min(...lats), Math.max(...lats)];
+  const [west, east] = [Math.min(...lons), Math.max(...lons)];
+  const lon = wrapLongitude(vertices[0].lon + (west + east) / 2);
+  return {
+    center: { lat: (south + north) / 2, lon },
+    heightDeg: north - south,
+    widthDeg: east - west,
+  };
+}
+
+/** The edges are straight on the chart, as they are for the replicas. */
+function buildContainmentTest(vertices: Vertex[]): (position: Vertex) => boolean {
+  const { center, heightDeg, widthDeg } = measureBounds(vertices);
+  const points = vertices.map((vertex) => projectToWorld(vertex, center.lon));
+  return (position) =>
+    Math.abs(position.lat - center.lat) <= heightDeg / 2 &&
+    Math.abs(wrapLongitude(position.lon - center.lon)) <= widthDeg / 2 &&
+    isInsidePolygon(points, projectToWorld(position, center.lon));
+}
+
+/** The even-odd rule. */
+function isInsidePolygon(points: Point[], [x, y]: Point): boolean {
+  let isInside = false;
+  for (let index = 0, from = points[points.length - 1]; index < points.length; index++) {
+    const to = points[index];
+    if (from[1] > y !== to[1] > y) {
+      isInside = isInside !== x < from[0] + ((to[0] - from[0]) * (y - from[1])) / (to[1] - from[1]);
+    }
+    from = to;
+  }
+  return isInside;
+}

@@ -1,0 +1,186 @@
+/**
+ * The watched tracks and the alarms. Rows keep their order and their height, new alarms are added
+ * at the end, and no row leaves while the officer points at the list.
+ */
+
+import { useSignal } from "@preact/signals";
+import { useRef } from "preact/hooks";
+
+import { CLASSIFICATION_COLORS } from "../chart/annotations";
+import type { Frame } from "../feed/frame";
+import { type Alarm, isOpen, type Mark } from "../marks/api";
+import { playsSound, playTone } from "../marks/notification";
+import * as marks from "../marks/state";
+import { acknowledgeAlarms, saveMark } from "../marks/write";
+import { showTrack } from "../search";
+import * as state from "../state";
+import * as units from "../units";
+import { type Change, ChangeNotice, useChange } from "./change";
+import { Panel } from "./panel";
+
+/** An acknowledged alarm stays in its row for this long. */
+const ACKNOWLEDGED_S = 30;
+/** A finger leaves no pointer on the list, so each touch holds the rows for this long. */
+const TOUCH_HOLD_MS = 5000;
+const MAX_ROW_COUNT = 200;
+
+export function WatchPanel() {
+  const [frame, change] = [state.picture.value?.frame, useChange()];
+  const watched = marks.annotations.value.marks.filter((mark) => mark.watched);
+  const liveCount = marks.liveOpenAlarms.value.length;
+  return (
+    <Panel name="Watch" title="Watch" onClose={() => (marks.showsWatch.value = false)}>
+      {frame?.scope === "partial" && (
+        <p class="notice is-warning">
+          A partial picture raises no alarms. These are the last saved ones.
+        </p>
+      )}
+      {state.replay.value && (
+        <p class={`notice ${liveCount > 0 ? "is-alarm" : ""}`}>
+          Replay. Open alarms in the live picture: {liveCount}
+        </p>
+      )}
+      <h3>Watched tracks: {watched.length}</h3>
+      {watched.length === 0 && <p>Select a track, and press Watch.</p>}
+      <ul class="entries watched" aria-label="Watched tracks">
+        {watched.map((mark) => (
+          <WatchedRow key={mark.track} {...{ mark, frame, change }} />
+        ))}
+      </ul>
+      <AlarmList time={frame?.time ?? 0} change={change} />
+      <ChangeNotice change={change} />
+    </Panel>
+  );
+}
+
+function WatchedRow({ mark, frame, change }: { mark: Mark; frame?: Frame; change: Change }) {
+  const [track, name] = [marks.findNotableTrack(frame, mark.track), marks.getTrackName(mark.track)];
+  let [text, severity] = ["not in this picture", "is-warning"];
+  if (mark.sighting) {
+    [text, severity] = [
+      `${mark.end?.reason ?? ""}, seen ${units.formatTime(mark.sighting.time)}`,
+      "is-alarm",
+    ];
+  } else if (track?.age_cycles) {
+    text = `stale ${units.formatDuration(track.observation_age_s)}`;
+  } else if (track) {
+    [text, severity] = [
+      `${units.formatBearing(track.course_deg)} ${units.formatSpeed(track.speed_mps)}`,
+      "",
+    ];
+  }
+  return (
+    <li>
+      <button onClick={() => showTrack(mark.track, mark.sighting)}>
+        <bdi style={{ color: CLASSIFICATION_COLORS[mark.classification] }}>{name}</bdi>
+        <small class={severity}>{text}</small>
+      </button>
+      <button
+        aria-label={`Stop watching ${name}`}
+        title="Stop watching"
+        onClick={() => change.run(saveMark(mark.track, mark, { watched: false }))}
+      >
+        ×
+      </button>
+    </li>
+  );
+}
+
+function AlarmList({ time, change }: { time: number; change: Change }) {
+  const showsAll = useSignal(false);
+  const hold = useRef({ time, until: 0 }).current;
+  if (performance.now() > hold.until || time < hold.time) hold.time = time;
+  const isRecent = (alarm: Alarm) =>
+    (alarm.acknowledgement_time ?? Infinity) > hold.time - ACKNOWLEDGED_S;
+  const alarms = marks.annotations.value.alarms.filter((a) => showsAll.value || isRecent(a));
+  const open = marks.openAlarms.value;
+  const releaseRows = ({ pointerType }: PointerEvent) =>
+    (hold.until = pointerType === "mouse" ? 0 : performance.now() + TOUCH_HOLD_MS);
+  return (
+    <>
+      <header>
+        <h3 class={open.length > 0 ? "is-alarm" : ""}>Open alarms: {open.length}</h3>
+        <button disabled={open.length === 0} onClick={() => change.run(acknowledgeAlarms(open))}>
+          Acknowledge all
+        </button>
+      </header>
+      <div class="options">
+        <label>
+          <input
+            type="checkbox"
+            checked={showsAll.value}
+            onChange={() => (showsAll.value = !showsAll.value)}
+          />
+          Earlier ones
+        </label>
+        <label>
+          <input
+            type="checkbox"
+            checked={playsSound.value}
+            onChange={() => (playsSound.value = !playsSound.value) && playTone()}
+          />
+          Sound
+        </label>
+      </div>
+      <ul
+        class="entries"
+        aria-label="Alarms"
+        onPointerEnter={() => (hold.until = Infinity)}
+        onPointerLeave={releaseRows}
+      >
+        {alarms.slice(0, MAX_ROW_COUNT).map((alarm) => (
+          <AlarmRow key={alarm.id} {...{ alarm, change }} />
+        ))}
+        {alarms.length > MAX_ROW_COUNT && (
+          <li class="is-alarm">
+            and {units.formatCount(alarms.length - MAX_ROW_COUNT)} later ones
+          </li>
+        )}
+      </ul>
+    </>
+  );
+}
+
+function AlarmRow({ alarm, change }: { alarm: Alarm; change: Change }) {
+  const { track, cause, time, sighting, overflow_count, acknowledgement_time } = alarm;
+  const zone = marks.annotations.value.zones.find(({ id }) => id === alarm.zone);
+  const events = {
+    entry: `entered ${zone?.name ?? "a deleted zone"}`,
+    stale: "went stale",
+    ended: "ended",
+  };
+  const overflow = overflow_count > 0 ? `, after ${units.formatCount(overflow_count)} more` : "";
+  const name = marks.getTrackName(track);
+  const isSent = useSignal(false);
+  const acknowledge = () => {
+    isSent.value = true;
+    change.run(acknowledgeAlarms([alarm]), ({ error }) => (isSent.value = !error));
+  };
+  return (
+    <li class={isOpen(alarm) ? "is-open" : "is-note"}>
+      <button
+        title={`${name} ${events[cause]}${overflow}`}
+        onClick={() => showTrack(track, sighting)}
+      >
+        <span>
+          <time>{units.formatTime(time)}</time> <bdi>{name}</bdi>
+          {overflow}
+        </span>
+        <bdi>{events[cause]}</bdi>
+        <small>{units.formatPosition(sighting)}</small>
+      </button>
+      <button
+        aria-label={isOpen(alarm) ? "Acknowledge" : "Acknowledged"}
+        title={
+          acknowledgement_time
+            ? `Acknowledged ${units.formatTime(acknowledgement_time)}`
+            : "Acknowledge"
+        }
+        disabled={!isOpen(alarm) || (isSent.value && !state.replay.value)}
+        onClick={acknowledge}
+      >
+        {isOpen(alarm) ? "Ack" : "✓"}
+      </button>
+    </li>
+  );
+}

@@ -1,0 +1,211 @@
+/** The list of zones, and the form of the one that is being drawn or changed. */
+
+import { useSignal } from "@preact/signals";
+
+import { MAX_NAME_LENGTH, MAX_VERTEX_COUNT, type Vertex, type Zone } from "../marks/api";
+import { annotations, showsZones, type ZoneDraft, zoneDraft } from "../marks/state";
+import { type ChangeResult, deleteZone, saveZone } from "../marks/write";
+import { editZone, removeSelectedVertex, startZone, updateDraft } from "../marks/zone-editor";
+import { parsePosition, parseSpeed } from "../parse";
+import { showZone } from "../search";
+import * as state from "../state";
+import { formatCount, formatPosition, formatSpeed, MPS_PER_KNOT, roundToKnots } from "../units";
+import { ChangeNotice, useChange } from "./change";
+import { Panel } from "./panel";
+
+const DOMAINS = [null, "surface", "air"] as const;
+
+export function ZonePanel() {
+  const draft = zoneDraft.value;
+  if (draft) return <ZoneForm key={draft.id} draft={draft} />;
+  const counts = state.picture.value?.frame.zoneCounts;
+  const zones = annotations.value.zones.toSorted((a, b) => a.name.localeCompare(b.name));
+  return (
+    <Panel name="Zones" title="Zones" onClose={() => (showsZones.value = false)}>
+      <div class="actions">
+        <button title="Reports each track that enters" onClick={() => startZone("alarm")}>
+          New alarm zone
+        </button>
+        <button title="Hides tracks from the chart" onClick={() => startZone("mask")}>
+          New mask
+        </button>
+      </div>
+      <ul class="entries">
+        {zones.map((zone) => (
+          <li key={zone.id}>
+            <button title={describeFilter(zone)} onClick={() => showZone(zone)}>
+              <bdi>{zone.name}</bdi>
+              <small>
+                {formatCount(counts?.get(zone.id) ?? 0)}{" "}
+                {zone.kind === "mask" ? "masked" : "inside"}
+              </small>
+              <small>{describeFilter(zone)}</small>
+            </button>
+            <button aria-label={`Edit ${zone.name}`} onClick={() => editZone(zone)}>
+              Edit
+            </button>
+          </li>
+        ))}
+      </ul>
+    </Panel>
+  );
+}
+
+function describeFilter({ domain, min_speed_mps, max_speed_mps, not_transmitting }: Zone): string {
+  const parts = [
+    domain,
+    min_speed_mps !== null && `≥ ${formatSpeed(min_speed_mps)}`,
+    max_speed_mps !== null && `≤ ${formatSpeed(max_speed_mps)}`,
+    not_transmitting && "not transmitting",
+  ];
+  return parts.filter(Boolean).join(", ") || "all tracks";
+}
+
+function ZoneForm({ draft: { selectedIndex, ...zone } }: { draft: ZoneDraft }) {
+  const [change, isDeleting] = [useChange(), useSignal(false)];
+  const closeForm = () => (zoneDraft.value = undefined);
+  const handleResult = ({ error, isConflict }: ChangeResult) => {
+    if (zoneDraft.value?.id !== zone.id) return;
+    const revision = annotations.value.zones.find(({ id }) => id === zone.id)?.revision ?? 0;
+    if (!error) closeForm();
+    else if (isConflict && revision !== zone.revision) {
+      updateDraft({ revision });
+      change.error.value = `${error} Repeat to override that, or cancel to keep it.`;
+    }
+  };
+  const submit = (event: SubmitEvent) => {
+    event.preventDefault();
+    if (zone.vertices.length < 3) change.error.value = "Set at least 3 corners on the chart.";
+    else change.run(saveZone(zone), handleResult);
+  };
+  const requestDeletion = () =>
+    isDeleting.value ? change.run(deleteZone(zone), handleResult) : (isDeleting.value = true);
+  return (
+    <Panel name="Zone" title={zone.kind === "mask" ? "Mask" : "Alarm zone"} onClose={closeForm}>
+      <p>
+        {zone.revision === 0 && "Click or tap the chart at each corner. "}
+        Drag a corner to move it, or the middle of an edge to add one.
+      </p>
+      <form class="editor" onSubmit={submit}>
+        <fieldset disabled={change.isPending}>
+          <label>
+            Name
+            <input
+              required
+              maxLength={MAX_NAME_LENGTH}
+              value={zone.name}
+              onInput={({ currentTarget }) => updateDraft({ name: currentTarget.value })}
+            />
+          </label>
+          <FilterFields zone={zone} />
+          <CornerField vertices={zone.vertices} />
+          <button
+            type="button"
+            disabled={zone.vertices.length === 0}
+            onClick={removeSelectedVertex}
+          >
+            Remove {selectedIndex === undefined ? "last" : "filled"} corner
+          </button>
+          <div class="actions">
+            <button>{change.isPending ? "Saving…" : "Save"}</button>
+            <button type="button" onClick={closeForm}>
+              Cancel
+            </button>
+            {zone.revision > 0 && (
+              <button type="button" class="is-alarm" onClick={requestDeletion}>
+                {isDeleting.value ? "Really delete" : "Delete"}
+              </button>
+            )}
+          </div>
+        </fieldset>
+      </form>
+      <ChangeNotice change={change} />
+    </Panel>
+  );
+}
+
+function FilterFields({ zone }: { zone: Zone }) {
+  return (
+    <>
+      <label>
+        Domain
+        <select
+          value={zone.domain ?? "all"}
+          onChange={({ currentTarget }) =>
+            updateDraft({ domain: DOMAINS[currentTarget.selectedIndex] })
+          }
+        >
+          {DOMAINS.map((domain) => (
+            <option key={domain}>{domain ?? "all"}</option>
+          ))}
+        </select>
+      </label>
+      <div class="options">
+        Speed
+        <SpeedField zone={zone} name="min_speed_mps" label="Minimum speed" />
+        to
+        <SpeedField zone={zone} name="max_speed_mps" label="Maximum speed" />
+        kn
+      </div>
+      <label>
+        <input
+          type="checkbox"
+          checked={zone.not_transmitting}
+          onChange={({ currentTarget }) => updateDraft({ not_transmitting: currentTarget.checked })}
+        />
+        Only tracks that are not transmitting
+      </label>
+    </>
+  );
+}
+
+function SpeedField(props: { zone: Zone; name: `${"min" | "max"}_speed_mps`; label: string }) {
+  const speedMps = props.zone[props.name];
+  const text = useSignal(speedMps === null ? "" : String(roundToKnots(speedMps)));
+  const handleInput = (input: HTMLInputElement) => {
+    const knots = parseSpeed((text.value = input.value));
+    input.setCustomValidity(knots === undefined ? "Type a speed such as 12.5" : "");
+    updateDraft({ [props.name]: input.value.trim() ? (knots ?? 0) * MPS_PER_KNOT : null });
+  };
+  return (
+    <input
+      class="speed"
+      inputMode="decimal"
+      placeholder="any"
+      aria-label={props.label}
+      value={text.value}
+      onInput={({ currentTarget }) => handleInput(currentTarget)}
+    />
+  );
+}
+
+/** Takes the corners as an order states them. A line that is not retyped keeps its precision. */
+function CornerField({ vertices }: { vertices: Vertex[] }) {
+  const typed = useSignal<{ text: string; vertices: Vertex[]; error?: string }>();
+  const current = typed.value?.vertices === vertices ? typed.value : undefined;
+  const handleInput = (text: string) => {
+    const lines = text.split("\n").filter((line) => line.trim());
+    const findVertex = (line: string) => vertices.find((v) => formatPosition(v) === line);
+    const parsed = lines.map((line) => findVertex(line) ?? parsePosition(line));
+    const badLine = lines.find((_, index) => !parsed[index]);
+    const tooMany =
+      lines.length > MAX_VERTEX_COUNT ? `The limit is ${MAX_VERTEX_COUNT} corners` : undefined;
+    const error = badLine ? `Not a position: ${badLine}` : tooMany;
+    const next = error ? vertices : parsed.filter((vertex) => vertex !== undefined);
+    typed.value = { text, vertices: next, error };
+    updateDraft({ vertices: next, selectedIndex: undefined });
+  };
+  return (
+    <details>
+      <summary>Corners as text: {vertices.length}</summary>
+      <textarea
+        ref={(area) => area?.setCustomValidity(current?.error ?? "")}
+        aria-label="Corners, one a line"
+        placeholder="63°42.6′N 004°15′E"
+        rows={5}
+        value={current?.text ?? vertices.map(formatPosition).join("\n")}
+        onInput={({ currentTarget }) => handleInput(currentTarget.value)}
+      />
+    </details>
+  );
+}
