@@ -165,8 +165,6 @@ impl Head {
     ) {
         let RadarMessage { mut report, mut absences } = message;
         let cycle = report.cycle;
-        context
-            .emit_event(Event::ReportDelivered { cycle, track_count: report.tracks.len() as u32 });
         if cycle < self.first_open_cycle || !context.get_valid_cycles().contains(&cycle) {
             return;
         }

@@ -109,9 +109,11 @@ pub enum Output {
 pub enum Event {
     /// This node was a head in `cycle` and took in `load` local tracks. Emitted in the next cycle.
     HeadLoad { cycle: Cycle, load: u32 },
-    /// One radar report with `track_count` local tracks of `cycle` reached the head role of this
-    /// node, before any filtering. The checker sums these to the head load.
-    ReportDelivered { cycle: Cycle, track_count: u32 },
+    /// The mesh has delivered `payload`, which holds a radar's report, and no role has seen it yet.
+    /// The driver counts the head load from these.
+    ReportDelivered { origin: NodeId, payload: Vec<u8> },
+    /// This radar combined `track_count` overdue tracks of its own, which were in no message.
+    OwnTracksCombined { cycle: Cycle, track_count: u32 },
     /// This node passed `track_count` local tracks of `cycle` to the root without being a head.
     HeadlessTracks { cycle: Cycle, track_count: u32 },
     /// The root merge on this node took in `track_count` tracks of any kind for `cycle`. The events

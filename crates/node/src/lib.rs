@@ -36,4 +36,5 @@ pub use annotations::Evaluation;
 pub use edits::EDIT_TIMEOUT;
 pub use io::*;
 pub use merge::Job;
+pub use message::unwrap_radar_report;
 pub use node::Node;

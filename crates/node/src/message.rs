@@ -107,6 +107,16 @@ pub fn holds_report(payload: &[u8]) -> bool {
     }
 }
 
+/// Returns the radar report in `payload`, if the head role of `node` is to take it in.
+pub fn unwrap_radar_report(node: NodeId, payload: &[u8]) -> Option<&[u8]> {
+    let [low, high] = node.0.to_le_bytes();
+    let report = match payload.strip_prefix(&[RETURNED_TAG, low, high]) {
+        Some([DETOURED_TAG, _, _, _, report @ ..] | report) => report,
+        None => payload,
+    };
+    (report.first() == Some(&RADAR_REPORT_TAG)).then_some(report)
+}
+
 pub fn wrap_replication(bytes: &[u8]) -> Vec<u8> {
     [&[REPLICATION_TAG], bytes].concat()
 }

@@ -11,7 +11,7 @@ use trackmesh_types::{
 use trackmesh_wire::RadarMessage;
 
 use crate::{
-    Input, NodeConfig, Output,
+    Event, Input, NodeConfig, Output,
     backlog::{Backlog, STEP_INTERVAL},
     clustering::Clustering,
     context::Context,
@@ -19,7 +19,7 @@ use crate::{
     feed::{CycleList, Feed},
     head::Head,
     intake::Intake,
-    message::{Attempt, Message, Payload, is_detoured, is_report, is_urgent},
+    message::{Attempt, Message, Payload, is_detoured, is_report, is_urgent, unwrap_radar_report},
     pictures::Pictures,
     radar::Radar,
     roster::RosterKeeper,
@@ -363,7 +363,8 @@ impl Roles {
         let Some(radar) = &mut self.radar else { return };
         if let Some(report) = radar.handle_list(context, &mut self.clustering, list) {
             tracing::debug!(track_count = report.tracks.len(), "bypassing the heads");
-            let cycle = report.cycle;
+            let (cycle, track_count) = (report.cycle, report.tracks.len() as u32);
+            context.emit_event(Event::OwnTracksCombined { cycle, track_count });
             self.head.uplink.reset_sink(cycle - 1);
             let message = RadarMessage { report, absences: Vec::new() };
             self.head.handle_report(context, &mut self.clustering, message);
@@ -449,6 +450,12 @@ impl Roles {
     }
 
     fn handle_mesh_event(&mut self, context: &mut Context, event: MeshEvent) {
+        if let MeshEvent::Delivered { origin, payload } = &event
+            && unwrap_radar_report(context.id, payload).is_some()
+        {
+            context
+                .emit_event(Event::ReportDelivered { origin: *origin, payload: payload.clone() });
+        }
         match event {
             MeshEvent::Delivered { origin, payload } if is_urgent(&payload) => {
                 self.handle_payload(context, origin, payload)

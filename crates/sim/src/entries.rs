@@ -6,10 +6,15 @@ use trackmesh_scenario::{FaultAction, ScheduledFault};
 use trackmesh_types::NodeId;
 use trackmesh_verify::recording::{self, Entry, FaultId};
 
-pub fn convert_event(node: NodeId, event: Event) -> Entry {
-    match event {
+use crate::load_meter::LoadMeter;
+
+pub fn convert_event(node: NodeId, event: Event, meter: &mut LoadMeter) -> Option<Entry> {
+    Some(match event {
         Event::HeadLoad { cycle, load } => Entry::HeadDeclared { node, cycle, load },
-        Event::ReportDelivered { cycle, track_count } => {
+        Event::ReportDelivered { origin, payload } => {
+            meter.count_payload(node, origin, &payload)?
+        }
+        Event::OwnTracksCombined { cycle, track_count } => {
             Entry::ReportDelivered { node, cycle, track_count }
         }
         Event::HeadlessTracks { cycle, track_count } => {
@@ -19,7 +24,7 @@ pub fn convert_event(node: NodeId, event: Event) -> Entry {
             Entry::RootInput { node, cycle, is_global, track_count }
         }
         Event::Stage { cycle, stage } => Entry::Stage { node, cycle, stage: convert_stage(stage) },
-    }
+    })
 }
 
 fn convert_stage(stage: Stage) -> recording::Stage {

@@ -9,6 +9,7 @@ mod clients;
 pub mod entries;
 mod faults;
 mod host;
+pub mod load_meter;
 mod officer;
 mod options;
 mod read_probe;

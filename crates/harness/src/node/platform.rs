@@ -11,6 +11,7 @@ use trackmesh_runtime::{
     socket::Descriptors,
 };
 use trackmesh_scenario::FaultAction;
+use trackmesh_sim::{entries::convert_event, load_meter::LoadMeter};
 use trackmesh_types::{Frame, Instant, NodeId, NodeStatus, Now, ReplicaState, SendQueue};
 use trackmesh_verify::recording::Entry;
 
@@ -43,6 +44,7 @@ pub struct EmulatedPlatform {
     relayed_bytes: u64,
     usage_meter: UsageMeter,
     priority: RadarPriority,
+    load_meter: LoadMeter,
     /// A failure inside a method of `Link`, which `inspect_node` returns.
     result: anyhow::Result<()>,
 }
@@ -59,6 +61,7 @@ impl EmulatedPlatform {
             id,
             report_step: emulator.get_network().get_step(),
             emulator,
+            load_meter: LoadMeter::default(),
             schedule,
             events,
             disk_faults,
@@ -177,7 +180,7 @@ impl Platform for EmulatedPlatform {
 
     fn record_event(&mut self, event: Event) {
         let is_stage = matches!(event, Event::Stage { .. });
-        let entry = trackmesh_sim::entries::convert_event(self.id, event);
+        let Some(entry) = convert_event(self.id, event, &mut self.load_meter) else { return };
         // The checker needs every load, also that of a head that is killed in this cycle.
         if is_stage { self.events.append_entry(entry) } else { self.events.append_and_flush(entry) }
     }

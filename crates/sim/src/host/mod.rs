@@ -29,6 +29,7 @@ use self::{disk::Disk, links::Links, queue::EventQueue, stopwatch::measure_cpu_t
 use crate::{
     Options,
     entries::convert_event,
+    load_meter::LoadMeter,
     options::{to_instant, to_unix_time},
 };
 
@@ -96,6 +97,7 @@ pub(crate) struct Host {
     /// The processor time and the time of the slowest event, in and after the warm-up.
     pub slowest_events: [(Duration, Instant); 2],
     node: Option<Box<Node>>,
+    load_meter: LoadMeter,
     boot: Boot,
     /// What a radar has stored for its next start.
     cycle_offset_s: u64,
@@ -119,6 +121,7 @@ impl Host {
             notifications: Vec::new(),
             slowest_events: Default::default(),
             node: None,
+            load_meter: LoadMeter::default(),
             boot: 0,
             cycle_offset_s: 0,
             started_at: Instant(0),
@@ -266,7 +269,7 @@ impl Host {
                         node.handle_input(clocks, Input::ArchivedChanges { after, log });
                     }
                     (output, _) => {
-                        let notification = convert_output(&self.spec, output);
+                        let notification = convert_output(&self.spec, output, &mut self.load_meter);
                         self.notifications.extend(notification.map(|converted| (now, converted)))
                     }
                 }
@@ -299,7 +302,7 @@ fn get_job_end(disk: &Option<Disk>) -> Instant {
     disk.as_ref().map_or(Instant::NEVER, |disk| disk.drive.get_job_end())
 }
 
-fn convert_output(spec: &NodeSpec, output: Output) -> Option<Notification> {
+fn convert_output(spec: &NodeSpec, output: Output, meter: &mut LoadMeter) -> Option<Notification> {
     match output {
         Output::Picture(publication) => {
             publication.area.is_none().then(|| Notification::Picture(Box::new(publication)))
@@ -313,6 +316,6 @@ fn convert_output(spec: &NodeSpec, output: Output) -> Option<Notification> {
         Output::Job(_) | Output::ReplicaJob(_) | Output::ReadArchivedChanges { .. } => {
             unreachable!("`drive_node` answers these")
         }
-        Output::Event(event) => Some(Notification::Entry(convert_event(spec.id, event))),
+        Output::Event(event) => convert_event(spec.id, event, meter).map(Notification::Entry),
     }
 }

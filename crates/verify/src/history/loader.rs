@@ -143,6 +143,7 @@ impl Loader {
             Entry::HeadLoad { .. }
             | Entry::HeadDeclared { .. }
             | Entry::ReportDelivered { .. }
+            | Entry::ReportOffered { .. }
             | Entry::HeadlessTracks { .. }
             | Entry::RootInput { .. }
             | Entry::Stage { .. } => {}

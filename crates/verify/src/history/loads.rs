@@ -21,13 +21,15 @@ pub struct LoadRecord {
     pub headless_counts: BTreeMap<NodeId, u64>,
     pub root_input_count: u64,
     delivered_counts: BTreeMap<NodeId, u64>,
+    offered_counts: BTreeMap<NodeId, u64>,
 }
 
 impl LoadRecord {
     /// Turns the deliveries into head loads, or into headless tracks at a node that was no head.
     pub(super) fn assign_deliveries(&mut self) {
         for &head in self.declared_loads.keys() {
-            self.head_loads.insert(head, self.delivered_counts.remove(&head).unwrap_or(0));
+            let counts = [self.delivered_counts.remove(&head), self.offered_counts.remove(&head)];
+            self.head_loads.insert(head, counts.into_iter().flatten().sum());
         }
         for (node, delivered_count) in std::mem::take(&mut self.delivered_counts) {
             let count = self.headless_counts.entry(node).or_default();
@@ -40,9 +42,9 @@ impl History {
     /// Adds an entry that carries the cycle number of a node. Requires the faults and the offsets.
     pub(super) fn add_node_event(&mut self, time_s: f64, entry: Entry) {
         let (cycle, delay_s) = match entry {
-            Entry::Stage { cycle, .. } | Entry::ReportDelivered { cycle, .. } => {
-                (cycle, EVENT_DELAY_S)
-            }
+            Entry::Stage { cycle, .. }
+            | Entry::ReportDelivered { cycle, .. }
+            | Entry::ReportOffered { cycle, .. } => (cycle, EVENT_DELAY_S),
             Entry::HeadLoad { cycle, .. }
             | Entry::HeadDeclared { cycle, .. }
             | Entry::HeadlessTracks { cycle, .. }
@@ -68,6 +70,9 @@ impl History {
             }
             Entry::ReportDelivered { node, track_count, .. } => {
                 (record.delivered_counts.entry(node).or_default(), track_count)
+            }
+            Entry::ReportOffered { node, track_count, .. } => {
+                (record.offered_counts.entry(node).or_default(), track_count)
             }
             Entry::HeadlessTracks { node, track_count, .. } => {
                 (record.headless_counts.entry(node).or_default(), track_count)

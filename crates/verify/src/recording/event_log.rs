@@ -147,7 +147,8 @@ pub enum Entry {
         digest: PictureDigest,
         time: UnixTime,
     },
-    /// `node` was a head in `cycle`, and states `load`. Its true load is the sum of `ReportDelivered`.
+    /// `node` was a head in `cycle`, and states `load`. Its true load is the sum of `ReportDelivered`
+    /// and `ReportOffered`.
     HeadDeclared {
         node: NodeId,
         cycle: Cycle,
@@ -164,6 +165,12 @@ pub enum Entry {
         node: NodeId,
         cycle: Cycle,
         totals: BTreeMap<FrameKind, FrameTotals>,
+    },
+    /// Like `ReportDelivered`, for a report that `node` returns to its radar unless it is a head.
+    ReportOffered {
+        node: NodeId,
+        cycle: Cycle,
+        track_count: u32,
     },
 }
 

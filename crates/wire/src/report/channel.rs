@@ -44,7 +44,7 @@ impl<M: Report> ReportDecoder<M> {
     pub fn decode(&mut self, bytes: &[u8]) -> Result<M, DecodeError> {
         let body = bytes.strip_prefix(&[M::TAG]).ok_or(DecodeError::InvalidField("tag"))?;
         let reader = &mut BitReader::new(body);
-        let Header { id, origin, base_sequences, .. } = Header::read(reader)?;
+        let Header { id, track_count, origin, base_sequences, .. } = Header::read(reader)?;
         let find_part =
             |sequence| self.parts.get(&MessageId { cycle: id.cycle - 1, sequence, ..id }).cloned();
         let parts: Option<Vec<_>> = base_sequences.into_iter().map(find_part).collect();
@@ -52,6 +52,9 @@ impl<M: Report> ReportDecoder<M> {
         let predictions = read_predictions(reader, &base)?;
         let absences = read_absences(reader)?;
         let message = M::read_body(reader, Preamble { id, origin, absences, predictions })?;
+        if message.get_tracks().len() != track_count as usize {
+            return Err(DecodeError::InvalidField("track count"));
+        }
         let iterate_rows = || message.get_tracks().iter().filter_map(to_base_row::<M>);
         let mut rows = Vec::with_capacity(iterate_rows().count());
         rows.extend(iterate_rows());
@@ -135,7 +138,13 @@ impl<M: Report> ReportEncoder<M> {
         let base = Base::new(parts, message.get_origin());
         let sent = self.cycles.entry(cycle).or_default();
         let id = MessageId { cycle, sender: self.sender, sequence: sent.len() as u32 };
-        let header = Header { id, replaced_sequence, origin: message.get_origin(), base_sequences };
+        let header = Header {
+            id,
+            replaced_sequence,
+            track_count: 0,
+            origin: message.get_origin(),
+            base_sequences,
+        };
         let messages = split_into_messages(header, message, &base, max_bytes);
         sent.extend(messages.iter().map(|bytes| SentMessage {
             receiver,
@@ -253,6 +262,7 @@ fn split_into_messages<M: Report>(
         if predicted.is_empty() {
             header.base_sequences.clear();
         }
+        header.track_count = clip(0, tracks.len()).len() as u32;
         let mut writer = BitWriter::new(vec![M::TAG]);
         header.write(&mut writer);
         write_sorted(&mut writer, base_indices[predicted.clone()].iter().copied());

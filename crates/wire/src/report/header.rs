@@ -24,6 +24,8 @@ pub struct Header {
     pub id: MessageId,
     /// The sequence number of the message of this cycle whose tracks this one retransmits.
     pub replaced_sequence: Option<u32>,
+    /// Lets a driver count the tracks of a message without its base.
+    pub track_count: u32,
     pub origin: FixedPoint,
     /// The messages of the previous cycle that form the base, in increasing order.
     pub base_sequences: Vec<u32>,
@@ -40,6 +42,11 @@ pub fn read_replaced_id(bytes: &[u8]) -> Result<Option<MessageId>, DecodeError> 
     Ok(replaced_sequence.map(|sequence| MessageId { sequence, ..id }))
 }
 
+/// Returns the number of tracks in a radar or cluster message.
+pub fn read_track_count(bytes: &[u8]) -> Result<u32, DecodeError> {
+    Ok(read_header(bytes)?.track_count)
+}
+
 fn read_header(bytes: &[u8]) -> Result<Header, DecodeError> {
     Header::read(&mut BitReader::new(bytes.get(1..).ok_or(DecodeError::Truncated)?))
 }
@@ -50,6 +57,7 @@ impl Header {
         writer.write_bits(self.id.sender.0.into(), 16);
         writer.write_exp_golomb(self.id.sequence.into());
         writer.write_exp_golomb(self.replaced_sequence.map_or(0, |other| u64::from(other) + 1));
+        writer.write_exp_golomb(self.track_count.into());
         for coordinate in [self.origin.lat_e5, self.origin.lon_e5] {
             writer.write_bits(encode_zigzag(coordinate.into()), COORDINATE_BITS);
         }
@@ -67,6 +75,7 @@ impl Header {
             sequence: reader.read_integer("sequence")?,
         };
         let replaced_sequence = reader.read_integer::<u32>("replaced sequence")?.checked_sub(1);
+        let track_count = reader.read_integer("track count")?;
         let mut read_coordinate =
             || reader.read_bits(COORDINATE_BITS).map(|bits| decode_zigzag(bits) as i32);
         let origin = FixedPoint { lat_e5: read_coordinate()?, lon_e5: read_coordinate()? };
@@ -79,6 +88,6 @@ impl Header {
             Ok(sequence)
         });
         let base_sequences = base_sequences.collect::<Result<_, _>>()?;
-        Ok(Self { id, replaced_sequence, origin, base_sequences })
+        Ok(Self { id, replaced_sequence, track_count, origin, base_sequences })
     }
 }

@@ -18,7 +18,7 @@ mod radar;
 
 pub use channel::{ReportDecoder, ReportEncoder};
 pub use cluster::{CLUSTER_REPORT_TAG, ClusterMessage};
-pub use header::{MessageId, read_message_id, read_replaced_id};
+pub use header::{MessageId, read_message_id, read_replaced_id, read_track_count};
 pub use labels::{
     LabelChange, decode_label_changes, decode_track_numbers, encode_label_changes,
     encode_track_numbers,
