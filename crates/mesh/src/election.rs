@@ -125,7 +125,12 @@ impl Election {
         // Two parts of a partition that only poor links join each do better with a root of their own.
         let is_good = claim == Claim::Global
             || interface == Interface::Backbone
-            || peer.get_worse_share() >= if is_known { KEEP_SHARE } else { JOIN_SHARE };
+            || match (is_known, self.get_active_claim(now)) {
+                (true, _) => peer.get_worse_share() >= KEEP_SHARE,
+                (false, None) => peer.get_worse_share() >= JOIN_SHARE,
+                // A change of the root changes IDs, so a few lucky beacons must not cause it.
+                (false, Some(_)) => peer.get_proven_share() >= JOIN_SHARE,
+            };
         is_good && (is_known || is_two_way)
     }
 

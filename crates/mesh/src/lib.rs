@@ -12,6 +12,7 @@ mod election;
 mod jamming;
 mod key_mismatch;
 mod link;
+mod link_length;
 mod link_report;
 mod load;
 mod medium;

@@ -90,6 +90,8 @@ pub struct Mesh {
     advertisements: Advertisements,
     election: Election,
     jam_detector: JamDetector,
+    /// The length of the longest link that this node has heard.
+    reach_m: f64,
     sink: SinkState,
 
     next_sequence: u32,
@@ -134,6 +136,7 @@ impl Mesh {
             backbone: config.backbone.map(|link| Medium::new(time, Interface::Backbone, link)),
             outbox: VecDeque::new(),
             position: None,
+            reach_m: 0.0,
             beacon_payload: Vec::new(),
             schedule: HelloSchedule::new(time, &mut rng),
             peers: Peers::default(),

@@ -6,6 +6,7 @@ use trackmesh_types::{GeoPoint, Interface, NodeId};
 use crate::{
     jamming::MIN_LOST_COUNT,
     link::Link,
+    link_length::LinkLength,
     link_report::LinkReport,
     load::LoadReport,
     records::{Claim, Cost, Echo},
@@ -26,6 +27,10 @@ const MAX_COUNTED_LOSS_RUN: u8 = 3;
 const MAX_COUNTED_GAP_RATIO: f32 = 2.5;
 /// The reception estimate forgets with this time constant, in beacons.
 const RECEPTION_MEMORY: f32 = 40.0;
+/// `get_proven_share` counts this many beacons as lost for a whole obsolete history, up to a limit.
+const DOUBT_WEIGHT: f32 = 15.0;
+const MAX_DOUBT_WEIGHT: f32 = 3.5;
+const MAX_STEADY_OBSOLETE_SHARE: f32 = 0.15;
 /// Better links all cost the same. Their estimates differ by noise, which would lengthen routes.
 const GOOD_QUALITY: f32 = 0.72;
 /// Losses on a link with a lower share of arriving frames are no sign of jamming.
@@ -110,6 +115,7 @@ pub struct Peer {
     broadcast_at: Option<Micros>,
     outbound_share: f32,
     pub position: Option<GeoPoint>,
+    length: LinkLength,
     pub payload: Vec<u8>,
     /// The peer's network time minus its local time.
     pub time_offset: Option<Micros>,
@@ -150,6 +156,7 @@ impl Default for Peer {
             broadcast_at: None,
             outbound_share: 0.5,
             position: None,
+            length: LinkLength::default(),
             payload: Vec::new(),
             time_offset: None,
             cycle_offset: 0,
@@ -193,6 +200,14 @@ impl Peer {
         self.time_offset = None;
         self.link.clear_acks();
         has_returned
+    }
+
+    /// Discounts the broadcasts so far, as far as the length of the link has changed.
+    pub fn record_length(&mut self, now: Micros, ends: [GeoPoint; 2], reach_m: &mut f64) {
+        if let Some(obsolete_share) = self.length.add_sample(now, ends, reach_m) {
+            self.inbound.received_weight *= 1.0 - obsolete_share;
+            self.inbound.sent_weight *= 1.0 - obsolete_share;
+        }
     }
 
     /// Returns how many broadcasts were lost since the last one, unless the link explains the loss.
@@ -268,9 +283,26 @@ impl Peer {
         self.inbound.get_share() * self.outbound_share
     }
 
-    /// Returns the share of the frames that arrive, in the worse direction.
+    /// Returns the share of the frames that arrive, in the worse direction. It is lower while the
+    /// length of the link changes, because the estimate then lags and is noisy.
     pub fn get_worse_share(&self) -> f32 {
         self.inbound.get_share().min(self.outbound_share)
+            * (1.0 - self.length.obsolete_share.unwrap_or(0.0)).sqrt()
+    }
+
+    /// Returns whether the peer is in reach, and its link loses much of its history in each cycle.
+    pub fn is_changing(&self, now: Micros) -> bool {
+        now - self.heard_at < LINK_TIMEOUT
+            && self.length.obsolete_share > Some(MAX_STEADY_OBSOLETE_SHARE)
+    }
+
+    /// Returns a share that the link has shown beyond luck, as far as its length is changing.
+    pub fn get_proven_share(&self) -> f32 {
+        let obsolete_share =
+            self.length.obsolete_share.unwrap_or(self.position.map_or(0.0, |_| 1.0));
+        let doubt = (DOUBT_WEIGHT * obsolete_share).min(MAX_DOUBT_WEIGHT);
+        self.get_worse_share()
+            .min(self.inbound.received_weight / (self.inbound.sent_weight + doubt))
     }
 
     /// Returns the expected delay of the link. A retransmission takes about as long as two hops,

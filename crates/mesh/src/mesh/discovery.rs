@@ -83,6 +83,11 @@ impl Mesh {
             }
             peer.sends_heartbeats = state.sends_heartbeats;
             peer.position = state.position.map(GeoPoint::from);
+            if let Some(ends) = self.position.zip(peer.position)
+                && arrival.peer.interface == Interface::Radio
+            {
+                peer.record_length(self.now, ends.into(), &mut self.reach_m);
+            }
             peer.payload.clear();
             peer.payload.extend(state.payload.iter().take(MAX_BEACON_PAYLOAD_BYTES));
             peer.time_offset = Some(state.time_offset.clamp(LONG_AGO, NEVER));

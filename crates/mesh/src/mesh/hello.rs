@@ -8,7 +8,7 @@ use crate::{
     density::HelloBudget,
     link_report::LinkReport,
     peer::{BEACON_INTERVAL, Peer, PeerKey},
-    records::{Echo, HelloKind},
+    records::{Claim, Echo, HelloKind},
     time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND},
 };
 
@@ -23,6 +23,8 @@ const STARTUP_INTERVAL: Micros = 50 * MILLISECOND;
 /// With longer frames, the first hellos of some 30 neighbours take most of the first cycle.
 const MAX_FAST_AIRTIME: Micros = 5 * MILLISECOND / 2;
 const MIN_BROADCAST_INTERVAL: Micros = 30 * MILLISECOND;
+/// The time between broadcasts while a link changes quickly.
+const SAMPLING_INTERVAL: Micros = 110 * MILLISECOND;
 const SPARSE_NEIGHBOUR_COUNT: usize = 4;
 /// A node sends whole beacons for this long after it had news.
 const QUIET_TIME: Micros = 3 * SECOND;
@@ -183,12 +185,24 @@ impl Mesh {
             airtime += self.send_hello(None, kind, frame_kind);
         }
         let pause = self.get_hello_budget().get_pause(airtime).max(MIN_BROADCAST_INTERVAL);
+        let sampling_at =
+            if self.has_changing_link() { now + pause.max(SAMPLING_INTERVAL) } else { NEVER };
         let schedule = &mut self.schedule;
         schedule.startup_count = schedule.startup_count.saturating_sub(1);
         (schedule.last_broadcast_at, schedule.pause) = (now, pause);
-        schedule.triggered_at =
-            if schedule.startup_count > 0 { now + pause.max(STARTUP_INTERVAL) } else { NEVER };
+        schedule.triggered_at = if schedule.startup_count > 0 {
+            now + pause.max(STARTUP_INTERVAL)
+        } else {
+            sampling_at
+        };
         self.update_sink();
+    }
+
+    /// Returns whether the extent of this node's partition may depend on a link that changes faster
+    /// than beacons can measure it.
+    fn has_changing_link(&self) -> bool {
+        self.election.get_active_claim(self.now).is_some_and(|claim| claim != Claim::Global)
+            && self.peers.values().any(|peer| peer.is_changing(self.now))
     }
 
     pub(super) fn get_hello_budget(&self) -> HelloBudget {

@@ -1,0 +1,67 @@
+//! How much of a link's history still applies after its ends have moved.
+//!
+//! Near the edge of the reach, the loss of a link changes with its length within seconds. Elsewhere,
+//! and between nodes that keep their distance, a long history gives the better estimate.
+
+use trackmesh_types::GeoPoint;
+
+use crate::time::{MILLISECOND, Micros};
+
+/// The history of the longest link is halved when its length changes by this share.
+const DECORRELATION_SHARE: f64 = 0.04;
+/// A radar learns its position once a cycle.
+const MIN_SAMPLE_INTERVAL: Micros = 800 * MILLISECOND;
+
+#[derive(Default)]
+pub struct LinkLength {
+    /// The time and the length in metres.
+    last_sample: Option<(Micros, f64)>,
+    /// The share of the history that the last sample has made obsolete. `None` until the second sample.
+    pub obsolete_share: Option<f32>,
+}
+
+impl LinkLength {
+    /// Returns the new `obsolete_share`, if a sample was due. `reach_m` is the longest link that this node has heard.
+    pub fn add_sample(
+        &mut self,
+        now: Micros,
+        ends: [GeoPoint; 2],
+        reach_m: &mut f64,
+    ) -> Option<f32> {
+        if self.last_sample.is_some_and(|(time, _)| now < time + MIN_SAMPLE_INTERVAL) {
+            return None;
+        }
+        let length_m = ends[0].to_ecef().distance_m(ends[1].to_ecef());
+        *reach_m = reach_m.max(length_m).max(1.0);
+        let (_, last_m) = self.last_sample.replace((now, length_m))?;
+        // The received power falls with the square of the length or faster.
+        let sensitivity = (length_m / *reach_m) * (length_m / *reach_m);
+        let change = sensitivity * (length_m - last_m).abs() / *reach_m;
+        self.obsolete_share = Some((change / (change + DECORRELATION_SHARE)) as f32);
+        self.obsolete_share
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_types::LocalPlane;
+
+    use super::*;
+    use crate::time::SECOND;
+
+    fn compute_obsolete_share(lengths_m: [f64; 2]) -> f32 {
+        let (mut link, origin) = (LinkLength::default(), GeoPoint::default());
+        for (time, length_m) in [0, SECOND].into_iter().zip(lengths_m) {
+            let peer = LocalPlane::new(origin).unproject([length_m, 0.0]).to_geo_point();
+            link.add_sample(time, [origin, peer], &mut 7000.0);
+        }
+        link.obsolete_share.unwrap()
+    }
+
+    #[test]
+    fn only_a_long_link_whose_length_changes_loses_its_history() {
+        assert_eq!(compute_obsolete_share([6500.0, 6500.0]), 0.0);
+        assert!(compute_obsolete_share([1000.0, 1250.0]) < 0.05);
+        assert!(compute_obsolete_share([6250.0, 6500.0]) > 0.4);
+    }
+}
