@@ -22,6 +22,8 @@ use crate::{
 
 /// How long a head that failed to take a report is avoided: the rest of this cycle and the next.
 const SUSPICION_DURATION: Duration = Duration::from_millis(1500);
+/// After that it is avoided for as long as the last sign of it is older than this.
+const MAX_SUSPECT_AGE: Duration = Duration::from_millis(900);
 /// A radar hears of every head around it within this time of its start.
 const LISTENING_DURATION: Duration = Duration::from_millis(1300);
 /// Under congestion a report that seems undeliverable has often arrived, and more copies only add
@@ -97,6 +99,7 @@ impl Clusterer {
                 target: LoadTarget::default(),
                 has_surged: false,
                 is_isolated: false,
+                partition_root: None,
                 suspects: BTreeMap::new(),
                 rng: Pcg64Mcg::seed_from_u64(seed),
             },
@@ -142,6 +145,7 @@ impl Clusterer {
             self.reception.add_sample(&self.local.peers);
             self.local.is_isolated = is_isolated(network);
         }
+        self.renew_suspicions(network);
         let heads = self.policy.assign_heads(&mut self.local, network, positions);
         self.record_role();
         heads
@@ -292,6 +296,22 @@ impl Clusterer {
         self.policy.handle_timeout(&mut self.local, network);
     }
 
+    /// A route outlives its head by longer than `SUSPICION_DURATION`.
+    fn renew_suspicions(&mut self, network: &dyn Network) {
+        if self.local.suspects.is_empty() {
+            return;
+        }
+        let silent =
+            network.get_advertisements().into_iter().filter(|known| known.age > MAX_SUSPECT_AGE);
+        for known in silent {
+            let renewed = self.local.now + MAX_SUSPECT_AGE;
+            self.local
+                .suspects
+                .entry(known.origin)
+                .and_modify(|until| *until = renewed.max(*until));
+        }
+    }
+
     fn record_role(&mut self) {
         let cycle = self.local.cycle;
         if self.policy.is_head(&self.local, cycle) && !self.head_cycles.contains(&cycle) {
@@ -320,6 +340,7 @@ impl Clusterer {
     fn update_beacon(&mut self, network: &mut dyn Network) {
         let local = &mut self.local;
         local.peers = read_peers(network);
+        local.partition_root = network.get_partition_root();
         if local.position.is_some() {
             // While links are first measured the score never falls. Otherwise two radars could each
             // see a higher, older score of the other, and neither would stand as the top scorer.

@@ -12,6 +12,10 @@ pub trait Network {
     fn get_max_advertisement_bytes(&self) -> usize;
     /// Returns the number of hops to the root merge, if this node reaches one.
     fn get_sink_hop_count(&self) -> Option<u8>;
+    /// Returns the node of the root merge, if this node is in a partition.
+    fn get_partition_root(&self) -> Option<NodeId> {
+        None
+    }
     /// Returns whether this radio has been losing most frames of all its neighbours.
     fn is_jammed(&self) -> bool {
         false
@@ -55,5 +59,7 @@ pub struct KnownAdvertisement<'a> {
     pub hop_count: u8,
     /// The expected delay of the route, in hops without loss.
     pub cost: f32,
+    /// The time since the last sign that the origin runs.
+    pub age: Duration,
     pub is_reachable: bool,
 }

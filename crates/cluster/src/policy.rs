@@ -11,6 +11,9 @@ use crate::{
     region::LoadTarget,
 };
 
+/// At a lower speed, a link takes over 25 cycles from its first weakness to its end.
+const MIN_FAST_HOPS_PER_S: f64 = 0.008;
+
 /// What a node knows under every policy.
 pub(crate) struct LocalState {
     pub id: NodeId,
@@ -29,6 +32,8 @@ pub(crate) struct LocalState {
     pub has_surged: bool,
     /// At the start of this cycle the radar was its own partition root, and heard no other node.
     pub is_isolated: bool,
+    /// The node of the root merge, if this node is in a partition.
+    pub partition_root: Option<NodeId>,
     /// Heads that failed to take a report, with the time until which they are avoided.
     pub suspects: BTreeMap<NodeId, Instant>,
     pub rng: Pcg64Mcg,
@@ -48,6 +53,14 @@ impl LocalState {
         let origin = self.position.unwrap_or_default().to_ecef();
         let distances = self.peers.iter().map(|peer| peer.position.to_ecef().distance_m(origin));
         distances.fold(self.sensor_range_m.max(1000.0), f64::max)
+    }
+
+    /// Returns whether this radar can lose the root majority faster than its zone adapts. In a
+    /// partition, the mesh gives up a fading link earlier.
+    pub fn may_depart(&self) -> bool {
+        self.partition_root.is_none()
+            && f64::from(self.beacon.speed_mps)
+                >= MIN_FAST_HOPS_PER_S * self.estimate_hop_length_m()
     }
 
     pub fn find_peer(&self, id: NodeId) -> Option<&Peer> {

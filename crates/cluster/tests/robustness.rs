@@ -55,6 +55,7 @@ impl Network for SharedChannel {
             payload: &self.advertisements[index],
             hop_count: 1,
             cost: 1.0,
+            age: Default::default(),
             is_reachable: true,
         };
         self.get_peers().map(to_known).collect()

@@ -6,7 +6,7 @@ use trackmesh_cluster::{self as cluster, Clusterer, Network, StuckReport};
 use trackmesh_mesh::{Advertisement, AdvertisementScope, Destination, Disc, Mesh, Priority};
 use trackmesh_types::{
     BoundingBox, ClusteringPolicy, Cycle, Ecef, GeoPoint, HeadStatus, Instant, NetworkTotals,
-    NodeId, Now,
+    NodeId, Now, Scope,
 };
 
 /// A clustering message is superseded by that of the next cycle.
@@ -132,6 +132,7 @@ impl Network for MeshNetwork<'_> {
                 payload: known.payload,
                 hop_count: known.hop_count,
                 cost: known.cost,
+                age: known.age,
                 is_reachable: known.is_reachable,
             })
             .collect()
@@ -143,6 +144,13 @@ impl Network for MeshNetwork<'_> {
 
     fn get_sink_hop_count(&self) -> Option<u8> {
         self.mesh.get_sink().map(|sink| sink.hop_count)
+    }
+
+    fn get_partition_root(&self) -> Option<NodeId> {
+        match self.mesh.get_sink()?.scope {
+            Scope::Global => None,
+            Scope::Partial { root, .. } => Some(root),
+        }
     }
 
     fn is_jammed(&self) -> bool {

@@ -37,7 +37,7 @@ struct Transmission {
 
 pub struct Dispatcher {
     encoder: ReportEncoder<RadarMessage>,
-    /// The last cycle in which a message went to a head without a detour.
+    /// The last cycle in which a message went to a head other than the partition root, without a detour.
     direct_cycle: Cycle,
 }
 
@@ -169,7 +169,7 @@ impl Dispatcher {
             if needs_detour {
                 // The root may choose another head, which has no base.
                 self.encoder.suspend_bases(Some(head), report.cycle + 1);
-            } else {
+            } else if !is_partition_root(context, head) {
                 self.direct_cycle = report.cycle;
             }
             let message =
@@ -198,6 +198,11 @@ pub fn notify_radar(context: &mut Context, payload: &[u8], attempt: Attempt) {
         let message = Message::RedirectRadarReport(id.into(), attempt);
         context.send_message(Destination::Node(id.sender), &message);
     }
+}
+
+fn is_partition_root(context: &Context, node: NodeId) -> bool {
+    let scope = context.mesh.get_sink().map(|sink| sink.scope);
+    matches!(scope, Some(Scope::Partial { root, .. }) if root == node)
 }
 
 pub fn get_max_report_bytes(context: &Context) -> usize {

@@ -260,10 +260,21 @@ impl Head {
             }
         }
         if let Some(load) = self.last_load {
+            let scope = context.mesh.get_sink().map(|sink| sink.scope);
+            tracing::debug!(cycle = %previous_cycle, load, ?scope, "head load");
             context.emit_event(Event::HeadLoad { cycle: previous_cycle, load });
         }
         if clustering.is_head(cycle) {
             self.send_summary(context, clustering, cycle, finished_statistics);
+        } else if clustering.is_head(cycle + 1) {
+            // The root merge would otherwise name a fallback head beside this one.
+            let notice = HeadSummary {
+                cycle: cycle + 1,
+                load: 0,
+                region: None,
+                bias_statistics: Vec::new(),
+            };
+            context.send_message(Destination::Sink, &Message::HeadSummary(notice));
         }
     }
 

@@ -7,7 +7,7 @@ use trackmesh_types::{Cycle, NodeId};
 use super::{
     LEAD_CYCLES, MAX_SEARCH_HOPS, SETTLING_CYCLES,
     coverage::{Coverage, UNDERLOAD_THRESHOLD},
-    detachment::Detachment,
+    detachment::{Detachment, move_site},
     founding::prefers_detours,
     messages::{MessageBody, Phase, ZoneRecord},
     sizing::{JumpFilter, Sizing, compute_ideal_count, needs_urgent_resize},
@@ -136,6 +136,7 @@ impl Coordinator {
             self.revise_table(context, &mut record);
         }
         self.resigned.clear();
+        move_site(context, &mut record);
         record
     }
 
@@ -186,8 +187,12 @@ impl Coordinator {
             || has_dead_head
             || cycle < record.settled_cycle
             || context.view.has_border_change(cycle);
+        let has_fallen = self.jumps.has_doubted_fall();
         if self.jumps.is_doubtful(load, expects_jump) {
             return;
+        }
+        if has_fallen {
+            self.sizing.skip_delay();
         }
         let is_urgent =
             is_first || needs_urgent_resize(load / mean_load, record.table.get_head_count());
@@ -213,7 +218,10 @@ impl Coordinator {
         let boundaries = profile.cut(head_count);
         let vacancies = profile.describe_ranges(&boundaries, &record.table);
         let hop_length_m = context.local.estimate_hop_length_m();
-        let heads = select_heads(&vacancies, &candidates, hop_length_m, mean_load);
+        let heads = match find_head_at_root(context, &candidates).filter(|_| head_count == 1) {
+            Some(root) => vec![root],
+            None => select_heads(&vacancies, &candidates, hop_length_m, mean_load),
+        };
 
         let zone_mean = load / head_count as f64;
         let max_load = (NETWORK_TOLERANCE * mean_load)
@@ -283,9 +291,8 @@ impl Coordinator {
         let is_absorbed = self.detachment.record_contact(has_successor) && record.is_detached;
         let is_dispensable = self.light_cycles >= LIGHT_CYCLES
             && prefers_detours(context.local, load, record.table.get_head_count());
-        is_dispensable
-            || is_absorbed
-            || (has_successor && self.light_cycles >= if is_settling { 1 } else { LIGHT_CYCLES })
+        let is_too_light = self.light_cycles >= if is_settling { 1 } else { LIGHT_CYCLES };
+        is_dispensable || is_absorbed || (has_successor && is_too_light && !record.is_detached)
     }
 
     /// Returns the nominated radars that are free to be heads here, each with a cost.
@@ -297,7 +304,9 @@ impl Coordinator {
             let id = candidate.id;
             let is_incumbent = zone.record.table.has_head(id);
             let has_id = |other: &Zone| other.get_tables().any(|table| table.has_head(id));
+            // The partition root has a load as the fallback head.
             let is_released = has_id(zone)
+                || Some(id) == context.local.partition_root
                 || view.get_zones().any(|other| other.record.is_ending() && has_id(other));
             let is_taken = others.clone().any(|other| other.record.table.has_head(id))
                 || (candidate.beacon.head_load.is_some() && !is_released);
@@ -329,6 +338,14 @@ fn correct_mean_load(context: &Context, zone_load: f64) -> f64 {
     } else {
         context.mean_load
     }
+}
+
+/// Returns the partition root, if it is a candidate and the partition needs only one head. Its
+/// tracks then save a hop, and the head is the same node as the fallback head.
+fn find_head_at_root(context: &Context, candidates: &[(Candidate, f64)]) -> Option<NodeId> {
+    let root = context.local.partition_root.filter(|_| context.local.target.needs_single_head())?;
+    let is_fit = |candidate: &Candidate| candidate.id == root && !candidate.beacon.is_impaired;
+    candidates.iter().any(|(candidate, _)| is_fit(candidate)).then_some(root)
 }
 
 /// Ends a zone so that its neighbours can still cut for the added load.

@@ -5,6 +5,7 @@
 //! the lighter one advertises the cycle of its end (`journal/clustering-marginal-links.md`).
 
 use super::{coordinator::Context, messages::ZoneRecord};
+use crate::region::{RangeTable, Site};
 
 /// A zone with more heads is never detached, because no neighbour should absorb that much load.
 const MAX_HEAD_COUNT: usize = 4;
@@ -15,6 +16,23 @@ const MIN_TRACK_SHARE: f64 = 0.7;
 const TIMEOUT_CYCLES: u32 = 30;
 /// A detached zone ends after this many successive cycles with a good route to a successor.
 const CONTACT_CYCLES: u32 = 3;
+
+/// Moves the site of a detached zone to its only head, once that is over a hop away.
+///
+/// A group that leaves takes a copy of its zone along. With the old site, the nodes that it meets
+/// later would take that copy for the original, or give it the area around the original.
+pub(super) fn move_site(context: &Context, record: &mut ZoneRecord) {
+    let Context { local, zone, view, .. } = context;
+    let is_only_head = |table: &RangeTable| table.get_heads().eq([local.id]);
+    if let Some(position) = local.position
+        && record.is_detached
+        && zone.get_tables().chain([&record.table]).all(is_only_head)
+        && view.get_zones().count() == 1
+        && zone.site_ecef.distance_m(position.to_ecef()) > local.estimate_hop_length_m()
+    {
+        record.site = Site::new(position);
+    }
+}
 
 pub(super) struct Detachment {
     remaining_cycles: u32,

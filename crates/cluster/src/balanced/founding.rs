@@ -59,7 +59,15 @@ pub(super) fn needs_zone(local: &LocalState, view: &View) -> bool {
     local.beacon.track_count > 0
         && !(local.beacon.is_impaired && totals.is_some_and(|totals| totals.head_count > 0))
         && !prefers_detours(local, local.beacon.score.into(), 0)
-        && view.get_zones().filter(is_present).all(leaves_room)
+        && (view.get_zones().filter(is_present).all(leaves_room) || is_departing(local, view))
+}
+
+/// Returns whether this radar is losing the routes to all zones, faster than they could follow.
+/// Its group then takes its load to a zone of its own while it can still be heard.
+fn is_departing(local: &LocalState, view: &View) -> bool {
+    local.may_depart()
+        && view.get_zones().next().is_some()
+        && view.get_zones().all(|zone| zone.is_fading())
 }
 
 /// Returns whether `load` is too little for a head, and the root has heads to pass it to.
@@ -99,13 +107,13 @@ pub(super) fn compute_founding_delay(local: &LocalState) -> Duration {
 }
 
 /// Returns the record of a zone at this radar, with this radar as its only head.
-pub(super) fn found_zone(local: &LocalState) -> Option<ZoneRecord> {
+pub(super) fn found_zone(local: &LocalState, view: &View) -> Option<ZoneRecord> {
     Some(ZoneRecord {
         site: Site::new(local.position?),
         coordinator: local.id,
         phase: Phase::Founded,
         load: local.beacon.score,
-        is_detached: false,
+        is_detached: is_departing(local, view),
         start_cycle: local.cycle + LEAD_CYCLES,
         effective_cycle: local.cycle + LEAD_CYCLES,
         settled_cycle: local.cycle,
@@ -122,7 +130,9 @@ pub(super) fn is_outranked(record: &ZoneRecord, view: &View) -> bool {
     if record.phase != Phase::Founded || record.is_ending() {
         return false;
     }
-    let mut zones: Vec<_> = view.get_zones().filter(|zone| zone.is_live()).collect();
+    // A departing group founds its zone beside those that it is leaving.
+    let is_relevant = |zone: &&Zone| zone.is_live() && !(record.is_detached && zone.is_fading());
+    let mut zones: Vec<_> = view.get_zones().filter(is_relevant).collect();
     zones.sort_by_key(|Zone { record, .. }| {
         (Reverse(record.phase), record.start_cycle, Reverse(record.load), record.site)
     });

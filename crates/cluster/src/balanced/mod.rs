@@ -164,7 +164,7 @@ impl BalancedPolicy {
             })
         } else if self.founding_time.is_some_and(|time| local.now >= time) {
             self.review_time = Some(local.now + RIVAL_CHECK_DELAY);
-            founding::found_zone(local)
+            founding::found_zone(local, &self.view)
         } else {
             None
         };

@@ -48,6 +48,7 @@ pub(super) fn route_tracks(
         .filter(|&head| head == local.id || (view.is_reachable(head) && !local.is_suspect(head)))
         .collect();
     usable.sort_unstable();
+    let substitutes = list_nearest_heads(view, &usable);
     let mut sites = BTreeSet::new();
     let mut route_track = |position: Ecef| {
         let owner = find_owner(zones, local.cycle, position)?;
@@ -55,11 +56,22 @@ pub(super) fn route_tracks(
         if usable.len() < MIN_SUBSTITUTE_COUNT || usable.binary_search(&owner.head).is_ok() {
             Some(owner.head)
         } else {
-            find_substitute(&usable, &owner)
+            find_substitute(&substitutes, &owner)
         }
     };
     let heads: Vec<_> = positions.iter().map(|&position| route_track(position)).collect();
     (heads, sites)
+}
+
+/// Returns the `MIN_SUBSTITUTE_COUNT` nearest of `usable`, and those that are no farther. Routes to
+/// the others end at the edge of their scope, and would fail and congest the radios in turn.
+fn list_nearest_heads(view: &View, usable: &[NodeId]) -> Vec<NodeId> {
+    let get_hop_count = |head: NodeId| view.get_hop_count(head).unwrap_or(0);
+    let mut heads = usable.to_vec();
+    heads.sort_by_key(|&head| get_hop_count(head));
+    let max_hop_count = heads.get(MIN_SUBSTITUTE_COUNT - 1).map_or(0, |&head| get_hop_count(head));
+    heads.retain(|&head| get_hop_count(head) <= max_hop_count);
+    heads
 }
 
 /// Picks by rendezvous hashing, so that radars with slightly different `usable` mostly agree.

@@ -35,6 +35,11 @@ pub(super) fn compute_ideal_count(zone_load: f64) -> usize {
 }
 
 impl Sizing {
+    /// Lets the next `adjust_count` retire heads at once, because a fall of the load is confirmed.
+    pub fn skip_delay(&mut self) {
+        self.low_cycles = LOW_CYCLES;
+    }
+
     /// Returns the head count nearest to `head_count` that keeps the load of each within the band.
     pub fn adjust_count(&mut self, zone_load: f64, head_count: usize) -> usize {
         let head_load = zone_load / head_count as f64;
@@ -58,6 +63,11 @@ pub(super) struct JumpFilter {
 }
 
 impl JumpFilter {
+    /// Returns whether the last load was a fall that `is_doubtful` has doubted.
+    pub fn has_doubted_fall(&self) -> bool {
+        self.doubted_rise == Some(false)
+    }
+
     /// Takes the load of each cycle, in any unit.
     pub fn is_doubtful(&mut self, load: f64, expects_jump: bool) -> bool {
         let ratio = self.accepted_load.map_or(1.0, |accepted| (load + 1.0) / (accepted + 1.0));

@@ -23,8 +23,8 @@ const NEGLIGIBLE_LOAD_SHARE: f64 = 0.4;
 #[derive(Default)]
 pub(super) struct View {
     zones: BTreeMap<Site, Zone>,
-    /// The other nodes that advertise as heads and are reachable.
-    reachable: BTreeSet<NodeId>,
+    /// The other nodes that advertise as heads and are reachable, with their hop counts.
+    reachable: BTreeMap<NodeId, u8>,
     /// The nodes that advertise a record, with its site.
     advertisers: BTreeSet<(NodeId, Site)>,
 }
@@ -50,7 +50,7 @@ impl View {
                 continue;
             };
             let KnownAdvertisement { origin, hop_count, cost, .. } = known;
-            self.reachable.insert(origin);
+            self.reachable.insert(origin, hop_count);
             claims.extend(record.map(|record| Claim { origin, hop_count, cost, record }));
         }
         self.advertisers = claims.iter().map(|claim| (claim.origin, claim.record.site)).collect();
@@ -60,7 +60,8 @@ impl View {
         let (has_zones, is_detached) = (!self.zones.is_empty(), self.is_detached(local.cycle));
         for claim in self.select_claims(claims, local.cycle) {
             let site = claim.record.site;
-            let is_new = claim.record.start_cycle > local.cycle && !is_detached;
+            let is_new =
+                claim.record.start_cycle > local.cycle && !is_detached && !claim.record.is_detached;
             let has_entered = is_new || !has_zones || claim.origin == local.id;
             let zone = self
                 .zones
@@ -70,7 +71,25 @@ impl View {
         }
         let is_expired = |since| local.now - since >= ZONE_TIMEOUT;
         self.zones.retain(|_, zone| !zone.silent_since.is_some_and(is_expired));
+        if local.may_depart() {
+            self.leave_fading_zones(local.cycle);
+        }
         self.schedule_entries(local.cycle);
+    }
+
+    /// Turns to a detached zone with a good route, if the routes to all other zones are fading.
+    fn leave_fading_zones(&mut self, cycle: Cycle) {
+        let is_refuge =
+            |zone: &Zone| zone.record.is_detached && zone.is_live() && !zone.is_route_weak;
+        let (refuges, others): (Vec<_>, Vec<_>) =
+            self.zones.values_mut().partition(|zone| is_refuge(zone));
+        if let Some(refuge) = refuges.into_iter().next()
+            && !others.is_empty()
+            && others.iter().all(|zone| zone.is_fading() || zone.record.is_ending())
+        {
+            refuge.entry_cycle = Some(refuge.entry_cycle.map_or(cycle, |entry| entry.min(cycle)));
+            others.into_iter().for_each(|zone| zone.entry_cycle = None);
+        }
     }
 
     /// Lets running zones that have come into reach take their areas, once both sides can cut for
@@ -168,7 +187,11 @@ impl View {
     }
 
     pub fn is_reachable(&self, head: NodeId) -> bool {
-        self.reachable.contains(&head)
+        self.reachable.contains_key(&head)
+    }
+
+    pub fn get_hop_count(&self, head: NodeId) -> Option<u8> {
+        self.reachable.get(&head).copied()
     }
 
     pub fn is_advertiser(&self, id: NodeId, site: Site) -> bool {

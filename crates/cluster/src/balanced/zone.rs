@@ -12,6 +12,8 @@ const WEAK_LINK_COST: f32 = 1.0;
 /// unless it has less than `MIN_SIDE_SHARE` of the load of the other.
 const MAX_JOINING_CYCLES: u64 = 5;
 const MIN_SIDE_SHARE: f64 = 0.25;
+/// The estimate of a fading link is noisy, so its route can seem good again for this many cycles.
+const FADING_CYCLES: u64 = 3;
 const MAX_SCHEDULE_LENGTH: usize = 5;
 
 pub(super) struct Zone {
@@ -22,6 +24,10 @@ pub(super) struct Zone {
     pub hop_count: u8,
     /// The route to the coordinator has a link that loses most frames.
     pub is_route_weak: bool,
+    /// The route has been good at some time.
+    has_had_good_route: bool,
+    /// The last cycle in which it was weak after that.
+    fading_cycle: Option<Cycle>,
     /// Since when no running node has advertised the zone.
     pub silent_since: Option<Instant>,
     pub rival: Option<Rival>,
@@ -49,6 +55,8 @@ impl Zone {
             site_ecef: record.site.to_geo_point().to_ecef(),
             hop_count: 0,
             is_route_weak: false,
+            has_had_good_route: false,
+            fading_cycle: None,
             silent_since: None,
             rival: None,
             entry_cycle,
@@ -73,6 +81,11 @@ impl Zone {
 
     pub fn has_entered(&self, cycle: Cycle) -> bool {
         self.entry_cycle.is_some_and(|entry_cycle| entry_cycle <= cycle)
+    }
+
+    /// Returns whether a route that was good has lately been weak.
+    pub fn is_fading(&self) -> bool {
+        self.fading_cycle.is_some()
     }
 
     /// Returns whether the zone is advertised and not about to end.
@@ -102,6 +115,11 @@ impl Zone {
 
     pub fn adopt(&mut self, claim: Claim, cycle: Cycle) {
         self.is_route_weak = claim.is_route_weak();
+        self.has_had_good_route |= !self.is_route_weak;
+        self.fading_cycle = match self.is_route_weak && self.has_had_good_route {
+            true => Some(cycle),
+            false => self.fading_cycle.filter(|&last| cycle < last + FADING_CYCLES),
+        };
         let Claim { record, hop_count, .. } = claim;
         self.schedule.retain(|other| other.effective_cycle < record.effective_cycle);
         self.schedule.push(record.clone());

@@ -11,9 +11,9 @@ const RADARS_PER_HEAD: f64 = 12.0;
 /// `MIN_USEFUL_LOAD`. With the tolerances of a zone, this stays within one head for 25 radars.
 const MAX_RADARS_PER_HEAD: f64 = 17.0;
 const MIN_USEFUL_LOAD: f64 = 600.0;
-/// A network has two heads if each then carries this many tracks, so that its radars can turn to
-/// the second at once when the first fails. With fewer, a few targets that end unbalance the two.
-const MIN_DIVISIBLE_LOAD: f64 = 40.0;
+/// The only head of a network takes this multiple of the totals, which lag, and at least this load.
+const SINGLE_HEAD_CAPACITY: f64 = 2.0;
+const MIN_SINGLE_HEAD_LOAD: f64 = 80.0;
 /// The target follows the measured mean head load between these multiples of the nominal load.
 const MIN_SCALE: f64 = 0.65;
 const MAX_SCALE: f64 = 1.15;
@@ -116,7 +116,16 @@ impl LoadTarget {
     /// Balance is judged against the mean. Following it lets the number of heads stay as it is
     /// while the whole network gains or loses load.
     pub fn get_mean_load(&self) -> Option<f64> {
-        Some(self.get_nominal_load()? * self.scale)
+        let nominal_load = self.get_nominal_load()?;
+        Some(match self.needs_single_head() {
+            true => (SINGLE_HEAD_CAPACITY * nominal_load).max(MIN_SINGLE_HEAD_LOAD),
+            false => nominal_load * self.scale,
+        })
+    }
+
+    /// Returns whether one head takes all tracks of the network.
+    pub fn needs_single_head(&self) -> bool {
+        self.get_nominal_load().is_some_and(|load| load >= self.get_track_count().into())
     }
 
     fn is_stable(&self, get_value: fn(&NetworkTotals) -> u32) -> bool {
@@ -146,9 +155,8 @@ fn compute_nominal_load(totals: NetworkTotals) -> f64 {
     let radar_load = track_count / f64::from(totals.radar_count.max(1));
     let load =
         MIN_USEFUL_LOAD.clamp(radar_load * RADARS_PER_HEAD, radar_load * MAX_RADARS_PER_HEAD);
-    let min_head_count =
-        if totals.radar_count >= 3 && track_count >= 2.0 * MIN_DIVISIBLE_LOAD { 2.0 } else { 1.0 };
-    load.min(track_count / min_head_count).max(1.0)
+    // Two light heads fail over no faster than one, and a single radar can unbalance them.
+    if track_count < 2.0 * load { track_count } else { load }.max(1.0)
 }
 
 #[cfg(test)]

@@ -55,6 +55,7 @@ impl StationNetwork<'_> {
             payload: &advertisement.payload,
             hop_count,
             cost: f32::from(hop_count),
+            age: self.now - heard_time,
             is_reachable: self.now - heard_time < DETECTION_DELAY,
         })
     }

@@ -24,6 +24,11 @@ pub fn is_nearly_complete(progress: Progress) -> bool {
         && progress.missing_count as f64 <= TOLERATED_MISSING_SHARE * expected_count
 }
 
+/// Returns the time from the start of a cycle by which all its reports arrive, unless a fault delays them.
+pub fn compute_regular_deadline(typical_time: Duration) -> Duration {
+    typical_time.mul_f64(1.4) + Duration::from_millis(30)
+}
+
 /// Returns the time from the start of the cycle at which to close it, unless more arrives first.
 ///
 /// `typical_time` is when nearly all tracks of recent cycles had arrived, and `last_arrival` is
@@ -43,7 +48,7 @@ pub fn compute_closing_time(
     let deadline = if is_predictable && is_negligible {
         typical_time.mul_f64(1.35)
     } else {
-        typical_time.mul_f64(1.4) + Duration::from_millis(30)
+        compute_regular_deadline(typical_time)
     };
     if is_predictable && progress.missing_count as f64 <= TOLERATED_MISSING_SHARE * expected_count {
         // The second limit holds while the typical time is still that of a disturbance.

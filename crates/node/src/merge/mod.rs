@@ -1,6 +1,7 @@
 //! The root merge as a role: the pipeline that the root leader and a partition root share.
 
 mod closing;
+mod deferral;
 pub mod detours;
 mod job;
 mod queue;
@@ -15,7 +16,8 @@ use std::{
 
 use trackmesh_fusion::{Progress, SyncRequest, TransponderReport};
 use trackmesh_types::{
-    Cycle, HeadStatus, Instant, LoadLevel, NetworkTotals, NodeId, Picture, RadarStatus, Scope,
+    ClusterTrack, Cycle, HeadStatus, Instant, LoadLevel, NetworkTotals, NodeId, Picture,
+    RadarStatus, Scope,
 };
 use trackmesh_wire::{ClusterMessage, MessageId};
 
@@ -72,6 +74,7 @@ pub struct Merge {
     arrival_times: ArrivalTimes,
     /// The typical arrival time that this node measured as a follower.
     inherited_arrival_time: Option<Duration>,
+    deferral_budget: deferral::DeferralBudget,
     last_arrival: Instant,
     /// The tracks that have arrived since `last_arrival`.
     unnoticed_count: usize,
@@ -128,6 +131,7 @@ impl Merge {
             is_blocked: false,
             arrival_times: ArrivalTimes::new(ARRIVAL_SHARE),
             inherited_arrival_time: None,
+            deferral_budget: deferral::DeferralBudget::new(saved_cycle > Cycle(0)),
             last_arrival: context.now.monotonic,
             unnoticed_count: 0,
             seen_reports: BTreeSet::new(),
@@ -194,7 +198,11 @@ impl Merge {
         self.budget.record_report(elapsed, &message.report.tracks);
         tracing::trace!(%cycle, %head, track_count, self.progress.missing_count, ?elapsed, "report");
         if cycle >= arrival_cycle {
-            self.record_progress(now, track_count);
+            // Tentative sources of known tracks follow their report, and no picture waits for them.
+            let is_awaited = |track: &&ClusterTrack| {
+                track.label.is_none() || track.members.iter().all(|member| member.number.is_none())
+            };
+            self.record_progress(now, message.report.tracks.iter().filter(is_awaited).count());
         }
         self.queue.push_task(now, Task::Report { message, arrival_cycle });
     }
@@ -206,7 +214,7 @@ impl Merge {
     /// Ignores a trickle, so that a cycle does not wait long for tracks that have been cut off.
     fn record_progress(&mut self, now: Instant, track_count: usize) {
         self.unnoticed_count += track_count;
-        if self.unnoticed_count as f64 >= MIN_PROGRESS_SHARE * self.progress.missing_count as f64 {
+        if self.unnoticed_count as f64 > MIN_PROGRESS_SHARE * self.progress.missing_count as f64 {
             (self.last_arrival, self.unnoticed_count) = (self.last_arrival.max(now), 0);
         }
     }

@@ -7,7 +7,10 @@ use trackmesh_types::{Cycle, Instant, NetworkTotals, Picture, Scope};
 
 use super::{
     Merge, Requester,
-    closing::{MAJOR_OUTAGE_TIME, MAX_CLOSING_TIME, compute_closing_time, is_nearly_complete},
+    closing::{
+        MAJOR_OUTAGE_TIME, MAX_CLOSING_TIME, compute_closing_time, compute_regular_deadline,
+        is_nearly_complete,
+    },
     job::{Job, Outcome, Task},
 };
 use crate::{
@@ -143,6 +146,7 @@ impl Merge {
                 self.urgent_cycle.take().unwrap_or(context.get_cycle()).max(self.next_cycle);
             tracing::debug!(%cycle, progress = ?self.progress, "closing");
             context.emit_stage(cycle, Stage::RootClosed);
+            self.deferral_budget.record_closing(self.progress);
             (self.next_cycle, self.is_blocked) = (cycle + 1, true);
             let is_late = context.is_due(context.get_cycle_start(cycle) + MAX_CLOSING_TIME);
             let hold_time = if self.progress.new_count > MIN_BURST_TRACK_COUNT {
@@ -167,7 +171,8 @@ impl Merge {
         }
         let cycle_start = context.get_cycle_start(context.get_cycle().max(self.next_cycle));
         // `progress` does not count the reports in the queue.
-        let closing_time = if self.queue.is_empty() && self.get_sink_load().backlog_exponent == 0 {
+        let is_current = self.queue.is_empty() && self.get_sink_load().backlog_exponent == 0;
+        let closing_time = if is_current {
             // After a disturbance, the open cycle is the first to show that tracks are early again.
             let limit = self
                 .completed_at
@@ -180,6 +185,10 @@ impl Merge {
         // The tracks of a failed head are stale, so `progress` does not count them either.
         let repair_time = self.detours.estimate_completion_time().map(|time| time - cycle_start);
         let closing_time = closing_time.max(repair_time.unwrap_or_default().min(MAJOR_OUTAGE_TIME));
+        let may_defer = is_current && self.deferral_budget.allows_closing(self.progress);
+        let typical_time = self.get_typical_time().filter(|_| may_defer);
+        let closing_time =
+            closing_time.min(typical_time.map_or(Duration::MAX, compute_regular_deadline));
         let limit =
             self.urgent_cycle.map_or(Instant::NEVER, |_| self.started + URGENT_CLOSING_TIME);
         // A global merge that has every expected track lacks no report of another replica.
@@ -210,6 +219,7 @@ impl Merge {
         self.totals = totals.filter(|totals| totals.radar_count > 0);
         let (level, unbound_count) =
             fuser.map(|fuser| fuser.compute_load(cycle)).unwrap_or_default();
+        self.detours.set_totals(self.totals.unwrap_or_default());
         let sink_rate_bit_s = context.mesh.get_sink_rate_bit_s();
         (self.level, self.backlog) = (level, Backlog { unbound_count, sink_rate_bit_s });
     }

@@ -11,8 +11,8 @@ use std::{
     time::Duration,
 };
 
-use trackmesh_types::{Cycle, Instant, NodeId};
-use trackmesh_wire::MessageId;
+use trackmesh_types::{Cycle, Instant, NetworkTotals, NodeId};
+use trackmesh_wire::{MessageId, read_track_count};
 
 use crate::message::Attempt;
 
@@ -30,6 +30,14 @@ const FALLBACK_TIMEOUT: Duration = Duration::from_millis(150);
 const MAX_FALLBACK_AIRTIME_S: f64 = 0.04;
 /// A substitute needs about this long to combine a report and to send the result.
 const SUBSTITUTE_ROUND_TRIP: Duration = Duration::from_millis(150);
+/// The result follows the receipt within this time.
+const RESULT_DELAY: Duration = Duration::from_millis(30);
+/// Substitutes are chosen among this many heads: those whose reports arrive first.
+const SUBSTITUTE_COUNT: usize = 8;
+/// A replica combines this share of a cycle's local tracks at once, which saves them two trips
+/// through the mesh. In a network of fewer heads, that is less than a typical report.
+const MAX_LOCAL_SHARE: f64 = 0.004;
+const MIN_LARGE_HEAD_COUNT: u32 = 20;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Detour {
@@ -55,6 +63,8 @@ struct PendingReport {
     attempt: Attempt,
     /// The tracks would bypass the heads in the next cycle, so a second head may get them.
     is_overdue: bool,
+    /// Its own head has failed, and `head` is a substitute.
+    is_substituted: bool,
     bytes: Vec<u8>,
     arrival_time: Instant,
     send_time: Option<Instant>,
@@ -65,11 +75,14 @@ pub struct Detours {
     /// The bytes that the fallback head may get in one cycle, and has got in this one.
     max_fallback_bytes: usize,
     fallback_bytes: usize,
+    /// The local tracks that this replica may combine at once in one cycle, and has combined in this one.
+    max_local_count: u32,
+    local_count: u32,
     cycle: Cycle,
     /// The nodes that were heard in this cycle or the last.
     contacts: BTreeMap<NodeId, Contact>,
-    /// The cycle of the last report or summary of each head.
-    heads: BTreeMap<NodeId, Cycle>,
+    /// The first report or summary of each head in the last cycle that had one.
+    heads: BTreeMap<NodeId, Contact>,
     /// The heads that left a report of the last cycle unconfirmed, or have been silent since.
     failed_heads: BTreeSet<NodeId>,
     /// The last cycle in which a head confirmed a report.
@@ -77,8 +90,8 @@ pub struct Detours {
     /// The last cycle that began with an overdue report.
     failure_cycle: Cycle,
     pending_reports: Vec<PendingReport>,
-    /// When a report for a failed head last went elsewhere.
-    substituted_at: Option<Instant>,
+    /// When the result of the last report that a substitute has confirmed will have arrived.
+    result_time: Option<Instant>,
     /// The fallback head, and the last cycle in which it was sent a report.
     fallback_head: Option<(NodeId, Cycle)>,
     /// The reports that a fallback head has yet to confirm, each with its deadline.
@@ -104,7 +117,17 @@ impl Detours {
     }
 
     pub fn record_head(&mut self, head: NodeId) {
-        self.heads.insert(head, self.cycle);
+        if let Some(&contact) = self.contacts.get(&head)
+            && self.heads.get(&head).is_none_or(|first| first.cycle != self.cycle)
+        {
+            self.heads.insert(head, contact);
+        }
+    }
+
+    pub fn set_totals(&mut self, totals: NetworkTotals) {
+        let is_large = self.max_fallback_bytes > 0 && totals.head_count >= MIN_LARGE_HEAD_COUNT;
+        self.max_local_count =
+            if is_large { (MAX_LOCAL_SHARE * f64::from(totals.track_count)) as u32 } else { 0 };
     }
 
     /// Takes the report `id` for `head`. A radar names itself if it knows no head, and does so with
@@ -126,6 +149,7 @@ impl Detours {
                 head,
                 attempt,
                 is_overdue,
+                is_substituted: false,
                 bytes,
                 arrival_time: now,
                 send_time: None,
@@ -139,6 +163,10 @@ impl Detours {
     pub fn handle_receipt(&mut self, id: MessageId, node: NodeId, is_head: bool) {
         let is_meant = |report: &PendingReport| report.id == id && report.head == node;
         if is_head {
+            if self.pending_reports.iter().any(|report| is_meant(report) && report.is_substituted) {
+                self.result_time =
+                    self.contacts.get(&node).map(|contact| contact.time + RESULT_DELAY);
+            }
             self.fallback_reports.retain(|(_, report)| !is_meant(report));
             self.receipt_cycle = self.cycle;
             self.failed_heads.remove(&node);
@@ -160,8 +188,11 @@ impl Detours {
     /// Returns when the tracks of the reports for failed heads will have reached the root merge.
     pub fn estimate_completion_time(&self) -> Option<Instant> {
         let reports = self.pending_reports.iter();
-        let times = reports.filter_map(|report| self.compute_substitution_time(report));
-        Some(times.chain(self.substituted_at).max()? + SUBSTITUTE_ROUND_TRIP)
+        let times = reports.filter_map(|report| {
+            let send_time = report.send_time.filter(|_| report.is_substituted);
+            Some(self.compute_substitution_time(report).or(send_time)? + SUBSTITUTE_ROUND_TRIP)
+        });
+        times.chain(self.result_time).max()
     }
 
     /// Returns the reports to pass on now. Call it after each payload, and at `next_deadline`.
@@ -173,18 +204,24 @@ impl Detours {
             detours.push(Detour::Local(report.bytes));
         }
         for mut report in std::mem::take(&mut self.pending_reports) {
+            if report.send_time.is_none() && self.reserve_local_tracks(&report.bytes) {
+                detours.push(Detour::Local(report.bytes));
+                continue;
+            }
             let substitution_time = self.compute_substitution_time(&report);
             let needs_substitute = report.attempt == Attempt::Refused
                 || substitution_time.is_some_and(|time| now >= time);
             if needs_substitute && report.attempt != Attempt::Refused {
                 self.failed_heads.insert(report.head);
-                report.is_overdue = false;
-                self.substituted_at = Some(now);
+                (report.is_overdue, report.is_substituted) = (false, true);
             }
             let head =
                 if needs_substitute { self.choose_substitute(&report) } else { Some(report.head) };
             let is_excess = self.detour_count > MAX_DETOUR_COUNT && report.arrival_time == now;
             let Some(head) = head.filter(|_| !is_excess) else {
+                if report.is_substituted {
+                    self.result_time = Some(now + SUBSTITUTE_ROUND_TRIP);
+                }
                 detours.push(match self.fallback_bytes < self.max_fallback_bytes && !is_excess {
                     true => self.assign_fallback_head(now, report),
                     false => Detour::Local(report.bytes),
@@ -206,6 +243,14 @@ impl Detours {
             self.pending_reports.push(report);
         }
         detours
+    }
+
+    /// Returns whether this replica may combine the report `bytes` at once.
+    fn reserve_local_tracks(&mut self, bytes: &[u8]) -> bool {
+        let count = read_track_count(bytes).map(|count| count.saturating_add(self.local_count));
+        let count = count.ok().filter(|&count| count < self.max_local_count);
+        self.local_count = count.unwrap_or(self.local_count);
+        count.is_some()
     }
 
     /// The first radar whose report needs a fallback head becomes it. Its report has just arrived,
@@ -231,6 +276,7 @@ impl Detours {
         let is_heard = self.contacts.contains_key(&report.head);
         let delay = match (self.failed_heads.contains(&report.head), is_heard) {
             (false, true) => return None,
+            (false, false) if self.max_local_count > 0 => Duration::ZERO,
             (false, false) => RECEIPT_TIMEOUT,
             (true, true) => PROBE_TIMEOUT,
             (true, false) => Duration::ZERO,
@@ -238,16 +284,19 @@ impl Detours {
         (report.attempt == Attempt::None).then(|| report.arrival_time + delay)
     }
 
-    /// Picks by a hash of the ID, so that the reports of one range spread over all heads.
+    /// Picks by a hash of the ID, so that the reports of one range spread over several heads.
     fn choose_substitute(&self, report: &PendingReport) -> Option<NodeId> {
         // All heads may be deaf. Only overdue tracks find that out within the cycle.
         let is_doubtful = self.is_recent(self.failure_cycle) && !self.is_recent(self.receipt_cycle);
         if is_doubtful && report.head == report.id.sender && !report.is_overdue {
             return None;
         }
-        let heads = self.heads.keys().filter(|head| !self.failed_heads.contains(head));
         let fallback_head = self.fallback_head.map(|(head, _)| head);
-        heads.copied().filter(|&head| Some(head) != fallback_head).max_by_key(|head| {
+        let mut heads: Vec<_> = self.heads.keys().copied().collect();
+        heads.retain(|&head| !self.failed_heads.contains(&head) && Some(head) != fallback_head);
+        heads.sort_by_key(|head| (self.heads[head].cycle != self.cycle, self.heads[head].time));
+        // The heads that were heard first are the nearest.
+        heads.into_iter().take(SUBSTITUTE_COUNT).max_by_key(|head| {
             let mut hasher = DefaultHasher::new();
             (report.id.sender, report.id.sequence, head).hash(&mut hasher);
             hasher.finish()
@@ -261,7 +310,7 @@ impl Detours {
     fn begin_cycle(&mut self, now: Instant) {
         let last_cycle = self.cycle - 1;
         self.contacts.retain(|_, contact| contact.cycle == last_cycle);
-        self.heads.retain(|_, cycle| *cycle == last_cycle);
+        self.heads.retain(|_, first| first.cycle == last_cycle);
         self.fallback_head.take_if(|(_, cycle)| *cycle != last_cycle);
         self.seen_reports.retain(|id| id.cycle == last_cycle || id.cycle == self.cycle);
         self.failed_heads.retain(|head| !self.contacts.contains_key(head));
@@ -271,7 +320,7 @@ impl Detours {
             self.failure_cycle = self.cycle;
         }
         self.pending_reports.retain(|report| report.id.cycle >= last_cycle);
-        (self.detour_count, self.fallback_bytes) = (0, 0);
+        (self.detour_count, self.fallback_bytes, self.local_count) = (0, 0, 0);
     }
 }
 
