@@ -409,7 +409,7 @@ fn merge_payload(
             merge.handle_transponders(context, Requester { radar: origin, entry }, report);
         }
         Payload::Message(Message::HeadSummary(summary)) => {
-            merge.detours.record_head(origin);
+            merge.detours.record_summary(origin, summary.load);
             merge.handle_summary(context, origin, summary);
         }
         Payload::Detoured { head, attempt, payload } => {

@@ -38,6 +38,11 @@ const SUBSTITUTE_COUNT: usize = 8;
 /// through the mesh. In a network of fewer heads, that is less than a typical report.
 const MAX_LOCAL_SHARE: f64 = 0.004;
 const MIN_LARGE_HEAD_COUNT: u32 = 20;
+/// A head that takes in this share of the mean load hears its radars, whatever becomes of detours.
+const MIN_WORKING_LOAD_SHARE: f64 = 0.5;
+/// A radar that has become its own root mostly returns within this many cycles, and until then
+/// does not make itself a second head.
+const LONE_ROOT_CYCLES: u64 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Detour {
@@ -83,6 +88,11 @@ pub struct Detours {
     contacts: BTreeMap<NodeId, Contact>,
     /// The first report or summary of each head in the last cycle that had one.
     heads: BTreeMap<NodeId, Contact>,
+    /// The heads with a normal load, each with the cycle of the summary that says so.
+    working_heads: BTreeMap<NodeId, Cycle>,
+    mean_load: f64,
+    /// The first cycle of this root merge.
+    first_cycle: Option<Cycle>,
     /// The heads that left a report of the last cycle unconfirmed, or have been silent since.
     failed_heads: BTreeSet<NodeId>,
     /// The last cycle in which a head confirmed a report.
@@ -113,6 +123,7 @@ impl Detours {
         if std::mem::replace(&mut self.cycle, cycle) != cycle {
             self.begin_cycle(now);
         }
+        self.first_cycle.get_or_insert(cycle);
         self.contacts.insert(node, Contact { cycle, time: now, entry });
     }
 
@@ -124,7 +135,15 @@ impl Detours {
         }
     }
 
+    pub fn record_summary(&mut self, head: NodeId, load: u32) {
+        self.record_head(head);
+        if f64::from(load) > MIN_WORKING_LOAD_SHARE * self.mean_load && self.mean_load > 0.0 {
+            self.working_heads.insert(head, self.cycle);
+        }
+    }
+
     pub fn set_totals(&mut self, totals: NetworkTotals) {
+        self.mean_load = f64::from(totals.track_count) / f64::from(totals.head_count.max(1));
         let is_large = self.max_fallback_bytes > 0 && totals.head_count >= MIN_LARGE_HEAD_COUNT;
         self.max_local_count =
             if is_large { (MAX_LOCAL_SHARE * f64::from(totals.track_count)) as u32 } else { 0 };
@@ -142,6 +161,12 @@ impl Detours {
     ) {
         let is_overdue = head == id.sender && attempt == Attempt::Unconfirmed;
         let attempt = if head == id.sender { Attempt::Refused } else { attempt };
+        let is_lone_root = self.max_fallback_bytes == 0
+            && self.contacts.keys().eq([&id.sender])
+            && self.first_cycle.is_some_and(|first| self.cycle < first + LONE_ROOT_CYCLES);
+        if is_lone_root && head != id.sender {
+            return;
+        }
         if self.is_recent(id.cycle) && self.seen_reports.insert(id) {
             let bytes = bytes.to_vec();
             let report = PendingReport {
@@ -287,7 +312,9 @@ impl Detours {
     /// Picks by a hash of the ID, so that the reports of one range spread over several heads.
     fn choose_substitute(&self, report: &PendingReport) -> Option<NodeId> {
         // All heads may be deaf. Only overdue tracks find that out within the cycle.
-        let is_doubtful = self.is_recent(self.failure_cycle) && !self.is_recent(self.receipt_cycle);
+        let is_doubtful = self.is_recent(self.failure_cycle)
+            && !self.is_recent(self.receipt_cycle)
+            && self.working_heads.is_empty();
         if is_doubtful && report.head == report.id.sender && !report.is_overdue {
             return None;
         }
@@ -314,9 +341,12 @@ impl Detours {
         self.fallback_head.take_if(|(_, cycle)| *cycle != last_cycle);
         self.seen_reports.retain(|id| id.cycle == last_cycle || id.cycle == self.cycle);
         self.failed_heads.retain(|head| !self.contacts.contains_key(head));
+        self.working_heads.retain(|_, cycle| *cycle == last_cycle);
         let reports = self.pending_reports.iter();
         for report in reports.filter(|report| now - report.arrival_time > RECEIPT_TIMEOUT) {
-            self.failed_heads.insert(report.head);
+            if self.heads.len() > 1 || !self.working_heads.contains_key(&report.head) {
+                self.failed_heads.insert(report.head);
+            }
             self.failure_cycle = self.cycle;
         }
         self.pending_reports.retain(|report| report.id.cycle >= last_cycle);
