@@ -1,9 +1,62 @@
 /** What the console derives from the identity of a track. */
 
-import type { Identity } from "./api";
+import type { Identity, Track } from "./api";
+
+const SHIP_TYPES: Record<number, string | undefined> = {
+  30: "Fishing",
+  31: "Towing",
+  32: "Towing",
+  33: "Dredging",
+  34: "Diving",
+  35: "Military",
+  36: "Sailing",
+  37: "Pleasure craft",
+  50: "Pilot",
+  51: "Search and rescue",
+  52: "Tug",
+  53: "Port tender",
+  54: "Anti-pollution",
+  55: "Law enforcement",
+  58: "Medical transport",
+};
+const SHIP_CLASSES: Record<number, string | undefined> = {
+  2: "Wing in ground",
+  4: "High-speed craft",
+  6: "Passenger",
+  7: "Cargo",
+  8: "Tanker",
+  9: "Other",
+};
 
 /** Equals `Track::is_transmitting`: a squawk that a radar states is a transponder's reply too. */
 export function isTransmitting(identity?: Identity): boolean {
   if (identity?.transponder) return identity.transponder !== "silent";
   return identity?.squawk !== undefined;
+}
+
+/** A track has no more than one sensor unless a second radar, or its transponder, confirms it. */
+export function hasOneSensor({ sources, identity }: Track): boolean {
+  return sources.length + Number(identity?.transponder === "confirmed") < 2;
+}
+
+export function isSelfReported({ sources, identity }: Track): boolean {
+  const status = identity?.transponder;
+  return status === "unverified" || status === "unseen" || (!!status && sources.length === 0);
+}
+
+export function getIdentityLabel(identity?: Identity): string | undefined {
+  return identity?.name ?? identity?.callsign ?? identity?.mmsi ?? identity?.icao;
+}
+
+/** Returns the one word with which the chart marks a transponder, if it has a mark. */
+export function findWarning(identity?: Identity) {
+  const status = identity?.transponder;
+  if (status === "disagrees" || status === "unseen") return status;
+  return identity?.duplicate ? "duplicate" : undefined;
+}
+
+/** The types of ITU-R M.1371. Where the second digit is the cargo, only the first counts. */
+export function describeShipType(code: number): string {
+  const name = SHIP_TYPES[code] ?? SHIP_CLASSES[Math.floor(code / 10)];
+  return name ? `${name} (${code})` : String(code);
 }

@@ -2,11 +2,12 @@
 
 import type { Position, Track, TrackHistory } from "./api";
 import { findTrack, type Frame, readTrack } from "./feed/frame";
+import { listIdentityMatches } from "./identity-search";
 import type { Mark, Sighting, Zone } from "./marks/api";
 import { listNameMatches } from "./marks/search";
 import { selectedSighting } from "./marks/state";
 import { measureBounds } from "./marks/survey";
-import { parsePosition, parseQuery } from "./parse";
+import { normalizeText, parsePosition, parseQuery } from "./parse";
 import { fetchJson } from "./request";
 import { describeEnd, NOT_IN_PICTURE, selectRadar, selectTrack } from "./selection";
 import * as state from "./state";
@@ -17,6 +18,7 @@ const RESULT_METRES_PER_PIXEL = 10;
 const RADAR_RANGE_PIXELS = 220;
 const ZONE_PIXELS = 300;
 const MAX_LISTED_MATCH_COUNT = 5;
+const MAX_LISTED_TRACK_COUNT = 12;
 /** The short history comes first, because it answers most searches with a small download. */
 const HISTORY_CYCLE_COUNTS = [120, 3600];
 const HISTORY_TIMEOUT_MS = 20_000;
@@ -28,7 +30,7 @@ export async function runSearch(text: string, movesChart = true): Promise<boolea
   const [query, position] = [parseQuery(text), parsePosition(text)];
   const frame = state.picture.value?.frame;
   searchCount++;
-  state.searchError.value = undefined;
+  state.searchError.value = state.searchMatches.value = undefined;
   if (position) {
     selectTrack(undefined);
     state.markedPosition.value = position;
@@ -36,6 +38,7 @@ export async function runSearch(text: string, movesChart = true): Promise<boolea
     return true;
   }
   const named = frame ? listNameMatches(frame.annotations, text) : [];
+  if (frame && showIdentityMatch(frame, text, named)) return !state.searchMatches.value;
   if (!query && named.length > 0) return showNameMatch(named);
   if (!query)
     return reportFailure("Not an ID, a name or a position: try 58, R17 or 63°42.6′N 4°15′E");
@@ -70,6 +73,25 @@ export function showZone({ vertices }: Zone) {
   const sizeDeg = Math.max(heightDeg, widthDeg * Math.cos(center.lat * RADIANS_PER_DEGREE));
   const metresPerPixel = (sizeDeg * RADIANS_PER_DEGREE * EARTH_RADIUS_M) / ZONE_PIXELS;
   state.viewRequest.value = { center, metresPerPixel };
+}
+
+/**
+ * Selects the track whose identity matches `text`, or lists several. A present track or radar of that
+ * ID goes first, and so does an officer's name unless only the identity matches it whole.
+ */
+function showIdentityMatch(frame: Frame, text: string, named: (Mark | Zone)[]): boolean {
+  const query = parseQuery(text);
+  const isPresent =
+    query?.kind === "radar"
+      ? frame.roster.some(({ id }) => id === Number(query.id))
+      : query && findTrack(frame, query.id);
+  if (isPresent || named.some(({ name }) => normalizeText(name) === normalizeText(text)))
+    return false;
+  const indexes = listIdentityMatches(frame, text, !query && named.length === 0);
+  const tracks = indexes.slice(0, MAX_LISTED_TRACK_COUNT).map((index) => readTrack(frame, index));
+  if (tracks.length === 1) showTrack(tracks[0].id);
+  if (tracks.length > 1) state.searchMatches.value = { tracks, count: indexes.length };
+  return tracks.length > 0;
 }
 
 function showNameMatch(matches: (Mark | Zone)[]): boolean {

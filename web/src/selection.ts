@@ -27,7 +27,7 @@ export function selectTrack(track: Track | undefined, details?: Partial<state.Tr
     state.markedPosition.value = undefined;
     selectedSighting.value = undefined;
     state.isFollowing.value = false;
-    state.searchError.value = undefined;
+    state.searchError.value = state.searchMatches.value = undefined;
     state.selection.value = track && { track, cycle, time, formerIds: [], trail: [], ...details };
   });
   void fetchTrail();
@@ -97,7 +97,7 @@ function followTrack(old: state.FollowedTrack, frame: Frame | undefined): state.
 
 /** A picture lists every end since the previous one, which can be long ago: hence "by". */
 export function describeEnd({ reason, into = "" }: TrackEnd, time: number): string {
-  if (reason === "lost") return `Lost by ${formatTime(time)}: every radar has dropped it.`;
+  if (reason === "lost") return `Lost by ${formatTime(time)}: no sensor holds it any more.`;
   if (reason === "expired") return `Expired by ${formatTime(time)}: it was stale for too long.`;
   return `Merged into ${formatTrackId(into)}, which has ended.`;
 }

@@ -71,7 +71,14 @@ export interface ViewRequest {
   zoomFactor?: number;
 }
 
-export const ALL_TRACKS = { air: true, surface: true, single: true, stale: true, speedText: "" };
+export const ALL_TRACKS = {
+  air: true,
+  surface: true,
+  single: true,
+  stale: true,
+  transmitting: true,
+  speedText: "",
+};
 
 export type TrackFilter = typeof ALL_TRACKS & { minSpeedKn?: number };
 
@@ -123,6 +130,8 @@ export const viewRequest = signal<ViewRequest>();
 export const chosenView = signal<{ center: Position; metresPerPixel: number }>();
 /** Why the last search, or the selection in the URL, has no result yet. */
 export const searchError = signal<string>();
+/** The first of the tracks that the last search found, if there are several. */
+export const searchMatches = signal<{ tracks: Track[]; count: number }>();
 /** What the chart last drew. */
 export const chartSummary = signal({ hiddenCount: 0, airVectorS: 0, surfaceVectorS: 0 });
 

@@ -12,7 +12,7 @@ import { formatDate, formatTime } from "./units";
 
 /** Safari refuses more than 100 changes of the history in 30 s. */
 const WRITE_DELAY_MS = 350;
-const TRACK_KINDS = ["surface", "air", "single", "stale"] as const;
+const TRACK_KINDS = ["surface", "air", "single", "stale", "transmitting"] as const;
 
 /** The fragment whose selection waits for the first picture. */
 const pendingParameters = signal<URLSearchParams>();

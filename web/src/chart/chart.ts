@@ -18,6 +18,7 @@ import { drawHover, drawRuler, drawSelection, drawTrackLabels } from "./overlay"
 import { type Context, resetCanvas } from "./paint";
 import { createTrackRenderer } from "./renderers";
 import { SlidingCanvas } from "./sliding-canvas";
+import { drawWarnings } from "./warnings";
 import { Sprites, type TrackRenderer } from "./sprites";
 import type { Point, View } from "./view";
 
@@ -175,6 +176,7 @@ export class Chart {
     drawSelection(overlay, sprites.frame);
     drawRuler(overlay);
     drawMarks(overlay, sprites.frame);
+    drawWarnings(overlay, sprites);
     drawZones(overlay, sprites.frame);
     drawDraft(overlay);
     const hovered = this.pointerAt && this.findTrackAt(this.pointerAt);

@@ -3,6 +3,7 @@
 import type { Track } from "../api";
 import { type Frame, readTrack } from "../feed/frame";
 import { marksByTrack } from "../marks/state";
+import { getIdentityLabel } from "../identity";
 import { findRulerProblem } from "../ruler";
 import * as state from "../state";
 import {
@@ -43,7 +44,7 @@ export interface Overlay {
   elapsedS: number;
 }
 
-/** Labels stale tracks with their age, and all tracks with their ID once there is room. */
+/** Labels stale tracks with their age, and all tracks with their name or ID once there is room. */
 export function drawTrackLabels({ context, space }: Overlay, sprites: Sprites) {
   const showsIds = sprites.visibleCount <= MAX_TRACKS_WITH_IDS;
   const selectedId = state.selection.value?.track.id;
@@ -59,7 +60,7 @@ export function drawTrackLabels({ context, space }: Overlay, sprites: Sprites) {
     for (let index = 0; index < Math.min(batch.length, MAX_AGE_LABEL_CANDIDATES); index++) {
       const track = readTrack(sprites.frame, batch.trackIndexes[index]);
       const text = [
-        showsIds && formatTrackId(track.id),
+        showsIds && (getIdentityLabel(track.identity) ?? formatTrackId(track.id)),
         isStale && formatDuration(track.observation_age_s),
       ]
         .filter(Boolean)
@@ -148,7 +149,7 @@ function describeTrack(track: Track): string {
     formatBearing(track.course_deg),
     formatSpeed(track.speed_mps),
   ];
-  const name = marksByTrack.value.get(track.id)?.name;
+  const name = marksByTrack.value.get(track.id)?.name || getIdentityLabel(track.identity);
   // The isolates keep a right-to-left name from reordering the numbers.
   if (name) parts.unshift(`\u2068${name}\u2069`);
   if (track.alt_m !== null) parts.push(formatAltitude(track.alt_m));

@@ -79,6 +79,8 @@ export class Sprites {
   /** One for each of `SYMBOLS`. */
   readonly batches: SpriteBatch[];
   readonly hiddenCount: number;
+  /** By the index of the track: 1 unless a filter or a mask hides it. */
+  readonly shownFlags: Uint8Array;
   /** Symbols and vectors shrink as the view gets crowded. */
   sizePixels = 0;
   vectorS = { air: 0, surface: 0 };
@@ -95,17 +97,21 @@ export class Sprites {
       const { sizePixels, vectorS, sizedFor } = previous;
       Object.assign(this, { sizePixels, vectorS, sizedFor });
     }
+    this.shownFlags = new Uint8Array(frame.trackCount);
     const members = SYMBOLS.map((): number[] => []);
     for (let index = 0, row = 0; index < frame.trackCount; index++, row += ROW_LENGTH) {
       if (appliesMasks && frame.maskFlags[index]) continue;
       const isAir = frame.rows[row + COLUMN.isAir] > 0;
       const isStale = frame.rows[row + COLUMN.ageCycles] > 0;
-      const isSingle = frame.rows[row + COLUMN.sourceCount] < 2;
+      const isSingle = frame.rows[row + COLUMN.hasOneSensor] > 0;
+      const isTransmitting = frame.rows[row + COLUMN.isTransmitting] > 0;
       const isShown =
         (isAir ? filter.air : filter.surface) &&
         (filter.stale || !isStale) &&
-        (filter.single || !isSingle) &&
+        (filter.single || !isSingle || isTransmitting) &&
+        (filter.transmitting || !isTransmitting) &&
         roundToKnots(frame.rows[row + COLUMN.speedMps]) >= (filter.minSpeedKn ?? 0);
+      this.shownFlags[index] = Number(isShown);
       if (isShown) members[getSymbolIndex(isStale, isAir, isSingle)].push(index);
     }
     this.batches = members.map((indexes) => new SpriteBatch(frame, indexes, originLon));

@@ -7,7 +7,7 @@ import type { Identity, Source } from "../api";
 import type { Annotations } from "../marks/api";
 import { decodeAnnotations } from "./annotations";
 import { applyEdit, type BitReader } from "./bits";
-import { readIdentity } from "./identity";
+import { decodeIdentity } from "./identity";
 
 const VERSION = 2;
 const TRACKS_PER_BLOCK = 256;
@@ -133,7 +133,8 @@ function decodeBlock(reader: BitReader, bases: EncodedTrack[], elapsed: number):
       age: predictAge(base.age, elapsed) + age[row],
       observationLagS: base.observationLagS + observationLag[row],
       sources: sourceLists[row],
-      identity: flags[row] & IDENTITY_CHANGED ? readIdentity(reader, base.identity) : base.identity,
+      identity:
+        flags[row] & IDENTITY_CHANGED ? decodeIdentity(reader, base.identity) : base.identity,
     };
   });
 }

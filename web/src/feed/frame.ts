@@ -1,6 +1,7 @@
 /** A picture with its tracks in typed arrays, which move from the worker without a copy. */
 
 import type { Identity, Picture, RadarState, Source, Track } from "../api";
+import { findWarning, hasOneSensor, isTransmitting } from "../identity";
 import { type Annotations, NO_ANNOTATIONS } from "../marks/api";
 import { type Survey, surveyTracks } from "../marks/survey";
 
@@ -21,8 +22,13 @@ export const COLUMN = {
   observationAgeS: 10,
   sourceStart: 11,
   sourceCount: 12,
+  /** The range in `Frame.identityText`. */
+  identityStart: 13,
+  identityEnd: 14,
+  isTransmitting: 15,
+  hasOneSensor: 16,
 } as const;
-export const ROW_LENGTH = 13;
+export const ROW_LENGTH = 17;
 
 export interface Frame extends Omit<Picture, "tracks" | "unlocated_radars">, Survey {
   annotations: Annotations;
@@ -35,15 +41,21 @@ export interface Frame extends Omit<Picture, "tracks" | "unlocated_radars">, Sur
   sources: Uint32Array<ArrayBuffer>;
   /** Maps the IDs that a partition gave to the global IDs that replace them. */
   replacements: Map<string, string>;
-  /** By the index of the track. */
-  identities: Map<number, Identity>;
+  /** The identities as JSON, one after another. One string moves far faster than many objects. */
+  identityText: string;
+  /** The tracks whose transponders the chart marks. */
+  warnedIndexes: number[];
 }
+
+/** The stream decoder keeps an unchanged identity from picture to picture. */
+const identityTexts = new WeakMap<Identity, string>();
 
 export function packFrame({ tracks, unlocated_radars = [], ...summary }: Picture): Frame {
   const rows = new Float64Array(tracks.length * ROW_LENGTH);
   const sources = new Uint32Array(3 * tracks.reduce((sum, track) => sum + track.sources.length, 0));
   const replacements = new Map<string, string>();
-  const identities = new Map<number, Identity>();
+  const warnedIndexes: number[] = [];
+  let identityText = "";
   let [sourceEnd, staleCount] = [0, 0];
   tracks.forEach((track, index) => {
     const row = index * ROW_LENGTH;
@@ -62,16 +74,35 @@ export function packFrame({ tracks, unlocated_radars = [], ...summary }: Picture
     for (const source of track.sources) for (const value of source) sources[sourceEnd++] = value;
     if (track.age_cycles > 0) staleCount++;
     if (track.replaces) replacements.set(track.replaces, track.id);
-    if (track.identity) identities.set(index, track.identity);
+    rows[row + COLUMN.identityStart] = identityText.length;
+    if (track.identity) identityText += formatIdentity(track.identity);
+    rows[row + COLUMN.identityEnd] = identityText.length;
+    rows[row + COLUMN.isTransmitting] = Number(isTransmitting(track.identity));
+    rows[row + COLUMN.hasOneSensor] = Number(hasOneSensor(track));
+    if (findWarning(track.identity)) warnedIndexes.push(index);
   });
   const roster = [...summary.radars, ...unlocated_radars].sort((a, b) => a.id - b.id);
   const counts = { trackCount: tracks.length, staleCount };
   const annotations = summary.annotations ?? NO_ANNOTATIONS;
   const marks = { annotations, ...surveyTracks(tracks, annotations) };
-  return { ...summary, ...counts, ...marks, roster, rows, sources, replacements, identities };
+  const identities = { identityText, warnedIndexes };
+  return { ...summary, ...counts, ...marks, ...identities, roster, rows, sources, replacements };
 }
 
-export function readTrack({ rows, sources, identities }: Frame, index: number): Track {
+function formatIdentity(identity: Identity): string {
+  const text = identityTexts.get(identity) ?? JSON.stringify(identity);
+  identityTexts.set(identity, text);
+  return text;
+}
+
+export function readIdentity({ rows, identityText }: Frame, index: number): Identity | undefined {
+  const row = index * ROW_LENGTH;
+  const text = identityText.slice(rows[row + COLUMN.identityStart], rows[row + COLUMN.identityEnd]);
+  return text ? (JSON.parse(text) as Identity) : undefined;
+}
+
+export function readTrack(frame: Frame, index: number): Track {
+  const [{ rows, sources }, identity] = [frame, readIdentity(frame, index)];
   const row = rows.subarray(index * ROW_LENGTH);
   const [node, sequence] = [row[COLUMN.idNode], row[COLUMN.idSequence]];
   const readSource = (_: unknown, position: number): Source => {
@@ -90,7 +121,7 @@ export function readTrack({ rows, sources, identities }: Frame, index: number): 
     age_cycles: row[COLUMN.ageCycles],
     observation_age_s: row[COLUMN.observationAgeS],
     sources: Array.from({ length: row[COLUMN.sourceCount] }, readSource),
-    ...(identities.has(index) && { identity: identities.get(index) }),
+    ...(identity && { identity }),
   };
 }
 

@@ -13,7 +13,7 @@ export const TRANSPONDER_STATUSES = [
 const EDIT_KIND = { remove: 0, setTransponder: 1 };
 
 /** Reads one record, and returns the identity that it turns `base` into. */
-export function readIdentity(reader: BitReader, base?: Identity): Identity | undefined {
+export function decodeIdentity(reader: BitReader, base?: Identity): Identity | undefined {
   const kind = reader.readInteger();
   if (kind === EDIT_KIND.remove) return undefined;
   const transponder = reader.readBit() ? readTransponder(reader) : {};

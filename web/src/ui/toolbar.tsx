@@ -9,6 +9,7 @@ import { runSearch } from "../search";
 import { selectTrack, toggleFollowing } from "../selection";
 import * as state from "../state";
 import { formatCount } from "../units";
+import { SearchMatches } from "./search-matches";
 
 const ZOOM_STEP = 1.6;
 
@@ -48,6 +49,7 @@ export function Toolbar() {
         <FilterButton name="single" label="Single radar" symbol={{ isSingle: true }} />
         <FilterButton name="stale" label="Stale" symbol={{ isStale: true }} />
       </div>
+      <TransmittingFilter />
       <SpeedFilter />
       <div class="group trailing">
         <KeyButton shortcut="w" isPressed={marks.showsWatch.value}>
@@ -104,6 +106,21 @@ function MaskButton() {
   );
 }
 
+function TransmittingFilter() {
+  const filter = state.filterInput.value;
+  const toggle = () =>
+    (state.filterInput.value = { ...filter, transmitting: !filter.transmitting });
+  return (
+    <button
+      title="Show only the tracks without a transponder, or with a silent one"
+      aria-pressed={!filter.transmitting}
+      onClick={toggle}
+    >
+      Not transmitting
+    </button>
+  );
+}
+
 /** The field holds the text as typed: writing a parsed number back would move the caret. */
 function SpeedFilter() {
   const isInvalid = state.filter.value.minSpeedKn === undefined;
@@ -138,13 +155,14 @@ function Search() {
       <input
         type="search"
         required
-        placeholder="ID, name, R17 or position"
+        placeholder="ID, name, MMSI or position"
         aria-label="Search for a track, a radar or a position"
         aria-invalid={error.value !== undefined}
-        onInput={() => (error.value = undefined)}
+        onInput={() => (error.value = state.searchMatches.value = undefined)}
         onFocus={({ currentTarget }) => currentTarget.select()}
       />
       {error.value && <output class="panel is-alarm">{error.value}</output>}
+      <SearchMatches />
     </form>
   );
 }

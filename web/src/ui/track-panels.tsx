@@ -3,10 +3,12 @@
 import type { Source, Track } from "../api";
 import { describeOutage, isWatching } from "../diagnosis";
 import type { Frame } from "../feed/frame";
+import { hasOneSensor, isSelfReported } from "../identity";
 import { computeClosestApproach, findRulerProblem, getEndPosition } from "../ruler";
 import { selectRadar, selectTrack } from "../selection";
 import * as state from "../state";
 import * as units from "../units";
+import { IdentitySection } from "./identity-section";
 import { MarkSection } from "./mark-form";
 import { Facts, Panel, ProblemNotice } from "./panel";
 import { KeyButton, SymbolIcon } from "./toolbar";
@@ -19,7 +21,7 @@ export function TrackPanel({
   frame?: Frame;
 }) {
   const { track, cycle, time, absence, formerIds, trail } = selection;
-  const [isStale, isSingle] = [track.age_cycles > 0, track.sources.length < 2];
+  const [isStale, isSingle] = [track.age_cycles > 0, hasOneSensor(track)];
   const title = [
     <SymbolIcon {...{ domain: track.domain, isStale, isSingle }} />,
     `Track ${units.formatTrackId(track.id)}`,
@@ -41,6 +43,7 @@ export function TrackPanel({
       {formerIds.length > 0 && (
         <p class="notice">Continues track {formerIds.map(units.formatTrackId).join(", ")}.</p>
       )}
+      <IdentitySection identity={track.identity} />
       <MarkSection key={formerIds.at(0) ?? track.id} id={track.id} formerIds={formerIds} />
       <Facts
         facts={{
@@ -57,7 +60,7 @@ export function TrackPanel({
       <KeyButton shortcut="c" isPressed={state.isFollowing.value}>
         Follow
       </KeyButton>
-      <h3>Sources</h3>
+      {track.sources.length > 0 && <h3>Sources</h3>}
       <ul class="rows">
         {track.sources.map((source) => (
           <SourceRow key={String(source)} {...{ source, track, frame }} />
@@ -68,8 +71,9 @@ export function TrackPanel({
 }
 
 /** A radar that is not watching confirms nothing, and two sources of one radar count once. */
-function describeSupport({ sources }: Track, frame?: Frame): string {
-  const ids = new Set(sources.map(([id]) => id));
+function describeSupport(track: Track, frame?: Frame): string {
+  if (isSelfReported(track)) return "by its transponder only";
+  const ids = new Set(track.sources.map(([id]) => id));
   const count = frame?.roster.filter((radar) => ids.has(radar.id) && isWatching(radar)).length ?? 0;
   const text = ["no radar", "one radar only"].at(count) ?? `confirmed by ${count} radars`;
   return count < ids.size ? `${text}; ${ids.size - count} not watching` : text;

@@ -1,6 +1,7 @@
 /** Writes keyframes for the mock nodes, with the simplest codes that docs/archive-format.md allows. */
 
-import type { Picture, Radar, RadarState, Track } from "../../src/api";
+import type { Identity, Picture, Radar, RadarState, Track } from "../../src/api";
+import { TRANSPONDER_STATUSES } from "../../src/feed/identity";
 
 /** Bits as the characters 0 and 1, in the order of the stream. */
 type Bits = string;
@@ -41,7 +42,8 @@ function encodeBlock(tracks: Track[]): Bits {
     const course = (track.course_deg * Math.PI) / 180;
     const velocity = [Math.sin(course), Math.cos(course)].map((share) => share * speed_mps * 10);
     const residuals = [...velocity, lat * 1e5, lon * 1e5, alt_m ?? 0, accuracy_m, age_cycles];
-    const flags = Number(track.domain === "air") + 2 * Number(alt_m !== null);
+    const flags =
+      Number(track.domain === "air") + 2 * Number(alt_m !== null) + 16 * Number(!!track.identity);
     const lag = encodeZigzag(track.observation_age_s - age_cycles);
     return [...residuals.map(encodeZigzag), flags, 0, track.sources.length, lag, 0, 0];
   });
@@ -50,7 +52,28 @@ function encodeBlock(tracks: Track[]): Bits {
     return [0, radar, encodeZigzag(boot - (index > 0 ? sources[index - 1][1] : 0))];
   });
   const numbers = sources.map(([, , number]) => encodeBits(number, 16));
-  return encodeRows(rows) + encodeRows(sourceRows) + numbers.join("");
+  const identities = tracks.map(({ identity }) => (identity ? encodeIdentity(identity) : ""));
+  return encodeRows(rows) + encodeRows(sourceRows) + [...numbers, ...identities].join("");
+}
+
+function encodeIdentity(identity: Identity): Bits {
+  const { mmsi, icao, transponder, duplicate, offset_m = 0, squawk } = identity;
+  const transponderBits = transponder && [
+    icao ? "11" : "10",
+    encodeBits(icao ? parseInt(icao, 16) : Number(mmsi), 32),
+    encodeIntegers(TRANSPONDER_STATUSES.indexOf(transponder)),
+    duplicate ? "1" : "0",
+    encodeIntegers(offset_m),
+  ];
+  const texts = [identity.name, identity.callsign].flatMap((text = "") => [
+    encodeIntegers(text.length),
+    ...[...Buffer.from(text)].map((byte) => encodeBits(byte, 8)),
+  ]);
+  const numbers = [squawk ? parseInt(squawk, 8) : undefined, identity.ship_type, identity.length_m];
+  const optionals = numbers.map((value) =>
+    value === undefined ? "0" : "1" + encodeIntegers(value),
+  );
+  return [encodeIntegers(2), ...(transponderBits ?? ["0"]), ...texts, ...optionals].join("");
 }
 
 /** Writes dense columns whose Rice codes have no quotient. */

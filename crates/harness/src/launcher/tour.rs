@@ -25,8 +25,8 @@ pub fn get_step_narration(step: u32) -> Option<&'static str> {
              saves the picture before any client sees it.",
         ),
         15 => Some(
-            "Most ships and aircraft have a transponder, and so a name. Rings mark those that the \
-             radars contradict, and \"Transmitting\" hides all that have one.",
+            "Most ships and aircraft have a transponder, and so a name. Triangles mark those that \
+             the radars contradict, and \"Not transmitting\" shows who has none.",
         ),
         ZONES_STEP => Some(
             "An alarm zone reports entries, and a mask hides clutter on land. Click a track to name \

@@ -1,0 +1,59 @@
+/** Who the selected track says that it is, and whether the radars bear that out. */
+
+import type { Identity } from "../api";
+import type { Problem } from "../diagnosis";
+import { describeShipType, isTransmitting } from "../identity";
+import { formatCount, formatRange } from "../units";
+import { Facts, ProblemNotice } from "./panel";
+
+const STATUS_TEXTS = {
+  confirmed: "agrees with radar",
+  disagrees: "disagrees with radar",
+  unverified: "no radar to check it",
+  unseen: "not seen by radar",
+  silent: "not transmitting",
+};
+
+export function IdentitySection({ identity = {} }: { identity?: Identity }) {
+  const { mmsi, icao, transponder, name, callsign, squawk, ship_type, length_m } = identity;
+  const status = transponder
+    ? `${icao ? "ADS-B" : "AIS"}, ${STATUS_TEXTS[transponder]}`
+    : undefined;
+  return (
+    <>
+      {listProblems(identity).map((problem) => (
+        <ProblemNotice key={problem.text} problem={problem} />
+      ))}
+      <Facts
+        facts={{
+          Name: name,
+          Callsign: callsign,
+          MMSI: mmsi,
+          ICAO: icao,
+          Squawk: squawk,
+          Type: ship_type !== undefined && describeShipType(ship_type),
+          Length: length_m !== undefined && `${formatCount(length_m)} m`,
+          Transponder: status ?? (!isTransmitting(identity) && STATUS_TEXTS.silent),
+        }}
+      />
+    </>
+  );
+}
+
+function listProblems({ transponder, offset_m = 0, duplicate, icao }: Identity): Problem[] {
+  const problems: Problem[] = [];
+  if (transponder === "disagrees") {
+    const detail = offset_m > 0 ? `is ${formatRange(offset_m)} away` : "does not fit";
+    const text = `The position that it reports ${detail}. The chart shows that of the radars.`;
+    problems.push({ severity: "alarm", text });
+  }
+  if (transponder === "unseen") {
+    const text = "Radars watch the position that it reports, and see nothing there.";
+    problems.push({ severity: "warning", text });
+  }
+  if (duplicate) {
+    const text = `Another transmitter sends the same ${icao ? "address" : "MMSI"}.`;
+    problems.push({ severity: "warning", text });
+  }
+  return problems;
+}
