@@ -248,7 +248,12 @@ impl TrackState {
             // Of two that disagree the first is kept, which is the better supported one.
             self.inputs.sort_by_key(|input| input.source.is_some());
             let measurements: Measurements = self.inputs.iter().map(|i| i.measurement).collect();
-            let (mut fusion, outliers) = fuse_consistent(&measurements, REASSOCIATION_GATE);
+            // At the boundary of two heads each radar's error picks the head, so their estimates
+            // differ by about a chi-square of 1 for each source.
+            let is_divided = self.inputs[1].source.is_none();
+            let gate =
+                REASSOCIATION_GATE + if is_divided { self.sources.len() as f64 } else { 0.0 };
+            let (mut fusion, outliers) = fuse_consistent(&measurements, gate);
             for &outlier in &outliers {
                 match self.inputs[outlier].source {
                     Some(source) => misfits.push(source),
