@@ -683,3 +683,19 @@ fn a_radar_may_not_omit_the_request_after_a_lost_one_or_an_unsaved_end() {
     network.run_cycle();
     assert!(!network.radars[0].labels.is_synchronized(Scope::Global));
 }
+
+#[test]
+fn the_sources_of_a_track_that_other_radars_lack_are_requested_first() {
+    let mut network = Network::new(5, 10);
+    network.registry.keep_sources_tentative();
+    network.registry.set_radio_rate(500.0);
+    network.radars[3].number_by_target.insert(20, 20);
+    network.run_cycles(4);
+    let mut requested = Vec::new();
+    for (index, radar) in network.radars.iter_mut().enumerate() {
+        let mut report = create_report(NodeId(index as u16), radar, network.cycle + 1);
+        radar.labels.label_report(&mut report);
+        requested.extend(report.tracks.iter().filter_map(|t| Some((index, t.key.get_number()?))));
+    }
+    assert_eq!(requested, [(3, 20)]);
+}

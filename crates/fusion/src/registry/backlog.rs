@@ -1,30 +1,66 @@
-//! Holds back the first picture of a track while most of its sources are still under way.
+//! What the root merge does while the radios cannot carry all new and tentative sources.
 //!
 //! In a crowd, the first few sources of several targets form tracks that the others regroup. An ID
-//! that has been issued by then moves to another target. See journal/rate-control.md.
+//! that has been issued by then moves to another target, or stays as a double. So such a track
+//! waits for its first picture, and its sources are tested first. See journal/source-budget.md.
 
 use trackmesh_types::Cycle;
 
-use super::{store::Store, track::TrackState};
+use super::{radar::RadarState, store::Store, track::TrackState};
 use crate::sensor::CoverageMap;
 
-/// By then the radars have repeated the sources that were lost.
+/// A track waits for data that is this much newer than its first. Its radars repeat it then, together
+/// with the sources that were lost.
 const MAX_HOLD_CYCLES: u64 = 3;
+/// A source whose track lacks all other radars goes before one with a margin this many nats lower.
+const DUPLICATE_WEIGHT: f32 = 30.0;
 
 /// Sets `is_incomplete` of each unpublished track. No track is incomplete without `has_backlog`.
-pub fn mark_incomplete_tracks(
-    store: &mut Store,
-    coverage: &CoverageMap,
-    has_backlog: bool,
-    cycle: Cycle,
-) {
+pub fn mark_incomplete_tracks(store: &mut Store, coverage: &CoverageMap, has_backlog: bool) {
     for index in 0..store.tracks.unpublished.len() {
         let handle = store.tracks.unpublished[index];
         let Some(track) = store.tracks.states.get(handle) else { continue };
+        let has_been_repeated =
+            track.data.is_some_and(|data| data.cycle >= track.fresh_since + MAX_HOLD_CYCLES);
         store.tracks[handle].is_incomplete = has_backlog
-            && cycle < track.fresh_since + MAX_HOLD_CYCLES
+            && !has_been_repeated
             && estimate_pending_count(store, coverage, track) > track.sources.len() as f64;
     }
+}
+
+/// Sets `is_requested` of `max_count` tentative sources: first those of tracks that may be duplicates,
+/// then the most doubtful ones, and those that have waited longest.
+pub fn request_tentative_sources(
+    store: &mut Store,
+    coverage: &CoverageMap,
+    max_count: usize,
+    cycle: Cycle,
+) {
+    let is_active = |radar: &&mut RadarState| radar.is_active(cycle);
+    let radars = store.radars.values_mut().filter(is_active);
+    let is_limited = radars.map(|radar| radar.tentative.len()).sum::<usize>() > max_count;
+    let mut sources = Vec::new();
+    for radar in store.radars.values_mut().filter(is_active) {
+        for (number, source) in &mut radar.tentative {
+            let track = radar.bindings.get(number).map(|binding| &store.tracks[binding.track]);
+            let missing_share =
+                track.filter(|_| is_limited).map_or(0.0, |t| compute_missing_share(coverage, t));
+            let idle_cycles = source.history.count_idle_cycles(cycle);
+            let rank = source.margin - idle_cycles as f32 - DUPLICATE_WEIGHT * missing_share;
+            sources.push((rank, source));
+        }
+    }
+    if is_limited {
+        sources.select_nth_unstable_by(max_count, |a, b| a.0.total_cmp(&b.0));
+    }
+    sources.into_iter().enumerate().for_each(|(index, (_, s))| s.is_requested = index < max_count);
+}
+
+/// Returns the share of the radars that cover `track` and have no source in it.
+fn compute_missing_share(coverage: &CoverageMap, track: &TrackState) -> f32 {
+    let Some(estimate) = track.data.as_ref().map(|data| &data.fused.estimate) else { return 0.0 };
+    let radar_count = coverage.list_radars(estimate.position_m, estimate.domain).count();
+    radar_count.saturating_sub(track.sources.len()) as f32 / radar_count.max(1) as f32
 }
 
 /// Returns how many more sources `track` can expect: each radar that covers it and has no source in

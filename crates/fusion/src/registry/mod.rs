@@ -194,7 +194,7 @@ impl Registry {
             tracks.unpublished.iter().filter(is_new).map(|&h| (h, true)).collect();
         associate_tracks(&mut self.store, &mut self.survey, selected, cycle, false);
         let has_backlog = self.count_unbound_sources(cycle) > MAX_DIRECT_TRACKS_PER_CYCLE;
-        backlog::mark_incomplete_tracks(&mut self.store, &self.survey.coverage, has_backlog, cycle);
+        backlog::mark_incomplete_tracks(&mut self.store, &self.survey.coverage, has_backlog);
         self.picture_count += 1;
         let may_expire = self.picture_count > MIN_UPTIME_CYCLES.min(self.stale_limit_cycles);
         let expiry_cycle = if may_expire { cycle - self.stale_limit_cycles } else { Cycle(0) };
@@ -341,22 +341,14 @@ impl Registry {
         self.store.radars.values().filter(move |radar| radar.is_active(cycle))
     }
 
-    /// Asks for as many tentative sources as the radios carry: the most doubtful ones, and those
-    /// that have waited longest. Unbound sources use up to half of that airtime.
+    /// Asks for as many tentative sources as the radios carry.
     fn request_tentative_sources(&mut self, cycle: Cycle) {
         self.requested_cycle = cycle;
-        let unbound_count = self.count_unbound_sources(cycle);
         let share = self.compute_network_level(cycle).get_tentative_share();
         let max_count = (share * self.max_tentative_count as f64) as usize;
-        let radars = self.store.radars.values_mut().filter(|radar| radar.is_active(cycle));
-        let mut sources: Vec<_> = radars.flat_map(|radar| radar.tentative.values_mut()).collect();
-        let count = max_count.saturating_sub(unbound_count).max(max_count / 2).min(sources.len());
-        if count < sources.len() {
-            sources.select_nth_unstable_by_key(count, |source| {
-                (1e3 * source.margin) as i64 - 1000 * source.history.count_idle_cycles(cycle) as i64
-            });
-        }
-        sources.into_iter().enumerate().for_each(|(index, s)| s.is_requested = index < count);
+        // Unbound sources use up to half of the same airtime.
+        let count = max_count.saturating_sub(self.count_unbound_sources(cycle)).max(max_count / 2);
+        backlog::request_tentative_sources(&mut self.store, &self.survey.coverage, count, cycle);
     }
 
     /// Forgets a radar that has been silent for the stale limit, except as a track's last source.

@@ -24,7 +24,7 @@ const START_DELAY: Duration = Duration::from_millis(30);
 const URGENT_CLOSING_TIME: Duration = Duration::from_millis(150);
 /// The work between cycles waits for the deferred rows of the heads, for as long again as the cycle
 /// took. It starts by this time, when the first requests arrive, but not within the delay below.
-const MAX_MAINTENANCE_TIME: Duration = Duration::from_millis(400);
+const MAX_MAINTENANCE_TIME: Duration = Duration::from_millis(510);
 const MAINTENANCE_DELAY: Duration = Duration::from_millis(40);
 /// For this long after a picture, that work waits for the queued tasks.
 const MAX_MAINTENANCE_POSTPONEMENT: Duration = Duration::from_millis(500);
