@@ -65,6 +65,18 @@ fn new_sources_form_a_proposal_only_if_they_have_no_rival() {
 }
 
 #[test]
+fn new_sources_wait_for_their_rivals_while_labelled_tracks_leave() {
+    let mut combiner = Combiner::default();
+    let boats = [(LABEL, 1e3), (TrackKey::Unlabelled(3), 5e3)];
+    combiner.add_report(&mut create_report(1, &boats));
+    let [track] = &combiner.flush_labelled(CYCLE).unwrap().tracks[..] else { panic!("one track") };
+    assert_eq!(track.label, LABEL.get_label());
+    combiner.add_report(&mut create_report(2, &boats));
+    let [track] = &combiner.flush(CYCLE).unwrap().tracks[..] else { panic!("one proposal") };
+    assert_eq!((track.label, list_members(track)), (None, vec![(1, Some(3)), (2, Some(3))]));
+}
+
+#[test]
 fn a_supplement_holds_only_what_the_root_lacks() {
     let mut combiner = Combiner::default();
     combiner.add_report(&mut create_report(1, &[(LABEL, 1e3)]));

@@ -49,6 +49,8 @@ struct CycleState {
     load: u32,
     unlabelled_count: u32,
     flush_deadline: Instant,
+    /// When the labelled tracks leave ahead of new sources that wait. `None` once they have.
+    labelled_deadline: Option<Instant>,
     /// This node has added tracks of its own that the root merge is missing.
     has_overdue_tracks: bool,
     has_flushed: bool,
@@ -135,7 +137,8 @@ impl Head {
     }
 
     pub fn next_deadline(&self) -> Instant {
-        let deadlines = self.cycles.values().map(|state| state.flush_deadline);
+        let deadlines = (self.cycles.values())
+            .flat_map(|state| state.labelled_deadline.into_iter().chain([state.flush_deadline]));
         deadlines.fold(self.uplink.next_deadline(), Instant::min)
     }
 
@@ -177,6 +180,7 @@ impl Head {
             load: 0,
             unlabelled_count: 0,
             flush_deadline: Instant::NEVER,
+            labelled_deadline: Some(Instant::NEVER),
             has_overdue_tracks: false,
             has_flushed: false,
             uncalibrated_count: 0,
@@ -198,6 +202,8 @@ impl Head {
             if state.is_labelled() { Duration::ZERO } else { context.mesh.get_usual_stall() };
         state.flush_deadline =
             state.compute_flush_deadline(now, cycle_start, expectation, self.quiet_time + stall);
+        let deadline = if state.is_labelled() { Instant::NEVER } else { now + self.quiet_time / 2 };
+        state.labelled_deadline = state.labelled_deadline.and(Some(deadline));
         if state.is_head {
             self.arrival_times.record_arrival(cycle, now - cycle_start, report.tracks.len());
             let velocities: Vec<_> = report
@@ -228,10 +234,16 @@ impl Head {
                 let report = self.combiner.flush(cycle).unwrap_or_else(empty_report);
                 let message = ClusterMessage { report, absences: mem::take(&mut state.absences) };
                 self.uplink.send_report(context, message, self.is_rate_limited);
-                state.flush_deadline = Instant::NEVER;
+                (state.flush_deadline, state.labelled_deadline) = (Instant::NEVER, None);
                 if !mem::replace(&mut state.has_flushed, true) && state.is_head {
                     context.emit_stage(cycle, Stage::HeadReported);
                 }
+            } else if state.labelled_deadline.take_if(|time| context.is_due(*time)).is_some()
+                && let Some(report) = self.combiner.flush_labelled(cycle)
+            {
+                // The root radios are idle while the heads wait for their new sources.
+                let message = ClusterMessage { report, absences: Vec::new() };
+                self.uplink.send_report(context, message, self.is_rate_limited);
             }
         }
         self.uplink.handle_timeout(context);

@@ -45,6 +45,8 @@ pub struct Batch {
     group_by_label: FxHashMap<TrackId, usize>,
     /// The entries before this index have been handled by `take_tracks`.
     first_unsent: u32,
+    /// The new sources before this index have been handled by `take_proposals`.
+    first_unproposed: u32,
     /// The number of entries at the last calibration.
     calibrated_count: u32,
 }
@@ -61,6 +63,7 @@ impl Batch {
             groups,
             group_by_label: FxHashMap::with_capacity_and_hasher(label_count, FxBuildHasher),
             first_unsent: 0,
+            first_unproposed: 0,
             calibrated_count: 0,
         }
     }
@@ -78,7 +81,7 @@ impl Batch {
         }
     }
 
-    /// Returns the cluster tracks of the entries since the last call.
+    /// Returns the cluster tracks of the labelled entries since the last call.
     pub fn take_tracks(&mut self) -> Vec<ClusterTrack> {
         // This bounds the time of all calibrations of a cycle to twice that of the last one.
         if self.entries.count_entries() >= 2 * self.calibrated_count {
@@ -95,7 +98,14 @@ impl Batch {
             }
             self.groups[index].sent = self.write_group(&self.groups[index], &mut tracks);
         }
-        let unsent = std::mem::replace(&mut self.first_unsent, self.entries.count_entries());
+        self.first_unsent = self.entries.count_entries();
+        tracks
+    }
+
+    /// Returns the cluster tracks of the new sources since the last call. Call `take_tracks` first.
+    pub fn take_proposals(&mut self) -> Vec<ClusterTrack> {
+        let mut tracks = Vec::new();
+        let unsent = std::mem::replace(&mut self.first_unproposed, self.first_unsent);
         let is_new = |&index: &u32| self.get_track(index).key.get_label().is_none();
         let new_entries: Vec<u32> = (unsent..self.first_unsent).filter(is_new).collect();
         self.write_proposals(&new_entries, &mut tracks);

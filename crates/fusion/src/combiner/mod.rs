@@ -45,9 +45,15 @@ impl Combiner {
     /// The first call covers every track so far. Later calls leave out the confirmed sources that fit
     /// a label that has been sent. No local track enters two estimates, so the root can fuse them.
     pub fn flush(&mut self, cycle: Cycle) -> Option<ClusterReport> {
-        let batch = self.batches.get_mut(&cycle)?;
-        let report = ClusterReport { cycle, origin: batch.origin, tracks: batch.take_tracks() };
+        let mut report = self.flush_labelled(cycle)?;
+        report.tracks.extend(self.batches.get_mut(&cycle)?.take_proposals());
         (!report.tracks.is_empty()).then_some(report)
+    }
+
+    /// Like `flush`, but keeps the new sources for a later `flush`. The report may be empty.
+    pub fn flush_labelled(&mut self, cycle: Cycle) -> Option<ClusterReport> {
+        let batch = self.batches.get_mut(&cycle)?;
+        Some(ClusterReport { cycle, origin: batch.origin, tracks: batch.take_tracks() })
     }
 
     /// Closes `cycle` and all earlier ones, and returns the statistics for the root's `BiasSolver`.
