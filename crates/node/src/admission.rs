@@ -30,7 +30,14 @@ pub struct Admission {
 impl Admission {
     /// Takes those unlabelled tracks out of `report` whose tile has no turn, or whose label is under
     /// way. Each tile has one turn in `period` cycles. Returns samples of them, each with its position.
-    pub fn limit_report(&mut self, report: &mut RadarReport, period: u64) -> Vec<(Absence, Ecef)> {
+    ///
+    /// Without a `period`, every track is sent in each cycle until its label arrives.
+    pub fn limit_report(
+        &mut self,
+        report: &mut RadarReport,
+        period: Option<u64>,
+    ) -> Vec<(Absence, Ecef)> {
+        let (delays_repeats, period) = (period.is_some(), period.unwrap_or(1));
         let (cycle, plane) = (report.cycle, LocalPlane::new(report.origin.into()));
         let previous_cycles = std::mem::take(&mut self.sent_cycles);
         let is_withheld = |track: &mut ReportedTrack| {
@@ -41,7 +48,7 @@ impl Admission {
                 Some(sent) => sent + LABEL_DELAY_CYCLES.max(period / 2) <= cycle,
                 None => has_turn(&plane, track, cycle, period),
             };
-            let sent_cycle = if is_admitted { (period > 1).then_some(cycle) } else { sent_cycle };
+            let sent_cycle = if is_admitted { delays_repeats.then_some(cycle) } else { sent_cycle };
             self.sent_cycles.extend(sent_cycle.map(|sent| (number, sent)));
             !is_admitted
         };
@@ -125,7 +132,7 @@ mod tests {
             has_slant_velocities: false,
             tracks: (0..1000).map(create_track).collect(),
         };
-        let samples = admission.limit_report(&mut report, period);
+        let samples = admission.limit_report(&mut report, Some(period));
         let mut absences = samples.into_iter().map(|(absence, _)| absence).collect();
         let numbers = report.tracks.iter().filter_map(|track| track.key.get_number()).collect();
         (numbers, take_waiting_positions(&mut absences, report.origin).len())

@@ -141,7 +141,7 @@ impl Radar {
         } else {
             let unlabelled = report.tracks.iter().filter(|track| track.key.get_label().is_none());
             let period = fallback_head
-                .map_or(1, |_| self.rate_control.get_admission_period(unlabelled.count()));
+                .and_then(|_| self.rate_control.get_admission_period(unlabelled.count()));
             let track_count = report.tracks.len();
             absent_tracks.extend(self.admission.limit_report(&mut report, period));
             self.shedding.waiting_count = (track_count - report.tracks.len()) as u32;

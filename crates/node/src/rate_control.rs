@@ -13,9 +13,9 @@ const FALLING_GAIN: f64 = 0.1;
 const MAX_EXPONENT: u8 = 4;
 /// So few new tracks fit in the frames that a radar sends anyway.
 const MAX_UNLIMITED_COUNT: usize = 10;
-/// Until a radar knows the load of the sink, more new tracks than this assume the backlog below.
+/// Until a radar knows the load of the sink, more new tracks than this take the period below.
 const MAX_INITIAL_COUNT: usize = 100;
-const INITIAL_EXPONENT: u8 = 2;
+const INITIAL_PERIOD: u64 = 4;
 
 /// What the root merge tells every radar.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -59,14 +59,15 @@ impl RateControl {
 
     /// Returns the cycles in which each new track has one turn. It is a power of two, so a turn at
     /// a long period is also one at each shorter period.
-    pub fn get_admission_period(&self, unlabelled_count: usize) -> u64 {
-        if unlabelled_count <= MAX_UNLIMITED_COUNT {
-            return 1;
-        }
+    ///
+    /// `None` sets no limit. On a saturated channel, even a period of 1 delays the repeats.
+    pub fn get_admission_period(&self, unlabelled_count: usize) -> Option<u64> {
         if self.sink_load.is_none() && unlabelled_count > MAX_INITIAL_COUNT {
-            return 1 << self.get_admission_exponent().max(INITIAL_EXPONENT);
+            return Some(INITIAL_PERIOD);
         }
-        1 << self.get_admission_exponent()
+        let is_limited = self.is_rate_limited() || self.get_channel_level().is_saturated();
+        (is_limited && unlabelled_count > MAX_UNLIMITED_COUNT)
+            .then(|| 1 << self.get_admission_exponent())
     }
 
     /// Returns whether new tracks take turns.
@@ -97,10 +98,10 @@ mod tests {
         let mut record_cycles = |cycle_count, busy_share: f32| {
             let channel = ChannelLoad { busy_share, queue_delay_ms: 0 };
             (0..cycle_count).for_each(|_| control.record_load(channel, busy_share.into()));
-            control.get_own_level().get_source_limit()
+            (control.get_own_level().get_source_limit(), control.get_admission_period(50))
         };
-        assert!(record_cycles(6, 1.0) < 3.0);
-        assert!(record_cycles(30, 0.1) > 50.0);
+        assert!(matches!(record_cycles(6, 1.0), (..3.0, Some(1))));
+        assert!(matches!(record_cycles(30, 0.1), (50.0.., None)));
     }
 
     #[test]
@@ -110,7 +111,8 @@ mod tests {
             RateControl { sink_load, ..RateControl::default() }
                 .get_admission_period(unlabelled_count)
         };
-        assert_eq!([(0, 500), (2, 500), (200, 500), (2, 5)].map(get_period), [1, 4, 16, 1]);
-        assert_eq!(RateControl::default().get_admission_period(500), 4, "the load is unknown");
+        let periods = [(0, 500), (2, 500), (200, 500), (2, 5)].map(get_period);
+        assert_eq!(periods, [None, Some(4), Some(16), None]);
+        assert_eq!(RateControl::default().get_admission_period(500), Some(4), "load unknown");
     }
 }
