@@ -18,7 +18,10 @@ const INITIAL_BUDGET: f64 = 60_000.0;
 const EARLY_ARRIVAL_TIME_S: f64 = 0.45;
 const LATE_ARRIVAL_TIME_S: f64 = REPORT_LIFETIME.as_secs_f64();
 /// An overload that new sources have not caused must leave room for the ordinary ones.
-const MIN_RADIO_SHARE: f64 = 0.25;
+const MIN_RADIO_SHARE: f64 = 0.06;
+/// A saturated channel loses sources before they reach a head, so they are never late. The budget is
+/// then this multiple of those that arrive.
+const SATURATED_GAIN: f64 = 1.5;
 /// The jobs of one picture are to take this long.
 const MAX_JOB_TIME: Duration = Duration::from_millis(700);
 /// The time of the jobs says nothing about the cost of fewer new sources than this.
@@ -61,15 +64,18 @@ impl SourceBudget {
     }
 
     /// Call it after each picture.
-    pub fn finish_cycle(&mut self, sink_rate_bit_s: f64) {
+    pub fn finish_cycle(&mut self, backlog: Backlog) {
         let Measurements { row_count, new_source_count, arrival_time_sum_s, job_time } =
             std::mem::take(&mut self.measurements);
         let mean_arrival_time_s = arrival_time_sum_s / row_count.max(1) as f64;
-        let max_budget = SOURCES_PER_BIT_S * sink_rate_bit_s;
+        let max_budget = SOURCES_PER_BIT_S * backlog.sink_rate_bit_s;
         let goal_s = mean_arrival_time_s.clamp(EARLY_ARRIVAL_TIME_S, LATE_ARRIVAL_TIME_S);
-        if mean_arrival_time_s > 0.0 {
-            self.radio_budget = (self.radio_budget.min(max_budget) * goal_s / mean_arrival_time_s)
-                .max(MIN_RADIO_SHARE * max_budget);
+        if mean_arrival_time_s > 0.0 && max_budget > 0.0 {
+            let mut budget = self.radio_budget.min(max_budget) * goal_s / mean_arrival_time_s;
+            if 2 * backlog.saturated_count > backlog.unbound_count {
+                budget = SATURATED_GAIN * new_source_count as f64;
+            }
+            self.radio_budget = budget.max(MIN_RADIO_SHARE * max_budget);
         }
         if new_source_count as f64 >= MIN_MERGE_BUDGET / 2.0 {
             let capacity = new_source_count as f64 * MAX_JOB_TIME.div_duration_f64(job_time);
@@ -89,6 +95,8 @@ impl SourceBudget {
 #[derive(Clone, Copy, Default)]
 pub struct Backlog {
     pub unbound_count: usize,
+    /// Those of them whose radars are on a saturated channel.
+    pub saturated_count: usize,
     pub sink_rate_bit_s: f64,
 }
 
@@ -98,7 +106,8 @@ mod tests {
 
     use super::*;
 
-    const BACKLOG: Backlog = Backlog { unbound_count: 1_000_000, sink_rate_bit_s: 50e6 };
+    const BACKLOG: Backlog =
+        Backlog { unbound_count: 1_000_000, saturated_count: 0, sink_rate_bit_s: 50e6 };
 
     fn record_sources(budget: &mut SourceBudget, source_count: usize, arrival_time_ms: u64) {
         let reporter = Reporter { radar: NodeId(1), boot: 1, label_version: Cycle(0) };
@@ -112,14 +121,14 @@ mod tests {
     fn run_cycle(budget: &mut SourceBudget, source_count: usize, job_time_ms: u64) -> u8 {
         record_sources(budget, source_count, 90);
         budget.record_job(Duration::from_millis(job_time_ms));
-        budget.finish_cycle(BACKLOG.sink_rate_bit_s);
+        budget.finish_cycle(BACKLOG);
         budget.compute_exponent(BACKLOG)
     }
 
     #[test]
     fn the_period_follows_the_backlog() {
         let compute_exponent = |unbound_count| {
-            let backlog = Backlog { unbound_count, sink_rate_bit_s: 1e6 };
+            let backlog = Backlog { unbound_count, sink_rate_bit_s: 1e6, ..BACKLOG };
             SourceBudget::default().compute_exponent(backlog)
         };
         assert_eq!([0, 5000, 6000, 20_000].map(compute_exponent), [0, 0, 1, 2]);
@@ -142,6 +151,15 @@ mod tests {
         record_sources(&mut budget, 60_000, 1800);
         assert_eq!(run_cycle(&mut budget, 0, 0), 3);
         assert_eq!(run_cycle(&mut budget, 60_000, 0), 2);
+    }
+
+    #[test]
+    fn on_a_saturated_channel_the_budget_follows_the_sources_that_arrive() {
+        let mut budget = SourceBudget::default();
+        assert_eq!(run_cycle(&mut budget, 60_000, 0), 2);
+        record_sources(&mut budget, 60_000, 500);
+        budget.finish_cycle(Backlog { saturated_count: 600_000, ..BACKLOG });
+        assert_eq!(budget.compute_exponent(BACKLOG), 4);
     }
 
     #[test]

@@ -312,6 +312,14 @@ impl Registry {
         self.list_active_radars(cycle).map(RadarState::count_unbound).sum()
     }
 
+    /// Like `count_unbound_sources`, for the radars whose channel is saturated.
+    pub fn count_saturated_sources(&self, cycle: Cycle) -> usize {
+        let is_saturated = |radar: &&RadarState| {
+            radar.get_reporting().is_some_and(|state| state.channel_level.is_saturated())
+        };
+        self.list_active_radars(cycle).filter(is_saturated).map(RadarState::count_unbound).sum()
+    }
+
     /// Returns the status of each radar. The caller adds the bias and the residual.
     pub fn list_radar_statuses(&self, cycle: Cycle) -> Vec<RadarStatus> {
         let statuses = self.store.radars.iter().filter_map(|(&id, radar)| {

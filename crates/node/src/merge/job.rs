@@ -14,7 +14,7 @@ use trackmesh_types::{
 };
 use trackmesh_wire::ClusterMessage;
 
-use crate::message::SyncReply;
+use crate::{message::SyncReply, source_budget::Backlog};
 
 /// The state that tasks work on.
 pub struct Fuser {
@@ -107,9 +107,14 @@ impl Fuser {
         self.registry.compute_totals(cycle)
     }
 
-    /// Returns the level of the busiest part of the network, and the number of unbound sources.
-    pub fn compute_load(&self, cycle: Cycle) -> (LoadLevel, usize) {
-        (self.registry.compute_network_level(cycle), self.registry.count_unbound_sources(cycle))
+    /// Returns the level of the busiest part of the network, and the sources that wait.
+    pub fn compute_load(&self, cycle: Cycle, sink_rate_bit_s: f64) -> (LoadLevel, Backlog) {
+        let backlog = Backlog {
+            unbound_count: self.registry.count_unbound_sources(cycle),
+            saturated_count: self.registry.count_saturated_sources(cycle),
+            sink_rate_bit_s,
+        };
+        (self.registry.compute_network_level(cycle), backlog)
     }
 
     pub fn list_radars(&self, cycle: Cycle) -> Vec<RadarStatus> {

@@ -13,10 +13,7 @@ use super::{
     },
     job::{Job, Outcome, Task},
 };
-use crate::{
-    Event, Stage, context::Context, message::SyncReply, rate_control::SinkLoad,
-    source_budget::Backlog,
-};
+use crate::{Event, Stage, context::Context, message::SyncReply, rate_control::SinkLoad};
 
 /// A new merge gives the other replicas this long to pass on the reports that they have kept.
 const START_DELAY: Duration = Duration::from_millis(30);
@@ -108,7 +105,7 @@ impl Merge {
                 Outcome::Picture(picture) => {
                     tracing::debug!(cycle = %picture.cycle, scope = ?picture.scope, track_count = picture.tracks.len(), "built a picture");
                     context.emit_stage(picture.cycle, Stage::RootFused);
-                    self.budget.finish_cycle(context.mesh.get_sink_rate_bit_s());
+                    self.budget.finish_cycle(self.backlog);
                     self.closed_at = job.start_time;
                     let elapsed = job.start_time - context.get_cycle_start(picture.cycle);
                     let room = MAX_MAINTENANCE_TIME.saturating_sub(elapsed);
@@ -217,11 +214,10 @@ impl Merge {
         let head_count = self.heads.len() as u32;
         let totals = fuser.map(|fuser| NetworkTotals { head_count, ..fuser.compute_totals(cycle) });
         self.totals = totals.filter(|totals| totals.radar_count > 0);
-        let (level, unbound_count) =
-            fuser.map(|fuser| fuser.compute_load(cycle)).unwrap_or_default();
         self.detours.set_totals(self.totals.unwrap_or_default());
         let sink_rate_bit_s = context.mesh.get_sink_rate_bit_s();
-        (self.level, self.backlog) = (level, Backlog { unbound_count, sink_rate_bit_s });
+        (self.level, self.backlog) =
+            fuser.map(|fuser| fuser.compute_load(cycle, sink_rate_bit_s)).unwrap_or_default();
     }
 
     fn get_sink_load(&self) -> SinkLoad {
