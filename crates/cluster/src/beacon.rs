@@ -33,6 +33,8 @@ pub(crate) struct Beacon {
     pub is_impaired: bool,
     /// The radar is a head, and much of its load has lately found no radio route to it.
     pub is_misplaced: bool,
+    /// The coordinator whose table applies at the position of this radar.
+    pub coordinator: Option<NodeId>,
 }
 
 impl Beacon {

@@ -313,6 +313,12 @@ impl Coordinator {
             let position = zone.plane.unproject(candidate.get_position());
             let get_distance = |zone: &Zone| zone.site_ecef.distance_m(position);
             let is_foreign = others.clone().any(|other| get_distance(other) < get_distance(zone));
+            // Across a weak link a radar may follow another side of this zone, and miss its recruitment.
+            let is_foreign = is_foreign
+                || candidate.beacon.coordinator.is_some_and(|coordinator| {
+                    coordinator != context.local.id
+                        && !zone.get_tables().any(|table| table.has_head(coordinator))
+                });
             match (is_incumbent, is_foreign) {
                 _ if self.is_dead(id) || self.resigned.contains(&id) => None,
                 (true, _) if candidate.beacon.is_misplaced => Some(0.0),

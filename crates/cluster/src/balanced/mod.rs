@@ -25,7 +25,7 @@ use trackmesh_types::{BoundingBox, Cycle, Ecef, HeadStatus, Instant, NodeId};
 use self::{
     coordinator::{Context, Coordinator},
     messages::{HeadAdvertisement, MessageBody, Phase, ZoneMessage, ZoneRecord},
-    view::View,
+    view::{View, find_nearest_zone},
     zone::Zone,
 };
 use crate::{
@@ -323,6 +323,8 @@ impl Policy for BalancedPolicy {
         }
         let zones = self.get_owning_zones(local);
         let (heads, sites) = routing::route_tracks(local, &self.view, &zones, positions);
+        let own_index = local.position.and_then(|own| find_nearest_zone(&zones, own.to_ecef()));
+        local.beacon.coordinator = own_index.map(|index| zones[index].record.coordinator);
         self.track_sites = sites;
         positions.clone_into(&mut self.tracks);
         // A survey has two rounds. After the first, zones that turn out too light withdraw.
