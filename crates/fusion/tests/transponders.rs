@@ -26,6 +26,7 @@ struct Harbour {
     transmitters: Vec<Transmitter>,
     /// Each is the node with its index. `None` is dead.
     receivers: Vec<Option<TransponderOutbox>>,
+    period_cycles: u64,
     reports: Vec<TransponderReport>,
     picture: Picture,
 }
@@ -39,6 +40,7 @@ impl Harbour {
             sector: Sector::new(seed, 2, targets.to_vec()),
             transmitters: (0..transmitter_count).map(create_transmitter).collect(),
             receivers: vec![Some(TransponderOutbox::default())],
+            period_cycles: 1,
             reports: Vec::new(),
             picture: Picture::create_empty(Cycle(0), Scope::Global),
         }
@@ -89,7 +91,12 @@ impl Harbour {
         for (id, outbox) in (0..).zip(&mut self.receivers) {
             let Some(outbox) = outbox else { continue };
             messages.iter().for_each(|message| outbox.add_self_report(message));
-            for report in outbox.take_reports(cycle.start_time().add_seconds(0.5), 1, 10_000) {
+            for report in outbox.take_reports(
+                cycle.start_time().add_seconds(0.5),
+                1,
+                10_000,
+                self.period_cycles,
+            ) {
                 let reply = self.sector.registry.handle_transponders(NodeId(id), &report);
                 reply.iter().for_each(|reply| outbox.handle_reply(cycle, reply));
                 self.reports.push(report);
@@ -143,6 +150,34 @@ fn a_ship_keeps_one_id_while_radars_find_it_lose_it_and_find_it_again() {
         assert!(harbour.run_cycles(25)[0].is_stale());
         assert_eq!(harbour.run_cycles(40), []);
     }
+}
+
+#[test]
+fn a_track_that_turns_while_its_radar_is_silent_is_resumed_by_another_radar() {
+    for seed in SEEDS {
+        let mut harbour = Harbour::create_with_ship(seed);
+        harbour.sector.radars[1].hidden_targets.insert(0);
+        let (id, ..) = harbour.run_single_track(25);
+        harbour.sector.radars[0].is_silent = true;
+        harbour.run_single_track(4);
+        harbour.sector.targets[0].turn_by(150.0);
+        assert_eq!(harbour.run_single_track(200).1, Unseen);
+        harbour.sector.radars[1].hidden_targets.clear();
+        let (new_id, status, _) = harbour.run_single_track(12);
+        assert_eq!((new_id, status), (id, Confirmed), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_longer_report_period_leaves_the_other_receivers_paused() {
+    let mut harbour = Harbour::create_with_ship(1);
+    harbour.receivers.resize_with(5, || Some(TransponderOutbox::default()));
+    harbour.period_cycles = 3;
+    harbour.run_cycles(30);
+    harbour.reports.clear();
+    harbour.run_cycles(30);
+    assert_eq!(harbour.reports.len(), 5 * 10);
+    assert_eq!(harbour.reports.iter().map(|report| report.fixes.len()).sum::<usize>(), 3);
 }
 
 #[test]

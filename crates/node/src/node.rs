@@ -437,7 +437,8 @@ impl Roles {
             radar.handle_cycle(context);
             self.head.set_limits(&radar.rate_control);
         }
-        self.transponders.send_reports(context);
+        let level = self.radar.as_ref().map(|radar| radar.rate_control.get_sink_level());
+        self.transponders.send_reports(context, level.unwrap_or_default());
         self.own_picture_deadline = if context.mesh.is_receiving_long_message() {
             context.get_cycle_start(cycle) + LATE_OWN_PICTURE_TIME
         } else {

@@ -2,7 +2,7 @@
 
 use trackmesh_fusion::{TransponderOutbox, TransponderReply};
 use trackmesh_mesh::Destination;
-use trackmesh_types::{Boot, Description, SelfReport, TrackNumber};
+use trackmesh_types::{Boot, Description, LoadLevel, SelfReport, TrackNumber};
 
 use crate::{context::Context, message::Message};
 
@@ -36,10 +36,12 @@ impl TransponderReceiver {
     }
 
     /// Call it once a cycle, after the picture. A node that has heard nothing sends nothing.
-    pub fn send_reports(&mut self, context: &mut Context) {
+    pub fn send_reports(&mut self, context: &mut Context, level: LoadLevel) {
         let now = context.mesh.get_network_time(context.now);
-        let budget_bytes = (RATE_SHARE * context.mesh.get_radio_rate_bit_s() / 8.0) as usize;
-        for report in self.outbox.take_reports(now, self.boot, budget_bytes) {
+        let share = RATE_SHARE * level.get_tentative_share();
+        let budget_bytes = (share * context.mesh.get_radio_rate_bit_s() / 8.0) as usize;
+        let period_cycles = level.get_sync_period();
+        for report in self.outbox.take_reports(now, self.boot, budget_bytes, period_cycles) {
             context.send_message(Destination::Sink, &Message::TransponderReport(report));
         }
     }

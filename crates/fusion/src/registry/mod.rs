@@ -226,7 +226,7 @@ impl Registry {
         let mut selected: Vec<_> = selected.into_iter().collect();
         selected.sort_unstable();
         associate_tracks(&mut self.store, &mut self.survey, selected, cycle, true);
-        self.transponders.reassociate(&self.store, &self.survey, cycle);
+        self.transponders.reassociate(&mut self.store, &self.survey, cycle);
         let unbound_count = self.count_unbound_sources(cycle);
         if unbound_count > MAX_DIRECT_TRACKS_PER_CYCLE {
             self.forming_cycle = cycle;

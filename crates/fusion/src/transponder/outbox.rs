@@ -104,15 +104,19 @@ impl TransponderOutbox {
     }
 
     /// Returns the reports of the cycle of `now`, with about `budget_bytes` at most. The fixes that
-    /// have waited longest go first.
+    /// have waited longest go first. There are none until `period_cycles` after the last ones.
     pub fn take_reports(
         &mut self,
         now: UnixTime,
         boot: Boot,
         budget_bytes: usize,
+        period_cycles: u64,
     ) -> Vec<TransponderReport> {
         self.remove_old_entries(now);
         let cycle = now.to_cycle();
+        if cycle.0.abs_diff(self.report_cycle.0) < period_cycles {
+            return Vec::new();
+        }
         let empty = TransponderReport { cycle, boot, epoch: self.epoch, ..Default::default() };
         let mut packer = Packer { empty, reports: Vec::new(), report_bytes: 0, budget_bytes };
         // Descriptions take half of the budget at most, so that they never stop the fixes.
@@ -127,7 +131,7 @@ impl TransponderOutbox {
             let description = self.statements.get(&number).cloned().unwrap_or_default();
             packer.reserve_bytes(DESCRIPTION_BYTES).statements.push((number, description));
         }
-        self.pack_fixes(cycle, &mut packer);
+        self.pack_fixes(cycle, period_cycles.saturating_sub(1) as u8, &mut packer);
         let holds_anything = !self.entries.is_empty() || !self.statements.is_empty();
         if holds_anything && cycle.0.abs_diff(self.report_cycle.0) >= HEARTBEAT_CYCLES {
             packer.reserve_bytes(0);
@@ -138,7 +142,8 @@ impl TransponderOutbox {
         packer.reports
     }
 
-    fn pack_fixes(&mut self, cycle: Cycle, packer: &mut Packer) {
+    /// Adds `delay_s` to each interval, or the root would ask other receivers for the late fixes.
+    fn pack_fixes(&mut self, cycle: Cycle, delay_s: u8, packer: &mut Packer) {
         let mut due = Vec::new();
         for (&id, entry) in self.entries.iter_mut().filter(|(_, e)| e.paused_until <= cycle) {
             let fixes = entry.fixes.iter_mut().filter(|held| held.due_cycle <= cycle);
@@ -150,7 +155,7 @@ impl TransponderOutbox {
             held.due_cycle = cycle + REPEAT_CYCLES;
             packer.reserve_bytes(FIX_BYTES).fixes.push(ReportedFix {
                 id,
-                fix: held.fix,
+                fix: Fix { interval_s: held.fix.interval_s.saturating_add(delay_s), ..held.fix },
                 age_ds: ((cycle + 1).start_time().seconds_since(held.time) * 10.0).round() as u16,
                 description_digest: compute_description_digest(description),
             });

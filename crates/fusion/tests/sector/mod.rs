@@ -48,6 +48,8 @@ pub struct Radar {
     /// The targets that the radar does not see. Each restarts under a new number.
     pub hidden_targets: BTreeSet<usize>,
     pub filter: ListFilter,
+    /// Its reports and requests are lost.
+    pub is_silent: bool,
     boot: Boot,
     labels: LabelTable,
     manoeuvres: ManoeuvreMonitor,
@@ -172,6 +174,7 @@ impl Sector {
                 bias: get_bias_prior(),
                 lag_s: 0.0,
                 hidden_targets: BTreeSet::new(),
+                is_silent: false,
                 filter: Box::new(|_| {}),
                 boot: 1,
                 labels: LabelTable::default(),
@@ -218,7 +221,7 @@ impl Sector {
         let picture = self.registry.build_picture(cycle);
         self.registry.reassociate(cycle);
         self.solver.solve(cycle);
-        for (index, radar) in self.radars.iter_mut().enumerate() {
+        for (index, radar) in self.radars.iter_mut().enumerate().filter(|(_, r)| !r.is_silent) {
             let id = NodeId(index as u16);
             let sensor = Some(SensorState {
                 alignment: None,
@@ -245,6 +248,9 @@ impl Sector {
         let (radar, cycle) = (&mut self.radars[index], self.cycle);
         let mut list = radar.scan(&self.plane, &self.targets, cycle, &mut self.rng);
         (radar.filter)(&mut list);
+        if radar.is_silent {
+            return list;
+        }
         radar.labels.update_numbers(cycle, list.tracks.iter().map(|track| track.number));
         let (id, boot) = (NodeId(index as u16), radar.boot);
         for (&target, &(number, _)) in &radar.tracks {

@@ -223,7 +223,16 @@ fn find_objection(
                     || ambiguity::list_confusable(scene, target, update_step)
                         .any(|confusable| other.contains(&confusable))
             };
-            (!own.iter().any(is_same_or_confusable))
+            // A false position can be that of another target.
+            let is_false = |track: &Track| {
+                let target = find_transponder_target(scene.truth, track);
+                let spec = target.and_then(|t| scene.truth.world.get_transponders().get_spec(t));
+                spec.is_some_and(|spec| spec.is_false_at(scene.step))
+            };
+            let earlier_survivor = previous.find_track(survivor.id);
+            let mut merged = std::iter::once(track).chain(earlier_survivor);
+            let is_excused = merged.any(|track| track.sources.is_empty() && is_false(track));
+            (!is_excused && !own.iter().any(is_same_or_confusable))
                 .then(|| format!("track {} is a different target", survivor.id))
         }
     }

@@ -11,4 +11,5 @@ mod identity;
 mod partitions;
 mod recordings;
 mod sensors;
+mod transponders;
 mod true_picture;

@@ -13,7 +13,7 @@ use crate::{
         gater::{Gate, Gater},
         history::{History, NEUTRAL_COST},
     },
-    estimate::{Measurement, split_vector, subtract},
+    estimate::{Measurement, add_scaled, split_vector, subtract},
     model::{
         hull::LONG_HULL_SHARE,
         score::{Fit, compute_fit},
@@ -128,6 +128,20 @@ pub fn bind_new_tracks(
         emitter.label = choice.filter(|choice| is_clear(row, choice)).map(|choice| choice.id);
         emitter.doubt_cycle = choice.filter(|_| emitter.label.is_none()).map(|_| cycle);
     }
+}
+
+/// Moves the prediction of the coasting radar track that `emitter` carries to where the picture
+/// shows it, so that a radar which finds the target there resumes that track.
+pub fn steer_carried_track(emitter: &Emitter, store: &mut Store, cycle: Cycle) -> Option<()> {
+    let is_carrying = emitter.is_self_reported() && emitter.is_trusted(cycle);
+    let handle = store.tracks.resolve_label(emitter.label.filter(|_| is_carrying)?)?;
+    let own = predict_in_plane(emitter, store, cycle).filter(|_| emitter.fix_count > 0)?;
+    let track = Some(&mut store.tracks[handle]).filter(|track| track.is_coasting(cycle))?;
+    let data = track.data.as_mut()?;
+    let elapsed_s = cycle.cycles_since(data.cycle) as f64;
+    data.fused.estimate.position_m = add_scaled(own.position_m, -elapsed_s, own.velocity_mps);
+    data.fused.estimate.velocity_mps = own.velocity_mps;
+    Some(())
 }
 
 /// Returns whether watching radars should detect `emitter`.

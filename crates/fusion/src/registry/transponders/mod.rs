@@ -47,7 +47,7 @@ impl Transponders {
     }
 
     /// Associates the emitters with the radar tracks. Call it after the picture of `cycle`.
-    pub fn reassociate(&mut self, store: &Store, survey: &Survey, cycle: Cycle) {
+    pub fn reassociate(&mut self, store: &mut Store, survey: &Survey, cycle: Cycle) {
         let oldest_cycle = cycle - self.stale_limit_cycles;
         for (id, _) in self.receivers.extract_if(|_, receiver| receiver.heard_cycle < oldest_cycle)
         {
@@ -59,6 +59,7 @@ impl Transponders {
         self.follow_jumps(cycle);
         association::associate_emitters(&mut self.emitters, store, survey, cycle);
         for emitter in self.emitters.values_mut() {
+            association::steer_carried_track(emitter, store, cycle);
             let is_covered = || association::is_covered(emitter, store, survey, cycle);
             let is_unseen = emitter.is_self_reported() && is_covered();
             emitter.unseen_cycle_count = if is_unseen { emitter.unseen_cycle_count + 1 } else { 0 };

@@ -1,0 +1,71 @@
+//! The identities and marks of a picture, against the transponders of the scenario.
+
+use std::sync::Arc;
+
+use trackmesh_scenario::World;
+use trackmesh_types::{Identity, Track, TrackId, Transponder, TransponderStatus};
+use trackmesh_verify::ViolationKind::{self, *};
+
+use crate::ideal::*;
+
+const STEP_COUNT: usize = 80;
+const FAULTY_STEPS: std::ops::Range<usize> = 20..STEP_COUNT;
+
+/// Returns an ideal run of two ships with transponders, and the IDs of their tracks.
+fn create_run() -> (Run, [TrackId; 2]) {
+    let describe_ship = |km| {
+        format!(
+            "{{ domain = 'surface', count = 1, area_km = [{km}, 3, {km}.1, 3.1], \
+             speed_mps = [0, 0], transponder_share = 1 }}"
+        )
+    };
+    let text = describe_still_sector(&[2, 6].map(describe_ship).join(","));
+    let mut run = Run::new(&text.replace("duration_s = 20", &format!("duration_s = {STEP_COUNT}")));
+    let world = World::new(&run.scenario);
+    let ids = [0, 1].map(|index| run.find_steady_id(index));
+    for (target, id) in (0..).zip(ids) {
+        let spec = world.get_transponders().get_spec(target).unwrap();
+        let status = TransponderStatus::Confirmed;
+        let transponder =
+            Some(Transponder { id: spec.id, status, is_duplicate: false, offset_m: 0 });
+        let identity = Arc::new(Identity { transponder, description: spec.description.clone() });
+        run.edit_track(id, 0..STEP_COUNT, |track| track.identity = Some(identity.clone()));
+    }
+    (run, ids)
+}
+
+fn get_identity(track: &mut Track) -> &mut Identity {
+    Arc::make_mut(track.identity.as_mut().unwrap())
+}
+
+fn set_status(track: &mut Track, status: TransponderStatus) {
+    get_identity(track).transponder.as_mut().unwrap().status = status;
+}
+
+#[test]
+fn each_wrong_statement_about_a_transponder_is_a_violation() {
+    let (run, [id, _]) = create_run();
+    assert_violations(&run.clone().verify(), &[]);
+    let defects: [(fn(&mut Track), ViolationKind); 5] = [
+        (|track| track.identity = None, MissingTransponder),
+        (|track| set_status(track, TransponderStatus::Silent), MissingTransponder),
+        (|track| get_identity(track).description = Default::default(), MissingTransponder),
+        (|track| set_status(track, TransponderStatus::Disagrees), WrongMark),
+        (|track| get_identity(track).description.name = "OTHER".into(), UntrueTransponder),
+    ];
+    for (edit, expected) in defects {
+        let mut run = run.clone();
+        run.edit_track(id, FAULTY_STEPS, edit);
+        assert_violations(&run.verify(), &[("true_picture", expected)]);
+    }
+}
+
+#[test]
+fn exchanged_identities_are_a_violation() {
+    let (mut run, [first, second]) = create_run();
+    for (id, other) in [(first, second), (second, first)] {
+        let identity = run.pictures[0].find_track(other).unwrap().identity.clone();
+        run.edit_track(id, FAULTY_STEPS, |track| track.identity = identity.clone());
+    }
+    assert_violations(&run.verify(), &[("true_picture", WrongIdentity)]);
+}
