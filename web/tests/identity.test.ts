@@ -100,9 +100,10 @@ for (const [identity, color, text] of [
     const { page } = await openConsole(t, {
       tracks: buildTracks([{ mmsi: "257000001", ...identity }]),
     });
-    await waitUntil(async () => (await countPixels(page, color)) > 10);
+    // The notice of hidden tracks has the warning color too, so only the center counts.
+    await waitUntil(async () => (await countPixels(page, color, 120)) > 10);
     await page.getByRole("button", { name: "Not transmitting" }).click();
-    await waitUntil(async () => (await countPixels(page, color)) === 0);
+    await waitUntil(async () => (await countPixels(page, color, 120)) === 0);
     assert.match(await findTrack(page, "257000001", 1), text);
   });
 }

@@ -6,8 +6,9 @@ use rustc_hash::FxHashMap;
 use trackmesh_types::{Cycle, EndReason, Picture, Source, Track, TrackId};
 
 use super::{
-    Case, Example, Tally, ViolationKind, ambiguity, example::format_source,
-    transponders::find_transponder_target,
+    Case, Example, Tally, ViolationKind, ambiguity,
+    example::format_source,
+    transponders::{find_transponder_target, has_false_position},
 };
 use crate::{
     matching::ResolvedTrack,
@@ -224,14 +225,9 @@ fn find_objection(
                         .any(|confusable| other.contains(&confusable))
             };
             // A false position can be that of another target.
-            let is_false = |track: &Track| {
-                let target = find_transponder_target(scene.truth, track);
-                let spec = target.and_then(|t| scene.truth.world.get_transponders().get_spec(t));
-                spec.is_some_and(|spec| spec.is_false_at(scene.step))
-            };
             let earlier_survivor = previous.find_track(survivor.id);
             let mut merged = std::iter::once(track).chain(earlier_survivor);
-            let is_excused = merged.any(|track| track.sources.is_empty() && is_false(track));
+            let is_excused = merged.any(|track| has_false_position(scene, track));
             (!is_excused && !own.iter().any(is_same_or_confusable))
                 .then(|| format!("track {} is a different target", survivor.id))
         }

@@ -70,15 +70,18 @@ impl ExactlyOnceChecker {
 
 /// Returns the number of matched and extra tracks of a target, and how many of them are stale ones
 /// beside which it may have a new track. The tracks of a radar whose fault has just started or
-/// ended do not count.
+/// ended do not count, nor does one that shows the false position of a transponder.
 fn count_tracks(matched: &MatchedPicture, target_index: usize) -> (usize, usize) {
     let (scene, target) = (matched.scene, matched.scene.get_target_id(target_index));
     let is_counted = |&index: &usize| {
-        let sources = matched.picture.tracks[index].sources.iter();
-        sources.zip(&matched.matching.tracks[index].sources).any(|(source, record)| {
-            record.is_some_and(|record| record.target == target)
-                && !scene.truth.faulty_radars.is_in_transition(source.radar)
-        })
+        let track = &matched.picture.tracks[index];
+        !super::transponders::has_false_position(scene, track)
+            && track.sources.iter().zip(&matched.matching.tracks[index].sources).any(
+                |(source, record)| {
+                    record.is_some_and(|record| record.target == target)
+                        && !scene.truth.faulty_radars.is_in_transition(source.radar)
+                },
+            )
     };
     let is_unrecognizable =
         |&index: &usize| matched.unrecognizable.contains(matched.picture.tracks[index].id, target);

@@ -65,6 +65,13 @@ pub fn find_transponder_target(truth: &Truth, track: &Track) -> Option<TargetId>
     truth.world.get_transponders().find_target(track.identity.as_ref()?.transponder?.id)
 }
 
+/// Returns whether `track` is where its transponder falsely says that it is.
+pub fn has_false_position(scene: &Scene, track: &Track) -> bool {
+    let target = find_transponder_target(scene.truth, track).filter(|_| track.is_self_reported());
+    let spec = target.and_then(|target| scene.truth.world.get_transponders().get_spec(target));
+    spec.is_some_and(|spec| spec.is_false_at(scene.step))
+}
+
 impl TransponderChecker {
     /// Must be called in every cycle, also in one without a picture.
     pub fn observe_scene(&mut self, scene: &Scene) {
@@ -260,7 +267,9 @@ fn find_untrue_statement(
     if track.is_self_reported() && age_s + LATENCY_TOLERANCE_S < f64::from(silent_cycles) {
         return Some("claims a fix that is newer than the last one sent");
     }
-    let truth = scene.truth.get_frame().find(target).filter(|_| identity.is_self_reported())?;
+    // The turn of a target that has since slowed down exceeds what its present limit explains.
+    let is_tested = identity.is_self_reported() && !track.is_stale();
+    let truth = scene.truth.get_frame().find(target).filter(|_| is_tested)?;
     let position = trackmesh_types::GeoPoint::from(track.position).to_ecef();
     let [east_mps, north_mps] = track.velocity_mps();
     let turn_m = 0.5 * truth.state.max_acceleration_mps2 * (age_s + LATENCY_TOLERANCE_S).powi(2);

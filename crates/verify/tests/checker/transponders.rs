@@ -8,6 +8,8 @@ use trackmesh_verify::ViolationKind::{self, *};
 
 use crate::ideal::*;
 
+type TrackEdit = fn(&mut Track);
+
 const STEP_COUNT: usize = 80;
 const FAULTY_STEPS: std::ops::Range<usize> = 20..STEP_COUNT;
 
@@ -46,7 +48,7 @@ fn set_status(track: &mut Track, status: TransponderStatus) {
 fn each_wrong_statement_about_a_transponder_is_a_violation() {
     let (run, [id, _]) = create_run();
     assert_violations(&run.clone().verify(), &[]);
-    let defects: [(fn(&mut Track), ViolationKind); 5] = [
+    let defects: [(TrackEdit, ViolationKind); 5] = [
         (|track| track.identity = None, MissingTransponder),
         (|track| set_status(track, TransponderStatus::Silent), MissingTransponder),
         (|track| get_identity(track).description = Default::default(), MissingTransponder),
