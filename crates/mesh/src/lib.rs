@@ -20,6 +20,7 @@ mod mesh;
 mod packet;
 mod peer;
 mod records;
+mod redundancy;
 mod routes;
 mod seal;
 mod session;

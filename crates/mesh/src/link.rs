@@ -1,10 +1,13 @@
 //! Reliable delivery over one hop: the queue, the frames in flight and the acknowledgements.
 
+mod probes;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use smallvec::SmallVec;
 use trackmesh_types::Interface;
 
+use self::probes::Probes;
 use crate::{
     driver_queue::Wait,
     medium::{Medium, QueueProfile},
@@ -81,6 +84,7 @@ pub struct Link {
     failed_at: Micros,
     last_lost_stamp: Micros,
     lossy_until: Micros,
+    pub probes: Probes,
     received_frames: VecDeque<ReceivedFrame>,
     pub ack_due_at: Micros,
     /// The next acknowledgement is to be repeated, because its loss would cost a long frame.
@@ -105,6 +109,7 @@ impl Default for Link {
             failed_at: LONG_AGO,
             last_lost_stamp: LONG_AGO,
             lossy_until: LONG_AGO,
+            probes: Probes::default(),
             received_frames: VecDeque::new(),
             ack_due_at: NEVER,
             needs_second_ack: false,
@@ -149,7 +154,10 @@ impl Link {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.queue.is_empty() && self.flights.is_empty() && self.ack_due_at == NEVER
+        self.queue.is_empty()
+            && self.flights.is_empty()
+            && self.ack_due_at == NEVER
+            && !self.probes.is_testing()
     }
 
     /// Returns how long a frame that is sent at `time` is expected to queue for the peer's radio.
@@ -167,7 +175,7 @@ impl Link {
         let queue_delay = self.estimate_queue_delay(now, medium);
         let window = window * window / (window + (queue_delay * 6 - idle_timeout).max(0));
         // Frames that seem lost may only be queued, and late acknowledgements then cancel the rest.
-        let window = if self.lost_frame_count >= 2 { 0 } else { window };
+        let window = if self.has_repeated_losses() { 0 } else { window };
         let share = if class >= Class::Background { 2 } else { 1 };
         self.flight_airtime < (window / share).max(full_airtime * 3 / 2)
     }
@@ -178,6 +186,7 @@ impl Link {
     pub fn add_flight(&mut self, flight: Flight) {
         self.flight_airtime += flight.airtime;
         self.flights.push_back(flight);
+        self.probes.record_flight();
     }
 
     /// Returns whether an acknowledgement could open the window, or bring a timeout forward.
@@ -227,6 +236,7 @@ impl Link {
         for flight in &flights {
             self.acked_departure = self.acked_departure.max(flight.departed_at);
             (self.failure_count, self.lost_frame_count) = (0, 0);
+            self.probes.end_test();
             if self.flights.front().is_some_and(|oldest| oldest.stamp < flight.stamp) {
                 self.lossy_until = now + LOSS_MEMORY;
             }
@@ -302,6 +312,7 @@ impl Link {
             }
             self.lost_flights.push_back(flight);
         }
+        self.advance_test();
         copies
     }
 
@@ -310,6 +321,11 @@ impl Link {
         if sent_at > self.last_lost_stamp {
             (self.failure_count, self.lost_frame_count) = (0, 0);
         }
+    }
+
+    /// Returns whether more frames were lost in a row than one, which is usually chance.
+    pub fn has_repeated_losses(&self) -> bool {
+        self.lost_frame_count >= 2
     }
 
     pub fn get_failure_count(&self) -> u8 {

@@ -20,7 +20,8 @@ const MAX_STALL: Micros = 400 * MILLISECOND;
 const BURST_QUEUE_FRAMES: Micros = 4;
 /// The backbone delivers a hundred frames in this time, which share a few acknowledgements.
 const BACKBONE_ACK_DELAY: Micros = MILLISECOND / 2;
-const ACK_REPEAT_DELAY: Micros = 3 * MILLISECOND;
+/// On a busy radio a repeated acknowledgement waits, so that it can serve the next frame too.
+const MAX_ACK_REPEAT_DELAY: Micros = 3 * MILLISECOND;
 /// On a contended channel, new traffic pauses for this many times the wait of the last frame, but
 /// at most for the airtime of `MAX_BACKOFF_FRAMES`.
 const BACKOFF_FACTOR: Micros = 4;
@@ -123,6 +124,11 @@ impl Medium {
         self.round_trip.unwrap_or(20 * MILLISECOND)
     }
 
+    /// Returns the time that a full frame takes over one hop between idle radios.
+    pub fn get_hop_delay(&self) -> Micros {
+        self.get_round_trip() / 2 + self.full_airtime
+    }
+
     /// Returns a time within which an idle neighbour's acknowledgement arrives, airtime apart.
     pub fn get_idle_timeout(&self) -> Micros {
         self.get_round_trip() * 3 / 2 + MILLISECOND / 2
@@ -202,7 +208,8 @@ impl Medium {
     }
 
     pub fn get_ack_repeat_delay(&self, now: Micros) -> Micros {
-        ACK_REPEAT_DELAY.max(self.get_ack_delay(now) * 5 / 4)
+        let own_delay = self.estimate_own_delay(now).min(MAX_ACK_REPEAT_DELAY);
+        own_delay.max(self.get_ack_delay(now) * 5 / 4)
     }
 
     pub fn record_track_airtime(&mut self, airtime: Micros) {

@@ -4,6 +4,7 @@ mod acks;
 mod advertising;
 mod attempt;
 mod discovery;
+mod flights;
 mod forwarding;
 mod hello;
 mod hello_body;
@@ -101,6 +102,8 @@ pub struct Mesh {
     parked_packets: BTreeSet<(Micros, PacketId)>,
     /// The peers whose links are not idle.
     active_links: BTreeSet<PeerKey>,
+    /// When to test the links that are likely to carry the next cycle's tracks.
+    link_test_at: Micros,
     /// The class of the packets in the last frame that had any.
     last_class: Class,
     seen_packets: SeenPackets,
@@ -152,6 +155,7 @@ impl Mesh {
             packets: FxHashMap::default(),
             parked_packets: BTreeSet::new(),
             active_links: BTreeSet::new(),
+            link_test_at: NEVER,
             last_class: Class::Control,
             seen_packets: SeenPackets::default(),
             outgoing: OutgoingTransfers::default(),
@@ -177,6 +181,7 @@ impl Mesh {
         }
         self.run_hello_timers();
         self.probe_replicas();
+        self.start_link_tests();
         self.retry_parked_packets();
         self.advance_transfers();
     }
@@ -192,6 +197,7 @@ impl Mesh {
             self.sink.update_at,
             self.schedule.get_next_deadline(),
             self.get_probe_deadline(),
+            self.link_test_at,
             self.parked_packets.first().map_or(NEVER, |&(time, _)| time),
             self.outgoing.get_next_deadline(),
             self.get_link_deadline(),

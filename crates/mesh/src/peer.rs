@@ -19,6 +19,8 @@ use crate::{
 pub const BEACON_INTERVAL: Micros = 500 * MILLISECOND;
 /// The cost of one hop without loss.
 pub const HOP_COST: Cost = 16;
+/// The cost of a link of `GOOD_QUALITY` or better.
+pub const GOOD_LINK_COST: Cost = (HOP_COST as f32 / (GOOD_QUALITY * GOOD_QUALITY)) as Cost;
 /// A link carries no packets once either end has not heard the other for this long.
 const LINK_TIMEOUT: Micros = 3 * SECOND;
 /// A longer run of lost beacons is an outage, which says nothing about the loss of the link.
@@ -131,6 +133,8 @@ pub struct Peer {
     pub hub_at: Micros,
     pub offers: Offers,
     pub load: LoadReport,
+    /// The airtime that tracks usually take on the peer's radio in a cycle.
+    pub track_load: Micros,
     /// The peer sends a heartbeat in place of every second beacon.
     pub sends_heartbeats: bool,
     /// How long hellos may wait for the channel, at both ends together.
@@ -167,6 +171,7 @@ impl Default for Peer {
             hub_at: LONG_AGO,
             offers: Offers::default(),
             load: LoadReport::default(),
+            track_load: 0,
             sends_heartbeats: false,
             hello_delay: 0,
             path_delay: 0,

@@ -21,6 +21,8 @@ pub enum Record<'a> {
     AdvertisementRequest(NodeId),
     /// In a broadcast: an acknowledgement of the frames of this node.
     AckFor(NodeId, Ack),
+    /// Asks only for an acknowledgement, which shows that the link works.
+    Probe,
 }
 
 /// Serde would write a slice byte by byte, to the same result.
@@ -148,6 +150,8 @@ pub struct NodeState<'a> {
     /// How long frames usually queue for the sender's radio, in each slot of the cycle.
     pub queue_profile: SmallVec<[u8; 24]>,
     pub load: LoadReport,
+    /// The airtime that tracks usually take on the sender's radio in a cycle.
+    pub track_load_ms: u16,
     /// How long this hello may wait for the channel.
     pub hello_delay_ms: u16,
     /// The sum of that wait over the hops from the sink, the sender included.
@@ -194,9 +198,10 @@ pub enum RouteRole {
     /// It is a replica that takes no messages for the sink now.
     Replica,
     /// It takes messages for the global sink, which keep its radio busy for `load_ms` a cycle.
-    GlobalGateway { load_ms: u16, has_backbone: bool },
+    /// Most of their tracks arrive by `arrival_ms` into the cycle.
+    GlobalGateway { load_ms: u16, arrival_ms: u16, has_backbone: bool },
     /// It takes messages for the partition root `root`.
-    PartialGateway { root: NodeId, is_replica: bool, load_ms: u16 },
+    PartialGateway { root: NodeId, is_replica: bool, load_ms: u16, arrival_ms: u16 },
 }
 
 /// A claim to be the sink. The greatest claim wins.

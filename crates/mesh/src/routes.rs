@@ -18,6 +18,10 @@ pub const MAX_HOP_COUNT: u8 = 120;
 const STALL_TIMEOUT: Micros = 1700 * MILLISECOND;
 /// Replaces `STALL_TIMEOUT` where so few neighbours offer the route that loss alone can stall it.
 const SPARSE_STALL_TIMEOUT: Micros = 2700 * MILLISECOND;
+/// Replaces it from `DISTANT_HOP_COUNT` hops to an advertiser. Its signs travel against the round of
+/// beacons, through relays that may offer routes only once a cycle.
+const DISTANT_STALL_TIMEOUT: Micros = 2200 * MILLISECOND;
+const DISTANT_HOP_COUNT: u8 = 3;
 const SPARSE_OFFER_COUNT: u8 = 3;
 /// A stalled route is still offered for this long, because it may still work.
 const OFFER_TIMEOUT: Micros = 5 * SECOND;
@@ -125,8 +129,12 @@ pub struct Route {
 
 impl Route {
     pub fn is_reachable(&self, now: Micros) -> bool {
-        let is_sparse = self.offer_count < SPARSE_OFFER_COUNT;
-        let timeout = if is_sparse { SPARSE_STALL_TIMEOUT } else { STALL_TIMEOUT };
+        let is_distant = self.best_path.is_some_and(|path| path.hop_count >= DISTANT_HOP_COUNT);
+        let timeout = match self.role {
+            _ if self.offer_count < SPARSE_OFFER_COUNT => SPARSE_STALL_TIMEOUT,
+            RouteRole::Advertiser { .. } if is_distant => DISTANT_STALL_TIMEOUT,
+            _ => STALL_TIMEOUT,
+        };
         now - self.advanced_at < timeout
     }
 

@@ -7,14 +7,21 @@ use super::{Mesh, next_hop::Candidate};
 use crate::{
     Priority,
     packet::{Heading, Packet},
-    peer::{HOP_COST, PeerKey},
+    peer::{GOOD_LINK_COST, HOP_COST, PeerKey},
     records::{Cost, PacketHeader, Target},
-    time::MILLISECOND,
+    redundancy::Attempt,
+    time::{Micros, SECOND},
 };
 
 pub const MAX_RETARGET_COUNT: u8 = 3;
-/// A cycle waits for the packets for the sink, and for others whose whole way costs this much.
-const FAR_COST: Cost = 3 * HOP_COST;
+/// The share of the late radar reports that hold a track which no other radar has reported.
+const RADAR_REPORT_RELEVANCE: f32 = 0.3;
+/// A head waits for its other radars for about as long as this cost takes.
+const HEAD_WAIT_COST: Cost = GOOD_LINK_COST * 3 / 2;
+/// A packet header, and the frame that acknowledges it.
+const COPY_OVERHEAD_BYTES: usize = 120;
+/// Better estimates of a link's loss are mostly noise.
+const MIN_LOSS: f32 = 0.1;
 
 /// The copies of one attempt that go to one next hop.
 pub struct Transmission {
@@ -46,12 +53,17 @@ impl Mesh {
             }
             Interface::Backbone => is_retry,
         };
-        let has_copy = is_urgent && self.is_worth_a_copy(packet, best);
+        let copy_count = match best.peer.interface {
+            _ if !is_urgent => 1,
+            Interface::Radio => self.count_copies(packet, best),
+            Interface::Backbone => 2,
+        };
         // A node that two others fail to reach is probably dead, which its sender needs to know soon.
         let is_suspect = header.detour_count > 0 && matches!(header.target, Target::Node(_));
-        let has_idle_gateway = self.has_idle_gateway(header);
+        // Several lost copies are as often an outage as chance.
+        let is_failing = copy_count > 1 && self.peers[&best.peer].link.has_repeated_losses();
         let is_hedged = is_urgent
-            && packet.count_tries(best.peer) >= if is_suspect || has_idle_gateway { 1 } else { 2 };
+            && packet.count_tries(best.peer) >= if is_suspect || is_failing { 1 } else { 2 };
         let is_alternative = |other: &&Candidate| {
             is_hedged && other.peer != best.peer && packet.count_tries(other.peer) == 0
         };
@@ -62,18 +74,9 @@ impl Mesh {
             copy_count,
             has_spare_copies: !is_retry,
         };
-        plan.push(make_transmission(best, 1 + u8::from(has_copy)));
-        plan.extend(alternative.map(|other| make_transmission(other, 1)));
+        plan.push(make_transmission(best, copy_count));
+        plan.extend(alternative.map(|other| make_transmission(other, copy_count.min(2))));
         plan
-    }
-
-    /// Returns whether the packet's gateway has the airtime for a copy that takes another path.
-    fn has_idle_gateway(&self, header: &PacketHeader) -> bool {
-        let Target::Sink { gateway: id, retarget_count: 0, .. } = header.target else {
-            return false;
-        };
-        let max_load = 4 * self.radio.get_idle_timeout();
-        self.get_gateways().any(|gateway| gateway.id == id && gateway.load < max_load)
     }
 
     fn has_better_gateway(&self, header: &PacketHeader, cost: Cost) -> bool {
@@ -84,24 +87,53 @@ impl Mesh {
         };
         self.get_uplink().is_none()
             && self.get_gateways().any(|gateway| {
-                let other_cost = i64::from(gateway.path.cost) + self.to_cost(gateway.load / 2);
+                let other_cost = i64::from(gateway.path.cost) + self.to_cost(gateway.load / 4);
                 ![Some(id), abandoned].contains(&Some(gateway.id))
                     && gateway.route.is_reachable(self.now)
                     && other_cost + i64::from(HOP_COST) < cost.into()
             })
     }
 
-    /// A second copy saves a timeout in about one case in ten, and always costs its airtime.
-    fn is_worth_a_copy(&self, packet: &Packet, next_hop: &Candidate) -> bool {
-        let header = &packet.header;
-        let medium = self.get_medium(next_hop.peer.interface);
-        let airtime = medium.get_airtime(packet.payload.len());
-        let is_late = !packet.tried_hops.is_empty() || header.detour_count > 0;
-        let covered_cost = Cost::from(header.hop_count) * HOP_COST * 3 / 2;
-        let is_far = matches!(header.target, Target::Sink { .. })
-            || covered_cost.saturating_add(next_hop.remaining_cost) >= FAR_COST;
-        let is_idle = next_hop.queue_delay * airtime < MILLISECOND * medium.get_full_airtime()
-            && !medium.queue.has_rivals(self.now);
-        airtime * 8 < medium.get_idle_timeout() && (is_late || (is_far && is_idle))
+    fn count_copies(&self, packet: &Packet, next_hop: &Candidate) -> u8 {
+        let (radio, peer) = (&self.radio, &self.peers[&next_hop.peer]);
+        if radio.queue.has_rivals(self.now) && packet.tried_hops.is_empty() {
+            return 1;
+        }
+        let is_for_sink = matches!(packet.header.target, Target::Sink { .. });
+        // The load of a gateway is spread over twice the time of that of a relay.
+        let is_gateway = is_for_sink && next_hop.remaining_cost == 0;
+        let attempt = Attempt {
+            slack: self.estimate_slack(packet, next_hop.cost),
+            relevance: if is_for_sink { 1.0 } else { RADAR_REPORT_RELEVANCE },
+            timeout: radio.get_idle_timeout(),
+            loss: (1.0 - peer.get_quality().sqrt()).max(MIN_LOSS),
+            airtime: radio.get_airtime(packet.payload.len() + COPY_OVERHEAD_BYTES),
+            queue_length: next_hop.queue_delay as f32 / radio.get_full_airtime() as f32,
+            loads: [radio.load, peer.track_load / if is_gateway { 2 } else { 1 }],
+        };
+        attempt.count_copies()
+    }
+
+    /// Returns by how much the packet's tracks would reach the sink before the last ones of their
+    /// cycle, on a route of `cost` and without a further loss.
+    fn estimate_slack(&self, packet: &Packet, cost: Cost) -> Micros {
+        let gateways: SmallVec<[_; 5]> = self.get_gateways().collect();
+        let arrival_times = gateways.iter().map(|gateway| gateway.arrival_time);
+        let Some(latest_time) = arrival_times.clone().max() else { return 0 };
+        // One congested gateway must not take the copies from the packets of all others.
+        let mean_time = arrival_times.sum::<Micros>() / gateways.len() as Micros;
+        let deadline = (3 * mean_time + latest_time * 5 / 4) / 4;
+        // A head is about as far from the sink as its radars.
+        let onward_cost = match packet.header.target {
+            Target::Sink { .. } => None,
+            _ => gateways
+                .iter()
+                .map(|gateway| gateway.path.cost.saturating_add(HEAD_WAIT_COST))
+                .min(),
+        };
+        let remaining_time = Micros::from(cost.saturating_add(onward_cost.unwrap_or(0)))
+            * self.radio.get_hop_delay()
+            / Micros::from(GOOD_LINK_COST);
+        packet.cycle * SECOND + deadline - remaining_time - self.clock.to_network_time(self.now)
     }
 }

@@ -98,6 +98,7 @@ impl Mesh {
                 state.claims.first().filter(|_| state.is_sink).map(|record| record.claim);
             if arrival.peer.interface == Interface::Radio {
                 peer.load = state.load;
+                peer.track_load = decode_age(state.track_load_ms);
                 peer.hello_delay = (decode_age(state.hello_delay_ms)
                     + self.radio.queue.get_hello_delay(self.now))
                 .min(MAX_HELLO_DELAY);

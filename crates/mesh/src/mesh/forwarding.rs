@@ -9,6 +9,7 @@ use super::{
     attempt::{MAX_RETARGET_COUNT, Transmission},
     receive::Arrival,
     sink::Uplink,
+    transmit::TRACKS_PHASE,
 };
 use crate::{
     Destination, MeshEvent, Priority,
@@ -16,7 +17,7 @@ use crate::{
     packet::{Class, MAX_PACKET_LIFETIME, Packet, PacketId, SeenPacket, get_deviation},
     records::{MAX_PATH_LENGTH, PacketHeader, PacketName, PayloadKind, Target},
     routes::{MAX_HOP_COUNT, RouteKind},
-    time::{MILLISECOND, Micros, decode_age},
+    time::{MILLISECOND, Micros, SECOND, decode_age},
 };
 
 /// The most packets that a radar holds. A replica holds more, for its transfers on the backbone.
@@ -100,7 +101,12 @@ impl Mesh {
         {
             self.record_duplicate_id(name.origin);
         }
+        let own_cycle = self.get_cycle();
+        let cycle = own_cycle + i64::from(header.cycle.wrapping_sub(own_cycle as u8) as i8).min(1);
         if is_delivered {
+            if header.priority == Priority::Tracks && matches!(header.target, Target::Sink { .. }) {
+                self.sink.arrivals.record_arrival(self.clock.to_network_time(now) - cycle * SECOND);
+            }
             return self.deliver_packet(&header, payload);
         }
         if payload.len() > self.get_max_payload_bytes() {
@@ -118,8 +124,6 @@ impl Mesh {
         {
             header.target = Target::Node(node);
         }
-        let own_cycle = self.get_cycle();
-        let cycle = own_cycle + i64::from(header.cycle.wrapping_sub(own_cycle as u8) as i8).min(1);
         self.accept_packet(Packet::new(
             header,
             Bytes::copy_from_slice(payload),
@@ -314,7 +318,9 @@ impl Mesh {
         let is_batched = packet.get_class(false) == Class::Background
             && matches!(packet.header.target, Target::Sink { .. })
             && packet.header.hop_count > 0
-            && packet.tried_hops.is_empty();
+            && packet.tried_hops.is_empty()
+            // An open cycle may be waiting for the rows that a head has deferred.
+            && self.clock.get_phase(self.now) > TRACKS_PHASE;
         if is_batched && peer.link.get_queued_airtime() == 0 {
             peer.link.hold_until = self.now + BATCH_TIME.max(5 * self.radio.get_full_airtime());
         }

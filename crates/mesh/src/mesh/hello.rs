@@ -147,6 +147,7 @@ impl Mesh {
         let cycle = self.get_cycle();
         if std::mem::replace(&mut self.schedule.last_beacon_cycle, cycle) != cycle {
             self.radio.finish_cycle();
+            self.sink.arrivals.finish_cycle();
         }
         let last_echoed = self.schedule.last_echoed.0;
         let neighbours = self.peers.iter_mut().filter(|(_, peer)| now - peer.heard_at < SECOND);

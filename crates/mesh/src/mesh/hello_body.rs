@@ -5,7 +5,7 @@ use trackmesh_types::{FrameKind, Interface};
 
 use super::Mesh;
 use crate::{
-    peer::{HOP_COST, PeerKey},
+    peer::{GOOD_LINK_COST, PeerKey},
     records::{
         Cost, Hello, HelloKind, NodeState, Record, RouteRecord, RouteRole, encode_into,
         get_encoded_size,
@@ -71,6 +71,7 @@ impl Mesh {
             position: self.position.map(Into::into),
             queue_profile: self.radio.queue_profile.encode(),
             load: self.radio.queue.meter.report,
+            track_load_ms: encode_age(self.radio.load),
             hello_delay_ms: encode_age(self.radio.queue.get_hello_delay(self.now)),
             path_delay_ms: encode_age(self.get_path_delay()),
             sends_heartbeats: self.sends_heartbeats(),
@@ -89,8 +90,8 @@ impl Mesh {
         let anchors = anchors.filter_map(|(origin, route)| route.make_record(self.now, origin));
         let mut records: Vec<_> =
             own_record.into_iter().chain(anchors).chain(self.make_advertiser_records()).collect();
-        // A packet that a busy node relays waits for about a quarter of that node's load.
-        let load_cost = self.to_cost(self.radio.load / 4).min((3 * HOP_COST).into()) as Cost;
+        // A packet that a busy node relays waits for about a fifth of that node's load.
+        let load_cost = self.to_cost(self.radio.load / 5).min((4 * GOOD_LINK_COST).into()) as Cost;
         for record in records.iter_mut().filter(|record| record.origin != self.id) {
             record.cost = record.cost.saturating_add(load_cost);
         }

@@ -1,6 +1,9 @@
 //! Chooses the gateway of a packet, and rates its possible next hops.
 
+use std::hash::BuildHasher;
+
 use rand::Rng;
+use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 use trackmesh_types::{Interface, NodeId};
 
@@ -8,8 +11,8 @@ use super::{Mesh, sink::Uplink};
 use crate::{
     Priority,
     packet::{Heading, Packet},
-    peer::{HOP_COST, Peer, PeerKey},
-    records::{Cost, Target},
+    peer::{GOOD_LINK_COST, HOP_COST, Peer, PeerKey},
+    records::{Cost, MAX_PATH_LENGTH, Target},
     routes::{RouteKey, RouteKind},
     time::{MILLISECOND, Micros},
 };
@@ -22,6 +25,11 @@ const COMMON_NEIGHBOUR_COST: Cost = HOP_COST * 2;
 /// Added to a link for a sign of an outage. It is less than a hop, so one sign moves a packet to
 /// an equally good neighbour, but not onto a detour.
 const SUSPICION_COST: Cost = HOP_COST * 3 / 4;
+
+/// Added to a next hop for each relay of the packet to which it probably leads back.
+const LOOP_COST: Cost = GOOD_LINK_COST * 3 / 2;
+/// Tracks of different origins spread over the next hops whose costs differ by less than this.
+const SPREAD_COST: Cost = GOOD_LINK_COST / 3;
 
 /// The means by which this node reaches a target.
 #[derive(Clone, Copy)]
@@ -78,16 +86,15 @@ pub struct Candidate {
     pub cost: Cost,
     /// `cost` plus the expected wait in queues.
     pub score: i64,
-    /// The expected wait for the busier of the two radios.
+    /// The expected wait for the radio of the next hop.
     pub queue_delay: Micros,
     pub is_congested: bool,
 }
 
 impl Mesh {
-    /// Converts a delay to the cost of the hops that take as long.
+    /// Converts a delay to the cost of the good links that take as long.
     pub(super) fn to_cost(&self, delay: Micros) -> i64 {
-        let hop_delay = self.radio.get_round_trip() / 2 + self.radio.get_full_airtime();
-        delay * i64::from(HOP_COST) / hop_delay
+        delay * i64::from(GOOD_LINK_COST) / self.radio.get_hop_delay()
     }
 
     /// Picks the gateway with the least delay. Tracks count its load too, with a random weight,
@@ -105,7 +112,7 @@ impl Mesh {
             let load_weight =
                 if priority == Priority::Tracks { 400 + (random_bits & 0xff) as i64 } else { 0 };
             let stall_time = (newest_time - gateway.route.advanced_at - 800 * MILLISECOND).max(0);
-            let delay = gateway.load * load_weight / 1024 + stall_time / 8;
+            let delay = gateway.load * load_weight / 2048 + stall_time / 16;
             (
                 !gateway.route.is_reachable(self.now),
                 i64::from(gateway.path.cost) + self.to_cost(delay),
@@ -207,14 +214,25 @@ impl Mesh {
             .map(|&(_, peer, cost)| cost.saturating_add(peer.get_cost()))
             .min()
             .unwrap_or(0);
+        let relays: SmallVec<[_; MAX_PATH_LENGTH + 1]> =
+            hops.iter().filter(|(key, ..)| packet.has_visited(key.id)).collect();
         let make_candidate = |(key, peer, remaining_cost): (PeerKey, &Peer, Cost)| {
             let heading = way.make_heading(packet.header.target, own_cost, remaining_cost);
             let is_allowed = !packet.has_visited(key.id)
                 && (packet.has_detours_left() || !heading.is_detour)
                 && !self.is_exhausted(packet, key, peer);
-            is_allowed.then(|| self.rate_next_hop(packet, (key, peer), heading, remaining_cost))
+            // After a failure, the members of a clique offer each other's stale routes. One that
+            // hears a relay of the packet, and is not a link nearer than that relay, probably leads back.
+            let leads_back = |&&&(relay, _, relay_cost): &&&(PeerKey, &Peer, Cost)| {
+                remaining_cost.saturating_add(GOOD_LINK_COST * 3 / 4) > relay_cost
+                    && peer.neighbour_ids.contains(&relay.id)
+            };
+            is_allowed.then(|| {
+                let loop_cost = relays.iter().filter(leads_back).count() as Cost * LOOP_COST;
+                self.rate_next_hop(packet, (key, peer), heading, [remaining_cost, loop_cost])
+            })
         };
-        hops.into_iter().filter_map(make_candidate).collect()
+        hops.iter().copied().filter_map(make_candidate).collect()
     }
 
     fn is_exhausted(&self, packet: &Packet, key: PeerKey, peer: &Peer) -> bool {
@@ -234,7 +252,7 @@ impl Mesh {
         packet: &Packet,
         (key, peer): (PeerKey, &Peer),
         heading: Heading,
-        remaining_cost: Cost,
+        [remaining_cost, loop_cost]: [Cost; 2],
     ) -> Candidate {
         let (link, priority) = (&peer.link, packet.header.priority);
         let queue_delay = link.estimate_queue_delay(self.now, &self.radio);
@@ -242,27 +260,25 @@ impl Mesh {
         let is_congested = (queue_delay + link.get_queued_airtime()).max(own_delay)
             > self.radio.get_idle_timeout();
         // A timeout can be a late or lost acknowledgement, and another next hop then forks the
-        // packet. That is a small price only for an urgent packet on a radio with airtime to spare.
-        let tolerated_count = Cost::from(priority == Priority::Background || is_congested);
+        // packet. That pays only for an urgent packet, with airtime to spare and signs of an outage.
+        let tolerated_count = Cost::from(
+            priority == Priority::Background || is_congested || !link.has_repeated_losses(),
+        );
         let lost_count = link.count_lost_frames().saturating_sub(tolerated_count);
         let try_count = (packet.count_tries(key) as Cost).saturating_sub(tolerated_count);
         let penalty = (peer.count_missed_beacons(self.now).pow(2) + lost_count) * SUSPICION_COST
             + (try_count + Cost::from(heading.is_detour)) * HOP_COST / 2;
-        let cost = remaining_cost.saturating_add(peer.get_cost() + penalty);
+        let cost = remaining_cost.saturating_add(peer.get_cost() + penalty + loop_cost);
         let delay =
             link.get_pending_airtime() / 2 + if remaining_cost > 0 { queue_delay } else { 0 };
-        let is_waiting = is_congested && packet.count_tries(key) == 1;
-        let delay_cost =
-            if priority == Priority::Tracks && !is_waiting { self.to_cost(delay) } else { 0 };
-        let score = i64::from(cost) + delay_cost;
-        Candidate {
-            peer: key,
-            heading,
-            remaining_cost,
-            cost,
-            score,
-            queue_delay: queue_delay.max(own_delay),
-            is_congested,
+        let mut score = i64::from(cost);
+        if priority == Priority::Tracks && packet.count_tries(key) != 1 {
+            // Unlike a random choice, a hash uses the same links in each cycle, which are tested.
+            let hash = FxBuildHasher.hash_one((packet.header.name.origin, self.id, key.id));
+            let spread = if remaining_cost > 0 { (hash >> 32) % u64::from(SPREAD_COST) } else { 0 };
+            // The cost of a route already counts the usual load of its relays.
+            score += self.to_cost(delay / 2) + spread as i64;
         }
+        Candidate { peer: key, heading, remaining_cost, cost, score, queue_delay, is_congested }
     }
 }

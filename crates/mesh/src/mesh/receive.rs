@@ -161,6 +161,7 @@ impl Mesh {
                     priority = Some(header.priority.min(priority.unwrap_or(Priority::Background)));
                     self.receive_packet(arrival, header, payload);
                 }
+                Record::Probe => priority = Some(Priority::Control),
                 Record::Ack(ack) => self.handle_ack(arrival, &ack),
                 Record::AckFor(node, ack) if node == self.id => self.handle_ack(arrival, &ack),
                 Record::AckFor(..) => {}

@@ -7,8 +7,9 @@ use crate::{
     Destination, Sink, SinkOffer,
     peer::PeerKey,
     records::{Claim, RouteRole},
+    redundancy::ArrivalMeter,
     routes::{Path, Route, RouteKind},
-    time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND},
+    time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND, decode_age, encode_age},
 };
 
 /// A replica still takes messages for the global sink for this long after its offer has lapsed.
@@ -28,6 +29,7 @@ pub struct SinkState {
     fresh_claim: Option<Claim>,
     active_claim: Option<Claim>,
     pub update_at: Micros,
+    pub arrivals: ArrivalMeter,
 }
 impl SinkState {
     pub fn new(now: Micros) -> Self {
@@ -40,6 +42,7 @@ impl SinkState {
             fresh_claim: None,
             active_claim: None,
             update_at: now,
+            arrivals: ArrivalMeter::default(),
         }
     }
 }
@@ -57,6 +60,8 @@ pub struct Gateway<'a> {
     pub route: &'a Route,
     pub path: Path,
     pub load: Micros,
+    /// When in a cycle nearly all of its tracks have arrived.
+    pub arrival_time: Micros,
 }
 
 impl Mesh {
@@ -118,16 +123,24 @@ impl Mesh {
     pub(super) fn get_gateways(&self) -> impl Iterator<Item = Gateway<'_>> {
         let scope = self.get_active_claim().map(Claim::to_scope);
         self.routes.iter(RouteKind::Anchor).filter_map(move |(id, route)| {
-            let load_ms = match (route.role, scope?) {
-                (RouteRole::GlobalGateway { load_ms, .. }, Scope::Global) => load_ms,
+            let (load_ms, arrival_ms) = match (route.role, scope?) {
+                (RouteRole::GlobalGateway { load_ms, arrival_ms, .. }, Scope::Global) => {
+                    (load_ms, arrival_ms)
+                }
                 (
-                    RouteRole::PartialGateway { root, load_ms, .. },
+                    RouteRole::PartialGateway { root, load_ms, arrival_ms, .. },
                     Scope::Partial { root: active_root, .. },
-                ) if root == active_root => load_ms,
+                ) if root == active_root => (load_ms, arrival_ms),
                 _ => return None,
             };
             let path = route.get_path(self.now)?;
-            Some(Gateway { id, route, path, load: Micros::from(load_ms) * MILLISECOND })
+            Some(Gateway {
+                id,
+                route,
+                path,
+                load: decode_age(load_ms),
+                arrival_time: decode_age(arrival_ms),
+            })
         })
     }
 
@@ -235,14 +248,20 @@ impl Mesh {
 
     fn choose_role(&self) -> Option<RouteRole> {
         let load_ms = (self.radio.load / MILLISECOND).min(u16::MAX.into()) as u16;
+        let arrival_ms = encode_age(self.sink.arrivals.estimate);
         let own_claim = self.election.get_own_claim().filter(|_| !self.offers_global());
         match own_claim.or_else(|| self.get_uplink().and(self.get_active_claim())) {
-            Some(Claim::Global) => {
-                Some(RouteRole::GlobalGateway { load_ms, has_backbone: self.backbone.is_some() })
-            }
-            Some(Claim::Partial { root, .. }) => {
-                Some(RouteRole::PartialGateway { root, is_replica: self.is_replica, load_ms })
-            }
+            Some(Claim::Global) => Some(RouteRole::GlobalGateway {
+                load_ms,
+                arrival_ms,
+                has_backbone: self.backbone.is_some(),
+            }),
+            Some(Claim::Partial { root, .. }) => Some(RouteRole::PartialGateway {
+                root,
+                is_replica: self.is_replica,
+                load_ms,
+                arrival_ms,
+            }),
             None => self.is_replica.then_some(RouteRole::Replica),
         }
     }

@@ -135,7 +135,7 @@ proptest! {
 
     #[test]
     fn arbitrary_bodies_cause_no_panic(
-        bodies in prop::collection::vec((0..6u8, prop::collection::vec(any::<u8>(), 0..60)), 20)
+        bodies in prop::collection::vec((0..7u8, prop::collection::vec(any::<u8>(), 0..60)), 20)
     ) {
         let mut trio = Trio::new();
         for (tag, rest) in bodies {

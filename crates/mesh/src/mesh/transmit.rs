@@ -6,7 +6,7 @@ use trackmesh_types::{Frame, FrameKind, Interface, NodeId, SendQueue};
 use super::{Mesh, select_medium};
 use crate::{
     Priority,
-    link::{Flight, Link, PacketCopy, QueueEntry, QueueKey},
+    link::{Link, PacketCopy, QueueEntry, QueueKey},
     packet::{Class, Heading, Packet},
     peer::PeerKey,
     records::{PacketHeader, Record, Target, encode_into},
@@ -16,7 +16,7 @@ use crate::{
 
 /// Bulk transfers pause from this long before the start of a cycle until `TRACKS_PHASE`.
 const TRACKS_GUARD: Micros = 20 * MILLISECOND;
-const TRACKS_PHASE: Micros = 200 * MILLISECOND;
+pub const TRACKS_PHASE: Micros = 200 * MILLISECOND;
 /// From this time in the cycle, tracks and background messages take turns.
 const SHARED_PHASE: Micros = 500 * MILLISECOND;
 /// The most queue entries that are tried for the remaining room of a frame.
@@ -198,7 +198,7 @@ impl Mesh {
     }
 
     /// Returns the link that sends next, and the first class of the packets that it may send.
-    /// Acknowledgements come first.
+    /// Acknowledgements and probes come first.
     fn choose_link(&self) -> Option<(PeerKey, Option<Class>)> {
         let find_entry = |first_class: Class| {
             let get_entry = |(key, link): (PeerKey, &Link)| {
@@ -222,7 +222,8 @@ impl Mesh {
                 .filter(|&(_, class)| class == Class::Background)
                 .or(packet_link);
         }
-        match self.get_active_links().find(|(_, link)| link.ack_due_at <= self.now) {
+        let is_due = |(_, link): &(_, &Link)| link.ack_due_at <= self.now || link.probes.is_due();
+        match self.get_active_links().find(is_due) {
             Some((key, _)) => {
                 Some((key, packet_link.filter(|&(other, _)| other == key).map(|(_, class)| class)))
             }
@@ -243,30 +244,25 @@ impl Mesh {
         };
         let copies = first_class
             .map_or_else(SmallVec::new, |class| self.take_packets(key, class, capacity, &mut body));
+        let is_probe = copies.is_empty() && self.peers.get(&key)?.link.probes.is_due();
+        if is_probe {
+            encode_into(&mut body, &Record::Probe);
+        }
         self.append_ack(key, capacity, &mut body);
         if body.is_empty() {
             return None;
         }
         let bytes = self.seal_body(key.interface, Some(key.id), &body);
-        let is_lone_ack = copies.is_empty() && key.interface == Interface::Radio;
-        let acknowledging_peer = (!copies.is_empty()).then_some(key);
-        if !copies.is_empty() {
-            let airtime = self.get_medium(key.interface).get_airtime(body.len());
-            let priority = self.packets.get(&copies[0].packet).map(|packet| packet.header.priority);
-            let is_urgent = key.interface == Interface::Radio && priority == Some(Priority::Tracks);
-            if is_urgent {
-                self.radio.record_track_airtime(airtime);
-            }
-            let departed_at = self.get_medium(key.interface).get_departure_time(self.now);
-            let flight = Flight { stamp: self.last_stamp, departed_at, airtime, is_urgent, copies };
-            self.peers.get_mut(&key)?.link.add_flight(flight);
-        }
-        let frame = Frame {
-            interface: key.interface,
-            receiver: Some(key.id),
-            kind: if is_lone_ack { FrameKind::Ack } else { data_kind },
-            bytes,
+        let acknowledging_peer = (is_probe || !copies.is_empty()).then_some(key);
+        let kind = match acknowledging_peer {
+            None if key.interface == Interface::Radio => FrameKind::Ack,
+            _ if is_probe => FrameKind::Control,
+            _ => data_kind,
         };
+        if acknowledging_peer.is_some() {
+            self.start_flight(key, body.len(), copies);
+        }
+        let frame = Frame { interface: key.interface, receiver: Some(key.id), kind, bytes };
         Some(self.record_frame(frame, acknowledging_peer))
     }
 

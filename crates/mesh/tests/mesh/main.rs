@@ -4,5 +4,6 @@ mod advertisements;
 mod delivery;
 mod election;
 mod network;
+mod outages;
 mod sealing;
 mod time;
