@@ -41,7 +41,8 @@ const CLIENT_RANK: u32 = 1 << 20;
 /// One radar or root replica.
 ///
 /// After each `handle_input`, a driver calls `poll_transmit` and then `poll_output` until both
-/// return `None`, and sends `Input::Timeout` at `next_deadline`.
+/// return `None`, and sends `Input::Timeout` at `next_deadline`. It may interrupt the frames, and
+/// continue them after an immediate timeout.
 pub struct Node {
     id: NodeId,
     position: Option<GeoPoint>,

@@ -25,6 +25,8 @@ use crate::{
 /// A signal that another thread handles does not end the sleep, so this bounds its latency.
 const MAX_SLEEP: Duration = Duration::from_secs(1);
 const TIMEOUT_SLICE: Duration = Duration::from_micros(500);
+/// A large log entry has thousands of frames. Jobs start and frames are read between such slices.
+const SEND_SLICE: Duration = Duration::from_millis(1);
 /// An older deferred frame means that the process was paused. The node must see that as a jump of time,
 /// and not relive the pause.
 const MAX_DEFERRAL: Duration = Duration::from_millis(1100);
@@ -223,11 +225,13 @@ impl<P: Platform> EventLoop<P> {
     }
 
     fn drain_node(&mut self) {
-        self.send_frames();
+        let has_unsent_frames = self.send_frames();
         while let Some(output) = self.node.poll_output() {
             self.handle_output(output);
         }
-        self.node_deadline = self.node.next_deadline();
+        // The timeout continues the sending.
+        self.node_deadline =
+            if has_unsent_frames { self.node_time } else { self.node.next_deadline() };
         self.is_waiting_for_acks = self.node.is_waiting_for_acks();
         self.platform.set_deferrable_urgent(self.is_waiting_for_acks);
     }
@@ -266,13 +270,17 @@ impl<P: Platform> EventLoop<P> {
         }
     }
 
-    fn send_frames(&mut self) {
-        loop {
-            let now = self.read_clocks();
+    /// Returns whether `SEND_SLICE` has ended before the last frame.
+    fn send_frames(&mut self) -> bool {
+        let mut now = self.read_clocks();
+        let deadline = now.monotonic + SEND_SLICE;
+        while now.monotonic < deadline {
             let queue = self.platform.get_radio_queue(now.monotonic);
-            let Some(frame) = self.node.poll_transmit(now, queue) else { return };
+            let Some(frame) = self.node.poll_transmit(now, queue) else { return false };
             self.platform.send(clock::read_monotonic_clock(), frame);
+            now = self.read_clocks();
         }
+        true
     }
 
     fn handle_request(&mut self, request: Request) {
