@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use trackmesh_types::{Covariance, Cycle, Domain, Source, TrackId};
 
 use super::{
+    prefetch::{iterate_in_batches, prefetch_bindings},
     radar::RadarState,
     store::Store,
     track::{Handle, TrackState},
@@ -78,8 +79,16 @@ impl Responsibility {
             let changed = candidates.into_iter().enumerate();
             changed.filter_map(move |(i, c)| (c.is_redundant != (i >= count)).then_some(c.source))
         };
-        let reviews = reviews.par_iter().with_min_len(MIN_REVIEW_COUNT);
-        for source in reviews.flat_map_iter(list_changes).collect::<Vec<_>>() {
+        let prefetch = |batch: &[(TrackId, &TrackState, u64)]| {
+            prefetch_bindings(
+                store,
+                batch.iter().flat_map(|review| review.1.sources.iter().copied()),
+            )
+        };
+        let review_chunk = |chunk| iterate_in_batches(chunk, prefetch).flat_map(list_changes);
+        for source in
+            reviews.par_chunks(MIN_REVIEW_COUNT).flat_map_iter(review_chunk).collect::<Vec<_>>()
+        {
             let radar = store.radars.get_mut(&source.radar);
             if let Some(binding) = radar.and_then(|radar| radar.bindings.get_mut(&source.number)) {
                 (binding.is_redundant, binding.assigned_cycle) = (!binding.is_redundant, cycle);
