@@ -37,8 +37,50 @@ reports across thread counts.
 Of the 420 ms, the survey took 165 and the assignment of responsibility 150 to 190, both on one thread. They now read in parallel
 and write afterwards. [The figures](../docs/figures.md) have the result.
 
+## Cache misses
+
+The plan was to shard the registry, so that reports and decisions could be applied in parallel. A profile of the recorded input of
+`scale`, replayed on one thread, showed that those steps hardly compute. A registry of 100,000 tracks and a million bindings is
+about 200 MB, and each row waited for a chain of misses. The loops now load 32 items ahead in a short loop of their own, whose misses
+overlap. The replayed pictures are the same, bit for bit.
+
+Processor time in ms for a steady cycle of `scale`. The machine was busy, so the same build varied by a third.
+
+| step | before | after | of that on one thread | change | roofline |
+|---|---|---|---|---|---|
+| take in 110,000 rows | 80 to 130 | 54 to 90 | all | prefetching | 15 to compute the positions, and 10 to move 150 MB |
+| apply the decisions of the close | 17 to 25 | 8 to 12 | all | the identities are assigned in the regions; prefetching | 1 µs a source |
+| build the picture | 40 to 57 | 14 to 23 | about 4 | prefetching; the awaited tracks in a list of their own | 5 to read 70 MB |
+| survey | 85 to 140 | 70 to 95 | about 13 | its findings are collected in the parallel tasks | 25, for 30 radars near each track |
+| review responsibility, in a cold start | 220 | 136 | about 5 | prefetching | 20 |
+| restore a standby | 320 to 400 | 130 to 175 | about 25 | tracks in parallel chunks, then bindings by radar in parallel | 20 to write 200 MB |
+
+So the registry was not sharded. Reports arrive over 200 ms on `scale`, and over 500 on `capacity`, and one thread takes them in
+faster than that. Sharding would pay only on faster radios, as in the second column below.
+
+## Real processes on one host
+
+32 cores, of which each root's pool has 7. Medians of steady cycles in ms, one run each. The radars and the clients saturate that
+host, so these are upper bounds for a root with a machine of its own. `capacity` itself collapsed there, with its 3 million local
+tracks a second. The second column is `capacity` with half the sensors' range and radios of 50 Mbit/s, which leaves a quarter of the
+sources and most of the tracks.
+
+| step | `scale`, before | `scale` | near 300,000 targets | what bounds it |
+|---|---|---|---|---|
+| take in the reports | 133 | 114 | 222 | one thread, while they arrive |
+| early passes | | 21 | none, since reports queue | |
+| close | 44 | 11 | 44 | 26 of the 44 are association |
+| encode | 4 | 4 | 9 | |
+| the second / the last follower has the entry | 11 / 18 | 11 / 18 | 25 / 51 | the leader's 1 Gbit/s, for one copy after another |
+| decode on a follower | 30 to 80 | 11 to 16 | 29 | one thread; memory that the clients share |
+| work after the picture | 138 | 110 | 251 | off the critical path |
+| restore a standby | 327 | 88 | 186 | off the critical path |
+| longest step of a root's event loop | | 19 | 28 | sending now stops after each millisecond |
+| track age, p50 / p99 | 537 / 696 | 398 / 585 | 457 / 567 | |
+
 ## Open
 
-- Admission follows the radio's load and not the root's. A cold start of `scale` offers about 100,000 new sources a cycle, and one
-  of them costs 6 µs to take in, on one thread.
-- Taking in reports, applying decisions and restoring a standby merge (1 s at 300,000 tracks) are sequential, so `capacity` cannot run in real time.
+- In a cold start the merge takes about 130,000 new sources in the 700 ms that the budget allows it, so `scale` forms in cycles 10 to
+  12 on that host. At a fixed pace of 290,000 it formed in cycle 7. A larger initial budget changed nothing: cycles 10 and 11. A third
+  of such a cycle is sequential: 1 µs to bind each source, and 2 µs to apply each decision.
+- The work after a picture is one job, so replies and late reports wait for up to 300 ms. The event loop does not.
