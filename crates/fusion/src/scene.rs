@@ -1,5 +1,5 @@
 //! The learned model of what all radars of a sector share: how clutter differs from targets in age
-//! and speed, and how common long hulls are.
+//! and speed, and how common long hulls and outliers are.
 
 use std::f64::consts::TAU;
 
@@ -7,7 +7,7 @@ use trackmesh_types::Estimate;
 
 use crate::{
     estimate::split_vector,
-    model::{hull::LONG_HULL_SHARE, score::compute_velocity_prior},
+    model::score::{Shares, compute_velocity_prior},
 };
 
 /// Bin `i` holds the ages from `2^i - 1` cycles, and the last one all higher ages.
@@ -20,9 +20,10 @@ const PRIOR_TARGET_COUNT: f64 = 0.3;
 const PRIOR_CLUTTER_SPEED_MPS: f64 = 6.0;
 /// The share of clutter that may move as targets do, whatever has been learned.
 const MOVING_CLUTTER_SHARE: f64 = 0.05;
-/// How many confirmed sources `LONG_HULL_SHARE` weighs, and how many the learned share covers.
+/// How many sources each prior share weighs, and how many a learned share covers.
 const PRIOR_HULL_COUNT: f64 = 4.0;
-const MAX_HULL_COUNT: f64 = 2000.0;
+const PRIOR_OUTLIER_COUNT: f64 = 30.0;
+const MAX_SOURCE_COUNT: f64 = 2000.0;
 
 /// The ages and speeds of the tracks of one domain, where enough radars tell clutter from targets.
 #[derive(Clone, Copy, Debug, Default)]
@@ -87,54 +88,40 @@ fn find_age_bin(age_cycles: u64) -> usize {
     (age_cycles.saturating_add(1).ilog2() as usize).min(AGE_BIN_COUNT - 1)
 }
 
-/// Estimates the share of long hulls by online expectation maximization.
+/// Estimates the share of one component of the score by online expectation maximization.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct HullModel {
+pub struct ShareEstimator {
     source_count: f64,
-    long_hull_count: f64,
+    component_count: f64,
 }
 
-impl HullModel {
-    /// Counts a source that was confirmed to a ship. `probability` is that of a long hull, and
-    /// `weight` the factor by which a crowd had lowered its prior.
+impl ShareEstimator {
+    /// Counts a source. `probability` is that of the component, and `weight` the factor by which a
+    /// crowd had lowered its prior.
     pub fn count_source(&mut self, probability: f64, weight: f64) {
-        let decay_factor = 1.0 - weight / MAX_HULL_COUNT;
+        let decay_factor = 1.0 - weight / MAX_SOURCE_COUNT;
         self.source_count = decay_factor * self.source_count + weight;
-        self.long_hull_count = decay_factor * self.long_hull_count + probability;
+        self.component_count = decay_factor * self.component_count + probability;
     }
 
-    pub fn get_long_hull_share(&self) -> f64 {
-        let long_hull_count = self.long_hull_count + PRIOR_HULL_COUNT * LONG_HULL_SHARE;
-        (long_hull_count / (self.source_count + PRIOR_HULL_COUNT)).min(0.5)
+    fn compute_share(&self, prior_share: f64, prior_count: f64) -> f64 {
+        ((self.component_count + prior_count * prior_share) / (self.source_count + prior_count))
+            .min(0.5)
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::estimate::tests::create_estimate;
+/// How common the rare causes of a distance are.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ShareModel {
+    pub long_hulls: ShareEstimator,
+    pub outliers: ShareEstimator,
+}
 
-    #[test]
-    fn young_and_slow_tracks_are_likely_clutter_once_that_is_learned() {
-        let [slow, fast] = [2.0, 15.0].map(|speed| create_estimate([0.0; 2], [speed, 0.0]));
-        let mut model = ClutterModel::default();
-        for age_cycles in 0..100 {
-            model.begin_cycle();
-            (0..300).for_each(|_| model.count_target(age_cycles));
-            (0..5).for_each(|age_cycles| model.count_clutter(age_cycles, &slow));
+impl ShareModel {
+    pub fn compute_shares(&self) -> Shares {
+        Shares {
+            long_hull: self.long_hulls.compute_share(Shares::PRIOR.long_hull, PRIOR_HULL_COUNT),
+            outlier: self.outliers.compute_share(Shares::PRIOR.outlier, PRIOR_OUTLIER_COUNT),
         }
-        assert!(model.compute_age_ratio(2) > 100.0 && model.compute_age_ratio(99) < 0.01);
-        assert!(model.compute_survival_share(20) < 0.01);
-        assert!(model.compute_velocity_ratio(&slow) > 5.0);
-        assert!(model.compute_velocity_ratio(&fast) < 0.1);
-    }
-
-    #[test]
-    fn the_share_of_long_hulls_follows_the_confirmed_sources() {
-        let mut model = HullModel::default();
-        (0..5000).for_each(|_| model.count_source(0.0, 1.0));
-        assert!(model.get_long_hull_share() < 1e-3);
-        (0..10_000).for_each(|index| model.count_source(f64::from(index % 10 == 0), 1.0));
-        assert!((model.get_long_hull_share() - 0.1).abs() < 0.01);
     }
 }

@@ -51,6 +51,8 @@ pub struct SensorState {
     pub track_count: u32,
     /// The radar has had only its first few lists, and they were empty. Its next may hold many tracks.
     pub is_starting: bool,
+    /// The percentage of its coverage that a sensor which has just started has yet to scan.
+    pub unscanned_percent: u8,
     /// Of the oldest observation in the list, rounded up.
     pub max_observation_age_s: u32,
     pub health: RadarHealth,

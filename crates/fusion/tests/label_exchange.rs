@@ -106,6 +106,7 @@ impl Network {
                 range_m: 100_000,
                 domains: DomainSet::ALL,
                 is_starting: false,
+                unscanned_percent: 0,
                 max_observation_age_s: radar.observation_age_s,
                 track_count: radar.number_by_target.len() as u32,
                 health: RadarHealth { feed_ok: true, ..RadarHealth::default() },

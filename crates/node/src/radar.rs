@@ -309,6 +309,9 @@ impl Radar {
             track_count: self.count_tracks(),
             domains: list.map_or(DomainSet::ALL, |list| list.profile.domains),
             is_starting: self.list_count <= ELECTION_LIST_COUNT && self.count_tracks() == 0,
+            unscanned_percent: list.map_or(0, |list| {
+                (100.0 * (1.0 - list.profile.compute_scanned_share(self.list_count as f64))) as u8
+            }),
             max_observation_age_s: (list.iter().flat_map(|list| &list.tracks))
                 .map(|track| self.cycle_start.seconds_since(track.time).ceil() as u32)
                 .fold(0, u32::max),

@@ -67,6 +67,11 @@ impl Default for SensorProfile {
 }
 
 impl SensorProfile {
+    /// Returns the share of the coverage that a list can show, `seconds` after the first scan began.
+    pub fn compute_scanned_share(&self, seconds: f64) -> f64 {
+        ((seconds - self.latency_s) / self.scan_period_s).clamp(0.0, 1.0)
+    }
+
     /// A track is coasting when its last observation is older than this at the start of a cycle.
     pub fn compute_coasting_age_s(&self) -> f64 {
         (1.5 * self.scan_period_s + self.latency_s).max(1.5)

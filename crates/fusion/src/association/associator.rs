@@ -17,6 +17,7 @@ use super::{
     history::History,
     row::Row,
 };
+use crate::model::score::Shares;
 
 /// A binding is confirmed once every alternative is less likely by this many nats.
 pub const CONFIRMATION_MARGIN: f64 = 6.0;
@@ -30,7 +31,7 @@ pub struct Associator<K> {
     pub groups: Vec<Group<K>>,
     pub rows: Vec<Row<K>>,
     pub cycle: Cycle,
-    long_hull_share: f64,
+    shares: Shares,
     gater: Gater<usize>,
     /// Some element may be an aircraft that its radar takes for a ship.
     has_uncertain_domain: bool,
@@ -42,10 +43,10 @@ pub struct Associator<K> {
 }
 
 impl<K: Copy + PartialEq> Associator<K> {
-    pub fn new(cycle: Cycle, long_hull_share: f64) -> Self {
+    pub fn new(cycle: Cycle, shares: Shares) -> Self {
         Self {
             cycle,
-            long_hull_share,
+            shares,
             elements: Vec::new(),
             groups: Vec::new(),
             rows: Vec::new(),
@@ -220,7 +221,7 @@ impl<K: Copy + PartialEq> Associator<K> {
             elements: &self.elements,
             groups: &self.groups,
             cycle: self.cycle,
-            long_hull_share: self.long_hull_share,
+            shares: self.shares,
             is_first_round: self.round == 0,
         };
         context.list_choices(&self.elements[*element], prior, history, &candidates)
@@ -234,7 +235,8 @@ mod tests {
 
     /// Associates sources, each a radar, a position and a first group. Returns their rows.
     fn associate(sources: &[(u16, f64, Option<usize>)], radar_count: u16) -> Vec<Row<()>> {
-        let (prior, mut associator) = (create_prior(radar_count), Associator::new(Cycle(100), 0.0));
+        let (prior, mut associator) =
+            (create_prior(radar_count), Associator::new(Cycle(100), Shares::default()));
         for &(radar, east_m, group) in sources {
             while group >= Some(associator.groups.len()) {
                 associator.add_group(None);

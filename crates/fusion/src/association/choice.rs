@@ -12,7 +12,7 @@ use super::{
 use crate::{
     estimate::Measurement,
     model::{
-        score::{Fit, compute_fit},
+        score::{Fit, Shares, compute_fit},
         slant::MAX_CROSS_DOMAIN_ALTITUDE_M,
     },
 };
@@ -20,6 +20,8 @@ use crate::{
 /// The evidence against a ship's radar holding an aircraft, which must also fly below the altitude.
 pub const CROSS_DOMAIN_COST: f64 = 5.0;
 
+/// The share of the density kernel that the few nearest candidates represent in a crowd.
+const CANDIDATE_KERNEL_SHARE: f64 = 0.33;
 /// A single source that fits an element at a lower cost may well be of the same target.
 const MAX_FRAGMENT_COST: f64 = 7.0;
 /// The evidence against two tracks being one, for each cycle in which both had data and stayed two.
@@ -39,6 +41,7 @@ pub struct Choice {
     /// Of the fit in this cycle.
     pub cost: f32,
     pub long_hull_probability: f32,
+    pub outlier_probability: f32,
     /// Of the group.
     pub velocity_mps: [f32; 2],
     /// The group has a source of the element's radar.
@@ -55,7 +58,7 @@ pub struct Context<'a, K> {
     pub elements: &'a [Element],
     pub groups: &'a [Group<K>],
     pub cycle: Cycle,
-    pub long_hull_share: f64,
+    pub shares: Shares,
     /// The sources of a new target may not all have had their turn yet.
     pub is_first_round: bool,
 }
@@ -74,9 +77,10 @@ impl<K: Copy + PartialEq> Context<'_, K> {
         history: &History<K>,
         candidates: &[(usize, &Summary)],
     ) -> Choices {
-        let long_hull_share = self.long_hull_share * compute_hull_weight(candidates.len());
+        let long_hull = self.shares.long_hull * compute_hull_weight(candidates.len());
+        let shares = Shares { long_hull, ..self.shares };
         let fits: SmallVec<[Fit; 8]> = (candidates.iter())
-            .map(|(_, summary)| compute_fit(&element.measurement, &summary.fused, long_hull_share))
+            .map(|(_, summary)| compute_fit(&element.measurement, &summary.fused, shares))
             .collect();
         let scorer = Scorer::new(prior, element, self.cycle, compute_local_density(&fits));
         // Three sources that agree are no clutter, and the radars of the third do not miss the pair.
@@ -95,8 +99,12 @@ impl<K: Copy + PartialEq> Context<'_, K> {
             let prior_score = if is_coasting {
                 self.score_resumption(&scorer, element, group, summary)
             } else {
+                let score_past = |track: &Lineage<K>| {
+                    history.get_score(track.key, track.fresh_since)
+                        - track.compute_coexistence_cost(element, self.cycle)
+                };
                 scorer.score_current(summary, track.as_ref(), !is_forming)
-                    + track.as_ref().map_or(0.0, |t| history.get_score(t.key, t.fresh_since))
+                    + track.as_ref().map_or(0.0, score_past)
             };
             let score = (fit.log_density + prior_score - domain_cost).max(-1e3);
             // The sources of a new target must not wait for each other.
@@ -108,6 +116,7 @@ impl<K: Copy + PartialEq> Context<'_, K> {
                 score,
                 cost: fit.cost as f32,
                 long_hull_probability: fit.long_hull_probability as f32,
+                outlier_probability: fit.outlier_probability as f32,
                 velocity_mps: summary.fused.estimate.velocity_mps.map(|value| value as f32),
                 is_blocked: compatibility == Compatibility::SameRadar,
                 is_coasting,
@@ -143,7 +152,7 @@ impl<K: Copy + PartialEq> Context<'_, K> {
 pub fn compute_local_density(fits: &[Fit]) -> f64 {
     let likeliest = fits.iter().max_by(|a, b| a.log_density.total_cmp(&b.log_density));
     let total: f64 = fits.iter().map(|fit| fit.kernel_density).sum();
-    (total - likeliest.map_or(0.0, |fit| fit.kernel_density)).max(0.0)
+    (total - likeliest.map_or(0.0, |fit| fit.kernel_density)).max(0.0) / CANDIDATE_KERNEL_SHARE
 }
 
 /// Returns `None` if the domains of `element` and of a group rule out that they are one target.

@@ -68,7 +68,9 @@ pub struct Element {
     pub has_ended: bool,
     /// Its radars track no aircraft, and report a low one as a ship.
     pub is_domain_uncertain: bool,
-    /// Those of its track, if it has all sources of that.
+    /// It has all sources of a track that has an ID.
+    pub is_whole_track: bool,
+    /// Those of its track, if `is_whole_track`.
     pub vacancies: SmallVec<[Vacancy; 1]>,
     /// Empty unless it has a long gap.
     pub rivals: Vec<Rival>,
@@ -156,6 +158,7 @@ pub(crate) mod tests {
             is_coasting: false,
             has_ended: false,
             is_domain_uncertain: false,
+            is_whole_track: false,
             vacancies: SmallVec::new(),
             rivals: Vec::new(),
         }

@@ -20,6 +20,12 @@ const OVERLAP_COST: f64 = 25.0;
 /// detection odds.
 const ACQUISITION_ODDS: f64 = 0.0;
 
+/// Most duplicates are merged within these cycles. Each further cycle in which two tracks have stayed
+/// two is evidence for two targets, up to a limit.
+const MERGE_CYCLES: u64 = 5;
+const COEXISTENCE_CYCLE_COST: f64 = 0.2;
+const MAX_COEXISTENCE_COST: f64 = 4.0;
+
 /// The track that a group was at the start. `K` names it.
 pub struct Lineage<K> {
     pub key: K,
@@ -29,6 +35,16 @@ pub struct Lineage<K> {
 }
 
 impl<K> Lineage<K> {
+    /// Returns the evidence against `element` being a duplicate of this track, if it is a whole track.
+    pub fn compute_coexistence_cost(&self, element: &Element, cycle: Cycle) -> f64 {
+        if !element.is_whole_track {
+            return 0.0;
+        }
+        let cycle_count = cycle.cycles_since(self.fresh_since.max(element.fresh_since));
+        (COEXISTENCE_CYCLE_COST * cycle_count.saturating_sub(MERGE_CYCLES) as f64)
+            .min(MAX_COEXISTENCE_COST)
+    }
+
     /// Returns the log odds that the radar of `element` has held this track since `element` began,
     /// if its odds of holding any target are `detection_odds`.
     pub fn compute_holding_odds(
@@ -130,6 +146,17 @@ mod tests {
 
     use super::*;
     use crate::association::element::tests::create_element;
+
+    #[test]
+    fn tracks_that_have_long_stayed_two_are_less_likely_one() {
+        let track = Lineage { key: (), fresh_since: Cycle(1), vacancies: SmallVec::new() };
+        let costs = [(1, true), (97, true), (1, false)].map(|(cycle, is_whole_track)| {
+            let element =
+                Element { fresh_since: Cycle(cycle), is_whole_track, ..create_element(1, 0.0) };
+            track.compute_coexistence_cost(&element, Cycle(100))
+        });
+        assert_eq!(costs, [MAX_COEXISTENCE_COST, 0.0, 0.0]);
+    }
 
     #[test]
     fn a_restart_is_likelier_than_an_acquisition_and_an_overlap_is_unlikely() {

@@ -42,6 +42,13 @@ impl<K> Row<K> {
         Some((own.long_hull_probability.into(), compute_hull_weight(self.options.len())))
     }
 
+    /// Returns the probability that its fit is an outlier, if its group is the only one near it.
+    pub fn get_outlier_sample(&self) -> Option<f64> {
+        let own =
+            self.find_own_choice().filter(|own| !own.is_coasting && self.options.len() == 1)?;
+        Some(own.outlier_probability.into())
+    }
+
     /// Compares its group with moving to a vacancy, with a swap, and with having none. `get_holder`
     /// returns the row of its radar that has been assigned to a group.
     pub(super) fn compute_margins<'a>(

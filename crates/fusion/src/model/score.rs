@@ -1,7 +1,7 @@
 //! The scorer: the likelihood that two measurements are of one target.
 //!
-//! Their difference is a mixture of three Student-t distributions: noise alone, noise with a
-//! manoeuvre since the older observation, and noise with a long hull.
+//! Their difference is a mixture: noise alone, an outlier, noise with a manoeuvre since the older
+//! observation, and noise with a long hull.
 
 use std::f64::consts::TAU;
 
@@ -9,7 +9,7 @@ use trackmesh_types::{Covariance, Domain, Estimate};
 
 use super::{
     gap::compute_gap_density,
-    hull::compute_hull_covariance,
+    hull::{LONG_HULL_SHARE, compute_hull_covariance},
     motion::{
         COURSE_CHANGE_SIGMA_RAD, compute_manoeuvre_error, compute_manoeuvre_probability,
         compute_speed_change_sigma_mps,
@@ -21,7 +21,9 @@ use crate::estimate::{
 };
 
 /// The degrees of freedom of the Student-t distributions. Fewer give heavier tails.
-const TAIL_DEGREES_OF_FREEDOM: f64 = 26.0;
+const TAIL_DEGREES_OF_FREEDOM: f64 = 100.0;
+/// What an outlier adds to the position covariance, as a multiple of it.
+const OUTLIER_VARIANCE_FACTOR: f64 = 6.0;
 /// The typical speeds on the surface and in the air, and the range of altitudes, in the prior.
 const SPEED_SCALES_MPS: [f64; 2] = [10.0, 120.0];
 const ALTITUDE_SPAN_M: f64 = 8000.0;
@@ -53,6 +55,8 @@ pub struct Fit {
     pub kernel_density: f64,
     /// The probability that a long hull explains the difference.
     pub long_hull_probability: f64,
+    /// The same for an outlier.
+    pub outlier_probability: f64,
 }
 
 /// Returns a chi-square that ranks candidates before they are scored.
@@ -63,12 +67,27 @@ pub fn compute_rough_distance(a: &Measurement, b: &Measurement) -> f64 {
     compute_distance_squared(&a.estimate, &Estimate { position_m, ..b.estimate })
 }
 
-/// `long_hull_share` is the prior probability of a long hull, if both are ships.
-pub fn compute_fit(a: &Measurement, b: &Measurement, long_hull_share: f64) -> Fit {
+/// The prior probabilities of the rare causes of a distance.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Shares {
+    /// Among ships.
+    pub long_hull: f64,
+    pub outlier: f64,
+}
+
+impl Shares {
+    /// Before anything is learned.
+    pub const PRIOR: Self = Self { long_hull: LONG_HULL_SHARE, outlier: 0.003 };
+}
+
+pub fn compute_fit(a: &Measurement, b: &Measurement, shares: Shares) -> Fit {
     let (a, b, altitude_factor) = bring_to_ground(a, b);
     let difference = Difference::new(&a, &b);
     let peak = difference.compute_peak_density(Covariance::default(), 0.0);
     let mut density = difference.compute_density(Covariance::default(), 0.0);
+    let outlier_covariance = difference.position_covariance.scale(OUTLIER_VARIANCE_FACTOR);
+    let outlier_density = shares.outlier * difference.compute_normal_density(outlier_covariance);
+    density += outlier_density - shares.outlier * density;
     let older = if a.observation_age_s > b.observation_age_s { &a } else { &b };
     let probability = compute_manoeuvre_probability(older.observation_age_s);
     if probability > 0.0 {
@@ -80,14 +99,13 @@ pub fn compute_fit(a: &Measurement, b: &Measurement, long_hull_share: f64) -> Fi
     }
     let mut hull_density = 0.0;
     if a.domain == Domain::Surface && b.domain == Domain::Surface {
-        let covariance = compute_hull_covariance(&b);
         // No hull is longer than a limit, so this term has no heavy tail.
-        hull_density = long_hull_share
-            * difference.compute_peak_density(covariance, 0.0)
-            * libm::exp(-0.5 * difference.compute_distance(covariance, 0.0));
-        density += hull_density - long_hull_share * density;
+        hull_density =
+            shares.long_hull * difference.compute_normal_density(compute_hull_covariance(&b));
+        density += hull_density - shares.long_hull * density;
     }
-    let long_hull_probability = hull_density / density.max(f64::MIN_POSITIVE);
+    let [long_hull_probability, outlier_probability] = [hull_density, outlier_density]
+        .map(|part| (part / density.max(f64::MIN_POSITIVE)).min(1.0));
     if older.observation_age_s > MAX_MANOEUVRE_GAP_S {
         let newer = if a.observation_age_s > b.observation_age_s { &b } else { &a };
         let altitude_factor = difference.altitude.map_or(1.0, |(square, variance)| {
@@ -105,6 +123,7 @@ pub fn compute_fit(a: &Measurement, b: &Measurement, long_hull_share: f64) -> Fi
         cost: libm::log(peak * scale) - log_density,
         kernel_density: peak * scale * kernel,
         long_hull_probability,
+        outlier_probability,
     }
 }
 
@@ -235,6 +254,11 @@ impl Difference {
         speed_factor * residual.compute_density(residual_covariance, variance)
     }
 
+    fn compute_normal_density(&self, covariance: Covariance) -> f64 {
+        self.compute_peak_density(covariance, 0.0)
+            * libm::exp(-0.5 * self.compute_distance(covariance, 0.0))
+    }
+
     fn compute_density(&self, covariance: Covariance, variance: f64) -> f64 {
         let base = 1.0 + self.compute_distance(covariance, variance) / TAIL_DEGREES_OF_FREEDOM;
         let exponent = TAIL_DEGREES_OF_FREEDOM as i32 + self.count_dimensions();
@@ -250,8 +274,8 @@ mod tests {
         model::{motion::predict_straight, slant::tests::create_plot},
     };
 
-    fn compute_cost(a: Estimate, b: Estimate, long_hull_share: f64) -> f64 {
-        compute_fit(&a.into(), &b.into(), long_hull_share).cost
+    fn compute_cost(a: Estimate, b: Estimate, long_hull: f64) -> f64 {
+        compute_fit(&a.into(), &b.into(), Shares { long_hull, outlier: 0.0 }).cost
     }
 
     #[test]
@@ -276,6 +300,18 @@ mod tests {
     }
 
     #[test]
+    fn a_distant_source_with_the_same_velocity_fits_only_where_outliers_are_common() {
+        let [track, source] =
+            [0.0, 180.0].map(|north_m| create_estimate([0.0, north_m], [10.0, 0.0]).into());
+        let [rare, common] = [0.0, 0.02]
+            .map(|outlier| compute_fit(&source, &track, Shares { long_hull: 0.0, outlier }));
+        assert!(
+            common.cost < rare.cost - 4.0 && common.outlier_probability > 0.9,
+            "{rare:?}, {common:?}"
+        );
+    }
+
+    #[test]
     fn a_reversed_aircraft_lies_where_its_change_of_velocity_has_taken_it() {
         let predicted = predict_straight(&create_estimate([0.0; 2], [240.0, 0.0]), 7.0);
         let [reachable, abeam] = [[900.0, 700.0], [1100.0, -1700.0]].map(|position_m| {
@@ -295,7 +331,7 @@ mod tests {
                 altitude_variance: 1e4,
                 ..plot.estimate
             };
-            compute_fit(&plot, &estimate.into(), 0.0).cost
+            compute_fit(&plot, &estimate.into(), Shares::default()).cost
         });
         assert!(near < 1.0 && beyond > 25.0, "{near}, {beyond}");
     }
@@ -306,7 +342,7 @@ mod tests {
         let [right, wrong] = [10e3, 5e3].map(|altitude_m| {
             let estimate =
                 Estimate { position_m: [0.0; 2], altitude_m: Some(altitude_m), ..plot.estimate };
-            compute_fit(&plot, &estimate.into(), 0.0).cost
+            compute_fit(&plot, &estimate.into(), Shares::default()).cost
         });
         assert!(right < 0.1 && wrong > 30.0, "{right}, {wrong}");
     }

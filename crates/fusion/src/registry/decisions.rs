@@ -77,7 +77,13 @@ pub fn apply_decisions(
             && is_ship
             && row.margin >= CONFIRMATION_MARGIN
         {
-            survey.hulls.count_source(probability, weight);
+            survey.shares.long_hulls.count_source(probability, weight);
+        }
+        // Only new sources are a fair sample, since others are tested because they do not fit.
+        let is_new =
+            problem.associator.elements[row.element].first_cycle + MAX_DOUBT_CYCLES > problem.cycle;
+        if let Some(probability) = row.get_outlier_sample().filter(|_| is_new) {
+            survey.shares.outliers.count_source(probability, 1.0);
         }
         record_evidence(store, survey, &problem, row, track);
     }

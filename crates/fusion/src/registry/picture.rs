@@ -121,7 +121,9 @@ fn publish_new_tracks(store: &mut Store, expiry_cycle: Cycle) -> FxHashMap<NodeI
             let id = store.tracks.publish_track(handle);
             store.label_sources(handle, id);
         } else {
-            for source in track.get_live_sources() {
+            for source in
+                track.get_live_sources().iter().filter(|&&s| !is_being_confirmed(store, s))
+            {
                 *unpublished_counts.entry(source.radar).or_default() += 1;
             }
             let is_awaited = track.awaited_cycle > cycle;
@@ -130,6 +132,15 @@ fn publish_new_tracks(store: &mut Store, expiry_cycle: Cycle) -> FxHashMap<NodeI
         }
     }
     unpublished_counts
+}
+
+/// Returns whether `source` is a new detection of a running radar, whose wait for evidence is no gap
+/// in the coverage.
+fn is_being_confirmed(store: &Store, source: Source) -> bool {
+    store.find_binding(source).is_some_and(|binding| {
+        store.radars[&source.radar].synced_since + MAX_DOUBT_CYCLES < binding.first_cycle
+            && store.open_cycle < binding.first_cycle + MAX_DOUBT_CYCLES
+    })
 }
 
 fn is_publishable(store: &Store, track: &TrackState) -> bool {

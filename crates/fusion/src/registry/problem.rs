@@ -75,7 +75,7 @@ impl Problem {
         is_early: bool,
     ) -> Self {
         let mut problem = Self {
-            associator: Associator::new(cycle, survey.hulls.get_long_hull_share()),
+            associator: Associator::new(cycle, survey.shares.compute_shares()),
             origins: Vec::new(),
             cycle,
             granularity,
@@ -216,6 +216,7 @@ impl Problem {
         });
         let radars: SmallVec<_> =
             sources.iter().filter(is_of_current_boot).map(|source| source.radar).collect();
+        let is_whole_track = track.id.is_some() && sources.len() == track.sources.len();
         let mut element = Element {
             clutter: clutter.unwrap_or_default(),
             measurement,
@@ -233,10 +234,8 @@ impl Problem {
             is_coasting: track.is_coasting(cycle),
             has_ended: track.has_ended,
             is_domain_uncertain: survey.has_uncertain_domain && sources.iter().all(lacks_air),
-            vacancies: match sources.len() == track.sources.len() {
-                true => track.vacancies.clone(),
-                false => SmallVec::new(),
-            },
+            is_whole_track,
+            vacancies: if is_whole_track { track.vacancies.clone() } else { SmallVec::new() },
             rivals: Vec::new(),
         };
         if element.has_long_gap() {

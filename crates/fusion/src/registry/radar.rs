@@ -114,6 +114,7 @@ impl RadarState {
             track_count: 0,
             has_barometric_altitude: coverage.has_barometric_altitude,
             is_starting: false,
+            unscanned_percent: 0,
             alignment: None,
             max_observation_age_s,
             reporting: None,

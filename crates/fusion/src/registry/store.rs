@@ -205,7 +205,7 @@ impl Store {
                 self.add_end(ended, cycle);
             }
             let state = self.radars.get_mut(&radar)?;
-            (state.boot, state.sync_sequence) = (boot, 0);
+            (state.boot, state.sync_sequence, state.synced_since) = (boot, 0, cycle);
             state.recent_ends.clear();
             state.sensor.iter_mut().for_each(|sensor| sensor.is_starting = true);
         }

@@ -20,8 +20,8 @@ use crate::{
         evidence::Prior,
         gater::{Gate, Gater},
     },
-    model::score::{MAX_MANOEUVRE_GAP_S, compute_fit},
-    scene::{ClutterModel, HullModel},
+    model::score::{MAX_MANOEUVRE_GAP_S, Shares, compute_fit},
+    scene::{ClutterModel, ShareModel},
     sensor::{Coverage, CoverageMap},
 };
 
@@ -51,7 +51,7 @@ pub struct Survey {
     weights: FxHashMap<NodeId, [f64; 2]>,
     /// By domain.
     clutter: [ClutterModel; 2],
-    pub hulls: HullModel,
+    pub shares: ShareModel,
     /// The confirmed sources that become tentative again, each with the cycle in which it does.
     pub retests: BTreeSet<(Cycle, Source)>,
 }
@@ -75,10 +75,11 @@ impl Survey {
         let to_coverage = |(&radar, state): (&NodeId, &RadarState)| {
             let sensor = state.sensor.filter(|s| s.health.feed_ok && state.is_active(cycle))?;
             (!state.alignment.is_suspended()).then_some(())?;
-            // The root cannot know of a detection whose source has not arrived.
+            // The root cannot know of a detection whose source has not arrived, or is yet to be scanned.
             let bound_share = state.bindings.len() as f64 / state.count_tracks().max(1) as f64;
+            let known_share = bound_share * (1.0 - f64::from(sensor.unscanned_percent) / 100.0);
             let weights = (state.detection)
-                .map(|model| -libm::log(1.0 - bound_share * (1.0 - model.get_miss_probability())));
+                .map(|model| -libm::log(1.0 - known_share * (1.0 - model.get_miss_probability())));
             let (range_m, domains) = (sensor.range_m.into(), sensor.domains);
             Some(Coverage { radar, position_m: state.position_m?, range_m, domains, weights })
         };
@@ -190,7 +191,7 @@ impl Survey {
                 !track.is_coasting(cycle) && track.get_earliest_cycle() > stale.data_cycle
             })?;
             let measurement = track.data?.predict_to(cycle);
-            let fit = compute_fit(&measurement, &stale.measurement, 0.0);
+            let fit = compute_fit(&measurement, &stale.measurement, Shares::default());
             Some(Rival { measurement, density: libm::exp(fit.log_density) })
         };
         handles.into_iter().filter_map(to_rival).collect()

@@ -230,6 +230,7 @@ impl Sector {
                 range_m: lists[index].sensor_range_m as u32,
                 domains: lists[index].profile.domains,
                 is_starting: false,
+                unscanned_percent: 0,
                 max_observation_age_s: (lists[index].tracks.iter())
                     .map(|track| cycle.start_time().seconds_since(track.time).ceil() as u32)
                     .fold(0, u32::max),

@@ -74,6 +74,7 @@ fn describe_sensor(list: &TrackList, cycle: Cycle) -> SensorState {
         domains: list.profile.domains,
         track_count: list.tracks.len() as u32,
         is_starting: false,
+        unscanned_percent: 0,
         max_observation_age_s: ages_s.fold(0.0, f64::max).ceil() as u32,
         health: RadarHealth { feed_ok: true, ..RadarHealth::default() },
         has_barometric_altitude: list.profile.has_barometric_altitude,

@@ -15,8 +15,7 @@ use crate::{
     },
     estimate::{Measurement, add_scaled, split_vector, subtract},
     model::{
-        hull::LONG_HULL_SHARE,
-        score::{Fit, compute_fit},
+        score::{Fit, Shares, compute_fit},
         slant::MAX_CROSS_DOMAIN_ALTITUDE_M,
     },
     registry::{store::Store, survey::Survey, track::Handle},
@@ -281,7 +280,7 @@ impl Context<'_> {
     ) -> SmallVec<[Choice; 2]> {
         let fit_track = |handle| {
             let measurement = self.find_measurement(handle)?;
-            Some((handle, measurement, compute_fit(own, &measurement, LONG_HULL_SHARE)))
+            Some((handle, measurement, compute_fit(own, &measurement, Shares::PRIOR)))
         };
         let mut candidates: SmallVec<[_; 8]> = bound.and_then(fit_track).into_iter().collect();
         if candidates.first().is_none_or(|(.., fit)| fit.cost > NEUTRAL_COST) {
@@ -314,7 +313,7 @@ impl Context<'_> {
                 // A false position leaves the velocity, and the history, as evidence of the binding.
                 let Estimate { position_m, altitude_m, .. } = other.estimate;
                 let moved = Estimate { position_m, altitude_m, ..own.estimate };
-                cost = cost.min(compute_fit(&moved.into(), &other, LONG_HULL_SHARE).cost);
+                cost = cost.min(compute_fit(&moved.into(), &other, Shares::PRIOR).cost);
                 score = score.max(libm::log(FALSE_POSITION_SHARE) + history_score);
             }
             Some(Choice {
