@@ -19,7 +19,8 @@ pub struct Continuity {
     skipped_cycles: Range<Cycle>,
     /// The cycle of the picture that the global merge started from: as given to it, and as saved.
     base_cycles: Option<(Cycle, Cycle)>,
-    proposed_cycle: Option<Cycle>,
+    /// The term and the cycle of the last proposal.
+    proposal: Option<(u64, Cycle)>,
 }
 
 impl Continuity {
@@ -59,13 +60,22 @@ impl Continuity {
 
     /// Returns whether the global merge must start again, because the clocks have stepped.
     pub fn needs_restart(&self, context: &Context, replica: &Replica) -> bool {
-        self.skipped_cycles != context.mesh.get_skipped_cycles()
-            && self.proposed_cycle <= replica.get_newest_saved().map(|picture| picture.cycle)
+        self.skipped_cycles != context.mesh.get_skipped_cycles() && self.is_saved(replica)
+    }
+
+    /// Returns whether the leader `replica` has no proposal that could follow its newest saved picture.
+    pub fn is_saved(&self, replica: &Replica) -> bool {
+        let saved_cycle = replica.get_newest_saved().map(|picture| picture.cycle);
+        self.proposal
+            .is_none_or(|(term, cycle)| term != replica.get_term() || Some(cycle) <= saved_cycle)
+    }
+
+    pub fn record_proposal(&mut self, replica: &Replica, cycle: Cycle) {
+        self.proposal = Some((replica.get_term(), cycle));
     }
 
     /// Call it for each global picture, before its proposal.
     pub fn link_picture(&mut self, picture: &mut Arc<Picture>) {
-        self.proposed_cycle = Some(picture.cycle);
         if let Some((_, saved_cycle)) = self
             .base_cycles
             .take_if(|(given_cycle, _)| picture.previous_cycle == Some(*given_cycle))

@@ -136,7 +136,7 @@ pub fn wrap_detoured(head: NodeId, attempt: Attempt, payload: &[u8]) -> Vec<u8> 
 /// The messages other than reports and replication.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
-    SyncRequest(SyncRequest),
+    SyncRequest(Box<SyncRequest>),
     SyncReply(Box<SyncReply>),
     HeadSummary(HeadSummary),
     PictureRequest(PictureRequest),

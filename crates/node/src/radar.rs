@@ -341,7 +341,11 @@ impl Radar {
             self.reply_deadline = context.now.monotonic + URGENT_REPLY_TIMEOUT;
         }
         let priority = if is_urgent { Priority::Control } else { Priority::Background };
-        context.send_payload(Destination::Sink, priority, Message::SyncRequest(request).encode());
+        context.send_payload(
+            Destination::Sink,
+            priority,
+            Message::SyncRequest(Box::new(request)).encode(),
+        );
     }
 
     pub fn handle_sync_reply(&mut self, context: &mut Context, reply: SyncReply) {

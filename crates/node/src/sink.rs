@@ -276,6 +276,8 @@ impl Sink {
                     // The registry is now ahead of the log. It starts again from the saved picture.
                     self.merge = None;
                     self.edits.discard_outcomes(cycle);
+                } else {
+                    self.continuity.record_proposal(replica, cycle);
                 }
                 self.drain_replica(context, pictures);
             }
@@ -367,7 +369,10 @@ impl Sink {
         self.suspended_merge = (stopped.or(self.suspended_merge.take()))
             .filter(|merge| context.mesh.get_claimed_scope() == Some(merge.get_scope()));
         let now = context.now.monotonic;
-        if let Some(scope) = scope.filter(|_| self.merge.is_none()) {
+        // A picture that this leader proposed before it lost the majority can still be saved.
+        let has_base = scope != Some(Scope::Global)
+            || self.replica.as_ref().is_some_and(|replica| self.continuity.is_saved(replica));
+        if let Some(scope) = scope.filter(|_| self.merge.is_none() && has_base) {
             let saved = (self.replica.as_ref())
                 .and_then(|replica| self.continuity.prepare_base(context, scope, replica));
             let resumed = self.suspended_merge.take_if(|merge| merge.get_scope() == scope);
@@ -403,7 +408,7 @@ fn merge_payload(
 ) {
     match payload {
         Payload::Message(Message::SyncRequest(request)) => {
-            merge.handle_sync_request(context, Requester { radar: origin, entry }, request);
+            merge.handle_sync_request(context, Requester { radar: origin, entry }, *request);
         }
         Payload::Message(Message::TransponderReport(report)) => {
             merge.handle_transponders(context, Requester { radar: origin, entry }, report);

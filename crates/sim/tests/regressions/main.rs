@@ -48,4 +48,5 @@ define_regression_tests! {
     ends_during_pause: "exactly_once/double",
     lost_end_requests: "exactly_once/ghost",
     end_before_new_partition_root: "partial_label/id_changed",
+    unsaved_proposal: "no_silent_drop/wrong_age",
 }
