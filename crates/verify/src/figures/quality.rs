@@ -184,6 +184,9 @@ impl QualityMeter {
             }
             return;
         }
+        if matched.picture.tracks[track_index].sources.is_empty() {
+            return;
+        }
         let duplicated_target = targets.iter().copied().find(|&id| {
             let index = scene.truth.get_frame().find_index(id);
             index.is_some_and(|index| is_held(index) && pairs.track_of_target[index].is_some())

@@ -44,6 +44,7 @@ struct Problem {
     first_step: Step,
     picture_count: u32,
     reception_count: u32,
+    is_counted: bool,
 }
 
 struct Reception {
@@ -151,7 +152,13 @@ impl Record {
     /// Returns whether the problem has lasted long enough to count.
     fn extend_problem(&mut self, kind: ViolationKind, step: Step) -> bool {
         self.problem.take_if(|problem| problem.kind != kind);
-        let problem = Problem { kind, first_step: step, picture_count: 0, reception_count: 0 };
+        let problem = Problem {
+            kind,
+            first_step: step,
+            picture_count: 0,
+            reception_count: 0,
+            is_counted: false,
+        };
         let problem = self.problem.get_or_insert(problem);
         problem.picture_count += 1;
         let (picture_count, reception_count) =
@@ -222,12 +229,17 @@ impl Subject<'_> {
             .then_some((ViolationKind::TransponderIdChanged, "has moved to another ID"))
     }
 
-    fn add_case(&self, kind: ViolationKind, text: &str, record: &Record, tally: &mut Tally) {
+    fn add_case(&self, kind: ViolationKind, text: &str, record: &mut Record, tally: &mut Tally) {
         let (matched, scene, target) = (self.matched, self.matched.scene, self.target);
         let first_step = record.problem.as_ref().map_or(scene.step, |problem| problem.first_step);
         let step = first_step.max(record.heard_step.unwrap_or(0));
         let ambiguous = kind != ViolationKind::MissingTransponder
             && ambiguity::list_confusable(scene, target, step).next().is_some();
+        // No later picture can tell two vessels apart that are moored side by side.
+        let problem = record.problem.as_mut().filter(|problem| problem.kind == kind);
+        if problem.is_some_and(|p| std::mem::replace(&mut p.is_counted, true)) && ambiguous {
+            return;
+        }
         tally.add_case(Case { ambiguous, ..Case::new(kind, scene.step, target) }, |case| {
             let message = format!(
                 "since step {first_step}, transponder {} of target {target} {text}",
