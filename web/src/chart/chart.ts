@@ -3,11 +3,11 @@
 import { pointer, select } from "d3-selection";
 
 import { type Frame, packFrame, readTrack } from "../feed/frame";
-import { appliesMasks, zoneDraft } from "../marks/state";
+import { appliesMasks, draftZoneId, zoneDraft } from "../marks/state";
 import { addHandleListeners, handleDraftClick } from "../marks/zone-editor";
 import { addRulerEnd, savePicks, selectTrack } from "../selection";
 import * as state from "../state";
-import { drawDraft, drawMarks, drawZones } from "./annotations";
+import { drawAlarms, drawDraft, drawMarks, drawZoneLabels, drawZoneOutlines } from "./annotations";
 import { drawCoverage, drawGraticule, drawMargins } from "./background";
 import { Camera } from "./camera";
 import { LabelSpace } from "./label-space";
@@ -77,7 +77,7 @@ export class Chart {
     });
     const { picture, filter, showsVectors, showsNetwork, network, replicas, coastline } = state;
     const inputs = [picture, filter, showsVectors, showsNetwork, network, replicas, coastline];
-    for (const input of [...inputs, state.selectedRadarId, appliesMasks])
+    for (const input of [...inputs, state.selectedRadarId, appliesMasks, draftZoneId])
       input.subscribe(() => this.invalidateAll());
     for (const input of [state.selection, state.ruler, state.markedPosition, zoneDraft])
       input.subscribe(() => (this.isDirty.overlay = true));
@@ -154,6 +154,7 @@ export class Chart {
     this.element.classList.toggle("shows-network", showsLiveNetwork());
     drawCoverage(context, view, radars, this.land);
     drawGraticule(context, view);
+    drawZoneOutlines(context, view);
     if (showsLiveNetwork()) drawRegionsAndLinks(context, view, radars);
   }
 
@@ -175,9 +176,10 @@ export class Chart {
     if (showsLiveNetwork()) drawNodes(context, view, sprites.frame.radars, space);
     drawSelection(overlay, sprites.frame);
     drawRuler(overlay);
+    drawAlarms(overlay, sprites.frame);
     drawMarks(overlay, sprites.frame);
     drawWarnings(overlay, sprites);
-    drawZones(overlay, sprites.frame);
+    drawZoneLabels(overlay, sprites.frame);
     drawDraft(overlay);
     const hovered = this.pointerAt && this.findTrackAt(this.pointerAt);
     if (hovered) drawHover(overlay, hovered);

@@ -21,6 +21,7 @@ export const appliesMasks = signal(true);
 export const selectedSighting = signal<{ id: string; sighting: Sighting }>();
 export const zoneDraft = signal<ZoneDraft>();
 
+export const draftZoneId = computed(() => zoneDraft.value?.id);
 export const annotations = computed(() => state.picture.value?.frame.annotations ?? NO_ANNOTATIONS);
 export const marksByTrack = computed(
   () => new Map(annotations.value.marks.map((mark) => [mark.track, mark])),

@@ -100,8 +100,12 @@ function AlarmList({ time, change }: { time: number; change: Change }) {
     <>
       <header>
         <h3 class={open.length > 0 ? "is-alarm" : ""}>Open alarms: {open.length}</h3>
-        <button disabled={open.length === 0} onClick={() => change.run(acknowledgeAlarms(open))}>
-          Acknowledge all
+        <button
+          aria-label="Acknowledge all"
+          disabled={open.length === 0}
+          onClick={() => change.run(acknowledgeAlarms(open))}
+        >
+          Ack all
         </button>
       </header>
       <div class="options">
