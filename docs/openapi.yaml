@@ -159,6 +159,91 @@ paths:
             application/geo+json: {}
             application/octet-stream: {}
         default: { $ref: "#/components/responses/Error" }
+  /v1/annotations:
+    get:
+      operationId: getAnnotations
+      summary: The marks, zones and alarms of a picture. marks.md explains them
+      parameters:
+        - name: cycle
+          in: query
+          description: A saved cycle. Roots only. By default the newest picture.
+          schema: { $ref: "#/components/schemas/Cycle" }
+      responses:
+        "200":
+          description: The annotations
+          content: { application/json: { schema: { $ref: "#/components/schemas/Annotations" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/marks/{track}:
+    parameters:
+      - { name: track, in: path, required: true, schema: { $ref: "#/components/schemas/TrackId" } }
+    patch:
+      operationId: editMark
+      summary: Sets the given fields of the mark of a track. Roots only
+      security: [{ writeToken: [] }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/MarkFields" }]
+              properties:
+                expected:
+                  $ref: "#/components/schemas/MarkFields"
+                  description: The answer is 409 if one of these has neither this value nor the new one.
+      responses:
+        "200": { $ref: "#/components/responses/Confirmation" }
+        default: { $ref: "#/components/responses/ChangeError" }
+    delete:
+      operationId: deleteMark
+      summary: Removes the mark of a track. Roots only
+      security: [{ writeToken: [] }]
+      responses:
+        "200": { $ref: "#/components/responses/Confirmation" }
+        default: { $ref: "#/components/responses/ChangeError" }
+  /v1/zones/{id}:
+    parameters:
+      - name: id
+        in: path
+        required: true
+        schema: { type: integer, minimum: 0, maximum: 9007199254740991 }
+    put:
+      operationId: putZone
+      summary: Creates or replaces a zone. Roots only
+      security: [{ writeToken: [] }]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Zone" } } }
+      responses:
+        "200": { $ref: "#/components/responses/Confirmation" }
+        default: { $ref: "#/components/responses/ChangeError" }
+    delete:
+      operationId: deleteZone
+      summary: Deletes a zone, and acknowledges its alarms. Roots only
+      security: [{ writeToken: [] }]
+      parameters:
+        - name: revision
+          in: query
+          description: The answer is 409 if the zone has another revision.
+          schema: { type: integer }
+      responses:
+        "200": { $ref: "#/components/responses/Confirmation" }
+        default: { $ref: "#/components/responses/ChangeError" }
+  /v1/acknowledgements:
+    post:
+      operationId: acknowledgeAlarms
+      summary: Acknowledges alarms. Roots only
+      security: [{ writeToken: [] }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [alarms]
+              properties: { alarms: { type: array, items: { type: integer }, maxItems: 1000 } }
+      responses:
+        "200": { $ref: "#/components/responses/Confirmation" }
+        default: { $ref: "#/components/responses/ChangeError" }
   /v1/status:
     get:
       operationId: getStatus
@@ -212,6 +297,7 @@ paths:
 components:
   securitySchemes:
     token: { type: http, scheme: bearer }
+    writeToken: { type: http, scheme: bearer }
   parameters:
     after:
       name: after
@@ -250,6 +336,19 @@ components:
       content:
         application/json:
           schema: { type: object, required: [error], properties: { error: { type: string } } }
+    Confirmation:
+      description: A majority has saved the picture of `cycle`, which holds the change
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [cycle]
+            properties: { cycle: { $ref: "#/components/schemas/Cycle" } }
+    ChangeError:
+      $ref: "#/components/responses/Error"
+      description: >-
+        400, 413 and 415 bad input, 401 and 403 write token, 404 not a root, 409 conflict or limit, 429 too
+        many changes, 503 no majority, 504 unconfirmed and safe to repeat
   schemas:
     Cycle: { type: integer, minimum: 0, description: The number of a picture. It always increases. }
     Time: { type: integer, description: Seconds since the Unix epoch. }
@@ -270,6 +369,72 @@ components:
         ended: { type: array, items: { $ref: "#/components/schemas/TrackEnd" } }
         radars: { type: array, items: { $ref: "#/components/schemas/Radar" } }
         unlocated_radars: { type: array, items: { $ref: "#/components/schemas/RadarState" } }
+    Annotations:
+      type: object
+      required: [cycle, time, scope, revision, marks, zones, alarms]
+      properties:
+        cycle: { $ref: "#/components/schemas/Cycle" }
+        time: { $ref: "#/components/schemas/Time" }
+        scope: { type: string, enum: [global, partial] }
+        revision: { type: integer, description: Increases with each change of the three lists. }
+        marks: { type: array, items: { $ref: "#/components/schemas/Mark" } }
+        zones: { type: array, items: { $ref: "#/components/schemas/Zone" } }
+        alarms: { type: array, items: { $ref: "#/components/schemas/Alarm" } }
+    MarkFields:
+      type: object
+      properties:
+        name: { type: string, maxLength: 64 }
+        classification: { type: string, enum: [unknown, friendly, neutral, suspect, hostile] }
+        note: { type: string, maxLength: 500 }
+        watched: { type: boolean }
+    Mark:
+      allOf: [{ $ref: "#/components/schemas/MarkFields" }]
+      required: [track, name, classification, note, watched, edit_time]
+      properties:
+        track: { $ref: "#/components/schemas/TrackId" }
+        edit_time: { $ref: "#/components/schemas/Time" }
+        end: { $ref: "#/components/schemas/TrackEnd" }
+        sighting: { $ref: "#/components/schemas/Sighting" }
+    Vertex:
+      type: object
+      required: [lat, lon]
+      properties:
+        lat: { type: number, minimum: -90, maximum: 90 }
+        lon: { type: number, minimum: -180, maximum: 180 }
+    Sighting:
+      allOf: [{ $ref: "#/components/schemas/Vertex" }]
+      required: [time, speed_mps, course_deg]
+      properties:
+        time: { $ref: "#/components/schemas/Time" }
+        speed_mps: { type: number }
+        course_deg: { type: integer }
+    Zone:
+      type: object
+      required: [name, kind, vertices]
+      properties:
+        id: { type: integer }
+        revision:
+          type: integer
+          description: In a request, the revision that the zone must have, or 0 if it must not exist.
+        name: { type: string, minLength: 1, maxLength: 64 }
+        kind: { type: string, enum: [alarm, mask] }
+        vertices: { type: array, items: { $ref: "#/components/schemas/Vertex" }, minItems: 3, maxItems: 100 }
+        domain: { type: [string, "null"], enum: [surface, air, null] }
+        min_speed_mps: { type: [number, "null"], minimum: 0 }
+        max_speed_mps: { type: [number, "null"], minimum: 0 }
+        not_transmitting: { type: boolean, default: false }
+    Alarm:
+      type: object
+      required: [id, cause, zone, track, time, sighting, overflow_count, acknowledgement_time]
+      properties:
+        id: { type: integer, description: A later alarm has a larger ID. }
+        cause: { type: string, enum: [entry, stale, ended] }
+        zone: { type: [integer, "null"], description: The zone of an entry. }
+        track: { $ref: "#/components/schemas/TrackId" }
+        time: { $ref: "#/components/schemas/Time" }
+        sighting: { $ref: "#/components/schemas/Sighting" }
+        overflow_count: { type: integer, description: Earlier open alarms that a limit has dropped. }
+        acknowledgement_time: { type: [integer, "null"], description: Null while the alarm is open. }
     Partition:
       type: object
       description: The node that merges a partial picture, and the cycle in which it began.

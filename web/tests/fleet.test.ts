@@ -49,11 +49,12 @@ function writeFleetFile() {
   const buildRow = (id: number) => {
     const input = `udp://${getHost(id).replace("7480", "8600")}`;
     const role = ROOT_IDS.includes(id) ? "root,,,," : `radar,cat062,${input},20,2.5`;
-    return `${id},${role},63.${id},4,${getHost(id)},api.token,api-${id}.crt,api-${id}.key,data-${id}`;
+    const writeToken = ROOT_IDS.includes(id) ? "write.token" : "";
+    return `${id},${role},63.${id},4,${getHost(id)},api.token,${writeToken},api-${id}.crt,api-${id}.key,data-${id}`;
   };
   const header =
     "id,role,format,input,range_km,scan_period_s,lat,lon,api_listen,api_token_file," +
-    "api_tls_certificate_file,api_tls_key_file,data_directory";
+    "api_write_token_file,api_tls_certificate_file,api_tls_key_file,data_directory";
   const rows = [...ROOT_IDS, UNFED_RADAR_ID, ABSENT_RADAR_ID].map(buildRow);
   writeFileSync(join(directory, "fleet.csv"), [header, ...rows].join("\n"));
 }
@@ -64,6 +65,7 @@ before(async () => {
   runCommand(`fleet fleet.csv ${radio} --rate-mbit-s 10 --out .`);
   runCommand("keygen network.key");
   runCommand("keygen api.token");
+  runCommand("keygen write.token");
   runCommand(`certificate root-1.toml root-2.toml root-3.toml radar-${UNFED_RADAR_ID}.toml`);
   for (const id of ROOT_IDS) runCommand(`root init --config root-${id}.toml`);
   for (const id of ROOT_IDS) startNode("root", id);
@@ -71,9 +73,13 @@ before(async () => {
   page = await waitUntil(() => openPage(`https://${getHost(1)}`));
 });
 
-after(async () => {
+async function killNodes() {
   const running = [...nodes.values()].filter((node) => node.kill("SIGKILL"));
   await Promise.all(running.map((node) => once(node, "exit")));
+}
+
+after(async () => {
+  await killNodes();
   rmSync(directory, { recursive: true });
 });
 
@@ -131,4 +137,38 @@ void test("the console of a radar fails over to a replica when that radar dies",
   nodes.get(UNFED_RADAR_ID)?.kill("SIGKILL");
   await radarPage.getByText(/^From .*\.[123]:7480$/).waitFor();
   await waitForHeadline(radarPage, "GLOBAL");
+});
+
+void test("a zone needs the write token, and survives the loss of all disks through a backup", async () => {
+  await page.getByRole("button", { name: "Live" }).click();
+  await waitForHeadline(page, "GLOBAL");
+  await page.keyboard.press("z");
+  await page.getByRole("button", { name: "New alarm zone" }).click();
+  await page.getByLabel("Name").fill("Harbour");
+  await page.getByText("Corners as text").click();
+  await page.getByLabel("Corners, one a line").fill("63N 4E\n63N 5E\n64N 5E");
+  await page.getByRole("button", { name: "Save" }).click();
+  for (const name of ["api.token", "write.token"]) {
+    await page
+      .getByText(name === "api.token" ? "needs the write token" : "token is wrong")
+      .waitFor();
+    await page.getByLabel("Write token").fill(readFileSync(join(directory, name), "utf8"));
+    await page.keyboard.press("Enter");
+  }
+  await page.getByRole("button", { name: "Edit Harbour" }).waitFor();
+  const savedTime = await readShownTime(page);
+  await waitUntil(async () => (await readShownTime(page)) > savedTime + 2);
+  runCommand("root backup --to backup --config root-2.toml");
+  await killNodes();
+  for (const id of ROOT_IDS) {
+    rmSync(join(directory, `data-${id}`), { recursive: true });
+    // The third starts with an empty disk.
+    if (id < 3) runCommand(`root restore --from backup --config root-${id}.toml`);
+    startNode("root", id);
+  }
+  const newPage = await waitUntil(() => openPage(`https://${getHost(3)}/?pinned`));
+  await enterToken(newPage);
+  await waitForHeadline(newPage, "GLOBAL");
+  await newPage.keyboard.press("z");
+  await newPage.getByRole("button", { name: "Edit Harbour" }).waitFor();
 });
