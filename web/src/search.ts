@@ -5,7 +5,7 @@ import { findTrack, type Frame, readTrack } from "./feed/frame";
 import { listIdentityMatches } from "./identity-search";
 import type { Mark, Sighting, Zone } from "./marks/api";
 import { listNameMatches } from "./marks/search";
-import { selectedSighting } from "./marks/state";
+import { findNotableTrack, selectedSighting } from "./marks/state";
 import { measureBounds } from "./marks/survey";
 import { normalizeText, parsePosition, parseQuery } from "./parse";
 import { fetchJson } from "./request";
@@ -95,7 +95,15 @@ function showIdentityMatch(frame: Frame, text: string, named: (Mark | Zone)[]): 
 }
 
 function showNameMatch(matches: (Mark | Zone)[]): boolean {
-  const [match] = matches;
+  const [match, frame] = [matches[0], state.picture.value?.frame];
+  const tracks = matches.flatMap((m) => ("track" in m && findNotableTrack(frame, m.track)) || []);
+  if (matches.length > 1 && tracks.length === matches.length) {
+    state.searchMatches.value = {
+      tracks: tracks.slice(0, MAX_LISTED_TRACK_COUNT),
+      count: tracks.length,
+    };
+    return false;
+  }
   if (matches.length > 1) {
     const names = matches.map((m) => `${m.name} (${"track" in m ? `track ${m.track}` : "zone"})`);
     const rest = names.length > MAX_LISTED_MATCH_COUNT ? ", …" : "";

@@ -66,7 +66,7 @@ fn main() {
             let mut picture =
                 generate_sample_picture(Some(&previous), previous.cycle + 1, TRACK_COUNT, 1);
             measure_time(&mut times[1], || evaluation.continue_annotations(&mut picture));
-            let [new, base] = [&picture, &previous].map(|picture| remove_tracks(picture));
+            let [new, base] = [&picture, &*previous].map(remove_tracks);
             let bytes = measure_time(&mut times[2], || encode_picture(&new, Some(&base)));
             measure_time(&mut times[3], || decode_picture(&bytes, Some(&base))).unwrap();
             (previous, delta_bytes) = (Arc::new(picture), delta_bytes + bytes.len() as u64);

@@ -1,6 +1,7 @@
 /** The tracks to choose from when a search matches several. */
 
 import { getIdentityLabel } from "../identity";
+import { marksByTrack } from "../marks/state";
 import { showTrack } from "../search";
 import * as state from "../state";
 import { formatCount, formatPosition, formatTrackId } from "../units";
@@ -15,7 +16,10 @@ export function SearchMatches() {
         {tracks.map((track) => (
           <li key={track.id}>
             <button type="button" onClick={() => showTrack(track.id)}>
-              <span>{getIdentityLabel(track.identity) ?? formatTrackId(track.id)}</span>
+              <span>
+                {marksByTrack.value.get(track.id)?.name ||
+                  (getIdentityLabel(track.identity) ?? formatTrackId(track.id))}
+              </span>
               <small>{formatPosition(track)}</small>
             </button>
           </li>
