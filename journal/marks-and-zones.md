@@ -35,6 +35,10 @@ continues from the saved picture, and would have dropped the edits of that propo
 that an edit in a refused proposal could be confirmed by another picture of the same cycle; its outcome is now
 discarded.
 
+A partial picture first had only the annotations that its root knew. The simulation then showed a replica that had
+just restarted serving the picture of a radar's partition, without a single zone. A node now puts in its own if
+they are newer.
+
 Marks follow merges before the proposal, because an ended track's last position is only in the previous picture.
 Saving the position of each watched track in every picture would have cost bytes in each cycle instead.
 
@@ -80,6 +84,7 @@ were not measured one by one.
 Found in the browser:
 
 - The second half of a double click grabbed the corner that the first had added, so it left a corner and did not zoom.
+- On an upright tablet, the watch list and the track's panel left a strip of 190 pixels. They now share one column there.
 - The counts of hidden and masked tracks wrapped the toolbar when they appeared, which moved the chart. They are now on the chart.
 
 Newest first is the usual order of alarms, but each new one moves the button under the officer's finger. So new

@@ -307,6 +307,7 @@ impl Sink {
         }
         if let Some(saved) = replica.get_newest_saved() {
             context.mesh.record_saved_picture(context.now, &saved);
+            pictures.annotations.record_annotations(&saved.annotations);
         }
         while let Some(event) = replica.poll_event() {
             match event {

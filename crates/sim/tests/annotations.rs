@@ -40,6 +40,7 @@ struct BusyOfficer {
     radar_picture_count: usize,
     edits: Vec<(AnnotationEdit, Option<EditResult>)>,
     marked_ids: BTreeSet<TrackId>,
+    zone_filter: ZoneFilter,
 }
 
 impl BusyOfficer {
@@ -49,7 +50,7 @@ impl BusyOfficer {
             let center = GeoPoint::from(picture.radars[0].position.unwrap());
             let locate = |offset| LocalPlane::new(center).unproject(offset).to_geo_point().into();
             let vertices = [[-4e3, -3e3], [4e3, -3e3], [0.0, 4e3]].map(locate).into();
-            let (kind, filter) = (ZoneKind::Alarm, ZoneFilter::default());
+            let (kind, filter) = (ZoneKind::Alarm, self.zone_filter);
             let fields = Some(ZoneFields { name: "Bay".into(), kind, vertices, filter });
             edits.push(AnnotationEdit::Zone { id: 1, fields, expected_revision: None });
         }
@@ -197,23 +198,21 @@ fn check_entries(officer: &BusyOfficer) {
     assert!(entry_count >= 10, "{entry_count}");
 }
 
+fn run_officer(scenario: &Scenario, officer: BusyOfficer) -> BusyOfficer {
+    let (officer, directory) = (Rc::new(RefCell::new(officer)), tempfile::tempdir().unwrap());
+    let options = Options { client_radar: Some(RADAR), ..Options::default() };
+    let outcome =
+        simulate_with_officer(scenario, options, directory.path(), Some(officer.clone()), drop);
+    assert_eq!(outcome.unwrap().problems, [""; 0]);
+    officer.take()
+}
+
 #[test]
 fn no_confirmed_edit_and_no_alarm_is_lost_or_repeated() {
     for (seed, has_backbone) in [(1, true), (2, true), (3, false)] {
         let mut scenario = Scenario::parse(SCENARIO, Path::new("test.toml")).unwrap();
         (scenario.seed, scenario.backbone.enabled) = (seed, has_backbone);
-        let officer = Rc::new(RefCell::new(BusyOfficer::default()));
-        let directory = tempfile::tempdir().unwrap();
-        let options = Options { client_radar: Some(RADAR), ..Options::default() };
-        let outcome = simulate_with_officer(
-            &scenario,
-            options,
-            directory.path(),
-            Some(officer.clone()),
-            drop,
-        );
-        assert_eq!(outcome.unwrap().problems, [""; 0]);
-        let officer = officer.borrow();
+        let officer = run_officer(&scenario, BusyOfficer::default());
         check_edits(&officer);
         check_alarms(&officer);
         check_entries(&officer);
@@ -221,7 +220,34 @@ fn no_confirmed_edit_and_no_alarm_is_lost_or_repeated() {
         for picture in
             officer.partial.iter().filter(|picture| picture.time.to_seconds() % 1000 > 20)
         {
-            assert!(!picture.annotations.zones.is_empty(), "cycle {}", picture.cycle);
+            assert!(!picture.annotations.zones.is_empty(), "{} {}", picture.cycle, picture.scope);
         }
     }
+}
+
+/// A new leader has not heard any transponder yet.
+#[test]
+fn a_failover_does_not_make_a_transmitting_ship_raise_an_alarm() {
+    let mut scenario = Scenario::parse(SCENARIO, Path::new("test.toml")).unwrap();
+    scenario.targets.remove(0);
+    let ships = &mut scenario.targets[0];
+    (ships.count, ships.end_s, ships.transponder_share) = (Some(150), None, 1.0);
+    let zone_filter = ZoneFilter { not_transmitting: true, ..ZoneFilter::default() };
+    let officer = run_officer(&scenario, BusyOfficer { zone_filter, ..BusyOfficer::default() });
+    let (mut transmitting_ids, mut inside_count) = (BTreeSet::new(), 0);
+    for (picture, next) in officer.saved.values().zip(officer.saved.values().skip(1)) {
+        let Some(zone) = picture.annotations.zones.first() else { continue };
+        let is_new_entry = |alarm: &&Alarm| {
+            alarm.time == picture.time.to_seconds() && alarm.cause == AlarmCause::Entry { zone: 1 }
+        };
+        for alarm in next.annotations.alarms.iter().filter(is_new_entry) {
+            assert!(!transmitting_ids.contains(&alarm.track), "{alarm:?}");
+        }
+        for track in picture.tracks.iter().filter(|track| track.is_transmitting()) {
+            transmitting_ids.insert(track.id);
+            inside_count +=
+                usize::from(measure_depth_m(&zone.fields.vertices, track.position) > 0.0);
+        }
+    }
+    assert!(inside_count > 500, "{inside_count}");
 }

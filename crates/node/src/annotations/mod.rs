@@ -66,7 +66,7 @@ impl Evaluation {
 
 #[derive(Default)]
 pub struct AnnotationKeeper {
-    /// The newest that this node has saved or pulled.
+    /// The newest that this node has saved or pulled, without the occupants.
     newest: Annotations,
     /// Of the newest saved picture, if it has annotations.
     evaluation: Option<Arc<Evaluation>>,
@@ -78,9 +78,18 @@ impl AnnotationKeeper {
         self.start_time.unwrap_or(Instant::NEVER)
     }
 
-    pub fn record_picture(&mut self, picture: &Picture) {
-        if picture.scope == Scope::Global || picture.annotations.revision > self.newest.revision {
-            self.newest = picture.annotations.clone();
+    pub fn record_annotations(&mut self, annotations: &Annotations) {
+        if annotations.revision > self.newest.revision {
+            self.newest = Annotations { occupants: Default::default(), ..annotations.clone() };
+        }
+    }
+
+    /// Takes a picture that is about to be published. The root of a partition may know older
+    /// annotations than this node, or none.
+    pub fn update_picture(&mut self, picture: &mut Arc<Picture>) {
+        self.record_annotations(&picture.annotations);
+        if picture.scope != Scope::Global && picture.annotations.revision < self.newest.revision {
+            Arc::make_mut(picture).annotations = self.newest.clone();
         }
     }
 
@@ -100,10 +109,7 @@ impl AnnotationKeeper {
     /// known annotations unchanged, because it can save neither an alarm nor an acknowledgement.
     pub fn complete_picture(&self, picture: &mut Picture, base: Option<Arc<Picture>>) {
         if picture.scope != Scope::Global {
-            let saved = base.iter().map(|base| &base.annotations);
-            let newest = saved.chain([&self.newest]).max_by_key(|known| known.revision);
-            let annotations = newest.cloned().unwrap_or_default();
-            picture.annotations = Annotations { occupants: Default::default(), ..annotations };
+            picture.annotations = self.newest.clone();
         } else if let Some(base) = base.filter(|base| base.annotations.revision > 0) {
             match self.evaluation.as_ref().filter(|known| known.picture.cycle == base.cycle) {
                 Some(evaluation) => evaluation.continue_annotations(picture),

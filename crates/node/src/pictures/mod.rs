@@ -283,9 +283,9 @@ impl Pictures {
     }
 
     /// Hands `publication` to the clients, unless it is too old or the selection rejects it.
-    fn offer_publication(&mut self, context: &mut Context, publication: Publication) {
+    fn offer_publication(&mut self, context: &mut Context, mut publication: Publication) {
         self.roster.record_picture(&publication.picture);
-        self.annotations.record_picture(&publication.picture);
+        self.annotations.update_picture(&mut publication.picture);
         let start_time = publication.picture.cycle.start_time();
         let delay_s = context.mesh.get_network_time(context.now).seconds_since(start_time);
         self.is_behind = delay_s > MAX_PICTURE_DELAY.as_secs_f64();
