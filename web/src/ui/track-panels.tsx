@@ -3,7 +3,8 @@
 import type { Source, Track } from "../api";
 import { describeOutage, isWatching } from "../diagnosis";
 import type { Frame } from "../feed/frame";
-import { hasOneSensor, isSelfReported } from "../identity";
+import { getIdentityLabel, hasOneSensor, isSelfReported } from "../identity";
+import { marksByTrack } from "../marks/state";
 import { computeClosestApproach, findRulerProblem, getEndPosition } from "../ruler";
 import { selectRadar, selectTrack } from "../selection";
 import * as state from "../state";
@@ -34,6 +35,7 @@ export function TrackPanel({
         {track.domain === "air" ? "Air" : "Surface"},{" "}
         {absence ? `as it was at ${units.formatTime(time)}` : describeSupport(track, frame)}
       </p>
+      <MarkSection key={formerIds.at(0) ?? track.id} id={track.id} formerIds={formerIds} />
       {absence && <p class="notice is-alarm">{absence}</p>}
       {isStale && !absence && (
         <p class="notice is-warning">
@@ -44,7 +46,6 @@ export function TrackPanel({
         <p class="notice">Continues track {formerIds.map(units.formatTrackId).join(", ")}.</p>
       )}
       <IdentitySection identity={track.identity} />
-      <MarkSection key={formerIds.at(0) ?? track.id} id={track.id} formerIds={formerIds} />
       <Facts
         facts={{
           "Full ID": units.formatTrackId(track.id) !== track.id && track.id,
@@ -101,9 +102,7 @@ function SourceRow(props: { source: Source; track: Track; frame?: Frame }) {
 export function RulerPanel({ ends }: { ends: state.RulerEnd[] }) {
   const problem = findRulerProblem(ends);
   const [from, to] = ends.map((end) =>
-    "track" in end
-      ? `Track ${units.formatTrackId(end.track.id)}`
-      : units.formatPosition(end.position),
+    "track" in end ? describeEnd(end.track) : units.formatPosition(end.position),
   );
   const hasReading = ends.length === 2 && problem?.severity !== "alarm";
   const absence = ends.map((end) => "track" in end && end.absence).find(Boolean);
@@ -115,6 +114,11 @@ export function RulerPanel({ ends }: { ends: state.RulerEnd[] }) {
       <Facts facts={{ From: from, To: to, ...(hasReading && describeReading(ends[0], ends[1])) }} />
     </Panel>
   );
+}
+
+function describeEnd({ id, identity }: Track): string {
+  const name = marksByTrack.value.get(id)?.name || getIdentityLabel(identity);
+  return `${name ? `${name}, track` : "Track"} ${units.formatTrackId(id)}`;
 }
 
 function describeReading(from: state.RulerEnd, to: state.RulerEnd) {

@@ -32,7 +32,7 @@ export function WatchPanel() {
     <Panel name="Watch" title="Watch" onClose={() => (marks.showsWatch.value = false)}>
       {frame?.scope === "partial" && (
         <p class="notice is-warning">
-          A partial picture raises no alarms. These are the last saved ones.
+          A partial picture raises no alarms. These are the last saved ones that this station knows.
         </p>
       )}
       {state.replay.value && (
