@@ -124,6 +124,13 @@ struct Move {
 }
 
 fn detach_element(store: &mut Store, origin: &Origin, destination: Handle) -> Move {
+    for &source in &origin.sources {
+        let binding = store.find_binding(source).filter(|b| b.bound_cycle < store.open_cycle);
+        store
+            .tracks
+            .departures
+            .extend(binding.and_then(|binding| binding.label).map(|id| (id, source)));
+    }
     let track = &mut store.tracks[origin.track];
     let cycle = track.data.map_or(Cycle(0), |data| data.cycle);
     // One source of several has only the altitude in its own input.

@@ -97,7 +97,10 @@ pub fn build_picture(
             None => {}
         }
     }
-    picture.ended = store.tracks.take_ended_tracks();
+    picture.ended = store.tracks.take_ended_tracks(|source| {
+        let radar = store.radars.get(&source.radar).filter(|radar| radar.boot == source.boot)?;
+        Some(radar.bindings.get(&source.number)?.track)
+    });
     picture.next_track_id = store.tracks.next_id;
     picture.radars.extend(store.radars.iter().filter_map(|(&id, radar)| {
         radar.to_coverage(id, cycle, unpublished_counts.get(&id).copied().unwrap_or(0))

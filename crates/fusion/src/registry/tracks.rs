@@ -1,10 +1,14 @@
 //! The track manager: creates tracks, gives them their IDs, and deletes them.
 
-use std::ops::{Index, IndexMut};
+use std::{
+    mem::take,
+    ops::{Index, IndexMut},
+};
 
 use rustc_hash::FxHashMap;
 use slotmap::{SecondaryMap, SlotMap};
-use trackmesh_types::{Cycle, EndReason, EndedTrack, Scope, TrackId, TrackOrigin};
+use smallvec::SmallVec;
+use trackmesh_types::{Cycle, EndReason, EndedTrack, Scope, Source, TrackId, TrackOrigin};
 
 use super::track::{Handle, TrackState};
 
@@ -42,6 +46,9 @@ pub struct TrackManager {
     pub unpublished: Vec<Handle>,
     /// Since the last picture.
     pub ended: Vec<EndedTrack>,
+    /// The sources that the last picture listed under an ID, and that have left its track since.
+    pub departures: Vec<(TrackId, Source)>,
+
     /// The tracks whose data the open cycle waits for.
     awaited: SecondaryMap<Handle, ()>,
 }
@@ -71,6 +78,7 @@ impl TrackManager {
             published: Vec::new(),
             unpublished: Vec::new(),
             ended: Vec::new(),
+            departures: Vec::new(),
             awaited: SecondaryMap::default(),
         }
     }
@@ -183,14 +191,29 @@ impl TrackManager {
         }
     }
 
-    /// Returns the ends since the last picture, sorted by ID.
-    pub fn take_ended_tracks(&mut self) -> Vec<EndedTrack> {
-        let mut ended = std::mem::take(&mut self.ended);
-        for track in &mut ended {
-            if let EndReason::Merged { into } = track.reason {
-                let into = self.resolve_label(into).and_then(|handle| self.states[handle].id);
-                track.reason = into.map_or(EndReason::Lost, |into| EndReason::Merged { into });
-            }
+    /// Returns the ends since the last picture, sorted by ID. `find_track` gives that of a source.
+    ///
+    /// The sources of a merged track can have scattered in several steps. Its end names the older
+    /// track that has the most of them, or else the one that has inherited its labels.
+    pub fn take_ended_tracks(
+        &mut self,
+        find_track: impl Fn(Source) -> Option<Handle>,
+    ) -> Vec<EndedTrack> {
+        let (mut ended, mut departures) = (take(&mut self.ended), take(&mut self.departures));
+        departures.sort_unstable();
+        let get_id =
+            |handle: Handle| self.states[handle].id.filter(|_| self.states[handle].is_published);
+        for track in
+            ended.iter_mut().filter(|track| matches!(track.reason, EndReason::Merged { .. }))
+        {
+            let own = departures[departures.partition_point(|&(id, _)| id < track.id)..].iter();
+            let holders: SmallVec<[TrackId; 8]> = (own.take_while(|&&(id, _)| id == track.id))
+                .filter_map(|&(_, source)| get_id(find_track(source)?).filter(|&id| id < track.id))
+                .collect();
+            let heir = self.resolve_label(track.id).and_then(|handle| self.states[handle].id);
+            let count_sources = |id: &TrackId| holders.iter().filter(|other| *other == id).count();
+            let into = holders.iter().copied().chain(heir).max_by_key(count_sources);
+            track.reason = into.map_or(EndReason::Lost, |into| EndReason::Merged { into });
         }
         ended.sort_unstable_by_key(|track| track.id);
         ended
@@ -233,5 +256,27 @@ impl TrackManager {
         let published_id = track.id.filter(|_| track.is_published);
         self.ended.extend(published_id.map(|id| EndedTrack { id, reason }));
         track.aliases.into_iter().chain(track.id.map(|id| (id, cycle)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_types::NodeId;
+
+    use super::*;
+
+    #[test]
+    fn a_merged_track_names_the_older_one_that_has_its_listed_sources() {
+        let mut tracks = TrackManager::new(Scope::Global, TrackId(1));
+        let [holder, heir, merged, newer] = [(); 4].map(|()| {
+            let handle = tracks.create_track(Cycle(1), None);
+            tracks.publish_track(handle);
+            handle
+        });
+        let sources = [0, 1, 2].map(|number| Source { radar: NodeId(1), boot: 0, number });
+        tracks.departures.extend(sources.map(|source| (TrackId(3), source)));
+        tracks.merge_track(merged, heir, Cycle(2));
+        let ended = tracks.take_ended_tracks(|s| Some(if s.number == 0 { holder } else { newer }));
+        assert_eq!(ended[0].reason, EndReason::Merged { into: TrackId(1) });
     }
 }
