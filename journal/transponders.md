@@ -54,5 +54,7 @@ Every promise held in all four. In `reference` the busiest channel went from 61%
 input of the root after the start from 156 to 182 ms of CPU. The disk figure includes the first copy of each name.
 
 The Solent recording is from [Stone Soup](https://github.com/dstl/Stone-Soup) (MIT). It holds decoded
-positions, so the sentences of `up` and of `tools/check_transponders.py` are generated. Received VDM
-sentences were tested only as single samples.
+positions, so the sentences of `up` and of `tools/check_transponders.py` are generated. No continuous
+log of received sentences was replayed. Of the distinct messages in the tests of pyais 3.3.1 (MIT) that have a
+type we use, 95 gave the same MMSI, position and name as pyais. The other 24 were truncated, virtual, without a
+position or a name, or fragments of different messages.
