@@ -270,3 +270,27 @@ void test("a watched track that goes stale raises an alarm with its last positio
       .waitFor();
   });
 });
+
+void test("a watched track that ends raises an alarm, and its name still finds its note", async () => {
+  const headers = { authorization: `Bearer ${writeToken}`, "content-type": "application/json" };
+  // Clutter is seen by one radar, and ends within seconds.
+  const { name } = await waitUntil(async () => {
+    const { tracks } = await fetchPath<Picture>("/v1/picture");
+    const echo = tracks.findLast(
+      ({ domain, sources }) => domain === "surface" && sources.length < 2,
+    );
+    const body = JSON.stringify({ name: `Echo ${echo?.id}`, note: "faint", watched: true });
+    if (echo)
+      await fetch(`${roots[0].api}/v1/marks/${echo.id}`, { method: "PATCH", headers, body });
+    return (await fetchAnnotations()).marks.find(({ end }) => end?.reason === "lost");
+  });
+  await desktop.getByRole("button", { name: `${name} ended` }).waitFor();
+  await searchFor(desktop, name);
+  await getPanel(desktop, "Track").getByText("Not in this picture: lost.").waitFor();
+  await getPanel(desktop, "Track").getByText("faint").waitFor();
+  await pressButton(desktop, "Edit mark");
+  await pressButton(desktop, "Remove");
+  await desktop
+    .getByRole("button", { name: `Stop watching ${name}`, exact: true })
+    .waitFor({ state: "detached" });
+});
