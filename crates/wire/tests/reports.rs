@@ -163,6 +163,18 @@ fn a_message_whose_base_was_lost_is_resent_in_full_once() {
 }
 
 #[test]
+fn a_lost_message_voids_only_the_messages_with_its_tracks() {
+    let mut report = generate_radar_report(3000);
+    let (mut encoder, mut decoder) =
+        (ReportEncoder::new(SENDER), ReportDecoder::<RadarMessage>::default());
+    decode_all(&mut decoder, &encoder.encode(None, &to_message(&report), MAX_BYTES)[1..]);
+    advance_report(&mut report, &mut Pcg64::seed_from_u64(2));
+    let messages = encoder.encode(None, &to_message(&report), MAX_BYTES);
+    assert_eq!(decoder.decode(&messages[0]), Err(DecodeError::MissingBase));
+    assert!(decode_all(&mut decoder, &messages[1..]).len() >= 4);
+}
+
+#[test]
 fn cluster_reports_keep_labels_and_claims_with_and_without_a_base() {
     let mut expected = generate_cluster_report(1000);
     expected.tracks.sort_by_key(|track| (track.label, track.members.clone()));

@@ -1,6 +1,6 @@
 //! The tracks of the previous cycle, against which a message stores only residuals.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use rustc_hash::FxHashMap;
 use trackmesh_types::{AxisMap, FixedPoint, LocalPlane, TrackId};
@@ -55,6 +55,20 @@ impl Base {
             indices.entry(row.label).or_insert(index);
         }
         indices
+    }
+
+    /// Returns the parts that span the sorted `indices`, and the index of the first row of those parts.
+    pub fn find_parts(&self, indices: &[u64]) -> (Range<usize>, u64) {
+        let (Some(&first), Some(&last)) = (indices.first(), indices.last()) else {
+            return (0..0, 0);
+        };
+        let add_length = |end: &mut u64, mapped: &MappedPart| {
+            *end += mapped.part.rows.len() as u64;
+            Some(*end)
+        };
+        let ends: Vec<u64> = self.parts.iter().scan(0, add_length).collect();
+        let [start, end] = [first, last].map(|index| ends.partition_point(|&end| end <= index));
+        (start..end + 1, start.checked_sub(1).map_or(0, |previous| ends[previous]))
     }
 
     /// Returns the row at `index`, moved on by one second and converted to the new plane.

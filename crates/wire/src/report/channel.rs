@@ -253,19 +253,21 @@ fn split_into_messages<M: Report>(
     let total_count = tracks.len() + absences.len();
     let mut row_limit = if predictions.is_empty() { max_bytes / 7 } else { max_bytes / 2 };
     let (mut messages, mut start) = (Vec::new(), 0);
+    let base_sequences = std::mem::take(&mut header.base_sequences);
     while start < total_count {
         let end = (start + row_limit.clamp(1, MAX_ROW_COUNT)).min(total_count);
         let clip = |offset: usize, length: usize| {
             start.saturating_sub(offset).min(length)..end.saturating_sub(offset).min(length)
         };
         let predicted = clip(0, predictions.len());
-        if predicted.is_empty() {
-            header.base_sequences.clear();
-        }
+        let indices = &base_indices[predicted.clone()];
+        // A message names only the parts that it needs, so it outlives the loss of the others.
+        let (parts, first_index) = base.find_parts(indices);
+        header.base_sequences = base_sequences[parts].to_vec();
         header.track_count = clip(0, tracks.len()).len() as u32;
         let mut writer = BitWriter::new(vec![M::TAG]);
         header.write(&mut writer);
-        write_sorted(&mut writer, base_indices[predicted.clone()].iter().copied());
+        write_sorted(&mut writer, indices.iter().map(|index| index - first_index));
         write_absences(&mut writer, &absences[clip(tracks.len(), absences.len())]);
         message.write_body(
             &mut writer,
