@@ -7,16 +7,14 @@ use std::time::Duration;
 
 use trackmesh_types::ClusterTrack;
 
-use crate::context::REPORT_LIFETIME;
-
 /// The new sources that the root tier takes in each cycle, for each bit/s of its radios.
 const SOURCES_PER_BIT_S: f64 = 0.0058;
 /// The budgets of the radios and of the merge until a burst has measured them.
 const INITIAL_BUDGET: f64 = 60_000.0;
 /// The budget of the radios grows while rows arrive earlier in their cycle than this, on average.
-/// It shrinks while they arrive so late that some expire.
+/// It shrinks while they miss the picture of their cycle, which delays their labels.
 const EARLY_ARRIVAL_TIME_S: f64 = 0.45;
-const LATE_ARRIVAL_TIME_S: f64 = REPORT_LIFETIME.as_secs_f64();
+const LATE_ARRIVAL_TIME_S: f64 = 0.9;
 /// An overload that new sources have not caused must leave room for the ordinary ones.
 const MIN_RADIO_SHARE: f64 = 0.06;
 /// A saturated channel loses sources before they reach a head, so they are never late. The budget is
@@ -148,7 +146,7 @@ mod tests {
         let mut budget = SourceBudget::default();
         record_sources(&mut budget, 100, 2500);
         assert_eq!(run_cycle(&mut budget, 60_000, 0), 2);
-        record_sources(&mut budget, 60_000, 1800);
+        record_sources(&mut budget, 60_000, 1400);
         assert_eq!(run_cycle(&mut budget, 0, 0), 3);
         assert_eq!(run_cycle(&mut budget, 60_000, 0), 2);
     }
