@@ -2,6 +2,7 @@
 //!
 //! All radars follow this one budget, so the sources of a target arrive together. It starts from the
 //! rate of the root radios, and follows the measured lateness of the radio and of the merge itself.
+//! See journal/source-budget.md.
 
 use std::time::Duration;
 

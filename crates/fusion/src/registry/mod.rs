@@ -79,8 +79,7 @@ pub struct Registry {
     new_source_count: usize,
     /// The mean number of sources of a track in the last picture.
     sources_per_track: usize,
-    /// The last cycle with many unbound sources, as on a cold start. They congest the radios, so
-    /// late data is no sign of a fault.
+    /// The last cycle with a backlog, in which late data is no sign of a fault.
     forming_cycle: Cycle,
 }
 
@@ -193,7 +192,7 @@ impl Registry {
         let selected: Vec<_> =
             tracks.unpublished.iter().filter(is_new).map(|&h| (h, true)).collect();
         associate_tracks(&mut self.store, &mut self.survey, selected, cycle, false);
-        let has_backlog = self.count_unbound_sources(cycle) > MAX_DIRECT_TRACKS_PER_CYCLE;
+        let has_backlog = self.has_backlog(cycle);
         backlog::mark_incomplete_tracks(&mut self.store, &self.survey.coverage, has_backlog);
         self.picture_count += 1;
         let may_expire = self.picture_count > MIN_UPTIME_CYCLES.min(self.stale_limit_cycles);
@@ -227,8 +226,7 @@ impl Registry {
         selected.sort_unstable();
         associate_tracks(&mut self.store, &mut self.survey, selected, cycle, true);
         self.transponders.reassociate(&mut self.store, &self.survey, cycle);
-        let unbound_count = self.count_unbound_sources(cycle);
-        if unbound_count > MAX_DIRECT_TRACKS_PER_CYCLE {
+        if self.has_backlog(cycle) {
             self.forming_cycle = cycle;
         }
         self.request_tentative_sources(cycle);
@@ -343,6 +341,11 @@ impl Registry {
         let mut statuses: Vec<_> = statuses.collect();
         statuses.sort_unstable_by_key(|status| status.id);
         statuses
+    }
+
+    /// Returns whether so many sources are unbound, as on a cold start, that they congest the radios.
+    fn has_backlog(&self, cycle: Cycle) -> bool {
+        self.count_unbound_sources(cycle) > MAX_DIRECT_TRACKS_PER_CYCLE
     }
 
     fn list_active_radars(&self, cycle: Cycle) -> impl Iterator<Item = &RadarState> + Clone {
