@@ -1,5 +1,7 @@
 # One rate control
 
+A radar no longer lengthens its own period. [source-budget.md](source-budget.md) has what replaced that.
+
 ## Problem
 
 Only the heads limited new sources, and only by the configured rate of the root radios. Radars sent every unlabelled track in every
