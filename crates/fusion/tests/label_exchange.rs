@@ -638,7 +638,7 @@ fn create_partial_network(target_count: u16) -> Network {
 }
 
 #[test]
-fn in_a_backlog_a_new_track_waits_for_most_of_its_sources() {
+fn in_a_backlog_a_new_track_waits_for_its_other_sources() {
     let mut network = create_partial_network(400);
     assert_eq!(network.run_cycle().tracks, []);
     (1..3).for_each(|index| network.radars[index].has_dead_head = false);

@@ -10,8 +10,9 @@ use trackmesh_types::ClusterTrack;
 
 /// The new sources that the root tier takes in each cycle, for each bit/s of its radios.
 const SOURCES_PER_BIT_S: f64 = 0.0058;
-/// The budgets of the radios and of the merge until a burst has measured them.
-const INITIAL_BUDGET: f64 = 60_000.0;
+/// The budgets of the radios and of the merge until a burst has measured them. Turns split the targets
+/// at the edges of tiles, so a start that fits takes none.
+const INITIAL_BUDGET: f64 = 200_000.0;
 /// The budget of the radios grows while rows arrive earlier in their cycle than this, on average.
 /// It shrinks while they miss the picture of their cycle, which delays their labels.
 const EARLY_ARRIVAL_TIME_S: f64 = 0.45;
@@ -136,7 +137,7 @@ mod tests {
     #[test]
     fn the_period_starts_long_and_follows_the_speed_of_the_merge() {
         let mut budget = SourceBudget::default();
-        assert_eq!(budget.compute_exponent(BACKLOG), 5);
+        assert_eq!(budget.compute_exponent(BACKLOG), 3);
         assert_eq!(run_cycle(&mut budget, 60_000, 100), 2, "the radios are the limit");
         assert_eq!(run_cycle(&mut budget, 250_000, 2500), 4);
         assert_eq!(run_cycle(&mut budget, 60_000, 300), 3);

@@ -24,7 +24,7 @@ pub fn mark_incomplete_tracks(store: &mut Store, coverage: &CoverageMap, has_bac
             track.data.is_some_and(|data| data.cycle >= track.fresh_since + MAX_HOLD_CYCLES);
         store.tracks[handle].is_incomplete = has_backlog
             && !has_been_repeated
-            && estimate_pending_count(store, coverage, track) > track.sources.len() as f64;
+            && estimate_pending_count(store, coverage, track) > 1.0;
     }
 }
 

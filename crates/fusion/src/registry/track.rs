@@ -106,7 +106,7 @@ pub struct TrackState {
     pub is_published: bool,
     /// It may be a duplicate, so its first picture waits for more evidence.
     pub is_doubtful: bool,
-    /// Most of its sources are still under way, so its first picture waits for them.
+    /// Several of its sources are still under way, so its first picture waits for them.
     pub is_incomplete: bool,
     /// Sorted, with at most one source of each radar. With `has_ended`, those of its last data.
     pub sources: Arc<[Source]>,
