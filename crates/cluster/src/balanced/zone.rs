@@ -8,6 +8,8 @@ use crate::region::RangeTable;
 /// The cost of a hop that loses a fifth of its frames, and the excess that marks a weak link.
 const HOP_COST: f32 = 2.1;
 const WEAK_LINK_COST: f32 = 1.0;
+/// Several links between fast radars reach a smaller excess by the noise of their estimates.
+const FADING_LINK_COST: f32 = 2.5;
 /// When two sides of a zone meet, the lighter one keeps its table for at most this many cycles,
 /// unless it has less than `MIN_SIDE_SHARE` of the load of the other.
 const MAX_JOINING_CYCLES: u64 = 5;
@@ -116,10 +118,11 @@ impl Zone {
     pub fn adopt(&mut self, claim: Claim, cycle: Cycle) {
         self.is_route_weak = claim.is_route_weak();
         self.has_had_good_route |= !self.is_route_weak;
-        self.fading_cycle = match self.is_route_weak && self.has_had_good_route {
-            true => Some(cycle),
-            false => self.fading_cycle.filter(|&last| cycle < last + FADING_CYCLES),
-        };
+        self.fading_cycle =
+            match claim.compute_excess_cost() > FADING_LINK_COST && self.has_had_good_route {
+                true => Some(cycle),
+                false => self.fading_cycle.filter(|&last| cycle < last + FADING_CYCLES),
+            };
         let Claim { record, hop_count, .. } = claim;
         self.schedule.retain(|other| other.effective_cycle < record.effective_cycle);
         self.schedule.push(record.clone());
@@ -142,7 +145,11 @@ pub(super) struct Claim {
 
 impl Claim {
     pub fn is_route_weak(&self) -> bool {
-        self.cost > HOP_COST * f32::from(self.hop_count) + WEAK_LINK_COST
+        self.compute_excess_cost() > WEAK_LINK_COST
+    }
+
+    fn compute_excess_cost(&self) -> f32 {
+        self.cost - HOP_COST * f32::from(self.hop_count)
     }
 }
 

@@ -213,6 +213,7 @@ impl Merge {
 
     /// Ignores a trickle, so that a cycle does not wait long for tracks that have been cut off.
     fn record_progress(&mut self, now: Instant, track_count: usize) {
+        self.deferral_budget.record_arrival(now, track_count, self.progress);
         self.unnoticed_count += track_count;
         if self.unnoticed_count as f64 > MIN_PROGRESS_SHARE * self.progress.missing_count as f64 {
             (self.last_arrival, self.unnoticed_count) = (self.last_arrival.max(now), 0);

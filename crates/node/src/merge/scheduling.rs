@@ -182,10 +182,13 @@ impl Merge {
         // The tracks of a failed head are stale, so `progress` does not count them either.
         let repair_time = self.detours.estimate_completion_time().map(|time| time - cycle_start);
         let closing_time = closing_time.max(repair_time.unwrap_or_default().min(MAJOR_OUTAGE_TIME));
-        let may_defer = is_current && self.deferral_budget.allows_closing(self.progress);
-        let typical_time = self.get_typical_time().filter(|_| may_defer);
-        let closing_time =
-            closing_time.min(typical_time.map_or(Duration::MAX, compute_regular_deadline));
+        let earliest = self.deferral_budget.compute_earliest_closing(self.progress);
+        let closing_time = match earliest.filter(|_| is_current).zip(self.get_typical_time()) {
+            Some((earliest, typical_time)) => {
+                closing_time.min(compute_regular_deadline(typical_time).max(earliest - cycle_start))
+            }
+            None => closing_time,
+        };
         let limit =
             self.urgent_cycle.map_or(Instant::NEVER, |_| self.started + URGENT_CLOSING_TIME);
         // A global merge that has every expected track lacks no report of another replica.

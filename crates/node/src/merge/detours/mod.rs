@@ -5,6 +5,8 @@
 //! head confirms it, and only the reports of the next cycle go to a substitute if it does not.
 //! If no head works, a replica makes one radar the fallback head of the cycle.
 
+mod allowance;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     hash::{DefaultHasher, Hash, Hasher},
@@ -14,6 +16,7 @@ use std::{
 use trackmesh_types::{Cycle, Instant, NetworkTotals, NodeId};
 use trackmesh_wire::{MessageId, read_track_count};
 
+use self::allowance::LocalAllowance;
 use crate::message::Attempt;
 
 /// The root radios carry no more detours than this in one cycle. The rest is combined at the root.
@@ -34,10 +37,6 @@ const SUBSTITUTE_ROUND_TRIP: Duration = Duration::from_millis(150);
 const RESULT_DELAY: Duration = Duration::from_millis(30);
 /// Substitutes are chosen among this many heads: those whose reports arrive first.
 const SUBSTITUTE_COUNT: usize = 8;
-/// A replica combines this share of a cycle's local tracks at once, which saves them two trips
-/// through the mesh. In a network of fewer heads, that is less than a typical report.
-const MAX_LOCAL_SHARE: f64 = 0.004;
-const MIN_LARGE_HEAD_COUNT: u32 = 20;
 /// A head that takes in this share of the mean load hears its radars, whatever becomes of detours.
 const MIN_WORKING_LOAD_SHARE: f64 = 0.5;
 /// A radar that has become its own root mostly returns within this many cycles, and until then
@@ -80,9 +79,7 @@ pub struct Detours {
     /// The bytes that the fallback head may get in one cycle, and has got in this one.
     max_fallback_bytes: usize,
     fallback_bytes: usize,
-    /// The local tracks that this replica may combine at once in one cycle, and has combined in this one.
-    max_local_count: u32,
-    local_count: u32,
+    allowance: LocalAllowance,
     cycle: Cycle,
     /// The nodes that were heard in this cycle or the last.
     contacts: BTreeMap<NodeId, Contact>,
@@ -144,9 +141,9 @@ impl Detours {
 
     pub fn set_totals(&mut self, totals: NetworkTotals) {
         self.mean_load = f64::from(totals.track_count) / f64::from(totals.head_count.max(1));
-        let is_large = self.max_fallback_bytes > 0 && totals.head_count >= MIN_LARGE_HEAD_COUNT;
-        self.max_local_count =
-            if is_large { (MAX_LOCAL_SHARE * f64::from(totals.track_count)) as u32 } else { 0 };
+        if self.is_on_replica() {
+            self.allowance.set_totals(totals);
+        }
     }
 
     /// Takes the report `id` for `head`. A radar names itself if it knows no head, and does so with
@@ -161,7 +158,7 @@ impl Detours {
     ) {
         let is_overdue = head == id.sender && attempt == Attempt::Unconfirmed;
         let attempt = if head == id.sender { Attempt::Refused } else { attempt };
-        let is_lone_root = self.max_fallback_bytes == 0
+        let is_lone_root = !self.is_on_replica()
             && self.contacts.keys().eq([&id.sender])
             && self.first_cycle.is_some_and(|first| self.cycle < first + LONE_ROOT_CYCLES);
         if is_lone_root && head != id.sender {
@@ -229,7 +226,10 @@ impl Detours {
             detours.push(Detour::Local(report.bytes));
         }
         for mut report in std::mem::take(&mut self.pending_reports) {
-            if report.send_time.is_none() && self.reserve_local_tracks(&report.bytes) {
+            if report.send_time.is_none()
+                && read_track_count(&report.bytes)
+                    .is_ok_and(|count| self.allowance.reserve_tracks(count))
+            {
                 detours.push(Detour::Local(report.bytes));
                 continue;
             }
@@ -270,12 +270,8 @@ impl Detours {
         detours
     }
 
-    /// Returns whether this replica may combine the report `bytes` at once.
-    fn reserve_local_tracks(&mut self, bytes: &[u8]) -> bool {
-        let count = read_track_count(bytes).map(|count| count.saturating_add(self.local_count));
-        let count = count.ok().filter(|&count| count < self.max_local_count);
-        self.local_count = count.unwrap_or(self.local_count);
-        count.is_some()
+    fn is_on_replica(&self) -> bool {
+        self.max_fallback_bytes > 0
     }
 
     /// The first radar whose report needs a fallback head becomes it. Its report has just arrived,
@@ -301,7 +297,7 @@ impl Detours {
         let is_heard = self.contacts.contains_key(&report.head);
         let delay = match (self.failed_heads.contains(&report.head), is_heard) {
             (false, true) => return None,
-            (false, false) if self.max_local_count > 0 => Duration::ZERO,
+            (false, false) if self.allowance.is_network_large() => Duration::ZERO,
             (false, false) => RECEIPT_TIMEOUT,
             (true, true) => PROBE_TIMEOUT,
             (true, false) => Duration::ZERO,
@@ -350,7 +346,8 @@ impl Detours {
             self.failure_cycle = self.cycle;
         }
         self.pending_reports.retain(|report| report.id.cycle >= last_cycle);
-        (self.detour_count, self.fallback_bytes, self.local_count) = (0, 0, 0);
+        (self.detour_count, self.fallback_bytes) = (0, 0);
+        self.allowance.begin_cycle();
     }
 }
 

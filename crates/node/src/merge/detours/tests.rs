@@ -146,3 +146,38 @@ fn the_picture_waits_only_for_the_reports_of_a_silent_head() {
         assert_eq!(driver.detours.estimate_completion_time(), expected);
     }
 }
+
+#[test]
+fn the_only_head_keeps_its_reports_while_it_takes_in_a_normal_load() {
+    let mut driver = Driver::default();
+    driver.detours.set_totals(NetworkTotals { radar_count: 12, track_count: 900, head_count: 1 });
+    let receive_summary = |driver: &mut Driver, time_ms| {
+        driver.receive(time_ms, HEADS[0], |detours, _, _| detours.record_summary(HEADS[0], 850))
+    };
+    receive_summary(&mut driver, 4500);
+    driver.receive_report(5010, Attempt::None);
+    receive_summary(&mut driver, 5500);
+    assert_eq!(driver.receive_report(6010, Attempt::None), [Some(HEADS[0])]);
+}
+
+#[test]
+fn a_radar_that_has_just_become_its_own_root_is_no_second_head() {
+    let mut driver = Driver::default();
+    assert_eq!(driver.receive_report(5600, Attempt::None), []);
+    assert_eq!(driver.receive(5900, RADAR, |_, _, _| {}), []);
+    driver.receive_report(7010, Attempt::None);
+    assert_eq!(driver.receive(7300, RADAR, |_, _, _| {}), [None]);
+}
+
+#[test]
+fn substitutes_are_the_heads_that_report_first() {
+    let mut driver = Driver::default();
+    (0..30).for_each(|index| _ = driver.receive_summary(5020 + index, NodeId(60 - index as u16)));
+    for sequence in 0..20 {
+        let heads = driver.receive(5060, RADAR, |detours, now, cycle| {
+            let id = MessageId { sequence, ..create_id(cycle) };
+            detours.add_report(now, id, RADAR, Attempt::None, &[]);
+        });
+        assert!(matches!(heads[..], [Some(NodeId(53..=60))]), "{heads:?}");
+    }
+}
