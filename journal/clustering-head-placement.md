@@ -71,3 +71,37 @@ So `balanced` holds at 8 and the best baseline at 6, which is short of twice. Th
 `balanced` is that of a root, and the load ratio stays at 1.11, so more or other heads would not help.
 What grows faster than the targets is the root's input: 1.24 tracks a target at 8 and 1.36 at 12,
 against 1.04. I infer that in the denser corridor more tracks are passed on unmerged.
+
+## Which heads are last
+
+In 24 steady cycles of simulated `reference`, the last useful report was nearly always a frame of a head's first
+report, delayed by retries. It came from a head 5 to 7 hops out, or from a corridor head at 4 hops. Heads send after
+19 to 37 ms on average, and the far ones are the earliest. Four hops out of the corridor take 33 to 38 ms, and seven
+in open sea 42 ms. No head waited for a radar that had nothing to send.
+
+So far heads were made to send earlier, and heads within 2 hops of a root later, at 97% of their load, to pay for the
+accuracy. Closing times of 78 cycles, seeds 701 and 702:
+
+| a head from 3 hops on sends | mean | p90 | p97 | accuracy ratio |
+|---|---|---|---|---|
+| **at 88% of its last load, like all others** | 90.6 | 99 | 110 | 0.48 |
+| at 75%, and from 4 hops on at 70% | 91.7 | 107 | 114 | 0.54 |
+| at its usual time, once it has 60% | 92.6 | 101 | 108 | 0.49 |
+
+Neither gains anything. I infer that the targets which the first report then lacks follow in supplements, for which the
+picture waits as well. The critical path is the slowest radar with a target of its own, plus the way to the root.
+
+## Targets on a boundary
+
+`clumped` had a root input of 1.29 to 1.38 tracks a target, and the guess was the cold start. It was the same after 40
+cycles. A ship on the boundary of two ranges goes to one head or the other by each radar's own error. The two estimates
+therefore differ by 1.6 sigma of one source, while each claims the accuracy of 25. The root took that for a wrong binding,
+and asked for all 49 sources singly in every second cycle, for as long as the ship stayed there.
+
+| option | result |
+|---|---|
+| **Widen the gate between the estimates of two heads by 1 for each source** | `clumped`: 1.38 to 1.14. Seeds 1 and 2: 1.33 and 1.34 to 1.11 and 1.10 |
+| A random offset of the boundary for each radar | Not built. It removes the bias, and divides several times as many targets |
+
+`one-way` stays at 1.16. Its tentative sources are those of a dense lane, which the association reopens because one track
+blocks another. They fall from 359 in cycle 10 to 96 in cycle 24.

@@ -75,24 +75,64 @@ against 1.19, and no head change. It kept `balance` on seed 101 of `failures` an
 - **Lost load reports** were the guess for the slow reaction to a departure. A log showed none. The likely
   cause is that late tracks count in the next cycle, and the fall is then doubted for another.
 
+## Links that change within seconds
+
+If a share s of all tracks leaves the heads at once, the ratio becomes r / (1 − s), where r is the ratio before. The
+larger group of `rejoin` holds 0.2 of the tracks. No reaction helps, so the group must move to heads of its own while
+its link fades. That needs a link estimate that follows within seconds, and the mesh smoothed over 20 s. The same lag
+kept a group with a partition root that it could hardly reach, until its client had to serve one radar's picture.
+
+Seeds 101 to 120 of `rejoin`, on which the changes were made. Each row includes those above it unless it says otherwise.
+
+| change | seeds that break `balance` | seeds that pass |
+|---|---|---|
+| start | 7 | 6 |
+| Heads follow the centroid of the radars that send their load, also onto a departing group | 10 | 3 |
+| An estimate forgets as its link's length changes. One head for under 24 radars | 4 | 9 |
+| Without the centroid. The head of a partition is its root, sites move, and a departing group founds a zone | 7 of the first 18 | 3 of 18 |
+| That zone is no longer outranked by the one that it leaves. Only fast radars turn to it | 3 | 9 |
+| A fading route stays so for 3 cycles, a confirmed fall retires heads at once, and a change of the partition needs more beacons | 4, of which 1 at a departure | 8 |
+
+The parting of two groups was measured on a scenario of its own (`groups_part` in the regression tests):
+
+| build | seeds with missing targets or changed IDs |
+|---|---|
+| start | 6 of 40 |
+| the last row above | 2 of 40 |
+| and a broadcast every 110 ms in a partition, while a link changes | 0 of 80; one other seed lacks one source once |
+
+FRESHRESULT
+
+### What failed
+
+- **Heads on the departing group.** It takes heads and often the coordinator along, with no change of membership to
+  excuse that. Both sides then cut on loads that include the other's detours, and need up to 8 cycles to agree.
+- **Every radar turning to a detached zone** when its own route is weak. Heads ashore dropped their zone.
+- **A stricter rule for joining, on two beacons a second.** Groups then joined too late, and targets were missing. The
+  window is about 5 s, which holds too few samples.
+- **A departure at the threshold of a weak route.** Noise between drones founded zones in 3 of 24 seeds while the group
+  was connected.
+
+## Stray heads
+
+One head cannot be unbalanced, but any second head with a few tracks makes the ratio 2. With one head for small networks
+alone, 10 of search seeds 1 to 400 broke `balance`, against 8 before. Nearly all had such a head.
+
+| stray head | change |
+|---|---|
+| A fallback head, because the root merge had not yet heard the new head of a zone | A head announces itself a cycle early. |
+| A fallback head, because one receipt of the only head was lost | A head with a normal load is not failed. |
+| A radar that was its own root for a second | It combines nothing for another head in its first two cycles. |
+
+With these three, 2 of the same 400 seeds broke `balance`. The association changed in between.
+
 ## Still open
 
-**A group leaves.** This is most of what remains. If a share s of all tracks leaves the heads at once,
-the mean falls by s and the unaffected heads keep their load. The ratio is then r / (1 − s), where r is their
-ratio before. The larger group of `rejoin` holds about 0.2 of the tracks, and both hold 0.3, which leaves
-r ≤ 1.05. With two heads, one may lose at most two thirds of its load, and the smaller group takes about that
-from the larger. No reaction helps, because one cycle is a violation, and the earliest new table applies a
-cycle after the loss.
+- A zone spans a weak link between two parts that each reach a root. Load reports and tables cannot take detours, so
+  the two sides take each other for dead, and cut on wrong loads.
+- Two zones that meet can disagree on their border for some cycles.
+- A radar rejoins a partition while its own zone is still in its view.
+- A report that has reached the old root of a partition can also reach the new one, and count twice.
 
-It is not physically impossible: the group could move to heads of its own while its link fades. That needs
-a link estimate that detects the fading within about 5 s, and the mesh smooths over 20 s.
-
-Not built:
-
-| option | why not |
-|---|---|
-| An overloaded head refuses reports | It costs those tracks a round trip, and does nothing when load leaves. |
-| Heads on the departing group | Connected radars would send tracks across the failing link. |
-
-Also open: a fallback head with a few tracks beside working heads, one overdue track that passes no head
-in a partition of a few radars, and a zone that spans a weak link between two parts that each reach a root.
+For networks of under 20 heads, a table that the root merge cuts and returns with its replies would remove the first three.
+It was not built, because it is a second mechanism beside the zones.

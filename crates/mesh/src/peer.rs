@@ -30,8 +30,8 @@ const MAX_COUNTED_GAP_RATIO: f32 = 2.5;
 /// The reception estimate forgets with this time constant, in beacons.
 const RECEPTION_MEMORY: f32 = 40.0;
 /// `get_proven_share` counts this many beacons as lost for a whole obsolete history, up to a limit.
-const DOUBT_WEIGHT: f32 = 15.0;
-const MAX_DOUBT_WEIGHT: f32 = 3.5;
+const DOUBT_WEIGHT: f32 = 25.0;
+const MAX_DOUBT_WEIGHT: f32 = 7.0;
 const MAX_STEADY_OBSOLETE_SHARE: f32 = 0.15;
 /// Better links all cost the same. Their estimates differ by noise, which would lengthen routes.
 const GOOD_QUALITY: f32 = 0.72;

@@ -20,6 +20,11 @@ const MIN_EXPECTED_COUNT: usize = 2000;
 const BULK_SHARE: f64 = 0.02;
 const BULK_INTERVAL: Duration = Duration::from_millis(25);
 
+/// A deferred track ages by most of a cycle, so the wait is in proportion to the missing share.
+const WAIT_FOR_ALL: Duration = Duration::from_millis(600);
+/// By then the reports for a lost gateway arrive at another. Those that are cut off never do.
+const MAX_WAIT: Duration = Duration::from_millis(90);
+
 pub struct DeferralBudget {
     share: f64,
     /// When a further `BULK_SHARE` of the tracks had last arrived, and the tracks since then.
@@ -41,11 +46,16 @@ impl DeferralBudget {
         }
     }
 
-    /// Returns from when the cycle may close without its missing tracks, if the budget covers them.
-    pub fn compute_earliest_closing(&self, progress: Progress) -> Option<Instant> {
+    /// Returns when to close the cycle without its missing tracks, if the budget covers them. Without
+    /// a fault they would have arrived by `regular_deadline`.
+    pub fn compute_limit(&self, progress: Progress, regular_deadline: Instant) -> Option<Instant> {
         let is_covered = progress.expected_count >= MIN_EXPECTED_COUNT
             && compute_deferred_share(progress) <= self.share;
-        is_covered.then(|| self.bulk_time + BULK_INTERVAL)
+        is_covered.then(|| {
+            let missing_share = progress.missing_count as f64 / progress.expected_count as f64;
+            let wait = WAIT_FOR_ALL.mul_f64(missing_share).min(MAX_WAIT);
+            (regular_deadline + wait).max(self.bulk_time + BULK_INTERVAL)
+        })
     }
 
     /// Call it for each picture.
@@ -72,18 +82,19 @@ mod tests {
     #[test]
     fn one_fault_is_not_waited_for_but_a_lasting_delay_is() {
         let (mut budget, fault) = (DeferralBudget::new(false), create_progress(2000));
-        assert_eq!(budget.compute_earliest_closing(fault), None);
+        assert_eq!(budget.compute_limit(fault, Instant(100_000)), None);
         (0..30).for_each(|_| budget.record_closing(create_progress(0)));
-        assert!(budget.compute_earliest_closing(fault).is_some());
+        assert!(budget.compute_limit(fault, Instant(100_000)).is_some());
         budget.record_closing(fault);
-        assert_eq!(budget.compute_earliest_closing(fault), None);
+        assert_eq!(budget.compute_limit(fault, Instant(100_000)), None);
     }
 
     #[test]
     fn tracks_that_arrive_in_bulk_are_waited_for_and_a_trickle_is_not() {
         let (mut budget, fault) = (DeferralBudget::new(true), create_progress(2000));
+        assert_eq!(budget.compute_limit(fault, Instant(100_000)), Some(Instant(160_000)));
         budget.record_arrival(Instant(150_000), 500, fault);
         budget.record_arrival(Instant(170_000), 50, fault);
-        assert_eq!(budget.compute_earliest_closing(fault), Some(Instant(175_000)));
+        assert_eq!(budget.compute_limit(fault, Instant(100_000)), Some(Instant(175_000)));
     }
 }

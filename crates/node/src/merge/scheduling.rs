@@ -182,13 +182,12 @@ impl Merge {
         // The tracks of a failed head are stale, so `progress` does not count them either.
         let repair_time = self.detours.estimate_completion_time().map(|time| time - cycle_start);
         let closing_time = closing_time.max(repair_time.unwrap_or_default().min(MAJOR_OUTAGE_TIME));
-        let earliest = self.deferral_budget.compute_earliest_closing(self.progress);
-        let closing_time = match earliest.filter(|_| is_current).zip(self.get_typical_time()) {
-            Some((earliest, typical_time)) => {
-                closing_time.min(compute_regular_deadline(typical_time).max(earliest - cycle_start))
-            }
-            None => closing_time,
-        };
+        let deferral_limit = self.get_typical_time().filter(|_| is_current).and_then(|time| {
+            let regular_deadline = cycle_start + compute_regular_deadline(time);
+            self.deferral_budget.compute_limit(self.progress, regular_deadline)
+        });
+        let closing_time =
+            closing_time.min(deferral_limit.map_or(Duration::MAX, |limit| limit - cycle_start));
         let limit =
             self.urgent_cycle.map_or(Instant::NEVER, |_| self.started + URGENT_CLOSING_TIME);
         // A global merge that has every expected track lacks no report of another replica.
