@@ -55,6 +55,7 @@ pub(crate) struct Peer {
     pub position: GeoPoint,
     pub quality: f32,
     pub age: Duration,
+    pub broadcast_age: Duration,
     pub beacon: Beacon,
 }
 
@@ -68,6 +69,7 @@ pub(crate) fn read_peers(network: &dyn Network) -> Vec<Peer> {
                 position: neighbour.position?,
                 quality: neighbour.quality,
                 age: neighbour.age,
+                broadcast_age: neighbour.broadcast_age,
                 beacon: Beacon::decode(neighbour.payload)?,
             })
         })
@@ -100,12 +102,12 @@ impl Default for Reception {
 }
 
 impl Reception {
-    /// Call it at the start of each cycle, when a neighbour's last frame is usually its beacon.
+    /// Call it at the start of each cycle, when a round of beacons has ended.
     pub fn add_sample(&mut self, peers: &[Peer]) {
         let peers = peers.iter().filter(|peer| peer.age < MAX_SAMPLED_AGE);
         // A quality is that of both directions together.
         let expected_count: f32 = peers.clone().map(|peer| peer.quality.sqrt()).sum();
-        let heard_count = peers.filter(|peer| peer.age < BEACON_INTERVAL).count() as f32;
+        let heard_count = peers.filter(|peer| peer.broadcast_age < BEACON_INTERVAL).count() as f32;
         let weight = RECEPTION_WEIGHT / expected_count.max(FULL_WEIGHT_PEER_COUNT);
         self.0 += weight * (heard_count - self.0 * expected_count);
     }

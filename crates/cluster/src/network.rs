@@ -35,6 +35,8 @@ pub struct Neighbour<'a> {
     pub quality: f32,
     /// The time since the neighbour was last heard.
     pub age: Duration,
+    /// Like `age`, for broadcasts alone.
+    pub broadcast_age: Duration,
     pub payload: &'a [u8],
 }
 

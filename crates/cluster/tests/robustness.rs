@@ -45,7 +45,14 @@ impl Network for SharedChannel {
         let (position, quality, age) = (Some(POSITION), 1.0, Duration::ZERO);
         let peers = self.get_peers();
         peers
-            .map(|(id, i)| Neighbour { id, position, quality, age, payload: &self.beacons[i] })
+            .map(|(id, i)| Neighbour {
+                id,
+                position,
+                quality,
+                age,
+                broadcast_age: age,
+                payload: &self.beacons[i],
+            })
             .collect()
     }
 

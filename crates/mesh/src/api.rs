@@ -84,6 +84,8 @@ pub struct Neighbour<'a> {
     /// The time since the neighbour was last heard, less the time that its beacons wait for a
     /// congested channel. It sends two beacons a second.
     pub age: Duration,
+    /// Like `age`, for broadcasts alone. Other frames are repeated until they arrive.
+    pub broadcast_age: Duration,
     /// What the neighbour passed to [`Mesh::set_beacon_payload`](crate::Mesh::set_beacon_payload).
     pub payload: &'a [u8],
 }

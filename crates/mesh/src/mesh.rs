@@ -45,7 +45,7 @@ use crate::{
     records::{MAX_PACKET_OVERHEAD_BYTES, PayloadKind},
     routes::{Peers, ReversePaths, RouteKind, RouteTable},
     seal::{Sealer, SessionId},
-    time::{LocalClock, MILLISECOND, Micros, NEVER, SECOND, to_duration},
+    time::{LONG_AGO, LocalClock, MILLISECOND, Micros, NEVER, SECOND, to_duration},
     transfer::{MAX_TRANSFER_LIFETIME, OutgoingTransfers, Reassembler},
     wall_votes::WallVotes,
 };
@@ -308,6 +308,9 @@ impl Mesh {
                 position: peer.position,
                 quality: peer.get_quality(),
                 age: to_duration(self.now - peer.heard_at - peer.hello_delay),
+                broadcast_age: to_duration(
+                    self.now - peer.broadcast_at.unwrap_or(LONG_AGO) - peer.hello_delay,
+                ),
                 payload: &peer.payload,
             })
     }

@@ -114,7 +114,7 @@ pub struct Peer {
     pub greeted_at: Micros,
     inbound: ReceptionEstimate,
     /// When the last broadcast arrived, unless those after it have been counted as lost.
-    broadcast_at: Option<Micros>,
+    pub broadcast_at: Option<Micros>,
     outbound_share: f32,
     pub position: Option<GeoPoint>,
     length: LinkLength,

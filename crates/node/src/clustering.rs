@@ -119,6 +119,7 @@ impl Network for MeshNetwork<'_> {
                 position: neighbour.position,
                 quality: neighbour.quality,
                 age: neighbour.age,
+                broadcast_age: neighbour.broadcast_age,
                 payload: neighbour.payload,
             })
             .collect()

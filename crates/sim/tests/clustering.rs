@@ -57,6 +57,11 @@ fn heads_that_lose_half_of_their_frames_are_replaced() {
 }
 
 #[test]
+fn one_jammed_head_leaves_a_network_of_32_radars_another() {
+    assert_fault_is_harmless("at_s = 12.5\naction = 'jam'\nselect = 'head'\nloss = 0.5");
+}
+
+#[test]
 fn a_radar_that_returns_just_before_a_cycle_is_no_idle_head() {
     assert_fault_is_harmless(
         "at_s = 11.9\naction = 'partition'\nselect = 'radar'\nduration_s = 4\nrepeat = 3\nevery_s = 7",

@@ -155,8 +155,9 @@ fn compute_nominal_load(totals: NetworkTotals) -> f64 {
     let radar_load = track_count / f64::from(totals.radar_count.max(1));
     let load =
         MIN_USEFUL_LOAD.clamp(radar_load * RADARS_PER_HEAD, radar_load * MAX_RADARS_PER_HEAD);
-    // Two light heads fail over no faster than one, and a single radar can unbalance them.
-    if track_count < 2.0 * load { track_count } else { load }.max(1.0)
+    // A single radar can unbalance two light heads. A larger network must have a head at all times.
+    let is_small = f64::from(totals.radar_count) < 2.0 * RADARS_PER_HEAD;
+    if is_small { track_count } else { load.min(track_count / 2.0) }.max(1.0)
 }
 
 #[cfg(test)]

@@ -70,6 +70,7 @@ impl Network for StationNetwork<'_> {
                 position: Some(self.stations[index].position),
                 quality: 0.8,
                 age: Duration::ZERO,
+                broadcast_age: Duration::ZERO,
                 payload: &self.stations[index].beacon,
             })
             .collect()
