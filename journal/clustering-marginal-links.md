@@ -101,8 +101,6 @@ The parting of two groups was measured on a scenario of its own (`groups_part` i
 | the last row above | 2 of 40 |
 | and a broadcast every 110 ms in a partition, while a link changes | 0 of 80; one other seed lacks one source once |
 
-FRESHRESULT
-
 ### What failed
 
 - **Heads on the departing group.** It takes heads and often the coordinator along, with no change of membership to
@@ -125,6 +123,10 @@ alone, 10 of search seeds 1 to 400 broke `balance`, against 8 before. Nearly all
 | A radar that was its own root for a second | It combines nothing for another head in its first two cycles. |
 
 With these three, 2 of the same 400 seeds broke `balance`. The association changed in between.
+
+The rule first gave one head to any network with under two nominal loads, which is up to 33 radars with few tracks. From 25
+radars on, one jammed head then left too few, in 10 of 12 seeds, while the one seed of the test had two heads and passed.
+The rule now counts radars.
 
 ## Still open
 
