@@ -151,6 +151,10 @@ impl FreshnessChecker {
         let error_m = plane.project(target.position).map(|metres| -metres);
         let previous = self.tracks.get(&track.id);
         let cusum = previous.map_or(0.0, |previous| previous.cusum);
+        // The error of a long prediction hides the angle of the new noise, but a track that merely
+        // continues the prediction still lies on its dead reckoning.
+        let last_track = matched.previous.as_ref().and_then(|picture| picture.find_track(track.id));
+        let was_predicted = last_track.is_some_and(|last| last.age_cycles > GRACE_CYCLES);
         let measure = |previous: &TrackState| {
             let (innovation_m, coupling) = fuse_innovations(matched, track_index)?;
             let change_m = [0, 1].map(|axis| error_m[axis] - previous.error_m[axis]);
@@ -164,7 +168,7 @@ impl FreshnessChecker {
             let coupling = coupling / (1.0 + (disturbance_m / innovation_length_m).powi(2)).sqrt();
             (innovation_length_m >= MIN_INNOVATION_M).then(|| Sample {
                 cosine,
-                coupling,
+                coupling: if was_predicted { 0.0 } else { coupling },
                 sector_position_m: target.sector_position_m,
                 dead_reckoning_evidence: find_updated_predecessor(matched, track_index).map_or(
                     [0.0; 2],
@@ -174,11 +178,7 @@ impl FreshnessChecker {
                 ),
             })
         };
-        // The error of a long prediction hides the new noise.
-        let last_track = matched.previous.as_ref().and_then(|picture| picture.find_track(track.id));
-        let was_predicted = last_track.is_some_and(|last| last.age_cycles > GRACE_CYCLES);
-        let is_testable =
-            is_successive && !track.is_stale() && !track.is_self_reported() && !was_predicted;
+        let is_testable = is_successive && !track.is_stale() && !track.is_self_reported();
         let sample = previous
             .filter(|previous| is_testable && previous.target == target.id)
             .and_then(measure);

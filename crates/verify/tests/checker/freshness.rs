@@ -46,6 +46,25 @@ fn one_predicted_picture_passed_off_as_fresh_is_caught() {
 }
 
 #[test]
+fn long_predictions_that_are_called_fresh_one_picture_early_are_caught() {
+    let targets =
+        "{ domain = 'surface', count = 1000, area_km = [2, 2, 8, 8], speed_mps = [0, 0] }";
+    let mut run = Run::new(&describe_still_sector(targets));
+    for step in 10..15 {
+        run.pictures[step].tracks = run.pictures[step - 1].tracks.clone();
+        for track in &mut run.pictures[step].tracks {
+            predict_track(track);
+            let age_cycles = step as u32 - 9;
+            (track.age_cycles, track.observation_age_s) = (age_cycles, age_cycles);
+        }
+    }
+    let has_alarm = |run: Run| run.verify().promises.no_silent_drop.kinds.contains_key(&NotFresh);
+    assert!(!has_alarm(run.clone()));
+    pass_off_predictions(&mut run, 15..16, |_| true);
+    assert!(has_alarm(run.clone()));
+}
+
+#[test]
 fn a_track_that_fuses_only_one_of_its_sources_is_fresh() {
     let mut run = Run::new(BUSY_SECTOR);
     let mut world = World::new(&run.scenario);
