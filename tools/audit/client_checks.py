@@ -96,9 +96,6 @@ class ClientChecks:
             if picture.partition != previous.partition:
                 check("no_silent_drop", "missing_reset", picture.reset, detail)
                 continue
-            # A radar may reset if its replica lacks the changes in memory, as docs/api.md says.
-            if picture.reset and exchange.node not in self.truth.roots:
-                continue
             dropped = previous.collect_ids() - picture.ended.keys()
             dropped -= picture.collect_ids()
             detail += f", reset={picture.reset}, without the ends of {sorted(dropped)[:5]}"

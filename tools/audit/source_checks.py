@@ -27,6 +27,7 @@ class SourceChecks:
         self.check_ended_sources()
         self.check_data_ages()
         self.check_observation_ages()
+        self.check_self_reports()
 
     def add_violations(self, promise: str, kind: str, is_violation: Array) -> None:
         for index in np.flatnonzero(is_violation):
@@ -113,6 +114,13 @@ class SourceChecks:
         is_wrong &= listing.count_sources(scene.last_held_cycles[listing.sources] == 0) == 0
         is_wrong &= (listing.observation_times_s > 0) & ~listing.columns["self_reported"]
         self.add_violations("no_silent_drop", "wrong_observation_age", is_wrong)
+
+    def check_self_reports(self) -> None:
+        """The other checks exempt a self-reported track, so its transponder must exist."""
+        groups = self.scene.truth.scenario["targets"]
+        if not any(group.get("transponder_share") for group in groups):
+            is_invented = self.listing.columns["self_reported"]
+            self.add_violations("true_picture", "untrue_transponder", is_invented)
 
     def check_ends(self, ends: dict[str, End]) -> None:
         scene, previous = self.scene, self.previous

@@ -134,6 +134,11 @@ class ViolationTest(RecordedRun):
         self.partial_pictures[10].partition = (CUT_RADAR, FIRST_CYCLE + 18)
         self.assert_violation("no_silent_drop", "missing_reset")
 
+    def test_reset_of_a_radar_does_not_replace_an_end(self) -> None:
+        self.partial_pictures[-1].tracks = []
+        self.partial_pictures[-1].reset = True
+        self.assert_count("no_silent_drop", "end_not_delivered", 1)
+
     def test_global_picture_without_majority(self) -> None:
         for step in range(20, STEP_COUNT):
             self.truth.cycles[FIRST_CYCLE + step].running -= {2, 3}

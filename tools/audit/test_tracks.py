@@ -29,6 +29,8 @@ class TransponderTest(RecordedRun):
 
     def test_track_of_a_transponder_needs_no_source(self) -> None:
         self.add_track(("mmsi", "257000001"), ("transponder", "unseen"))
+        self.assert_count("true_picture", "untrue_transponder", STEP_COUNT)
+        self.truth.scenario["targets"][0]["transponder_share"] = 0.5
         self.assert_all_held()
 
     def test_track_without_a_transponder_needs_a_source(self) -> None:
