@@ -89,6 +89,20 @@ From a head's flush to the root, real and simulated runs take about equally long
 profiler, all 32 cores are busy for the first 32 ms of a cycle, and the median radar gets a core after 6.6 ms, for 0.4 ms of work.
 That profile is flat: the allocator has 8%, the kernel a quarter, and no file over 5%.
 
+## Result
+
+`trackmesh up reference --duration-s 45`, commit `7434967` and commit `f222eae` in turn. Changes of the radio path lie between them
+too, so only the last column is due to this entry alone.
+
+| seed | track age, p50 / p99 | median close | median from the close to the client |
+|---|---|---|---|
+| 9700 | 136 / 196 to 113 / 134 | 113 to 99 | 23 to 14 |
+| 9701 | 131 / 165 to 113 / 123 | 109 to 99 | 22 to 14 |
+| 9702 | 123 / 168 to 112 / 144 | 102 to 97 | 21 to 15 |
+
+Every promise held on the new commit. The old one had a double on seed 9701. The target of 110 ms is missed: the slowest cycle of
+each run closed at 108 to 129 ms.
+
 ## Not built
 
 | option | estimate |

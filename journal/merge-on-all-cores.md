@@ -78,9 +78,21 @@ sources and most of the tracks.
 | longest step of a root's event loop | | 19 | 28 | sending now stops after each millisecond |
 | track age, p50 / p99 | 537 / 696 | 398 / 585 | 457 / 567 | |
 
+Three pairs of `trackmesh up scale --duration-s 25`, commit `7434967` and commit `f222eae` in turn, on seeds 9710 to 9712. Every run
+broke promises. The second commit also paces new sources by a budget that follows the time of the merge's jobs.
+
+| | before | after |
+|---|---|---|
+| median from the close to the majority's sync | 136, 108, 97 | 51, 36, 40 |
+| track age, p50 | 567, 463, 449 | 396, 373, 384 |
+| formed in cycle | 7, 7, 8 | 12, 11, 12 |
+| track age, p99, which the cold start sets | 741, 1,161, 736 | 2,344, 2,206, 2,252 |
+
 ## Open
 
-- In a cold start the merge takes about 130,000 new sources in the 700 ms that the budget allows it, so `scale` forms in cycles 10 to
-  12 on that host. At a fixed pace of 290,000 it formed in cycle 7. A larger initial budget changed nothing: cycles 10 and 11. A third
-  of such a cycle is sequential: 1 µs to bind each source, and 2 µs to apply each decision.
+- In a cold start the merge takes about 130,000 new sources in the 700 ms that the budget allows it, so `scale` forms after its warm-up
+  on that host. The faster merge without the budget formed in cycles 7 and 8. Starting both budgets at 300,000 and allowing 1,000 ms
+  gave cycles 10, 9 and 10, and the merge's budget alone 14, 11 and 10, on a disturbed machine. All still broke promises, so the
+  constants were kept. About 320 ms of such a cycle are sequential, mostly to bind new sources and to apply decisions. That is the
+  case for sharding the bindings by radar.
 - The work after a picture is one job, so replies and late reports wait for up to 300 ms. The event loop does not.
