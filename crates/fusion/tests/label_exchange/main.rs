@@ -1,0 +1,6 @@
+//! Runs radars, one head and the root merge in a closed loop, with lost messages and failovers.
+
+mod busy_channel;
+mod network;
+mod recovery;
+mod source_ends;

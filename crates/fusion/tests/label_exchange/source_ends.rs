@@ -1,0 +1,264 @@
+//! Sources that end or restart while the root merge cannot hear of it.
+
+use trackmesh_fusion::{Combiner, Registry};
+use trackmesh_types::*;
+
+use crate::network::{Network, Radar, STALE_LIMIT_CYCLES, create_report, list_ids};
+
+#[test]
+fn a_track_that_broke_during_an_outage_of_the_root_resumes_its_id() {
+    let mut network = Network::new(1, 2);
+    let saved = network.run_cycles(3);
+    network.radars[0].is_cut_off = true;
+    network.radars[0].number_by_target.remove(&0);
+    network.run_cycle();
+    network.radars[0].number_by_target.insert(0, 100);
+    network.run_cycles(8);
+    // The end arrives one picture before the data of the restarted track.
+    network.registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    (network.radars[0].is_cut_off, network.radars[0].has_dead_head) = (false, true);
+    network.run_cycles(2);
+    network.radars[0].has_dead_head = false;
+    assert_eq!(list_ids(&network.run_cycles(3)), list_ids(&saved));
+}
+
+#[test]
+fn a_restart_whose_end_never_arrives_leaves_no_duplicate() {
+    let mut network = Network::new(2, 2);
+    let expected_ids = list_ids(&network.run_cycles(3));
+    (network.radars[0].is_cut_off, network.radars[0].loses_requests) = (true, true);
+    network.radars[0].number_by_target.insert(0, 100);
+    network.run_cycles(3);
+    network.radars[0].is_cut_off = false;
+    network.run_cycle();
+    network.radars[0].is_cut_off = true;
+    assert_eq!(list_ids(&network.run_cycles(3)), expected_ids);
+}
+
+#[test]
+fn a_restart_that_waited_for_its_end_never_appears_under_a_new_id() {
+    let mut network = Network::new(1, 2);
+    let expected_ids = list_ids(&network.run_cycles(3));
+    (network.radars[0].is_cut_off, network.radars[0].loses_requests) = (true, true);
+    network.radars[0].number_by_target.insert(0, 100);
+    network.run_cycles(5);
+    network.radars[0].is_cut_off = false;
+    assert_eq!(list_ids(&network.run_cycle()), expected_ids);
+    network.radars[0].loses_requests = false;
+    for _ in 0..4 {
+        assert_eq!(list_ids(&network.run_cycle()), expected_ids);
+    }
+}
+
+#[test]
+fn a_new_leader_merges_a_restart_that_its_predecessor_had_just_published() {
+    let mut network = Network::new(1, 2);
+    let expected_ids = list_ids(&network.run_cycles(3));
+    (network.radars[0].is_cut_off, network.radars[0].loses_requests) = (true, true);
+    network.radars[0].number_by_target.insert(0, 100);
+    network.run_cycles(5);
+    network.radars[0].is_cut_off = false;
+    let earlier = network.run_cycles(3);
+    let saved = network.run_cycle();
+    assert_eq!((earlier.tracks.len(), saved.tracks.len()), (2, 3));
+    network.registry =
+        Registry::new(Scope::Global, Some((&saved, Some(&earlier))), STALE_LIMIT_CYCLES);
+    network.radars[0].loses_requests = false;
+    assert_eq!(list_ids(&network.run_cycles(3)), expected_ids);
+}
+
+#[test]
+fn new_tracks_whose_first_picture_is_long_delayed_leave_no_duplicate() {
+    let mut network = Network::new(2, 1);
+    network.run_cycles(3);
+    // Two heads report a new target, and the root merge stalls before its next picture.
+    network.cycle = network.cycle + 1;
+    for (index, radar) in network.radars.iter_mut().enumerate() {
+        radar.number_by_target.insert(5, 5);
+        radar.labels.update_numbers(network.cycle, radar.number_by_target.values().copied());
+        let mut combiner = Combiner::default();
+        combiner.add_report(&mut create_report(NodeId(index as u16), radar, network.cycle));
+        network.registry.add_report(&combiner.flush(network.cycle).unwrap());
+    }
+    network.cycle = network.cycle + 12;
+    network.registry.build_picture(network.cycle);
+    network.radars[0].number_by_target.remove(&5);
+    assert_eq!(network.run_cycles(3).tracks.len(), 2);
+}
+
+#[test]
+fn a_track_waits_three_more_cycles_while_its_radar_cannot_report_the_restart() {
+    let mut network = Network::new(1, 2);
+    let expected_ids = list_ids(&network.run_cycles(3));
+    network.radars[0].number_by_target.remove(&0);
+    network.run_cycle();
+    network.radars[0].is_cut_off = true;
+    network.radars[0].number_by_target.insert(0, 100);
+    network.run_cycles(5);
+    network.radars[0].is_cut_off = false;
+    assert_eq!(list_ids(&network.run_cycles(3)), expected_ids);
+
+    network.radars[0].number_by_target.remove(&0);
+    network.run_cycle();
+    network.radars[0].is_cut_off = true;
+    assert_eq!(list_ids(&network.run_cycles(7)), expected_ids);
+    assert_eq!(list_ids(&network.run_cycles(1)), expected_ids[1..]);
+}
+
+#[test]
+fn the_ends_of_a_partition_survive_a_failover_just_after_healing() {
+    let mut network = Network::new(1, 2);
+    let mut saved = network.run_cycles(3);
+    let scope = Scope::Partial { root: NodeId(0), since: network.cycle };
+    network.registry = Registry::new(scope, None, STALE_LIMIT_CYCLES);
+    network.run_cycles(3);
+    network.radars[0].number_by_target.remove(&0);
+    network.run_cycle();
+    network.radars[0].number_by_target.insert(0, 100);
+    network.run_cycles(15);
+    saved.cycle = network.cycle;
+    for _ in 0..2 {
+        // The first leader takes the upload, and fails before it has saved the effect.
+        network.registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
+        network.run_cycle();
+    }
+    assert_eq!(list_ids(&network.run_cycles(3)), list_ids(&saved));
+}
+
+#[test]
+fn late_reports_of_a_new_boot_resume_the_tracks_of_the_old_one() {
+    let mut network = Network::new(2, 1);
+    let expected_ids = list_ids(&network.run_cycles(3));
+    network.radars[0].is_cut_off = true;
+    network.run_cycles(5);
+    network.radars[0] = Radar { boot: 1, number_by_target: [(0, 7)].into(), ..Radar::default() };
+    // The root merge learns of the boot from a request, and then gets an older report from
+    // another head.
+    let request = network.radars[0].labels.create_request(network.cycle, 1, None, Scope::Global);
+    network.registry.handle_sync(NodeId(0), &request, network.cycle);
+    let mut combiner = Combiner::default();
+    combiner.add_report(&mut create_report(NodeId(0), &network.radars[0], network.cycle - 1));
+    network.registry.add_report(&combiner.flush(network.cycle - 1).unwrap());
+    assert_eq!(list_ids(&network.run_cycle()), expected_ids);
+}
+
+#[test]
+fn the_picture_waits_for_a_source_in_the_last_cycle_that_may_lack_it() {
+    let mut network = Network::new(2, 1);
+    network.run_cycles(3);
+    network.radars[0].has_dead_head = true;
+    network.radars[0].number_by_target.insert(20, 20);
+    let missing_counts = [(); 3].map(|()| {
+        network.run_cycle();
+        network.registry.get_progress().missing_count
+    });
+    assert_eq!(missing_counts, [1, 1, 2]);
+    assert_eq!(network.run_cycle().tracks.len(), 2);
+}
+
+#[test]
+fn a_listed_source_of_an_earlier_boot_does_not_unbind_its_radar_in_a_failover() {
+    let mut network = Network::new(2, 5);
+    network.radars[0].boot = 2;
+    let mut saved = network.run_cycles(5);
+    let mut sources = saved.tracks[0].sources.to_vec();
+    sources[0].boot = 1;
+    saved.tracks[0].sources = sources.into();
+    let mut registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    let picture = registry.build_picture(saved.cycle + 1);
+    let source_counts: Vec<_> = picture.tracks.iter().map(|track| track.sources.len()).collect();
+    assert_eq!(source_counts, [1, 2, 2, 2, 2]);
+}
+
+#[test]
+fn a_track_whose_sources_reboot_in_turn_is_never_younger_than_the_sources_that_it_lists() {
+    let mut network = Network::new(2, 1);
+    network.run_cycles(3);
+    let mut last_cycles = [network.cycle; 2];
+    network.radars[0].is_cut_off = true;
+    last_cycles[1] = network.run_cycles(4).cycle;
+    network.radars[1].is_cut_off = true;
+    let saved = network.run_cycles(6);
+    network.registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    for index in [1, 0] {
+        network.radars[index] = Radar { boot: 1, ..Radar::default() };
+        for _ in 0..2 {
+            let picture = network.run_cycle();
+            let track = &picture.tracks[0];
+            let observed = track.sources.iter().map(|s| last_cycles[usize::from(s.radar.0)]).max();
+            let source_age_s = picture.cycle.cycles_since(observed.unwrap());
+            assert!(u64::from(track.observation_age_s) >= source_age_s, "{track:?}");
+        }
+    }
+}
+
+#[test]
+fn a_fresh_track_does_not_keep_the_observation_age_of_a_source_that_ended_in_its_cycle() {
+    let mut network = Network::new(3, 1);
+    network.radars[0].observation_age_s = 3;
+    assert_eq!(network.run_cycles(5).tracks[0].observation_age_s, 0);
+    network.send_reports();
+    network.radars[1..].fill_with(|| Radar { boot: 1, ..Radar::default() });
+    network.exchange_labels();
+    let track = &network.close_cycle().tracks[0];
+    assert_eq!((track.sources.len(), track.age_cycles, track.observation_age_s), (1, 0, 3));
+}
+
+#[test]
+fn an_ended_track_does_not_keep_the_observation_age_of_a_source_that_it_has_forgotten() {
+    let mut network = Network::new(4, 1);
+    network.radars[1..].iter_mut().for_each(|radar| radar.observation_age_s = 3);
+    network.run_cycles(5);
+    // The end of radar 1 arrives late, so the track forgets the source of radar 0.
+    network.radars[1..].iter_mut().for_each(|radar| radar.loses_requests = true);
+    network.radars[1].number_by_target.clear();
+    network.run_cycles(6);
+    network.radars.iter_mut().for_each(|radar| radar.number_by_target.clear());
+    network.run_cycle();
+    network.radars.iter_mut().for_each(|radar| radar.loses_requests = false);
+    let track = &network.run_cycles(2).tracks[0];
+    assert!(track.sources.iter().all(|source| source.radar != NodeId(0)), "{track:?}");
+    assert!(track.observation_age_s >= track.age_cycles + 3, "{track:?}");
+}
+
+#[test]
+fn an_end_in_the_first_report_after_a_cut_does_not_date_the_last_observation() {
+    let mut network = Network::new(2, 1);
+    let last_cycle = network.run_cycles(5).cycle;
+    network.radars[0].is_cut_off = true;
+    network.run_cycles(5);
+    network.radars[1].number_by_target.clear();
+    network.run_cycles(10);
+    network.send_reports();
+    network.registry.add_absences(&[Absence::Ended { radar: NodeId(0), number: 0 }], network.cycle);
+    let track = &network.close_cycle().tracks[0];
+    assert_eq!(u64::from(track.observation_age_s), network.cycle.cycles_since(last_cycle));
+}
+
+#[test]
+fn a_radar_whose_reports_end_many_sources_stays_watching() {
+    let mut network = Network::new(1, 10);
+    network.run_cycles(5);
+    network.radars[0].number_by_target.retain(|&target, _| target >= 4);
+    network.send_reports();
+    let ends = [0, 1, 2, 3].map(|number| Absence::Ended { radar: NodeId(0), number });
+    network.registry.add_absences(&ends, network.cycle);
+    assert_eq!(network.close_cycle().radars[0].age_cycles, 0);
+}
+
+#[test]
+fn a_track_that_breaks_while_its_radar_joins_a_partition_root_keeps_its_id() {
+    let mut network = Network::new(1, 2);
+    let expected_ids = list_ids(&network.run_cycles(3));
+    let (radar, cycle) = (&mut network.radars[0], network.cycle);
+    let mut last_report = create_report(NodeId(0), radar, cycle);
+    last_report.tracks.truncate(1);
+    radar.number_by_target.remove(&0);
+    radar.labels.update_numbers(cycle + 1, radar.number_by_target.values().copied());
+    radar.labels.keep_last_states(&last_report);
+    let scope = Scope::Partial { root: NodeId(0), since: cycle };
+    network.registry = Registry::new(scope, None, STALE_LIMIT_CYCLES);
+    network.run_cycles(2);
+    network.radars[0].number_by_target.insert(0, 100);
+    assert_eq!(list_ids(&network.run_cycles(3)), expected_ids);
+}
