@@ -7,7 +7,10 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::StartError;
+use crate::{
+    StartError,
+    tls::{TlsConfig, load_tls_acceptor},
+};
 
 const MIN_TOKEN_LENGTH: usize = 16;
 
@@ -32,13 +35,6 @@ pub struct ApiConfig {
     pub coastline_file: Option<PathBuf>,
     /// A [`Tour`] in JSON. It is read at each request of the console, and may be absent.
     pub tour_file: Option<PathBuf>,
-}
-
-/// PEM files.
-#[derive(Clone, Debug)]
-pub struct TlsConfig {
-    pub certificate_file: PathBuf,
-    pub key_file: PathBuf,
 }
 
 /// What a launcher tells the console about a running exercise.
@@ -82,7 +78,7 @@ impl ApiConfig {
             _ if !self.address.ip().is_loopback() && !is_protected => {
                 Err(StartError::NoTls(self.address))
             }
-            _ => self.tls.as_ref().map(crate::connection::load_tls_acceptor).transpose().map(drop),
+            _ => self.tls.as_ref().map(load_tls_acceptor).transpose().map(drop),
         }
     }
 }

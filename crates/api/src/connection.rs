@@ -1,6 +1,6 @@
 //! Accepts connections, and applies TLS and the limits on connections and requests.
 
-use std::{io, net::IpAddr, path::Path, sync::Arc, time::Duration};
+use std::{io, net::IpAddr, sync::Arc, time::Duration};
 
 use axum::Router;
 use hyper::{
@@ -19,16 +19,9 @@ use tokio::{
     sync::{Notify, Semaphore},
     time::{sleep, timeout},
 };
-use tokio_rustls::{
-    TlsAcceptor,
-    rustls::{
-        ServerConfig,
-        crypto::ring,
-        pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
-    },
-};
+use tokio_rustls::TlsAcceptor;
 
-use crate::{StartError, TlsConfig, error::ApiError};
+use crate::error::ApiError;
 
 const MAX_CONNECTIONS: usize = 8192;
 /// Limits the request line and headers, and the response bytes that wait in user space.
@@ -53,22 +46,6 @@ impl Connection {
         self.demotion.notify_one();
         tokio::task::yield_now().await;
     }
-}
-
-pub fn load_tls_acceptor(config: &TlsConfig) -> Result<TlsAcceptor, StartError> {
-    let describe = |path: &Path, reason: String| StartError::Tls { path: path.into(), reason };
-    let certificates = CertificateDer::pem_file_iter(&config.certificate_file)
-        .and_then(Iterator::collect)
-        .map_err(|error| describe(&config.certificate_file, error.to_string()))?;
-    let key = PrivateKeyDer::from_pem_file(&config.key_file)
-        .map_err(|error| describe(&config.key_file, error.to_string()))?;
-    #[allow(deprecated, reason = "the post-quantum alternative, AWS-LC, is a large C library")]
-    let provider = Arc::new(ring::default_provider());
-    let server_config = ServerConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()
-        .and_then(|builder| builder.with_no_client_auth().with_single_cert(certificates, key))
-        .map_err(|error| describe(&config.certificate_file, error.to_string()))?;
-    Ok(Arc::new(server_config).into())
 }
 
 pub async fn accept_connections(
@@ -132,7 +109,7 @@ async fn serve_socket(
     serve_http(timeout(REQUEST_TIMEOUT, tls.accept(socket)).await??, connection, router).await
 }
 
-/// Makes a slow client skip pictures instead of queueing them, and disconnects a stuck one.
+/// Makes a slow client skip pictures instead of queueing them, and disconnects a stalled one.
 #[cfg(target_os = "linux")]
 fn limit_send_backlog(socket: &TcpStream) -> io::Result<()> {
     const MAX_UNSENT_BYTES: u32 = 128 << 10;

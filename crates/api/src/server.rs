@@ -5,63 +5,19 @@ use std::{net::TcpListener, sync::Arc, thread};
 use bytes::Bytes;
 use socket2::{Domain, Socket, Type};
 use tokio::{runtime, sync::oneshot};
-use trackmesh_types::{
-    BoundingBox, ChangeLog, Cycle, Edit, EditResult, NodeStatus, Picture, Publication,
-};
+use trackmesh_types::{Cycle, Picture, Publication};
 
 use crate::{
     ApiConfig, History, StartError, changes, connection,
     hub::{Hub, Priority},
+    node_request::NodeRequest,
     routes,
     snapshot::Snapshot,
+    tls::load_tls_acceptor,
 };
 
 const LISTEN_BACKLOG: i32 = 1024;
 const MAX_BLOCKING_THREADS: usize = 16;
-
-/// What the server needs from its node.
-#[derive(Debug)]
-pub enum NodeRequest {
-    /// Clients want pictures of `area`, which covers all their areas. Repeated while they do.
-    Subscribe {
-        area: Option<BoundingBox>,
-        /// The oldest cycle since which a client needs the ends and origins.
-        after: Option<Cycle>,
-    },
-    /// Answer with [`ApiServer::confirm_read`]. Repeated with the same ID until then.
-    Read {
-        request_id: u64,
-        area: Option<BoundingBox>,
-    },
-    Status(StatusReply),
-    /// An officer's change, which is valid as far as that can be told without a picture.
-    Edit(Edit, EditReply),
-    /// Answers [`ApiServer::read_archived_changes`] with what the archive has.
-    ArchivedChanges {
-        after: Cycle,
-        log: ChangeLog,
-    },
-}
-
-#[derive(Debug)]
-pub struct StatusReply(pub(crate) oneshot::Sender<NodeStatus>);
-
-impl StatusReply {
-    pub fn send_status(self, status: NodeStatus) {
-        // The client may have disconnected.
-        let _ = self.0.send(status);
-    }
-}
-
-#[derive(Debug)]
-pub struct EditReply(pub(crate) oneshot::Sender<EditResult>);
-
-impl EditReply {
-    pub fn send_result(self, result: EditResult) {
-        // The client may have disconnected.
-        let _ = self.0.send(result);
-    }
-}
 
 /// A running server. Dropping it closes the listener and all connections.
 pub struct ApiServer {
@@ -100,7 +56,7 @@ impl ApiServer {
     ) -> Result<Self, StartError> {
         let config = ApiConfig { address: listener.local_addr()?, ..config };
         config.validate()?;
-        let tls = config.tls.as_ref().map(connection::load_tls_acceptor).transpose()?;
+        let tls = config.tls.as_ref().map(load_tls_acceptor).transpose()?;
         let scheme = if tls.is_some() { "https" } else { "http" };
         let base_url = format!("{scheme}://{}", config.address);
         let runtime = build_runtime(config.thread_count)?;

@@ -12,8 +12,8 @@ use trackmesh_types::{BoundingBox, Changes, Cycle, Instant, Picture, Scope};
 
 use crate::{
     Announcement, ClientError, Failover, Route, Update,
-    client::Mailbox,
     http::{Endpoint, FrameDecoder, Message},
+    mailbox::Mailbox,
 };
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(250);

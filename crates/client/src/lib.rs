@@ -13,16 +13,20 @@
 //! ```
 
 mod client;
+mod config;
 mod decoding;
 mod driver;
 mod failover;
 mod http;
 mod load;
+mod mailbox;
 mod query;
 
-pub use client::{Client, ClientConfig, Update};
+pub use client::Client;
+pub use config::ClientConfig;
 pub use failover::{Failover, Route};
 pub use http::{ClientError, is_unencrypted_remote};
 pub use load::{LoadGenerator, LoadResult, LoadStream};
+pub use mailbox::Update;
 pub use query::NodeClient;
 pub use trackmesh_wire::stream::Announcement;

@@ -1,9 +1,7 @@
 //! Tests whether two updates under one track number can be of one target.
 
-use trackmesh_types::LocalTrack;
+use trackmesh_types::{LocalTrack, METRES_PER_DEGREE};
 
-/// Within 0.6% everywhere, which is enough for a gate or a standard deviation.
-pub const METRES_PER_DEGREE: f64 = 111_200.0;
 /// Allows for the stated speed of a new track, which starts at zero.
 const SPEED_MARGIN_MPS: f64 = 5.0;
 

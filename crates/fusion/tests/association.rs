@@ -109,7 +109,7 @@ fn a_false_merge_splits_and_names_its_origin() {
 }
 
 #[test]
-fn a_broken_track_of_a_lone_radar_resumes_its_id() {
+fn a_broken_track_of_a_single_sensor_resumes_its_id() {
     for seed in SEEDS {
         let mut sector = Sector::new(seed, 1, draw_traffic(seed, 20));
         let before = sector.run_cycles(8);

@@ -102,8 +102,12 @@ fn clutter_does_not_displace_a_source_of_a_boat_beside_it() {
         sector.radars[0].hidden_targets.clear();
         for _ in 0..8 {
             let picture = sector.run_cycle();
-            let mut lone_tracks = picture.tracks.iter().filter(|track| track.sources.len() == 1);
-            assert!(lone_tracks.all(|track| sector.list_targets(track) == [2]), "seed {seed}");
+            let mut single_sensor_tracks =
+                picture.tracks.iter().filter(|track| track.sources.len() == 1);
+            assert!(
+                single_sensor_tracks.all(|track| sector.list_targets(track) == [2]),
+                "seed {seed}"
+            );
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Sends paced messages to a display, over UDP or a TCP connection that is opened on demand.
+//! Sends rate-limited messages to a display, over UDP or a TCP connection that is opened on demand.
 
 use std::{
     io::{self, Write},

@@ -5,10 +5,7 @@ use std::{path::PathBuf, sync::Arc};
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use trackmesh_types::{Domain, GeoPoint, LinkConfig};
 
-use crate::Replay;
-
-/// `[x_min, y_min, x_max, y_max]`, east and north of the origin.
-pub type Area = [f64; 4];
+use crate::{Replay, projection::Area, replay_csv::ReplayColumns};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -324,16 +321,6 @@ impl TargetGroup {
             None => self.count.unwrap_or(0) as usize,
         }
     }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ReplayColumns {
-    pub id: String,
-    pub time: String,
-    pub lat: String,
-    pub lon: String,
-    pub alt_m: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

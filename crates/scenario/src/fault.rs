@@ -1,15 +1,11 @@
-//! The fault schedule, the selection of nodes, and the effect of faults on links.
+//! The fault schedule.
 
-use std::{cmp::Reverse, time::Duration};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trackmesh_types::{NodeId, Role};
 
 use crate::{
-    ActionKind, Area, DiskState, FaultConfig, Misalignment, Network, Scenario, Selector,
-    SensorBias,
-    projection::contains_point,
-    random::{Stream, derive_key, mix_key},
+    ActionKind, Area, DiskState, FaultConfig, Misalignment, Scenario, Selector, SensorBias,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -61,16 +57,6 @@ pub struct ScheduledFault {
     pub area_km: Option<Area>,
 }
 
-/// A running node, as of the last cycle.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct FaultCandidate {
-    pub id: NodeId,
-    pub is_leader: bool,
-    /// `None` if the node is not a head.
-    pub head_load: Option<u32>,
-    pub relayed_bytes: u64,
-}
-
 impl FaultConfig {
     fn to_action(self) -> FaultAction {
         match self.action {
@@ -117,77 +103,5 @@ impl Scenario {
         faults.sort_by(|a, b| a.start_s.total_cmp(&b.start_s));
         faults.iter_mut().enumerate().for_each(|(index, fault)| fault.index = index);
         faults
-    }
-}
-
-impl Network {
-    /// Returns the nodes that `fault` hits, sorted. The order of `running` has no effect.
-    pub fn select_nodes(&self, fault: &ScheduledFault, running: &[FaultCandidate]) -> Vec<NodeId> {
-        let is_match = |node: &&FaultCandidate| {
-            let Some(spec) = self.get_node(node.id) else { return false };
-            let position_km = self.get_sector_position_m(node.id).map(|m| m / 1e3);
-            fault.area_km.is_none_or(|area_km| contains_point(area_km, position_km))
-                && fault.select.is_none_or(|selector| match selector {
-                    Selector::RootLeader => spec.role == Role::Root && node.is_leader,
-                    Selector::RootFollower => spec.role == Role::Root && !node.is_leader,
-                    Selector::Root => spec.role == Role::Root,
-                    Selector::BusiestHead | Selector::Head => node.head_load.is_some(),
-                    Selector::BusiestRelay | Selector::Radar => spec.role == Role::Radar,
-                })
-        };
-        let mut matches: Vec<_> = running.iter().filter(is_match).collect();
-        if let Some(selector) = fault.select {
-            let key = derive_key(self.seed, Stream::FaultSelection, fault.index as u64);
-            matches.sort_by_key(|node| {
-                let load = match selector {
-                    Selector::BusiestHead => node.head_load.unwrap_or(0).into(),
-                    Selector::BusiestRelay => node.relayed_bytes,
-                    _ => 0,
-                };
-                (Reverse(load), mix_key(key, node.id.0.into()))
-            });
-            matches.truncate(fault.count);
-        }
-        let mut ids: Vec<_> = matches.iter().map(|node| node.id).collect();
-        ids.sort_unstable();
-        ids
-    }
-}
-
-/// The active partitions and jams. Node lists are sorted.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct LinkFaults {
-    /// The nodes of each partition, and whether they still hear the rest.
-    partitions: Vec<(Vec<NodeId>, bool)>,
-    jams: Vec<(Vec<NodeId>, f64)>,
-}
-
-impl LinkFaults {
-    /// Adds an active fault. Actions that do not affect links are ignored.
-    pub fn add(&mut self, action: &FaultAction, nodes: &[NodeId]) {
-        let mut nodes = nodes.to_vec();
-        nodes.sort_unstable();
-        match *action {
-            FaultAction::Partition { one_way } => self.partitions.push((nodes, one_way)),
-            FaultAction::Jam { loss } => self.jams.push((nodes, loss)),
-            _ => {}
-        }
-    }
-
-    /// Returns whether a partition blocks frames from `sender` to `receiver`.
-    pub fn is_cut(&self, sender: NodeId, receiver: NodeId) -> bool {
-        self.partitions.iter().any(|(nodes, is_one_way)| {
-            match [sender, receiver].map(|id| nodes.binary_search(&id).is_ok()) {
-                [true, false] => true,
-                [false, true] => !is_one_way,
-                _ => false,
-            }
-        })
-    }
-
-    /// Returns the share of radio frames to `receiver` that survive all jams.
-    pub(crate) fn compute_jam_survival(&self, receiver: NodeId) -> f64 {
-        let jams = self.jams.iter().filter(|(nodes, _)| nodes.binary_search(&receiver).is_ok());
-        jams.map(|(_, loss)| 1.0 - loss).product()
     }
 }

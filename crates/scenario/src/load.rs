@@ -3,68 +3,23 @@
 use std::{
     fs::{self, File},
     io::{self, Read},
-    path::{Path, PathBuf},
+    path::Path,
     sync::Arc,
 };
 
 use toml::de::{DeTable, DeValue};
 use trackmesh_formats::toml_document::{count_lines, parse_document};
 
-use crate::{Replay, Scenario, validate::InvalidKey};
-
-macro_rules! embed_scenarios {
-    ($($name:literal),*) => {
-        &[$(($name, include_str!(concat!("../../../scenarios/", $name, ".toml")))),*]
-    };
-}
-
-/// The name and text of each scenario that is built into the program.
-pub const SHIPPED_SCENARIOS: &[(&str, &str)] = embed_scenarios!(
-    "small",
-    "reference",
-    "surge",
-    "storm",
-    "biased",
-    "narrowband",
-    "shared-channel",
-    "shared-narrowband",
-    "overload",
-    "scale",
-    "failures",
-    "blackout",
-    "slow-disks",
-    "capacity",
-    "field",
-    "rejoin",
-    "tiny",
-    "clumped",
-    "thin",
-    "split",
-    "one-way",
-    "travelling-crowd",
-    "sudden-crowd",
-    "tour"
-);
+use crate::{
+    Replay, Scenario,
+    error::ScenarioError,
+    shipped::SHIPPED_SCENARIOS,
+    validate::{InvalidKey, validate_scenario},
+};
 
 const SAVED_FILE_NAME: &str = "scenario.toml";
 const MAX_SCENARIO_BYTES: u64 = 4 << 20;
 const MAX_REPLAY_BYTES: u64 = 512 << 20;
-
-#[derive(Debug, thiserror::Error)]
-pub enum ScenarioError {
-    #[error("{name:?} is neither a file nor a shipped scenario ({})", list_shipped_names())]
-    NotFound { name: String },
-    #[error("{}: {cause}", path.display())]
-    Io { path: PathBuf, cause: io::Error },
-    #[error("{}:{line}: key `{key}`: {message}", path.display())]
-    InvalidKey { path: PathBuf, line: usize, key: String, message: String },
-    #[error("{}:{line}: {message}", path.display())]
-    InvalidLine { path: PathBuf, line: usize, message: String },
-}
-
-fn list_shipped_names() -> String {
-    SHIPPED_SCENARIOS.iter().map(|(name, _)| *name).collect::<Vec<_>>().join(", ")
-}
 
 impl Scenario {
     /// Loads the file `name_or_path` if it exists, and else the shipped scenario of that name.
@@ -98,7 +53,7 @@ impl Scenario {
             ScenarioError::InvalidKey { path: path.to_owned(), line, key, message }
         };
         let mut scenario = deserialize_scenario(text, path)?;
-        scenario.validate().map_err(locate_key)?;
+        validate_scenario(&scenario).map_err(locate_key)?;
         let origin = scenario.get_origin();
         for (index, group) in scenario.targets.iter_mut().enumerate() {
             let (Some(file), Some(columns)) = (&group.file, &group.columns) else { continue };

@@ -86,3 +86,6 @@ pub(crate) fn interpolate_cubic<const N: usize>(
     }
     result
 }
+
+/// `[x_min, y_min, x_max, y_max]`, east and north of the origin.
+pub type Area = [f64; 4];

@@ -1,14 +1,12 @@
 //! Reads the rows of a trajectory file as spreadsheets and loggers save them.
 
+use serde::{Deserialize, Serialize};
 use trackmesh_formats::csv_table::{
     self, LineError, check_encoding, parse_number, parse_ungrouped_number,
 };
 use trackmesh_types::GeoPoint;
 
-use crate::{
-    ReplayColumns,
-    replay_time::{Time, infer_date_order, infer_number_unit, parse_time},
-};
+use crate::replay_time::{Time, infer_date_order, infer_number_unit, parse_time};
 
 pub(crate) struct Row {
     pub id: String,
@@ -100,4 +98,14 @@ fn parse_altitude(text: &str) -> Result<Option<f64>, &'static str> {
         return Err("expected an altitude in metres");
     }
     Ok(Some(altitude_m))
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReplayColumns {
+    pub id: String,
+    pub time: String,
+    pub lat: String,
+    pub lon: String,
+    pub alt_m: Option<String>,
 }

@@ -2,11 +2,11 @@
 
 use rand::Rng;
 use trackmesh_types::{
-    Description, Domain, Ecef, Fix, LocalPlane, NodeId, Role, SelfReport, TransponderId, UnixTime,
+    Description, Domain, Ecef, Fix, LocalPlane, NodeId, SelfReport, TransponderId, UnixTime,
 };
 
 use crate::{
-    NodeSpec, Scenario, TargetId, TargetState, TransponderConfig,
+    Scenario, TargetId, TargetState, TransponderConfig,
     motion::to_direction,
     projection::{add_scaled, compute_length},
     random::{Stream, create_rng, derive_key, draw_normal, draw_uniform, mix_key, to_fraction},
@@ -69,19 +69,6 @@ pub struct Transponders {
     specs: Vec<Option<TransponderSpec>>,
     step: u32,
     transmissions: Vec<Transmission>,
-}
-
-impl Scenario {
-    pub fn has_transponders(&self) -> bool {
-        self.targets.iter().any(|group| group.transponder_share > 0.0)
-    }
-
-    /// Every root has a receiver, and a share of the radars.
-    pub fn has_receiver(&self, node: &NodeSpec) -> bool {
-        let key = derive_key(self.seed, Stream::Receiver, node.id.0.into());
-        self.has_transponders()
-            && (node.role == Role::Root || to_fraction(key) < self.transponders.receiver_share)
-    }
 }
 
 impl Transponders {

@@ -6,7 +6,7 @@ use trackmesh_types::{NodeId, Role};
 use crate::{
     Area, Scenario,
     projection::{add_scaled, compute_length},
-    random::{Stream, create_rng, draw_point, draw_uniform},
+    random::{Stream, create_rng, derive_key, draw_point, draw_uniform, to_fraction},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -34,6 +34,17 @@ impl Scenario {
                 NodeSpec { id: NodeId(id), role, group, start_s, radio_range_m }
             })
             .collect()
+    }
+
+    pub fn has_transponders(&self) -> bool {
+        self.targets.iter().any(|group| group.transponder_share > 0.0)
+    }
+
+    /// Every root has a receiver, and a share of the radars.
+    pub fn has_receiver(&self, node: &NodeSpec) -> bool {
+        let key = derive_key(self.seed, Stream::Receiver, node.id.0.into());
+        self.has_transponders()
+            && (node.role == Role::Root || to_fraction(key) < self.transponders.receiver_share)
     }
 }
 

@@ -82,27 +82,25 @@ fn validate_entries<T>(
     })
 }
 
-impl Scenario {
-    pub(crate) fn validate(&self) -> Validation {
-        let table = Table(String::new());
-        table.check_values("duration_s", [f64::from(self.duration_s)], 1.0..=*TIME_S.end())?;
-        table.check_interval("excused_s", self.excused_s.unwrap_or_default(), TIME_S)?;
-        table.check_values("origin", [self.origin[0]], -85.0..=85.0)?;
-        table.check_values("origin", [self.origin[1]], -180.0..=180.0)?;
-        table.check_values("clients", [f64::from(self.clients)], 0.0..=10_000.0)?;
-        validate_radio(&self.radio)?;
-        validate_backbone(&self.backbone)?;
-        validate_transponders(&self.transponders)?;
-        validate_stress(&self.stress.unwrap_or_default())?;
-        let message = format!("expected 1, 3 or 5 [[roots]] entries, found {}", self.roots.len());
-        table.require("roots", matches!(self.roots.len(), 1 | 3 | 5), &message)?;
-        validate_entries("roots", &self.roots, 5.0, |table, root| {
-            table.check_values("position_km", root.position_km, COORDINATE_KM).map(|()| 1)
-        })?;
-        validate_entries("radars", &self.radars, MAX_RADAR_COUNT, validate_radar_group)?;
-        validate_entries("targets", &self.targets, MAX_TARGET_COUNT, validate_target_group)?;
-        validate_entries("faults", &self.faults, MAX_FAULT_COUNT, validate_fault)
-    }
+pub(crate) fn validate_scenario(scenario: &Scenario) -> Validation {
+    let table = Table(String::new());
+    table.check_values("duration_s", [f64::from(scenario.duration_s)], 1.0..=*TIME_S.end())?;
+    table.check_interval("excused_s", scenario.excused_s.unwrap_or_default(), TIME_S)?;
+    table.check_values("origin", [scenario.origin[0]], -85.0..=85.0)?;
+    table.check_values("origin", [scenario.origin[1]], -180.0..=180.0)?;
+    table.check_values("clients", [f64::from(scenario.clients)], 0.0..=10_000.0)?;
+    validate_radio(&scenario.radio)?;
+    validate_backbone(&scenario.backbone)?;
+    validate_transponders(&scenario.transponders)?;
+    validate_stress(&scenario.stress.unwrap_or_default())?;
+    let message = format!("expected 1, 3 or 5 [[roots]] entries, found {}", scenario.roots.len());
+    table.require("roots", matches!(scenario.roots.len(), 1 | 3 | 5), &message)?;
+    validate_entries("roots", &scenario.roots, 5.0, |table, root| {
+        table.check_values("position_km", root.position_km, COORDINATE_KM).map(|()| 1)
+    })?;
+    validate_entries("radars", &scenario.radars, MAX_RADAR_COUNT, validate_radar_group)?;
+    validate_entries("targets", &scenario.targets, MAX_TARGET_COUNT, validate_target_group)?;
+    validate_entries("faults", &scenario.faults, MAX_FAULT_COUNT, validate_fault)
 }
 
 fn validate_radio(radio: &RadioConfig) -> Validation {

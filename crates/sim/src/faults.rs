@@ -1,45 +1,15 @@
 //! Starts and ends the faults of the scenario.
 
-use std::collections::BTreeMap;
-
 use trackmesh_archive::MemoryFileSystem;
-use trackmesh_scenario::{DiskState, FaultAction, FaultCandidate, LinkFaults, ScheduledFault};
+use trackmesh_scenario::{DiskState, FaultAction, FaultCandidate, LinkFaults};
 use trackmesh_types::{NodeId, NodeStatus, ReplicaState};
 
 use crate::{
     entries::{create_fault_ended, create_fault_started},
+    fault_state::{Fault, list_active_actions},
     host::Host,
     simulation::Simulation,
 };
-
-pub(crate) struct Fault {
-    pub schedule: ScheduledFault,
-    /// The nodes that the fault hits. `None` unless it is active.
-    nodes: Option<Vec<NodeId>>,
-    old_disks: BTreeMap<NodeId, MemoryFileSystem>,
-    /// The counter of each node one cycle before the fault.
-    earlier_relayed_bytes: BTreeMap<NodeId, u64>,
-}
-
-impl Fault {
-    pub fn new(schedule: ScheduledFault) -> Self {
-        Self {
-            schedule,
-            nodes: None,
-            old_disks: BTreeMap::new(),
-            earlier_relayed_bytes: BTreeMap::new(),
-        }
-    }
-}
-
-/// Yields the action of each active fault that hits `node`.
-pub(crate) fn list_active_actions(
-    faults: &[Fault],
-    node: NodeId,
-) -> impl Iterator<Item = FaultAction> {
-    let hits_node = move |fault: &&Fault| fault.nodes.as_ref().is_some_and(|n| n.contains(&node));
-    faults.iter().filter(hits_node).map(|fault| fault.schedule.action)
-}
 
 fn get_relayed_bytes(status: &NodeStatus) -> u64 {
     status.counters.get("relayed_bytes").copied().unwrap_or(0)

@@ -7,6 +7,7 @@
 mod central;
 mod clients;
 pub mod entries;
+mod fault_state;
 mod faults;
 mod host;
 pub mod load_meter;

@@ -8,7 +8,7 @@ use trackmesh_types::{NodeId, Picture, Scope};
 use trackmesh_verify::recording::{Entry, PictureStore, read_records};
 
 /// The radar that `REPEATED_CUTS` cuts off, at ten phases of the cycle.
-const LONE_RADAR: NodeId = NodeId(6);
+const ISOLATED_RADAR: NodeId = NodeId(6);
 const REPEATED_CUTS: &str = "
     duration_s = 135
     clients = 1
@@ -30,7 +30,7 @@ const REPEATED_CUTS: &str = "
 fn record_pictures(text: &str, seed: u64, server: NodeId) -> Vec<(Arc<Picture>, bool)> {
     let scenario = Scenario { seed, ..Scenario::parse(text, Path::new("test.toml")).unwrap() };
     let directory = tempfile::tempdir().unwrap();
-    let options = Options { client_radar: Some(LONE_RADAR), ..Options::default() };
+    let options = Options { client_radar: Some(ISOLATED_RADAR), ..Options::default() };
     simulate(&scenario, options, directory.path(), |_| {}).unwrap();
     let mut store = PictureStore::open(&[directory.path().to_owned()]).unwrap();
     let mut pictures = Vec::new();
@@ -46,13 +46,13 @@ fn record_pictures(text: &str, seed: u64, server: NodeId) -> Vec<(Arc<Picture>, 
 
 fn count_own_tracks(picture: &Picture) -> usize {
     let sources = picture.tracks.iter().flat_map(|track| track.sources.iter());
-    sources.filter(|source| source.radar == LONE_RADAR).count()
+    sources.filter(|source| source.radar == ISOLATED_RADAR).count()
 }
 
 #[test]
-fn every_partial_picture_of_a_lone_radar_holds_its_tracks() {
+fn every_partial_picture_of_an_isolated_radar_holds_its_tracks() {
     for seed in 1..=3 {
-        let pictures = record_pictures(REPEATED_CUTS, seed, LONE_RADAR);
+        let pictures = record_pictures(REPEATED_CUTS, seed, ISOLATED_RADAR);
         let (mut global_count, mut partial_count) = (0, 0);
         for (picture, _) in &pictures {
             let own_count = count_own_tracks(picture);
@@ -73,7 +73,7 @@ fn every_partial_picture_of_a_lone_radar_holds_its_tracks() {
 
 #[test]
 fn a_scope_names_one_sequence_of_pictures() {
-    let pictures = record_pictures(REPEATED_CUTS, 4, LONE_RADAR);
+    let pictures = record_pictures(REPEATED_CUTS, 4, ISOLATED_RADAR);
     let mut scopes = BTreeSet::new();
     for pair in pictures.windows(2) {
         let [(last, _), (picture, is_reset)] = pair else { unreachable!() };
@@ -94,7 +94,7 @@ fn a_client_of_a_radar_gets_no_reset_from_a_restart_of_the_replica() {
     let text = network.replace("135", "35") + faults;
     let mut gap_count = 0;
     for seed in 1..=4 {
-        for pair in record_pictures(&text, seed, LONE_RADAR).windows(2) {
+        for pair in record_pictures(&text, seed, ISOLATED_RADAR).windows(2) {
             let [(last, _), (picture, is_reset)] = pair else { unreachable!() };
             assert_eq!(*is_reset, picture.scope != last.scope, "cycle {}", picture.cycle);
             gap_count += usize::from(!is_reset && picture.cycle.cycles_since(last.cycle) > 10);

@@ -1,4 +1,4 @@
-//! A lone replica that returns with an old disk, as after a restore from a backup.
+//! A single replica that returns with an old disk, as after a restore from a backup.
 
 use std::{collections::BTreeSet, path::Path};
 

@@ -8,12 +8,10 @@ mod logging;
 use std::process::ExitCode;
 
 use clap::Parser;
+use commands::outcome::Outcome;
 use tracing_subscriber::filter::LevelFilter;
 
-use crate::{
-    commands::{Command, Outcome},
-    logging::LogArguments,
-};
+use crate::{commands::Command, logging::LogArguments};
 
 /// With 100,000 tracks, the root leader spent a quarter of its time in glibc's allocator.
 #[global_allocator]

@@ -79,7 +79,7 @@ fn fetch_picture(node: &Value, after: u64) -> Option<Value> {
 #[test]
 fn a_radar_knows_the_changes_of_pictures_that_it_never_pulled() {
     let directory = tempfile::tempdir().unwrap();
-    // A lone replica never skips to a checkpoint, however busy the host is.
+    // A single replica never skips to a checkpoint, however busy the host is.
     let scenario = SCENARIO.replace("{ position_km = [0, 0] }, { position_km = [5, 0] }, ", "");
     fs::write(directory.path().join("tiny.toml"), scenario).unwrap();
     let _launcher = Program::start(directory.path(), "up tiny.toml --forever --out run");

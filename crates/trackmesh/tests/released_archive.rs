@@ -1,6 +1,6 @@
 //! An archive and a backup that the first release wrote, beside the answers that it gave for their cycles.
 //!
-//! The backup is a minute of a lone replica. The archive continues it with a restart on a clock that
+//! The backup is a minute of a single replica. The archive continues it with a restart on a clock that
 //! was 20 years ahead.
 
 mod common;
@@ -50,7 +50,7 @@ fn read_pictures(name: &str) -> Vec<Arc<Picture>> {
     reader.iterate_pictures(Cycle(0), Cycle(u64::MAX)).map(Result::unwrap).collect()
 }
 
-/// Restores the fixture `name` and starts a lone root on it. Returns the root and its URL.
+/// Restores the fixture `name` and starts a single root on it. Returns the root and its URL.
 fn start_restored_root(directory: &Path, name: &str) -> (Program, String) {
     let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
     // The port picks a loopback subnet, so that concurrent tests do not collide.

@@ -61,7 +61,7 @@ impl Timeline {
         }
     }
 
-    /// Returns disjoint spans in order of time. A time that several spans claim goes to the longest,
+    /// Returns disjoint spans in order of time. A time that several spans cover goes to the longest,
     /// because a clock error is short compared with the correct operation around it.
     pub fn sort_by_time(&self) -> Vec<SavedSpan> {
         let mut candidates = self.spans.clone();

@@ -5,9 +5,9 @@ use std::{collections::BTreeMap, io};
 use trackmesh_types::{NodeId, Scope};
 
 use crate::{
-    VerifyOptions,
     figures::{self, QualityMeter, TrackAgeMeter, overview::*},
     history::{History, Step},
+    options::VerifyOptions,
     promises::{
         PartitionChecker, Promises, TrackCheckers, balance::BalanceChecker, coverage, delivery,
         kinematics::KinematicsChecker, saved_cycles,

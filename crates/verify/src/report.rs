@@ -27,7 +27,7 @@ pub struct Report {
     /// From the start of a cycle until a client has decoded its global picture.
     pub picture_delay_ms: Option<Percentiles>,
     pub accuracy_ratio: Option<f64>,
-    /// The true RMS error over the RMS of `accuracy_m`. Above 1, the picture claims too much.
+    /// The true RMS error over the RMS of `accuracy_m`. Above 1, `accuracy_m` is too small.
     pub accuracy_honesty: Option<f64>,
     /// How closely tracks of age 0 follow the new noise: 0 for predictions, 1 at most.
     pub freshness: Option<f64>,

@@ -11,9 +11,10 @@ use trackmesh_scenario::{Network, Observation, World};
 use trackmesh_types::{Cycle, Domain, GeoPoint, Instant, Interface};
 
 use crate::{
-    VerifyError, checker,
+    checker,
     deliveries::write_deliveries,
-    history::{History, Step},
+    error::VerifyError,
+    history::{History, Step, load_history},
     recording::{FaultAction, PictureStore},
     truth::{Connectivity, Truth, Vantage, collect_link_faults},
     view::Scene,
@@ -56,7 +57,7 @@ pub fn write_table(
     cycles: RangeInclusive<Cycle>,
     output: &mut impl Write,
 ) -> Result<(), VerifyError> {
-    let history = History::load(run_directories, external_faults)?;
+    let history = load_history(run_directories, external_faults)?;
     let to_step = |cycle: &Cycle| {
         let step = cycle.0.checked_sub(history.manifest.first_cycle.0).unwrap_or(cycle.0);
         Step::try_from(step).unwrap_or(Step::MAX)

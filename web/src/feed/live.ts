@@ -101,14 +101,14 @@ export class LiveFeed {
     const [now, deliveries] = [performance.now(), Object.values(this.last)];
     const targets = this.selectTargets(now);
     const deliveredAt = Math.max(...deliveries.map((delivery) => delivery.receivedAt));
-    const isStuck = this.streams.some(({ openedAt, receivingAt }) => {
+    const isStalled = this.streams.some(({ openedAt, receivingAt }) => {
       return now - Math.max(openedAt, receivingAt, deliveredAt) > CURSOR_TIMEOUT_MS;
     });
-    if (isStuck) for (const delivery of deliveries) delivery.encoded = undefined;
+    if (isStalled) for (const delivery of deliveries) delivery.encoded = undefined;
     this.streams = this.streams.filter((stream) => {
       const { heardAt, failedAt = now } = stream;
       const isBroken = now - heardAt > SILENCE_TIMEOUT_MS || now - failedAt > RETRY_DELAY_MS;
-      const isKept = !isBroken && !isStuck && targets.some((t) => isSameTarget(stream, t));
+      const isKept = !isBroken && !isStalled && targets.some((t) => isSameTarget(stream, t));
       if (!isKept) stream.controller.abort();
       return isKept;
     });

@@ -308,7 +308,7 @@ fn an_oversized_request_is_refused() {
 }
 
 #[test]
-fn an_incomplete_history_never_claims_that_data_is_absent() {
+fn an_incomplete_history_never_states_that_data_is_absent() {
     let node = TestNode::start_root(&generate_pictures(2, 5));
     node.status.lock().unwrap().replica.as_mut().unwrap().history_complete = false;
     assert_eq!(node.fetch_json("/v1/pictures/101").0, 200);

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use trackmesh_types::GeoPoint;
 
-use super::{NmeaError, convert_polar};
+use super::{error::NmeaError, vector::convert_polar};
 
 pub const NAUTICAL_MILE_M: f64 = 1852.0;
 pub const MAGNITUDE_RANGE: RangeInclusive<f64> = 0.0..=10_000.0;

@@ -1,24 +1,20 @@
 //! NMEA 0183: tracked targets, and the position, motion and heading of own ship.
 
+pub(crate) mod error;
 mod fields;
 mod framer;
+pub(crate) mod vector;
 
 pub use framer::{Framer, Line};
 use trackmesh_types::GeoPoint;
 
 use self::fields::{Fields, MAGNITUDE_RANGE, NAUTICAL_MILE_M};
+pub use self::{
+    error::NmeaError,
+    vector::{add_vectors, convert_polar},
+};
 
 pub(crate) const KNOT_MPS: f64 = NAUTICAL_MILE_M / 3600.0;
-
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum NmeaError {
-    #[error("a line is not an NMEA sentence of the form $ADDRESS,... or $ADDRESS,...*hh")]
-    Framing,
-    #[error("an NMEA sentence has checksum {stated:02X}; expected {computed:02X}")]
-    Checksum { stated: u8, computed: u8 },
-    #[error("field {index} of {address} holds {text:?}, which is missing or invalid")]
-    Field { address: String, index: usize, text: String },
-}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Sentence {
@@ -86,12 +82,6 @@ pub struct SenderNames {
     /// The `s:` parameter of an IEC 61162-450 tag block, or empty.
     pub source: String,
     pub talker: String,
-}
-
-/// Returns `[east, north]` for a direction that is clockwise from north.
-pub fn convert_polar(length: f64, direction_deg: f64) -> [f64; 2] {
-    let (sin, cos) = direction_deg.to_radians().sin_cos();
-    [length * sin, length * cos]
 }
 
 /// Returns the tag blocks of `line`, and what follows its start character.
@@ -211,10 +201,6 @@ fn parse_own_ship(fields: &Fields<'_>) -> Result<Sentence, NmeaError> {
         navigation: Navigation { heading_deg, velocity_mps, ..Navigation::default() },
         water_motion: is_through_water.then_some(WaterMotion { own_velocity_mps, current_mps }),
     })
-}
-
-pub fn add_vectors(first: [f64; 2], second: [f64; 2]) -> [f64; 2] {
-    [first[0] + second[0], first[1] + second[1]]
 }
 
 fn parse_target(fields: &Fields<'_>) -> Result<Sentence, NmeaError> {

@@ -3,18 +3,20 @@
 mod ais;
 mod base_station;
 mod encoder;
+mod error;
+mod position;
 
 use std::net::SocketAddr;
 
 use serde::Deserialize;
-use trackmesh_types::{FixedPoint, GeoPoint, SelfReport, UnixTime};
+use trackmesh_types::{SelfReport, UnixTime};
 
-pub use self::encoder::encode_self_report;
 use self::{ais::AisDecoder, base_station::BaseStationDecoder};
+pub use self::{
+    encoder::encode_self_report,
+    error::{MAX_LINES_PER_SECOND, TransponderError},
+};
 use crate::nmea::Framer;
-
-/// Further lines in one second are dropped unread, so a flood cannot delay the node.
-pub const MAX_LINES_PER_SECOND: u32 = 10_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -23,20 +25,6 @@ pub enum TransponderFormat {
     Ais,
     /// The text that ADS-B decoders serve on port 30003.
     BaseStation,
-}
-
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum TransponderError {
-    #[error("a line is neither an NMEA sentence nor AIS; check the format of the input")]
-    NotNmea,
-    #[error("an AIS sentence is invalid: {0}")]
-    Ais(String),
-    #[error("a line is not a BaseStation message; check the format of the input")]
-    NotBaseStation,
-    #[error("field {index} of a BaseStation message holds {text:?}, which is invalid")]
-    BaseStationField { index: usize, text: String },
-    #[error("over {MAX_LINES_PER_SECOND} lines arrive in a second, and the rest is dropped")]
-    Flood,
 }
 
 enum LineDecoder {
@@ -94,10 +82,4 @@ impl TransponderDecoder {
         }
         outcome
     }
-}
-
-/// A receiver without a position fix often reports 0° N 0° E.
-fn convert_position(lat_deg: f64, lon_deg: f64) -> Option<FixedPoint> {
-    let point = Some(GeoPoint { lat_deg, lon_deg }).filter(|point| point.is_valid())?;
-    Some(point.into()).filter(|&position| position != FixedPoint::default())
 }

@@ -1,7 +1,7 @@
 //! What the root merge does while the radios cannot carry all new and tentative sources.
 //!
 //! In a crowd, the first few sources of several targets form tracks that the others regroup. An ID
-//! that has been issued by then moves to another target, or stays as a double. So such a track
+//! that has been issued by then moves to another target, or stays as a duplicate. So such a track
 //! waits for its first picture, and its sources are tested first. See journal/source-budget.md.
 
 use trackmesh_types::Cycle;

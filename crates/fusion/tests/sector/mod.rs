@@ -289,7 +289,12 @@ impl Sector {
                 "track {} mixes {targets:?}",
                 track.id
             );
-            assert_eq!(ids.insert(targets[0], track.id), None, "target {} is doubled", targets[0]);
+            assert_eq!(
+                ids.insert(targets[0], track.id),
+                None,
+                "target {} has a duplicate track",
+                targets[0]
+            );
         }
         assert_eq!(ids.len(), self.targets.len(), "a target is missing");
         ids.into_values().collect()

@@ -1,4 +1,4 @@
-//! The `[api]` table, and the addresses under which clients reach a node.
+//! The `[api]` table.
 
 use std::{
     net::{IpAddr, Ipv4Addr, SocketAddr},
@@ -10,8 +10,6 @@ use serde::Deserialize;
 use trackmesh_api::TlsConfig;
 use trackmesh_types::NodeId;
 use url::Url;
-
-use super::Config;
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -91,41 +89,4 @@ fn check_url(key: &str, text: &str) -> anyhow::Result<()> {
          https://, and run `trackmesh certificate FILE` for the configuration of that node"
     );
     Ok(())
-}
-
-impl Config {
-    /// Returns the base URL under which the hosts of the other nodes reach this one, if they can.
-    pub fn get_api_url(&self) -> Option<String> {
-        let api = &self.api;
-        if api.url.is_some() || api.tls_proxy.is_some() {
-            return api.url.clone();
-        }
-        let address = *self.list_api_addresses().first()?;
-        let scheme = if api.tls_key_file.is_some() { "https" } else { "http" };
-        (!address.is_loopback() || self.radio.is_loopback())
-            .then(|| format!("{scheme}://{}", SocketAddr::new(address, api.listen.port())))
-    }
-
-    /// Returns the host names and the addresses for which the node's certificate must be valid.
-    pub fn list_api_names(&self) -> Vec<String> {
-        let url = self.api.url.as_deref().and_then(|text| Url::parse(text).ok());
-        let host = url.as_ref().and_then(Url::host_str).map(|host| host.trim_matches(['[', ']']));
-        let addresses = self.list_api_addresses();
-        let local_name = addresses.iter().any(IpAddr::is_loopback).then_some("localhost");
-        let names = host.into_iter().chain(local_name).map(String::from);
-        names.chain(addresses.iter().map(IpAddr::to_string)).collect()
-    }
-
-    /// Returns the known addresses on which the API listens, the fastest route first.
-    fn list_api_addresses(&self) -> Vec<IpAddr> {
-        let listen = self.api.listen.ip();
-        if !listen.is_unspecified() {
-            return vec![listen];
-        }
-        let backbone = self.backbone.as_ref().and_then(|table| table.addresses.get(&self.id));
-        let radio = self.radio.get_node_address(self.id).map(IpAddr::V4);
-        let addresses = [backbone.map(SocketAddr::ip), radio, Some(Ipv4Addr::LOCALHOST.into())];
-        let is_served = |address: &IpAddr| address.is_ipv4() || listen.is_ipv6();
-        addresses.into_iter().flatten().filter(is_served).collect()
-    }
 }

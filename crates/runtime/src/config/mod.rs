@@ -4,35 +4,29 @@ mod api;
 mod check;
 mod fleet;
 mod host;
+mod load;
 #[cfg(test)]
 mod tests;
 
 use std::{
     collections::BTreeMap,
-    net::{Ipv4Addr, SocketAddr},
-    path::{Path, PathBuf},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    path::PathBuf,
     time::Duration,
 };
 
-use anyhow::{Context, anyhow, ensure};
 use ipnet::Ipv4Net;
 use serde::Deserialize;
-use toml::de::{DeTable, DeValue};
-use trackmesh_formats::toml_document::parse_document;
 use trackmesh_types::{ClusteringPolicy, GeoPoint, LinkConfig, NodeId, Role};
+use url::Url;
 
 pub use self::{
     api::ApiConfig,
     fleet::{Fleet, FleetSettings},
 };
-use crate::{
-    feed::{FeedConfig, TransponderConfig},
-    keys::read_text_file,
-};
+use crate::feed::{FeedConfig, TransponderConfig};
 
 pub const DEFAULT_STALE_LIMIT: Duration = Duration::from_secs(600);
-/// The keys, in any table, whose value is a keyword in any letter case.
-const KEYWORD_KEYS: [&str; 5] = ["clustering", "format", "domain", "clock", "relative_course_from"];
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -94,53 +88,6 @@ pub struct BackboneConfig {
 }
 
 impl Config {
-    /// Reads and checks the configuration of a node that must have `role`.
-    pub fn load(path: &Path, role: Role) -> anyhow::Result<Self> {
-        let config = Self::load_any_role(path)?;
-        let path = path.display();
-        match role {
-            Role::Radar => ensure!(config.feed.is_some(), "{path}: a radar needs a [feed] table"),
-            Role::Root => ensure!(config.feed.is_none(), "{path}: a root has no [feed] table"),
-        }
-        Ok(config)
-    }
-
-    /// Reads and checks a configuration. Its paths are relative to the directory of the file.
-    pub fn load_any_role(path: &Path) -> anyhow::Result<Self> {
-        let load = || Self::parse(&read_text_file(path)?, path.parent().unwrap_or(path));
-        load().with_context(|| path.display().to_string())
-    }
-
-    fn parse(text: &str, directory: &Path) -> anyhow::Result<Self> {
-        let mut document =
-            parse_document(text).map_err(|(line, message)| anyhow!("line {line}: {message}"))?;
-        lowercase_keywords(document.get_mut());
-        let config = Self::deserialize(toml::Deserializer::from(document)).map_err(|mut error| {
-            error.set_input(Some(text));
-            error
-        });
-        config?.resolve(directory)
-    }
-
-    /// Checks the rules, and makes the paths start at `directory`.
-    fn resolve(mut self, directory: &Path) -> anyhow::Result<Self> {
-        check::check_config(&self)?;
-        let api = &mut self.api;
-        api.set_default_tls_files(self.id);
-        let api_paths = [
-            &mut api.token_file,
-            &mut api.write_token_file,
-            &mut api.tls_certificate_file,
-            &mut api.tls_key_file,
-            &mut api.coastline_file,
-        ];
-        let paths = [&mut self.key_file, &mut self.data_directory];
-        for path in paths.into_iter().chain(api_paths.into_iter().flatten()) {
-            *path = directory.join(&path);
-        }
-        Ok(self)
-    }
-
     pub fn get_role(&self) -> Role {
         if self.feed.is_some() { Role::Radar } else { Role::Root }
     }
@@ -151,6 +98,41 @@ impl Config {
 
     pub fn get_position(&self) -> Option<GeoPoint> {
         self.position.map(|[lat_deg, lon_deg]| GeoPoint { lat_deg, lon_deg })
+    }
+
+    /// Returns the base URL under which the hosts of the other nodes reach this one, if they can.
+    pub fn get_api_url(&self) -> Option<String> {
+        let api = &self.api;
+        if api.url.is_some() || api.tls_proxy.is_some() {
+            return api.url.clone();
+        }
+        let address = *self.list_api_addresses().first()?;
+        let scheme = if api.tls_key_file.is_some() { "https" } else { "http" };
+        (!address.is_loopback() || self.radio.is_loopback())
+            .then(|| format!("{scheme}://{}", SocketAddr::new(address, api.listen.port())))
+    }
+
+    /// Returns the host names and the addresses for which the node's certificate must be valid.
+    pub fn list_api_names(&self) -> Vec<String> {
+        let url = self.api.url.as_deref().and_then(|text| Url::parse(text).ok());
+        let host = url.as_ref().and_then(Url::host_str).map(|host| host.trim_matches(['[', ']']));
+        let addresses = self.list_api_addresses();
+        let local_name = addresses.iter().any(IpAddr::is_loopback).then_some("localhost");
+        let names = host.into_iter().chain(local_name).map(String::from);
+        names.chain(addresses.iter().map(IpAddr::to_string)).collect()
+    }
+
+    /// Returns the known addresses on which the API listens, the fastest route first.
+    fn list_api_addresses(&self) -> Vec<IpAddr> {
+        let listen = self.api.listen.ip();
+        if !listen.is_unspecified() {
+            return vec![listen];
+        }
+        let backbone = self.backbone.as_ref().and_then(|table| table.addresses.get(&self.id));
+        let radio = self.radio.get_node_address(self.id).map(IpAddr::V4);
+        let addresses = [backbone.map(SocketAddr::ip), radio, Some(Ipv4Addr::LOCALHOST.into())];
+        let is_served = |address: &IpAddr| address.is_ipv4() || listen.is_ipv6();
+        addresses.into_iter().flatten().filter(is_served).collect()
     }
 
     pub fn get_stale_limit(&self) -> Duration {
@@ -183,25 +165,6 @@ impl RadioConfig {
 impl BackboneConfig {
     pub fn to_link_config(&self) -> LinkConfig {
         LinkConfig { rate_bit_s: self.rate_mbit_s * 1e6, mtu_bytes: self.mtu_bytes }
-    }
-}
-
-fn lowercase_keywords(table: &mut DeTable<'_>) {
-    for (key, value) in table.iter_mut() {
-        match value.get_mut() {
-            DeValue::Table(inner) => lowercase_keywords(inner),
-            DeValue::Array(items) => {
-                for item in items.iter_mut() {
-                    if let DeValue::Table(inner) = item.get_mut() {
-                        lowercase_keywords(inner);
-                    }
-                }
-            }
-            DeValue::String(text) if KEYWORD_KEYS.contains(&key.get_ref().as_ref()) => {
-                *text = text.to_lowercase().into();
-            }
-            _ => {}
-        }
     }
 }
 

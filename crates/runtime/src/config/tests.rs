@@ -1,3 +1,5 @@
+use std::path::Path;
+
 use super::*;
 
 const RADAR: &str = r#"

@@ -18,8 +18,8 @@ use super::{
     worker::{Worker, Workers},
 };
 use crate::{
-    clock, feed::Feed, keys, link::ReceivedFrame, request::Request, roster_report::RosterReport,
-    socket::Descriptors, status_log::StatusLog,
+    clock, feed::interface::Feed, keys, link::ReceivedFrame, request::Request,
+    roster_report::RosterReport, socket::Descriptors, status_log::StatusLog,
 };
 
 /// A signal that another thread handles does not end the sleep, so this bounds its latency.

@@ -21,7 +21,7 @@ use crate::{
     admin::AdminServer,
     clock,
     cycle_offset::CycleOffsetFile,
-    feed::Feed,
+    feed::interface::Feed,
     link::Link,
     memory,
     request::{Request, RequestQueue},

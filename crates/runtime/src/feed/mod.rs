@@ -1,5 +1,6 @@
 //! The inputs through which a sensor hands its tracks to a radar node.
 
+pub(crate) mod interface;
 mod native;
 mod port;
 mod sensor;
@@ -15,11 +16,11 @@ use trackmesh_types::{Instant, Now, UnixTime};
 
 use self::sensor::{Protocol, SensorFeed};
 pub use self::{
+    interface::Feed,
     sensor::SensorFeedConfig,
     transponders::{TransponderConfig, open_transponder_feed},
 };
-use crate::endpoint::Endpoint;
-use crate::socket::Descriptors;
+use crate::{endpoint::Endpoint, socket::Descriptors};
 
 /// The `[feed]` table of a radar.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -67,19 +68,6 @@ impl FeedConfig {
         }
         Ok(())
     }
-}
-
-/// A source of track lists or of transponder messages. No method blocks.
-pub trait Feed {
-    /// Reads the waiting input, and returns the lists that are due and the changes of the fault.
-    ///
-    /// The daemon calls this when a descriptor is readable or the deadline has come.
-    fn poll_inputs(&mut self, now: Now, network_time: UnixTime) -> Vec<Input<'static>>;
-
-    fn list_descriptors<'a>(&'a self, descriptors: &mut Descriptors<'a>);
-
-    /// Returns when to poll although no input has arrived.
-    fn next_deadline(&self) -> Instant;
 }
 
 /// All inputs of one node.

@@ -14,7 +14,7 @@ use trackmesh_formats::{
 use trackmesh_node::Input;
 use trackmesh_types::{FeedFault, Instant, Now, UnixTime};
 
-use super::Feed;
+use super::interface::Feed;
 use crate::{
     log_limit::LogLimit,
     socket::{BatchReceiver, Descriptors, MAX_DATAGRAM_BYTES, bind_socket},

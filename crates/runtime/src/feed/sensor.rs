@@ -8,7 +8,7 @@ use trackmesh_formats::sensor::{NmeaInput, Sensor, SensorConfig};
 use trackmesh_node::Input;
 use trackmesh_types::{Cycle, Instant, Now, UnixTime};
 
-use super::{Feed, port::Port};
+use super::{interface::Feed, port::Port};
 use crate::{endpoint::Endpoint, log_limit::LogLimit, socket::Descriptors};
 
 /// If a poll is later than this, the process was paused. The input that waits is then of unknown

@@ -8,7 +8,7 @@ use trackmesh_formats::transponder::{TransponderDecoder, TransponderFormat};
 use trackmesh_node::Input;
 use trackmesh_types::{Instant, Now, UnixTime};
 
-use super::{Feed, port::Port};
+use super::{interface::Feed, port::Port};
 use crate::{endpoint::Endpoint, log_limit::LogLimit, socket::Descriptors};
 
 /// A poll without input opens a TCP connection again, and shows that the process was not paused.

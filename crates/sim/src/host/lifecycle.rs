@@ -9,7 +9,7 @@ use trackmesh_replication::{Replica, ReplicaConfig};
 use trackmesh_types::{Boot, Instant, KeyRing, NetworkKey, NodeId, Role};
 use trackmesh_verify::recording::Entry;
 
-use super::{Environment, Host, HostEvent, Notification};
+use super::{Host, HostEvent, Notification, environment::Environment};
 
 const NETWORK_KEY: NetworkKey = NetworkKey([0x5A; 32]);
 const STALE_LIMIT: Duration = Duration::from_secs(600);

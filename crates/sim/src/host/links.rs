@@ -7,7 +7,7 @@ use trackmesh_scenario::{Network, Scenario, SharedChannel, Transceiver};
 use trackmesh_types::{Cycle, Frame, FrameKind, Instant, Interface, NodeId};
 use trackmesh_verify::recording::{Entry, RadioMeter};
 
-use super::Environment;
+use super::environment::Environment;
 
 #[derive(Clone)]
 pub(crate) struct Datagram {

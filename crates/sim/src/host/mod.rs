@@ -1,6 +1,7 @@
 //! One simulated machine: a node with its clocks, links, disk and pending events.
 
 mod disk;
+pub(crate) mod environment;
 mod lifecycle;
 mod links;
 mod queue;
@@ -8,7 +9,6 @@ mod stopwatch;
 
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::atomic::AtomicU64,
     time::Duration,
 };
 
@@ -17,7 +17,7 @@ use rand_pcg::Pcg64Mcg;
 use tracing::{Level, level_filters::LevelFilter};
 use trackmesh_node::{Input, Node, Output};
 use trackmesh_replication::JobKind;
-use trackmesh_scenario::{LinkFaults, Network, NodeSpec, Scenario, World};
+use trackmesh_scenario::{NodeSpec, Scenario};
 use trackmesh_types::{
     Boot, Cycle, Edit, EditResult, Instant, NodeStatus, Now, Publication, Role, SelfReport,
     TrackList,
@@ -25,9 +25,11 @@ use trackmesh_types::{
 use trackmesh_verify::recording::Entry;
 
 pub(crate) use self::links::Datagram;
-use self::{disk::Disk, links::Links, queue::EventQueue, stopwatch::measure_cpu_time};
+use self::{
+    disk::Disk, environment::Environment, links::Links, queue::EventQueue,
+    stopwatch::measure_cpu_time,
+};
 use crate::{
-    Options,
     entries::convert_event,
     load_meter::LoadMeter,
     options::{to_instant, to_unix_time},
@@ -41,19 +43,6 @@ const MAX_EXPIRED_DEADLINES: u32 = 10_000;
 const SLOW_EVENT_DURATION: Duration = Duration::from_millis(20);
 /// The monotonic clock of a node at its start.
 const INITIAL_UPTIME: Duration = Duration::from_secs(1);
-
-/// What all hosts can read. It changes only between the windows of the scheduler.
-pub(crate) struct Environment {
-    pub scenario: Scenario,
-    pub options: Options,
-    pub network: Network,
-    pub link_faults: LinkFaults,
-    pub world: World,
-    /// The reservations of a shared channel. Hosts write to it within a window.
-    pub channel_table: Option<Box<[AtomicU64]>>,
-    /// No frame arrives sooner than this after it was sent.
-    pub lookahead: Duration,
-}
 
 pub(crate) enum HostEvent {
     /// The first bit of a datagram reaches the interface.

@@ -9,7 +9,7 @@ use std::{
 use anyhow::ensure;
 use trackmesh_runtime::{certificate::CertificateAuthority, config::Config};
 
-use super::{Outcome, output::print_line};
+use super::{outcome::Outcome, output::print_line};
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -15,9 +15,9 @@ use trackmesh_formats::{geojson::CollectionWriter, track_table::TableWriter};
 use trackmesh_types::{BoundingBox, Cycle, EndReason, Picture, TrackId};
 
 use super::{
-    Outcome,
     connection::ConnectionArguments,
     export_range::{Bound, parse_bound, select_cycles},
+    outcome::Outcome,
     output::write_stdout,
 };
 

@@ -5,7 +5,7 @@ use std::{fs, path::PathBuf};
 use anyhow::{Context, ensure};
 use trackmesh_runtime::config::{Fleet, FleetSettings};
 
-use super::{Outcome, output::print_line};
+use super::{outcome::Outcome, output::print_line};
 
 #[derive(clap::Args)]
 pub struct Arguments {

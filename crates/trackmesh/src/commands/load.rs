@@ -14,7 +14,7 @@ use trackmesh_client::{Client, LoadGenerator, LoadResult, LoadStream};
 use trackmesh_runtime::daemon::raise_file_limit;
 use trackmesh_types::{BoundingBox, GeoPoint, Picture};
 
-use super::{Outcome, connection::ConnectionArguments, output::write_stdout};
+use super::{connection::ConnectionArguments, outcome::Outcome, output::write_stdout};
 
 const FORMATS: [&str; 3] = ["binary", "json", "geojson"];
 const FIRST_PICTURE_TIMEOUT: Duration = Duration::from_secs(10);

@@ -8,6 +8,7 @@ mod export_range;
 mod fleet;
 mod keygen;
 mod load;
+pub(crate) mod outcome;
 mod output;
 mod publish;
 mod radar;
@@ -27,6 +28,7 @@ mod verify;
 mod watch;
 
 use clap::Subcommand;
+pub use outcome::Outcome;
 
 use crate::logging::LogArguments;
 
@@ -70,13 +72,6 @@ pub enum Command {
     Keygen(keygen::Arguments),
     /// Write the TLS certificates that node configurations need, signed by one authority
     Certificate(certificate::Arguments),
-}
-
-/// The result of a command that was able to run.
-pub enum Outcome {
-    Success,
-    /// A promise was broken, or another check failed.
-    CheckFailed,
 }
 
 impl Command {

@@ -16,7 +16,7 @@ use trackmesh_runtime::{
 };
 use trackmesh_types::{BoundingBox, Picture};
 
-use super::{Outcome, connection::ConnectionArguments};
+use super::{connection::ConnectionArguments, outcome::Outcome};
 
 /// After this long without a picture, a CAT062 display is told that the service is down.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -34,7 +34,7 @@ pub struct Arguments {
     /// Only the tracks of this area, in degrees
     #[arg(long, value_name = "W,S,E,N", allow_hyphen_values = true)]
     bbox: Option<BoundingBox>,
-    /// Output is paced to this rate, so that a picture does not overflow the receiver's buffer
+    /// Output is limited to this rate, so that a picture does not overflow the receiver's buffer
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
     rate_mbit_s: u32,
     /// The time to live of multicast datagrams

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use trackmesh_runtime::{config::Config, deployment};
 use trackmesh_types::Role;
 
-use super::Outcome;
+use super::outcome::Outcome;
 
 #[derive(clap::Args)]
 pub struct Arguments {

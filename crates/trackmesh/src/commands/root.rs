@@ -6,7 +6,7 @@ use anyhow::Context;
 use trackmesh_runtime::{config::Config, deployment};
 use trackmesh_types::Role;
 
-use super::{Outcome, root_admin};
+use super::{outcome::Outcome, root_admin};
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -13,7 +13,7 @@ use trackmesh_replication::{AdminRequest, AdminResponse, Command as GroupCommand
 use trackmesh_runtime::{admin::send_admin_request, config::Config};
 use trackmesh_types::NodeId;
 
-use super::Outcome;
+use super::outcome::Outcome;
 
 const CYCLES_PER_DAY: u64 = 86_400;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);

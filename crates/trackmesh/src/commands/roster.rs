@@ -11,7 +11,7 @@ use trackmesh_runtime::{
 use trackmesh_types::{Duty, Edit, GeoPoint, NodeId, RadarCoverage, Role, RosterAction};
 
 use super::{
-    Outcome,
+    outcome::Outcome,
     output::{print_line, write_stdout},
 };
 

@@ -10,7 +10,7 @@ use trackmesh_sim::{
 use trackmesh_types::ClusteringPolicy;
 
 use super::{
-    Outcome,
+    outcome::Outcome,
     output::print_line,
     run_arguments::{build_default_directory, parse_policy},
 };

@@ -12,7 +12,9 @@ use trackmesh_scenario::Scenario;
 use trackmesh_sim::{Options, SlowEvent, search::list_failures, simulate};
 use trackmesh_verify::{VerifyOptions, verify_run};
 
-use super::{Outcome, output::print_line, run_arguments::RunArguments, verify::verify_and_print};
+use super::{
+    outcome::Outcome, output::print_line, run_arguments::RunArguments, verify::verify_and_print,
+};
 
 /// More threads cost processor time and gain no speed (`journal/simulator.md`).
 const MAX_DEFAULT_THREADS: usize = 8;

@@ -14,7 +14,7 @@ use trackmesh_types::{
 };
 
 use super::{
-    Outcome, connection::ConnectionArguments, output::write_stdout, roster::describe_age,
+    connection::ConnectionArguments, outcome::Outcome, output::write_stdout, roster::describe_age,
     status_keys::list_key_alarms,
 };
 

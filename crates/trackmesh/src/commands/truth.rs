@@ -6,7 +6,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use trackmesh_types::Cycle;
 use trackmesh_verify::{Table, write_table};
 
-use super::{Outcome, output::write_stdout};
+use super::{outcome::Outcome, output::write_stdout};
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -6,7 +6,7 @@ use trackmesh_harness::{HostShare, RunOptions, build_tour, parse_host, run_scena
 use trackmesh_scenario::Scenario;
 use trackmesh_types::Cycle;
 
-use super::{Outcome, output::print_line, run_arguments::RunArguments};
+use super::{outcome::Outcome, output::print_line, run_arguments::RunArguments};
 use crate::logging::LogArguments;
 
 #[derive(clap::Args)]

@@ -1,6 +1,6 @@
 //! The hidden subcommand with which `up` starts its generator and its nodes.
 
-use super::Outcome;
+use super::outcome::Outcome;
 
 #[derive(clap::Args)]
 pub struct Arguments {

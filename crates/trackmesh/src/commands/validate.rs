@@ -9,7 +9,7 @@ use anyhow::{Context, bail};
 use trackmesh_runtime::{config::Config, deployment};
 use trackmesh_scenario::Scenario;
 
-use super::Outcome;
+use super::outcome::Outcome;
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use trackmesh_verify::{VerifyOptions, verify_run};
 
-use super::{Outcome, output::print_line};
+use super::{outcome::Outcome, output::print_line};
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -11,7 +11,7 @@ use trackmesh_client::{Client, Update};
 use trackmesh_formats::{geojson, json};
 use trackmesh_types::BoundingBox;
 
-use super::{Outcome, connection::ConnectionArguments, output::write_stdout};
+use super::{connection::ConnectionArguments, outcome::Outcome, output::write_stdout};
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(3);
 

@@ -4,12 +4,14 @@ mod airtime;
 mod distribution;
 pub mod overview;
 mod quality;
+mod resource_log;
 mod resources;
 mod track_age;
 
 pub use distribution::{Distribution, Percentiles};
 pub use quality::{DistanceBand, GroupSiap, QualityMeter, Siap, SiapFigures};
-pub use resources::{ResourceFigures, ResourceLog};
+pub use resource_log::ResourceLog;
+pub use resources::ResourceFigures;
 pub use track_age::{RegionAge, TrackAge, TrackAgeMeter};
 use trackmesh_scenario::TargetState;
 

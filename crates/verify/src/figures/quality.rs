@@ -86,7 +86,7 @@ pub struct QualityMeter {
     /// By group, then for clutter.
     groups: Vec<Counts>,
     bands: [Counts; DISTANCE_BANDS_KM.len()],
-    claimed_variance_m2: f64,
+    stated_variance_m2: f64,
     /// The squared errors of the picture and of the best radar, where 5 or more radars hold.
     compared_errors_m2: [f64; 2],
     pub formation_step: Option<Step>,
@@ -109,7 +109,7 @@ impl QualityMeter {
             total: Counts::default(),
             groups: vec![Counts::default(); scenario.targets.len() + 1],
             bands: Default::default(),
-            claimed_variance_m2: 0.0,
+            stated_variance_m2: 0.0,
             compared_errors_m2: [0.0; 2],
             formation_step: None,
         }
@@ -160,7 +160,7 @@ impl QualityMeter {
             update(&mut self.bands[DISTANCE_BANDS_KM[1..].partition_point(|&km| km < distance_km)]);
         }
         let Some((track_index, error_m)) = track_index.zip(error_m) else { return };
-        self.claimed_variance_m2 +=
+        self.stated_variance_m2 +=
             f64::from(matched.picture.tracks[track_index].accuracy_m).powi(2);
         if coverage.established_count >= MIN_RADARS_FOR_ACCURACY
             && let Some(best_error_m) = compute_best_radar_error_m(scene, target_index)
@@ -213,7 +213,7 @@ impl QualityMeter {
 
     /// Returns the true RMS error over the RMS of `accuracy_m`.
     pub fn compute_accuracy_honesty(&self) -> Option<f64> {
-        compute_root_ratio(self.total.squared_error_m2, self.claimed_variance_m2)
+        compute_root_ratio(self.total.squared_error_m2, self.stated_variance_m2)
     }
 
     pub fn list_distance_bands(&self) -> Vec<DistanceBand> {

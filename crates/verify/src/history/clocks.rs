@@ -2,7 +2,7 @@
 
 use trackmesh_types::Cycle;
 
-use super::{Fault, History, Interval, Step};
+use super::{Fault, History, Interval, index::Step};
 use crate::recording::FaultAction;
 
 /// The time may stay wrong for this long after a majority of the clocks is right again.

@@ -7,7 +7,7 @@ use trackmesh_types::NodeId;
 
 use super::{Fault, Interval, loader::Loader, timeline::NodeEvent};
 use crate::{
-    VerifyError,
+    error::VerifyError,
     recording::{ClientId, FaultAction},
 };
 

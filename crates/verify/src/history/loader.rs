@@ -10,11 +10,11 @@ use trackmesh_types::{NodeId, UnixTime};
 
 use super::{
     Delivery, Fault, History, Interval, NodeTimeline, SyncRecord, clocks,
+    index::to_index,
     timeline::{NodeEvent, to_step},
-    to_index,
 };
 use crate::{
-    VerifyError,
+    error::VerifyError,
     figures::ResourceLog,
     recording::{self, Entry, FaultId, Manifest, PictureDigest, Record},
 };
@@ -139,7 +139,7 @@ impl Loader {
                 history.clients.entry(client).or_default().deliveries.push(delivery);
             }
             Entry::PictureTime { digest, time } => self.picture_times.extend([(digest, time)]),
-            // `History::add_node_event` takes these in a second pass.
+            // `join::add_node_event` takes these in a second pass.
             Entry::HeadLoad { .. }
             | Entry::HeadDeclared { .. }
             | Entry::ReportDelivered { .. }

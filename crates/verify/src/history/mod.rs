@@ -2,29 +2,27 @@
 
 mod clocks;
 mod external;
+mod index;
+mod join;
 mod loader;
 mod loads;
 mod timeline;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    path::{Path, PathBuf},
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use loads::LoadRecord;
 pub use timeline::{Interval, NodeTimeline};
 use trackmesh_scenario::Scenario;
 use trackmesh_types::{Bias, Cycle, EndedTrack, NodeId, Scope, UnixTime};
 
-use self::loader::Loader;
-use crate::{
-    VerifyError,
-    figures::ResourceLog,
-    recording::{self, ClientId, FaultAction, Manifest, PictureDigest, Record},
+pub use self::{
+    index::{Step, to_index},
+    join::load_history,
 };
-
-/// The index of a cycle within a run.
-pub type Step = u32;
+use crate::{
+    figures::ResourceLog,
+    recording::{ClientId, FaultAction, Manifest, PictureDigest},
+};
 
 pub struct Fault {
     pub action: FaultAction,
@@ -94,40 +92,6 @@ pub struct History {
 }
 
 impl History {
-    /// Joins the recordings of all hosts of one run, and the faults in `external_faults`.
-    pub fn load(
-        run_directories: &[PathBuf],
-        external_faults: Option<&Path>,
-    ) -> Result<Self, VerifyError> {
-        let first_directory = run_directories.first().ok_or(VerifyError::NoDirectory)?;
-        let read_run = |directory: &Path| -> Result<_, VerifyError> {
-            let manifest = Manifest::read(directory).map_err(VerifyError::for_path(directory))?;
-            Ok((manifest, Scenario::load_saved(directory)?))
-        };
-        let (manifest, scenario) = read_run(first_directory)?;
-        let mut loader = Loader::new(scenario, manifest);
-        for directory in run_directories {
-            let (manifest, scenario) = read_run(directory)?;
-            let joined = &loader.history;
-            if manifest != joined.manifest || scenario.seed != joined.scenario.seed {
-                return Err(VerifyError::DifferentRuns(first_directory.clone(), directory.clone()));
-            }
-            loader.add_host(directory)?;
-        }
-        let external_faults = external_faults.map(external::read_faults).transpose()?;
-        external_faults.into_iter().flatten().for_each(|fault| loader.add_external_fault(fault));
-        let mut history = loader.finish()?;
-        let origin = history.manifest.first_cycle.start_time();
-        for directory in run_directories {
-            recording::read_records(directory, |Record { time, entry }| {
-                history.add_node_event(time.seconds_since(origin), entry);
-            })
-            .map_err(VerifyError::for_path(directory))?;
-        }
-        history.loads.values_mut().for_each(LoadRecord::assign_deliveries);
-        Ok(history)
-    }
-
     /// Returns the IDs of the roots and then of the radars.
     pub fn list_nodes(&self) -> impl Iterator<Item = NodeId> + Clone + use<> {
         (1..=self.timelines.len() as u16).map(NodeId)
@@ -167,9 +131,4 @@ impl History {
     pub fn is_warmup(&self, step: Step) -> bool {
         step < self.scenario.warmup_s
     }
-}
-
-/// Returns the index of `node` in vectors that hold one value for each node.
-pub fn to_index(node: NodeId) -> usize {
-    usize::from(node.0).wrapping_sub(1)
 }

@@ -2,7 +2,7 @@
 
 use trackmesh_types::Boot;
 
-use super::Step;
+use super::index::Step;
 
 /// A launcher acts slightly after the cycle boundary that it aims for. An event within this time
 /// of a boundary counts as being at the boundary.

@@ -8,7 +8,7 @@ use trackmesh_types::{Cycle, EndReason, Picture, Source, Track, TrackId};
 use super::{
     Case, Example, Tally, ViolationKind, ambiguity,
     example::format_source,
-    transponders::{find_transponder_target, has_false_position},
+    transponder_truth::{find_transponder_target, has_false_position},
 };
 use crate::{
     matching::ResolvedTrack,

@@ -4,7 +4,9 @@ use rustc_hash::FxHashMap;
 use trackmesh_scenario::TargetId;
 use trackmesh_types::Track;
 
-use super::{Case, Example, Tally, ViolationKind, ambiguity};
+use super::{
+    Case, Example, Tally, ViolationKind, ambiguity, transponder_truth::has_false_position,
+};
 use crate::{history::Step, truth::GRACE_CYCLES, view::MatchedPicture};
 
 const DUPLICATE_PICTURE_COUNT: u32 = 4;
@@ -75,7 +77,7 @@ fn count_tracks(matched: &MatchedPicture, target_index: usize) -> (usize, usize)
     let (scene, target) = (matched.scene, matched.scene.get_target_id(target_index));
     let is_counted = |&index: &usize| {
         let track = &matched.picture.tracks[index];
-        !super::transponders::has_false_position(scene, track)
+        !has_false_position(scene, track)
             && track.sources.iter().zip(&matched.matching.tracks[index].sources).any(
                 |(source, record)| {
                     record.is_some_and(|record| record.target == target)

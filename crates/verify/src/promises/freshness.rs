@@ -42,7 +42,7 @@ struct TrackState {
 struct Sample {
     cosine: f64,
     /// The correlation to expect between the data in the track and that of all its sources. It is
-    /// below 1 if the claimed accuracy shows that only some sources arrived in time, or if a turn or
+    /// below 1 if the stated accuracy shows that only some sources arrived in time, or if a turn or
     /// slant range can change the error by more than the noise does.
     coupling: f64,
     sector_position_m: [f64; 2],
@@ -272,9 +272,9 @@ fn fuse_innovations(matched: &MatchedPicture, track_index: usize) -> Option<([f6
     }
     let determinant = xx * yy - xy * xy;
     let fused = [yy * weighted[0] - xy * weighted[1], xx * weighted[1] - xy * weighted[0]];
-    // No fresh track is worse than its worst source, whatever it claims.
-    let claimed_variance_m2 = f64::from(track.accuracy_m).powi(2).min(worst_variance_m2);
-    let coupling = ((xx + yy) / determinant / claimed_variance_m2).sqrt().min(1.0);
+    // No fresh track is worse than its worst source, whatever it states.
+    let stated_variance_m2 = f64::from(track.accuracy_m).powi(2).min(worst_variance_m2);
+    let coupling = ((xx + yy) / determinant / stated_variance_m2).sqrt().min(1.0);
     (determinant > 0.0).then(|| (fused.map(|value| value / determinant), coupling))
 }
 

@@ -2,6 +2,7 @@
 
 mod ambiguity;
 pub mod balance;
+mod case;
 pub mod coverage;
 mod dead_reckoning;
 pub mod delivery;
@@ -16,12 +17,14 @@ mod partition;
 pub mod saved_cycles;
 mod stable_ids;
 mod tally;
+mod transponder_truth;
 mod transponders;
 
+pub use case::{Case, ViolationKind};
 pub use example::{Example, TargetEvidence, TrackEvidence, format_source};
 pub use partition::PartitionChecker;
 use serde::Serialize;
-pub use tally::{Case, KindTally, Tally, ViolationKind};
+pub use tally::{KindTally, Tally};
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Promises {

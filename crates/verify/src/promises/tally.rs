@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use super::Example;
+use super::{
+    Example,
+    case::{Case, ViolationKind},
+};
 use crate::history::Step;
 
 /// A promise allows this many ambiguous cases in `AMBIGUOUS_ALLOWANCE_CHECKS` checks.
@@ -12,65 +15,6 @@ const AMBIGUOUS_ALLOWANCE: u64 = 5;
 const AMBIGUOUS_ALLOWANCE_CHECKS: u64 = 10_000;
 /// One cycle supplies at most this fraction of the examples of a kind.
 const EXAMPLE_SPREAD: usize = 5;
-
-/// The ways in which a promise can break. `docs/promises.md` defines each.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::Display)]
-#[serde(rename_all = "snake_case")]
-#[strum(serialize_all = "snake_case")]
-pub enum ViolationKind {
-    ServedBeforeSync,
-    ConflictingPictures,
-    NotReadBack,
-    CycleNotIncreasing,
-    WrongCycleOffset,
-
-    MissingTarget,
-    TrackTooOld,
-    #[serde(rename = "double")]
-    #[strum(serialize = "double")]
-    DuplicateTrack,
-    Ghost,
-    PictureGap,
-    PictureLate,
-    PictureEarly,
-
-    IdChanged,
-    IdMoved,
-    IdReused,
-
-    SourceUnlisted,
-    SourceListedTwice,
-    EndedSourceListed,
-    IdLeftWithoutEnd,
-    EndNotDelivered,
-    MissingReset,
-    UntrueEndReason,
-    WrongAge,
-    WrongObservationAge,
-    NotFresh,
-
-    FalseGlobal,
-    NoPartialPicture,
-
-    FalseCoverage,
-    NotWatching,
-    MissingAltitude,
-    VelocityError,
-    AltitudeError,
-    AccuracyOptimistic,
-    AccuracyPessimistic,
-    MissingTransponder,
-    WrongIdentity,
-    WrongMark,
-    TransponderIdChanged,
-    UntrueTransponder,
-
-    HeadOverloaded,
-    TooFewHeads,
-    HeadlessTracks,
-    LoadsUnaccounted,
-    LoadOverstated,
-}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct KindTally {
@@ -94,24 +38,6 @@ pub struct Tally {
     pub examples: Vec<Example>,
     #[serde(skip)]
     example_limit: usize,
-}
-
-/// One violation or ambiguous case.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
-pub struct Case {
-    pub kind: ViolationKind,
-    /// The cycle, counted from the start of the run.
-    pub step: Step,
-    pub ambiguous: bool,
-    /// Identifies the target, track, node or client, so that it gets only one example of a kind.
-    #[serde(skip)]
-    pub subject: u64,
-}
-
-impl Case {
-    pub fn new(kind: ViolationKind, step: Step, subject: impl Into<u64>) -> Self {
-        Self { kind, step, ambiguous: false, subject: subject.into() }
-    }
 }
 
 impl Tally {

@@ -7,10 +7,13 @@ use smallvec::SmallVec;
 use trackmesh_scenario::{TargetId, TransponderSpec};
 use trackmesh_types::{Description, EndReason, NodeId, Track, TrackId, TransponderStatus};
 
-use super::{Case, Example, Tally, ViolationKind, ambiguity, ends};
+use super::{
+    Case, Example, Tally, ViolationKind, ambiguity, ends,
+    transponder_truth::find_transponder_target,
+};
 use crate::{
     history::Step,
-    truth::{GRACE_CYCLES, Truth},
+    truth::GRACE_CYCLES,
     view::{MatchedPicture, Scene},
 };
 
@@ -59,18 +62,6 @@ pub struct TransponderChecker {
     records: FxHashMap<TargetId, Record>,
     /// Those of the last steps. They count once their nodes have stayed connected for 3 cycles.
     receptions: VecDeque<(Step, Vec<Reception>)>,
-}
-
-/// Returns the target whose transponder `track` shows.
-pub fn find_transponder_target(truth: &Truth, track: &Track) -> Option<TargetId> {
-    truth.world.get_transponders().find_target(track.identity.as_ref()?.transponder?.id)
-}
-
-/// Returns whether `track` is where its transponder falsely says that it is.
-pub fn has_false_position(scene: &Scene, track: &Track) -> bool {
-    let target = find_transponder_target(scene.truth, track).filter(|_| track.is_self_reported());
-    let spec = target.and_then(|target| scene.truth.world.get_transponders().get_spec(target));
-    spec.is_some_and(|spec| spec.is_false_at(scene.step))
 }
 
 impl TransponderChecker {
@@ -178,7 +169,8 @@ struct Subject<'a> {
 
 impl Subject<'_> {
     fn find_problem(&self, record: &Record) -> Option<(ViolationKind, &'static str)> {
-        use {TransponderStatus::*, ViolationKind::*};
+        use TransponderStatus::*;
+        use ViolationKind::*;
         let (matched, scene) = (self.matched, self.matched.scene);
         let index = match self.tracks[..] {
             [] => return Some((MissingTransponder, "is on no track")),

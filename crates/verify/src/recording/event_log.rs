@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use trackmesh_types::{Bias, Boot, Cycle, EndedTrack, FrameKind, NodeId, Scope, UnixTime};
 
 use super::{
-    FrameTotals, PictureDigest,
+    PictureDigest,
     framing::{self, FrameReader},
 };
 
@@ -264,4 +264,11 @@ pub fn read_records(run_directory: &Path, mut visit: impl FnMut(Record)) -> io::
         }
     }
     Ok(())
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FrameTotals {
+    pub frame_count: u64,
+    /// Includes the overhead of each frame.
+    pub bytes: u64,
 }

@@ -21,7 +21,7 @@ pub use digest::PictureDigest;
 pub use event_log::*;
 pub use manifest::*;
 pub use picture_log::PictureStore;
-pub use radio_meter::{FrameTotals, RadioMeter};
+pub use radio_meter::RadioMeter;
 pub use recorder::{BackgroundRecorder, PictureRecorder, Receipt};
 
 /// The version of every file in a run directory.

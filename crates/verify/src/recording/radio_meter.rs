@@ -2,17 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
 use trackmesh_types::{Cycle, FrameKind, NodeId};
 
-use super::{Entry, RadioUsage};
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct FrameTotals {
-    pub frame_count: u64,
-    /// Includes the overhead of each frame.
-    pub bytes: u64,
-}
+use super::{Entry, RadioUsage, event_log::FrameTotals};
 
 #[derive(Default)]
 pub struct RadioMeter {

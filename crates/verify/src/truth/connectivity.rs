@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use trackmesh_scenario::{self as scenario, LinkFaults, Network};
 use trackmesh_types::NodeId;
 
-use super::GRACE_CYCLES;
+use super::limits::GRACE_CYCLES;
 use crate::{
     history::{History, Interval, Step, to_index},
     recording::FaultAction,

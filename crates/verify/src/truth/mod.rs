@@ -3,6 +3,7 @@
 mod connectivity;
 mod faulty_radars;
 mod frame;
+pub(crate) mod limits;
 mod sources;
 mod trajectories;
 
@@ -11,6 +12,7 @@ use std::collections::VecDeque;
 pub use connectivity::{Connectivity, Vantage, collect_link_faults};
 pub use faulty_radars::FaultyRadars;
 pub use frame::{Frame, Holding, TargetTruth};
+pub use limits::{GRACE_CYCLES, STALE_LIMIT_CYCLES};
 pub use sources::{SourceRecord, SourceTable};
 use trackmesh_scenario::{Misalignment, Observation, SensorBias, TargetId, World};
 use trackmesh_types::{NodeId, Source};
@@ -21,10 +23,6 @@ use crate::{
     recording::FaultAction,
 };
 
-/// The promises give the system this many cycles.
-pub const GRACE_CYCLES: Step = 3;
-/// The stale limit with which the drivers configure every node.
-pub const STALE_LIMIT_CYCLES: u64 = 600;
 /// How far back the test for ambiguous cases looks. A shorter history can only excuse less.
 const FRAME_HISTORY: usize = 16;
 

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use trackmesh_scenario::{TargetId, TargetState, World};
 use trackmesh_types::{Ecef, LocalPlane};
 
-use super::STALE_LIMIT_CYCLES;
+use super::limits::STALE_LIMIT_CYCLES;
 use crate::history::Step;
 
 /// Returns `position` moved along `velocity_mps` (true east and north) for `elapsed_s`.

@@ -2,7 +2,7 @@
 
 use trackmesh_types::{NodeId, Picture, Source};
 
-use super::Scene;
+use super::scene::Scene;
 use crate::{
     history::{Step, to_index},
     matching::Matching,

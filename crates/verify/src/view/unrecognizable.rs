@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use trackmesh_scenario::TargetId;
 use trackmesh_types::{Picture, Track, TrackId};
 
-use super::Scene;
+use super::scene::Scene;
 use crate::{matching::Matching, truth::GRACE_CYCLES};
 
 const MIN_UNSEEN_CYCLES: u32 = 15;

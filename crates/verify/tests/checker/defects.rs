@@ -207,7 +207,7 @@ fn a_client_that_skips_cycles_must_learn_their_ends() {
 }
 
 #[test]
-fn a_coasting_track_may_not_claim_age_zero() {
+fn a_coasting_track_may_not_state_age_zero() {
     let mut run = Run::new(BUSY_SECTOR);
     let end_step = (20..).find(|&step| !run.pictures[step].ended.is_empty()).unwrap();
     let id = run.pictures[end_step].ended[0].id;

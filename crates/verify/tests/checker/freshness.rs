@@ -1,4 +1,4 @@
-//! Predictions that claim age 0, and honest tracks that use only some of their sources.
+//! Predictions that state age 0, and honest tracks that use only some of their sources.
 
 use std::{ops::Range, path::Path};
 

@@ -3,14 +3,15 @@
 use std::hash::BuildHasher;
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use trackmesh_types::{Boot, Cycle, Fix, GeoPoint, NodeId, TransponderId, UnixTime};
+use trackmesh_types::{Cycle, Fix, GeoPoint, NodeId, TransponderId, UnixTime};
 
 use super::{
     Transponders,
     emitter::{Emitter, EmitterKey},
+    receiver::Receiver,
 };
 use crate::transponder::{
-    HEARTBEAT_CYCLES, ReportedFix, TransponderReply, TransponderReport, compute_description_digest,
+    ReportedFix, TransponderReply, TransponderReport, compute_description_digest,
     compute_pause_cycles,
 };
 
@@ -22,30 +23,6 @@ const MIN_FIX_INTERVAL_S: f64 = 0.45;
 const LATE_MARGIN_S: f64 = 1.5;
 /// A description is asked for again after this long.
 const REQUEST_CYCLES: u64 = 3;
-/// A receiver that has missed this many heartbeats is out of contact.
-const MAX_MISSED_HEARTBEAT_COUNT: u64 = 3;
-
-#[derive(Debug)]
-pub struct Receiver {
-    boot: Boot,
-    epoch: u32,
-    pub heard_cycle: Cycle,
-    /// Since when it has been in contact.
-    contact_cycle: Cycle,
-    /// Each address with the cycle in which its pause ends.
-    paused: FxHashMap<TransponderId, Cycle>,
-}
-
-impl Receiver {
-    fn is_in_contact(&self, cycle: Cycle) -> bool {
-        cycle <= self.heard_cycle + MAX_MISSED_HEARTBEAT_COUNT * HEARTBEAT_CYCLES
-    }
-
-    /// Returns whether it has had the time to report every fix that it holds.
-    pub fn is_up_to_date(&self, cycle: Cycle) -> bool {
-        self.is_in_contact(cycle) && self.contact_cycle + 2 * HEARTBEAT_CYCLES < cycle
-    }
-}
 
 impl Transponders {
     /// Takes in a report of `node`. Returns the reply, unless it would say nothing.

@@ -7,6 +7,7 @@ mod association;
 mod emitter;
 mod intake;
 mod picture;
+mod receiver;
 mod statements;
 
 use rustc_hash::FxHashMap;
@@ -16,7 +17,7 @@ use trackmesh_types::{Cycle, NodeId, Picture, Scope, TransponderId};
 
 use self::{
     emitter::{Emitter, EmitterKey},
-    intake::Receiver,
+    receiver::Receiver,
     statements::Statements,
 };
 use super::{store::Store, survey::Survey};

@@ -9,7 +9,7 @@ use trackmesh_formats::csv_table::{
     Header, check_encoding, is_same_name, parse_number, parse_ungrouped_number,
 };
 
-use crate::config::{ApiConfig, BackboneConfig, Config, KEYWORD_KEYS, RadioConfig};
+use crate::config::{ApiConfig, BackboneConfig, Config, RadioConfig, load::KEYWORD_KEYS};
 
 /// The columns that `build_node` interprets. The first name is the documented one.
 pub const ID: &[&str] = &["id"];

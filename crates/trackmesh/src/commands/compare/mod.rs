@@ -15,7 +15,7 @@ use tabwriter::{Alignment, TabWriter};
 
 use self::figures::{FIGURES, PolicyRun};
 use super::{
-    Outcome,
+    outcome::Outcome,
     run_arguments::{build_default_directory, parse_policy},
 };
 

@@ -1,0 +1,18 @@
+//! Why a message is rejected.
+
+/// Further lines in one second are dropped unread, so a flood cannot delay the node.
+pub const MAX_LINES_PER_SECOND: u32 = 10_000;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TransponderError {
+    #[error("a line is neither an NMEA sentence nor AIS; check the format of the input")]
+    NotNmea,
+    #[error("an AIS sentence is invalid: {0}")]
+    Ais(String),
+    #[error("a line is not a BaseStation message; check the format of the input")]
+    NotBaseStation,
+    #[error("field {index} of a BaseStation message holds {text:?}, which is invalid")]
+    BaseStationField { index: usize, text: String },
+    #[error("over {MAX_LINES_PER_SECOND} lines arrive in a second, and the rest is dropped")]
+    Flood,
+}

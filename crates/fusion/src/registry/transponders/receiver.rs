@@ -1,0 +1,31 @@
+//! The state of one receiver at the root merge.
+
+use rustc_hash::FxHashMap;
+use trackmesh_types::{Boot, Cycle, TransponderId};
+
+use crate::transponder::HEARTBEAT_CYCLES;
+
+/// A receiver that has missed this many heartbeats is out of contact.
+const MAX_MISSED_HEARTBEAT_COUNT: u64 = 3;
+
+#[derive(Debug)]
+pub struct Receiver {
+    pub(super) boot: Boot,
+    pub(super) epoch: u32,
+    pub heard_cycle: Cycle,
+    /// Since when it has been in contact.
+    pub(super) contact_cycle: Cycle,
+    /// Each address with the cycle in which its pause ends.
+    pub(super) paused: FxHashMap<TransponderId, Cycle>,
+}
+
+impl Receiver {
+    pub(super) fn is_in_contact(&self, cycle: Cycle) -> bool {
+        cycle <= self.heard_cycle + MAX_MISSED_HEARTBEAT_COUNT * HEARTBEAT_CYCLES
+    }
+
+    /// Returns whether it has had the time to report every fix that it holds.
+    pub fn is_up_to_date(&self, cycle: Cycle) -> bool {
+        self.is_in_contact(cycle) && self.contact_cycle + 2 * HEARTBEAT_CYCLES < cycle
+    }
+}

@@ -1,0 +1,19 @@
+//! The interface through which the daemon polls its inputs.
+
+use trackmesh_node::Input;
+use trackmesh_types::{Instant, Now, UnixTime};
+
+use crate::socket::Descriptors;
+
+/// A source of track lists or of transponder messages. No method blocks.
+pub trait Feed {
+    /// Reads the waiting input, and returns the lists that are due and the changes of the fault.
+    ///
+    /// The daemon calls this when a descriptor is readable or the deadline has come.
+    fn poll_inputs(&mut self, now: Now, network_time: UnixTime) -> Vec<Input<'static>>;
+
+    fn list_descriptors<'a>(&'a self, descriptors: &mut Descriptors<'a>);
+
+    /// Returns when to poll although no input has arrived.
+    fn next_deadline(&self) -> Instant;
+}
