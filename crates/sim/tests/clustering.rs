@@ -105,3 +105,13 @@ fn regions_cure_the_hotspot_that_whole_radars_leave() {
 fn a_radar_becomes_the_fallback_head_when_all_heads_are_jammed() {
     assert_fault_is_harmless("at_s = 12.5\naction = 'jam'\nselect = 'head'\ncount = 2\nloss = 0.9");
 }
+
+#[test]
+fn a_fast_group_leaves_without_unbalancing_the_heads_ashore() {
+    let scenario =
+        Scenario { seed: 116, duration_s: 50, ..Scenario::load(Path::new("rejoin")).unwrap() };
+    let directory = tempfile::tempdir().unwrap();
+    simulate(&scenario, Options::default(), directory.path(), |_| {}).unwrap();
+    let report = verify_run(&[directory.path()], &VerifyOptions::default()).unwrap();
+    assert_eq!(report.promises.balance.violations, 0, "{:#?}", report.promises.balance);
+}
