@@ -37,7 +37,7 @@ change to the protocol: 2,830 frames became 1,090.
 | further option | result |
 |---|---|
 | a request in every third cycle, on any channel | 380 kB less on `reference`. But an end in a lost report stayed listed when its radar then failed, on 3 of the first 120 random seeds. Busy channels had that fault already |
-| **the same, but no omission with an unsaved end or after a lost request** | That fault is gone, and 179 of 200 seeds pass. Three still show a radar as watching too long or too late, against none of 300 with a request in each cycle. Four in five radars of `narrowband` have an end to report, so little gain is left. The rule was kept for busy channels, and idle ones omit nothing |
+| **the same, but no omission with an unsaved end or after a lost request** | That fault is gone, and 179 of 200 seeds pass. Three still show a radar as watching too long or too late, against one of 300 with a request in each cycle. Four in five radars of `narrowband` then ask in a cycle, so little gain is left. The rule was kept for busy channels, and idle ones omit nothing |
 
 ## Result
 
@@ -69,6 +69,7 @@ Closing time in ms on two seeds, as the mean and the mean of the slowest three c
 |---|---|---|---|
 | `narrowband` | supplements wait 22 ms and not 2 | 253 / 290 | 258 / 297 |
 | `narrowband` | tentative rows wait three times as long | 253 / 290 | 254 / 286 |
+| `narrowband` | both, which is within the noise of two seeds | 253 / 290 | 247 / 268 |
 | `shared-channel` | redundant sources are shed from level 16 to 40, and not from 40 to 85 | 218 / 235 | 236 / 309 |
 
 Shedding moves the heads, and each move costs full rows.

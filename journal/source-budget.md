@@ -37,9 +37,10 @@ every promise holds:
 
 | initial budget | a track waits for | `reference` | `shared-channel` | `narrowband` |
 |---|---|---|---|---|
-| 60,000, so that all take turns | more sources than it has | 4 | not run. No moved ID on 7 other seeds | |
+| 60,000, so that all take turns | more sources than it has | 4 | not run. No moved ID on 5 other seeds | |
 | 200,000 | the same | 6 | 1 | |
 | **200,000** | **more than one source** | | 4 | 5 |
+| 200,000 | and over a quarter of those that it has | | 6 | 3 |
 
 So `shared-channel` wants turns and `reference` does not, and before the first burst nothing tells them apart. Only 13 of 600 radars had
 seen contention by then. A budget that followed the leader's own contention was also wrong afterwards: a radio that waits for a busy receiver
@@ -53,6 +54,16 @@ looks contended, and `narrowband` then took a period of 16 and formed in cycle 1
   formed in cycle 19, with 907. The limit is the closing time, 0.9 s.
 - **The sources that arrive**, on a saturated channel. I had assumed that lateness shows every overload. But there the reports expire
   before their heads, and what reaches the root is on time: in `overload` the period was 1 or 2 with 100,000 sources unbound.
+
+## Result
+
+Fresh seeds, 20 cycles, with the later changes to the mesh.
+
+| scenario | seeds | p99, ms | violations |
+|---|---|---|---|
+| `narrowband` | 61 to 63 | 301, 646, 404 | 0, 31, 0 |
+| `shared-channel` | 61 to 63 | 335, 449, 334 | 0, 3, 1 |
+| `scale`, 13 cycles | 42 | 170 | 2 doubles in cycle 10 |
 
 ## Still open
 
