@@ -103,6 +103,8 @@ pub struct Peer {
     pub unverified_receipt: Option<Receipt>,
     /// Earlier sessions, each with the last stamp that was received from it.
     retired_sessions: SmallVec<[(SessionId, Micros); 1]>,
+    /// `session` has acknowledged a frame of this node, or has sent it a short header.
+    pub has_verified_own_session: bool,
     /// The peer has challenged this node.
     pub needs_echo: bool,
     /// The send time of the newest frame from the peer.
@@ -151,6 +153,7 @@ impl Default for Peer {
             last_receipt: None,
             unverified_receipt: None,
             retired_sessions: SmallVec::new(),
+            has_verified_own_session: false,
             needs_echo: false,
             heard_at: LONG_AGO,
             reached_at: LONG_AGO,
@@ -185,6 +188,11 @@ impl Peer {
         self.session.as_ref().is_some_and(|session| session.id == id)
     }
 
+    /// After a timeout the peer may have restarted, and then needs a whole header to answer.
+    pub fn accepts_short_headers(&self) -> bool {
+        self.has_verified_own_session && self.link.get_failure_count() == 0
+    }
+
     pub fn is_from_retired_session(&self, header: &Header) -> bool {
         self.retired_sessions
             .iter()
@@ -202,6 +210,7 @@ impl Peer {
         }
         self.session = Some(Session::new(now, header));
         self.unverified_receipt = None;
+        self.has_verified_own_session = false;
         self.time_offset = None;
         self.link.clear_acks();
         has_returned

@@ -9,10 +9,15 @@ use crate::time::Micros;
 const FORMAT_VERSION: u8 = 4;
 const BROADCAST_FLAG: u8 = 1;
 const BACKBONE_FLAG: u8 = 2;
+const SHORT_FLAG: u8 = 4;
 const TAG_BYTES: usize = 12;
 /// The last 12 bytes of the header are the nonce: sender, session and stamp.
 const NONCE_OFFSET: usize = 4;
 pub const HEADER_BYTES: usize = 16;
+/// A short header has the first two bytes, the sender and the low three bytes of the stamp. The
+/// receiver supplies the rest, and the tag covers the whole header all the same.
+const SHORT_HEADER_BYTES: usize = 7;
+const SHORT_STAMP_BITS: u32 = 24;
 pub const SEAL_OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;
 
 /// Drawn at random at each start of a node.
@@ -27,6 +32,8 @@ pub struct Header {
     pub session: SessionId,
     /// The sender's local time, strictly increasing from frame to frame. 48 bits.
     pub stamp: Micros,
+    /// Only for a unicast to a node that has verified `session`.
+    pub is_short: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -36,6 +43,8 @@ pub enum OpenError {
     /// No key has the fingerprint in the header, which names this sender.
     UnknownKey(NodeId),
     Forged(NodeId),
+    /// A short header that does not fit the session which this node knows of its sender.
+    UnknownSession,
 }
 
 struct Key {
@@ -68,38 +77,42 @@ impl Sealer {
     }
 
     pub fn seal(&self, header: &Header, body: &[u8]) -> Vec<u8> {
-        let mut first_byte = FORMAT_VERSION << 4;
-        if header.receiver.is_none() {
-            first_byte |= BROADCAST_FLAG;
-        }
-        if header.interface == Interface::Backbone {
-            first_byte |= BACKBONE_FLAG;
-        }
+        let head = encode_header(header, self.primary.fingerprint as u8);
         let mut frame = Vec::with_capacity(body.len() + SEAL_OVERHEAD_BYTES);
-        frame.extend([first_byte, self.primary.fingerprint as u8]);
-        frame.extend(header.receiver.unwrap_or_default().0.to_le_bytes());
-        frame.extend(header.sender.0.to_le_bytes());
-        frame.extend(header.session.to_le_bytes());
-        frame.extend(&header.stamp.to_le_bytes()[..6]);
+        if header.is_short {
+            frame.extend([0, 1, 4, 5, 10, 11, 12].map(|index| head[index]));
+        } else {
+            frame.extend(head);
+        }
+        let body_offset = frame.len();
         frame.extend(body);
-        let (head, body) = frame.split_at_mut(HEADER_BYTES);
         let nonce = head[NONCE_OFFSET..].try_into().expect("the header ends in 12 nonce bytes");
-        let tag = (self.primary.cipher.encrypt_inout_detached(nonce, head, body.into()))
+        let buffer = (&mut frame[body_offset..]).into();
+        let tag = (self.primary.cipher.encrypt_inout_detached(nonce, &head, buffer))
             .expect("a frame is shorter than the 64 GiB that AES-GCM allows");
         frame.extend(tag);
         frame
     }
 
     /// Returns the header and the plain body of a frame that reached `own_id` on `interface`.
+    /// `find_session` returns the verified session of a sender, and the time on its clock.
     pub fn open(
         &self,
         own_id: NodeId,
         interface: Interface,
         frame: &[u8],
+        find_session: impl FnOnce(NodeId) -> Option<(SessionId, Micros)>,
     ) -> Result<(Header, Vec<u8>), OpenError> {
-        let (head, rest) = frame.split_first_chunk::<HEADER_BYTES>().ok_or(OpenError::Truncated)?;
-        let (ciphertext, tag) = rest.split_last_chunk::<TAG_BYTES>().ok_or(OpenError::Truncated)?;
-        let header = parse_header(head).ok_or(OpenError::Foreign)?;
+        let (rest, tag) = frame.split_last_chunk::<TAG_BYTES>().ok_or(OpenError::Truncated)?;
+        let (head, ciphertext) = match rest.split_first_chunk::<SHORT_HEADER_BYTES>() {
+            Some((short, ciphertext)) if short[0] == FORMAT_VERSION << 4 | SHORT_FLAG => {
+                (expand_header(short, own_id, find_session)?, ciphertext)
+            }
+            _ => (rest.split_first_chunk::<HEADER_BYTES>())
+                .map(|(&head, ciphertext)| (head, ciphertext))
+                .ok_or(OpenError::Truncated)?,
+        };
+        let header = parse_header(&head).ok_or(OpenError::Foreign)?;
         if header.interface != interface || header.receiver.is_some_and(|id| id != own_id) {
             return Err(OpenError::Foreign);
         }
@@ -110,13 +123,44 @@ impl Sealer {
         for key in keys.filter(|key| key.fingerprint as u8 == head[1]) {
             let mut body = ciphertext.to_vec();
             let buffer = body.as_mut_slice().into();
-            match key.cipher.decrypt_inout_detached(nonce, head, buffer, tag.into()) {
+            match key.cipher.decrypt_inout_detached(nonce, &head, buffer, tag.into()) {
                 Ok(()) => return Ok((header, body)),
+                Err(_) if header.is_short => error = OpenError::UnknownSession,
                 Err(_) => error = OpenError::Forged(header.sender),
             }
         }
         Err(error)
     }
+}
+
+fn encode_header(header: &Header, fingerprint: u8) -> [u8; HEADER_BYTES] {
+    let mut head = [0; HEADER_BYTES];
+    head[0] = (FORMAT_VERSION << 4)
+        | (u8::from(header.receiver.is_none()) * BROADCAST_FLAG)
+        | (u8::from(header.interface == Interface::Backbone) * BACKBONE_FLAG)
+        | (u8::from(header.is_short) * SHORT_FLAG);
+    head[1] = fingerprint;
+    head[2..4].copy_from_slice(&header.receiver.unwrap_or_default().0.to_le_bytes());
+    head[4..6].copy_from_slice(&header.sender.0.to_le_bytes());
+    head[6..10].copy_from_slice(&header.session.to_le_bytes());
+    head[10..].copy_from_slice(&header.stamp.to_le_bytes()[..6]);
+    head
+}
+
+/// Takes the stamp that is nearest to the sender's clock, which is right within 8 s.
+fn expand_header(
+    short: &[u8; SHORT_HEADER_BYTES],
+    own_id: NodeId,
+    find_session: impl FnOnce(NodeId) -> Option<(SessionId, Micros)>,
+) -> Result<[u8; HEADER_BYTES], OpenError> {
+    let sender = NodeId(u16::from_le_bytes([short[2], short[3]]));
+    let (session, time) = find_session(sender).ok_or(OpenError::UnknownSession)?;
+    let low_bits = Micros::from(u32::from_le_bytes([short[4], short[5], short[6], 0]));
+    let shift = Micros::BITS - SHORT_STAMP_BITS;
+    let stamp = time + ((low_bits - time) << shift >> shift);
+    let (interface, receiver) = (Interface::Radio, Some(own_id));
+    let header = Header { interface, receiver, sender, session, stamp, is_short: true };
+    Ok(encode_header(&header, short[1]))
 }
 
 fn parse_header(head: &[u8; HEADER_BYTES]) -> Option<Header> {
@@ -130,5 +174,6 @@ fn parse_header(head: &[u8; HEADER_BYTES]) -> Option<Header> {
         sender: NodeId(read_integer(4..6) as u16),
         session: read_integer(6..10) as SessionId,
         stamp: read_integer(10..16) as Micros,
+        is_short: head[0] & SHORT_FLAG != 0,
     })
 }

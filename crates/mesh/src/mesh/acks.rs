@@ -67,7 +67,7 @@ impl Mesh {
         if body.is_empty() {
             return None;
         }
-        let bytes = self.seal_body(Interface::Radio, None, &body);
+        let bytes = self.seal_body(Interface::Radio, None, false, &body);
         let frame =
             Frame { interface: Interface::Radio, receiver: None, kind: FrameKind::Ack, bytes };
         Some(self.record_frame(frame, None))
@@ -82,6 +82,7 @@ impl Mesh {
             session.record_response(held_until, arrival.stamp);
         }
         for flight in flights {
+            peer.has_verified_own_session = true;
             peer.record_reached(flight.stamp);
             for copy in flight.copies {
                 self.packets.remove(&copy.packet);

@@ -52,10 +52,11 @@ impl Mesh {
             self.radio.record_reception(bytes.len());
         }
         let has_interface = interface == Interface::Radio || self.backbone.is_some();
-        let (header, body) = match self.sealer.open(self.id, interface, bytes) {
+        let (header, body) = match self.open_frame(interface, bytes) {
             Ok(opened) if has_interface => opened,
             Ok(_) | Err(OpenError::Foreign) => return self.counters.frames_foreign += 1,
             Err(OpenError::Truncated) => return self.counters.frames_truncated += 1,
+            Err(OpenError::UnknownSession) => return self.counters.frames_unverified += 1,
             Err(OpenError::UnknownKey(sender)) => {
                 self.key_mismatches.record_frame(self.now, sender);
                 return self.counters.frames_foreign += 1;
@@ -76,6 +77,17 @@ impl Mesh {
         if let Some(arrival) = self.admit_frame(&header, &records) {
             self.handle_records(arrival, records, body.len());
         }
+    }
+
+    pub(super) fn open_frame(
+        &self,
+        interface: Interface,
+        bytes: &[u8],
+    ) -> Result<(Header, Vec<u8>), OpenError> {
+        self.sealer.open(self.id, interface, bytes, |sender| {
+            let session = self.peers.get(&PeerKey::on_radio(sender))?.session.as_ref()?;
+            Some((session.id, self.now + session.offset.lower))
+        })
     }
 
     /// Returns `None` for a frame that may be a replay.
@@ -123,6 +135,7 @@ impl Mesh {
             None => {}
         }
         peer.heard_at = peer.heard_at.max(sent_at);
+        peer.has_verified_own_session |= header.is_short;
         let is_broadcast = header.receiver.is_none();
         if !is_broadcast && let Some(lost_count) = peer.take_lost_beacon_count(sent_at) {
             self.jam_detector.record_broadcast(now, lost_count);

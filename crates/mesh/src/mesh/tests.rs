@@ -60,10 +60,11 @@ impl Trio {
                 self.meshes[sender].handle_timeout(now);
                 while let Some(frame) = self.meshes[sender].poll_transmit(now, SendQueue::default())
                 {
-                    let opened =
-                        self.meshes[0].sealer.open(NodeId(0), frame.interface, &frame.bytes);
+                    let opened = self.meshes[0].open_frame(frame.interface, &frame.bytes);
                     self.bodies.extend(opened.ok().filter(|_| sender == 1).map(|(_, body)| body));
-                    for mesh in &mut self.meshes {
+                    let is_receiver =
+                        |mesh: &&mut Mesh| frame.receiver.is_none_or(|id| id == mesh.id);
+                    for mesh in self.meshes.iter_mut().filter(is_receiver) {
                         mesh.handle_frame(now, frame.interface, &frame.bytes);
                     }
                 }

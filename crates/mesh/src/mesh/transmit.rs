@@ -35,7 +35,7 @@ impl Mesh {
     ) {
         let is_too_long = body.len() > self.get_medium(interface).get_body_capacity();
         if !is_too_long && self.outbox.len() < MAX_OUTBOX_FRAMES {
-            let bytes = self.seal_body(interface, receiver, body);
+            let bytes = self.seal_body(interface, receiver, false, body);
             self.outbox.push_back(Frame { interface, receiver, kind, bytes });
         }
     }
@@ -44,6 +44,7 @@ impl Mesh {
         &mut self,
         interface: Interface,
         receiver: Option<NodeId>,
+        is_short: bool,
         body: &[u8],
     ) -> Vec<u8> {
         self.last_stamp = self.now.max(self.last_stamp + 1);
@@ -53,6 +54,7 @@ impl Mesh {
             sender: self.id,
             session: self.session,
             stamp: self.last_stamp,
+            is_short,
         };
         self.sealer.seal(&header, body)
     }
@@ -252,7 +254,9 @@ impl Mesh {
         if body.is_empty() {
             return None;
         }
-        let bytes = self.seal_body(key.interface, Some(key.id), &body);
+        let is_short =
+            key.interface == Interface::Radio && self.peers.get(&key)?.accepts_short_headers();
+        let bytes = self.seal_body(key.interface, Some(key.id), is_short, &body);
         let acknowledging_peer = (is_probe || !copies.is_empty()).then_some(key);
         let kind = match acknowledging_peer {
             None if key.interface == Interface::Radio => FrameKind::Ack,

@@ -83,6 +83,32 @@ fn replayed_frames_deliver_nothing_whichever_node_has_restarted() {
 }
 
 #[test]
+fn a_short_header_is_authenticated_and_ends_with_a_restart_of_its_receiver() {
+    let mut network = start_pair();
+    let send_message = |network: &mut Network| {
+        network.send(1, Destination::Sink, Priority::Control, b"secret payload".to_vec());
+        network.run_for(SECOND);
+        assert_eq!(network.take_deliveries(0).len(), 1);
+    };
+    send_message(&mut network);
+    let mut frames = take_frames(&mut network);
+    frames.retain(|frame| frame.kind == FrameKind::Data);
+    let short = &frames[1].bytes;
+    assert_eq!(short.len() + 9, frames[0].bytes.len());
+    inject(&mut network, short);
+    for index in 0..short.len() {
+        let mut damaged = short.clone();
+        damaged[index] ^= 1;
+        inject(&mut network, &damaged);
+    }
+    // Only an authentic frame gets as far as the replay window.
+    assert_eq!(network.get_counter(0, "frames_replayed"), 1);
+    network.start(0);
+    network.run_for(SECOND);
+    send_message(&mut network);
+}
+
+#[test]
 fn a_fleet_is_rekeyed_without_losing_a_message() {
     let mut network = start_pair();
     let first_key_id = network.get_mesh(0).get_key_id();
