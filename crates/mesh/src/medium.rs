@@ -74,6 +74,8 @@ pub struct Medium {
     track_airtime: Micros,
     /// The usual `track_airtime` of a cycle.
     pub load: Micros,
+    /// Like `load`, but it follows the end of an overload at once.
+    pub current_load: Micros,
     /// Until then every radio is expected to have a queue, whatever its profile says.
     pub burst_until: Micros,
     /// The channel around this node is too busy for redundancy.
@@ -98,6 +100,7 @@ impl Medium {
             full_airtime,
             track_airtime: 0,
             load: 0,
+            current_load: 0,
             burst_until: LONG_AGO,
             is_saturated: false,
         }
@@ -219,7 +222,8 @@ impl Medium {
     /// Updates the load and the queue profile. Call this once a cycle.
     pub fn finish_cycle(&mut self) {
         // The gain is low, because the senders that avoid a loaded radio react seconds later.
-        self.load += (std::mem::take(&mut self.track_airtime) - self.load) / 8;
+        self.load += (self.track_airtime - self.load) / 8;
+        self.current_load = self.load.min(std::mem::take(&mut self.track_airtime) * 5 / 4);
         self.queue.finish_cycle();
         self.peak_stall -= self.peak_stall / 4;
         self.mean_stall -= self.mean_stall / 4;

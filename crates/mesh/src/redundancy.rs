@@ -69,11 +69,13 @@ impl ArrivalMeter {
         }
     }
 
-    /// `estimate` rises more slowly than it falls, since a late one removes copies.
+    /// `estimate` rises slowly and follows the end of a disturbance at once, since a late one
+    /// removes copies.
     pub fn finish_cycle(&mut self) {
         self.arrival_times.sort_unstable();
         let sample = self.arrival_times.get(self.arrival_times.len() * 9 / 10).map_or(0, |&t| t);
         self.estimate += (sample - self.estimate) / if sample > self.estimate { 4 } else { 2 };
+        self.estimate = self.estimate.min(sample * 9 / 8);
         self.arrival_times.clear();
     }
 }
@@ -112,7 +114,7 @@ mod tests {
     #[test]
     fn the_arrival_time_ignores_stragglers_and_recovers_from_a_slow_cycle() {
         let mut meter = ArrivalMeter::default();
-        for usual_ms in [60, 60, 60, 900, 60, 60, 60, 60, 60] {
+        for usual_ms in [60, 60, 60, 900, 60] {
             (0..19).for_each(|_| meter.record_arrival(usual_ms * MILLISECOND));
             meter.record_arrival(950 * MILLISECOND);
             meter.finish_cycle();

@@ -109,7 +109,7 @@ impl Mesh {
             loss: (1.0 - peer.get_quality().sqrt()).max(MIN_LOSS),
             airtime: radio.get_airtime(packet.payload.len() + COPY_OVERHEAD_BYTES),
             queue_length: next_hop.queue_delay as f32 / radio.get_full_airtime() as f32,
-            loads: [radio.load, peer.track_load / if is_gateway { 2 } else { 1 }],
+            loads: [radio.current_load, peer.track_load / if is_gateway { 2 } else { 1 }],
         };
         attempt.count_copies()
     }

@@ -71,7 +71,7 @@ impl Mesh {
             position: self.position.map(Into::into),
             queue_profile: self.radio.queue_profile.encode(),
             load: self.radio.queue.meter.report,
-            track_load_ms: encode_age(self.radio.load),
+            track_load_ms: encode_age(self.radio.current_load),
             hello_delay_ms: encode_age(self.radio.queue.get_hello_delay(self.now)),
             path_delay_ms: encode_age(self.get_path_delay()),
             sends_heartbeats: self.sends_heartbeats(),
