@@ -53,6 +53,8 @@ throwaway, since `trackmesh simulate` now gives the same stages from the real tr
 
 ## More redundancy does not pay
 
+[Later work](mesh-slack.md) found why, and replaced the rules for copies.
+
 These use `trackmesh simulate reference` itself: the closing time in ms, as the mean and the mean of
 the slowest tenth, over 5 or 6 seeds of 35 to 45 cycles. The noise is about 1 and 3 ms. Compare rows
 only within a group, since the build moved between them.
