@@ -80,6 +80,19 @@ The replay with all traffic, on one geography each except for `reference`:
 | `narrowband` | 282 / 358, 3,759 | 260 / 313, 3,648 |
 | `shared-channel` | 287 / 330, 4,070 | 264 / 318, 3,737 |
 
+`trackmesh simulate`, with other work of the same day in the later build. Track ages in ms:
+
+| scenario | seeds | before: p50 / p99 | after |
+|---|---|---|---|
+| `reference`, 110 cycles | 311, 312, 313 | 99 / 122, 94 / 122, 100 / 157 | 85 / 106, 82 / 100, 87 / 113 |
+| `thin`, 60 cycles, mean of the seeds | 41 to 46 | 53 / 85 | 42 / 69 |
+| `split` | the same | 38 / 64 | 29 / 46 |
+| `one-way` | the same | 44 / 74 | 37 / 57 |
+| `river-chain` | the same | 168 / 504 | 158 / 578: one seed had 949, and the others 504 |
+
+The three small networks send 11% to 19% more bytes, since their idle radios make copies cheap. The replay of `reference` takes 21% more
+CPU time for 18% more frames. Most of those are probes and their acknowledgements, which precede the cycle.
+
 ## What failed
 
 On the tuning geographies, where the result is about 89 / 112.
@@ -95,6 +108,9 @@ On the tuning geographies, where the result is about 89 / 112.
 - **Testing the links of all radar reports that have copies**: no gain for 200 kB.
 - **Heads in the corridor flushing at 70%**: 88.6 / 114.
 - **A stochastic search over 28 constants** found nothing beyond its noise in 216 runs.
+- **Probes hid jamming at first.** The clustering sampled the ages of the neighbours at the start of a cycle, to see whether their
+  beacons arrive. Probes renewed those ages, so heads that lost half of their frames mostly stayed heads. The test of that had
+  passed by the chance of its seed. The sample now counts broadcasts alone.
 
 ## What is left
 
