@@ -81,3 +81,28 @@ Two definitions changed, because they failed pictures that were right:
   now answers for the ends since the partition last changed. An unchanged root merge still answers for all.
 - The freshness test compared the change of a track's error with the new noise also when the last picture was a
   prediction over a minute. Two of 1,200 seeds raised a false alarm as a partition healed. Such a sample is skipped.
+
+## Turns between two scans
+
+Two of 2,400 seeds broke `true_picture`: the fused velocity was over 1.2 times as wrong as that of the best radar. In a
+turn, a mean of observations of different ages trails the newest one. A radar now continues an acceleration that two
+successive updates have shown. The RMS velocity error over that of the best radar, on one seed each:
+
+| scenario | straight | continued |
+|---|---|---|
+| the two failing seeds | 1.21 and 1.40 | 0.74 and 0.75 |
+| `air-formations`, global and partial pictures | 0.33 and 1.81 | 0.19 and 0.08 |
+| `arctic-slow-scans` | 0.81 | 0.66 |
+| a tenth of `field` | 0.99 | 0.75 |
+
+On five seeds of the last, `exactly_once` had 19 violations without it, 10 with the velocity alone, and 8 with the
+position too.
+
+## Two faults that the search found
+
+- A leader that lost its majority for about a second, without losing its term, started a new merge from the saved
+  picture while its last proposal was still in the log. Both were saved, so IDs were issued twice and ends were lost.
+  One of 1,200 seeds showed it. With five roots and three full disks for 1.1 to 1.9 s, 28 of 30 runs did. The merge now
+  waits for that proposal. 1,600 small networks with one or two repeated faults at drifting phases found no like fault.
+- The end of a dissolved track named the heir of its last fragment, which could be a track of another target (1 of 6
+  seeds of `reference`). It now names the older track that has most of its listed sources.

@@ -80,3 +80,10 @@ Fresh seeds, 20 cycles, with the later changes to the mesh.
   Introducing each target by its nearest radar first is the next thing to try.
 - One radar with 20,000 false tracks, seed 31: p50 102 ms against 95, and p99 176 against 135, over all regions. The slow cycles are those
   before the first false tracks have ended, when the filter does not act yet.
+
+## Later: the last sources of a crowd
+
+A radar counted with its share of unbound tracks, which is small once only one tile of the corridor is left. On seeds
+1001 to 1064 of `reference` (13 cycles), 4 runs moved an ID in cycles 3 to 8. With each radar counted in full from 5% of
+unbound tracks on, none did, and the ambiguous cases of `stable_ids` fell from 89 to 42 (limit 0.1 for each source) and to
+49 (0.3, with one duplicate in cycle 10).

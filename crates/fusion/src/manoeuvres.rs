@@ -32,9 +32,23 @@ const MAX_PLOT_LEAD: f64 = 0.2;
 struct TrackMotion {
     last_update: LocalTrack,
     acceleration_mps2: f64,
+    /// That of the last update if it stood out from the noise, and otherwise zero.
+    last_acceleration_mps2: [f64; 2],
+    /// The same, if the update before it had a like one.
+    sustained_acceleration_mps2: [f64; 2],
     /// The smoothed change of velocity in an update. `None` until the second update.
     velocity_change_mps: Option<f64>,
     is_listed: bool,
+}
+
+/// How one track has moved lately.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Manoeuvre {
+    /// The largest of the last updates, with a decay.
+    pub acceleration_mps2: f64,
+    /// Zero unless two successive updates have shown it.
+    pub sustained_acceleration_mps2: [f64; 2],
+    pub is_steady: bool,
 }
 
 #[derive(Debug, Default)]
@@ -79,6 +93,8 @@ impl ManoeuvreMonitor {
             let motion = self.tracks.entry(track.number).or_insert(TrackMotion {
                 last_update: *track,
                 acceleration_mps2: 0.0,
+                last_acceleration_mps2: [0.0; 2],
+                sustained_acceleration_mps2: [0.0; 2],
                 velocity_change_mps: None,
                 is_listed: true,
             });
@@ -120,11 +136,11 @@ impl ManoeuvreMonitor {
         sum < GROUND_VELOCITY_SIGMA_COUNT * square_sum.sqrt()
     }
 
-    /// Returns the acceleration of a track, and whether it is steady.
-    pub(crate) fn describe_track(&self, number: TrackNumber) -> (f64, bool) {
-        self.tracks.get(&number).map_or((0.0, false), |motion| {
-            let is_steady = motion.velocity_change_mps.is_some_and(|mps| mps < STEADY_CHANGE_MPS);
-            (motion.acceleration_mps2, is_steady)
+    pub(crate) fn describe_track(&self, number: TrackNumber) -> Manoeuvre {
+        self.tracks.get(&number).map_or(Manoeuvre::default(), |motion| Manoeuvre {
+            acceleration_mps2: motion.acceleration_mps2,
+            sustained_acceleration_mps2: motion.sustained_acceleration_mps2,
+            is_steady: motion.velocity_change_mps.is_some_and(|mps| mps < STEADY_CHANGE_MPS),
         })
     }
 
@@ -168,6 +184,10 @@ impl TrackMotion {
         let acceleration_mps2 = if excess > 0.0 { squared_change.sqrt() / seconds } else { 0.0 };
         self.acceleration_mps2 =
             acceleration_mps2.max(ACCELERATION_DECAY_FACTOR * self.acceleration_mps2);
+        let last_mps2 = change_mps.map(|mps| if excess > 0.0 { mps / seconds } else { 0.0 });
+        let earlier_mps2 = std::mem::replace(&mut self.last_acceleration_mps2, last_mps2);
+        let is_sustained = dot(last_mps2, earlier_mps2) > 0.0;
+        self.sustained_acceleration_mps2 = if is_sustained { last_mps2 } else { [0.0; 2] };
         (excess > 0.0 || is_slant_plot).then(|| {
             let displacement_m = LocalPlane::new(last.position).project(track.position.to_ecef());
             let mean_velocity_mps = add_scaled(last.velocity_mps, 0.5, change_mps);
@@ -238,7 +258,10 @@ mod tests {
         for lag_s in [0.0, 3.0] {
             let monitor = observe_aircraft(10.0, lag_s);
             assert!((monitor.get_tracker_lag_s() - lag_s).abs() < 0.1);
-            assert_eq!(monitor.describe_track(1), (10.0, false));
+            let Manoeuvre { acceleration_mps2, sustained_acceleration_mps2, is_steady } =
+                monitor.describe_track(1);
+            assert_eq!((acceleration_mps2, is_steady), (10.0, false));
+            assert_eq!(split_vector(sustained_acceleration_mps2).0, 10.0);
         }
     }
 
@@ -265,6 +288,9 @@ mod tests {
 
     #[test]
     fn a_constant_velocity_is_steady() {
-        assert_eq!(observe_aircraft(0.0, 3.0).describe_track(1), (0.0, true));
+        assert_eq!(
+            observe_aircraft(0.0, 3.0).describe_track(1),
+            Manoeuvre { is_steady: true, ..Manoeuvre::default() }
+        );
     }
 }

@@ -7,7 +7,7 @@ use trackmesh_types::{
 
 use crate::{
     estimate::{CovarianceExt, add_scaled, dot, split_vector, subtract},
-    manoeuvres::ManoeuvreMonitor,
+    manoeuvres::{Manoeuvre, ManoeuvreMonitor},
     model::motion::add_extrapolation_error,
 };
 
@@ -33,10 +33,17 @@ pub fn prepare_report(
     let correction = Correction::new(LocalPlane::new(origin.into()), cycle_start, bias);
     let coasting_age_s = list.profile.compute_coasting_age_s();
     let report_track = |track: &LocalTrack| {
-        let (acceleration_mps2, is_steady) = manoeuvres.describe_track(track.number);
+        let Manoeuvre { acceleration_mps2, sustained_acceleration_mps2, is_steady } =
+            manoeuvres.describe_track(track.number);
         let coasting_s = cycle_start.seconds_since(track.time) - coasting_age_s;
         let ages = SourceAges { held_cycles: 0, coasting_cycles: coasting_s.ceil() as u32 };
-        ReportedTrack { acceleration_mps2, is_steady, ages, ..correction.correct_track(track) }
+        let corrected = correction.correct_track(track);
+        // A turn goes on between two scans.
+        let seconds = corrected.prediction_s.min(list.profile.scan_period_s);
+        let velocity_mps = add_scaled(corrected.velocity_mps, seconds, sustained_acceleration_mps2);
+        let position_m =
+            add_scaled(corrected.position_m, seconds * seconds / 2.0, sustained_acceleration_mps2);
+        ReportedTrack { position_m, velocity_mps, acceleration_mps2, is_steady, ages, ..corrected }
     };
     let mut tracks = Vec::with_capacity(list.tracks.len());
     tracks.extend(list.tracks.iter().map(report_track).filter(is_usable));

@@ -12,6 +12,10 @@ use crate::sensor::CoverageMap;
 /// A track waits for data that is this much newer than its first. Its radars repeat it then, together
 /// with the sources that were lost.
 const MAX_HOLD_CYCLES: u64 = 3;
+/// It waits while it can expect more further sources than this.
+const MAX_PENDING_COUNT: f64 = 1.0;
+/// The last unbound sources of a radar are those of one crowd, which is about this share of its tracks.
+const CROWD_SHARE: f64 = 0.05;
 /// A source whose track lacks all other radars goes before one with a margin this many nats lower.
 const DUPLICATE_WEIGHT: f32 = 30.0;
 
@@ -24,7 +28,7 @@ pub fn mark_incomplete_tracks(store: &mut Store, coverage: &CoverageMap, has_bac
             track.data.is_some_and(|data| data.cycle >= track.fresh_since + MAX_HOLD_CYCLES);
         store.tracks[handle].is_incomplete = has_backlog
             && !has_been_repeated
-            && estimate_pending_count(store, coverage, track) > 1.0;
+            && estimate_pending_count(store, coverage, track) > MAX_PENDING_COUNT;
     }
 }
 
@@ -64,12 +68,13 @@ fn compute_missing_share(coverage: &CoverageMap, track: &TrackState) -> f32 {
 }
 
 /// Returns how many more sources `track` can expect: each radar that covers it and has no source in
-/// it counts with the share of its tracks that are unbound.
+/// it counts in full if a crowd of its tracks is unbound, and otherwise in part.
 fn estimate_pending_count(store: &Store, coverage: &CoverageMap, track: &TrackState) -> f64 {
     let Some(estimate) = track.data.as_ref().map(|data| &data.fused.estimate) else { return 0.0 };
     (coverage.list_radars(estimate.position_m, estimate.domain))
         .filter(|covering| track.find_live_source(covering.radar).is_none())
         .filter_map(|covering| store.radars.get(&covering.radar))
         .map(|radar| radar.count_unbound() as f64 / radar.count_tracks().max(1) as f64)
+        .map(|unbound_share| (unbound_share / CROWD_SHARE).min(1.0))
         .sum()
 }

@@ -177,6 +177,9 @@ impl TrackState {
         if is_last || self.data.is_some_and(|data| data.cycle < end_cycle) {
             self.ended_sources.retain(|other| other.source.radar != source.radar);
             self.ended_sources.push(ended);
+        } else {
+            // The root only estimates the last cycle of a boot, so `data` may still be this source's.
+            self.has_forgotten_sources |= !ended.is_reusable;
         }
         if is_last {
             self.ended_sources.sort_unstable_by_key(|ended| ended.source);
