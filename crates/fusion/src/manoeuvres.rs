@@ -11,6 +11,9 @@ use crate::{
 
 /// A change of velocity up to this many of its sigmas may be noise.
 const NOISE_SIGMA_COUNT: f64 = 3.5;
+/// Time stamps that are closer than this share of a scan come from a step of the clock, or from a
+/// repeated report, and would make noise an acceleration.
+const MIN_STEP_SHARE: f64 = 0.5;
 /// How much of an acceleration remains after an update without one.
 const ACCELERATION_DECAY_FACTOR: f64 = 0.4;
 /// A track is steady while its velocity changes by less than this from one update to the next.
@@ -87,6 +90,7 @@ impl ManoeuvreMonitor {
             .iter()
             .filter_map(|track| self.tracks.get(&track.number))
             .for_each(prefetch_value);
+        let min_step_s = MIN_STEP_SHARE * list.profile.scan_period_s;
         // Each with whether its displacement follows its velocity.
         let mut manoeuvres = Vec::new();
         for track in &list.tracks {
@@ -100,7 +104,8 @@ impl ManoeuvreMonitor {
             });
             motion.is_listed = true;
             let is_slant_plot = track.domain == Domain::Air && track.altitude_m.is_none();
-            let Some(step) = motion.add_update(track, noise_factor, is_slant_plot) else {
+            let Some(step) = motion.add_update(track, noise_factor, min_step_s, is_slant_plot)
+            else {
                 continue;
             };
             if is_slant_plot {
@@ -172,10 +177,12 @@ impl TrackMotion {
         &mut self,
         track: &LocalTrack,
         noise_factor: f64,
+        min_step_s: f64,
         is_slant_plot: bool,
     ) -> Option<Step> {
         let seconds = Some(track.time.seconds_since(self.last_update.time)).filter(|&s| s > 0.0)?;
         let last = std::mem::replace(&mut self.last_update, *track);
+        let seconds = seconds.max(min_step_s);
         let change_mps = subtract(track.velocity_mps, last.velocity_mps);
         let squared_change = Some(dot(change_mps, change_mps)).filter(|value| *value < 1e8)?;
         let smoothed_mps = self.velocity_change_mps.get_or_insert(squared_change.sqrt());
@@ -284,6 +291,14 @@ mod tests {
             }
             assert_eq!(monitor.has_slant_velocities(), expected);
         }
+    }
+
+    #[test]
+    fn a_step_of_the_clock_is_no_sharp_turn() {
+        let mut monitor = observe_aircraft(10.0, 0.0);
+        let position = LocalPlane::new(GeoPoint::default()).unproject([4e3, 2e3]).to_geo_point();
+        monitor.observe_list(&create_list(19.001, position, [200.0, 200.0], Some(900.0)), 0.0);
+        assert!(monitor.describe_track(1).acceleration_mps2 <= 20.0);
     }
 
     #[test]
