@@ -85,6 +85,10 @@ The replay with all traffic, on one geography each except for `reference`:
 | scenario | seeds | before: p50 / p99 | after |
 |---|---|---|---|
 | `reference`, 110 cycles | 311, 312, 313 | 99 / 122, 94 / 122, 100 / 157 | 85 / 106, 82 / 100, 87 / 113 |
+| `storm`, 60 cycles | 321 | 120 / 151 | 106 / 126 |
+| `narrowband`, 60 cycles | 322 | 280 / 370 | 235 / 309 |
+| `shared-channel`, 50 cycles | 323 | 264 / 329 | 226 / 277 |
+| `shared-narrowband`, 40 cycles; five promises broken in both | 324 | 907 / 7,907 | 905 / 3,905 |
 | `thin`, 60 cycles, mean of the seeds | 41 to 46 | 53 / 85 | 42 / 69 |
 | `split` | the same | 38 / 64 | 29 / 46 |
 | `one-way` | the same | 44 / 74 | 37 / 57 |
@@ -92,6 +96,9 @@ The replay with all traffic, on one geography each except for `reference`:
 
 The three small networks send 11% to 19% more bytes, since their idle radios make copies cheap. The replay of `reference` takes 21% more
 CPU time for 18% more frames. Most of those are probes and their acknowledgements, which precede the cycle.
+
+`reference` without a backbone held every promise on 7 of the seeds 201 to 211, in 30 or 45 cycles, among them 206. The failures
+(201, 204, 208 and 209) were not traced. No figure here is from real processes.
 
 ## What failed
 
