@@ -10,6 +10,7 @@ use trackmesh_types::NodeId;
 use crate::{
     Checkpoint, Command, Entry, HistoryChunk, HistoryGap, Incarnation, LogPosition, Payload,
     chunks::Chunk,
+    limits::MAX_COUNTER,
     peers::Status,
     recovery::Proposal,
     topology::Hop,
@@ -17,9 +18,6 @@ use crate::{
 };
 
 const MESSAGE_FORMAT_VERSION: u8 = 2;
-
-/// Larger terms and indexes are refused, so that arithmetic on them cannot overflow.
-pub const MAX_COUNTER: u64 = 1 << 62;
 
 /// The Raft messages that cross the network. `RaftMessage::kind` indexes this list.
 const RAFT_KINDS: [MessageType; 12] = [

@@ -15,7 +15,7 @@
 use serde::{Deserialize, Serialize};
 use trackmesh_types::NodeId;
 
-use crate::{Incarnation, LogPosition, Membership, message::MAX_COUNTER};
+use crate::{Incarnation, LogPosition, Membership, limits::MAX_COUNTER};
 
 #[cfg(test)]
 mod model;

@@ -10,14 +10,8 @@ use raft::{
     eraftpb::{Message, MessageType},
 };
 
-use super::Consensus;
+use super::{Consensus, HeldAcknowledgement};
 use crate::{Incarnation, LogPosition, recovery::MAX_UNSYNCED_TERM_COUNT};
-
-/// The newest acknowledgement of entries that are not synced yet.
-pub(super) struct HeldAcknowledgement {
-    message: Message,
-    has_sent_receipt: bool,
-}
 
 impl Consensus {
     /// Returns the position by which a recovery compares this log. It covers every entry that this
@@ -49,7 +43,8 @@ impl Consensus {
             }
             // The library commits up to `index` of this message, and ignores its `commit`.
             MessageType::MsgReadIndexResp => {
-                self.output.messages.push(Message { commit: self.get_min_read_index(), ..message })
+                let commit = self.announcements.get_min_read_index(&self.node.raft);
+                self.output.messages.push(Message { commit, ..message })
             }
             _ => self.output.messages.push(message),
         }

@@ -1,11 +1,10 @@
 //! The settings of the Raft node, and the timing of its elections.
 
 use raft::{
-    RawNode, StateRole,
+    Raft, RawNode, StateRole,
     eraftpb::{HardState, MessageType},
 };
 
-use super::Consensus;
 use crate::{
     Incarnation, MAX_MEMBER_COUNT, Membership,
     membership::{create_conf_state, get_membership},
@@ -20,53 +19,47 @@ pub const MAX_ROUND_TRIP_TICKS: usize = 3;
 const MAX_APPEND_BYTES: u64 = 256 << 10;
 const MAX_APPENDS_IN_FLIGHT: usize = 8;
 
-impl Consensus {
-    /// Returns the leader, if its lease has not expired.
-    pub fn get_leader(&self) -> Option<Incarnation> {
-        let raft = &self.node.raft;
-        let is_known = raft.leader_id != raft::INVALID_ID && raft.election_elapsed < LEASE_TICKS;
-        is_known.then_some(Incarnation(raft.leader_id))
-    }
+/// Returns the leader, if its lease has not expired.
+pub fn find_leader(raft: &Raft<LogWindow>) -> Option<Incarnation> {
+    let is_known = raft.leader_id != raft::INVALID_ID && raft.election_elapsed < LEASE_TICKS;
+    is_known.then_some(Incarnation(raft.leader_id))
+}
 
-    /// Advances Raft's timers. The election timeouts of the followers differ by `round_trip_ticks`,
-    /// in place of the library's unseeded random ones, so that runs repeat and votes rarely split.
-    pub fn tick_timers(&mut self, round_trip_ticks: usize) {
-        let may_campaign = self.is_term_covered(self.node.raft.term + 1);
-        let raft = &mut self.node.raft;
-        if !may_campaign && raft.state != StateRole::Leader {
-            raft.election_elapsed = raft.election_elapsed.min(LEASE_TICKS - 1);
-        }
-        let voters = get_membership(raft).voters;
-        let rank =
-            voters.iter().filter(|voter| voter.0 < raft.id && voter.0 != raft.leader_id).count();
-        let stagger_ticks = rank.min(MAX_MEMBER_COUNT) * round_trip_ticks;
-        raft.set_randomized_election_timeout(LEASE_TICKS + 1 + stagger_ticks);
-        self.node.tick();
+/// Advances Raft's timers. The election timeouts of the followers differ by `round_trip_ticks`,
+/// in place of the library's unseeded random ones, so that runs repeat and votes rarely split.
+pub fn tick_timers(node: &mut RawNode<LogWindow>, may_campaign: bool, round_trip_ticks: usize) {
+    let raft = &mut node.raft;
+    if !may_campaign && raft.state != StateRole::Leader {
+        raft.election_elapsed = raft.election_elapsed.min(LEASE_TICKS - 1);
     }
+    let voters = get_membership(raft).voters;
+    let rank = voters.iter().filter(|voter| voter.0 < raft.id && voter.0 != raft.leader_id).count();
+    let stagger_ticks = rank.min(MAX_MEMBER_COUNT) * round_trip_ticks;
+    raft.set_randomized_election_timeout(LEASE_TICKS + 1 + stagger_ticks);
+    node.tick();
+}
 
-    /// Skips the wait for the heartbeats of a leader that has stepped down.
-    pub fn end_lease(&mut self) {
-        self.node.raft.election_elapsed = LEASE_TICKS;
-    }
+/// Skips the wait for the heartbeats of a leader that has stepped down.
+pub fn end_lease(node: &mut RawNode<LogWindow>) {
+    node.raft.election_elapsed = LEASE_TICKS;
+}
 
-    pub fn step_down(&mut self) {
-        let raft = &mut self.node.raft;
-        raft.become_follower(raft.term, raft::INVALID_ID);
-    }
+pub fn step_down(node: &mut RawNode<LogWindow>) {
+    let raft = &mut node.raft;
+    raft.become_follower(raft.term, raft::INVALID_ID);
+}
 
-    /// Restarts the election timer after a granted pre-vote, so that two candidates do not split
-    /// the votes. Only once a term, because a replica that hears nobody would ask forever.
-    pub(super) fn yield_to_pre_candidate(&mut self) {
-        let raft = &self.node.raft;
-        let Some(response) = raft.msgs.last() else { return };
-        let is_grant =
-            response.msg_type == MessageType::MsgRequestPreVoteResponse && !response.reject;
-        let has_lower_claim = raft.state == StateRole::Follower
-            || (raft.state == StateRole::PreCandidate && response.to < raft.id);
-        if is_grant && has_lower_claim && self.yielded_term <= raft.term {
-            self.yielded_term = raft.term + 1;
-            self.step_down();
-        }
+/// Restarts the election timer after a granted pre-vote, so that two candidates do not split
+/// the votes. Only once a term, because a replica that hears nobody would ask forever.
+pub(super) fn yield_to_pre_candidate(node: &mut RawNode<LogWindow>, yielded_term: &mut u64) {
+    let raft = &node.raft;
+    let Some(response) = raft.msgs.last() else { return };
+    let is_grant = response.msg_type == MessageType::MsgRequestPreVoteResponse && !response.reject;
+    let has_lower_priority = raft.state == StateRole::Follower
+        || (raft.state == StateRole::PreCandidate && response.to < raft.id);
+    if is_grant && has_lower_priority && *yielded_term <= raft.term {
+        *yielded_term = raft.term + 1;
+        step_down(node);
     }
 }
 

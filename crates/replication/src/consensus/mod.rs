@@ -2,6 +2,7 @@
 
 mod durability;
 mod election;
+mod pending_pictures;
 mod pictures;
 mod shortcut;
 
@@ -14,11 +15,8 @@ use raft::{
 use trackmesh_types::{NodeId, Picture};
 use trackmesh_wire::DecodeError;
 
-use self::{
-    durability::HeldAcknowledgement, election::create_node, pictures::PendingPictures,
-    shortcut::SyncAnnouncements,
-};
 pub use self::{election::MAX_ROUND_TRIP_TICKS, pictures::NotReady};
+use self::{election::create_node, pending_pictures::PendingPictures, shortcut::SyncAnnouncements};
 use crate::{
     Checkpoint, Entry, Incarnation, LogPosition, Membership, Payload, StoredLog,
     applied::AppliedState,
@@ -35,6 +33,12 @@ pub struct ConsensusOutput {
     pub read_states: Vec<ReadState>,
     /// The pictures that were applied while this incarnation was a voter.
     pub pictures: Vec<Arc<Picture>>,
+}
+
+/// The newest acknowledgement of entries that are not synced yet.
+struct HeldAcknowledgement {
+    message: eraftpb::Message,
+    has_sent_receipt: bool,
 }
 
 pub struct Consensus {
@@ -119,6 +123,24 @@ impl Consensus {
         Incarnation(self.node.raft.id)
     }
 
+    /// Returns the leader, if its lease has not expired.
+    pub fn get_leader(&self) -> Option<Incarnation> {
+        election::find_leader(&self.node.raft)
+    }
+
+    pub fn tick_timers(&mut self, round_trip_ticks: usize) {
+        let may_campaign = self.is_term_covered(self.node.raft.term + 1);
+        election::tick_timers(&mut self.node, may_campaign, round_trip_ticks);
+    }
+
+    pub fn end_lease(&mut self) {
+        election::end_lease(&mut self.node);
+    }
+
+    pub fn step_down(&mut self) {
+        election::step_down(&mut self.node);
+    }
+
     pub fn is_voter(&self) -> bool {
         self.node.raft.promotable()
     }
@@ -172,7 +194,7 @@ impl Consensus {
         // An error means that the sender is not a member, and the message is dropped.
         let _ = self.node.step(message);
         self.learn_commit(self.known_commit);
-        self.yield_to_pre_candidate();
+        election::yield_to_pre_candidate(&mut self.node, &mut self.yielded_term);
         if let Some((committed_index, checkpoint, state)) = installation
             && self.node.snap().is_some()
         {
@@ -191,6 +213,23 @@ impl Consensus {
         let raft = &mut self.node.raft;
         if raft.state == StateRole::Follower && position.term > 0 {
             raft.raft_log.maybe_commit(position.index, position.term);
+        }
+    }
+
+    /// Returns the last synced entry if it is of the current term, uncommitted and not announced yet.
+    pub fn take_sync_announcement(&mut self) -> Option<LogPosition> {
+        let synced_index = self.writes.get_synced_index();
+        let position = self.announcements.advance_own_position(&self.node.raft, synced_index)?;
+        self.handle_sync_announcement(self.get_incarnation(), position);
+        Some(position)
+    }
+
+    /// Notes that `sender` has synced the entries up to `position` in the term of `position`.
+    pub fn handle_sync_announcement(&mut self, sender: Incarnation, position: LogPosition) {
+        let membership = &self.applied.group.membership;
+        self.announcements.record_position(&membership.voters, sender, position);
+        if let Some(position) = self.announcements.find_majority_position(&self.node, membership) {
+            self.learn_commit(position);
         }
     }
 
@@ -219,7 +258,7 @@ impl Consensus {
 
     fn take_ready(&mut self) {
         let mut ready = self.node.ready();
-        let min_index = self.get_min_read_index();
+        let min_index = self.announcements.get_min_read_index(&self.node.raft);
         let raise_index =
             |state: ReadState| ReadState { index: state.index.max(min_index), ..state };
         self.output.read_states.extend(ready.take_read_states().into_iter().map(raise_index));

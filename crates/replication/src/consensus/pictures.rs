@@ -1,12 +1,12 @@
 //! Proposes pictures and applies committed entries, with the codec's work in tasks.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::sync::Arc;
 
 use raft::StateRole;
 use trackmesh_types::Picture;
 use trackmesh_wire::DecodeError;
 
-use super::Consensus;
+use super::{Consensus, pending_pictures::PendingPictures};
 use crate::{
     EncodedPicture, Entry, LogPosition, Payload,
     codec::{CodecTask, PictureCopy},
@@ -26,16 +26,6 @@ pub enum NotReady {
     CycleNotNewer,
     #[error("too many proposed pictures are not saved yet")]
     Backlog,
-}
-
-#[derive(Default)]
-pub(super) struct PendingPictures {
-    /// The proposals that are being encoded, each with its term.
-    proposed: VecDeque<(u64, Arc<Picture>)>,
-    /// The pictures of the first unapplied entries, by ascending index.
-    decoded: VecDeque<(LogPosition, Result<Arc<Picture>, DecodeError>)>,
-    is_decoding: bool,
-    base_copy: Option<PictureCopy>,
 }
 
 impl Consensus {

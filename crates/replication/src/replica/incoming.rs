@@ -10,7 +10,8 @@ use crate::{
     chunks::Chunk,
     codec::CodecTask,
     disk::Task,
-    message::{Body, Envelope, MAX_COUNTER, RaftMessage},
+    limits::MAX_COUNTER,
+    message::{Body, Envelope, RaftMessage},
     peers::Status,
     recovery::get_epoch,
     refill::MAX_CHUNK_BYTES,
@@ -40,7 +41,11 @@ impl Replica {
             Body::Synced(position) => self.consensus.handle_sync_announcement(sender, position),
             Body::Receipt { term, index } => self.handle_receipt(sender, term, index),
             Body::Status(status) => self.handle_status(now, sender, status),
-            Body::Proposal(proposal) => self.handle_proposal(now, from, &proposal),
+            Body::Proposal(proposal) => {
+                if self.borrow_recovery().handle_proposal(&proposal) {
+                    self.send_status(now, from);
+                }
+            }
             Body::HistoryRequest { gap, max_bytes } => {
                 let max_bytes = max_bytes.min(MAX_CHUNK_BYTES) as usize;
                 self.disk.push_task(Task::ReadHistory { requester: from, gap, max_bytes });
@@ -59,7 +64,9 @@ impl Replica {
                 self.chunks.handle_acknowledgement(from, message_id, chunk_count)
             }
             Body::Command(command) => self.execute_command(now, &command),
-            Body::PendingRetention(cycle_count) => self.accept_pending_retention(cycle_count),
+            Body::PendingRetention(cycle_count) => {
+                self.borrow_retention().accept_pending_retention(cycle_count)
+            }
         }
     }
 
@@ -68,7 +75,9 @@ impl Replica {
         let Some((chunk_count, bytes)) = self.chunks.add_chunk(now, from, chunk) else { return };
         let Some(bytes) = bytes else {
             self.refill.extend_request_timeout(now);
-            return self.send_body(from, Body::ChunkAcknowledgement { message_id, chunk_count });
+            return self
+                .borrow_sender()
+                .send_body(from, Body::ChunkAcknowledgement { message_id, chunk_count });
         };
         if let Some(envelope) = Envelope::decode(from, &bytes)
             && !matches!(envelope.body, Body::Chunk(_))
@@ -93,7 +102,7 @@ impl Replica {
             return;
         }
         message.receiver = hops.remove(index).receiver;
-        self.relay_message(leader, &hops, &message);
+        self.borrow_sender().relay_message(leader, &hops, &message);
         self.handle_raft_message(now, leader, *message, None);
     }
 
@@ -180,7 +189,7 @@ impl Replica {
             self.majority_at = self.majority_at.max(leader_majority_at.min(confirmed_at));
         }
         if let Some(round) = promise {
-            self.handle_promise(now, round, standing, is_term_synced);
+            self.borrow_recovery().handle_promise(now, round, standing, is_term_synced);
         }
     }
 }

@@ -54,7 +54,7 @@ impl Replica {
             self.is_disk_slow = now - started_at > SLOW_WRITE_DURATION;
             self.write_error = error.map(|error| error.to_string());
             self.consensus.confirm_writes();
-            self.announce_sync();
+            self.borrow_sender().announce_sync();
             if self.write_error.is_some() {
                 self.deadlines.write_retry = now + self.peers.get_retry_interval();
             }
@@ -63,7 +63,7 @@ impl Replica {
             if was_running != self.is_running() || (is_promising && synced_count > 0) {
                 self.deadlines.status = now;
             }
-            self.lead_completed_round(now);
+            self.borrow_recovery().lead_completed_round(now);
         }
         if let Some(task) = task {
             self.finish_disk_task(now, task);
@@ -78,14 +78,15 @@ impl Replica {
                 self.disk.cancel_checkpoint();
             }
             TaskOutcome::Maintained(maintenance) => {
-                self.update_retention(&maintenance);
+                self.borrow_retention().update_retention(&maintenance);
                 self.refill_history(now, maintenance.progress);
             }
             TaskOutcome::ExpiryFound { retention_cycles, expiry } => {
-                self.extend_pending_expiry(retention_cycles, expiry)
+                self.borrow_retention().extend_pending_expiry(retention_cycles, expiry)
             }
             TaskOutcome::HistoryRead { requester, chunk } => {
-                self.send_body(requester, Body::HistoryResponse { term: self.get_term(), chunk })
+                let body = Body::HistoryResponse { term: self.get_term(), chunk };
+                self.borrow_sender().send_body(requester, body)
             }
             TaskOutcome::HistoryWritten { is_stored, byte_count } => {
                 self.refill.finish_request(now, is_stored, byte_count)
@@ -103,8 +104,8 @@ impl Replica {
             }
             CodecOutcome::Copied(copy) => self.consensus.finish_copying(copy),
             CodecOutcome::CheckpointCreated { message, checkpoint } => {
-                self.checkpoint_receivers.remove(&message.to);
-                self.send_raft_message(now, &message, Some(checkpoint));
+                self.sender.checkpoint_receivers.remove(&message.to);
+                self.borrow_sender().send_raft_message(now, &message, Some(checkpoint));
             }
             CodecOutcome::Restored { sender, message, state } => {
                 self.is_restoring = false;

@@ -1,5 +1,7 @@
 //! One root replica as a state machine without network I/O or clock.
 
+pub(crate) mod event;
+mod health;
 mod incoming;
 mod jobs;
 mod operation;
@@ -9,7 +11,7 @@ mod rounds;
 mod timers;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -18,7 +20,13 @@ use bytes::Bytes;
 use raft::StateRole;
 use trackmesh_types::{Cycle, Instant, NodeId, Picture};
 
-use self::{retention::RetentionState, rounds::RecoveryState};
+pub use self::event::ReplicaEvent;
+use self::{
+    health::StorageHealth,
+    outgoing::{Sender, SenderState},
+    retention::{Retention, RetentionState},
+    rounds::{Recovery, RecoveryState, advance_nonce},
+};
 use crate::{
     Incarnation, MAX_MEMBER_COUNT, NotReady, Storage, StorageOrigin,
     chunks::Chunks,
@@ -52,17 +60,6 @@ pub struct ReplicaConfig {
     pub link_rate_bit_s: f64,
 }
 
-#[derive(Debug)]
-pub enum ReplicaEvent {
-    /// The network may lose, delay and reorder the message, and should give up after `lifetime`.
-    /// A bulk message should yield to all others.
-    Send { to: NodeId, bytes: Vec<u8>, is_bulk: bool, lifetime: Duration },
-    /// A majority has synced this picture. Cycles increase; a replica that catches up skips some.
-    Saved(Arc<Picture>),
-    /// The last `Saved` is no older than any picture that was saved when the read was requested.
-    ReadReady { request_id: u64 },
-}
-
 /// After each call that takes `now`, drain `poll_event` and `poll_job`.
 pub struct Replica {
     disk: Disk,
@@ -73,22 +70,17 @@ pub struct Replica {
     write_started_at: Option<Instant>,
     is_disk_slow: bool,
     consensus: Consensus,
-    /// The Raft IDs for which a checkpoint is being encoded.
-    checkpoint_receivers: BTreeSet<u64>,
     /// A checkpoint from the leader is being decoded.
     is_restoring: bool,
     /// The source of the nonces of incarnations.
     nonce: u64,
     peers: Peers,
+    sender: SenderState,
     transfers: Transfers,
     chunks: Chunks,
     reads: Reads,
     /// The context of the last read request from each follower, to drop duplicates.
     last_read_contexts: BTreeMap<NodeId, Bytes>,
-    /// The requests of the present election.
-    vote_requests: Vec<raft::eraftpb::Message>,
-    /// The ticks since they were sent.
-    vote_request_age: usize,
     refill: Refill,
     retention: RetentionState,
     recovery: RecoveryState,
@@ -100,8 +92,6 @@ pub struct Replica {
     last_saved_at: Option<Instant>,
     /// On a leader: the time of the first proposal since a picture was last saved.
     waiting_since: Instant,
-    /// The commit index that this replica last announced as a leader.
-    announced_commit: u64,
     was_ready_leader: bool,
     is_jammed: bool,
     next_handover_at: Instant,
@@ -134,18 +124,16 @@ impl Replica {
             write_error: None,
             write_started_at: None,
             is_disk_slow: false,
-            checkpoint_receivers: BTreeSet::new(),
             is_restoring: false,
-            vote_request_age: 0,
             retention: RetentionState { pending: log.pending_retention, ..Default::default() },
             consensus: Consensus::new(incarnation, log, &members),
             nonce,
             peers: Peers::new(link_rate_bit_s),
+            sender: SenderState::default(),
             transfers: Transfers::new(link_rate_bit_s),
             chunks: Chunks::new(nonce),
             reads: Reads::default(),
             last_read_contexts: BTreeMap::new(),
-            vote_requests: Vec::new(),
             refill: Refill::new(now, link_rate_bit_s),
             recovery: RecoveryState::default(),
             requested_members: None,
@@ -153,7 +141,6 @@ impl Replica {
             announced_cycle: None,
             last_saved_at: None,
             waiting_since: never,
-            announced_commit: 0,
             was_ready_leader: false,
             is_jammed: false,
             next_handover_at: now,
@@ -250,10 +237,52 @@ impl Replica {
         self.consensus.applied.encoding.as_ref().map(|encoding| encoding.bytes.clone())
     }
 
+    fn borrow_sender(&mut self) -> Sender<'_> {
+        Sender {
+            state: &mut self.sender,
+            consensus: &mut self.consensus,
+            transfers: &mut self.transfers,
+            chunks: &mut self.chunks,
+            events: &mut self.events,
+            peers: &self.peers,
+            refill: &self.refill,
+            last_saved_at: self.last_saved_at,
+        }
+    }
+
+    fn borrow_retention(&mut self) -> Retention<'_> {
+        Retention {
+            leader: self.get_leader(),
+            state: &mut self.retention,
+            consensus: &mut self.consensus,
+            disk: &mut self.disk,
+        }
+    }
+
+    fn borrow_recovery(&mut self) -> Recovery<'_> {
+        Recovery {
+            health: self.get_storage_health(),
+            state: &mut self.recovery,
+            consensus: &mut self.consensus,
+            nonce: &mut self.nonce,
+            status_deadline: &mut self.deadlines.status,
+            peers: &self.peers,
+        }
+    }
+
+    fn get_storage_health(&self) -> StorageHealth {
+        StorageHealth {
+            is_initialized: self.is_initialized,
+            has_write_error: self.write_error.is_some(),
+        }
+    }
+
     fn is_running(&self) -> bool {
-        self.write_error.is_none()
-            && !self.consensus.writes.is_full()
-            && self.consensus.decode_error.is_none()
+        self.get_storage_health().is_running(&self.consensus)
+    }
+
+    fn get_standing(&self) -> Standing {
+        self.get_storage_health().get_standing(&self.consensus)
     }
 
     fn is_backlogged(&self, now: Instant) -> bool {
@@ -265,19 +294,6 @@ impl Replica {
             self.deadlines.status = now;
         }
         self.waiting_since = Instant::NEVER;
-    }
-
-    fn get_standing(&self) -> Standing {
-        let position = self.consensus.get_recovery_position();
-        Standing {
-            incarnation: self.consensus.get_incarnation(),
-            term: self.get_term(),
-            position,
-            is_voter: self.consensus.is_voter(),
-            knows_leader: self.get_leader().is_some(),
-            can_write: self.is_running(),
-            is_blank: !self.is_initialized && position.index == 0,
-        }
     }
 
     /// The replicas take turns, because a checkpoint keeps a slow disk busy for several syncs.
@@ -299,9 +315,9 @@ impl Replica {
             self.consensus.step_down();
         }
         let output = std::mem::take(&mut self.consensus.output);
-        self.send_raft_messages(now, output.messages);
-        self.announce_commit();
-        self.send_chunks(now);
+        self.borrow_sender().send_raft_messages(now, output.messages);
+        self.borrow_sender().announce_commit();
+        self.borrow_sender().send_chunks(now);
         if self.consensus.is_voter() {
             self.announce_pictures(now, output.pictures);
         }
@@ -348,9 +364,4 @@ impl Replica {
             self.consensus.process_ready();
         }
     }
-}
-
-/// One step of Knuth's MMIX generator, which has a full period and well-mixed high bits.
-fn advance_nonce(nonce: u64) -> u64 {
-    nonce.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407)
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use raft::StateRole;
-use trackmesh_types::{Instant, ReplicaState, ReplicaStatus};
+use trackmesh_types::{Instant, NodeId, ReplicaState, ReplicaStatus};
 
 use super::Replica;
 use crate::{
@@ -21,10 +21,10 @@ impl Replica {
     pub fn get_status(&self) -> ReplicaStatus {
         let is_voter = self.consensus.is_voter() && self.is_running();
         let members = self.consensus.applied.group.membership.list_nodes();
-        // No other replica can save a cycle that a lone one lacks, even while it cannot write.
-        let is_lone =
+        // No other replica can save a cycle that the only one lacks, even while it cannot write.
+        let is_only_member =
             self.is_initialized && members == [self.consensus.get_incarnation().get_node()];
-        let knows_log = is_voter || (is_lone && self.write_error.is_some());
+        let knows_log = is_voter || (is_only_member && self.write_error.is_some());
         ReplicaStatus {
             state: match self.consensus.node.raft.state {
                 _ if !is_voter => ReplicaState::Recovering,
@@ -95,7 +95,7 @@ impl Replica {
         AdminResponse::Accepted(GroupStatus {
             replica: self.get_status(),
             reachable: self.peers.list_standings(now).iter().map(|peer| peer.get_node()).collect(),
-            retention_cycles: self.get_retention_cycles(),
+            retention_cycles: self.retention.get_retention_cycles(&self.consensus),
             is_retention_pending: self.retention.pending.is_some(),
         })
     }
@@ -107,7 +107,7 @@ impl Replica {
         if self.is_leader() {
             self.execute_command(now, &command);
         } else if let Some(leader) = self.get_leader() {
-            self.send_body(leader, Body::Command(command));
+            self.borrow_sender().send_body(leader, Body::Command(command));
         } else if let Command::SetRetention(cycle_count) = command {
             self.request_pending_retention(now, cycle_count);
         }
@@ -124,7 +124,9 @@ impl Replica {
                 self.requested_members =
                     members.map(|members| (members, now + MEMBER_REQUEST_TIMEOUT));
             }
-            Command::SetRetention(cycle_count) => self.propose_retention(cycle_count),
+            Command::SetRetention(cycle_count) => {
+                self.borrow_retention().propose_retention(cycle_count)
+            }
         }
     }
 
@@ -132,9 +134,9 @@ impl Replica {
         if self.recovery.is_coordinating() {
             return Ok(());
         }
-        match self.plan_round(now, RecoveryMode::Forced) {
+        match self.borrow_recovery().plan_round(now, RecoveryMode::Forced) {
             Ok(round) => {
-                self.start_round(now, round);
+                self.borrow_recovery().start_round(now, round);
                 Ok(())
             }
             Err(Obstacle::LeaderExists) => Err("a leader exists, so no recovery is needed".into()),
@@ -143,5 +145,19 @@ impl Replica {
             }
             Err(obstacle) => Err(format!("the recovery needs {obstacle}")),
         }
+    }
+
+    /// Takes the request of an operator while there is no leader. If full disks are the cause, every
+    /// reachable replica applies the limit at once, which frees the space for its log entry.
+    fn request_pending_retention(&mut self, now: Instant, retention_cycles: Option<u64>) {
+        let standings = self.peers.list_standings(now);
+        if self.write_error.is_none() && standings.iter().all(|standing| standing.can_write) {
+            return;
+        }
+        let nodes: Vec<NodeId> = standings.iter().map(|standing| standing.get_node()).collect();
+        for node in nodes {
+            self.borrow_sender().send_body(node, Body::PendingRetention(retention_cycles));
+        }
+        self.borrow_retention().accept_pending_retention(retention_cycles);
     }
 }

@@ -1,6 +1,9 @@
 //! The sending of messages to other replicas.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use raft::{
     Progress, StateRole,
@@ -8,13 +11,17 @@ use raft::{
 };
 use trackmesh_types::{Instant, NodeId};
 
-use super::{Replica, ReplicaEvent};
+use super::event::ReplicaEvent;
 use crate::{
     Checkpoint, Incarnation, LogPosition,
-    chunks::{CHUNK_BYTES, Delivery},
+    chunks::{CHUNK_BYTES, Chunks, Delivery},
     codec::CodecTask,
+    consensus::Consensus,
     message::{Body, Envelope, RaftMessage},
+    peers::Peers,
+    refill::Refill,
     topology::Hop,
+    transfers::Transfers,
 };
 
 const MIN_LIFETIME: Duration = Duration::from_secs(1);
@@ -31,7 +38,31 @@ fn count_entry_bytes(message: &Message) -> usize {
     message.entries.iter().map(|entry| entry.data.len()).sum()
 }
 
-impl Replica {
+#[derive(Default)]
+pub(super) struct SenderState {
+    /// The Raft IDs for which a checkpoint is being encoded.
+    pub checkpoint_receivers: BTreeSet<u64>,
+    /// The requests of the present election.
+    vote_requests: Vec<Message>,
+    /// The ticks since they were sent.
+    vote_request_age: usize,
+    /// The commit index that this replica last announced as a leader.
+    announced_commit: u64,
+}
+
+/// Encodes, routes and times the messages of a replica, on the parts of it that this takes.
+pub(super) struct Sender<'a> {
+    pub state: &'a mut SenderState,
+    pub consensus: &'a mut Consensus,
+    pub transfers: &'a mut Transfers,
+    pub chunks: &'a mut Chunks,
+    pub events: &'a mut VecDeque<ReplicaEvent>,
+    pub peers: &'a Peers,
+    pub refill: &'a Refill,
+    pub last_saved_at: Option<Instant>,
+}
+
+impl Sender<'_> {
     pub(super) fn send_raft_messages(&mut self, now: Instant, messages: Vec<Message>) {
         let mut relayable: BTreeMap<(u64, usize), Vec<&Message>> = BTreeMap::new();
         for message in &messages {
@@ -41,11 +72,11 @@ impl Replica {
                 MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
             ) {
                 let get_round = |request: &Message| (request.msg_type, request.term);
-                self.vote_requests.retain(|request| {
+                self.state.vote_requests.retain(|request| {
                     get_round(request) == get_round(message) && request.to != message.to
                 });
-                self.vote_requests.push(message.clone());
-                self.vote_request_age = 0;
+                self.state.vote_requests.push(message.clone());
+                self.state.vote_request_age = 0;
             }
             if message.msg_type == MessageType::MsgSnapshot {
                 self.request_checkpoint(message);
@@ -75,11 +106,11 @@ impl Replica {
     /// The Raft library would wait for a whole election timeout after one lost request or vote.
     pub(super) fn repeat_vote_requests(&mut self, now: Instant, round_trip_ticks: usize) {
         let raft = &self.consensus.node.raft;
-        self.vote_request_age += 1;
+        self.state.vote_request_age += 1;
         if !matches!(raft.state, StateRole::PreCandidate | StateRole::Candidate) {
-            self.vote_requests.clear();
-        } else if self.vote_request_age.is_multiple_of(round_trip_ticks + 1) {
-            for request in self.vote_requests.clone() {
+            self.state.vote_requests.clear();
+        } else if self.state.vote_request_age.is_multiple_of(round_trip_ticks + 1) {
+            for request in self.state.vote_requests.clone() {
                 self.send_raft_message(now, &request, None);
             }
         }
@@ -87,7 +118,7 @@ impl Replica {
 
     /// Has the checkpoint of the snapshot `message` encoded. The message leaves after that.
     fn request_checkpoint(&mut self, message: &Message) {
-        if self.checkpoint_receivers.insert(message.to) {
+        if self.state.checkpoint_receivers.insert(message.to) {
             let (message, state) = (message.clone(), self.consensus.applied.clone());
             self.consensus.codec_tasks.push_back(CodecTask::CreateCheckpoint { message, state });
         }
@@ -157,7 +188,8 @@ impl Replica {
     /// Tells all followers of a commit at once, also those whose copy is still on its way.
     pub(super) fn announce_commit(&mut self) {
         let raft = &self.consensus.node.raft;
-        if raft.state != StateRole::Leader || raft.raft_log.committed <= self.announced_commit {
+        if raft.state != StateRole::Leader || raft.raft_log.committed <= self.state.announced_commit
+        {
             return;
         }
         let (index, term) = raft.raft_log.commit_info();
@@ -165,7 +197,7 @@ impl Replica {
         let mut nodes: Vec<NodeId> = ids.map(|id| Incarnation(id).get_node()).collect();
         nodes.sort_unstable();
         nodes.dedup();
-        self.announced_commit = index;
+        self.state.announced_commit = index;
         for node in nodes {
             self.send_body(node, Body::Commit(LogPosition { term, index }));
         }

@@ -5,13 +5,12 @@
 
 use std::time::Duration;
 
-use trackmesh_types::{Cycle, Instant, NodeId};
+use trackmesh_types::{Cycle, NodeId};
 
-use super::Replica;
 use crate::{
     Payload, PendingRetention,
-    disk::{Maintenance, MaintenanceRequest, Task},
-    message::Body,
+    consensus::Consensus,
+    disk::{Disk, Maintenance, MaintenanceRequest, Task},
 };
 
 #[derive(Default)]
@@ -24,46 +23,38 @@ pub(super) struct RetentionState {
     pub time_until_full: Option<Duration>,
 }
 
-impl Replica {
-    pub(super) fn get_retention_cycles(&self) -> Option<u64> {
-        let saved = self.consensus.applied.group.retention_cycles;
-        self.retention.pending.map_or(saved, |pending| pending.retention_cycles)
+impl RetentionState {
+    pub(super) fn get_retention_cycles(&self, consensus: &Consensus) -> Option<u64> {
+        let saved = consensus.applied.group.retention_cycles;
+        self.pending.map_or(saved, |pending| pending.retention_cycles)
     }
 
     /// Returns the cycle before which this replica does not refill its history.
-    pub(super) fn get_expired_before(&self) -> Cycle {
-        self.consensus.applied.group.expired_before.max(self.get_unlogged_expiry())
+    pub(super) fn get_expired_before(&self, consensus: &Consensus) -> Cycle {
+        consensus.applied.group.expired_before.max(self.get_unlogged_expiry())
     }
 
     fn get_unlogged_expiry(&self) -> Cycle {
-        let pending = self.retention.pending.map_or(Cycle(0), |pending| pending.expired_before);
-        pending.max(self.retention.announced_expiry)
+        let pending = self.pending.map_or(Cycle(0), |pending| pending.expired_before);
+        pending.max(self.announced_expiry)
     }
+}
 
-    /// Takes the request of an operator while there is no leader. If full disks are the cause, every
-    /// reachable replica applies the limit at once, which frees the space for its log entry.
-    pub(super) fn request_pending_retention(
-        &mut self,
-        now: Instant,
-        retention_cycles: Option<u64>,
-    ) {
-        let standings = self.peers.list_standings(now);
-        if self.write_error.is_none() && standings.iter().all(|standing| standing.can_write) {
-            return;
-        }
-        let nodes: Vec<NodeId> = standings.iter().map(|standing| standing.get_node()).collect();
-        for node in nodes {
-            self.send_body(node, Body::PendingRetention(retention_cycles));
-        }
-        self.accept_pending_retention(retention_cycles);
-    }
+/// Changes the retention of a replica, through its log or on its own disk.
+pub(super) struct Retention<'a> {
+    pub state: &'a mut RetentionState,
+    pub consensus: &'a mut Consensus,
+    pub disk: &'a mut Disk,
+    pub leader: Option<NodeId>,
+}
 
+impl Retention<'_> {
     pub(super) fn accept_pending_retention(&mut self, retention_cycles: Option<u64>) {
-        if self.get_leader().is_none() {
+        if self.leader.is_none() {
             if let Some(retention_cycles) = retention_cycles {
                 self.disk.push_task(Task::FindExpiry { retention_cycles });
             }
-            let expired_before = self.get_unlogged_expiry();
+            let expired_before = self.state.get_unlogged_expiry();
             let applied_index = self.consensus.applied.position.index;
             self.set_pending_retention(Some(PendingRetention {
                 retention_cycles,
@@ -75,7 +66,7 @@ impl Replica {
 
     /// Applies `expiry`, if the pending limit is still the `retention_cycles` that it follows from.
     pub(super) fn extend_pending_expiry(&mut self, retention_cycles: u64, expiry: Cycle) {
-        if let Some(pending) = self.retention.pending
+        if let Some(pending) = self.state.pending
             && pending.retention_cycles == Some(retention_cycles)
         {
             let expired_before = pending.expired_before.max(expiry);
@@ -88,7 +79,7 @@ impl Replica {
         if retention_cycles != self.consensus.applied.group.retention_cycles {
             self.consensus.propose_payload(Payload::Retention(retention_cycles));
         }
-        let pending = self.retention.pending;
+        let pending = self.state.pending;
         self.set_pending_retention(
             pending.map(|pending| PendingRetention { retention_cycles, ..pending }),
         );
@@ -96,24 +87,24 @@ impl Replica {
 
     pub(super) fn request_maintenance(&mut self) {
         self.disk.push_task(Task::Maintain(MaintenanceRequest {
-            retention_cycles: self.get_retention_cycles(),
+            retention_cycles: self.state.get_retention_cycles(self.consensus),
             saved_expiry: self.consensus.applied.group.expired_before,
-            unlogged_expiry: self.get_unlogged_expiry(),
+            unlogged_expiry: self.state.get_unlogged_expiry(),
         }));
     }
 
     pub(super) fn update_retention(&mut self, maintenance: &Maintenance) {
         let &Maintenance { retention_cycles, own_expiry, .. } = maintenance;
-        self.retention.deletion_limit = maintenance.deletion_limit;
-        self.retention.time_until_full = maintenance.time_until_full;
+        self.state.deletion_limit = maintenance.deletion_limit;
+        self.state.time_until_full = maintenance.time_until_full;
         let applied = &self.consensus.applied;
         let (applied_index, saved_expiry) = (applied.position.index, applied.group.expired_before);
         // The limit may have changed during the job, or an entry that is not applied may change it.
-        if self.is_leader()
-            && retention_cycles == self.get_retention_cycles()
+        if self.consensus.is_ready_leader()
+            && retention_cycles == self.state.get_retention_cycles(self.consensus)
             && self.consensus.node.raft.raft_log.last_index() == applied_index
         {
-            let expiry = own_expiry.max(self.get_expired_before());
+            let expiry = own_expiry.max(self.state.get_expired_before(self.consensus));
             if retention_cycles == applied.group.retention_cycles && expiry == saved_expiry {
                 self.set_pending_retention(None);
             }
@@ -124,15 +115,15 @@ impl Replica {
         }
         // Once another replica leads, an operator can set a newer limit, which this one must not undo.
         let own_node = self.consensus.get_incarnation().get_node();
-        if self.get_leader().is_some_and(|leader| leader != own_node)
-            && self.retention.pending.is_some_and(|pending| pending.applied_index < applied_index)
+        if self.leader.is_some_and(|leader| leader != own_node)
+            && self.state.pending.is_some_and(|pending| pending.applied_index < applied_index)
         {
             self.set_pending_retention(None);
         }
     }
 
     fn set_pending_retention(&mut self, pending: Option<PendingRetention>) {
-        if std::mem::replace(&mut self.retention.pending, pending) != pending {
+        if std::mem::replace(&mut self.state.pending, pending) != pending {
             self.disk.push_task(Task::SavePendingRetention(pending));
         }
     }

@@ -1,10 +1,12 @@
 //! The part of a replica in the rounds of a recovery.
 
-use trackmesh_types::{Instant, NodeId};
+use trackmesh_types::Instant;
 
-use super::{Replica, advance_nonce};
+use super::health::StorageHealth;
 use crate::{
     Incarnation,
+    consensus::Consensus,
+    peers::Peers,
     recovery::{Obstacle, Proposal, RecoveryMode, Round, RoundId, Standing, can_elect_leader},
 };
 
@@ -30,24 +32,35 @@ impl RecoveryState {
     }
 }
 
-impl Replica {
+/// Plans, coordinates and joins rounds, on the parts of a replica that this takes.
+pub(super) struct Recovery<'a> {
+    pub state: &'a mut RecoveryState,
+    pub consensus: &'a mut Consensus,
+    pub nonce: &'a mut u64,
+    /// When the replica next broadcasts its status.
+    pub status_deadline: &'a mut Instant,
+    pub peers: &'a Peers,
+    pub health: StorageHealth,
+}
+
+impl Recovery<'_> {
     pub(super) fn plan_round(&self, now: Instant, mode: RecoveryMode) -> Result<Round, Obstacle> {
         let others = self.peers.list_standings(now);
         Round::plan(mode, &self.consensus.list_members(), &self.get_standing(), &others)
     }
 
     pub(super) fn update_recovery(&mut self, now: Instant) {
-        self.recovery.round.take_if(|(_, expires_at)| *expires_at <= now);
-        if self.recovery.is_coordinating() {
+        self.state.round.take_if(|(_, expires_at)| *expires_at <= now);
+        if self.state.is_coordinating() {
             return;
         }
         match self.plan_round(now, RecoveryMode::Unanimous) {
             Err(obstacle) => {
-                (self.recovery.obstacle, self.recovery.possible_since) = (Some(obstacle), None);
+                (self.state.obstacle, self.state.possible_since) = (Some(obstacle), None);
             }
             Ok(round) => {
-                self.recovery.obstacle = None;
-                let elapsed = now - *self.recovery.possible_since.get_or_insert(now);
+                self.state.obstacle = None;
+                let elapsed = now - *self.state.possible_since.get_or_insert(now);
                 let mut standings = self.peers.list_standings(now);
                 standings.push(self.get_standing());
                 if !can_elect_leader(&self.consensus.applied.group.membership, &standings)
@@ -60,17 +73,19 @@ impl Replica {
     }
 
     pub(super) fn start_round(&mut self, now: Instant, round: Round) {
-        self.recovery.round =
+        self.state.round =
             Some((round, now + self.peers.get_retry_interval() * ROUND_TIMEOUT_RETRIES));
-        self.deadlines.status = now;
+        *self.status_deadline = now;
         self.complete_round(now);
     }
 
-    pub(super) fn handle_proposal(&mut self, now: Instant, from: NodeId, proposal: &Proposal) {
-        if proposal.is_acceptable_to(&self.get_standing()) {
+    /// Returns whether this replica has made the promise.
+    pub(super) fn handle_proposal(&mut self, proposal: &Proposal) -> bool {
+        let is_acceptable = proposal.is_acceptable_to(&self.get_standing());
+        if is_acceptable {
             self.make_promise(proposal);
-            self.send_status(now, from);
         }
+        is_acceptable
     }
 
     pub(super) fn handle_promise(
@@ -82,7 +97,7 @@ impl Replica {
     ) {
         let promise = Standing { can_write: is_term_synced, ..standing };
         let is_promised = |round: &Round| round.proposal.round == round_id;
-        if let Some((round, expires_at)) = &mut self.recovery.round
+        if let Some((round, expires_at)) = &mut self.state.round
             && is_promised(round)
         {
             round.record_promise(promise);
@@ -91,7 +106,7 @@ impl Replica {
                 *expires_at = now + self.peers.get_retry_interval() * ROUND_TIMEOUT_RETRIES;
             }
             self.complete_round(now);
-        } else if let Some(round) = &mut self.recovery.completed_round
+        } else if let Some(round) = &mut self.state.completed_round
             && is_promised(round)
         {
             round.record_promise(promise);
@@ -101,37 +116,47 @@ impl Replica {
 
     /// Becomes a new incarnation in the proposed term, and queues the write of that term.
     fn make_promise(&mut self, proposal: &Proposal) {
-        self.nonce = advance_nonce(self.nonce);
+        *self.nonce = advance_nonce(*self.nonce);
         let node = self.consensus.get_incarnation().get_node();
-        self.consensus.restart_as(Incarnation::from_nonce(node, self.nonce), proposal.round.term);
-        self.recovery.promise = Some(proposal.round);
-        (self.recovery.round, self.recovery.completed_round) = (None, None);
+        self.consensus.restart_as(Incarnation::from_nonce(node, *self.nonce), proposal.round.term);
+        self.state.promise = Some(proposal.round);
+        (self.state.round, self.state.completed_round) = (None, None);
     }
 
     /// Promises the term of the own round, if all others have.
     fn complete_round(&mut self, now: Instant) {
         let standing = self.get_standing();
         if let Some((round, _)) =
-            self.recovery.round.take_if(|(round, _)| round.is_complete(&standing))
+            self.state.round.take_if(|(round, _)| round.is_complete(&standing))
         {
             self.make_promise(&round.proposal);
-            self.recovery.completed_round = Some(round);
+            self.state.completed_round = Some(round);
             self.lead_completed_round(now);
         }
     }
 
     /// Leads the term of the completed round, if a majority has synced it.
     pub(super) fn lead_completed_round(&mut self, now: Instant) {
-        let (term, is_running) = (self.get_term(), self.is_running());
+        let (term, is_running) =
+            (self.consensus.node.raft.term, self.health.is_running(self.consensus));
         let is_synced = self.consensus.writes.synced_term == term;
-        let completed_round = &mut self.recovery.completed_round;
+        let completed_round = &mut self.state.completed_round;
         completed_round.take_if(|round| {
             !is_running || round.proposal.round.term != term || !round.is_term_synced(true)
         });
         if let Some(round) = completed_round.take_if(|round| round.is_term_synced(is_synced)) {
             let membership = round.create_membership(self.consensus.get_incarnation());
             self.consensus.lead_recovered_term(membership);
-            self.deadlines.status = now;
+            *self.status_deadline = now;
         }
     }
+
+    fn get_standing(&self) -> Standing {
+        self.health.get_standing(self.consensus)
+    }
+}
+
+/// One step of Knuth's MMIX generator, which has a full period and well-mixed high bits.
+pub(super) fn advance_nonce(nonce: u64) -> u64 {
+    nonce.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407)
 }

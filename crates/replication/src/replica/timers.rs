@@ -53,7 +53,7 @@ impl Replica {
         }
         if self.refill.get_deadline() <= now {
             self.refill.wait_for_disk();
-            self.request_maintenance();
+            self.borrow_retention().request_maintenance();
         }
     }
 
@@ -67,16 +67,16 @@ impl Replica {
             let round_trip_ticks = self.peers.round_trip.div_duration_f32(self.peers.tick).ceil();
             let round_trip_ticks = (round_trip_ticks as usize).clamp(1, MAX_ROUND_TRIP_TICKS);
             self.consensus.tick_timers(round_trip_ticks);
-            self.repeat_vote_requests(now, round_trip_ticks);
+            self.borrow_sender().repeat_vote_requests(now, round_trip_ticks);
             self.transfers.expire_transfers(now, &mut self.consensus.node);
             self.process_output(now);
         }
         if let Some((leader, term, index)) = self.consensus.take_receipt() {
-            self.send_body(leader.get_node(), Body::Receipt { term, index });
+            self.borrow_sender().send_body(leader.get_node(), Body::Receipt { term, index });
         }
         self.update_majority(now);
         self.update_membership(now);
-        self.update_recovery(now);
+        self.borrow_recovery().update_recovery(now);
         self.hand_over_leadership(now);
         self.process_output(now);
     }
@@ -148,7 +148,8 @@ impl Replica {
         for node in nodes {
             self.send_status(now, node);
             if let Some((round, _)) = &self.recovery.round {
-                self.send_body(node, Body::Proposal(round.proposal.clone()));
+                let body = Body::Proposal(round.proposal.clone());
+                self.borrow_sender().send_body(node, body);
             }
         }
     }
@@ -167,7 +168,7 @@ impl Replica {
             promise: self.recovery.promise,
             is_term_synced: self.consensus.writes.synced_term == self.get_term(),
         };
-        self.send_body(to, Body::Status(status));
+        self.borrow_sender().send_body(to, Body::Status(status));
     }
 
     /// Asks near replicas first, and the leader last among equally near ones.
@@ -186,7 +187,7 @@ impl Replica {
         costs.sort_unstable();
         let peers: Vec<NodeId> = costs.into_iter().map(|(_, _, node)| node).collect();
         if let Some((peer, body)) = self.refill.finish_step(now, progress, &peers) {
-            self.send_body(peer, body);
+            self.borrow_sender().send_body(peer, body);
         }
     }
 }
