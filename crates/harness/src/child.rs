@@ -1,12 +1,6 @@
-//! The life cycle of a process that the launcher starts, and its messages to the launcher.
-//!
-//! All children share one pipe as standard output, on which each writes lines of JSON. The first
-//! children also share one pipe as standard input, which closes when the schedule exists.
+//! The life cycle of a process that the launcher starts.
 
-use std::{
-    io::{self, Write},
-    path::PathBuf,
-};
+use std::path::PathBuf;
 
 use anyhow::ensure;
 use nix::{
@@ -17,9 +11,7 @@ use serde::{Deserialize, Serialize};
 use trackmesh_scenario::Scenario;
 use trackmesh_types::{Boot, Cycle, NodeId};
 
-use crate::{
-    generator, node, plan::Plan, priority::run_with_raised_priority, schedule::ScheduleReader,
-};
+use crate::{generator, node, plan::Plan, priority::run_with_raised_priority};
 
 /// The hidden subcommand with which the launcher starts its own program.
 pub const CHILD_SUBCOMMAND: &str = "up-child";
@@ -55,30 +47,6 @@ impl Task {
     }
 }
 
-/// One write of at most `PIPE_BUF` bytes is atomic, so lines of different children never mix.
-#[derive(Debug, Serialize, Deserialize)]
-pub enum ChildMessage {
-    /// The sockets of the process are open.
-    Ready,
-    Node(NodeReport),
-    /// The generator sent the last list of a cycle this long after the boundary.
-    Handover {
-        delay_ms: f64,
-    },
-}
-
-/// What one node did in the past second.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct NodeReport {
-    pub id: NodeId,
-    pub step: u32,
-    pub is_leader: bool,
-    pub head_load: Option<u32>,
-    pub relayed_bytes: u64,
-    /// How long the node was ready to run but had no core.
-    pub run_queue_ms: f32,
-}
-
 /// Runs the process that `spec_json` describes, until it is killed or its launcher dies.
 pub fn run_child(spec_json: &str) -> anyhow::Result<()> {
     let spec: ChildSpec = serde_json::from_str(spec_json)?;
@@ -100,15 +68,4 @@ pub fn run_child(spec_json: &str) -> anyhow::Result<()> {
         Task::Node { id, boot, start_s } => node::run_node(&plan, id, boot, start_s),
     };
     if spec.task.is_critical(&plan) { run_with_raised_priority(run_task) } else { run_task() }
-}
-
-pub fn send_message(message: &ChildMessage) -> io::Result<()> {
-    io::stdout().write_all((serde_json::to_string(message)? + "\n").as_bytes())
-}
-
-/// Tells the launcher that this process is ready, and blocks until the first cycle is chosen.
-pub fn wait_for_schedule(plan: &Plan) -> anyhow::Result<ScheduleReader> {
-    send_message(&ChildMessage::Ready)?;
-    io::copy(&mut io::stdin(), &mut io::sink())?;
-    ScheduleReader::open(plan.get_schedule_file())
 }

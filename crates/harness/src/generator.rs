@@ -21,7 +21,7 @@ use trackmesh_types::{Boot, Cycle, Role, UnixTime};
 use trackmesh_verify::recording::Entry;
 
 use crate::{
-    child::{ChildMessage, send_message, wait_for_schedule},
+    child_channel::{ChildMessage, send_message, wait_for_schedule},
     event_sink::EventSink,
     plan::{Plan, Port},
     receivers::send_receptions,

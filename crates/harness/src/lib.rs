@@ -5,6 +5,7 @@
 //! emulates its own radio, and all processes derive the same world from the scenario.
 
 mod child;
+mod child_channel;
 mod credentials;
 mod event_sink;
 mod generator;

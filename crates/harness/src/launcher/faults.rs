@@ -9,7 +9,7 @@ use trackmesh_sim::entries::{create_fault_ended, create_fault_started};
 use trackmesh_types::NodeId;
 
 use crate::{
-    child::NodeReport,
+    child_channel::NodeReport,
     event_sink::EventSink,
     schedule::{ChosenFault, Schedule},
 };

@@ -17,7 +17,7 @@ use trackmesh_runtime::{clock, socket::BatchReceiver};
 use trackmesh_types::{Cycle, NetworkKey, NodeId, UnixTime};
 
 use crate::{
-    child::NodeReport,
+    child_channel::NodeReport,
     plan::{Placement, create_mac},
 };
 

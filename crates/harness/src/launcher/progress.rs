@@ -9,8 +9,8 @@ use std::{
 use trackmesh_api::Tour;
 use trackmesh_types::{NodeId, Scope};
 
-use super::{RunOptions, clients::PictureSummary, faults::FaultChange, tour, tour_zones};
-use crate::{child::NodeReport, plan::Plan, schedule::Schedule};
+use super::{clients::PictureSummary, faults::FaultChange, options::RunOptions, tour, tour_zones};
+use crate::{child_channel::NodeReport, plan::Plan, schedule::Schedule};
 
 /// The interval of progress lines when the output is not a terminal.
 const PLAIN_INTERVAL_STEPS: u32 = 5;

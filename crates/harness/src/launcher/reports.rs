@@ -9,7 +9,7 @@ use std::{
 
 use trackmesh_types::NodeId;
 
-use crate::child::{ChildMessage, NodeReport};
+use crate::child_channel::{ChildMessage, NodeReport};
 
 /// Above this mean wait of a node for a core in one cycle, the host adds noticeably to track age.
 const SATURATED_RUN_QUEUE_MS: f64 = 20.0;

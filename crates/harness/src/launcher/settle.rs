@@ -11,7 +11,7 @@ use trackmesh_runtime::clock;
 use trackmesh_types::{Cycle, NodeId, NodeStatus, ReplicaState, SavedSpan, Timeline, UnixTime};
 use trackmesh_verify::recording::{Entry, PictureDigest};
 
-use super::{Launcher, disks};
+use super::{disks, processes::Supervisor};
 use crate::{event_sink::EventSink, plan::Plan};
 
 pub const SETTLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -21,21 +21,23 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Starts one thread for each local replica, so that the launcher can go on with its schedule.
 pub fn start_read_back(
-    launcher: &Launcher,
+    plan: &Plan,
+    events: &EventSink,
+    supervisor: &Supervisor,
+    is_interrupted: bool,
     last_time: UnixTime,
 ) -> anyhow::Result<Vec<JoinHandle<anyhow::Result<()>>>> {
-    let timeout =
-        if launcher.is_interrupted() { INTERRUPTED_SETTLE_TIMEOUT } else { SETTLE_TIMEOUT };
+    let timeout = if is_interrupted { INTERRUPTED_SETTLE_TIMEOUT } else { SETTLE_TIMEOUT };
     let start_reader = |id| {
-        let (plan, events) = (launcher.plan.clone(), launcher.events.clone());
+        let (plan, events) = (plan.clone(), events.clone());
         let read = move || {
             read_replica(&plan, id, last_time, timeout, &events)
                 .with_context(|| format!("replica {id}"))
         };
         Ok(thread::Builder::new().name("read-back".into()).spawn(read)?)
     };
-    let replicas = launcher.plan.list_replicas();
-    replicas.filter(|&id| launcher.supervisor.has_process(id)).map(start_reader).collect()
+    let replicas = plan.list_replicas();
+    replicas.filter(|&id| supervisor.has_process(id)).map(start_reader).collect()
 }
 
 fn read_replica(

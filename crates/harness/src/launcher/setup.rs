@@ -14,8 +14,8 @@ use trackmesh_types::UnixTime;
 use trackmesh_verify::recording::{self, Entry, Manifest, Mode};
 
 use super::{
-    Launcher, RunOptions, clients::Clients, disks, faults::FaultDriver, interrupt::Interrupt,
-    peers::PeerExchange, processes::Supervisor, progress::Progress,
+    clients::Clients, disks, faults::FaultDriver, interrupt::Interrupt, options::RunOptions,
+    peers::PeerExchange, processes::Supervisor, progress::Progress, run_loop::Launcher,
 };
 use crate::{
     event_sink::EventSink,

@@ -105,7 +105,7 @@ pub fn explain_fault(change: &FaultChange) -> Option<&'static str> {
              it serve their own picture, labelled PARTIAL."
         }
         (FaultAction::Partition { .. }, false) => {
-            "The stale tracks resume under their old IDs, without doubles."
+            "The stale tracks resume under their old IDs, without duplicates."
         }
         _ => return None,
     })

@@ -24,7 +24,7 @@ use trackmesh_verify::recording::Entry;
 
 use self::{emulator::Emulator, platform::EmulatedPlatform};
 use crate::{
-    child::wait_for_schedule,
+    child_channel::wait_for_schedule,
     event_sink::EventSink,
     plan::{Plan, Port},
     receivers::{FORMATS, get_receiver_address},

@@ -17,7 +17,7 @@ use trackmesh_verify::recording::Entry;
 
 use super::{emulator::Emulator, usage::UsageMeter};
 use crate::{
-    child::{ChildMessage, NodeReport, send_message},
+    child_channel::{ChildMessage, NodeReport, send_message},
     event_sink::EventSink,
     priority::RadarPriority,
     schedule::ScheduleReader,

@@ -1,6 +1,14 @@
 //! Sleeps until there is input or a deadline, and passes it to the node.
 
-use std::{collections::BTreeMap, sync::atomic::Ordering, time::Duration};
+use std::{
+    collections::BTreeMap,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use anyhow::Context;
 use nix::{
@@ -8,18 +16,26 @@ use nix::{
     poll::{PollFd, PollFlags, ppoll},
 };
 use smallvec::SmallVec;
-use trackmesh_api::NodeRequest;
+use trackmesh_api::{ApiServer, NodeRequest};
 use trackmesh_node::{Input, Node, Output};
 use trackmesh_replication::JobKind;
 use trackmesh_types::{Edit, EditResult, Instant, Now, UnixTime};
 
 use super::{
-    Platform, Services,
+    platform::Platform,
     worker::{Worker, Workers},
 };
 use crate::{
-    clock, feed::interface::Feed, keys, link::ReceivedFrame, request::Request,
-    roster_report::RosterReport, socket::Descriptors, status_log::StatusLog,
+    admin::AdminServer,
+    clock,
+    cycle_offset::CycleOffsetFile,
+    feed::interface::Feed,
+    keys,
+    link::ReceivedFrame,
+    request::{Request, RequestQueue},
+    roster_report::RosterReport,
+    socket::Descriptors,
+    status_log::StatusLog,
 };
 
 /// A signal that another thread handles does not end the sleep, so this bounds its latency.
@@ -33,6 +49,17 @@ const MAX_DEFERRAL: Duration = Duration::from_millis(1100);
 const MAX_DEFERRED_FRAME_COUNT: usize = 256;
 /// The deferred beacons are read at this time of a cycle, so the next list does not wait for them.
 const BEACON_READ_PHASE_US: i64 = 965_000;
+
+/// Everything that asks the node for something, other than frames and tracks.
+pub(super) struct Services {
+    pub(super) api: ApiServer,
+    pub(super) _admin: Option<AdminServer>,
+    pub(super) requests: RequestQueue,
+    pub(super) cycle_offset_file: Option<CycleOffsetFile>,
+    pub(super) key_file: PathBuf,
+    pub(super) is_stop_requested: Arc<AtomicBool>,
+    pub(super) is_reload_requested: Arc<AtomicBool>,
+}
 
 pub(super) struct EventLoop<P> {
     node: Node,

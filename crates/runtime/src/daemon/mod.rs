@@ -1,47 +1,33 @@
 //! Opens the services of one [`Node`], and drives it on one thread. Workers run its jobs.
 
 mod event_loop;
+pub(crate) mod platform;
 mod worker;
 
 use std::{
     path::{Path, PathBuf},
-    sync::{Arc, atomic::AtomicBool},
+    sync::Arc,
 };
 
 use anyhow::Context;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use trackmesh_api::{ApiConfig, ApiServer, History};
 use trackmesh_archive::Archive;
-use trackmesh_node::{Event, Node, NodeConfig};
+use trackmesh_node::{Node, NodeConfig};
 use trackmesh_replication::{Replica, ReplicaConfig};
-use trackmesh_types::{NodeId, Now};
+use trackmesh_types::NodeId;
 
-use self::event_loop::EventLoop;
+use self::event_loop::{EventLoop, Services};
+pub use self::platform::Platform;
 use crate::{
     admin::AdminServer,
-    clock,
     cycle_offset::CycleOffsetFile,
     feed::interface::Feed,
-    link::Link,
     memory,
     request::{Request, RequestQueue},
 };
 
 const TIMER_SLACK_NS: u64 = 1000;
-
-/// The surroundings of a node. A test bed overrides these methods to skew and to observe it.
-pub trait Platform: Link {
-    fn read_clocks(&mut self) -> Now {
-        clock::read_clocks()
-    }
-
-    fn record_event(&mut self, _event: Event) {}
-
-    /// Called before each sleep. An error stops the daemon.
-    fn inspect_node(&mut self, _now: Now, _node: &Node) -> anyhow::Result<()> {
-        Ok(())
-    }
-}
 
 pub enum RoleSetup {
     Radar { feed: Box<dyn Feed> },
@@ -63,17 +49,6 @@ pub struct Daemon {
     services: Services,
     /// Beside the feed of a radar.
     inputs: Vec<Box<dyn Feed>>,
-}
-
-/// Everything that asks the node for something, other than frames and tracks.
-struct Services {
-    api: ApiServer,
-    _admin: Option<AdminServer>,
-    requests: RequestQueue,
-    cycle_offset_file: Option<CycleOffsetFile>,
-    key_file: PathBuf,
-    is_stop_requested: Arc<AtomicBool>,
-    is_reload_requested: Arc<AtomicBool>,
 }
 
 impl Daemon {
