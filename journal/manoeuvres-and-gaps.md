@@ -106,3 +106,9 @@ position too.
   waits for that proposal. 1,600 small networks with one or two repeated faults at drifting phases found no like fault.
 - The end of a dissolved track named the heir of its last fragment, which could be a track of another target (1 of 6
   seeds of `reference`). It now names the older track that has most of its listed sources.
+
+## Outliers at a start
+
+The outlier term first began at a share of 0.003. It widens the whole covariance, which at a start is mostly the unknown
+heading, so clutter joined ships 700 to 850 m away: 2 of 64 seeds of `reference` moved an ID in cycle 3. With a first share
+of 0.00003, none of the same 64 did, and a tenth of `field` had 155 violations for 147.

@@ -20,6 +20,8 @@ const PRIOR_TARGET_COUNT: f64 = 0.3;
 const PRIOR_CLUTTER_SPEED_MPS: f64 = 6.0;
 /// The share of clutter that may move as targets do, whatever has been learned.
 const MOVING_CLUTTER_SHARE: f64 = 0.05;
+/// The errors of a radar that has just started are mostly its unknown bias, which has no outliers.
+const INITIAL_OUTLIER_SHARE: f64 = 3e-5;
 /// How many sources each prior share weighs, and how many a learned share covers.
 const PRIOR_HULL_COUNT: f64 = 4.0;
 const PRIOR_OUTLIER_COUNT: f64 = 30.0;
@@ -121,7 +123,7 @@ impl ShareModel {
     pub fn compute_shares(&self) -> Shares {
         Shares {
             long_hull: self.long_hulls.compute_share(Shares::PRIOR.long_hull, PRIOR_HULL_COUNT),
-            outlier: self.outliers.compute_share(Shares::PRIOR.outlier, PRIOR_OUTLIER_COUNT),
+            outlier: self.outliers.compute_share(INITIAL_OUTLIER_SHARE, PRIOR_OUTLIER_COUNT),
         }
     }
 }

@@ -76,7 +76,7 @@ pub struct Shares {
 }
 
 impl Shares {
-    /// Before anything is learned.
+    /// For a comparison without learned shares.
     pub const PRIOR: Self = Self { long_hull: LONG_HULL_SHARE, outlier: 0.003 };
 }
 
