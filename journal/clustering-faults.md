@@ -38,6 +38,9 @@ tracks that are cut off never come. A wait of t adds t to every track, and saves
 
 The last row also has the copies and link probes that the mesh gained in between. The bucket fills at 0.4% a cycle, so this rule alone can never defer the 1% that would put the p99 at a second.
 
+`surge` (seed 831) has a p99 of 235 ms. Its slowest cycles are two of the filling corridor, in which heads hold new sources
+until their rivals have arrived, and the one in which 5,000 targets end. `storm` (832, 70 cycles) has 185 ms.
+
 ## Not built
 
 | option | why not |

@@ -128,13 +128,25 @@ The rule first gave one head to any network with under two nominal loads, which 
 radars on, one jammed head then left too few, in 10 of 12 seeds, while the one seed of the test had two heads and passed.
 The rule now counts radars.
 
+## Result
+
+On seeds that no change was made on, with the association and the mesh of that time:
+
+| scenario | pass | break `balance` | break `partial_label` |
+|---|---|---|---|
+| `rejoin`, 301 to 324 | 13 of 24 | 4 | 3, by changed IDs; none misses a target |
+| search, 4,001 to 4,150 | 146 of 150 | 0 | |
+
+At the start, 6 of `rejoin` seeds 101 to 120 passed, 7 broke `balance` and 6 broke `partial_label`.
+
 ## Still open
 
 - A zone spans a weak link between two parts that each reach a root. Load reports and tables cannot take detours, so
   the two sides take each other for dead, and cut on wrong loads.
 - Two zones that meet can disagree on their border for some cycles.
+- Two groups can join a second or two before their link is usable. The IDs that then change are not excused.
 - A radar rejoins a partition while its own zone is still in its view.
 - A report that has reached the old root of a partition can also reach the new one, and count twice.
 
-For networks of under 20 heads, a table that the root merge cuts and returns with its replies would remove the first three.
+For networks of under 20 heads, a table that the root merge cuts and returns with its replies would remove the cases about zones.
 It was not built, because it is a second mechanism beside the zones.
