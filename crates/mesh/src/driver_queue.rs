@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use crate::{
     load::LoadMeter,
-    peer::PeerKey,
+    peer_key::PeerKey,
     time::{LONG_AGO, MILLISECOND, Micros, SECOND},
 };
 

@@ -1,11 +1,11 @@
-//! One interface of this node: its pacing, its queue in the driver, and its round-trip time.
+//! One interface of this node: its rate limit, its queue in the driver, and its round-trip time.
 
 use smallvec::SmallVec;
 use trackmesh_types::{Frame, FrameKind, Interface, LinkConfig};
 
 use crate::{
     driver_queue::{DriverQueue, QueuedFrame, Wait},
-    peer::PeerKey,
+    peer_key::PeerKey,
     seal::SEAL_OVERHEAD_BYTES,
     time::{LONG_AGO, MILLISECOND, Micros, SECOND},
 };
@@ -55,7 +55,7 @@ pub struct Medium {
     pub interface: Interface,
     pub config: LinkConfig,
     /// When the frames sent so far will have left, if nothing is received meanwhile.
-    paced_until: Micros,
+    rate_limited_until: Micros,
     pub queue: DriverQueue,
     /// The lower quartile of the round-trip time without airtime, over all links.
     round_trip: Option<Micros>,
@@ -88,7 +88,7 @@ impl Medium {
         Self {
             interface,
             config,
-            paced_until: 0,
+            rate_limited_until: 0,
             queue: DriverQueue::new(now, full_airtime),
             round_trip: None,
             mean_stall: 0,
@@ -166,13 +166,13 @@ impl Medium {
     pub fn record_transmission(&mut self, stamp: Micros, frame: &Frame, peer: Option<PeerKey>) {
         let airtime = compute_airtime(self.config, frame.bytes.len());
         let is_broadcast_hello = frame.receiver.is_none() && frame.kind != FrameKind::Ack;
-        self.paced_until = self.paced_until.max(stamp) + airtime;
+        self.rate_limited_until = self.rate_limited_until.max(stamp) + airtime;
         self.queue.push_frame(QueuedFrame { stamp, airtime, peer, is_broadcast_hello });
     }
 
     /// Returns the earliest time at which the radio can start on a frame that it is given now.
     pub fn get_departure_time(&self, now: Micros) -> Micros {
-        self.paced_until.max(now)
+        self.rate_limited_until.max(now)
     }
 
     pub fn record_reception(&mut self, frame_bytes: usize) {
@@ -281,22 +281,46 @@ impl Medium {
         let queued_airtime = self.queue.get_queued_airtime();
         if self.queue.is_contended() {
             if queued_airtime >= self.full_airtime / 2 {
-                return self.paced_until.max(now + self.full_airtime.max(MILLISECOND));
+                return self.rate_limited_until.max(now + self.full_airtime.max(MILLISECOND));
             }
             let Wait { duration, end } = self.queue.last_wait;
             let backoff = (duration * BACKOFF_FACTOR).min(self.full_airtime * MAX_BACKOFF_FRAMES);
             return if is_new { now.max(end + backoff) } else { now };
         }
         let limit = MAX_QUEUED_AIRTIME.max(self.get_full_airtime() * 3 / 2);
-        if self.paced_until - now < limit && queued_airtime < limit * 2 {
+        if self.rate_limited_until - now < limit && queued_airtime < limit * 2 {
             return now;
         }
         // Wakes when a third of the queue is left, and then sends several frames at once.
-        (self.paced_until - limit / 3).max(now + limit / 3)
+        (self.rate_limited_until - limit / 3).max(now + limit / 3)
     }
 }
 
 fn compute_airtime(config: LinkConfig, frame_bytes: usize) -> Micros {
     let bit_count = 8 * (frame_bytes + LINK_OVERHEAD_BYTES);
     ((bit_count as f64 * 1e6 / config.rate_bit_s) as Micros).clamp(1, SECOND)
+}
+
+/// Borrows only the two media, so that the caller can hold a peer at the same time.
+pub fn select_medium<'a>(
+    radio: &'a mut Medium,
+    backbone: &'a mut Option<Medium>,
+    interface: Interface,
+) -> &'a mut Medium {
+    match (interface, backbone) {
+        (Interface::Backbone, Some(backbone)) => backbone,
+        _ => radio,
+    }
+}
+
+/// Returns the medium of `interface`. A node without a backbone uses its radio for both.
+pub fn get_medium<'a>(
+    radio: &'a Medium,
+    backbone: &'a Option<Medium>,
+    interface: Interface,
+) -> &'a Medium {
+    match (interface, backbone) {
+        (Interface::Backbone, Some(backbone)) => backbone,
+        _ => radio,
+    }
 }

@@ -8,9 +8,13 @@ mod flights;
 mod forwarding;
 mod hello;
 mod hello_body;
+mod hello_schedule;
+mod link_scheduler;
 mod next_hop;
 mod receive;
+mod replica_contact;
 mod sink;
+mod sink_locator;
 #[cfg(test)]
 mod tests;
 mod time_sync;
@@ -30,7 +34,14 @@ use trackmesh_types::{
     ChannelLoad, Frame, GeoPoint, Instant, Interface, KeyRing, NodeId, Now, SendQueue, UnixTime,
 };
 
-use self::{hello::HelloSchedule, sink::SinkState, time_sync::ReplicaContact};
+use self::{
+    hello_schedule::HelloSchedule,
+    link_scheduler::LinkScheduler,
+    next_hop::Router,
+    replica_contact::ReplicaContact,
+    sink_locator::{SinkLocator, SinkState},
+    transmit::Transmitter,
+};
 use crate::{
     advertisements::Advertisements,
     api::*,
@@ -39,11 +50,12 @@ use crate::{
     election::Election,
     jamming::JamDetector,
     key_mismatch::KeyMismatches,
-    medium::Medium,
+    medium::{Medium, get_medium},
+    offers::RouteKind,
     packet::{Class, Packet, PacketId, SeenPackets},
-    peer::PeerKey,
+    peer_key::PeerKey,
     records::{MAX_PACKET_OVERHEAD_BYTES, PayloadKind},
-    routes::{Peers, ReversePaths, RouteKind, RouteTable},
+    routes::{Peers, ReversePaths, RouteTable},
     seal::{Sealer, SessionId},
     time::{LONG_AGO, LocalClock, MILLISECOND, Micros, NEVER, SECOND, to_duration},
     transfer::{MAX_TRANSFER_LIFETIME, OutgoingTransfers, Reassembler},
@@ -123,7 +135,7 @@ impl Mesh {
         let mut rng = Pcg64Mcg::from_seed(std::array::from_fn(|index| digest[index]));
         let local_clock = LocalClock::new(now.monotonic, rng.random());
         let time = local_clock.to_local(now.monotonic);
-        let claim_delay = if is_replica { 0 } else { rng.random_range(60..160) * MILLISECOND };
+        let candidacy_delay = if is_replica { 0 } else { rng.random_range(60..160) * MILLISECOND };
         Self {
             id,
             is_replica,
@@ -148,7 +160,7 @@ impl Mesh {
             reverse_paths: ReversePaths::default(),
             advertisements: Advertisements::new(id, rng.random()),
             jam_detector: JamDetector::default(),
-            election: Election::new(time, id, is_replica, claim_delay),
+            election: Election::new(time, id, is_replica, candidacy_delay),
             sink: SinkState::new(time),
             next_sequence: rng.random(),
             next_packet_id: 0,
@@ -181,7 +193,7 @@ impl Mesh {
         }
         self.run_hello_timers();
         self.probe_replicas();
-        self.start_link_tests();
+        self.borrow_transmitter().start_link_tests();
         self.retry_parked_packets();
         self.advance_transfers();
     }
@@ -189,7 +201,28 @@ impl Mesh {
     /// Returns the next frame to send.
     pub fn poll_transmit(&mut self, now: Now, radio_queue: SendQueue) -> Option<Frame> {
         self.advance_time(now);
-        self.make_next_frame(radio_queue)
+        self.borrow_transmitter().record_queue(radio_queue);
+        if let Some(frame) = self.borrow_transmitter().pop_control_frame(radio_queue) {
+            return Some(frame);
+        }
+        if self.active_links.is_empty() {
+            return None;
+        }
+        for copy in self.borrow_transmitter().detect_losses() {
+            self.handle_lost_copy(copy);
+        }
+        loop {
+            let (key, first_class) = self.borrow_scheduler().choose_link()?;
+            if first_class.is_none()
+                && let Some(frame) = self.borrow_transmitter().make_block_ack(key)
+            {
+                return Some(frame);
+            }
+            self.last_class = first_class.unwrap_or(self.last_class);
+            if let Some(frame) = self.borrow_transmitter().make_data_frame(key, first_class) {
+                return Some(frame);
+            }
+        }
     }
 
     pub fn next_deadline(&self) -> Instant {
@@ -200,9 +233,21 @@ impl Mesh {
             self.link_test_at,
             self.parked_packets.first().map_or(NEVER, |&(time, _)| time),
             self.outgoing.get_next_deadline(),
-            self.get_link_deadline(),
+            self.borrow_scheduler().get_link_deadline(),
         ];
         self.local_clock.to_instant(deadlines.into_iter().fold(NEVER, Micros::min))
+    }
+
+    /// Returns whether an acknowledgement could make this node send before its next deadline.
+    /// If not, the driver may pass in a [`trackmesh_types::FrameKind::Ack`] late, with its
+    /// time of arrival.
+    pub fn is_waiting_for_acks(&self) -> bool {
+        self.borrow_scheduler().is_waiting_for_acks()
+    }
+
+    /// Returns by how much neighbours often answer late because their processors are overloaded.
+    pub fn get_usual_stall(&self) -> Duration {
+        to_duration(self.radio.get_usual_stall())
     }
 
     pub fn poll_event(&mut self) -> Option<MeshEvent> {
@@ -225,7 +270,7 @@ impl Mesh {
         self.counters.messages_sent += 1;
         let expires_at =
             self.now + lifetime.as_micros().min(MAX_TRANSFER_LIFETIME as u128) as Micros;
-        if self.is_local(destination) {
+        if self.borrow_locator().is_local(destination) {
             self.deliver(self.id, payload);
         } else if payload.len() <= self.get_packet_capacity() {
             self.originate_packet(
@@ -352,7 +397,7 @@ impl Mesh {
 
     /// Returns `None` during an election, and until the network time can be trusted.
     pub fn get_sink(&self) -> Option<Sink> {
-        self.describe_sink()
+        self.borrow_locator().describe_sink()
     }
 
     /// Returns the time that numbers the cycles: the Unix time plus the cycle offset.
@@ -391,12 +436,54 @@ impl Mesh {
         self.counters.to_pairs()
     }
 
+    fn borrow_locator(&self) -> SinkLocator<'_> {
+        let Self { id, now, ref sink, ref election, ref routes, ref peers, ref replicas, .. } =
+            *self;
+        let is_time_confirmed = self.clock.is_confirmed;
+        SinkLocator { id, now, is_time_confirmed, sink, election, routes, peers, replicas }
+    }
+
+    fn borrow_router(&self) -> Router<'_> {
+        let Self {
+            id, now, ref clock, ref radio, ref peers, ref routes, ref reverse_paths, ..
+        } = *self;
+        let (packet_capacity, locator) = (self.get_packet_capacity(), self.borrow_locator());
+        Router { id, now, packet_capacity, locator, clock, radio, peers, routes, reverse_paths }
+    }
+
+    fn borrow_scheduler(&self) -> LinkScheduler<'_> {
+        let Self { clock, radio, backbone, peers, active_links, packets, .. } = self;
+        let (now, last_class) = (self.now, self.last_class);
+        LinkScheduler { now, last_class, clock, radio, backbone, peers, active_links, packets }
+    }
+
+    fn borrow_transmitter(&mut self) -> Transmitter<'_> {
+        Transmitter {
+            id: self.id,
+            now: self.now,
+            session: self.session,
+            sealer: &self.sealer,
+            clock: &self.clock,
+            local_clock: &self.local_clock,
+            last_stamp: &mut self.last_stamp,
+            outbox: &mut self.outbox,
+            radio: &mut self.radio,
+            backbone: &mut self.backbone,
+            peers: &mut self.peers,
+            active_links: &mut self.active_links,
+            link_test_at: &mut self.link_test_at,
+            packets: &mut self.packets,
+            counters: &mut self.counters,
+        }
+    }
+
     fn advance_time(&mut self, now: Now) {
         let time = self.local_clock.to_local(now.monotonic);
         self.clock.wall_offset = now.wall.0.saturating_sub(time);
         if time - self.now > SECOND {
-            // The process was paused. Its claims have expired, but their makers may be well.
-            self.election.postpone_claim(time + 300 * MILLISECOND);
+            // The process was paused. Its candidacies have expired, but their candidates may be
+            // well.
+            self.election.postpone_candidacy(time + 300 * MILLISECOND);
         }
         self.now = self.now.max(time);
         self.radio.clock_offset = self.clock.offset;
@@ -414,26 +501,11 @@ impl Mesh {
     }
 
     fn get_medium(&self, interface: Interface) -> &Medium {
-        match (interface, &self.backbone) {
-            (Interface::Backbone, Some(backbone)) => backbone,
-            _ => &self.radio,
-        }
+        get_medium(&self.radio, &self.backbone, interface)
     }
 
     fn record_duplicate_id(&mut self, id: NodeId) {
         self.counters.duplicate_ids_detected += u64::from(!self.is_duplicate_id(id));
         self.duplicate_ids.insert(id, self.now);
-    }
-}
-
-/// Borrows only the two media, so that the caller can hold a peer at the same time.
-fn select_medium<'a>(
-    radio: &'a mut Medium,
-    backbone: &'a mut Option<Medium>,
-    interface: Interface,
-) -> &'a mut Medium {
-    match (interface, backbone) {
-        (Interface::Backbone, Some(backbone)) => backbone,
-        _ => radio,
     }
 }

@@ -9,7 +9,7 @@ use trackmesh_types::NodeId;
 
 use crate::{
     Priority,
-    peer::PeerKey,
+    peer_key::PeerKey,
     records::{PacketHeader, PacketName, PayloadKind, Target},
     time::{Micros, SECOND},
 };
@@ -103,7 +103,8 @@ impl Packet {
         self.header.detour_count % ROUND_STRIDE < DETOURS_PER_ROUND
     }
 
-    /// Lets a packet that is stuck go back the way it came, unless it has had `max_round_count` rounds.
+    /// Lets a packet without a next hop go back the way it came, unless it has had
+    /// `max_round_count` rounds.
     pub fn start_detour_round(&mut self, max_round_count: u8) {
         let round_index = self.header.detour_count / ROUND_STRIDE + 1;
         if round_index < max_round_count {

@@ -1,7 +1,7 @@
 //! What a node knows of one other node on one interface.
 
 use smallvec::SmallVec;
-use trackmesh_types::{GeoPoint, Interface, NodeId};
+use trackmesh_types::{GeoPoint, NodeId};
 
 use crate::{
     jamming::MIN_LOST_COUNT,
@@ -9,8 +9,8 @@ use crate::{
     link_length::LinkLength,
     link_report::LinkReport,
     load::LoadReport,
-    records::{Claim, Cost, Echo},
-    routes::Offers,
+    offers::Offers,
+    records::{Candidacy, Cost, Echo},
     seal::{Header, SessionId},
     session::Session,
     time::{LONG_AGO, MILLISECOND, Micros, SECOND},
@@ -40,22 +40,6 @@ const GOOD_SHARE: f32 = 0.6;
 /// A beacon can leave this much later than one interval after the last.
 const MAX_BEACON_SHIFT: Micros = 150 * MILLISECOND;
 const MAX_RETIRED_SESSIONS: usize = 4;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct PeerKey {
-    pub id: NodeId,
-    pub interface: Interface,
-}
-
-impl PeerKey {
-    pub fn on_radio(id: NodeId) -> Self {
-        Self { id, interface: Interface::Radio }
-    }
-
-    pub fn on_backbone(id: NodeId) -> Self {
-        Self { id, interface: Interface::Backbone }
-    }
-}
 
 /// A frame that this node can echo.
 #[derive(Clone, Copy)]
@@ -127,8 +111,8 @@ pub struct Peer {
     pub cycle_offset: Micros,
     pub is_time_confirmed: bool,
     pub is_wall_correct: bool,
-    /// The claim that the peer is a sink of.
-    pub served_claim: Option<Claim>,
+    /// The candidacy that the peer is a sink of.
+    pub served_candidacy: Option<Candidacy>,
     /// The nodes that the peer hears well.
     pub neighbour_ids: Vec<NodeId>,
     /// When the peer last offered a route to itself. Every neighbour keeps a link to such a node.
@@ -169,7 +153,7 @@ impl Default for Peer {
             cycle_offset: 0,
             is_time_confirmed: false,
             is_wall_correct: false,
-            served_claim: None,
+            served_candidacy: None,
             neighbour_ids: Vec::new(),
             hub_at: LONG_AGO,
             offers: Offers::default(),

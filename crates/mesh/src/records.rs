@@ -158,7 +158,7 @@ pub struct NodeState<'a> {
     pub path_delay_ms: u16,
     pub sends_heartbeats: bool,
     pub is_sink: bool,
-    pub claims: SmallVec<[ClaimRecord; 2]>,
+    pub candidacies: SmallVec<[CandidacyRecord; 2]>,
     pub payload: &'a [u8],
 }
 
@@ -204,14 +204,14 @@ pub enum RouteRole {
     PartialGateway { root: NodeId, is_replica: bool, load_ms: u16, arrival_ms: u16 },
 }
 
-/// A claim to be the sink. The greatest claim wins.
+/// A candidacy to be the sink. The greatest candidacy wins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Claim {
+pub enum Candidacy {
     Partial { is_replica: bool, rank: u32, root: NodeId, since: Cycle },
     Global,
 }
 
-impl Claim {
+impl Candidacy {
     pub fn to_scope(self) -> Scope {
         match self {
             Self::Partial { root, since, .. } => Scope::Partial { root, since },
@@ -221,11 +221,11 @@ impl Claim {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct ClaimRecord {
-    pub claim: Claim,
+pub struct CandidacyRecord {
+    pub candidacy: Candidacy,
     /// As in [`RouteRecord::age_ms`].
     pub age_ms: u16,
-    /// The election that chose this claim is over.
+    /// The election that chose this candidacy is over.
     pub is_established: bool,
     /// The sender needs no newer confirmation yet.
     pub is_fresh: bool,

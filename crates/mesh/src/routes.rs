@@ -6,14 +6,15 @@ use rustc_hash::FxHashMap;
 use trackmesh_types::NodeId;
 
 use crate::{
-    peer::{HOP_COST, Peer, PeerKey},
+    offers::{MAX_ROUTES, RouteKey, RouteKind},
+    peer::{HOP_COST, Peer},
+    peer_key::PeerKey,
     records::{Cost, PacketName, RouteRecord, RouteRole},
     time::{LONG_AGO, MILLISECOND, Micros, SECOND, encode_age},
 };
 
 pub type Peers = FxHashMap<PeerKey, Peer>;
 
-pub const MAX_HOP_COUNT: u8 = 120;
 /// An origin is unreachable when no newer sign of it has arrived for this long.
 const STALL_TIMEOUT: Micros = 1700 * MILLISECOND;
 /// Replaces `STALL_TIMEOUT` where so few neighbours offer the route that loss alone can stall it.
@@ -29,68 +30,6 @@ const OFFER_TIMEOUT: Micros = 5 * SECOND;
 const REMOVAL_TIMEOUT: Micros = 15 * SECOND;
 /// Smaller advances of a confirmation time are the same sign over a faster path.
 const MIN_ADVANCE: Micros = 100 * MILLISECOND;
-const MAX_ROUTES: usize = 1024;
-
-/// The two route tables.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum RouteKind {
-    /// To a replica or a partition root. Known in the whole network.
-    Anchor,
-    Advertiser,
-}
-
-pub type RouteKey = (RouteKind, NodeId);
-
-impl RouteRecord {
-    pub fn get_key(&self) -> RouteKey {
-        let is_advertiser = matches!(self.role, RouteRole::Advertiser { .. });
-        (if is_advertiser { RouteKind::Advertiser } else { RouteKind::Anchor }, self.origin)
-    }
-
-    pub fn is_valid(&self) -> bool {
-        self.hop_count < MAX_HOP_COUNT && self.age_ms < u16::MAX
-    }
-}
-
-#[derive(Clone, Copy)]
-struct Offer {
-    key: RouteKey,
-    cost: Cost,
-    hop_count: u8,
-}
-
-/// The routes in the last hello of one neighbour.
-#[derive(Default)]
-pub struct Offers {
-    /// Ascending by key.
-    offers: Vec<Offer>,
-}
-
-impl Offers {
-    pub fn clear(&mut self) {
-        self.offers.clear();
-    }
-
-    pub fn insert(&mut self, record: &RouteRecord) {
-        let offer = Offer { key: record.get_key(), cost: record.cost, hop_count: record.hop_count };
-        match self.offers.binary_search_by_key(&offer.key, |offer| offer.key) {
-            Ok(index) => self.offers[index] = offer,
-            Err(index) if self.offers.len() < MAX_ROUTES => self.offers.insert(index, offer),
-            Err(_) => {}
-        }
-    }
-
-    pub fn raise_cost(&mut self, key: RouteKey, min_cost: Cost) {
-        if let Ok(index) = self.offers.binary_search_by_key(&key, |offer| offer.key) {
-            self.offers[index].cost = self.offers[index].cost.max(min_cost);
-        }
-    }
-
-    pub fn get_cost(&self, key: RouteKey) -> Option<Cost> {
-        let index = self.offers.binary_search_by_key(&key, |offer| offer.key).ok()?;
-        Some(self.offers[index].cost)
-    }
-}
 
 /// A route through one neighbour.
 #[derive(Clone, Copy)]
@@ -232,7 +171,7 @@ impl RouteTable {
         self.routes.iter_mut().for_each(|route| route.best_path = None);
         for (key, peer) in peers.iter().filter(|(_, peer)| peer.is_usable(now)) {
             let link = Path::to_neighbour(now, key.id, peer);
-            for offer in &peer.offers.offers {
+            for offer in peer.offers.iter() {
                 let Ok(index) = self.keys.binary_search(&offer.key) else { continue };
                 self.routes[index].consider_path(link.extend(offer.cost, offer.hop_count));
                 offer_counts[index] =

@@ -56,8 +56,9 @@ pub struct Sink {
     pub edits: Edits,
     /// The driver runs the jobs of the merge. Otherwise they run at once.
     pub has_worker: bool,
-    /// The merge of a partition that this node still claims but does not serve. An election can
-    /// return to that scope, which must then continue its pictures and not issue its IDs again.
+    /// The merge of a partition that this node is still a candidate for but does not serve. An
+    /// election can return to that scope, which must then continue its pictures and not issue its
+    /// IDs again.
     suspended_merge: Option<Merge>,
     /// The leader and its term, as last acted on.
     leadership: Option<(NodeId, u64)>,
@@ -368,7 +369,7 @@ impl Sink {
         };
         let stopped = self.merge.take_if(is_obsolete).filter(|m| m.get_scope() != Scope::Global);
         self.suspended_merge = (stopped.or(self.suspended_merge.take()))
-            .filter(|merge| context.mesh.get_claimed_scope() == Some(merge.get_scope()));
+            .filter(|merge| context.mesh.get_candidacy_scope() == Some(merge.get_scope()));
         let now = context.now.monotonic;
         // A picture that this leader proposed before it lost the majority can still be saved.
         let has_base = scope != Some(Scope::Global)

@@ -3,7 +3,6 @@
 //! Beacons show an outage up to half a second late, and one lost beacon is usually chance. A packet
 //! that finds the outage itself loses two timeouts or more.
 
-use super::Link;
 use crate::time::{LONG_AGO, Micros, SECOND};
 
 /// A test fails after this many rounds. Round `n` has `n` probes.
@@ -51,25 +50,21 @@ impl Probes {
     pub(super) fn end_test(&mut self) {
         (self.round, self.unsent_count) = (0, 0);
     }
-}
 
-impl Link {
     /// Starts a test if the link is likely to carry the next tracks. Radar reports use ten times
-    /// as many links as those for the sink, so theirs are tested only after a sign of an outage.
-    pub fn start_test(&mut self, now: Micros, has_missed_beacon: bool) {
-        let is_suspect = has_missed_beacon || self.lost_frame_count > 0;
-        let used_at = if is_suspect { self.probes.tracks_at } else { self.probes.sink_tracks_at };
+    /// as many links as those for the sink, so theirs are tested only if the link `is_suspect`.
+    pub(super) fn start_test(&mut self, now: Micros, is_suspect: bool) {
+        let used_at = if is_suspect { self.tracks_at } else { self.sink_tracks_at };
         if now - used_at < USAGE_MEMORY {
-            (self.probes.round, self.probes.unsent_count) = (1, 1);
+            (self.round, self.unsent_count) = (1, 1);
         }
     }
 
-    /// Starts the next round of a test once every probe of the last one has timed out.
+    /// Starts the next round of a test. Call it when no frame of the link is in flight.
     pub(super) fn advance_test(&mut self) {
-        let probes = &mut self.probes;
-        if probes.is_testing() && !probes.is_due() && self.flights.is_empty() {
-            probes.round = (probes.round + 1) % (ROUND_COUNT + 1);
-            probes.unsent_count = probes.round;
+        if self.is_testing() && !self.is_due() {
+            self.round = (self.round + 1) % (ROUND_COUNT + 1);
+            self.unsent_count = self.round;
         }
     }
 }

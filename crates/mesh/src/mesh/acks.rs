@@ -2,10 +2,10 @@
 
 use trackmesh_types::{Frame, FrameKind, Interface};
 
-use super::{Mesh, receive::Arrival, select_medium};
+use super::{receive::Arrival, transmit::Transmitter};
 use crate::{
-    link::Link,
-    peer::PeerKey,
+    medium::select_medium,
+    peer_key::PeerKey,
     records::{Ack, Record, encode_into},
     time::{Micros, NEVER},
 };
@@ -16,15 +16,7 @@ const MIN_ACK_BYTES: usize = 11;
 const STAMP_BYTES: usize = 5;
 const ID_BYTES: usize = 3;
 
-impl Mesh {
-    /// Returns whether an acknowledgement could make this node send before its next deadline.
-    /// If not, the driver may pass in a [`FrameKind::Ack`] late, with the time of its arrival.
-    pub fn is_waiting_for_acks(&self) -> bool {
-        self.get_active_links().any(|(key, link)| {
-            key.interface == Interface::Radio && link.is_waiting_for_acks(self.now, &self.radio)
-        })
-    }
-
+impl Transmitter<'_> {
     /// Appends what is owed to the peer of `key`, if `body` then has at most `capacity` bytes.
     pub(super) fn append_ack(&mut self, key: PeerKey, capacity: usize, body: &mut Vec<u8>) {
         let Some(link) = self.peers.get_mut(&key).map(|peer| &mut peer.link) else { return };
@@ -44,12 +36,13 @@ impl Mesh {
     /// Acknowledges the frames of all radio neighbours in one broadcast, if several of them wait.
     /// That occupies all radios in reach, as any frame does on a shared channel.
     pub(super) fn make_block_ack(&mut self, due_link: PeerKey) -> Option<Frame> {
-        let is_waiting = |(key, link): &(PeerKey, &Link)| {
-            key.interface == Interface::Radio && link.ack_due_at != NEVER
+        let is_waiting = |key: &&PeerKey| {
+            key.interface == Interface::Radio
+                && self.peers.get(key).is_some_and(|peer| peer.link.ack_due_at != NEVER)
         };
         if due_link.interface != Interface::Radio
             || !self.radio.queue.is_contended()
-            || self.get_active_links().filter(is_waiting).count() < 2
+            || self.active_links.iter().filter(is_waiting).count() < 2
         {
             return None;
         }
@@ -75,7 +68,7 @@ impl Mesh {
 
     pub(super) fn handle_ack(&mut self, arrival: Arrival, ack: &Ack) {
         let Some(peer) = self.peers.get_mut(&arrival.peer) else { return };
-        let medium = select_medium(&mut self.radio, &mut self.backbone, arrival.peer.interface);
+        let medium = select_medium(self.radio, self.backbone, arrival.peer.interface);
         let (flights, has_sample) = peer.link.handle_ack(self.now, medium, ack);
         if let (true, Some(session)) = (has_sample, &mut peer.session) {
             let held_until = (flights[0].stamp + Micros::from(ack.hold_us)).min(self.now);

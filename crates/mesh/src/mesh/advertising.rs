@@ -6,9 +6,9 @@ use trackmesh_types::{FrameKind, GeoPoint, Interface, NodeId};
 use super::{Mesh, discovery::Witness, receive::Arrival};
 use crate::{
     MAX_SCOPE_DISCS,
-    peer::PeerKey,
+    offers::RouteKind,
+    peer_key::PeerKey,
     records::{AdvertisementRecord, Record, RouteRecord, RouteRole, encode_into, get_encoded_size},
-    routes::RouteKind,
     time::{MILLISECOND, NEVER, encode_age},
 };
 
@@ -69,7 +69,12 @@ impl Mesh {
         }
         let copy_count = self.count_broadcast_copies();
         for body in bodies.iter().cycle().take(bodies.len() * copy_count) {
-            self.queue_control_frame(Interface::Radio, None, FrameKind::Control, body);
+            self.borrow_transmitter().queue_control_frame(
+                Interface::Radio,
+                None,
+                FrameKind::Control,
+                body,
+            );
         }
     }
 
@@ -82,7 +87,12 @@ impl Mesh {
     fn send_record(&mut self, receiver: PeerKey, record: &Record) {
         let mut body = Vec::new();
         encode_into(&mut body, record);
-        self.queue_control_frame(receiver.interface, Some(receiver.id), FrameKind::Control, &body);
+        self.borrow_transmitter().queue_control_frame(
+            receiver.interface,
+            Some(receiver.id),
+            FrameKind::Control,
+            &body,
+        );
     }
 
     pub(super) fn request_advertisement(&mut self, receiver: PeerKey, origin: NodeId) {

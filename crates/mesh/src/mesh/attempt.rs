@@ -3,11 +3,12 @@
 use smallvec::SmallVec;
 use trackmesh_types::Interface;
 
-use super::{Mesh, next_hop::Candidate};
+use super::next_hop::{Candidate, Router};
 use crate::{
     Priority,
     packet::{Heading, Packet},
-    peer::{GOOD_LINK_COST, HOP_COST, PeerKey},
+    peer::{GOOD_LINK_COST, HOP_COST},
+    peer_key::PeerKey,
     records::{Cost, PacketHeader, Target},
     redundancy::Attempt,
     time::{Micros, SECOND},
@@ -32,7 +33,7 @@ pub struct Transmission {
     pub has_spare_copies: bool,
 }
 
-impl Mesh {
+impl Router<'_> {
     /// Plans the next attempt. The plan is empty if no next hop is left, or if the packet should
     /// turn to another gateway.
     pub(super) fn plan_attempt(&self, packet: &Packet) -> SmallVec<[Transmission; 2]> {
@@ -85,8 +86,8 @@ impl Mesh {
         else {
             return false;
         };
-        self.get_uplink().is_none()
-            && self.get_gateways().any(|gateway| {
+        self.locator.get_uplink().is_none()
+            && self.locator.get_gateways().any(|gateway| {
                 let other_cost = i64::from(gateway.path.cost) + self.to_cost(gateway.load / 4);
                 ![Some(id), abandoned].contains(&Some(gateway.id))
                     && gateway.route.is_reachable(self.now)
@@ -95,7 +96,7 @@ impl Mesh {
     }
 
     fn count_copies(&self, packet: &Packet, next_hop: &Candidate) -> u8 {
-        let (radio, peer) = (&self.radio, &self.peers[&next_hop.peer]);
+        let (radio, peer) = (self.radio, &self.peers[&next_hop.peer]);
         if radio.queue.has_rivals(self.now) && packet.tried_hops.is_empty() {
             return 1;
         }
@@ -117,7 +118,7 @@ impl Mesh {
     /// Returns by how much the packet's tracks would reach the sink before the last ones of their
     /// cycle, on a route of `cost` and without a further loss.
     fn estimate_slack(&self, packet: &Packet, cost: Cost) -> Micros {
-        let gateways: SmallVec<[_; 5]> = self.get_gateways().collect();
+        let gateways: SmallVec<[_; 5]> = self.locator.get_gateways().collect();
         let arrival_times = gateways.iter().map(|gateway| gateway.arrival_time);
         let Some(latest_time) = arrival_times.clone().max() else { return 0 };
         // One congested gateway must not take the copies from the packets of all others.

@@ -11,8 +11,9 @@ use crate::{
     MAX_BEACON_PAYLOAD_BYTES,
     clock::convert_cycle_offset,
     medium::QueueProfile,
-    peer::{BEACON_INTERVAL, Peer, PeerKey},
-    records::{Claim, ClaimRecord, Hello, HelloKind, Record, RouteRecord, RouteRole},
+    peer::{BEACON_INTERVAL, Peer},
+    peer_key::PeerKey,
+    records::{Candidacy, CandidacyRecord, Hello, HelloKind, Record, RouteRecord, RouteRole},
     routes::Path,
     time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND, decode_age},
 };
@@ -23,7 +24,7 @@ const MIN_GREETING_INTERVAL: Micros = 40 * MILLISECOND;
 const MAX_HELLO_DELAY: Micros = 2 * SECOND;
 const MAX_NEIGHBOUR_IDS: usize = 256;
 
-/// The neighbour that vouches for a claim or a route.
+/// The neighbour that vouches for a candidacy or a route.
 #[derive(Clone, Copy)]
 pub struct Witness {
     pub link: Path,
@@ -94,8 +95,8 @@ impl Mesh {
             peer.cycle_offset = convert_cycle_offset(state.cycle_offset_s);
             peer.is_wall_correct = state.is_wall_correct;
             peer.is_time_confirmed = state.is_time_confirmed;
-            peer.served_claim =
-                state.claims.first().filter(|_| state.is_sink).map(|record| record.claim);
+            peer.served_candidacy =
+                state.candidacies.first().filter(|_| state.is_sink).map(|record| record.candidacy);
             if arrival.peer.interface == Interface::Radio {
                 peer.load = state.load;
                 peer.track_load = decode_age(state.track_load_ms);
@@ -107,16 +108,21 @@ impl Mesh {
             }
         }
         let needs_echo = peer.needs_echo;
-        let claim = hello.state.as_ref().and_then(|state| state.claims.first());
+        let candidacy = hello.state.as_ref().and_then(|state| state.candidacies.first());
         // A jammed replica would get no pictures from another root, and has none of its own.
         let refuses_partitions = self.is_replica
             && arrival.peer.interface == Interface::Radio
             && self.jam_detector.is_sustained();
-        let accepts_link = |record: &ClaimRecord| {
-            (record.claim == Claim::Global || !refuses_partitions)
-                && self.election.accepts_link(self.now, record.claim, arrival.peer.interface, peer)
+        let accepts_link = |record: &CandidacyRecord| {
+            (record.candidacy == Candidacy::Global || !refuses_partitions)
+                && self.election.accepts_link(
+                    self.now,
+                    record.candidacy,
+                    arrival.peer.interface,
+                    peer,
+                )
         };
-        if peer.is_usable(self.now) && claim.is_none_or(accepts_link) {
+        if peer.is_usable(self.now) && candidacy.is_none_or(accepts_link) {
             self.learn_from_hello(arrival, &hello);
         }
         let is_requested =
@@ -134,11 +140,11 @@ impl Mesh {
         let mut has_news = arrival.peer.interface == Interface::Backbone;
         if let Some(state) = &hello.state {
             let witness = Witness::new(self.now, arrival, &self.peers[&arrival.peer]);
-            for record in &state.claims {
+            for record in &state.candidacies {
                 let confirmed_at = witness.get_confirmation_time(record.age_ms);
                 has_news |= self.election.confirm(
                     self.now,
-                    record.claim,
+                    record.candidacy,
                     confirmed_at,
                     record.is_established,
                 );
@@ -211,14 +217,18 @@ impl Mesh {
     /// Answers a broadcast whose sender lacks this node's sink, or has one that this node lacks.
     fn compare_sinks(&mut self, key: PeerKey, hello: &Hello, answer_kind: HelloKind) {
         let Some(state) = &hello.state else { return };
-        let their_claim =
-            state.claims.iter().filter(|record| record.is_fresh).map(|record| record.claim).max();
-        if their_claim > self.election.get_fresh_claim(self.now) {
-            // The claim was not taken over because the link is not known to work both ways.
+        let their_candidacy = state
+            .candidacies
+            .iter()
+            .filter(|record| record.is_fresh)
+            .map(|record| record.candidacy)
+            .max();
+        if their_candidacy > self.election.get_fresh_candidacy(self.now) {
+            // The candidacy was not taken over because the link is not known to work both ways.
             if self.peers.get(&key).is_none_or(|peer| !peer.is_two_way(self.now)) {
                 self.offer_greeting(key, HelloKind::Request);
             }
-        } else if their_claim < self.election.get_fresh_claim(self.now + 150 * MILLISECOND)
+        } else if their_candidacy < self.election.get_fresh_candidacy(self.now + 150 * MILLISECOND)
             && !self.is_hello_imminent()
         {
             self.offer_greeting(key, answer_kind);

@@ -3,11 +3,12 @@
 use smallvec::SmallVec;
 use trackmesh_types::Interface;
 
-use super::Mesh;
+use super::transmit::Transmitter;
 use crate::{
     Priority,
     link::{Flight, PacketCopy},
-    peer::{BEACON_INTERVAL, PeerKey},
+    peer::BEACON_INTERVAL,
+    peer_key::PeerKey,
     records::Target,
     time::{Micros, NEVER, SECOND},
 };
@@ -15,7 +16,7 @@ use crate::{
 /// The tests of links start this many idle timeouts before a cycle, so that they end in time.
 const LINK_TEST_TIMEOUTS: Micros = 4;
 
-impl Mesh {
+impl Transmitter<'_> {
     /// Records that the frame which was sealed last awaits an acknowledgement.
     pub(super) fn start_flight(
         &mut self,
@@ -36,17 +37,23 @@ impl Mesh {
             link.probes
                 .record_tracks(self.now, matches!(packet.header.target, Target::Sink { .. }));
             let lead_time = (self.radio.get_idle_timeout() * LINK_TEST_TIMEOUTS).min(SECOND / 4);
-            self.link_test_at = self.now + SECOND - self.clock.get_phase(self.now + lead_time);
+            *self.link_test_at = self.now + SECOND - self.clock.get_phase(self.now + lead_time);
         }
         let is_urgent = tracks.is_some();
-        link.add_flight(Flight { stamp: self.last_stamp, departed_at, airtime, is_urgent, copies });
+        link.add_flight(Flight {
+            stamp: *self.last_stamp,
+            departed_at,
+            airtime,
+            is_urgent,
+            copies,
+        });
     }
 
     pub(super) fn start_link_tests(&mut self) {
-        if self.now < self.link_test_at {
+        if self.now < *self.link_test_at {
             return;
         }
-        self.link_test_at = NEVER;
+        *self.link_test_at = NEVER;
         if self.radio.is_saturated {
             return;
         }

@@ -1,22 +1,25 @@
 //! The life of a packet on this node: acceptance, attempts, and delivery or failure.
 
 use bytes::Bytes;
+use rand::Rng;
 use smallvec::SmallVec;
 use trackmesh_types::NodeId;
 
 use super::{
     Mesh,
     attempt::{MAX_RETARGET_COUNT, Transmission},
+    link_scheduler::TRACKS_PHASE,
     receive::Arrival,
-    sink::Uplink,
-    transmit::TRACKS_PHASE,
+    sink_locator::Uplink,
 };
 use crate::{
     Destination, MeshEvent, Priority,
     link::{PacketCopy, QueueEntry},
+    offers::{MAX_HOP_COUNT, RouteKind},
     packet::{Class, MAX_PACKET_LIFETIME, Packet, PacketId, SeenPacket, get_deviation},
+    peer::HOP_COST,
+    peer_key::PeerKey,
     records::{MAX_PATH_LENGTH, PacketHeader, PacketName, PayloadKind, Target},
-    routes::{MAX_HOP_COUNT, RouteKind},
     time::{MILLISECOND, Micros, SECOND, decode_age},
 };
 
@@ -135,7 +138,7 @@ impl Mesh {
     fn is_target(&self, target: Target) -> bool {
         match target {
             Target::Node(node) | Target::NodeVia { node, .. } => node == self.id,
-            Target::Sink { .. } => self.get_uplink() == Some(Uplink::Local),
+            Target::Sink { .. } => self.borrow_locator().get_uplink() == Some(Uplink::Local),
         }
     }
 
@@ -207,10 +210,10 @@ impl Mesh {
         packet.pending_count = 0;
         let mut plan = SmallVec::new();
         if packet.tried_hops.len() < MAX_TRIED_HOPS && self.is_gateway_valid(packet.header.target) {
-            plan = self.plan_attempt(&packet);
+            plan = self.borrow_router().plan_attempt(&packet);
         }
         if plan.is_empty() && self.retarget_packet(&mut packet) {
-            plan = self.plan_attempt(&packet);
+            plan = self.borrow_router().plan_attempt(&packet);
         }
         if plan.is_empty() {
             return self.park_packet(id, packet);
@@ -224,7 +227,8 @@ impl Mesh {
 
     fn is_gateway_valid(&self, target: Target) -> bool {
         let Target::Sink { gateway: id, .. } = target else { return true };
-        self.get_uplink().is_some() || self.get_gateways().any(|gateway| gateway.id == id)
+        self.borrow_locator().get_uplink().is_some()
+            || self.borrow_locator().get_gateways().any(|gateway| gateway.id == id)
     }
 
     /// Points a packet for the sink at another gateway. Returns whether there is one.
@@ -257,7 +261,7 @@ impl Mesh {
             Target::Node(node) | Target::NodeVia { node, .. } => Destination::Node(node),
             Target::Sink { .. } => Destination::Sink,
         };
-        if self.is_local(destination) {
+        if self.borrow_locator().is_local(destination) {
             return self.deliver_packet(header, &packet.payload);
         }
         if let Some(park_time) = self.choose_park_time(destination, &packet) {
@@ -288,9 +292,9 @@ impl Mesh {
         let park_time = PARK_TIME * Micros::from(packet.park_count.saturating_sub(2).clamp(1, 5));
         let has_parks_left = packet.park_count < MAX_PARK_COUNT;
         match destination {
-            Destination::Sink => {
-                (has_parks_left || self.get_gateways().next().is_some()).then_some(park_time)
-            }
+            Destination::Sink => (has_parks_left
+                || self.borrow_locator().get_gateways().next().is_some())
+            .then_some(park_time),
             // The node can send tracks elsewhere, so they wait only if the receiver may be stalled.
             Destination::Node(_) if packet.header.priority == Priority::Tracks => {
                 Some(self.radio.get_longest_stall())
@@ -353,5 +357,25 @@ impl Mesh {
         {
             self.start_attempt(copy.packet, packet);
         }
+    }
+
+    /// A neighbour that hands this node a packet is no nearer to its target, whatever its last
+    /// hello said. Until its next one, that keeps other packets out of a loop.
+    fn correct_offer(&mut self, sender: PeerKey, target: Target) {
+        let (Target::Sink { gateway: id, .. } | Target::Node(id)) = target else { return };
+        let key = (RouteKind::Anchor, id);
+        let path = self.routes.get(key).and_then(|route| route.best_path);
+        if let Some((path, peer)) = path.zip(self.peers.get_mut(&sender)) {
+            peer.offers.raise_cost(key, path.cost.saturating_add(HOP_COST));
+        }
+    }
+
+    pub(super) fn choose_gateway(
+        &mut self,
+        priority: Priority,
+        excluded: &[Option<NodeId>],
+    ) -> Option<NodeId> {
+        let random_bits = self.rng.random();
+        self.borrow_router().choose_gateway(priority, excluded, random_bits)
     }
 }

@@ -1,14 +1,15 @@
 //! When hellos are sent, and which links they list.
 
 use rand::{Rng, seq::SliceRandom};
-use trackmesh_types::{FrameKind, Interface, NodeId};
+use trackmesh_types::{FrameKind, Interface};
 
-use super::Mesh;
+use super::{Mesh, hello_schedule::STARTUP_INTERVAL};
 use crate::{
     density::HelloBudget,
     link_report::LinkReport,
-    peer::{BEACON_INTERVAL, Peer, PeerKey},
-    records::{Claim, Echo, HelloKind},
+    peer::{BEACON_INTERVAL, Peer},
+    peer_key::PeerKey,
+    records::{Candidacy, Echo, HelloKind},
     time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND},
 };
 
@@ -17,9 +18,6 @@ const FIRST_BEACON_PHASE: Micros = 260 * MILLISECOND;
 /// Each hop from the sink sends this much later, so one round of beacons crosses the network.
 const BEACON_SLOT: Micros = 22 * MILLISECOND;
 const BEACON_JITTER: Micros = 10 * MILLISECOND;
-/// A new node sends this many broadcasts in quick succession, to verify its neighbours.
-const STARTUP_HELLO_COUNT: u8 = 5;
-const STARTUP_INTERVAL: Micros = 50 * MILLISECOND;
 /// With longer frames, the first hellos of some 30 neighbours take most of the first cycle.
 const MAX_FAST_AIRTIME: Micros = 5 * MILLISECOND / 2;
 const MIN_BROADCAST_INTERVAL: Micros = 30 * MILLISECOND;
@@ -32,47 +30,6 @@ const QUIET_TIME: Micros = 3 * SECOND;
 const REDUNDANCY_COUNT: usize = 4;
 const SATURATED_SHARE: f32 = 0.6;
 const PEER_LIFETIME: Micros = 60 * SECOND;
-
-pub struct HelloSchedule {
-    beacon_at: Micros,
-    /// The next broadcast outside the beacon schedule.
-    triggered_at: Micros,
-    pub advertise_at: Micros,
-    last_broadcast_at: Micros,
-    /// When the last broadcast outside the beacon schedule was sent.
-    triggered_hello_at: Micros,
-    /// The least time from the last broadcast to one outside the beacon schedule.
-    pause: Micros,
-    /// As of the last broadcast.
-    neighbour_count: usize,
-    sequence: u8,
-    startup_count: u8,
-    /// The neighbour whose frame the last beacon echoed. Echoes keep the clock bounds tight.
-    last_echoed: NodeId,
-    last_beacon_cycle: i64,
-}
-
-impl HelloSchedule {
-    pub fn new(now: Micros, rng: &mut impl Rng) -> Self {
-        Self {
-            beacon_at: now + rng.random_range(300..500) * MILLISECOND,
-            triggered_at: now + rng.random_range(0..STARTUP_INTERVAL / 2),
-            advertise_at: NEVER,
-            last_broadcast_at: LONG_AGO,
-            triggered_hello_at: now,
-            pause: 0,
-            neighbour_count: 0,
-            sequence: 0,
-            startup_count: STARTUP_HELLO_COUNT,
-            last_echoed: NodeId(0),
-            last_beacon_cycle: 0,
-        }
-    }
-
-    pub fn get_next_deadline(&self) -> Micros {
-        self.beacon_at.min(self.triggered_at).min(self.advertise_at)
-    }
-}
 
 impl Mesh {
     /// Returns the whole cycles that pass at a start before neighbours have each other's beacon
@@ -202,7 +159,9 @@ impl Mesh {
     /// Returns whether the extent of this node's partition may depend on a link that changes faster
     /// than beacons can measure it.
     fn has_changing_link(&self) -> bool {
-        self.election.get_active_claim(self.now).is_some_and(|claim| claim != Claim::Global)
+        self.election
+            .get_active_candidacy(self.now)
+            .is_some_and(|candidacy| candidacy != Candidacy::Global)
             && self.peers.values().any(|peer| peer.is_changing(self.now))
     }
 

@@ -5,12 +5,13 @@ use trackmesh_types::{FrameKind, Interface};
 
 use super::Mesh;
 use crate::{
-    peer::{GOOD_LINK_COST, PeerKey},
+    offers::RouteKind,
+    peer::GOOD_LINK_COST,
+    peer_key::PeerKey,
     records::{
         Cost, Hello, HelloKind, NodeState, Record, RouteRecord, RouteRole, encode_into,
         get_encoded_size,
     },
-    routes::RouteKind,
     time::{Micros, encode_age},
 };
 
@@ -57,7 +58,12 @@ impl Mesh {
         }
         drop(state);
         for body in &bodies {
-            self.queue_control_frame(interface, receiver.map(|key| key.id), frame_kind, body);
+            self.borrow_transmitter().queue_control_frame(
+                interface,
+                receiver.map(|key| key.id),
+                frame_kind,
+                body,
+            );
         }
         bodies.iter().map(|body| self.get_medium(interface).get_airtime(body.len())).sum()
     }
@@ -75,8 +81,8 @@ impl Mesh {
             hello_delay_ms: encode_age(self.radio.queue.get_hello_delay(self.now)),
             path_delay_ms: encode_age(self.get_path_delay()),
             sends_heartbeats: self.sends_heartbeats(),
-            is_sink: self.is_sink(),
-            claims: self.election.make_records(self.now),
+            is_sink: self.borrow_locator().is_sink(),
+            candidacies: self.election.make_records(self.now),
             payload: &self.beacon_payload,
         }
     }
@@ -91,7 +97,9 @@ impl Mesh {
         let mut records: Vec<_> =
             own_record.into_iter().chain(anchors).chain(self.make_advertiser_records()).collect();
         // A packet that a busy node relays waits for about a fifth of that node's load.
-        let load_cost = self.to_cost(self.radio.load / 5).min((4 * GOOD_LINK_COST).into()) as Cost;
+        let load_cost =
+            self.borrow_router().to_cost(self.radio.load / 5).min((4 * GOOD_LINK_COST).into())
+                as Cost;
         for record in records.iter_mut().filter(|record| record.origin != self.id) {
             record.cost = record.cost.saturating_add(load_cost);
         }
@@ -103,12 +111,12 @@ impl Mesh {
     }
 
     /// Returns whether routes to a node with `role` cross the whole network. Those to a radar do
-    /// so only while its claim stands.
+    /// so only while its candidacy stands.
     pub(super) fn is_anchor_role(&self, role: RouteRole) -> bool {
         match role {
             RouteRole::Advertiser { .. } => false,
             RouteRole::PartialGateway { root, is_replica: false, .. } => {
-                self.election.has_claim_of(root)
+                self.election.has_candidacy_of(root)
             }
             _ => true,
         }

@@ -2,18 +2,21 @@
 
 use std::hash::BuildHasher;
 
-use rand::Rng;
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 use trackmesh_types::{Interface, NodeId};
 
-use super::{Mesh, sink::Uplink};
+use super::sink_locator::{SinkLocator, Uplink};
 use crate::{
     Priority,
+    clock::NetworkClock,
+    medium::Medium,
+    offers::{RouteKey, RouteKind},
     packet::{Heading, Packet},
-    peer::{GOOD_LINK_COST, HOP_COST, Peer, PeerKey},
+    peer::{GOOD_LINK_COST, HOP_COST, Peer},
+    peer_key::PeerKey,
     records::{Cost, MAX_PATH_LENGTH, Target},
-    routes::{RouteKey, RouteKind},
+    routes::{Peers, ReversePaths, RouteTable},
     time::{MILLISECOND, Micros},
 };
 
@@ -91,7 +94,21 @@ pub struct Candidate {
     pub is_congested: bool,
 }
 
-impl Mesh {
+/// A read-only view of the links and routes, which rates the next hops of a packet.
+pub struct Router<'a> {
+    pub id: NodeId,
+    pub now: Micros,
+    /// The longest payload that fits a frame on every interface.
+    pub packet_capacity: usize,
+    pub locator: SinkLocator<'a>,
+    pub clock: &'a NetworkClock,
+    pub radio: &'a Medium,
+    pub peers: &'a Peers,
+    pub routes: &'a RouteTable,
+    pub reverse_paths: &'a ReversePaths,
+}
+
+impl Router<'_> {
     /// Converts a delay to the cost of the good links that take as long.
     pub(super) fn to_cost(&self, delay: Micros) -> i64 {
         delay * i64::from(GOOD_LINK_COST) / self.radio.get_hop_delay()
@@ -100,13 +117,15 @@ impl Mesh {
     /// Picks the gateway with the least delay. Tracks count its load too, with a random weight,
     /// so that traffic shifts gradually from a busy root radio to its neighbours.
     pub(super) fn choose_gateway(
-        &mut self,
+        &self,
         priority: Priority,
         excluded: &[Option<NodeId>],
+        mut random_bits: u64,
     ) -> Option<NodeId> {
-        let mut random_bits: u64 = self.rng.random();
-        let newest_time = self.get_gateways().map(|gateway| gateway.route.advanced_at).max()?;
-        let gateways = self.get_gateways().filter(|gateway| !excluded.contains(&Some(gateway.id)));
+        let newest_time =
+            self.locator.get_gateways().map(|gateway| gateway.route.advanced_at).max()?;
+        let gateways =
+            self.locator.get_gateways().filter(|gateway| !excluded.contains(&Some(gateway.id)));
         let best = gateways.min_by_key(|gateway| {
             random_bits = random_bits.rotate_right(8);
             let load_weight =
@@ -126,38 +145,27 @@ impl Mesh {
         self.list_hops(self.find_way_to_node(node, false)).next().is_some()
     }
 
-    /// A neighbour that hands this node a packet is no nearer to its target, whatever its last
-    /// hello said. Until its next one, that keeps other packets out of a loop.
-    pub(super) fn correct_offer(&mut self, sender: PeerKey, target: Target) {
-        let (Target::Sink { gateway: id, .. } | Target::Node(id)) = target else { return };
-        let key = (RouteKind::Anchor, id);
-        let path = self.routes.get(key).and_then(|route| route.best_path);
-        if let Some((path, peer)) = path.zip(self.peers.get_mut(&sender)) {
-            peer.offers.raise_cost(key, path.cost.saturating_add(HOP_COST));
-        }
-    }
-
     fn find_way(&self, packet: &Packet) -> Way {
         let header = &packet.header;
-        let fits_backbone = packet.payload.len() <= self.get_packet_capacity();
+        let fits_backbone = packet.payload.len() <= self.packet_capacity;
         match header.target {
-            Target::Sink { gateway, .. } => match self.get_uplink() {
+            Target::Sink { gateway, .. } => match self.locator.get_uplink() {
                 Some(Uplink::Backbone(replica)) if fits_backbone => Way::Backbone(replica),
                 _ => self.find_route((RouteKind::Anchor, gateway)).unwrap_or(Way::Blocked),
             },
-            Target::Node(node) if !fits_backbone && self.replicas.contains_key(&node) => {
+            Target::Node(node) if !fits_backbone && self.locator.replicas.contains_key(&node) => {
                 self.find_route((RouteKind::Anchor, node)).unwrap_or(Way::Blocked)
             }
             Target::Node(node) => {
                 let origin = header.name.origin;
                 let is_from_anchor = if origin == self.id {
-                    self.sink.role.is_some()
+                    self.locator.sink.role.is_some()
                 } else {
                     self.routes.get((RouteKind::Anchor, origin)).is_some()
                 };
                 // A partition root is a radar too, and its reports are no replies.
-                let is_report =
-                    header.priority == Priority::Tracks && self.election.has_claim_of(origin);
+                let is_report = header.priority == Priority::Tracks
+                    && self.locator.election.has_candidacy_of(origin);
                 self.find_way_to_node(
                     node,
                     (is_from_anchor && !is_report) || header.priority == Priority::Background,
@@ -168,7 +176,7 @@ impl Mesh {
     }
 
     fn find_way_to_node(&self, node: NodeId, is_reply: bool) -> Way {
-        if self.get_backbone_peer(node).is_some() {
+        if self.locator.get_backbone_peer(node).is_some() {
             return Way::Backbone(node);
         }
         if self.is_down_replica(node) {
@@ -255,7 +263,7 @@ impl Mesh {
         [remaining_cost, loop_cost]: [Cost; 2],
     ) -> Candidate {
         let (link, priority) = (&peer.link, packet.header.priority);
-        let queue_delay = link.estimate_queue_delay(self.now, &self.radio);
+        let queue_delay = link.estimate_queue_delay(self.now, self.radio);
         let own_delay = self.radio.estimate_own_delay(self.now);
         let is_congested = (queue_delay + link.get_queued_airtime()).max(own_delay)
             > self.radio.get_idle_timeout();

@@ -3,10 +3,12 @@
 use smallvec::SmallVec;
 use trackmesh_types::Interface;
 
-use super::{Mesh, select_medium};
+use super::Mesh;
 use crate::{
     Priority,
-    peer::{PeerKey, Receipt},
+    medium::select_medium,
+    peer::Receipt,
+    peer_key::PeerKey,
     records::{Echo, Record},
     seal::{Header, OpenError},
     time::{Micros, SECOND},
@@ -175,8 +177,10 @@ impl Mesh {
                     self.receive_packet(arrival, header, payload);
                 }
                 Record::Probe => priority = Some(Priority::Control),
-                Record::Ack(ack) => self.handle_ack(arrival, &ack),
-                Record::AckFor(node, ack) if node == self.id => self.handle_ack(arrival, &ack),
+                Record::Ack(ack) => self.borrow_transmitter().handle_ack(arrival, &ack),
+                Record::AckFor(node, ack) if node == self.id => {
+                    self.borrow_transmitter().handle_ack(arrival, &ack)
+                }
                 Record::AckFor(..) => {}
                 Record::Hello(hello) => self.handle_hello(arrival, hello),
                 Record::Advertisement(record) => self.handle_advertisement(arrival, record),

@@ -90,7 +90,12 @@ impl Trio {
         };
         let previous_count = count_rejections(&self.meshes[0]);
         let receiver = (!is_broadcast).then_some(NodeId(0));
-        self.meshes[1].queue_control_frame(Interface::Radio, receiver, FrameKind::Control, body);
+        self.meshes[1].borrow_transmitter().queue_control_frame(
+            Interface::Radio,
+            receiver,
+            FrameKind::Control,
+            body,
+        );
         self.run_for(10_000);
         count_rejections(&self.meshes[0]) == previous_count
     }

@@ -4,11 +4,12 @@ use std::ops::Range;
 
 use trackmesh_types::{Cycle, Interface, NodeId, Now, Picture, UnixTime};
 
-use super::Mesh;
+use super::{Mesh, replica_contact::ReplicaContact};
 use crate::{
     Destination, Priority,
     clock::{PeerTime, convert_cycle_offset},
-    peer::{Peer, PeerKey},
+    peer::Peer,
+    peer_key::PeerKey,
     records::{HelloKind, PayloadKind, TimeProbe, encode_into},
     session::OffsetBounds,
     time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND},
@@ -16,23 +17,7 @@ use crate::{
 };
 
 const BACKBONE_HELLO_INTERVAL: Micros = 100 * MILLISECOND;
-/// The backbone to a replica counts as broken after this long without an answer.
-const BACKBONE_TIMEOUT: Micros = 550 * MILLISECOND;
 const PROBE_INTERVAL: Micros = 500 * MILLISECOND;
-
-/// What a replica knows of its contact with another one.
-pub struct ReplicaContact {
-    greet_at: Micros,
-    probe_at: Micros,
-    /// When the last answered probe was sent.
-    answered_at: Micros,
-}
-
-impl ReplicaContact {
-    pub fn new(now: Micros) -> Self {
-        Self { greet_at: now, probe_at: now, answered_at: LONG_AGO }
-    }
-}
 
 fn get_peer_time(peer: &Peer) -> Option<PeerTime> {
     let bounds = peer.session.as_ref()?.offset.add_offset(peer.time_offset?);
@@ -71,12 +56,6 @@ impl Mesh {
         self.clock.record_saved_picture(now, picture.cycle.start_time().0, picture.time.0);
     }
 
-    /// Returns the backbone peer `id` while the backbone to it works.
-    pub(super) fn get_backbone_peer(&self, id: NodeId) -> Option<&Peer> {
-        let peer = self.peers.get(&PeerKey::on_backbone(id))?;
-        (self.now - peer.heard_at.min(peer.reached_at) < BACKBONE_TIMEOUT).then_some(peer)
-    }
-
     /// Returns the last time at which a majority of the replicas was joined to this one.
     pub(super) fn get_majority_contact_time(&self) -> Micros {
         let get_contact_time = |(&id, contact): (&NodeId, &ReplicaContact)| match self
@@ -107,7 +86,7 @@ impl Mesh {
                 self.update_sink();
                 self.greet_peer(PeerKey::on_backbone(id), HelloKind::Request);
             }
-            let is_reachable = self.has_route(id);
+            let is_reachable = self.borrow_router().has_route(id);
             let Some(contact) = self.replicas.get_mut(&id) else { continue };
             let is_starting = contact.answered_at == LONG_AGO && is_reachable;
             contact.greet_at = now + BACKBONE_HELLO_INTERVAL;
@@ -251,7 +230,7 @@ impl Mesh {
     }
 
     fn follow_peers(&mut self) {
-        let parent = self.get_parent().and_then(|key| self.peers.get(&key));
+        let parent = self.borrow_locator().get_parent().and_then(|key| self.peers.get(&key));
         let is_source = |peer: &&Peer| peer.is_time_confirmed && peer.is_usable(self.now);
         let source = match parent {
             Some(parent) if parent.is_time_confirmed => Some(parent),

@@ -2,7 +2,7 @@
 
 use trackmesh_types::NodeId;
 
-use super::{Mesh, sink::Uplink};
+use super::{Mesh, sink_locator::Uplink};
 use crate::{
     Destination, MAX_MESSAGE_BYTES, Priority,
     records::{FragmentHeader, PayloadKind, TransferStatus, encode_into},
@@ -30,9 +30,9 @@ impl Mesh {
         expires_at: Micros,
         payload: Vec<u8>,
     ) {
-        let receiver = match (destination, self.get_uplink()) {
+        let receiver = match (destination, self.borrow_locator().get_uplink()) {
             (Destination::Node(id), _) | (Destination::Sink, Some(Uplink::Backbone(id))) => {
-                Some(id).filter(|&id| self.has_route(id))
+                Some(id).filter(|&id| self.borrow_router().has_route(id))
             }
             (Destination::Sink, _) => self.choose_gateway(priority, &[]),
         };
@@ -76,7 +76,7 @@ impl Mesh {
         }
         let fragments =
             transfer.take_fragments(self.now, id, self.get_transfer_limits(transfer.receiver));
-        if transfer.has_failed() || !self.has_route(transfer.receiver) {
+        if transfer.has_failed() || !self.borrow_router().has_route(transfer.receiver) {
             return self.report_undeliverable(transfer.destination, transfer.payload.into());
         }
         let OutgoingTransfer { receiver, priority, expires_at, .. } = transfer;
@@ -98,7 +98,7 @@ impl Mesh {
     }
 
     fn get_transfer_limits(&self, receiver: NodeId) -> TransferLimits {
-        if self.get_backbone_peer(receiver).is_some() {
+        if self.borrow_locator().get_backbone_peer(receiver).is_some() {
             return BACKBONE_LIMITS;
         }
         let window_airtime = self.radio.get_full_airtime() * Micros::from(RADIO_WINDOW_FRAGMENTS);

@@ -1,31 +1,51 @@
-//! Decides which frame leaves next, and fills it with packets and acknowledgements.
+//! Fills frames with packets and acknowledgements, seals them, and detects their loss.
 
+use std::collections::{BTreeSet, VecDeque};
+
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use trackmesh_types::{Frame, FrameKind, Interface, NodeId, SendQueue};
 
-use super::{Mesh, select_medium};
 use crate::{
     Priority,
-    link::{Link, PacketCopy, QueueEntry, QueueKey},
-    packet::{Class, Heading, Packet},
-    peer::PeerKey,
-    records::{PacketHeader, Record, Target, encode_into},
-    seal::Header,
-    time::{LONG_AGO, MILLISECOND, Micros, NEVER},
+    clock::NetworkClock,
+    counters::Counters,
+    link::{PacketCopy, QueueEntry, QueueKey},
+    medium::{Medium, get_medium, select_medium},
+    packet::{Class, Heading, Packet, PacketId},
+    peer_key::PeerKey,
+    records::{PacketHeader, Record, encode_into},
+    routes::Peers,
+    seal::{Header, Sealer, SessionId},
+    time::{LONG_AGO, LocalClock, MILLISECOND, Micros},
 };
 
-/// Bulk transfers pause from this long before the start of a cycle until `TRACKS_PHASE`.
-const TRACKS_GUARD: Micros = 20 * MILLISECOND;
-pub const TRACKS_PHASE: Micros = 200 * MILLISECOND;
-/// From this time in the cycle, tracks and background messages take turns.
-const SHARED_PHASE: Micros = 500 * MILLISECOND;
 /// The most queue entries that are tried for the remaining room of a frame.
 const MAX_SKIPPED_ENTRIES: usize = 4;
 const MAX_OUTBOX_FRAMES: usize = 256;
 /// Control frames are dropped rather than queued behind this many frames in the radio.
 const MAX_RADIO_QUEUE_DEPTH: usize = 192;
 
-impl Mesh {
+/// The parts of a mesh that turn queued packets into frames and account for those in flight.
+pub struct Transmitter<'a> {
+    pub id: NodeId,
+    pub now: Micros,
+    pub session: SessionId,
+    pub sealer: &'a Sealer,
+    pub clock: &'a NetworkClock,
+    pub local_clock: &'a LocalClock,
+    pub last_stamp: &'a mut Micros,
+    pub outbox: &'a mut VecDeque<Frame>,
+    pub radio: &'a mut Medium,
+    pub backbone: &'a mut Option<Medium>,
+    pub peers: &'a mut Peers,
+    pub active_links: &'a mut BTreeSet<PeerKey>,
+    pub link_test_at: &'a mut Micros,
+    pub packets: &'a mut FxHashMap<PacketId, Packet>,
+    pub counters: &'a mut Counters,
+}
+
+impl Transmitter<'_> {
     pub(super) fn queue_control_frame(
         &mut self,
         interface: Interface,
@@ -47,44 +67,33 @@ impl Mesh {
         is_short: bool,
         body: &[u8],
     ) -> Vec<u8> {
-        self.last_stamp = self.now.max(self.last_stamp + 1);
+        *self.last_stamp = self.now.max(*self.last_stamp + 1);
         let header = Header {
             interface,
             receiver,
             sender: self.id,
             session: self.session,
-            stamp: self.last_stamp,
+            stamp: *self.last_stamp,
             is_short,
         };
         self.sealer.seal(&header, body)
     }
 
-    pub(super) fn make_next_frame(&mut self, radio_queue: SendQueue) -> Option<Frame> {
-        self.record_queue(radio_queue);
+    /// Returns the next sealed control frame that the radio has room for.
+    pub(super) fn pop_control_frame(&mut self, radio_queue: SendQueue) -> Option<Frame> {
         while let Some(frame) = self.outbox.pop_front() {
             if frame.interface == Interface::Backbone || radio_queue.depth < MAX_RADIO_QUEUE_DEPTH {
                 return Some(self.record_frame(frame, None));
             }
         }
-        if self.active_links.is_empty() {
-            return None;
-        }
-        self.detect_losses();
-        loop {
-            let (key, first_class) = self.choose_link()?;
-            if first_class.is_none()
-                && let Some(frame) = self.make_block_ack(key)
-            {
-                return Some(frame);
-            }
-            self.last_class = first_class.unwrap_or(self.last_class);
-            if let Some(frame) = self.make_data_frame(key, first_class) {
-                return Some(frame);
-            }
-        }
+        None
     }
 
-    fn record_queue(&mut self, queue: SendQueue) {
+    pub(super) fn get_medium(&self, interface: Interface) -> &Medium {
+        get_medium(self.radio, self.backbone, interface)
+    }
+
+    pub(super) fn record_queue(&mut self, queue: SendQueue) {
         let last_departure = self.local_clock.to_local(queue.last_departure).min(self.now);
         let departed = self.radio.record_queue(self.now, queue.depth, last_departure);
         let departed = departed.into_iter().map(|frame| (frame, last_departure));
@@ -95,7 +104,7 @@ impl Mesh {
                 peer.link.postpone_departure(end, frame.stamp);
             }
         }
-        if let Some(backbone) = &mut self.backbone {
+        if let Some(backbone) = self.backbone {
             // The backbone reports no queue, so its frames count as having left at once.
             backbone.record_queue(self.now, 0, LONG_AGO);
         }
@@ -107,19 +116,20 @@ impl Mesh {
         acknowledging_peer: Option<PeerKey>,
     ) -> Frame {
         self.counters.frames_sent += 1;
-        let medium = select_medium(&mut self.radio, &mut self.backbone, frame.interface);
-        medium.record_transmission(self.last_stamp.max(self.now), &frame, acknowledging_peer);
+        let medium = select_medium(self.radio, self.backbone, frame.interface);
+        medium.record_transmission((*self.last_stamp).max(self.now), &frame, acknowledging_peer);
         frame
     }
 
-    /// Retries what has timed out, drops queue entries that are obsolete, and retires idle links.
-    fn detect_losses(&mut self) {
+    /// Returns the copies that have timed out, drops queue entries that are obsolete, and retires
+    /// idle links.
+    pub(super) fn detect_losses(&mut self) -> Vec<PacketCopy> {
         let mut lost_copies = Vec::new();
         self.active_links.retain(|key| {
             let Some(peer) = self.peers.get_mut(key) else { return false };
             let link = &mut peer.link;
             let previous_failure_count = link.get_failure_count();
-            let medium = select_medium(&mut self.radio, &mut self.backbone, key.interface);
+            let medium = select_medium(self.radio, self.backbone, key.interface);
             lost_copies.extend(link.take_lost_copies(self.now, medium));
             // What is queued for a link that keeps failing is routed again.
             let has_failed = link.get_failure_count() > previous_failure_count.max(1);
@@ -136,105 +146,15 @@ impl Mesh {
             }
             !link.is_idle()
         });
-        for copy in lost_copies {
-            self.handle_lost_copy(copy);
-        }
-    }
-
-    /// Returns the first entry of the link's queue, and the earliest time at which it may leave.
-    fn get_ready_time(
-        &self,
-        interface: Interface,
-        link: &Link,
-        first_class: Class,
-    ) -> Option<(QueueKey, Micros)> {
-        let (key @ (class, ..), copy) = link.get_first_entry(first_class)?;
-        let medium = self.get_medium(interface);
-        if !link.has_window_room(
-            self.now,
-            medium,
-            if first_class == Class::Background { Class::Control } else { class },
-        ) {
-            return None;
-        }
-        let hold_until = match class {
-            _ if interface == Interface::Backbone => self.now,
-            Class::Background if link.get_queued_airtime() < medium.get_full_airtime() * 2 => {
-                link.hold_until
-            }
-            Class::Bulk => {
-                self.now + TRACKS_GUARD + TRACKS_PHASE
-                    - self.clock.get_phase(self.now + TRACKS_GUARD)
-            }
-            _ => self.now,
-        };
-        // A head's report stands for many radar reports, which have already used airtime.
-        let is_new = self.packets.get(&copy.packet).is_some_and(|Packet { header, .. }| {
-            header.hop_count == 0
-                && match header.priority {
-                    Priority::Control => false,
-                    Priority::Tracks => !matches!(header.target, Target::Sink { .. }),
-                    Priority::Background => true,
-                }
-        });
-        Some((key, medium.get_next_send_time(self.now, is_new).max(hold_until)))
-    }
-
-    pub(super) fn get_active_links(&self) -> impl Iterator<Item = (PeerKey, &Link)> {
-        self.active_links.iter().filter_map(|&key| Some((key, &self.peers.get(&key)?.link)))
-    }
-
-    /// Returns by how much neighbours often answer late because their processors are overloaded.
-    pub fn get_usual_stall(&self) -> std::time::Duration {
-        crate::time::to_duration(self.radio.get_usual_stall())
-    }
-
-    pub(super) fn get_link_deadline(&self) -> Micros {
-        let get_deadline = |(key, link): (PeerKey, &Link)| {
-            let ready_time = self
-                .get_ready_time(key.interface, link, Class::Control)
-                .map_or(NEVER, |(_, time)| time);
-            ready_time.min(link.ack_due_at).min(link.get_loss_time(self.get_medium(key.interface)))
-        };
-        self.get_active_links().map(get_deadline).min().unwrap_or(NEVER)
-    }
-
-    /// Returns the link that sends next, and the first class of the packets that it may send.
-    /// Acknowledgements and probes come first.
-    fn choose_link(&self) -> Option<(PeerKey, Option<Class>)> {
-        let find_entry = |first_class: Class| {
-            let get_entry = |(key, link): (PeerKey, &Link)| {
-                let (entry, ready_time) = self.get_ready_time(key.interface, link, first_class)?;
-                (ready_time <= self.now).then_some((entry, key))
-            };
-            self.get_active_links()
-                .filter_map(get_entry)
-                .min()
-                .map(|((class, ..), key)| (key, class))
-        };
-        let mut packet_link = find_entry(Class::Control);
-        // Labels come as background messages, and tracks without them are longer. If tracks took
-        // the whole cycle, an overload would therefore keep itself going.
-        if matches!(
-            (packet_link, self.last_class),
-            (Some((_, Class::Tracks { .. })), Class::Tracks { .. })
-        ) && self.clock.get_phase(self.now) > SHARED_PHASE
-        {
-            packet_link = find_entry(Class::Background)
-                .filter(|&(_, class)| class == Class::Background)
-                .or(packet_link);
-        }
-        let is_due = |(_, link): &(_, &Link)| link.ack_due_at <= self.now || link.probes.is_due();
-        match self.get_active_links().find(is_due) {
-            Some((key, _)) => {
-                Some((key, packet_link.filter(|&(other, _)| other == key).map(|(_, class)| class)))
-            }
-            None => packet_link.map(|(key, class)| (key, Some(class))),
-        }
+        lost_copies
     }
 
     /// Returns `None` if every entry that was due has become obsolete.
-    fn make_data_frame(&mut self, key: PeerKey, first_class: Option<Class>) -> Option<Frame> {
+    pub(super) fn make_data_frame(
+        &mut self,
+        key: PeerKey,
+        first_class: Option<Class>,
+    ) -> Option<Frame> {
         let capacity = self.get_medium(key.interface).get_body_capacity();
         let mut body = Vec::with_capacity(capacity);
         let first_entry =

@@ -162,7 +162,7 @@ fn replicas_that_only_the_backbone_joins_share_a_partition_root() {
 }
 
 #[test]
-fn a_lone_node_is_its_own_sink() {
+fn a_single_node_is_its_own_sink() {
     let mut network = Network::new_chain(Conditions::default(), 0, 1);
     network.run_until(2 * SECOND, |network| {
         network.get_mesh(0).get_sink().is_some_and(|sink| sink.is_local)

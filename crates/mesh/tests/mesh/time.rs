@@ -69,7 +69,7 @@ fn a_partition_root_that_boots_an_hour_off_follows_its_neighbours() {
 }
 
 #[test]
-fn a_lone_replica_follows_a_step_of_its_wall_clock_once_it_has_lasted() {
+fn a_single_replica_follows_a_step_of_its_wall_clock_once_it_has_lasted() {
     let mut network =
         Network::new_chain(Conditions { outage_share: 0.0, ..Conditions::default() }, 1, 3);
     network.run_for(2 * SECOND);

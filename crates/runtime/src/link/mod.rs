@@ -1,11 +1,12 @@
 //! The network interfaces of a node.
 
-mod pacer;
+mod rate_limiter;
 mod udp;
 
-use crate::socket::Descriptors;
 use trackmesh_types::{Frame, Instant, Interface, SendQueue};
 pub use udp::UdpLink;
+
+use crate::socket::Descriptors;
 
 pub struct ReceivedFrame {
     pub interface: Interface,
@@ -19,7 +20,8 @@ pub struct ReceivedFrame {
 /// Wake-ups dominate the CPU time of a node, so a deferrable frame causes none: the daemon calls
 /// [`Link::receive`] whenever it is awake, before it handles anything else.
 pub trait Link {
-    /// Appends the frames that have arrived until `now`, and sends paced frames that are due.
+    /// Appends the frames that have arrived until `now`, and sends rate-limited frames that are
+    /// due.
     fn receive(&mut self, now: Instant, frames: &mut Vec<ReceivedFrame>);
 
     /// Sends or queues `frame`, or drops it if the send queue is full.

@@ -11,7 +11,7 @@ use nix::sys::socket::{setsockopt, sockopt::ReceiveTimestampns};
 use socket2::SockRef;
 use trackmesh_types::{Frame, Instant, Interface, NodeId, SendQueue};
 
-use super::{Link, ReceivedFrame, pacer::Pacer};
+use super::{Link, ReceivedFrame, rate_limiter::RateLimiter};
 use crate::{
     clock,
     config::{BackboneConfig, RadioConfig},
@@ -41,13 +41,13 @@ struct Radio {
     beacon_socket: UdpSocket,
     ack_socket: UdpSocket,
     membership: Option<MulticastMembership>,
-    pacer: Pacer,
+    limiter: RateLimiter,
 }
 
 struct Backbone {
     socket: UdpSocket,
     addresses: BTreeMap<NodeId, SocketAddr>,
-    pacer: Pacer,
+    limiter: RateLimiter,
 }
 
 impl UdpLink {
@@ -76,12 +76,12 @@ impl UdpLink {
                 tracing::warn!(%address, %error, error_count, "cannot send a frame");
             }
         };
-        while let Some(frame) = self.radio.pacer.poll_frame(now) {
+        while let Some(frame) = self.radio.limiter.poll_frame(now) {
             let address = self.radio.get_destination(&frame).map(SocketAddr::V4);
             send(&self.radio.unicast_socket, frame, address);
         }
         while let Some(backbone) = &mut self.backbone
-            && let Some(frame) = backbone.pacer.poll_frame(now)
+            && let Some(frame) = backbone.limiter.poll_frame(now)
         {
             let address = frame.receiver.and_then(|id| backbone.addresses.get(&id).copied());
             send(&backbone.socket, frame, address);
@@ -130,8 +130,8 @@ impl Link for UdpLink {
 
     fn send(&mut self, now: Instant, frame: Frame) {
         match (frame.interface, &mut self.backbone) {
-            (Interface::Radio, _) => self.radio.pacer.push_frame(frame),
-            (Interface::Backbone, Some(backbone)) => backbone.pacer.push_frame(frame),
+            (Interface::Radio, _) => self.radio.limiter.push_frame(frame),
+            (Interface::Backbone, Some(backbone)) => backbone.limiter.push_frame(frame),
             (Interface::Backbone, None) => {}
         }
         self.send_due_frames(now);
@@ -139,7 +139,7 @@ impl Link for UdpLink {
 
     fn get_radio_queue(&mut self, now: Instant) -> SendQueue {
         self.send_due_frames(now);
-        self.radio.pacer.get_queue()
+        self.radio.limiter.get_queue()
     }
 
     fn set_deferrable_urgent(&mut self, is_urgent: bool) {
@@ -147,8 +147,8 @@ impl Link for UdpLink {
     }
 
     fn next_deadline(&self) -> Instant {
-        let backbone = self.backbone.as_ref().map(|backbone| backbone.pacer.next_deadline());
-        self.radio.pacer.next_deadline().min(backbone.unwrap_or(Instant::NEVER))
+        let backbone = self.backbone.as_ref().map(|backbone| backbone.limiter.next_deadline());
+        self.radio.limiter.next_deadline().min(backbone.unwrap_or(Instant::NEVER))
     }
 
     fn list_descriptors<'a>(&'a self, _deadline: Instant, descriptors: &mut Descriptors<'a>) {
@@ -188,7 +188,7 @@ impl Radio {
             beacon_socket,
             ack_socket,
             membership: config.multicast_group.map(join).transpose()?,
-            pacer: Pacer::new(config.to_link_config().rate_bit_s, RADIO_QUEUE_FRAMES),
+            limiter: RateLimiter::new(config.to_link_config().rate_bit_s, RADIO_QUEUE_FRAMES),
         })
     }
 
@@ -217,7 +217,7 @@ impl Backbone {
         let own_address = config.listen.or_else(|| addresses.get(&id).copied());
         let socket = bind_socket(own_address.context("backbone.addresses lacks this node")?)
             .context("cannot open the backbone")?;
-        let pacer = Pacer::new(config.to_link_config().rate_bit_s, BACKBONE_QUEUE_FRAMES);
-        Ok(Self { socket, addresses, pacer })
+        let limiter = RateLimiter::new(config.to_link_config().rate_bit_s, BACKBONE_QUEUE_FRAMES);
+        Ok(Self { socket, addresses, limiter })
     }
 }

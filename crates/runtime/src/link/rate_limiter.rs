@@ -6,11 +6,11 @@ use trackmesh_types::{Frame, Instant, SendQueue};
 
 /// The IP, UDP and link headers of one frame.
 const FRAME_OVERHEAD_BYTES: usize = 40;
-/// How far the pacer may run ahead of the interface. This absorbs the lateness of wake-ups, and
+/// How far the limiter may run ahead of the interface. This absorbs the lateness of wake-ups, and
 /// lets one wake-up send several frames.
 const BURST: Duration = Duration::from_millis(2);
 
-pub struct Pacer {
+pub struct RateLimiter {
     rate_bit_s: f64,
     capacity_frames: usize,
     queue: VecDeque<Frame>,
@@ -18,7 +18,7 @@ pub struct Pacer {
     idle_time: Instant,
 }
 
-impl Pacer {
+impl RateLimiter {
     pub fn new(rate_bit_s: f64, capacity_frames: usize) -> Self {
         Self { rate_bit_s, capacity_frames, queue: VecDeque::new(), idle_time: Instant(0) }
     }
@@ -62,16 +62,16 @@ mod tests {
 
     #[test]
     fn a_full_queue_drains_at_the_configured_rate() {
-        let mut pacer = Pacer::new(8e6, 100);
+        let mut limiter = RateLimiter::new(8e6, 100);
         let bytes = vec![0; 1000 - FRAME_OVERHEAD_BYTES];
         let frame =
             Frame { interface: Interface::Radio, receiver: None, kind: FrameKind::Data, bytes };
-        (0..150).for_each(|_| pacer.push_frame(frame.clone()));
+        (0..150).for_each(|_| limiter.push_frame(frame.clone()));
         let start = Instant(5_000_000);
         let (mut now, mut sent_count) = (start, 0);
-        while pacer.get_queue().depth > 0 {
-            now = now.max(pacer.next_deadline());
-            sent_count += std::iter::from_fn(|| pacer.poll_frame(now)).count();
+        while limiter.get_queue().depth > 0 {
+            now = now.max(limiter.next_deadline());
+            sent_count += std::iter::from_fn(|| limiter.poll_frame(now)).count();
         }
         assert_eq!(sent_count, 100);
         // The last frame starts after 99 airtimes of 1 ms, less the burst.
