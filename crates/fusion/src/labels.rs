@@ -4,11 +4,10 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use trackmesh_types::{
-    Boot, Cycle, LoadLevel, RadarReport, ReportedTrack, Scope, Track, TrackId, TrackKey,
+    Boot, Cycle, LoadLevel, Picture, RadarReport, ReportedTrack, Scope, Track, TrackId, TrackKey,
     TrackNumber,
 };
 
-use crate::build_own_picture;
 use crate::sync::{
     Assignment, EndedSource, LabelCursor, LabelUpdate, SensorState, SyncRequest, UploadedLabel,
     compute_label_digest,
@@ -116,12 +115,13 @@ impl LabelTable {
         }
     }
 
-    /// Takes the last report of the tracks that `update_numbers` has just ended.
-    pub fn keep_last_states(&mut self, report: &RadarReport) {
+    /// Takes the last own picture of the tracks that `update_numbers` has just ended.
+    pub fn keep_last_states(&mut self, picture: Picture) {
         let capacity = MAX_LAST_STATE_COUNT - self.last_states.len();
-        for track in build_own_picture(report, 0, self).tracks.into_iter().take(capacity) {
+        for track in picture.tracks.into_iter().take(capacity) {
             let end = self.ends.iter().rev().find(|end| end.number == track.sources[0].number);
-            let state = end.and_then(|end| Some((report.cycle, Track { id: end.label?, ..track })));
+            let state =
+                end.and_then(|end| Some((picture.cycle, Track { id: end.label?, ..track })));
             self.last_states.extend(state);
         }
     }

@@ -8,13 +8,12 @@
 
 use rustc_hash::FxHashMap;
 use trackmesh_types::{
-    Absence, Cycle, Ecef, FixedPoint, GeoPoint, LocalPlane, RadarReport, ReportedTrack, TrackKey,
-    TrackNumber,
+    Absence, Cycle, Ecef, FixedPoint, GeoPoint, LocalPlane, METRES_PER_DEGREE, RadarReport,
+    ReportedTrack, TrackKey, TrackNumber,
 };
 
 /// Wide enough that few crowds span two tiles, and narrow enough to divide a hotspot.
 const TILE_SIZE_M: f64 = 3000.0;
-const METRES_PER_DEGREE: f64 = 111_200.0;
 /// The label of an admitted track returns within this many cycles. After that it is sent again.
 const LABEL_DELAY_CYCLES: u64 = 3;
 /// Each `Absence::Waiting` stands for this many tracks, and counts in steps of this length.

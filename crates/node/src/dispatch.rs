@@ -16,7 +16,6 @@ use crate::{
     clustering::Clustering,
     context::Context,
     message::{Attempt, FORWARDING_OVERHEAD_BYTES, Message, ResendRequest, wrap_detoured},
-    radar::rotate_for_cycle,
 };
 
 /// The part of a report that goes to one head.
@@ -219,4 +218,11 @@ pub fn compute_positions(report: &RadarReport) -> Vec<Ecef> {
 pub fn withhold_report(context: &mut Context, clustering: &mut Clustering, report: &RadarReport) {
     let (radar, positions) = (report.origin.into(), compute_positions(report));
     clustering.assign_heads(context.now, context.mesh, report.cycle, radar, &positions);
+}
+
+/// Starts each cycle with another message, so that tracks take turns if the last ones expire.
+pub fn rotate_for_cycle<T>(messages: &mut [T], cycle: Cycle) {
+    // Multiples of the golden ratio spread evenly over any number of consecutive cycles.
+    let fraction = cycle.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 48;
+    messages.rotate_left((fraction as usize * messages.len()) >> 16);
 }

@@ -5,13 +5,15 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use serde::{Deserialize, Serialize};
 use trackmesh_mesh::Destination;
 use trackmesh_replication::Replica;
 use trackmesh_types::{ChangeLog, Cycle, Edit, EditError, EditResult, Instant, NodeId, Picture};
 
 use crate::{
-    Output, annotations::apply_annotation_edit, context::Context, message::Message,
+    Output,
+    annotations::apply_annotation_edit,
+    context::Context,
+    message::{EditMessage, Message},
     roster::apply_action,
 };
 
@@ -27,12 +29,6 @@ const MAX_RECEIVED_COUNT: usize = 1024;
 const MAX_EDITS_PER_PICTURE: usize = 64;
 /// An edit of a track that merged up to this long ago applies to the surviving track.
 const MAX_MERGE_AGE_CYCLES: u64 = 30;
-
-#[derive(Debug, Serialize, Deserialize)]
-pub enum EditMessage {
-    Request { request_id: u64, edit: Edit },
-    Answer { request_id: u64, result: EditResult },
-}
 
 struct Submitted {
     edit: Edit,

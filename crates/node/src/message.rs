@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trackmesh_fusion::{BiasStatistics, SyncRequest, TransponderReply, TransponderReport};
 use trackmesh_mesh::Priority;
-use trackmesh_types::{BoundingBox, ChangeLogEntry, Cycle, NodeId, Scope};
+use trackmesh_types::{BoundingBox, ChangeLogEntry, Cycle, Edit, EditResult, NodeId, Scope};
 use trackmesh_wire::{CLUSTER_MESSAGE_TAG, CLUSTER_REPORT_TAG, MessageId, RADAR_REPORT_TAG};
 
 pub use crate::sync_reply::SyncReply;
@@ -155,7 +155,7 @@ pub enum Message {
         message: ResendRequest,
         is_head: bool,
     },
-    Edit(crate::edits::EditMessage),
+    Edit(EditMessage),
     TransponderReport(TransponderReport),
     TransponderReply(TransponderReply),
 }
@@ -222,4 +222,10 @@ pub struct PictureReply {
     pub picture: Option<Vec<u8>>,
     /// The requested changes that the sink has and `picture` lacks.
     pub changes: Vec<Arc<ChangeLogEntry>>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum EditMessage {
+    Request { request_id: u64, edit: Edit },
+    Answer { request_id: u64, result: EditResult },
 }

@@ -244,7 +244,8 @@ impl Radar {
         let has_ended = |track: &&LocalTrack| self.labels.get_first_cycle(track.number).is_none();
         let tracks = last_list.tracks.iter().filter(has_ended).copied().collect();
         let ended = TrackList { tracks, ..*last_list };
-        self.labels.keep_last_states(&self.create_report(context, *last_cycle, &ended));
+        let last_report = self.create_report(context, *last_cycle, &ended);
+        self.labels.keep_last_states(build_own_picture(&last_report, 0, &self.labels));
         let to_absence = |number| Absence::Ended { radar: context.id, number };
         ended.tracks.iter().map(|t| (to_absence(t.number), t.position.to_ecef())).collect()
     }
@@ -369,11 +370,4 @@ impl Radar {
             self.send_sync_request(context);
         }
     }
-}
-
-/// Starts each cycle with another message, so that tracks take turns if the last ones expire.
-pub fn rotate_for_cycle<T>(messages: &mut [T], cycle: Cycle) {
-    // Multiples of the golden ratio spread evenly over any number of consecutive cycles.
-    let fraction = cycle.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 48;
-    messages.rotate_left((fraction as usize * messages.len()) >> 16);
 }

@@ -1,4 +1,4 @@
-//! A lone radar whose processor stalls. The simulator charges nothing for computing.
+//! A single radar whose processor stalls. The simulator charges nothing for computing.
 
 use std::time::Duration;
 

@@ -175,7 +175,7 @@ fn a_lost_message_voids_only_the_messages_with_its_tracks() {
 }
 
 #[test]
-fn cluster_reports_keep_labels_and_claims_with_and_without_a_base() {
+fn cluster_reports_keep_labels_and_proposals_with_and_without_a_base() {
     let mut expected = generate_cluster_report(1000);
     expected.tracks.sort_by_key(|track| (track.label, track.members.clone()));
     expected.tracks.dedup_by_key(|track| (track.label, track.members.clone()));

@@ -35,7 +35,7 @@ impl Decisions {
     }
 }
 
-/// Changes the bindings as decided. Returns the tracks that have gained sources.
+/// Applies the decisions to the bindings. Returns the tracks that have gained sources.
 pub fn apply_decisions(
     store: &mut Store,
     survey: &mut Survey,

@@ -65,12 +65,12 @@ pub fn remove_open_rows(store: &Store, problem: &mut Problem) {
             store.tracks[origins[element].track].is_published
                 && !associator.elements[element].is_coasting
         };
-        let is_decided = group.elements.iter().any(is_current)
+        let is_confirmed = group.elements.iter().any(is_current)
             && row.list_blocked_groups().into_iter().next().is_none();
-        if !is_decided {
+        if !is_confirmed {
             group.elements.retain(|element| *element != row.element);
         }
-        is_decided
+        is_confirmed
     });
 }
 

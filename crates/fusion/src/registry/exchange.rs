@@ -6,7 +6,7 @@ use trackmesh_types::{Cycle, EndReason, GeoPoint, NodeId, Scope, Source, TrackId
 use super::{radar::RadarState, restore::restore_last_state, store::Store};
 use crate::sync::{LabelCursor, LabelUpdate, SyncRequest, UploadedLabel, compute_label_digest};
 
-/// The radar asks for the rest at once, so a large table flows at the pace of its links.
+/// The radar asks for the rest at once, so a large table flows at the rate of its links.
 const MAX_CHANGES_PER_UPDATE: usize = 2000;
 /// More sources that no other radar confirms are about the load of a head.
 const MAX_UNCONFIRMED_COUNT: usize = 1500;

@@ -21,8 +21,8 @@ use crate::{
     sync::Assignment,
 };
 
-/// A track whose sources are unchanged is reviewed once in this many cycles.
-const REVIEW_PERIOD_CYCLES: u64 = 4;
+/// A track whose sources are unchanged is reassessed once in this many cycles.
+const ASSESSMENT_PERIOD_CYCLES: u64 = 4;
 /// The information of a source that is responsible already counts this much more, because each
 /// change costs a row without a residual.
 const INCUMBENT_WEIGHT: f64 = 1.4;
@@ -33,14 +33,14 @@ const NO_ALTITUDE_WEIGHT: f64 = 1e-3;
 /// With more stale tracks than this share the cause is congestion, which more sources would worsen.
 const MAX_RECALL_SHARE: f64 = 0.05;
 /// Fewer tracks do not pay for handing them to another thread.
-const MIN_REVIEW_COUNT: usize = 512;
+const MIN_ASSESSMENT_COUNT: usize = 512;
 
 #[derive(Debug, Default)]
 pub struct Responsibility {
     /// The cycles of the first and of the last assignment.
     cycles: Option<(Cycle, Cycle)>,
-    /// The sources of each track at its last review.
-    reviewed_sources: SecondaryMap<Handle, Arc<[Source]>>,
+    /// The sources of each track at its last assessment.
+    assessed_sources: SecondaryMap<Handle, Arc<[Source]>>,
 }
 
 struct Candidate {
@@ -56,18 +56,18 @@ impl Responsibility {
         let tracks = store.tracks.states.values().filter(|track| !track.is_coasting(cycle));
         let stale_count = tracks.filter(|track| count_missed_cycles(track, cycle) > 0).count();
         let may_recall = stale_count as f64 <= MAX_RECALL_SHARE * store.tracks.states.len() as f64;
-        let mut reviews = Vec::new();
+        let mut assessments = Vec::new();
         for (handle, track) in &store.tracks.states {
             let Some(id) = track.id.filter(|_| !track.has_ended) else { continue };
             let missed_count = count_missed_cycles(track, cycle);
-            let is_unchanged = (self.reviewed_sources.get(handle))
+            let is_unchanged = (self.assessed_sources.get(handle))
                 .is_some_and(|sources| Arc::ptr_eq(sources, &track.sources));
-            let is_due = id.0.wrapping_add(cycle.0).is_multiple_of(REVIEW_PERIOD_CYCLES);
+            let is_due = id.0.wrapping_add(cycle.0).is_multiple_of(ASSESSMENT_PERIOD_CYCLES);
             if is_unchanged && missed_count == 0 && !is_due {
                 continue;
             }
-            self.reviewed_sources.insert(handle, track.sources.clone());
-            reviews.push((id, track, missed_count));
+            self.assessed_sources.insert(handle, track.sources.clone());
+            assessments.push((id, track, missed_count));
         }
         let list_changes = |&(id, track, missed_count): &(TrackId, &TrackState, u64)| {
             let (mut candidates, source_limit) = list_candidates(store, track, cycle);
@@ -82,12 +82,14 @@ impl Responsibility {
         let prefetch = |batch: &[(TrackId, &TrackState, u64)]| {
             prefetch_bindings(
                 store,
-                batch.iter().flat_map(|review| review.1.sources.iter().copied()),
+                batch.iter().flat_map(|assessment| assessment.1.sources.iter().copied()),
             )
         };
-        let review_chunk = |chunk| iterate_in_batches(chunk, prefetch).flat_map(list_changes);
-        for source in
-            reviews.par_chunks(MIN_REVIEW_COUNT).flat_map_iter(review_chunk).collect::<Vec<_>>()
+        let assess_chunk = |chunk| iterate_in_batches(chunk, prefetch).flat_map(list_changes);
+        for source in assessments
+            .par_chunks(MIN_ASSESSMENT_COUNT)
+            .flat_map_iter(assess_chunk)
+            .collect::<Vec<_>>()
         {
             let radar = store.radars.get_mut(&source.radar);
             if let Some(binding) = radar.and_then(|radar| radar.bindings.get_mut(&source.number)) {

@@ -1,6 +1,6 @@
 //! Sources that end or restart while the root merge cannot hear of it.
 
-use trackmesh_fusion::{Combiner, Registry};
+use trackmesh_fusion::{Combiner, Registry, build_own_picture};
 use trackmesh_types::*;
 
 use crate::network::{Network, Radar, STALE_LIMIT_CYCLES, create_report, list_ids};
@@ -255,7 +255,7 @@ fn a_track_that_breaks_while_its_radar_joins_a_partition_root_keeps_its_id() {
     last_report.tracks.truncate(1);
     radar.number_by_target.remove(&0);
     radar.labels.update_numbers(cycle + 1, radar.number_by_target.values().copied());
-    radar.labels.keep_last_states(&last_report);
+    radar.labels.keep_last_states(build_own_picture(&last_report, 0, &radar.labels));
     let scope = Scope::Partial { root: NodeId(0), since: cycle };
     network.registry = Registry::new(scope, None, STALE_LIMIT_CYCLES);
     network.run_cycles(2);

@@ -252,7 +252,7 @@ impl Pictures {
             unconfirmed_token,
         );
         let Some(sink) = sink.filter(|_| !self.is_behind) else { return };
-        // A partial picture claims nothing about other clients, so it needs no confirmation.
+        // A partial picture states nothing about other clients, so it needs no confirmation.
         let confirmed_token =
             if sink.is_local && sink.scope != Scope::Global { u64::MAX } else { confirmed_token };
         let published = self.selection.get_published_picture();

@@ -5,17 +5,7 @@ use std::{ops::Range, sync::Arc};
 use rustc_hash::FxHashMap;
 use trackmesh_types::{AxisMap, FixedPoint, LocalPlane, TrackId};
 
-use super::kinematics::Kinematics;
-
-/// The quantized errors and the observation age of a cluster track.
-pub type VarianceCodes = [i16; 8];
-
-#[derive(Clone, Copy, Debug)]
-pub struct BaseRow {
-    pub label: TrackId,
-    pub kinematics: Kinematics,
-    pub variance_codes: VarianceCodes,
-}
+use super::kinematics::{BaseRow, Kinematics};
 
 /// The labelled tracks of one message, as decoded. Sender and receiver hold identical copies.
 #[derive(Debug)]

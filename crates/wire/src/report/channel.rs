@@ -8,12 +8,15 @@ use std::{collections::BTreeMap, marker::PhantomData, sync::Arc};
 use trackmesh_types::{Cycle, NodeId, TrackKey};
 
 use super::{
-    MAX_ROW_COUNT, Report,
-    base::{Base, BasePart, BaseRow},
+    Report,
+    base::{Base, BasePart},
     codec::Preamble,
     column::write_sorted,
     header::{Header, MessageId},
-    read_absences, read_predictions, write_absences,
+    kinematics::BaseRow,
+    read_absences, read_predictions,
+    row_count::MAX_ROW_COUNT,
+    write_absences,
 };
 use crate::{
     DecodeError,

@@ -5,16 +5,17 @@ use trackmesh_types::{
 };
 
 use super::{
-    base::{BaseRow, VarianceCodes},
     codec::{Codec, Preamble},
     column::{Distribution, Scale, read_column, write_column},
     decode_duration, decode_magnitude, encode_duration, encode_magnitude,
     kinematics::{
-        Kinematics, MinSigmas, StepFactors, find_min, read_kinds, read_values, write_kinds,
-        write_values,
+        BaseRow, Kinematics, MinSigmas, StepFactors, VarianceCodes, find_min, read_kinds,
+        read_values, write_kinds, write_values,
     },
     members::{read_members, write_members},
-    read_labels, read_row_count, write_labels,
+    read_labels,
+    row_count::read_row_count,
+    write_labels,
 };
 use crate::{
     DecodeError,

@@ -1,6 +1,6 @@
 //! Columns of integers and of positive scale values, with parameters fitted to each column.
 
-use super::MAX_ROW_COUNT;
+use super::row_count::MAX_ROW_COUNT;
 use crate::{
     DecodeError,
     bits::{

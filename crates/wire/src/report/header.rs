@@ -2,7 +2,7 @@
 
 use trackmesh_types::{Cycle, FixedPoint, GeoPoint, NodeId};
 
-use super::read_row_count;
+use super::row_count::read_row_count;
 use crate::{
     DecodeError,
     bits::{BitReader, BitWriter, decode_zigzag, encode_zigzag},

@@ -1,11 +1,8 @@
 //! The columns of domain, position, velocity and altitude that both kinds of report share.
 
-use trackmesh_types::Domain;
+use trackmesh_types::{Domain, TrackId};
 
-use super::{
-    base::BaseRow,
-    column::{Distribution, Scale, read_column, write_column},
-};
+use super::column::{Distribution, Scale, read_column, write_column};
 use crate::{
     DecodeError,
     bits::{BitReader, BitWriter},
@@ -64,6 +61,16 @@ impl Kinematics {
             _ => self.altitude_m.as_mut(),
         }
     }
+}
+
+/// The quantized errors and the observation age of a cluster track.
+pub type VarianceCodes = [i16; 8];
+
+#[derive(Clone, Copy, Debug)]
+pub struct BaseRow {
+    pub label: TrackId,
+    pub kinematics: Kinematics,
+    pub variance_codes: VarianceCodes,
 }
 
 /// The smallest standard deviations among the tracks of a message.

@@ -3,8 +3,8 @@
 use trackmesh_types::{TrackId, TrackNumber};
 
 use super::{
-    MAX_ROW_COUNT,
     column::{Distribution, read_column, read_sorted, write_column, write_sorted},
+    row_count::MAX_ROW_COUNT,
 };
 use crate::{
     DecodeError,

@@ -3,9 +3,10 @@
 use trackmesh_types::{ClusterTrack, Cycle, Member, NodeId, Reporter, TrackNumber};
 
 use super::{
-    MAX_ROW_COUNT,
     column::{Distribution, read_column, read_sorted, write_column, write_sorted},
-    read_ages, write_ages,
+    read_ages,
+    row_count::MAX_ROW_COUNT,
+    write_ages,
 };
 use crate::{
     DecodeError,

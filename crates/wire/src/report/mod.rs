@@ -15,6 +15,7 @@ mod kinematics;
 mod labels;
 mod members;
 mod radar;
+mod row_count;
 
 pub use channel::{ReportDecoder, ReportEncoder};
 pub use cluster::{CLUSTER_REPORT_TAG, ClusterMessage};
@@ -27,17 +28,15 @@ pub use radar::{RADAR_REPORT_TAG, RadarMessage};
 use trackmesh_types::{Absence, Cycle, FixedPoint, NodeId, SourceAges, TrackId, TrackKey};
 
 use self::{
-    base::{Base, BaseRow},
+    base::Base,
     column::{Distribution, Scale, read_column, write_column},
-    kinematics::Kinematics,
+    kinematics::{BaseRow, Kinematics},
 };
 use crate::{
     DecodeError,
     bits::{BitReader, BitWriter},
 };
 
-/// Bounds the allocation of a decoder, since a column of equal values takes no bits per row.
-const MAX_ROW_COUNT: usize = 4096;
 const DURATION_STEP_S: f64 = 0.25;
 const MAX_DURATION_S: f64 = 3600.0;
 
@@ -59,7 +58,7 @@ mod codec {
         fn get_absences(&self) -> &[Absence];
         fn get_key(track: &Self::Track) -> TrackKey;
         fn get_kinematics(track: &Self::Track) -> Kinematics;
-        fn get_variance_codes(track: &Self::Track) -> base::VarianceCodes;
+        fn get_variance_codes(track: &Self::Track) -> kinematics::VarianceCodes;
         /// The first `predictions.len()` of `tracks` have a prediction. The rest are sorted by key.
         fn write_body(
             &self,
@@ -86,14 +85,6 @@ fn read_predictions(reader: &mut BitReader, base: &Base) -> Result<Vec<BaseRow>,
         rows.push(base.predict_row(index as usize).ok_or(DecodeError::InvalidField("base index"))?);
     }
     Ok(rows)
-}
-
-fn read_row_count(reader: &mut BitReader) -> Result<usize, DecodeError> {
-    let row_count = reader.read_integer("row count")?;
-    if row_count > MAX_ROW_COUNT {
-        return Err(DecodeError::InvalidField("row count"));
-    }
-    Ok(row_count)
 }
 
 fn write_labels(writer: &mut BitWriter, labels: impl Iterator<Item = TrackId>) {

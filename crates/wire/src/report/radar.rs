@@ -6,7 +6,6 @@ use trackmesh_types::{
 };
 
 use super::{
-    base::{BaseRow, VarianceCodes},
     codec::{Codec, Preamble},
     column::{
         Distribution, Scale, read_column, read_large, read_sorted, write_column, write_large,
@@ -14,7 +13,8 @@ use super::{
     },
     decode_duration, decode_magnitude, encode_duration, encode_magnitude,
     kinematics::{
-        Kinematics, MinSigmas, find_min, read_kinds, read_values, write_kinds, write_values,
+        BaseRow, Kinematics, MinSigmas, VarianceCodes, find_min, read_kinds, read_values,
+        write_kinds, write_values,
     },
     read_ages, read_labels, write_ages, write_labels,
 };

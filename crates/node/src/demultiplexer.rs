@@ -1,0 +1,135 @@
+//! Passes each message from the mesh to the role that handles it.
+
+use trackmesh_mesh::MeshEvent;
+use trackmesh_types::NodeId;
+
+use crate::{
+    Event,
+    context::Context,
+    dispatch::notify_radar,
+    message::{Attempt, Message, Payload, is_detoured, is_report, is_urgent, unwrap_radar_report},
+    roles::Roles,
+    sink::return_payload,
+};
+
+impl Roles {
+    pub(crate) fn handle_mesh_event(&mut self, context: &mut Context, event: MeshEvent) {
+        if let MeshEvent::Delivered { origin, payload } = &event
+            && unwrap_radar_report(context.id, payload).is_some()
+        {
+            context
+                .emit_event(Event::ReportDelivered { origin: *origin, payload: payload.clone() });
+        }
+        match event {
+            MeshEvent::Delivered { origin, payload } if is_urgent(&payload) => {
+                self.handle_payload(context, origin, payload)
+            }
+            MeshEvent::Delivered { origin, payload } => {
+                self.backlog.push_message(context.now.monotonic, origin, payload)
+            }
+            MeshEvent::Undeliverable { payload, .. } => {
+                notify_radar(context, &payload, Attempt::Unconfirmed)
+            }
+        }
+    }
+
+    /// An isolated radar may still be heard, so the heads may have the reports that they could not
+    /// acknowledge. It does not merge those a second time.
+    fn is_possible_duplicate(&self, context: &mut Context, bytes: &[u8]) -> bool {
+        match Payload::parse(bytes) {
+            Some(Payload::Forwarded { payload, .. }) if is_detoured(payload) => {
+                self.is_possible_duplicate(context, payload)
+            }
+            Some(Payload::Detoured { head, .. }) => {
+                self.radar.is_some()
+                    && head != context.id
+                    && self.clustering.is_isolated(context.now, context.mesh)
+            }
+            _ => false,
+        }
+    }
+
+    pub(crate) fn handle_payload(&mut self, context: &mut Context, origin: NodeId, bytes: Vec<u8>) {
+        let now = context.now;
+        let Some(payload) = Payload::parse(&bytes) else { return };
+        match payload {
+            Payload::Detoured { .. } | Payload::Forwarded { .. }
+                if self.is_possible_duplicate(context, &bytes) => {}
+            Payload::RadarReport => self.intake.receive_report(
+                context,
+                &mut self.head,
+                &mut self.clustering,
+                origin,
+                &bytes,
+            ),
+            Payload::Returned { destination, payload }
+                if destination == context.id && is_report(payload) =>
+            {
+                self.intake.receive_detour(context, &mut self.head, &mut self.clustering, payload)
+            }
+            Payload::Message(Message::ResetClusterBase) => {
+                self.head.uplink.reset_sink(context.get_cycle())
+            }
+            Payload::Message(Message::ResendClusterReport(request)) => {
+                self.head.uplink.resend_report(context, request)
+            }
+            Payload::Message(Message::ResendRadarReport(request)) => {
+                if let Some(radar) = &mut self.radar {
+                    radar.dispatcher.resend_report(context, &self.clustering, request);
+                }
+            }
+            Payload::Message(Message::RedirectRadarReport(request, attempt)) => {
+                if let Some(radar) = &mut self.radar {
+                    radar.dispatcher.redirect_report(
+                        context,
+                        &mut self.clustering,
+                        request,
+                        attempt,
+                    );
+                }
+            }
+            Payload::ClusterReport
+            | Payload::Detoured { .. }
+            | Payload::Message(
+                Message::SyncRequest(_)
+                | Message::TransponderReport(_)
+                | Message::HeadSummary(_)
+                | Message::DetourReceipt { .. },
+            ) => {
+                self.sink.handle_payload(context, origin, &bytes);
+            }
+            Payload::Forwarded { entry, origin, payload } => {
+                self.sink.take_payload(context, entry, origin, payload)
+            }
+            Payload::Returned { destination, payload } => {
+                return_payload(context, destination, payload.to_vec())
+            }
+            Payload::Clustering => self.clustering.handle_message(now, origin, &bytes),
+            Payload::Replication(message) => {
+                if let Some(replica) = self.sink.replica_mut() {
+                    replica.handle_message(now.monotonic, origin, message);
+                }
+            }
+            Payload::Message(Message::SyncReply(reply)) => {
+                if let Some((totals, _)) = reply.totals {
+                    self.clustering.set_totals(totals);
+                }
+                if let Some(radar) = &mut self.radar {
+                    radar.handle_sync_reply(context, *reply);
+                }
+            }
+            Payload::Message(Message::TransponderReply(reply)) => {
+                self.transponders.handle_reply(context, &reply)
+            }
+            Payload::Message(Message::Edit(message)) => {
+                self.sink.edits.handle_message(now.monotonic, origin, message)
+            }
+            Payload::Message(Message::PictureRequest(request)) => {
+                self.pictures.handle_request(now.monotonic, origin, request)
+            }
+            Payload::Message(Message::PictureReply(reply)) => {
+                self.pictures.handle_reply(context, &reply)
+            }
+        }
+    }
+}

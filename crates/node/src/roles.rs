@@ -1,0 +1,182 @@
+//! The roles of one node, and the timers that drive them.
+
+use std::time::Duration;
+
+use trackmesh_mesh::SinkOffer;
+use trackmesh_types::{Instant, Scope, UnixTime};
+use trackmesh_wire::RadarMessage;
+
+use crate::{
+    Event,
+    backlog::{Backlog, STEP_INTERVAL},
+    clustering::Clustering,
+    context::Context,
+    feed::{CycleList, Feed},
+    head::Head,
+    intake::Intake,
+    pictures::Pictures,
+    radar::Radar,
+    sink::Sink,
+    transponders::TransponderReceiver,
+};
+
+/// When, after the start of a cycle, a node next to the sink starts its background work.
+const IDLE_PHASE_START: Duration = Duration::from_millis(520);
+/// Each further hop starts this much earlier, so that relays can pass on many requests at once.
+const IDLE_PHASE_HOP_LEAD: Duration = Duration::from_millis(10);
+/// A radar's own picture hides the one that is arriving, so it then waits until this time of the cycle.
+const LATE_OWN_PICTURE_TIME: Duration = Duration::from_millis(900);
+const MAX_LEAD_HOP_COUNT: u8 = 12;
+/// A radar with clients outranks the others as a partition root. Their pictures then cross no radio,
+/// and hold every radar that good links join to them.
+const CLIENT_RANK: u32 = 1 << 20;
+
+pub(crate) struct Roles {
+    pub(crate) radar: Option<Radar>,
+    pub(crate) clustering: Clustering,
+    pub(crate) head: Head,
+    pub(crate) intake: Intake,
+    pub(crate) sink: Sink,
+    pub(crate) pictures: Pictures,
+    pub(crate) transponders: TransponderReceiver,
+    pub(crate) backlog: Backlog,
+    /// A track list, and when to handle it.
+    pub(crate) deferred_list: Option<(Instant, CycleList)>,
+    pub(crate) idle_phase_deadline: Instant,
+    pub(crate) own_picture_deadline: Instant,
+    pub(crate) scope: Option<Scope>,
+}
+
+impl Roles {
+    pub(crate) fn next_deadline(&self, context: &Context) -> Instant {
+        let deadlines = [
+            self.clustering.next_deadline(),
+            self.radar.as_ref().map_or(Instant::NEVER, Radar::next_deadline),
+            self.radar.as_ref().map_or(Instant::NEVER, |radar| {
+                radar.feed.next_deadline(context.now, context.mesh.get_network_time(context.now))
+            }),
+            self.get_flush_deadline().max(context.now.monotonic + STEP_INTERVAL),
+            self.sink.next_deadline(context),
+            self.sink.edits.next_deadline(),
+            self.pictures.next_deadline(),
+            self.own_picture_deadline,
+            self.backlog.next_deadline(),
+            self.deferred_list.as_ref().map_or(Instant::NEVER, |(time, _)| *time),
+        ];
+        deadlines.into_iter().fold(self.idle_phase_deadline, Instant::min)
+    }
+
+    pub(crate) fn get_flush_deadline(&self) -> Instant {
+        self.backlog.postpone_deadline(self.head.next_deadline())
+    }
+
+    /// Applies `action` to the feed at the network time, and reports the list that it returns.
+    pub(crate) fn drive_feed(
+        &mut self,
+        context: &mut Context,
+        action: impl FnOnce(&mut Feed, UnixTime) -> Option<CycleList>,
+    ) {
+        let network_time = context.mesh.get_network_time(context.now);
+        let Some(list) =
+            self.radar.as_mut().and_then(|radar| action(&mut radar.feed, network_time))
+        else {
+            return;
+        };
+        self.pictures.record_track_list(context.now.monotonic, &list.list);
+        match self.clustering.compute_report_delay(context.now, context.mesh) {
+            Some(delay) => self.deferred_list = Some((context.now.monotonic + delay, list)),
+            None => self.handle_list(context, list),
+        }
+    }
+
+    fn handle_list(&mut self, context: &mut Context, list: CycleList) {
+        let Some(radar) = &mut self.radar else { return };
+        if let Some(report) = radar.handle_list(context, &mut self.clustering, list) {
+            tracing::debug!(track_count = report.tracks.len(), "bypassing the heads");
+            let (cycle, track_count) = (report.cycle, report.tracks.len() as u32);
+            context.emit_event(Event::OwnTracksCombined { cycle, track_count });
+            self.head.uplink.reset_sink(cycle - 1);
+            let message = RadarMessage { report, absences: Vec::new() };
+            self.head.handle_report(context, &mut self.clustering, message);
+            self.head.limit_report_time(context, cycle);
+        }
+    }
+
+    pub(crate) fn handle_timeouts(&mut self, context: &mut Context) {
+        if let Some((_, list)) = self.deferred_list.take_if(|(time, _)| context.is_due(*time)) {
+            self.handle_list(context, list);
+        }
+        // On busy radios a table arrives after the regular time to read it, and a new head must
+        // advertise its route before the next cycle.
+        if context.mesh.take_advertisement_change()
+            && self.radar.as_ref().is_some_and(|radar| radar.rate_control.is_channel_busy())
+        {
+            self.clustering.handle_advertisements(context.now, context.mesh);
+        }
+        if context.is_due(self.clustering.next_deadline()) {
+            self.clustering.handle_timeout(context.now, context.mesh);
+        }
+        if let Some(radar) = &mut self.radar {
+            radar.handle_timeout(context);
+            let has_clients = self.pictures.has_clients(context.now.monotonic);
+            let rank = radar.count_tracks() | if has_clients { CLIENT_RANK } else { 0 };
+            context.mesh.set_sink_offer(SinkOffer::Candidate { rank });
+        }
+        self.sink.advance(context, &mut self.pictures);
+        self.pictures.advance(context);
+        let scope = context.mesh.get_sink().map(|sink| sink.scope);
+        if scope.is_some() && std::mem::replace(&mut self.scope, scope) != scope {
+            self.head.uplink.reset_sink(context.get_cycle());
+            // The new root merge needs this radar's sources before its next picture.
+            self.radar.iter_mut().for_each(|radar| radar.send_sync_request(context));
+        }
+        // The first test also catches a step of the network time.
+        if self.idle_phase_deadline - context.now.monotonic > Duration::from_secs(2) {
+            self.idle_phase_deadline =
+                context.get_cycle_start(context.get_cycle()) + IDLE_PHASE_START;
+        }
+        if context.is_due(self.idle_phase_deadline) {
+            self.run_idle_phase(context);
+        }
+        if context.is_due(self.own_picture_deadline) {
+            self.own_picture_deadline = Instant::NEVER;
+            if let Some(radar) = &self.radar
+                && self.pictures.is_picture_overdue(context)
+                && let Some(picture) = radar.build_own_picture(context)
+            {
+                self.pictures.publish_own_picture(
+                    context,
+                    picture,
+                    radar.feed.get_fault(context.now),
+                );
+            }
+        }
+    }
+
+    fn run_idle_phase(&mut self, context: &mut Context) {
+        let cycle = context.get_cycle();
+        self.sink.remove_old_reports(cycle);
+        self.pictures.remove_oldest_picture();
+        if let Some(merge) = self.sink.get_merge().filter(|m| m.get_scope() == Scope::Global) {
+            self.pictures.roster.refresh_records(cycle, || merge.list_radars(cycle));
+        }
+        self.intake.remove_old_entries(context);
+        self.head.handle_cycle(context, &self.clustering, cycle);
+        self.clustering.handle_cycle(context.now, context.mesh, cycle);
+        if let Some(radar) = &mut self.radar {
+            radar.handle_cycle(context);
+            self.head.set_limits(&radar.rate_control);
+        }
+        let level = self.radar.as_ref().map(|radar| radar.rate_control.get_sink_level());
+        self.transponders.send_reports(context, level.unwrap_or_default());
+        self.own_picture_deadline = if context.mesh.is_receiving_long_message() {
+            context.get_cycle_start(cycle) + LATE_OWN_PICTURE_TIME
+        } else {
+            context.now.monotonic
+        };
+        let hop_count =
+            context.mesh.get_sink().map_or(0, |sink| sink.hop_count.min(MAX_LEAD_HOP_COUNT));
+        self.idle_phase_deadline = context.get_cycle_start(cycle + 1)
+            + (IDLE_PHASE_START - IDLE_PHASE_HOP_LEAD * hop_count.into());
+    }
+}
