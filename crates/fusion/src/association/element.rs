@@ -124,6 +124,9 @@ impl Element {
         let (earlier, later) = self.order_by_data(other);
         let has_overlapped = later.fresh_since + MAX_OVERLAP_CYCLES < earlier.data_cycle
             || earlier.fresh_since + MAX_OVERLAP_CYCLES < later.absent_since;
+        // The first list of a boot can hold sources that are already coasting.
+        let was_compared = earlier.has_ended || earlier.first_cycle <= earlier.data_cycle;
+        let has_overlapped = has_overlapped && was_compared;
         let were_held_together = earlier.has_ended
             && earlier.vacancies.iter().any(|a| later.vacancies.iter().any(|b| a.overlaps(b)));
         if (earlier.is_coasting && has_overlapped) || later.has_ended || were_held_together {
@@ -187,6 +190,19 @@ pub(crate) mod tests {
             ended.find_compatibility(&resumed)
         });
         assert_eq!([together, apart], [Compatibility::Distinct, Compatibility::Compatible]);
+    }
+
+    #[test]
+    fn a_source_that_was_coasting_when_first_reported_can_join_an_older_track() {
+        let create_coasting = |first_cycle| Element {
+            first_cycle: Cycle(first_cycle),
+            data_cycle: Cycle(94),
+            is_coasting: true,
+            ..create_element(1, 0.0)
+        };
+        let compatibilities =
+            [1, 99].map(|cycle| create_coasting(cycle).find_compatibility(&create_element(2, 0.0)));
+        assert_eq!(compatibilities, [Compatibility::Distinct, Compatibility::Compatible]);
     }
 
     #[test]
