@@ -48,7 +48,7 @@ const HISTORY_CYCLES: u64 = 4;
 
 /// A message of this radar that its head has not confirmed.
 #[derive(Clone, Copy, Debug)]
-pub struct StuckReport<'a> {
+pub struct UndeliverableReport<'a> {
     pub cycle: Cycle,
     pub head: NodeId,
     /// Only the acknowledgement may have been lost.
@@ -125,8 +125,12 @@ impl Clusterer {
     /// A link may have returned since the last beacons. The radar would then be a nearly idle head
     /// in a network that it does not know of, and its tracks would miss that network's picture.
     pub fn compute_report_delay(&self, network: &dyn Network) -> Option<Duration> {
-        let was_isolated = self.local.is_isolated && is_own_sink(network);
-        (was_isolated || is_isolated(network)).then_some(REJOINING_DELAY)
+        self.was_recently_isolated(network).then_some(REJOINING_DELAY)
+    }
+
+    /// Returns whether this radar is isolated, or was in the last cycle and is still its own sink.
+    pub fn was_recently_isolated(&self, network: &dyn Network) -> bool {
+        (self.local.is_isolated && is_own_sink(network)) || is_isolated(network)
     }
 
     /// Returns the head for each of this radar's tracks, or `None` where it knows none.
@@ -224,9 +228,9 @@ impl Clusterer {
         &mut self,
         now: Instant,
         network: &dyn Network,
-        report: StuckReport,
+        report: UndeliverableReport,
     ) -> Option<Vec<NodeId>> {
-        let StuckReport { cycle, head, may_have_arrived, positions } = report;
+        let UndeliverableReport { cycle, head, may_have_arrived, positions } = report;
         self.local.now = now;
         if head != self.local.id {
             self.local.suspects.insert(head, now + SUSPICION_DURATION);

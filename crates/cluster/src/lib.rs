@@ -12,5 +12,5 @@ mod policy;
 mod region;
 mod whole_radar;
 
-pub use clusterer::{Clusterer, StuckReport};
+pub use clusterer::{Clusterer, UndeliverableReport};
 pub use network::*;

@@ -66,6 +66,12 @@ impl LocalState {
     pub fn find_peer(&self, id: NodeId) -> Option<&Peer> {
         self.peers.iter().find(|peer| peer.id == id)
     }
+
+    /// Returns the track counts of the neighbours and of this radar.
+    pub fn list_track_counts(&self) -> Vec<u32> {
+        let beacons = self.peers.iter().map(|peer| peer.beacon).chain([self.beacon]);
+        beacons.map(|beacon| beacon.track_count).collect()
+    }
 }
 
 /// A local track that arrived at this head.

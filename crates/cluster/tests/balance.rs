@@ -175,7 +175,7 @@ fn a_small_network_stays_balanced_while_its_last_targets_vanish() {
 }
 
 #[test]
-fn the_tracks_of_a_stuck_report_spread_over_many_heads() {
+fn the_tracks_of_an_undeliverable_report_spread_over_many_heads() {
     let mut model = create_open_sea(ClusteringPolicy::Balanced, 1);
     assert_balanced(&mut model, 1);
     let counts = model.reassign_share([100e3, 50e3]);

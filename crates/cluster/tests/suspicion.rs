@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use trackmesh_cluster::{
-    Advertisement, Clusterer, KnownAdvertisement, Neighbour, Network, StuckReport,
+    Advertisement, Clusterer, KnownAdvertisement, Neighbour, Network, UndeliverableReport,
 };
 use trackmesh_types::{ClusteringPolicy, Cycle, GeoPoint, Instant, NodeId};
 
@@ -53,8 +53,12 @@ fn a_suspect_is_avoided_after_two_cycles_only_if_it_has_been_silent() {
     for (age_ms, expected) in [(300, false), (1300, true)] {
         let network = &mut SingleRoute { age: Duration::from_millis(age_ms) };
         let mut clusterer = Clusterer::new(NodeId(1), ClusteringPolicy::Balanced, 1, false);
-        let report =
-            StuckReport { cycle: Cycle(10), head: HEAD, may_have_arrived: true, positions: &[] };
+        let report = UndeliverableReport {
+            cycle: Cycle(10),
+            head: HEAD,
+            may_have_arrived: true,
+            positions: &[],
+        };
         clusterer.reassign_heads(Instant(10_100_000), network, report);
         clusterer.handle_cycle(Instant(11_520_000), network, Cycle(11));
         clusterer.assign_heads(Instant(12_000_000), network, Cycle(12), GeoPoint::default(), &[]);

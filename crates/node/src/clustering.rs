@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trackmesh_cluster::{self as cluster, Clusterer, Network, StuckReport};
+use trackmesh_cluster::{self as cluster, Clusterer, Network, UndeliverableReport};
 use trackmesh_mesh::{Advertisement, AdvertisementScope, Destination, Disc, Mesh, Priority};
 use trackmesh_types::{
     BoundingBox, ClusteringPolicy, Cycle, Ecef, GeoPoint, HeadStatus, Instant, NetworkTotals,
@@ -50,8 +50,8 @@ impl Clustering {
         self.clusterer.compute_report_delay(&MeshNetwork { now, mesh })
     }
 
-    pub fn is_isolated(&self, now: Now, mesh: &mut Mesh) -> bool {
-        self.compute_report_delay(now, mesh).is_some()
+    pub fn was_recently_isolated(&self, now: Now, mesh: &mut Mesh) -> bool {
+        self.clusterer.was_recently_isolated(&MeshNetwork { now, mesh })
     }
 
     pub fn assign_heads(
@@ -79,7 +79,7 @@ impl Clustering {
         &mut self,
         now: Now,
         mesh: &mut Mesh,
-        report: StuckReport,
+        report: UndeliverableReport,
     ) -> Option<Vec<NodeId>> {
         self.clusterer.reassign_heads(now.monotonic, &MeshNetwork { now, mesh }, report)
     }

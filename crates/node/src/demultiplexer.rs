@@ -43,7 +43,7 @@ impl Roles {
             Some(Payload::Detoured { head, .. }) => {
                 self.radar.is_some()
                     && head != context.id
-                    && self.clustering.is_isolated(context.now, context.mesh)
+                    && self.clustering.was_recently_isolated(context.now, context.mesh)
             }
             _ => false,
         }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use trackmesh_cluster::StuckReport;
+use trackmesh_cluster::UndeliverableReport;
 use trackmesh_mesh::Destination;
 use trackmesh_types::{
     Absence, Cycle, Ecef, LocalPlane, NodeId, RadarReport, ReportedTrack, Scope,
@@ -127,7 +127,7 @@ impl Dispatcher {
         else {
             return;
         };
-        let report = StuckReport {
+        let report = UndeliverableReport {
             cycle: request.cycle,
             head,
             may_have_arrived: attempt != Attempt::Refused,

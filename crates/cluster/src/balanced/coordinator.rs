@@ -5,21 +5,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use trackmesh_types::{Cycle, NodeId};
 
 use super::{
-    LEAD_CYCLES, MAX_SEARCH_HOPS, SETTLING_CYCLES,
+    context::Context,
     coverage::{Coverage, UNDERLOAD_THRESHOLD},
     detachment::{Detachment, move_site},
     founding::prefers_detours,
+    limits::{LEAD_CYCLES, MAX_SEARCH_HOPS, SETTLING_CYCLES},
     messages::{MessageBody, Phase, ZoneRecord},
     sizing::{JumpFilter, Sizing, compute_ideal_count, needs_urgent_resize},
-    view::View,
     zone::Zone,
 };
-use crate::{
-    policy::LocalState,
-    region::{
-        Candidate, LoadProfile, LoadReport, RangeTable, compute_distance, estimate_mean_load,
-        select_heads,
-    },
+use crate::region::{
+    Candidate, LoadProfile, LoadReport, RangeTable, compute_distance, estimate_mean_load,
+    select_heads,
 };
 
 /// A head whose report is missing in this many successive cycles is replaced.
@@ -48,17 +45,6 @@ const SETTLING_INCUMBENCY: f64 = 0.4;
 const SETTLED_INCUMBENCY: f64 = 2.5;
 /// The cost of a radar in another zone, which that zone may be recruiting in the same cycle.
 const FOREIGN_COST: f64 = 3.0;
-
-/// What a coordinator knows besides its own state.
-pub(super) struct Context<'a> {
-    pub local: &'a LocalState,
-    pub view: &'a View,
-    pub zone: &'a Zone,
-    /// `None` until the first totals arrive.
-    pub nominal_load: Option<f64>,
-    pub mean_load: f64,
-    pub max_head_count: usize,
-}
 
 pub(super) struct Coordinator {
     /// The newest report of each head, those of neighbouring zones included.
@@ -132,7 +118,7 @@ impl Coordinator {
         let owners = context.view.get_owning_zones(context.local, cycle + LEAD_CYCLES);
         if owners.iter().all(|zone| zone.record.site != record.site) {
             end_zone(&mut record, cycle);
-        } else if self.review_reports(context) {
+        } else if self.check_reports(context) {
             self.revise_table(context, &mut record);
         }
         self.resigned.clear();
@@ -141,7 +127,7 @@ impl Coordinator {
     }
 
     /// Counts missing reports and drops old ones. Returns whether the rest describe the zone.
-    fn review_reports(&mut self, context: &Context) -> bool {
+    fn check_reports(&mut self, context: &Context) -> bool {
         let cycle = context.local.cycle;
         if context.zone.record.is_surveyed_in(cycle) {
             return !self.reports.is_empty();
@@ -239,7 +225,7 @@ impl Coordinator {
         if cycle >= record.start_cycle {
             record.coordinator = choose_coordinator(context, &record.table, &candidates);
         }
-        // The zone of a lone radar gives way to any other that it meets.
+        // The zone of a single radar gives way to any other that it meets.
         let load = if context.local.peers.is_empty() { 0.0 } else { load };
         let load_ratio = (load + 1.0) / (f64::from(record.load) + 1.0);
         let is_outdated = load_ratio.max(1.0 / load_ratio) > LOAD_UPDATE_RATIO;
@@ -340,7 +326,7 @@ impl Coordinator {
 fn correct_mean_load(context: &Context, zone_load: f64) -> f64 {
     let track_count = f64::from(context.local.target.get_track_count());
     if zone_load > MAX_LOAD_OVER_TOTALS * track_count {
-        context.mean_load.max(estimate_mean_load(context.local))
+        context.mean_load.max(estimate_mean_load(context.local.list_track_counts()))
     } else {
         context.mean_load
     }

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use super::{
-    BASE_HOP_LIMIT, MAX_SEARCH_HOPS,
-    coordinator::Context,
+    context::Context,
+    limits::{BASE_HOP_LIMIT, MAX_SEARCH_HOPS},
     messages::{Phase, ZoneRecord},
     zone::Zone,
 };

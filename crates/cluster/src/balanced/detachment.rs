@@ -4,7 +4,7 @@
 //! move much load, at a different time for each radar. Instead each zone keeps its own radars, until
 //! the lighter one advertises the cycle of its end (`journal/clustering-marginal-links.md`).
 
-use super::{coordinator::Context, messages::ZoneRecord};
+use super::{context::Context, messages::ZoneRecord};
 use crate::region::{RangeTable, Site};
 
 /// A zone with more heads is never detached, because no neighbour should absorb that much load.

@@ -5,7 +5,7 @@ use std::{cmp::Reverse, time::Duration};
 use trackmesh_types::Instant;
 
 use super::{
-    BASE_HOP_LIMIT, LEAD_CYCLES,
+    limits::{BASE_HOP_LIMIT, LEAD_CYCLES},
     messages::{Phase, ZoneRecord},
     view::View,
     zone::Zone,

@@ -6,11 +6,13 @@
 //! named cycle. Zones never balance against each other: each takes as many heads as its load needs
 //! at the mean head load of the network. So a disturbance of any size takes one step to correct.
 
+mod context;
 mod coordinator;
 mod coverage;
 mod detachment;
 mod extent;
 mod founding;
+mod limits;
 mod messages;
 mod reporting;
 mod routing;
@@ -23,7 +25,8 @@ use std::{collections::BTreeSet, time::Duration};
 use trackmesh_types::{BoundingBox, Cycle, Ecef, HeadStatus, Instant, NodeId};
 
 use self::{
-    coordinator::{Context, Coordinator},
+    context::Context,
+    coordinator::Coordinator,
     messages::{HeadAdvertisement, MessageBody, Phase, ZoneMessage, ZoneRecord},
     view::{View, find_nearest_zone},
     zone::Zone,
@@ -36,18 +39,10 @@ use crate::{
     region::{RangeTable, Site, estimate_mean_load},
 };
 
-/// A table applies this many cycles after the measurement, when it and the routes have spread.
-const LEAD_CYCLES: u64 = 2;
-/// After its founding or a sudden change, a zone is sized and staffed freely for this long.
-const SETTLING_CYCLES: u64 = 4;
 /// A radar has the current tables this many cycles after the last in which it was isolated.
 const REJOINING_CYCLES: u64 = 3;
 /// An unfit coordinator withdraws its record if it has named no successor within this many cycles.
 const HANDOVER_CYCLES: u64 = 2;
-/// The least hop limit of a zone record.
-const BASE_HOP_LIMIT: u8 = 6;
-/// No zone gives way to one that is farther away, whose tables would not arrive in time.
-const MAX_SEARCH_HOPS: u8 = 12;
 /// The hop limit of a head's route, besides the disc around its range.
 const HEAD_HOP_LIMIT: u8 = 2;
 /// How long a coordinator waits for the reports of a cycle.
@@ -81,7 +76,7 @@ pub(crate) struct BalancedPolicy {
     poll_time: Option<Instant>,
     founding_time: Option<Instant>,
     /// When to look for a rival founder, or to take a zone over.
-    review_time: Option<Instant>,
+    recheck_time: Option<Instant>,
     revision_time: Option<Instant>,
     repeat_time: Option<Instant>,
     repeated_messages: Vec<(NodeId, Vec<u8>)>,
@@ -100,8 +95,8 @@ impl BalancedPolicy {
             Some(delay) => local.start_time.map(|start_time| start_time + delay),
             None => self.poll_time.filter(|&time| local.now < time),
         };
-        self.review_time = self.review_time.filter(|&time| local.now < time);
-        self.review_published(local);
+        self.recheck_time = self.recheck_time.filter(|&time| local.now < time);
+        self.check_published(local);
         let is_unfit = founding::is_unfit(local);
         self.unfit_cycle = self.unfit_cycle.or(Some(local.cycle)).filter(|_| is_unfit);
         // A jammed coordinator gets too few reports to name a successor.
@@ -113,7 +108,7 @@ impl BalancedPolicy {
             (self.published, self.coordinator) = (None, None);
         }
         if is_unfit || is_isolated(network) {
-            (self.founding_time, self.review_time) = (None, None);
+            (self.founding_time, self.recheck_time) = (None, None);
         } else if self.coordinator.is_none() {
             self.assume_coordination(local);
         }
@@ -124,7 +119,7 @@ impl BalancedPolicy {
         self.advertise(local, network);
     }
 
-    fn review_published(&mut self, local: &LocalState) {
+    fn check_published(&mut self, local: &LocalState) {
         let Some(record) = &mut self.published else { return };
         let is_best = self.view.find_zone(record.site).is_some_and(|zone| zone.record == *record);
         let is_handed_over = record.coordinator != local.id;
@@ -155,7 +150,7 @@ impl BalancedPolicy {
         let record = if let Some(zone) = zones.find(|zone| zone.record.coordinator == local.id) {
             Some(zone.record.clone())
         } else if let Some((record, time)) = founding::find_takeover(local, &self.view) {
-            self.review_time = (local.now < time).then_some(time);
+            self.recheck_time = (local.now < time).then_some(time);
             predecessor = Some(record.coordinator);
             (local.now >= time).then(|| ZoneRecord {
                 coordinator: local.id,
@@ -163,7 +158,7 @@ impl BalancedPolicy {
                 ..record.clone()
             })
         } else if self.founding_time.is_some_and(|time| local.now >= time) {
-            self.review_time = Some(local.now + RIVAL_CHECK_DELAY);
+            self.recheck_time = Some(local.now + RIVAL_CHECK_DELAY);
             founding::found_zone(local, &self.view)
         } else {
             None
@@ -187,14 +182,19 @@ impl BalancedPolicy {
     fn revise_zone(&mut self, local: &LocalState, network: &mut dyn Network) {
         let zone = self.published.as_ref().and_then(|record| self.view.find_zone(record.site));
         let (Some(coordinator), Some(zone)) = (&mut self.coordinator, zone) else { return };
-        self.published = Some(coordinator.revise_record(&Context {
-            local,
-            view: &self.view,
-            zone,
-            nominal_load: local.target.get_nominal_load(),
-            mean_load: local.target.get_mean_load().unwrap_or_else(|| estimate_mean_load(local)),
-            max_head_count: RangeTable::compute_capacity(network.get_max_advertisement_bytes()),
-        }));
+        self.published = Some(
+            coordinator.revise_record(&Context {
+                local,
+                view: &self.view,
+                zone,
+                nominal_load: local.target.get_nominal_load(),
+                mean_load: local
+                    .target
+                    .get_mean_load()
+                    .unwrap_or_else(|| estimate_mean_load(local.list_track_counts())),
+                max_head_count: RangeTable::compute_capacity(network.get_max_advertisement_bytes()),
+            }),
+        );
         if self.published.as_ref() != Some(&zone.record) {
             tracing::debug!(record = ?self.published, "revised the zone");
         }
@@ -304,7 +304,7 @@ impl Policy for BalancedPolicy {
             self.repeat_time,
             self.poll_time,
             self.founding_time,
-            self.review_time,
+            self.recheck_time,
             self.revision_time,
         ];
         times.into_iter().flatten().min().unwrap_or(Instant::NEVER)

@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use trackmesh_types::{BoundingBox, Ecef, LocalPlane};
 
 use super::{
-    BASE_HOP_LIMIT, LEAD_CYCLES,
     coverage::REQUEST_INTERVAL_CYCLES,
     extent::bound_chunks,
+    limits::{BASE_HOP_LIMIT, LEAD_CYCLES},
     messages::MessageBody,
     routing::find_owner,
     view::{View, find_nearest_zone},
@@ -45,7 +45,7 @@ fn group_by_zone<'a>(
 }
 
 fn get_target_load(local: &LocalState) -> f64 {
-    local.target.get_nominal_load().unwrap_or_else(|| estimate_mean_load(local))
+    local.target.get_nominal_load().unwrap_or_else(|| estimate_mean_load(local.list_track_counts()))
 }
 
 /// Returns samples of this radar's own `tracks` for each zone that starts in the next cycle.

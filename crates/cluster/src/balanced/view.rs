@@ -8,9 +8,9 @@ use std::{
 use trackmesh_types::{Cycle, Ecef, NodeId};
 
 use super::{
-    LEAD_CYCLES, MAX_SEARCH_HOPS,
+    limits::{LEAD_CYCLES, MAX_SEARCH_HOPS},
     messages::{HeadAdvertisement, ZoneRecord},
-    zone::{Claim, Zone},
+    zone::{Candidacy, Zone},
 };
 use crate::{KnownAdvertisement, Network, codec::Payload, policy::LocalState, region::Site};
 
@@ -37,13 +37,13 @@ impl View {
         network: &dyn Network,
         published: Option<&ZoneRecord>,
     ) {
-        let own = published.cloned().map(|record| Claim {
+        let own = published.cloned().map(|record| Candidacy {
             origin: local.id,
             hop_count: 0,
             cost: 0.0,
             record,
         });
-        let mut claims: Vec<_> = own.into_iter().collect();
+        let mut candidacies: Vec<_> = own.into_iter().collect();
         self.reachable.clear();
         for known in network.get_advertisements().into_iter().filter(|known| known.is_reachable) {
             let Some(HeadAdvertisement(record)) = HeadAdvertisement::decode(known.payload) else {
@@ -51,23 +51,24 @@ impl View {
             };
             let KnownAdvertisement { origin, hop_count, cost, .. } = known;
             self.reachable.insert(origin, hop_count);
-            claims.extend(record.map(|record| Claim { origin, hop_count, cost, record }));
+            candidacies.extend(record.map(|record| Candidacy { origin, hop_count, cost, record }));
         }
-        self.advertisers = claims.iter().map(|claim| (claim.origin, claim.record.site)).collect();
+        self.advertisers =
+            candidacies.iter().map(|candidacy| (candidacy.origin, candidacy.record.site)).collect();
         for zone in self.zones.values_mut() {
             zone.silent_since.get_or_insert(local.now);
         }
         let (has_zones, is_detached) = (!self.zones.is_empty(), self.is_detached(local.cycle));
-        for claim in self.select_claims(claims, local.cycle) {
-            let site = claim.record.site;
-            let is_new =
-                claim.record.start_cycle > local.cycle && !is_detached && !claim.record.is_detached;
-            let has_entered = is_new || !has_zones || claim.origin == local.id;
-            let zone = self
-                .zones
-                .entry(site)
-                .or_insert_with(|| Zone::new(&claim.record, has_entered.then_some(local.cycle)));
-            zone.adopt(claim, local.cycle);
+        for candidacy in self.select_candidacies(candidacies, local.cycle) {
+            let site = candidacy.record.site;
+            let is_new = candidacy.record.start_cycle > local.cycle
+                && !is_detached
+                && !candidacy.record.is_detached;
+            let has_entered = is_new || !has_zones || candidacy.origin == local.id;
+            let zone = self.zones.entry(site).or_insert_with(|| {
+                Zone::new(&candidacy.record, has_entered.then_some(local.cycle))
+            });
+            zone.adopt(candidacy, local.cycle);
         }
         let is_expired = |since| local.now - since >= ZONE_TIMEOUT;
         self.zones.retain(|_, zone| !zone.silent_since.is_some_and(is_expired));
@@ -116,31 +117,35 @@ impl View {
         zones.peek().is_some() && zones.all(|zone| zone.record.is_detached)
     }
 
-    /// Returns the best claim for each site. After a partition heals, that of the heavier side.
+    /// Returns the best candidacy for each site. After a partition heals, that of the heavier side.
     /// Two sides that only a weak link joins each keep their own.
-    fn select_claims(&mut self, mut claims: Vec<Claim>, cycle: Cycle) -> Vec<Claim> {
-        claims.sort_by_key(|claim| {
-            let Claim { origin, record, .. } = claim;
+    fn select_candidacies(
+        &mut self,
+        mut candidacies: Vec<Candidacy>,
+        cycle: Cycle,
+    ) -> Vec<Candidacy> {
+        candidacies.sort_by_key(|candidacy| {
+            let Candidacy { origin, record, .. } = candidacy;
             let is_superseded = *origin != record.coordinator
                 && self.is_advertiser(record.coordinator, record.site);
             let rank = (
                 !is_superseded,
                 !record.is_ending(),
-                !claim.is_route_weak(),
+                !candidacy.is_route_weak(),
                 record.phase,
                 record.load,
                 record.coordinator,
             );
             (record.site, std::cmp::Reverse(rank))
         });
-        for claims in claims.chunk_by_mut(|a, b| a.record.site == b.record.site) {
-            if let Some(zone) = self.zones.get_mut(&claims[0].record.site) {
-                let index = zone.find_kept_claim(claims, cycle).unwrap_or(0);
-                claims.swap(0, index);
+        for candidacies in candidacies.chunk_by_mut(|a, b| a.record.site == b.record.site) {
+            if let Some(zone) = self.zones.get_mut(&candidacies[0].record.site) {
+                let index = zone.find_kept_candidacy(candidacies, cycle).unwrap_or(0);
+                candidacies.swap(0, index);
             }
         }
-        claims.dedup_by_key(|claim| claim.record.site);
-        claims
+        candidacies.dedup_by_key(|candidacy| candidacy.record.site);
+        candidacies
     }
 
     pub fn get_zones(&self) -> impl Iterator<Item = &Zone> + Clone {

@@ -95,12 +95,17 @@ impl Zone {
         self.silent_since.is_none() && !self.record.is_ending()
     }
 
-    /// Returns the index of this side's claim while the first of `claims`, that of a heavier side,
-    /// has no table for the load of both. Sets `rival` accordingly.
-    pub fn find_kept_claim(&mut self, claims: &[Claim], cycle: Cycle) -> Option<usize> {
+    /// Returns the index of this side's candidacy while the first of `candidacies`, that of a
+    /// heavier side, has no table for the load of both. Sets `rival` accordingly.
+    pub fn find_kept_candidacy(
+        &mut self,
+        candidacies: &[Candidacy],
+        cycle: Cycle,
+    ) -> Option<usize> {
         let known = self.rival.take();
-        let index = claims.iter().position(|claim| claim.origin == self.record.coordinator)?;
-        let (own, other) = (&claims[index].record, &claims[0].record);
+        let index =
+            candidacies.iter().position(|candidacy| candidacy.origin == self.record.coordinator)?;
+        let (own, other) = (&candidacies[index].record, &candidacies[0].record);
         let coordinator = other.coordinator;
         let rival =
             known.unwrap_or(Rival { coordinator, first_cycle: cycle, first_load: other.load });
@@ -115,15 +120,15 @@ impl Zone {
         self.rival.map(|_| index)
     }
 
-    pub fn adopt(&mut self, claim: Claim, cycle: Cycle) {
-        self.is_route_weak = claim.is_route_weak();
+    pub fn adopt(&mut self, candidacy: Candidacy, cycle: Cycle) {
+        self.is_route_weak = candidacy.is_route_weak();
         self.has_had_good_route |= !self.is_route_weak;
         self.fading_cycle =
-            match claim.compute_excess_cost() > FADING_LINK_COST && self.has_had_good_route {
+            match candidacy.compute_excess_cost() > FADING_LINK_COST && self.has_had_good_route {
                 true => Some(cycle),
                 false => self.fading_cycle.filter(|&last| cycle < last + FADING_CYCLES),
             };
-        let Claim { record, hop_count, .. } = claim;
+        let Candidacy { record, hop_count, .. } = candidacy;
         self.schedule.retain(|other| other.effective_cycle < record.effective_cycle);
         self.schedule.push(record.clone());
         while self.schedule.len() > MAX_SCHEDULE_LENGTH
@@ -136,14 +141,14 @@ impl Zone {
 }
 
 /// A record, with the node that advertises it.
-pub(super) struct Claim {
+pub(super) struct Candidacy {
     pub origin: NodeId,
     pub hop_count: u8,
     pub cost: f32,
     pub record: ZoneRecord,
 }
 
-impl Claim {
+impl Candidacy {
     pub fn is_route_weak(&self) -> bool {
         self.compute_excess_cost() > WEAK_LINK_COST
     }
@@ -160,8 +165,8 @@ mod tests {
     use super::*;
     use crate::region::{Grid, Site};
 
-    /// Returns the claim of `head` as the coordinator and only head of its side.
-    fn create_claim(head: u16, load: u32, effective_cycle: u64) -> Claim {
+    /// Returns the candidacy of `head` as the coordinator and only head of its side.
+    fn create_candidacy(head: u16, load: u32, effective_cycle: u64) -> Candidacy {
         let origin = NodeId(head);
         let record = ZoneRecord {
             site: Site::new(GeoPoint::default()),
@@ -176,23 +181,24 @@ mod tests {
             sensor_range_km: 10,
             table: RangeTable::new(Grid::fit([[0.0; 2], [1e4; 2]].into_iter()), &[origin], &[]),
         };
-        Claim { origin, hop_count: 1, cost: 1.0, record }
+        Candidacy { origin, hop_count: 1, cost: 1.0, record }
     }
 
     #[test]
     fn an_advertised_load_applies_from_the_effective_cycle_of_its_table() {
-        let mut zone = Zone::new(&create_claim(1, 1500, 0).record, None);
-        zone.adopt(create_claim(1, 200, 12), Cycle(10));
+        let mut zone = Zone::new(&create_candidacy(1, 1500, 0).record, None);
+        zone.adopt(create_candidacy(1, 200, 12), Cycle(10));
         assert_eq!([11, 12].map(|cycle| zone.get_record(Cycle(cycle)).load), [1500, 200]);
     }
 
     #[test]
     fn the_lighter_side_keeps_its_table_until_the_other_is_cut_for_the_load_of_both() {
-        let mut zone = Zone::new(&create_claim(1, 600, 0).record, None);
+        let mut zone = Zone::new(&create_candidacy(1, 600, 0).record, None);
         let steps = [(10, 1400, 11), (11, 1400, 11), (12, 2000, 13), (13, 2000, 13)];
         let kept_indices = steps.map(|(cycle, load, effective_cycle)| {
-            let claims = [create_claim(2, load, effective_cycle), create_claim(1, 600, 0)];
-            zone.find_kept_claim(&claims, Cycle(cycle))
+            let candidacies =
+                [create_candidacy(2, load, effective_cycle), create_candidacy(1, 600, 0)];
+            zone.find_kept_candidacy(&candidacies, Cycle(cycle))
         });
         assert_eq!(kept_indices, [Some(1), Some(1), Some(1), None]);
     }

@@ -4,8 +4,6 @@ use std::collections::VecDeque;
 
 use trackmesh_types::{Cycle, NetworkTotals};
 
-use crate::policy::LocalState;
-
 const RADARS_PER_HEAD: f64 = 12.0;
 /// Few tracks cannot be divided evenly, so a head serves up to this many radars to reach
 /// `MIN_USEFUL_LOAD`. With the tolerances of a zone, this stays within one head for 25 radars.
@@ -140,12 +138,11 @@ impl LoadTarget {
     }
 }
 
-/// Returns a stand-in for the mean head load from neighbour information, until totals arrive.
+/// Returns a stand-in for the mean head load from the `track_counts` of this radar and its
+/// neighbours, until totals arrive.
 ///
 /// The lower quartile leaves out the radars of a hotspot, which are a small part of the network.
-pub(crate) fn estimate_mean_load(local: &LocalState) -> f64 {
-    let beacons = local.peers.iter().map(|peer| peer.beacon).chain([local.beacon]);
-    let mut track_counts: Vec<_> = beacons.map(|beacon| beacon.track_count).collect();
+pub(crate) fn estimate_mean_load(mut track_counts: Vec<u32>) -> f64 {
     track_counts.sort_unstable();
     (f64::from(track_counts[track_counts.len() / 4]) * RADARS_PER_HEAD).max(MIN_USEFUL_LOAD)
 }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_pcg::Pcg64Mcg;
-use trackmesh_cluster::{Clusterer, StuckReport};
+use trackmesh_cluster::{Clusterer, UndeliverableReport};
 use trackmesh_types::{
     ClusteringPolicy, Cycle, Ecef, GeoPoint, Instant, LocalPlane, NetworkTotals, NodeId,
 };
@@ -167,7 +167,8 @@ impl Model {
         let head = heads[0].unwrap();
         let share = all.iter().zip(&heads).filter(|(_, other)| **other == Some(head));
         let positions: Vec<_> = share.map(|(&position, _)| position).collect();
-        let report = StuckReport { cycle, head, may_have_arrived: true, positions: &positions };
+        let report =
+            UndeliverableReport { cycle, head, may_have_arrived: true, positions: &positions };
         let mut counts = BTreeMap::new();
         for substitute in clusterer.reassign_heads(now, network, report).unwrap() {
             *counts.entry(substitute).or_default() += 1;
@@ -245,7 +246,7 @@ impl Model {
                     let (stations, messages) = (&mut self.stations[..], &mut self.messages);
                     let network = &StationNetwork { index, now, stations, messages };
                     let report =
-                        StuckReport { cycle, head, may_have_arrived: true, positions: &[] };
+                        UndeliverableReport { cycle, head, may_have_arrived: true, positions: &[] };
                     self.radars[index].clusterer.reassign_heads(now, network, report);
                     continue;
                 }

@@ -41,7 +41,7 @@ const SUBSTITUTE_COUNT: usize = 8;
 const MIN_WORKING_LOAD_SHARE: f64 = 0.5;
 /// A radar that has become its own root mostly returns within this many cycles, and until then
 /// does not make itself a second head.
-const LONE_ROOT_CYCLES: u64 = 2;
+const ISOLATED_ROOT_CYCLES: u64 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Detour {
@@ -158,10 +158,10 @@ impl Detours {
     ) {
         let is_overdue = head == id.sender && attempt == Attempt::Unconfirmed;
         let attempt = if head == id.sender { Attempt::Refused } else { attempt };
-        let is_lone_root = !self.is_on_replica()
+        let is_isolated_root = !self.is_on_replica()
             && self.contacts.keys().eq([&id.sender])
-            && self.first_cycle.is_some_and(|first| self.cycle < first + LONE_ROOT_CYCLES);
-        if is_lone_root && head != id.sender {
+            && self.first_cycle.is_some_and(|first| self.cycle < first + ISOLATED_ROOT_CYCLES);
+        if is_isolated_root && head != id.sender {
             return;
         }
         if self.is_recent(id.cycle) && self.seen_reports.insert(id) {

@@ -1,0 +1,10 @@
+//! The delays and hop limits on which all nodes of a zone must agree.
+
+/// A table applies this many cycles after the measurement, when it and the routes have spread.
+pub(super) const LEAD_CYCLES: u64 = 2;
+/// After its founding or a sudden change, a zone is sized and staffed freely for this long.
+pub(super) const SETTLING_CYCLES: u64 = 4;
+/// The least hop limit of a zone record.
+pub(super) const BASE_HOP_LIMIT: u8 = 6;
+/// No zone gives way to one that is farther away, whose tables would not arrive in time.
+pub(super) const MAX_SEARCH_HOPS: u8 = 12;
