@@ -10,7 +10,7 @@ use tokio::{
     time::{Instant, timeout, timeout_at},
 };
 use trackmesh_types::{Changes, Cycle, Scope};
-use trackmesh_wire::stream::{StreamFrame, StreamHeader};
+use trackmesh_wire::stream::{MAX_LIVE_AGE, StreamFrame, StreamHeader};
 
 use crate::{
     area::{Area, covers_area},
@@ -24,8 +24,6 @@ use crate::{
 };
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(600);
-/// A picture that is older than this is not live, so a client waits for the next one.
-const MAX_LIVE_AGE: Duration = Duration::from_millis(1500);
 
 /// Which pictures a client wants, and in which form.
 #[derive(Clone, Copy)]

@@ -5,7 +5,9 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
-use trackmesh_types::{Cycle, EndReason, EndedTrack, Picture, Timeline, Track, TrackId, UnixTime};
+use trackmesh_types::{
+    Cycle, EndReason, EndedTrack, Picture, SECONDS_PER_DAY, Timeline, Track, TrackId, UnixTime,
+};
 use trackmesh_wire::{TrackCursor, decode_picture, read_picture_header};
 
 use crate::{
@@ -14,8 +16,6 @@ use crate::{
     segment::Segment,
     timeline::TimelineCache,
 };
-
-const SECONDS_PER_DAY: f64 = 86_400.0;
 
 /// Clones share one cache.
 #[derive(Clone)]

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use trackmesh_types::{Cycle, Instant, Scope};
-use trackmesh_wire::stream::Announcement;
+use trackmesh_wire::stream::{Announcement, MAX_LIVE_AGE};
 
 /// How long the current node may lag behind the first node that announces a global picture.
 const LAG_TOLERANCE: Duration = Duration::from_millis(50);
@@ -17,8 +17,6 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_STALL_DOUBLINGS: u32 = 3;
 /// A node that has sent no heartbeat for this long is unreachable.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
-/// A node does not stream a picture that is older than this.
-const MAX_LIVE_AGE: Duration = Duration::from_millis(1500);
 /// Partial pictures are accepted once no node has had a global one for this long.
 const GLOBAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Without any picture for this long, the client tries the next node.

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use jiff::{Timestamp, civil::DateTime, tz::Offset};
 use trackmesh_formats::csv_table::parse_number;
+use trackmesh_types::SECONDS_PER_DAY;
 
 /// Spellings other than ISO 8601 in which the day and the month cannot be confused.
 const DATE_TIME_FORMATS: [&str; 4] = [
@@ -21,7 +22,6 @@ const MAX_UNIX_SECONDS: f64 = 1e11;
 const SERIAL_RANGE: Range<f64> = 20_000.0..80_000.0;
 /// The serial date of 1970-01-01.
 const UNIX_EPOCH_SERIAL: f64 = 25_569.0;
-const SECONDS_PER_DAY: f64 = 86_400.0;
 /// As days, a longer step is a gap of 13 minutes, which no path crosses. As seconds, a shorter one
 /// is over 100 rows a second.
 const MAX_SERIAL_STEP: f64 = 0.009;

@@ -12,7 +12,7 @@ use trackmesh_types::{
     Changes, Cycle, Instant, MAX_SKIPPED_CYCLES, NodeId, Picture, Publication, Scope,
 };
 use trackmesh_verify::recording::{ClientId, Entry, PictureRecorder, Receipt};
-use trackmesh_wire::stream::Announcement;
+use trackmesh_wire::stream::{Announcement, MAX_LIVE_AGE};
 
 use crate::{
     host::{HostEvent, HostInput},
@@ -20,8 +20,6 @@ use crate::{
     scheduler::Scheduler,
 };
 
-/// The client API does not stream an older picture.
-const MAX_LIVE_AGE: Duration = Duration::from_millis(1500);
 const SUBSCRIBE_INTERVAL: Duration = Duration::from_millis(700);
 
 /// The state of the client API of one node.

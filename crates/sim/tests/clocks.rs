@@ -154,7 +154,7 @@ fn a_wrong_minority_or_a_brief_error_changes_nothing() {
 }
 
 #[test]
-fn a_lone_root_follows_a_clock_that_is_set_after_its_first_boot() {
+fn a_single_root_follows_a_clock_that_is_set_after_its_first_boot() {
     for receipts in run_network(1, &format_skew(ALL_ROOTS, 0.0, 20.0, -HOUR_S)) {
         assert_live(&receipts, 20.0 + RECOVERY_TIMEOUT_S, DURATION_S);
         assert_eq!(get_final_offset_s(&receipts), 0.0);

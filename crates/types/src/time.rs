@@ -8,6 +8,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
+pub const SECONDS_PER_DAY: f64 = 86_400.0;
 const MICROS_PER_SECOND: i64 = 1_000_000;
 
 /// Microseconds on a node's monotonic clock, from an origin that its driver chooses.

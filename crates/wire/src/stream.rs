@@ -3,11 +3,15 @@
 //! A frame is a little-endian `u32` length, then that many bytes: the format version, a
 //! [`StreamHeader`] in postcard encoding, and for a picture the output of `encode_picture`.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{Changes, Cycle, Scope};
 
 use crate::DecodeError;
 
+/// A node does not stream a picture that is older than this, so a client waits for the next one.
+pub const MAX_LIVE_AGE: Duration = Duration::from_millis(1500);
 const VERSION: u8 = 1;
 const LENGTH_BYTES: usize = 4;
 /// Holds a keyframe of several million tracks.

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use trackmesh_types::{Covariance, Domain, Picture, Scope, Track, TrackId, UnixTime};
+use trackmesh_types::{
+    Covariance, Domain, Picture, SECONDS_PER_DAY, Scope, Track, TrackId, UnixTime,
+};
 
 use super::{
     Altitude, AltitudeKind, BLOCK_HEADER_BYTES, CATEGORY_SERVICE, CATEGORY_TRACKS, DataSource,
@@ -12,7 +14,6 @@ use super::{
 };
 
 const MAX_DATAGRAM_BYTES: usize = 1400;
-const SECONDS_PER_DAY: i64 = 86_400;
 
 struct SentTrack {
     last_record: SystemTrack,
@@ -128,7 +129,7 @@ impl PictureEncoder {
 }
 
 fn get_time_of_day_s(time: UnixTime) -> f64 {
-    time.to_seconds().rem_euclid(SECONDS_PER_DAY) as f64
+    time.to_seconds().rem_euclid(SECONDS_PER_DAY as i64) as f64
 }
 
 fn convert_track(track: &Track, picture: &Picture) -> SystemTrack {

@@ -1,8 +1,8 @@
 //! The state of a sensor, and the steps that CAT062 and TTM input share.
 
 use trackmesh_types::{
-    Description, DomainSet, FeedFault, GeoPoint, LocalTrack, SensorProfile, TrackList, TrackNumber,
-    UnixTime,
+    Description, DomainSet, FeedFault, GeoPoint, LocalTrack, SECONDS_PER_DAY, SensorProfile,
+    TrackList, TrackNumber, UnixTime,
 };
 
 use super::{
@@ -24,7 +24,6 @@ const MIN_TIMEOUT_S: f64 = 1.5;
 const FEED_TIMEOUT_MARGIN_S: f64 = 1.5;
 /// A time stamp further in the future than this is not a prediction, but a clock that is ahead.
 const MAX_LEAD_S: f64 = 1.0;
-const SECONDS_PER_DAY: f64 = 86_400.0;
 
 /// The tracks and the health of one feed.
 pub struct Sensor {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use raft::StateRole;
-use trackmesh_types::{Instant, NodeId, ReplicaState, ReplicaStatus};
+use trackmesh_types::{Instant, NodeId, ReplicaState, ReplicaStatus, SECONDS_PER_DAY};
 
 use super::Replica;
 use crate::{
@@ -15,7 +15,6 @@ use crate::{
 
 /// A leader drops a change of members that is not repeated within this time.
 const MEMBER_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-const SECONDS_PER_DAY: f64 = 86_400.0;
 
 impl Replica {
     pub fn get_status(&self) -> ReplicaStatus {
