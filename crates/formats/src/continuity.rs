@@ -1,9 +1,11 @@
 //! Tests whether two updates under one track number can be of one target.
 
-use trackmesh_types::{LocalTrack, METRES_PER_DEGREE};
+use trackmesh_types::{Domain, GeoPoint, LocalTrack, METRES_PER_DEGREE};
 
 /// Allows for the stated speed of a new track, which starts at zero.
 const SPEED_MARGIN_MPS: f64 = 5.0;
+/// No aircraft at a larger slant range is above its radar.
+const MAX_OVERHEAD_RANGE_M: f64 = 15_000.0;
 
 /// The distance beyond which an update is of another target, before any allowance for manoeuvres.
 #[derive(Clone, Copy)]
@@ -15,11 +17,25 @@ pub struct Gate {
 impl Gate {
     /// Returns the distance from `next` to the prediction of `previous`, if it is within the gate.
     pub fn measure_distance_m(self, previous: &LocalTrack, next: &LocalTrack) -> Option<f64> {
+        let distance_m = compute_distance_m(previous, next);
+        (distance_m <= self.compute_reach_m(previous, next)).then_some(distance_m)
+    }
+
+    /// Returns whether an aircraft above `sensor` explains both updates. Without an altitude it is
+    /// plotted at its slant range, so the plot changes sides while that range is continuous.
+    pub fn is_overhead_pass(self, sensor: GeoPoint, updates: [&LocalTrack; 2]) -> bool {
+        let is_slant_plot = |t: &&LocalTrack| t.domain == Domain::Air && t.altitude_m.is_none();
+        let [previous_m, next_m] =
+            updates.map(|track| sensor.to_ecef().distance_m(track.position.to_ecef()));
+        updates.iter().all(is_slant_plot)
+            && previous_m.max(next_m) <= MAX_OVERHEAD_RANGE_M
+            && (next_m - previous_m).abs() <= self.compute_reach_m(updates[0], updates[1])
+    }
+
+    fn compute_reach_m(self, previous: &LocalTrack, next: &LocalTrack) -> f64 {
         let elapsed_s = next.time.seconds_since(previous.time).abs();
         let speed_mps = compute_speed_mps(previous).max(compute_speed_mps(next));
-        let manoeuvre_m = (speed_mps + SPEED_MARGIN_MPS) * elapsed_s;
-        let distance_m = compute_distance_m(previous, next);
-        (distance_m <= self.compute_radius_m(previous, next) + manoeuvre_m).then_some(distance_m)
+        self.compute_radius_m(previous, next) + (speed_mps + SPEED_MARGIN_MPS) * elapsed_s
     }
 
     pub fn compute_radius_m(self, first: &LocalTrack, second: &LocalTrack) -> f64 {

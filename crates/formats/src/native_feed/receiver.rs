@@ -131,7 +131,10 @@ impl ListReceiver {
             let previous = index.ok().map(|index| &previous_tracks[index]);
             self.observer.add_update(time, previous.map(|previous| previous.time), track);
             self.max_track_age_s = self.max_track_age_s.max(time.seconds_since(track.time));
-            previous.is_none_or(|previous| GATE.measure_distance_m(previous, track).is_some())
+            previous.is_none_or(|previous| {
+                GATE.measure_distance_m(previous, track).is_some()
+                    || GATE.is_overhead_pass(sensor_position, [previous, track])
+            })
         });
         if self.config.clock == TrackClock::Arrival {
             tracks

@@ -129,6 +129,22 @@ fn a_number_that_jumps_by_kilometres_is_absent_from_one_list() {
 }
 
 #[test]
+fn only_a_slant_plot_of_unchanged_range_may_change_sides() {
+    let cases = [(None, -0.04, 1), (None, -0.1, 0), (Some(4000.0), -0.04, 0)];
+    for (altitude_m, next_offset_deg, expected_count) in cases {
+        let mut receiver = ListReceiver::default();
+        let counts = [(1, 0.04), (2, next_offset_deg)].map(|(time_s, offset_deg)| {
+            let mut list = build_list(time_s, 1);
+            (list.tracks[0].position, list.tracks[0].altitude_m) =
+                (list.sensor_position, altitude_m);
+            list.tracks[0].position.lat_deg += offset_deg;
+            receive_version_1(&mut receiver, &list).tracks.len()
+        });
+        assert_eq!(counts, [1, expected_count], "{altitude_m:?}, {next_offset_deg}");
+    }
+}
+
+#[test]
 fn a_second_sensor_and_undecodable_data_are_faults() {
     let (mut receiver, mut list) = (ListReceiver::default(), build_list(1, 1));
     receiver.add_datagram(list.time, None, b"$RATTM").unwrap_err();
