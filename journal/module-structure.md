@@ -11,9 +11,10 @@ types with methods in more than four files: `Mesh` (15), `Replica` (8), `Scenari
 | definition | result |
 |---|---|
 | `crate::` and `super::` imports, as written | Misses cycles through the re-exports of `lib.rs`, such as those of the API, the commands and the shared types. Reports a child that takes a sibling's type from `mod.rs`. |
-| A file depends on the file that defines a name which it uses | Chosen. It found one cycle of over 30 files in the checker, where the first definition saw two small ones. |
+| A file depends on the file that defines a name which it uses | Found one cycle of over 30 files in the checker, where the first definition saw two small ones. Allows a `mod.rs` that both re-exports a child and defines what that child uses. |
+| The same, and a re-export counts as a use | Chosen. A `mod.rs` is then either an index or the top of its directory. |
 
-`crates/verify/tests/imports.rs` applies the second. It does not see a call of a method that another
+`crates/verify/tests/imports.rs` applies the last. It does not see a call of a method that another
 file defines, so the files of one type can still call each other.
 
 ## Dividing a large type

@@ -9,9 +9,10 @@ use tokio::{
     time::sleep,
 };
 use trackmesh_types::{BoundingBox, Changes, Cycle, Instant, Picture, Scope};
+use trackmesh_wire::stream::Announcement;
 
 use crate::{
-    Announcement, ClientError, Failover, Route, Update,
+    ClientError, Failover, Route, Update,
     http::{Endpoint, FrameDecoder, Message},
     mailbox::Mailbox,
 };

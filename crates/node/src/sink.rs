@@ -16,7 +16,7 @@ use crate::{
     continuity::Continuity,
     downlink::{Downlink, send_reply},
     edits::Edits,
-    merge::{Job, Merge, Requester, Standby, detours::Detour},
+    merge::{Job, Merge, Requester, detours::Detour, standby::Standby},
     message::{
         Attempt, Message, Payload, is_detoured, is_report, wrap_detoured, wrap_forwarded,
         wrap_replication, wrap_returned,

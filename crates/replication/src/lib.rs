@@ -34,5 +34,5 @@ pub use admin::{AdminRequest, AdminResponse, Command, GroupStatus};
 pub use consensus::NotReady;
 pub use job::{FinishedJob, JobKind, ReplicaJob};
 pub use log::*;
-pub use replica::{Replica, ReplicaConfig, event::ReplicaEvent};
+pub use replica::{Replica, ReplicaConfig, ReplicaEvent};
 pub use storage::*;

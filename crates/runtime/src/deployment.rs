@@ -17,7 +17,7 @@ use trackmesh_types::Role;
 use crate::{
     boot, clock,
     config::{BackboneConfig, Config},
-    daemon::{Daemon, DaemonSetup, RoleSetup, platform::Platform},
+    daemon::{Daemon, DaemonSetup, Platform, RoleSetup},
     feed, keys,
     link::UdpLink,
 };

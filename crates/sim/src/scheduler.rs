@@ -10,7 +10,7 @@
 use rayon::prelude::*;
 use trackmesh_types::{Instant, NodeId};
 
-use crate::host::{Host, HostEvent, Notification, environment::Environment};
+use crate::host::{Environment, Host, HostEvent, Notification};
 
 /// Waking other threads costs more than the events of fewer hosts.
 const MIN_PARALLEL_HOSTS: usize = 4;

@@ -24,7 +24,7 @@ use crate::{
     central::simulate_central,
     clients::Clients,
     fault_state::{Fault, list_active_actions},
-    host::{Host, HostEvent, HostInput, Notification, environment::Environment},
+    host::{Environment, Host, HostEvent, HostInput, Notification},
     options::{FIRST_CYCLE, to_instant, to_unix_time},
     read_probe::ReadProbe,
     scheduler::Scheduler,

@@ -8,7 +8,7 @@ mod logging;
 use std::process::ExitCode;
 
 use clap::Parser;
-use commands::outcome::Outcome;
+use commands::Outcome;
 use tracing_subscriber::filter::LevelFilter;
 
 use crate::{commands::Command, logging::LogArguments};

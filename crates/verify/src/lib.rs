@@ -39,7 +39,7 @@ pub fn verify_run(
     options: &VerifyOptions,
 ) -> Result<Report, VerifyError> {
     let directories: Vec<_> = run_directories.iter().map(|path| path.as_ref().to_owned()).collect();
-    let history = history::load_history(&directories, options.external_faults.as_deref())?;
+    let history = history::join::load_history(&directories, options.external_faults.as_deref())?;
     let report = recording::PictureStore::open(&directories)
         .and_then(|store| checker::check_run(&history, store, options))
         .map_err(VerifyError::for_path(&directories[0]))?;

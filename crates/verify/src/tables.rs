@@ -14,7 +14,7 @@ use crate::{
     checker,
     deliveries::write_deliveries,
     error::VerifyError,
-    history::{History, Step, load_history},
+    history::{History, Step, join::load_history},
     recording::{FaultAction, PictureStore},
     truth::{Connectivity, Truth, Vantage, collect_link_faults},
     view::Scene,

@@ -1,7 +1,7 @@
 //! Checks that the source files of a crate do not import each other in a cycle.
 //!
-//! A file depends on the file that defines a name which it uses. A re-export is no dependency, and
-//! neither is a `mod` declaration. Test modules are left out.
+//! A file depends on the file that defines a name which it uses or re-exports. A `mod` declaration
+//! is no dependency, and test modules are left out.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -48,7 +48,7 @@ impl Module {
             UseTree::Rename(rename) => (append(&rename.ident), Some(rename.rename.to_string())),
         };
         let name = alias.unwrap_or_else(|| path[path.len() - 1].clone());
-        self.used_paths.extend((!is_reexport).then(|| path.clone()));
+        self.used_paths.push(path.clone());
         self.named_imports.insert(name, Import { path, is_reexport });
     }
 }

@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use super::{DirectoryEntry, FileSystem};
+use super::interface::{DirectoryEntry, FileSystem};
 
 /// The faults that a test bed injects into a `DiskFileSystem`.
 #[derive(Debug, Default)]

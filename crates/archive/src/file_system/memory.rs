@@ -10,7 +10,7 @@ use std::{
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
-use super::{DirectoryEntry, FileSystem};
+use super::interface::{DirectoryEntry, FileSystem};
 
 /// Clones share one disk.
 #[derive(Clone, Debug, Default)]

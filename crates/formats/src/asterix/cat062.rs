@@ -5,7 +5,7 @@ use std::sync::Arc;
 use trackmesh_types::{Covariance, GeoPoint, Identity, METRES_PER_DEGREE};
 
 use super::{
-    AsterixError, DataSource, TIME_UNIT_S,
+    common::{AsterixError, DataSource, TIME_UNIT_S},
     identity::{self, AIRCRAFT_DATA_380, IDENTIFICATION_245, MODE_3A_060, SPECIAL_PURPOSE},
     layout::{ACCURACIES, AGES, Fields, join_fields},
 };

@@ -1,8 +1,8 @@
 //! The items of a CAT065 record that Trackmesh reads and writes.
 
 use super::{
-    AsterixError, DataSource,
     cat062::encode_time,
+    common::{AsterixError, DataSource},
     layout::{Fields, join_fields},
 };
 

@@ -1,8 +1,8 @@
 //! Splits a datagram into its records.
 
 use super::{
-    AsterixError, BLOCK_HEADER_BYTES, CATEGORY_SERVICE, CATEGORY_TRACKS, ServiceStatus,
-    SystemTrack, cat062, cat065,
+    ServiceStatus, SystemTrack, cat062, cat065,
+    common::{AsterixError, BLOCK_HEADER_BYTES, CATEGORY_SERVICE, CATEGORY_TRACKS},
     layout::{Fields, RECORD, SERVICE_RECORD},
 };
 

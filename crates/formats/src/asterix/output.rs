@@ -7,10 +7,10 @@ use trackmesh_types::{
 };
 
 use super::{
-    Altitude, AltitudeKind, BLOCK_HEADER_BYTES, CATEGORY_SERVICE, CATEGORY_TRACKS, DataSource,
-    SystemTrack, TrackStatus,
+    Altitude, AltitudeKind, SystemTrack, TrackStatus,
     cat062::{self, MAX_AGE_S},
     cat065::{self, STATUS_DEGRADED, STATUS_NOT_CONNECTED, STATUS_OVERLOAD, STATUS_RENUMBERING},
+    common::{BLOCK_HEADER_BYTES, CATEGORY_SERVICE, CATEGORY_TRACKS, DataSource},
 };
 
 const MAX_DATAGRAM_BYTES: usize = 1400;

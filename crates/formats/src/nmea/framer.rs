@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use trackmesh_types::UnixTime;
 
-use super::{parse_sentence, split_line};
+use super::sentence::{parse_sentence, split_line};
 
 /// NMEA allows 82 bytes. The rest is room for tag blocks and for senders that exceed the limit.
 const MAX_LINE_BYTES: usize = 1024;

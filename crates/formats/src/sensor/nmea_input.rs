@@ -11,10 +11,7 @@ use super::{
     senders::{NmeaSender, SenderKey},
     state::Sensor,
 };
-use crate::nmea::{
-    self, Line, Navigation, Sentence, Target,
-    vector::{add_vectors, convert_polar},
-};
+use crate::nmea::{self, Line, Navigation, Sentence, Target, add_vectors, convert_polar};
 
 /// The current changes slowly, so the last OSD serves for this long.
 const WATER_MOTION_TIMEOUT_S: f64 = 30.0;

@@ -14,7 +14,7 @@ use ais::{
 use trackmesh_types::{Description, Domain, Fix, SelfReport, TransponderId, UnixTime};
 
 use super::{error::TransponderError, position::convert_position};
-use crate::nmea::{KNOT_MPS, Line, split_line, vector::convert_polar};
+use crate::nmea::{KNOT_MPS, Line, convert_polar, split_line};
 
 /// The first characters of the payloads that are used: messages 1 to 3, 5, 9, 18, 19, 21 and 24.
 const USED_PAYLOAD_TYPES: &[u8] = b"12359BCEH";

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 use trackmesh_types::{Description, Domain, Fix, SelfReport, TransponderId, UnixTime};
 
 use super::{error::TransponderError, position::convert_position};
-use crate::nmea::{KNOT_MPS, vector::convert_polar};
+use crate::nmea::{KNOT_MPS, convert_polar};
 
 // The indexes of the fields.
 pub(super) const ADDRESS: usize = 4;

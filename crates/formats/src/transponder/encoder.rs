@@ -2,7 +2,7 @@
 
 use trackmesh_types::{Description, Fix, GeoPoint, SelfReport, TransponderId};
 
-use super::{TransponderFormat, base_station::*};
+use super::{base_station::*, format::TransponderFormat};
 use crate::nmea::KNOT_MPS;
 
 /// Keeps a sentence within the 82 characters of NMEA 0183.

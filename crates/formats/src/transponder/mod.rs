@@ -4,28 +4,20 @@ mod ais;
 mod base_station;
 mod encoder;
 mod error;
+mod format;
 mod position;
 
 use std::net::SocketAddr;
 
-use serde::Deserialize;
 use trackmesh_types::{SelfReport, UnixTime};
 
 use self::{ais::AisDecoder, base_station::BaseStationDecoder};
 pub use self::{
     encoder::encode_self_report,
     error::{MAX_LINES_PER_SECOND, TransponderError},
+    format::TransponderFormat,
 };
 use crate::nmea::Framer;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum TransponderFormat {
-    /// NMEA 0183 VDM and VDO sentences.
-    Ais,
-    /// The text that ADS-B decoders serve on port 30003.
-    BaseStation,
-}
 
 enum LineDecoder {
     Ais(Framer, AisDecoder),

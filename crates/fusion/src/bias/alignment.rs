@@ -2,7 +2,7 @@
 
 use trackmesh_types::{Alignment, AxisMap, BiasEstimate, LocalPlane, TrackList};
 
-use super::get_bias_prior;
+use super::parameters::get_bias_prior;
 use crate::estimate::CovarianceExt;
 
 /// Removes the errors in `alignment` from the tracks and from the position of the sensor.

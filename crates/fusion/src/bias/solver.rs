@@ -11,9 +11,8 @@ use rustc_hash::FxHashMap;
 use trackmesh_types::{Bias, BiasEstimate, Cycle, NodeId};
 
 use super::{
-    BiasStatistics, BiasVector, PRIOR_POSITION_SIGMA_M, compute_heading_displacement,
-    statistics::{NormalEquations, ScaleEquation},
-    to_bias,
+    parameters::{BiasVector, PRIOR_POSITION_SIGMA_M, compute_heading_displacement, to_bias},
+    statistics::{BiasStatistics, NormalEquations, ScaleEquation},
 };
 
 /// The most statistics that wait for one solution.

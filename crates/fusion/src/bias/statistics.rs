@@ -4,7 +4,7 @@ use nalgebra::{Matrix2, Matrix4, Vector2};
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{BiasEstimate, Cycle, Estimate, NodeId, ReportedTrack};
 
-use super::{BiasVector, compute_jacobian, to_vector};
+use super::parameters::{BiasVector, compute_jacobian, to_vector};
 use crate::estimate::{CovarianceExt, dot, negate_errors, subtract};
 
 /// Errors are correlated over about 5 s, so more frequent statistics add little information.

@@ -7,7 +7,7 @@ use trackmesh_types::{
     Boot, Cycle, Description, Fix, SelfReport, TrackNumber, TransponderId, UnixTime,
 };
 
-use super::{
+use super::messages::{
     HEARTBEAT_CYCLES, ReportedFix, TransponderReply, TransponderReport, compute_description_digest,
     compute_pause_cycles,
 };

@@ -6,7 +6,7 @@ pub mod detours;
 mod job;
 mod queue;
 mod scheduling;
-mod standby;
+pub mod standby;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,13 +21,10 @@ use trackmesh_types::{
 };
 use trackmesh_wire::{ClusterMessage, MessageId};
 
+pub use self::job::{Job, Requester};
 use self::{
     job::{Fuser, Task},
     queue::TaskQueue,
-};
-pub use self::{
-    job::{Job, Requester},
-    standby::Standby,
 };
 use crate::{
     arrivals::ArrivalTimes,

@@ -15,7 +15,7 @@ use raft::{
 use trackmesh_types::{NodeId, Picture};
 use trackmesh_wire::DecodeError;
 
-pub use self::{election::MAX_ROUND_TRIP_TICKS, pictures::NotReady};
+pub use self::{election::MAX_ROUND_TRIP_TICKS, pending_pictures::NotReady};
 use self::{election::create_node, pending_pictures::PendingPictures, shortcut::SyncAnnouncements};
 use crate::{
     Checkpoint, Entry, Incarnation, LogPosition, Membership, Payload, StoredLog,

@@ -16,3 +16,13 @@ pub(super) struct PendingPictures {
     pub(super) is_decoding: bool,
     pub(super) base_copy: Option<PictureCopy>,
 }
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NotReady {
+    #[error("this replica is not a leader that has applied every earlier entry")]
+    NotLeader,
+    #[error("the cycle is not above that of the last proposed picture")]
+    CycleNotNewer,
+    #[error("too many proposed pictures are not saved yet")]
+    Backlog,
+}

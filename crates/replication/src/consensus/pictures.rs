@@ -6,7 +6,10 @@ use raft::StateRole;
 use trackmesh_types::Picture;
 use trackmesh_wire::DecodeError;
 
-use super::{Consensus, pending_pictures::PendingPictures};
+use super::{
+    Consensus,
+    pending_pictures::{NotReady, PendingPictures},
+};
 use crate::{
     EncodedPicture, Entry, LogPosition, Payload,
     codec::{CodecTask, PictureCopy},
@@ -17,16 +20,6 @@ use crate::{
 const MAX_PICTURES_IN_FLIGHT: usize = 4;
 /// A smaller picture is decoded from its shared base before its commit can be known.
 const MIN_COPIED_TRACK_COUNT: usize = 10_000;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum NotReady {
-    #[error("this replica is not a leader that has applied every earlier entry")]
-    NotLeader,
-    #[error("the cycle is not above that of the last proposed picture")]
-    CycleNotNewer,
-    #[error("too many proposed pictures are not saved yet")]
-    Backlog,
-}
 
 impl Consensus {
     pub fn propose_picture(&mut self, picture: Arc<Picture>) -> Result<(), NotReady> {

@@ -1,6 +1,6 @@
 //! One root replica as a state machine without network I/O or clock.
 
-pub(crate) mod event;
+mod event;
 mod health;
 mod incoming;
 mod jobs;

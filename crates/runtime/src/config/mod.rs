@@ -2,7 +2,7 @@
 
 mod api;
 mod check;
-mod fleet;
+pub mod fleet;
 mod host;
 mod load;
 #[cfg(test)]
@@ -20,10 +20,7 @@ use serde::Deserialize;
 use trackmesh_types::{ClusteringPolicy, GeoPoint, LinkConfig, NodeId, Role};
 use url::Url;
 
-pub use self::{
-    api::ApiConfig,
-    fleet::{Fleet, FleetSettings},
-};
+pub use self::api::ApiConfig;
 use crate::feed::{FeedConfig, TransponderConfig};
 
 pub const DEFAULT_STALE_LIMIT: Duration = Duration::from_secs(600);

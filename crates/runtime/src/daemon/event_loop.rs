@@ -29,7 +29,7 @@ use crate::{
     admin::AdminServer,
     clock,
     cycle_offset::CycleOffsetFile,
-    feed::interface::Feed,
+    feed::Feed,
     keys,
     link::ReceivedFrame,
     request::{Request, RequestQueue},

@@ -1,7 +1,7 @@
 //! Opens the services of one [`Node`], and drives it on one thread. Workers run its jobs.
 
 mod event_loop;
-pub(crate) mod platform;
+mod platform;
 mod worker;
 
 use std::{
@@ -22,7 +22,7 @@ pub use self::platform::Platform;
 use crate::{
     admin::AdminServer,
     cycle_offset::CycleOffsetFile,
-    feed::interface::Feed,
+    feed::Feed,
     memory,
     request::{Request, RequestQueue},
 };

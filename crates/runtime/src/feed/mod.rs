@@ -1,6 +1,6 @@
 //! The inputs through which a sensor hands its tracks to a radar node.
 
-pub(crate) mod interface;
+mod interface;
 mod native;
 mod port;
 mod sensor;

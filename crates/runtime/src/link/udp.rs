@@ -11,7 +11,10 @@ use nix::sys::socket::{setsockopt, sockopt::ReceiveTimestampns};
 use socket2::SockRef;
 use trackmesh_types::{Frame, Instant, Interface, NodeId, SendQueue};
 
-use super::{Link, ReceivedFrame, rate_limiter::RateLimiter};
+use super::{
+    interface::{Link, ReceivedFrame},
+    rate_limiter::RateLimiter,
+};
 use crate::{
     clock,
     config::{BackboneConfig, RadioConfig},

@@ -1,7 +1,7 @@
 //! One simulated machine: a node with its clocks, links, disk and pending events.
 
 mod disk;
-pub(crate) mod environment;
+mod environment;
 mod lifecycle;
 mod links;
 mod queue;
@@ -24,11 +24,8 @@ use trackmesh_types::{
 };
 use trackmesh_verify::recording::Entry;
 
-pub(crate) use self::links::Datagram;
-use self::{
-    disk::Disk, environment::Environment, links::Links, queue::EventQueue,
-    stopwatch::measure_cpu_time,
-};
+use self::{disk::Disk, links::Links, queue::EventQueue, stopwatch::measure_cpu_time};
+pub(crate) use self::{environment::Environment, links::Datagram};
 use crate::{
     entries::convert_event,
     load_meter::LoadMeter,

@@ -3,7 +3,7 @@
 use std::{fs, path::PathBuf};
 
 use anyhow::{Context, ensure};
-use trackmesh_runtime::config::{Fleet, FleetSettings};
+use trackmesh_runtime::config::fleet::{Fleet, FleetSettings};
 
 use super::{outcome::Outcome, output::print_line};
 

@@ -8,7 +8,7 @@ mod export_range;
 mod fleet;
 mod keygen;
 mod load;
-pub(crate) mod outcome;
+mod outcome;
 mod output;
 mod publish;
 mod radar;

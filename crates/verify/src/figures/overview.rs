@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use trackmesh_types::NodeId;
 
-use super::{Distribution, compute_root_ratio};
+use super::{Distribution, ratio::compute_root_ratio};
 use crate::{
     history::{Fault, History, Step},
     promises::{balance, delivery},

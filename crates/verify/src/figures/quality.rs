@@ -3,7 +3,7 @@
 use serde::Serialize;
 use trackmesh_scenario::{Area, Observation, Scenario, TargetId, TargetState};
 
-use super::{compute_ratio, compute_root_ratio};
+use super::ratio::{compute_ratio, compute_root_ratio};
 use crate::{
     history::Step,
     truth::extrapolate_position,

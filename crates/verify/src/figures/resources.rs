@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use trackmesh_types::NodeId;
 
-use super::{Percentiles, airtime::AirtimeFigures, compute_ratio, resource_log::ResourceLog};
+use super::{
+    Percentiles, airtime::AirtimeFigures, ratio::compute_ratio, resource_log::ResourceLog,
+};
 use crate::{history::History, recording::Stage};
 
 #[derive(Clone, Debug, PartialEq, Serialize)]

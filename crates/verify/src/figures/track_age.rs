@@ -7,7 +7,10 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 use trackmesh_scenario::TargetId;
 
-use super::{Distribution, Percentiles, Region, to_region};
+use super::{
+    Distribution, Percentiles,
+    region::{Region, to_region},
+};
 use crate::{
     history::{Client, History, Step},
     view::{MatchedPicture, Scene},

@@ -3,7 +3,7 @@
 mod clocks;
 mod external;
 mod index;
-mod join;
+pub mod join;
 mod loader;
 mod loads;
 mod timeline;
@@ -15,10 +15,7 @@ pub use timeline::{Interval, NodeTimeline};
 use trackmesh_scenario::Scenario;
 use trackmesh_types::{Bias, Cycle, EndedTrack, NodeId, Scope, UnixTime};
 
-pub use self::{
-    index::{Step, to_index},
-    join::load_history,
-};
+pub use self::index::{Step, to_index};
 use crate::{
     figures::ResourceLog,
     recording::{ClientId, FaultAction, Manifest, PictureDigest},

@@ -2,7 +2,10 @@
 
 use trackmesh_types::NodeId;
 
-use super::{Promises, TrackCheckers, kinematics::KinematicsChecker};
+use super::{
+    kinematics::KinematicsChecker,
+    verdicts::{Promises, TrackCheckers},
+};
 use crate::{
     history::Step,
     truth::Connectivity,

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use trackmesh_types::{Cycle, NodeId};
 
-use super::{Case, Example, Promises, Tally, ViolationKind};
+use super::{Case, Example, Tally, ViolationKind, verdicts::Promises};
 use crate::{
     history::{Delivery, History, Step},
     recording::{ClientId, PictureDigest},

@@ -9,8 +9,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use super::FORMAT_VERSION;
-
+/// The version of every file in a run directory.
+pub const FORMAT_VERSION: u8 = 1;
 const HEADER_BYTES: usize = 8;
 
 pub fn make_invalid_data_error(message: impl ToString) -> io::Error {

@@ -5,8 +5,9 @@ use std::{fs, io, path::Path};
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{ClusteringPolicy, Cycle, NodeId, Role};
 
-use super::FORMAT_VERSION;
+use super::framing::FORMAT_VERSION;
 
+pub const REPORT_FILE: &str = "report.json";
 const MANIFEST_FILE: &str = "run.json";
 const NODES_FILE: &str = "nodes.json";
 

@@ -19,12 +19,8 @@ mod recorder;
 
 pub use digest::PictureDigest;
 pub use event_log::*;
-pub use manifest::*;
+pub use framing::FORMAT_VERSION;
+pub use manifest::{REPORT_FILE, *};
 pub use picture_log::PictureStore;
 pub use radio_meter::RadioMeter;
 pub use recorder::{BackgroundRecorder, PictureRecorder, Receipt};
-
-/// The version of every file in a run directory.
-pub const FORMAT_VERSION: u8 = 1;
-
-pub const REPORT_FILE: &str = "report.json";

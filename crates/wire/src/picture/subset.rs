@@ -3,7 +3,7 @@
 use trackmesh_types::{Picture, Track};
 
 use super::{
-    encode_picture,
+    encoder::encode_picture,
     sections::{Sections, Version},
 };
 

@@ -1,7 +1,7 @@
 use proptest::{collection::vec, option, prelude::*, test_runner::RngSeed};
 use trackmesh_types::*;
 
-use super::*;
+use super::{sections::Version, *};
 
 fn generate_chain(picture_count: u64, track_count: usize) -> Vec<Picture> {
     let mut pictures: Vec<Picture> = Vec::new();

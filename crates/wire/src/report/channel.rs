@@ -8,15 +8,13 @@ use std::{collections::BTreeMap, marker::PhantomData, sync::Arc};
 use trackmesh_types::{Cycle, NodeId, TrackKey};
 
 use super::{
-    Report,
     base::{Base, BasePart},
-    codec::Preamble,
+    codec::{Preamble, Report},
     column::write_sorted,
+    fields::{read_absences, read_predictions, write_absences},
     header::{Header, MessageId},
     kinematics::BaseRow,
-    read_absences, read_predictions,
     row_count::MAX_ROW_COUNT,
-    write_absences,
 };
 use crate::{
     DecodeError,

@@ -7,15 +7,16 @@ use trackmesh_types::{
 use super::{
     codec::{Codec, Preamble},
     column::{Distribution, Scale, read_column, write_column},
-    decode_duration, decode_magnitude, encode_duration, encode_magnitude,
+    fields::{
+        decode_duration, decode_magnitude, encode_duration, encode_magnitude, read_labels,
+        write_labels,
+    },
     kinematics::{
         BaseRow, Kinematics, MinSigmas, StepFactors, VarianceCodes, find_min, read_kinds,
         read_values, write_kinds, write_values,
     },
     members::{read_members, write_members},
-    read_labels,
     row_count::read_row_count,
-    write_labels,
 };
 use crate::{
     DecodeError,

@@ -4,9 +4,8 @@ use trackmesh_types::{ClusterTrack, Cycle, Member, NodeId, Reporter, TrackNumber
 
 use super::{
     column::{Distribution, read_column, read_sorted, write_column, write_sorted},
-    read_ages,
+    fields::{read_ages, write_ages},
     row_count::MAX_ROW_COUNT,
-    write_ages,
 };
 use crate::{
     DecodeError,

@@ -11,12 +11,14 @@ use super::{
         Distribution, Scale, read_column, read_large, read_sorted, write_column, write_large,
         write_sorted,
     },
-    decode_duration, decode_magnitude, encode_duration, encode_magnitude,
+    fields::{
+        decode_duration, decode_magnitude, encode_duration, encode_magnitude, read_ages,
+        read_labels, write_ages, write_labels,
+    },
     kinematics::{
         BaseRow, Kinematics, MinSigmas, VarianceCodes, find_min, read_kinds, read_values,
         write_kinds, write_values,
     },
-    read_ages, read_labels, write_ages, write_labels,
 };
 use crate::{
     DecodeError,

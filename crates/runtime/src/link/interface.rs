@@ -1,0 +1,36 @@
+//! The interface through which the daemon sends and receives frames.
+
+use trackmesh_types::{Frame, Instant, Interface, SendQueue};
+
+use crate::socket::Descriptors;
+
+pub struct ReceivedFrame {
+    pub interface: Interface,
+    pub bytes: Vec<u8>,
+    /// Set for a deferrable frame, which may be read later than it arrived.
+    pub arrival: Option<Instant>,
+}
+
+/// The radio and the backbone of one node. No method blocks.
+///
+/// Wake-ups dominate the CPU time of a node, so a deferrable frame causes none: the daemon calls
+/// [`Link::receive`] whenever it is awake, before it handles anything else.
+pub trait Link {
+    /// Appends the frames that have arrived until `now`, and sends rate-limited frames that are
+    /// due.
+    fn receive(&mut self, now: Instant, frames: &mut Vec<ReceivedFrame>);
+
+    /// Sends or queues `frame`, or drops it if the send queue is full.
+    fn send(&mut self, now: Instant, frame: Frame);
+
+    fn get_radio_queue(&mut self, now: Instant) -> SendQueue;
+
+    /// While `is_urgent` is set, deferrable frames end a sleep like all others.
+    fn set_deferrable_urgent(&mut self, is_urgent: bool);
+
+    /// Returns when to call [`Link::receive`] even if no descriptor is readable.
+    fn next_deadline(&self) -> Instant;
+
+    /// Appends the descriptors that must end a sleep that otherwise lasts until `deadline`.
+    fn list_descriptors<'a>(&'a self, deadline: Instant, descriptors: &mut Descriptors<'a>);
+}

@@ -1,0 +1,41 @@
+//! What the shared encoder and decoder need from each kind of report.
+
+use trackmesh_types::{Absence, Cycle, FixedPoint, TrackKey};
+
+use super::{
+    header::MessageId,
+    kinematics::{BaseRow, Kinematics, VarianceCodes},
+};
+use crate::{
+    DecodeError,
+    bits::{BitReader, BitWriter},
+};
+
+/// A kind of report. Only `RadarMessage` and `ClusterMessage` implement it.
+pub trait Report: Codec {}
+
+impl<T: Codec> Report for T {}
+
+pub trait Codec: Sized {
+    type Track;
+    const TAG: u8;
+
+    fn get_cycle(&self) -> Cycle;
+    fn get_origin(&self) -> FixedPoint;
+    fn get_tracks(&self) -> &[Self::Track];
+    fn get_absences(&self) -> &[Absence];
+    fn get_key(track: &Self::Track) -> TrackKey;
+    fn get_kinematics(track: &Self::Track) -> Kinematics;
+    fn get_variance_codes(track: &Self::Track) -> VarianceCodes;
+    /// The first `predictions.len()` of `tracks` have a prediction. The rest are sorted by key.
+    fn write_body(&self, writer: &mut BitWriter, tracks: &[&Self::Track], predictions: &[BaseRow]);
+    fn read_body(reader: &mut BitReader, preamble: Preamble) -> Result<Self, DecodeError>;
+}
+
+/// The fields that both kinds of message start with.
+pub struct Preamble {
+    pub id: MessageId,
+    pub origin: FixedPoint,
+    pub absences: Vec<Absence>,
+    pub predictions: Vec<BaseRow>,
+}
