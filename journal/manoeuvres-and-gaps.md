@@ -105,7 +105,8 @@ position too.
   One of 1,200 seeds showed it. With five roots and three full disks for 1.1 to 1.9 s, 28 of 30 runs did. The merge now
   waits for that proposal. 1,600 small networks with one or two repeated faults at drifting phases found no like fault.
 - The end of a dissolved track named the heir of its last fragment, which could be a track of another target (1 of 6
-  seeds of `reference`). It now names the older track that has most of its listed sources.
+  seeds of `reference`). It now names the track that has most of its listed sources. At first only an older one
+  counted, and 1 of 64 seeds still failed, so a newer one now counts if no older one has any.
 
 ## Outliers at a start
 

@@ -193,8 +193,8 @@ impl TrackManager {
 
     /// Returns the ends since the last picture, sorted by ID. `find_track` gives that of a source.
     ///
-    /// The sources of a merged track can have scattered in several steps. Its end names the older
-    /// track that has the most of them, or else the one that has inherited its labels.
+    /// The sources of a merged track can have scattered in several steps. Its end names the track
+    /// that has the most of them, an older one first, or else the one that has inherited its labels.
     pub fn take_ended_tracks(
         &mut self,
         find_track: impl Fn(Source) -> Option<Handle>,
@@ -208,11 +208,12 @@ impl TrackManager {
         {
             let own = departures[departures.partition_point(|&(id, _)| id < track.id)..].iter();
             let holders: SmallVec<[TrackId; 8]> = (own.take_while(|&&(id, _)| id == track.id))
-                .filter_map(|&(_, source)| get_id(find_track(source)?).filter(|&id| id < track.id))
+                .filter_map(|&(_, source)| get_id(find_track(source)?))
                 .collect();
             let heir = self.resolve_label(track.id).and_then(|handle| self.states[handle].id);
             let count_sources = |id: &TrackId| holders.iter().filter(|other| *other == id).count();
-            let into = holders.iter().copied().chain(heir).max_by_key(count_sources);
+            let rank = |id: &TrackId| (holders.contains(id), *id < track.id, count_sources(id));
+            let into = holders.iter().copied().chain(heir).max_by_key(rank);
             track.reason = into.map_or(EndReason::Lost, |into| EndReason::Merged { into });
         }
         ended.sort_unstable_by_key(|track| track.id);
@@ -266,17 +267,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_merged_track_names_the_older_one_that_has_its_listed_sources() {
-        let mut tracks = TrackManager::new(Scope::Global, TrackId(1));
-        let [holder, heir, merged, newer] = [(); 4].map(|()| {
-            let handle = tracks.create_track(Cycle(1), None);
-            tracks.publish_track(handle);
-            handle
-        });
-        let sources = [0, 1, 2].map(|number| Source { radar: NodeId(1), boot: 0, number });
-        tracks.departures.extend(sources.map(|source| (TrackId(3), source)));
-        tracks.merge_track(merged, heir, Cycle(2));
-        let ended = tracks.take_ended_tracks(|s| Some(if s.number == 0 { holder } else { newer }));
-        assert_eq!(ended[0].reason, EndReason::Merged { into: TrackId(1) });
+    fn a_merged_track_names_one_that_has_its_listed_sources_and_prefers_an_older_one() {
+        for (older_count, expected) in [(1, TrackId(1)), (0, TrackId(4))] {
+            let mut tracks = TrackManager::new(Scope::Global, TrackId(1));
+            let [older, heir, merged, newer] = [(); 4].map(|()| {
+                let handle = tracks.create_track(Cycle(1), None);
+                tracks.publish_track(handle);
+                handle
+            });
+            let sources = [0, 1, 2].map(|number| Source { radar: NodeId(1), boot: 0, number });
+            tracks.departures.extend(sources.map(|source| (TrackId(3), source)));
+            tracks.merge_track(merged, heir, Cycle(2));
+            let ended = tracks
+                .take_ended_tracks(|s| Some(if s.number < older_count { older } else { newer }));
+            assert_eq!(ended[0].reason, EndReason::Merged { into: expected });
+        }
     }
 }
