@@ -103,5 +103,5 @@ and asked for all 49 sources singly in every second cycle, for as long as the sh
 | **Widen the gate between the estimates of two heads by 1 for each source** | `clumped`: 1.38 to 1.14. Seeds 1 and 2: 1.33 and 1.34 to 1.11 and 1.10 |
 | A random offset of the boundary for each radar | Not built. It removes the bias, and divides several times as many targets |
 
-`one-way` stays at 1.16. Its tentative sources are those of a dense lane, which the association reopens because one track
+`one-way` later fell to 1.14, with changes of the association, and has the limit of 1.15 again. It had stayed at 1.16. Its tentative sources are those of a dense lane, which the association reopens because one track
 blocks another. They fall from 359 in cycle 10 to 96 in cycle 24.

@@ -220,6 +220,9 @@ Still open:
 - `false_coverage` in the first picture of a fast radar, whose new tracks offset missing ones (1050).
 - Not traced: `head_overloaded` (88, 96, 111, 136), `wrong_age` (1102, 5106, 5295), 5105, 5246.
 
+All three tests below are restored since: see [manoeuvres-and-gaps.md](manoeuvres-and-gaps.md) and
+[clustering-head-placement.md](clustering-head-placement.md). What follows is the state before that.
+
 Neither of the two changes above is made. Counting from the last change of a partition would also forgive the ends that an
 unchanged root merge has learned, and the margin of -2 was chosen on the failing seeds and gains nothing on fresh ones. So the
 test of seeds 1 to 32 names the failures of seeds 15 and 21 as known, and allows no other.

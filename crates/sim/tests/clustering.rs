@@ -22,9 +22,7 @@ fn assert_balanced(name: &str, duration_s: u32) -> Report {
     let balance = &report.promises.balance;
     assert!(balance.checked >= 10, "{name}: {balance:#?}");
     assert_eq!(balance.violations, 0, "{name}: {balance:#?}");
-    // It counts each tentative source, and close targets have many in the first 20 cycles.
-    let max_root_input = if name == "one-way" { 1.2 } else { 1.15 };
-    assert!(report.root_input_per_target.unwrap() <= max_root_input, "{name}");
+    assert!(report.root_input_per_target.unwrap() <= 1.15, "{name}");
     report
 }
 
