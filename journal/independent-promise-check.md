@@ -197,3 +197,83 @@ the fresh tracks within 2 m and 0.1 m/s of the last picture's dead reckoning. Th
 
 The limit is 1.5%. The first row would approach it where many sources average their noise away. A system that fuses only the
 best two sources was not measured.
+
+## Fourth check
+
+A further author who had written none of the system reviewed the checks, wrote five scenarios before their first run, and repeated
+the audit. The first table still lists the promises, with these additions:
+
+| promised | where | audited |
+|---|---|---|
+| Unwatched sea never looks watched; velocity, altitude and accuracy are true | `true_picture` | yes |
+| A radar tells its clients every end, also after its replica restarts | API | yes; its reset is no longer exempt, and no run had a case |
+| A transponder is on its target's track, with a true mark | identity | by the checker only |
+| Annotations and the roster are replicated | API | no; only their own tests cover them |
+| Released archives, backups and configurations open whole | changelog | yes, below |
+
+### Review of the checks since commit 7434967
+
+No limit, seed or workload of an existing test became looser. Three lists of known failures and exceptions are gone. Two tests of
+the root tier changed their timing, and still assert their preconditions.
+
+| change | judgement |
+|---|---|
+| No freshness sample after a prediction of over 3 cycles | **Too loose, and corrected.** A mutant predicts 1,000 tracks for 5 cycles and calls the sixth prediction fresh. It passed. Only the angle is void after a long prediction, so the evidence of dead reckoning counts again. The mutant now fails, and 300 random seeds raise no alarm. |
+| Another partition root answers only for the ends since the partition last changed | Accepted, because the promise judges ends "within that partition". The node states its own scope, so a root that only renames it gets the same excuse. That delays a ghost's verdict to 8 cycles after the change, and no further. |
+| Self-reported tracks are exempt from ages and ghosts | The audit exempted them even in a scenario without transponders, which is corrected. **Open:** neither tool limits how long a silent track without sources stands, or tests its `age_cycles`. |
+
+### Runs
+
+Real processes on a shared 32-core host, five to ten runs at a time. Violations by the audit, with `duplicate_track` as "dup.":
+
+| scenario | 82001, 5a90338 | 82002, 5a90338 | 82004, 9624af8 | 82005, 8a5c40f |
+|---|---|---|---|---|
+| `ferry-lanes` | 3 dup., 1 unlisted | 5 dup., 9 missing, 3 IDs, 6 unlisted | 3 dup. | 1 dup. |
+| `fjord-patrol` | held | held | held | held |
+| `squall-line` | 9 dup. | 7 dup. | 13 dup. | 11 dup. |
+| `air-raid` | 5 dup., 5 unlisted | 12 dup., 26 unlisted | 24 dup., 7 too old, 4 IDs | 10 dup., 2 too old |
+| `island-relay` | 2 `wrong_age`, 4 unlisted in a partition | held | 1 dup., 1 `no_partial` | 3 dup., 1 `no_partial`, finding 20 |
+
+The checker had the same counts, except where it called cases ambiguous or excused them (`ferry-lanes` 82002, `air-raid` 82004), and in partitions,
+where the two have other clients. It alone saw one `transponder_id_changed`. `no_partial` is the audit's stricter count of finding 4.
+Two runs of 82004 were saturated, but simulation gives the same kinds.
+
+`reference-faults` 83001 held every promise in both tools, on a saturated host. Of the first ten scenarios, with seed 85001, nine held, and
+`harbour-restarts` broke (finding 21). [docs/audit.md](../docs/audit.md#verdicts) has the simulated seeds, 84001 to 84016.
+
+Seven runs (seed 82003, and two repeats of 82002) are void. All their processes, the audit's included, stopped at the same instant for 24 s. The audit then slept
+24 s too long and missed its read-back, so the host's monotonic clock had apparently stood still. The checker's `saved_cycles` held in all seven.
+In four, the next pictures continued the old time for about 4 s, with data of the new time. No scenario has such a suspension of every node.
+
+### Findings
+
+14. **Fixed: a restarted radar made duplicates** (`island-relay`, steps 47 to 49, 9 of 10 seeds). Its first list held sources that were
+    already coasting. The rule that two tracks which long had data together are distinct vetoed every candidate, although the root had never
+    compared them. The duplicates of those seeds fell from 42 to 1, and 283 of 300 random seeds passed before and after.
+15. **Fixed: an aircraft above a radar without altitude lost that source for a cycle** (`air-raid` 82002, 26 `source_unlisted`, then 0). Its plot
+    changes sides by up to twice its altitude, which the native feed took for a reused number. Only real processes use that feed. My first guess,
+    the wait of new tracks in a backlog, was wrong. The gate of CAT062 and TTM is unchanged.
+16. **Open: duplicates from single sources**, the most frequent kind. In `squall-line` 81003, the cases that were read are plots 350 to 830 m off, which
+    heavy tails cause, and coasting ones. In `air-raid` 81003 they are slant plots in a formation or a swarm.
+17. **Open: two aircraft 16 to 20 km apart were merged** (`island-relay` 81005 step 59 and 81008 step 58, at 5a90338), in the first cycles after the replicas returned.
+    In the traced case, one track's data was a single slant plot. Fits that put that plot nearly overhead give it a velocity sigma of 2,200 m/s, so that the velocity
+    is no evidence, and score −24 to −27 against distant plots. That is the probable cause: the fit of the merge itself was not found.
+18. **Open: a formation gets new IDs after its radars were down for 12 s** (`air-raid` 82004 and 82005, step 71, `track_too_old`). The stale tracks stand beside the new ones.
+19. **Open: coasting sources.** A new partition root does not list a track whose only source coasts (`island-relay` 81009, step 56). Sending
+    such sources again on a change of scope changed nothing on 16 seeds, and was dropped. And a source that coasts in a new boot's first list gets an
+    `age_cycles` that names a cycle in which its radar was dead (82001, step 44, `wrong_age`). Its observation age is true.
+20. **Open: a radar fell back to its own picture in a settled partition** (`island-relay` 82005, step 56: 2,245 `source_unlisted`, 249 `missing_target`). It
+    still had the partition's scope, but its client had got no picture from that root for 4 s. Why the pull failed is not known.
+21. **Open: `harbour-restarts`** (85001). Two seconds after all radars restarted, 19 were shown as watching with most of their tracks unlisted (step 70). The next picture had
+    2,024 tracks for about 490 targets, and 54 duplicates lasted to step 77. The cause is not known. In simulation it fails 12 of 12 seeds, before and after finding 14's fix.
+
+### The speed of the audit
+
+`check` takes 63 to 64 s and 2.3 GB on `reference-faults`, and took 161 s on the saturated host. Under the profiler, `check-deliveries` spends 40% on the checks, 34% on the answers and 25% on
+the truth, with no single hot spot. Reading the truth in a second process gave 56 to 57 s and 2.8 GB in three simultaneous pairs, which was not worth the memory.
+
+### The released version
+
+Three replicas and a radar of commit 74a94ca saved 23 cycles and a backup. The new program returned all 23 with every old member unchanged: from the same disks, from the old backup, and from
+that backup after it had been continued. The old manual's configurations, scenarios, fleet file, Python examples and commands ran, with loopback addresses. No option, metric or JSON member is gone.
+The package, several hosts, `root replace` and TLS were not run. The breaks are the binary stream, the further columns of CSV, and `true_picture` on an old recording.

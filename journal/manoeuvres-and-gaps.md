@@ -80,7 +80,8 @@ Two definitions changed, because they failed pictures that were right:
 - A node that passed to another partition root was blamed for ends that only the earlier root had learned. The new root
   now answers for the ends since the partition last changed. An unchanged root merge still answers for all.
 - The freshness test compared the change of a track's error with the new noise also when the last picture was a
-  prediction over a minute. Two of 1,200 seeds raised a false alarm as a partition healed. Such a sample is skipped.
+  prediction over a minute. Two of 1,200 seeds raised a false alarm as a partition healed. Such a sample has no angle.
+  Skipping it whole [excused a mutant](independent-promise-check.md#fourth-check), so its dead reckoning still counts.
 
 ## Turns between two scans
 
