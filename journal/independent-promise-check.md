@@ -218,7 +218,7 @@ the root tier changed their timing, and still assert their preconditions.
 
 | change | judgement |
 |---|---|
-| No freshness sample after a prediction of over 3 cycles | **Too loose, and corrected.** A mutant predicts 1,000 tracks for 5 cycles and calls the sixth prediction fresh. It passed. Only the angle is void after a long prediction, so the evidence of dead reckoning counts again. The mutant now fails, and 300 random seeds raise no alarm. |
+| No freshness sample after a prediction of over 3 cycles | **Too loose, and corrected.** A mutant predicts 1,000 tracks for 5 cycles and calls the sixth prediction fresh. It passed. Only the angle is void after a long prediction, so the evidence of dead reckoning counts again. The mutant now fails, and the random seeds 1 to 1,200 raise no alarm. |
 | Another partition root answers only for the ends since the partition last changed | Accepted, because the promise judges ends "within that partition". The node states its own scope, so a root that only renames it gets the same excuse. That delays a ghost's verdict to 8 cycles after the change, and no further. |
 | Self-reported tracks are exempt from ages and ghosts | The audit exempted them even in a scenario without transponders, which is corrected. **Open:** neither tool limits how long a silent track without sources stands, or tests its `age_cycles`. |
 
