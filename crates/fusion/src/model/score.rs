@@ -63,8 +63,21 @@ pub struct Fit {
 #[inline]
 pub fn compute_rough_distance(a: &Measurement, b: &Measurement) -> f64 {
     let has_slant_plot = SlantPlot::find(a).or_else(|| SlantPlot::find(b)).is_some();
-    let position_m = if has_slant_plot { a.estimate.position_m } else { b.estimate.position_m };
-    compute_distance_squared(&a.estimate, &Estimate { position_m, ..b.estimate })
+    if !has_slant_plot {
+        return compute_distance_squared(&a.estimate, &b.estimate);
+    }
+    // Without an altitude, the positions say too little.
+    let (a, b) = project_to_altitude(a, b)
+        .unwrap_or((a.estimate, Estimate { position_m: a.estimate.position_m, ..b.estimate }));
+    compute_distance_squared(&a, &b)
+}
+
+/// Moves a slant plot to the ground, if the other measurement has an altitude.
+fn project_to_altitude(a: &Measurement, b: &Measurement) -> Option<(Estimate, Estimate)> {
+    let project = |own: &Measurement, other: &Measurement| {
+        SlantPlot::find(own)?.project_towards(&own.estimate, &other.estimate)
+    };
+    project(a, b).map(|own| (own, b.estimate)).or_else(|| Some((a.estimate, project(b, a)?)))
 }
 
 /// The prior probabilities of the rare causes of a distance.
@@ -160,11 +173,8 @@ fn bring_to_ground(a: &Measurement, b: &Measurement) -> (Estimate, Estimate, f64
     if plots.iter().all(Option::is_none) {
         return (a.estimate, b.estimate, 1.0);
     }
-    if let Some(own) = plots[0].and_then(|plot| plot.project_towards(&a.estimate, &b.estimate)) {
-        return (own, b.estimate, 1.0);
-    }
-    if let Some(own) = plots[1].and_then(|plot| plot.project_towards(&b.estimate, &a.estimate)) {
-        return (a.estimate, own, 1.0);
+    if let Some((a, b)) = project_to_altitude(a, b) {
+        return (a, b, 1.0);
     }
     let (altitude, reduction) = infer_altitude(&[*a, *b]);
     let altitude = SquaredAltitude { variance: 0.0, ..altitude };
@@ -334,6 +344,17 @@ mod tests {
             compute_fit(&plot, &estimate.into(), Shares::default()).cost
         });
         assert!(near < 1.0 && beyond > 25.0, "{near}, {beyond}");
+    }
+
+    #[test]
+    fn a_slant_plot_ranks_the_aircraft_of_a_swarm_by_their_positions() {
+        let plot = create_plot([8e3, 0.0], 300.0);
+        let [own, other] = [0.0, 600.0].map(|north_m| {
+            let position_m = [0.0, north_m];
+            let estimate = Estimate { position_m, altitude_m: Some(300.0), ..plot.estimate };
+            compute_rough_distance(&plot, &estimate.into())
+        });
+        assert!(own < 1.0 && other > 100.0, "{own}, {other}");
     }
 
     #[test]
