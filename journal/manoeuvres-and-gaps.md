@@ -114,3 +114,10 @@ position too.
 The outlier term first began at a share of 0.003. It widens the whole covariance, which at a start is mostly the unknown
 heading, so clutter joined ships 700 to 850 m away: 2 of 64 seeds of `reference` moved an ID in cycle 3. With a first share
 of 0.00003, none of the same 64 did, and a tenth of `field` had 155 violations for 147.
+
+## Two more from fresh scenarios
+
+- A partition root published an inherited track with new data only once one of its radars had sent a request. Reports come
+  first, so in `blackout` its first picture had 1,833 of 19,900 tracks. The rule now begins after three cycles.
+- The six candidates of a slant plot were ranked by velocity alone. In the swarm of `air-raid` all have one velocity, so a
+  new source stayed a duplicate 25 m from its track. It is now ranked by its ground position at each candidate's altitude.

@@ -31,6 +31,8 @@ const MIN_RESTART_CYCLES: u64 = 2;
 /// A track with an ID of another scope is published only with data that is at most this old. Its
 /// sources may have ended since without the knowledge of this scope.
 const MAX_INHERITED_AGE_CYCLES: u64 = 4;
+/// A new partition root has had a request of each of its radars after this many cycles.
+const START_CYCLES: u64 = 3;
 /// No number of radars averages this away: the mean of their position biases, and the offset of the
 /// echo of a small target.
 const COMMON_ERROR_M: f64 = 5.0;
@@ -150,8 +152,11 @@ fn is_publishable(store: &Store, track: &TrackState) -> bool {
     let Some(data) = track.data.filter(|_| !track.sources.is_empty()) else { return false };
     if track.id.is_some() {
         // An ended one is kept only so that a restart can resume it. New data must be that of a
-        // source which this scope knows.
-        let is_known = track.inputs.is_empty() || track.sources.iter().any(|s| is_joined(store, s));
+        // source which this scope knows, except at its start, when the reports precede the requests.
+        let is_starting = matches!(store.scope, Scope::Partial { since, .. } if store.open_cycle <= since + START_CYCLES);
+        let is_known = is_starting
+            || track.inputs.is_empty()
+            || track.sources.iter().any(|s| is_joined(store, s));
         return !track.has_ended
             && is_known
             && data.cycle + MAX_INHERITED_AGE_CYCLES >= store.open_cycle;

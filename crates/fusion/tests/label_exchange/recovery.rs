@@ -85,6 +85,15 @@ fn a_partition_keeps_global_ids_and_the_root_replaces_its_own() {
 }
 
 #[test]
+fn a_partition_root_publishes_inherited_tracks_before_the_first_request() {
+    let mut network = Network::new(2, 5);
+    let saved = network.run_cycles(3);
+    let scope = Scope::Partial { root: NodeId(0), since: network.cycle };
+    network.registry = Registry::new(scope, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    assert_eq!(list_ids(&network.run_cycle()), list_ids(&saved));
+}
+
+#[test]
 fn a_failover_does_not_delay_the_loss_of_a_track() {
     let mut network = Network::new(1, 2);
     let ids = list_ids(&network.run_cycles(3));
