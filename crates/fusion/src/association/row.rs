@@ -32,7 +32,7 @@ pub struct Row<K> {
     pub margin: f64,
     /// The same, less `CONVOY_MARGIN` and `YOUNG_SOURCE_MARGIN` where they apply.
     pub lasting_margin: f64,
-    pub(super) options: Choices,
+    pub options: Choices,
 }
 
 impl<K> Row<K> {

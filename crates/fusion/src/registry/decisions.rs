@@ -11,7 +11,11 @@ use super::{
     survey::Survey,
     track::{Handle, Input, MeasuredAltitude},
 };
-use crate::association::{associator::CONFIRMATION_MARGIN, choice::MAX_DOUBT_CYCLES, row::Row};
+use crate::association::{
+    associator::CONFIRMATION_MARGIN,
+    choice::{Choice, MAX_DOUBT_CYCLES},
+    row::Row,
+};
 
 /// A source that was confirmed with a smaller margin is tested again, after this many cycles and
 /// as many more as twice the age of its binding.
@@ -30,9 +34,30 @@ impl Decisions {
     /// Reads only the tracks of `problem`, so it can run in parallel for disjoint regions.
     pub fn new(store: &Store, mut problem: Problem) -> Self {
         let rows = std::mem::take(&mut problem.associator.rows);
+        rows.iter().for_each(|row| trace_row(store, &problem, row));
         rows.iter().for_each(|row| postpone_doubtful_resumption(store, &mut problem, row));
         Self { owners: assign_identities(store, &problem), problem, rows }
     }
+}
+
+/// Logs the score of each candidate of `row`, to explain a wrong binding.
+fn trace_row(store: &Store, problem: &Problem, row: &Row<Handle>) {
+    let describe_element = |element: usize| {
+        let Origin { track, sources, .. } = &problem.origins[element];
+        (store.tracks[*track].id, sources.first())
+    };
+    let describe_choice = |choice: &Choice| {
+        let member = problem.associator.groups[choice.group].elements.first();
+        (member.copied().map(describe_element), choice.score as f32, choice.cost, choice.is_blocked)
+    };
+    tracing::trace!(
+        cycle = %problem.cycle,
+        scope = %store.scope,
+        element = ?describe_element(row.element),
+        margin = row.margin as f32,
+        candidates = ?row.options.iter().map(describe_choice).collect::<Vec<_>>(),
+        "scores"
+    );
 }
 
 /// Applies the decisions to the bindings. Returns the tracks that have gained sources.
