@@ -14,7 +14,7 @@ use super::{
     evidence::Prior,
     gater::{Gate, Gater},
     group::{Group, Lineage, MIN_SENIORITY_CYCLES, Summary},
-    history::History,
+    history::{History, NEUTRAL_COST},
     row::Row,
 };
 use crate::model::score::Shares;
@@ -128,7 +128,11 @@ impl<K: Copy + PartialEq> Associator<K> {
                 let track = self.groups[choice.group].track.as_ref()?;
                 Some((track.key, track.fresh_since, choice.cost.into()))
             });
-            row.history.add_cycle(cycle, candidates);
+            // Alone in its track it has no fit to it, which is no evidence against later members.
+            let own = row.group.map(|group| &self.groups[group]).filter(|g| g.elements.len() == 1);
+            let own = own.and_then(|group| group.track.as_ref());
+            let own = own.map(|track| (track.key, track.fresh_since, NEUTRAL_COST));
+            row.history.add_cycle(cycle, candidates.chain(own));
         }
     }
 
@@ -263,6 +267,24 @@ mod tests {
         let rows = associate(&sources, 3);
         assert!(rows.chunks(2).all(|pair| [pair[0].group, pair[1].group] == [Some(0), Some(1)]));
         assert!(rows.iter().all(|row| row.margin < CONFIRMATION_MARGIN));
+    }
+
+    #[test]
+    fn a_track_that_was_alone_for_long_keeps_a_source_that_joins_it() {
+        let mut history = History::default();
+        for cycle in 40..=100 {
+            let mut associator = Associator::new(Cycle(cycle), Shares::default());
+            let lineage = Lineage { key: (), fresh_since: Cycle(1), vacancies: SmallVec::new() };
+            let group = Some(associator.add_group(Some(lineage)));
+            associator.add_element(create_element(1, 0.0), group, Some((create_prior(2), history)));
+            if cycle == 100 {
+                associator.add_element(create_element(2, 30.0), group, None);
+            }
+            associator.assign_rows();
+            associator.update_histories(Cycle(cycle));
+            assert_eq!(associator.rows[0].group, group);
+            history = associator.rows.swap_remove(0).history;
+        }
     }
 
     #[test]
