@@ -15,6 +15,9 @@ const AIRTIME_PRICE: f32 = 0.05;
 const FREE_LOAD: f32 = 1.2;
 /// The logarithm of the price rises by this for each further timeout of load.
 const LOAD_STEEPNESS: f32 = 4.0;
+/// The arrival time counts as at most this share of the median. A longer tail comes from timeouts,
+/// and counting it as slack would remove the copies that prevent them.
+const MAX_TAIL_PERCENT: Micros = 125;
 const MAX_ARRIVAL_COUNT: usize = 4096;
 
 /// One attempt of one packet, as far as it decides the number of copies.
@@ -54,7 +57,7 @@ impl Attempt {
     }
 }
 
-/// Estimates when in a cycle nine tenths of the track packets have reached a gateway.
+/// Estimates when in a cycle nine tenths of the track packets can reach a gateway.
 #[derive(Default)]
 pub struct ArrivalMeter {
     /// Of the packets since the last estimate, each from the start of its cycle.
@@ -73,7 +76,10 @@ impl ArrivalMeter {
     /// removes copies.
     pub fn finish_cycle(&mut self) {
         self.arrival_times.sort_unstable();
-        let sample = self.arrival_times.get(self.arrival_times.len() * 9 / 10).map_or(0, |&t| t);
+        let get_percentile = |percent: usize| {
+            self.arrival_times.get(self.arrival_times.len() * percent / 100).map_or(0, |&time| time)
+        };
+        let sample = get_percentile(90).min(get_percentile(50) * MAX_TAIL_PERCENT / 100);
         self.estimate += (sample - self.estimate) / if sample > self.estimate { 4 } else { 2 };
         self.estimate = self.estimate.min(sample * 9 / 8);
         self.arrival_times.clear();
@@ -120,5 +126,18 @@ mod tests {
             meter.finish_cycle();
         }
         assert!((60..70).contains(&(meter.estimate / MILLISECOND)), "{}", meter.estimate);
+    }
+
+    #[test]
+    fn timeouts_of_a_third_of_the_packets_add_no_slack() {
+        let estimate_ms = |tail_ms: Micros| {
+            let mut meter = ArrivalMeter::default();
+            for _ in 0..30 {
+                [48, 48, tail_ms].into_iter().for_each(|ms| meter.record_arrival(ms * MILLISECOND));
+                meter.finish_cycle();
+            }
+            (meter.estimate + MILLISECOND / 2) / MILLISECOND
+        };
+        assert_eq!([55, 75, 90].map(estimate_ms), [55, 60, 60]);
     }
 }
