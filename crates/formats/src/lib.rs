@@ -4,7 +4,6 @@
 
 pub mod annotations_json;
 pub mod asterix;
-mod continuity;
 pub mod cot;
 pub mod csv_table;
 pub mod geojson;

@@ -5,8 +5,10 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashSet;
-use trackmesh_types::{Cycle, FeedFault, Instant, Now, TrackList, TrackNumber, UnixTime};
+use rustc_hash::{FxHashMap, FxHashSet};
+use trackmesh_types::{
+    Cycle, FeedFault, Instant, LocalTrack, Now, TrackList, TrackNumber, UnixTime, continuity::Gate,
+};
 
 use crate::list_age::ListAges;
 
@@ -20,6 +22,10 @@ const STEADY_LATENESS_TIME: Duration = Duration::from_millis(2500);
 const FEED_TIMEOUT: Duration = Duration::from_secs(2);
 /// The last list is reported for this long, which lets the root learn not to wait for the radar.
 const MAX_HOLD_TIME: Duration = Duration::from_secs(5);
+/// After more than `MAX_HOLD_TIME` between two lists, a number outside this gate has been reused.
+const GAP_GATE: Gate = Gate { margin_m: 300.0, sigma_count: 6.0 };
+/// The gate of an aircraft soon covers the whole sensor, so it is limited to this radius.
+const MAX_GAP_DISTANCE_M: f64 = 3000.0;
 
 /// The data of one cycle.
 pub struct CycleList {
@@ -48,8 +54,8 @@ pub struct Feed {
     list_ages: ListAges,
     /// The numbers of the last reported list.
     reported_numbers: Vec<TrackNumber>,
-    /// Those of `reported_numbers` that a superseded list lacked. If such a number is in use again,
-    /// it is left out of one report, because only a missing number ends a source.
+    /// The numbers that ended in a superseded or a lost list. If such a number is in use again, it
+    /// is left out of one report, because only a missing number ends a source.
     ended_numbers: FxHashSet<TrackNumber>,
     reported_cycle: Option<Cycle>,
     last_arrival: Option<Instant>,
@@ -91,6 +97,12 @@ impl Feed {
         let age_s = self.list_ages.find_age_s(now, list.time)?;
         if self.get_usable_list(now).is_some_and(|held| held.compute_age_s(now) < age_s) {
             return None;
+        }
+        // Time stamps do not tell a gap from a step of the clock.
+        let has_gap =
+            |held: &&HeldList| held.compute_age_s(now) - age_s > MAX_HOLD_TIME.as_secs_f64();
+        if let Some(held) = self.held.as_ref().filter(has_gap) {
+            self.ended_numbers.extend(list_reused_numbers(&held.list, &list));
         }
         let held =
             HeldList { list, arrival: now.monotonic, arrival_age_s: age_s, is_reported: false };
@@ -162,6 +174,19 @@ impl Feed {
     }
 }
 
+/// Returns the numbers of `next` that have passed to another target while the lists since `previous`
+/// were lost, as in a pause.
+fn list_reused_numbers(previous: &TrackList, next: &TrackList) -> Vec<TrackNumber> {
+    let old_tracks: FxHashMap<_, _> = previous.tracks.iter().map(|t| (t.number, t)).collect();
+    let is_reused = |track: &&LocalTrack| {
+        old_tracks.get(&track.number).is_some_and(|old| {
+            let distance_m = GAP_GATE.measure_distance_m(old, track);
+            old.domain != track.domain || distance_m.is_none_or(|m| m > MAX_GAP_DISTANCE_M)
+        })
+    };
+    next.tracks.iter().filter(is_reused).map(|track| track.number).collect()
+}
+
 fn get_current_cycle(network_time: UnixTime) -> Cycle {
     network_time.add_seconds(MAX_LEAD_S).to_cycle()
 }
@@ -172,7 +197,7 @@ fn has_timed_out(time: Option<Instant>, now: Now) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use trackmesh_types::{Covariance, Domain, GeoPoint, LocalTrack};
+    use trackmesh_types::{Covariance, Domain, GeoPoint};
 
     use super::*;
 
@@ -320,6 +345,17 @@ mod tests {
         driver.feed.set_driver_fault(Some(FeedFault::TrackerNogo));
         driver.send_list(20_000, 20_000, &[]);
         assert_eq!(driver.get_fault(), Some(FeedFault::TrackerNogo));
+    }
+
+    #[test]
+    fn a_number_that_has_passed_to_another_target_during_lost_lists_is_absent_from_one_report() {
+        let mut driver = Driver::default();
+        driver.send_list(1000, 1000, &[1, 2, 3]);
+        let old_tracks = &mut driver.feed.held.as_mut().unwrap().list.tracks;
+        (old_tracks[1].domain, old_tracks[2].position.lat_deg) = (Domain::Air, 0.05);
+        [100_000, 101_000].into_iter().for_each(|ms| driver.send_list(ms, ms, &[1, 2, 3]));
+        let numbers = driver.reports.iter().filter(|r| r.0 >= 100_000).map(|r| r.3.clone());
+        assert_eq!(numbers.collect::<Vec<_>>(), [vec![1], vec![1, 2, 3]]);
     }
 
     #[test]

@@ -3,6 +3,7 @@
 mod annotation_edit;
 mod annotations;
 mod changes;
+pub mod continuity;
 mod coverage;
 mod edit;
 mod feed;

@@ -4,6 +4,7 @@ use std::net::IpAddr;
 
 use trackmesh_types::{
     DomainSet, FeedFault, GeoPoint, LocalTrack, SensorProfile, TrackList, UnixTime,
+    continuity::Gate,
 };
 
 use super::{
@@ -11,7 +12,6 @@ use super::{
     codec::{FeedError, ListHeader, decode_datagram},
 };
 use crate::{
-    continuity::Gate,
     profile::{MAX_SCAN_PERIOD_S, ProfileObserver},
     sensor::{NativeConfig, TrackClock},
 };

@@ -1,12 +1,11 @@
 //! Applies CAT062 records and CAT065 status messages to a sensor.
 
-use trackmesh_types::{Domain, FeedFault, LocalPlane, LocalTrack, UnixTime};
+use trackmesh_types::{
+    Domain, FeedFault, LocalPlane, LocalTrack, UnixTime, continuity::compute_speed_mps,
+};
 
 use super::{error::SensorError, senders::SenderKey, state::Sensor, tracks::SenderTrack};
-use crate::{
-    asterix::{self, Altitude, AltitudeKind, Record, ServiceStatus, SystemTrack},
-    continuity::compute_speed_mps,
-};
+use crate::asterix::{self, Altitude, AltitudeKind, Record, ServiceStatus, SystemTrack};
 
 /// The altitude that a tracker can state for a ship.
 const MAX_SHIP_ALTITUDE_M: f64 = 30.0;

@@ -3,10 +3,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trackmesh_types::{LocalTrack, METRES_PER_DEGREE, TrackNumber};
+use trackmesh_types::{
+    LocalTrack, METRES_PER_DEGREE, TrackNumber,
+    continuity::{Gate, compute_distance_m, compute_speed_mps},
+};
 
 use super::senders::SenderId;
-use crate::continuity::{Gate, compute_distance_m, compute_speed_mps};
 
 const GATE: Gate = Gate { margin_m: 20.0, sigma_count: 2.5 };
 /// A duplicate stays one within gates that are wider by this factor, so that it does not flicker.

@@ -5,13 +5,12 @@ use std::{
     ops::RangeInclusive,
 };
 
-use trackmesh_types::{Description, Domain, LocalTrack, TrackNumber, UnixTime};
+use trackmesh_types::{Description, Domain, LocalTrack, TrackNumber, UnixTime, continuity::Gate};
 
 use super::{
     duplicates::{Candidate, mark_duplicates},
     senders::SenderId,
 };
-use crate::continuity::Gate;
 
 const GATE: Gate = Gate { margin_m: 100.0, sigma_count: 5.0 };
 /// The most targets that one number of one sender can name at a time.

@@ -1,6 +1,6 @@
 //! Tests whether two updates under one track number can be of one target.
 
-use trackmesh_types::{Domain, GeoPoint, LocalTrack, METRES_PER_DEGREE};
+use crate::{Domain, GeoPoint, LocalTrack, METRES_PER_DEGREE};
 
 /// Allows for the stated speed of a new track, which starts at zero.
 const SPEED_MARGIN_MPS: f64 = 5.0;
