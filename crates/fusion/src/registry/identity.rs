@@ -49,10 +49,14 @@ pub fn assign_identities(store: &Store, problem: &Problem) -> Vec<SmallVec<[Hand
     for (&(track, best_group, _), column) in contenders.iter().zip(columns) {
         owners[column.map_or(best_group, |column| column as usize)].push(track);
     }
-    for tracks in owners.iter_mut().filter(|tracks| tracks.len() > 1) {
+    for (tracks, group) in owners.iter_mut().zip(groups).filter(|(tracks, _)| tracks.len() > 1) {
+        // The clients of another partition know an ID that this one has yet to publish.
+        let is_publishable =
+            group.elements.iter().any(|&element| !problem.associator.elements[element].is_coasting);
         tracks.sort_by_cached_key(|&handle| {
             let track = &store.tracks[handle];
-            (!track.is_published, track.id.is_none(), track.id, track.origin.is_none(), handle)
+            let is_known = track.is_published || (is_publishable && track.id.is_some());
+            (!is_known, track.id.is_none(), track.id, track.origin.is_none(), handle)
         });
     }
     owners
