@@ -377,6 +377,10 @@ impl Sink {
         if let Some(scope) = scope.filter(|_| self.merge.is_none() && has_base) {
             let saved = (self.replica.as_ref())
                 .and_then(|replica| self.continuity.prepare_base(context, scope, replica));
+            let saved = match scope {
+                Scope::Global => saved,
+                Scope::Partial { .. } => pictures.select_partition_base(saved, context.get_cycle()),
+            };
             let resumed = self.suspended_merge.take_if(|merge| merge.get_scope() == scope);
             let merge =
                 resumed.unwrap_or_else(|| self.create_merge(context, pictures, scope, saved));

@@ -112,6 +112,11 @@ impl Merge {
         let cycle = context.get_cycle();
         let is_urgent = scope != Scope::Global
             && (1..=MAX_URGENT_GAP_CYCLES).contains(&cycle.cycles_since(saved_cycle));
+        let mut detours = match context.mesh.is_replica() {
+            true => detours::Detours::new_on_replica(context.mesh.get_radio_rate_bit_s()),
+            false => detours::Detours::default(),
+        };
+        detours.is_partition = scope != Scope::Global;
         Self {
             id,
             scope,
@@ -138,10 +143,7 @@ impl Merge {
             closed_at: context.now.monotonic,
             maintenance_deadline: Instant::NEVER,
             heads: BTreeMap::new(),
-            detours: match context.mesh.is_replica() {
-                true => detours::Detours::new_on_replica(context.mesh.get_radio_rate_bit_s()),
-                false => detours::Detours::default(),
-            },
+            detours,
             totals: None,
             level: LoadLevel::default(),
             backlog: Backlog::default(),

@@ -145,6 +145,18 @@ impl Pictures {
         self.server.find_global_picture(picture.previous_cycle?).cloned()
     }
 
+    /// Returns the picture from which a partition root on this node starts in `cycle`: the newest of
+    /// `saved`, the last one that it has pulled and the last one that it has built.
+    pub fn select_partition_base(
+        &self,
+        saved: Option<Arc<Picture>>,
+        cycle: Cycle,
+    ) -> Option<Arc<Picture>> {
+        let others = [self.subscriber.get_whole_picture(), self.server.get_newest_picture()];
+        let others = others.into_iter().flatten().filter(|picture| picture.cycle <= cycle).cloned();
+        others.chain(saved).max_by_key(|picture| picture.cycle)
+    }
+
     pub fn record_track_list(&mut self, now: Instant, list: &TrackList) {
         self.selection.record_track_list(now, list);
     }
@@ -180,6 +192,7 @@ impl Pictures {
         let mut picture = Arc::new(picture);
         context.stamp_picture(&mut picture);
         let publication = self.create_publication(picture);
+        tracing::debug!(cycle = %publication.picture.cycle, "serving the own picture");
         self.selection.record_own_picture(context.now.monotonic, publication.picture.clone());
         context.outputs.push_back(Output::Picture(publication));
         let answers =
@@ -291,6 +304,8 @@ impl Pictures {
         self.is_behind = delay_s > MAX_PICTURE_DELAY.as_secs_f64();
         if !self.is_behind && self.selection.select_publication(context.now.monotonic, &publication)
         {
+            let Picture { cycle, scope, .. } = *publication.picture;
+            tracing::debug!(%cycle, ?scope, "serving a picture");
             context.outputs.push_back(Output::Picture(publication));
         }
     }

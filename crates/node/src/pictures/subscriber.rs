@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use trackmesh_mesh::Destination;
 use trackmesh_types::{
-    BoundingBox, ChangeLog, Cycle, Instant, MAX_SKIPPED_CYCLES, Publication, Scope,
+    BoundingBox, ChangeLog, Cycle, Instant, MAX_SKIPPED_CYCLES, Picture, Publication, Scope,
 };
 use trackmesh_wire::{decode_picture, read_picture_header};
 
@@ -45,6 +45,11 @@ impl Subscriber {
     /// Returns for how long clients have asked for pictures without a break.
     pub fn get_subscription_age(&self, now: Instant) -> Option<Duration> {
         (now < self.whole_picture_until.max(self.area_until)).then(|| now - self.subscribed_at)
+    }
+
+    /// Returns the last picture that was pulled, unless it is cropped to an area.
+    pub fn get_whole_picture(&self) -> Option<&Arc<Picture>> {
+        self.base.as_ref().filter(|base| base.area.is_none()).map(|base| &base.picture)
     }
 
     /// One area is pulled at a time. Clients with different areas get the whole picture.

@@ -49,5 +49,6 @@ define_regression_tests! {
     ends_during_pause: "exactly_once/double",
     lost_end_requests: "exactly_once/ghost",
     end_before_new_partition_root: "partial_label/id_changed",
+    partition_root_restarts: "partial_label/id_changed",
     unsaved_proposal: "no_silent_drop/wrong_age",
 }

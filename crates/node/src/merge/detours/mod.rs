@@ -80,6 +80,8 @@ pub struct Detours {
     max_fallback_bytes: usize,
     fallback_bytes: usize,
     allowance: LocalAllowance,
+    /// The root merge is that of a partition, whose members all make contact when they join.
+    pub is_partition: bool,
     cycle: Cycle,
     /// The nodes that were heard in this cycle or the last.
     contacts: BTreeMap<NodeId, Contact>,
@@ -157,7 +159,9 @@ impl Detours {
         bytes: &[u8],
     ) {
         let is_overdue = head == id.sender && attempt == Attempt::Unconfirmed;
-        let attempt = if head == id.sender { Attempt::Refused } else { attempt };
+        // Whatever such a head has received goes to another root merge.
+        let is_outside = self.is_partition && !self.contacts.contains_key(&head);
+        let attempt = if head == id.sender || is_outside { Attempt::Refused } else { attempt };
         let is_isolated_root = !self.is_on_replica()
             && self.contacts.keys().eq([&id.sender])
             && self.first_cycle.is_some_and(|first| self.cycle < first + ISOLATED_ROOT_CYCLES);

@@ -58,6 +58,15 @@ fn create_driver(heads: &[NodeId]) -> Driver {
 }
 
 #[test]
+fn a_partition_root_does_not_wait_for_a_head_that_has_not_joined_it() {
+    let mut driver = create_driver(&HEADS[1..]);
+    assert_eq!(driver.receive_report(5010, Attempt::Unconfirmed), []);
+    let mut driver = create_driver(&HEADS[1..]);
+    driver.detours.is_partition = true;
+    assert_eq!(driver.receive_report(5010, Attempt::Unconfirmed), [Some(HEADS[1])]);
+}
+
+#[test]
 fn a_report_is_repeated_to_its_own_head_until_confirmed_and_a_copy_is_ignored() {
     let mut driver = create_driver(&HEADS);
     assert_eq!(driver.receive_report(5010, Attempt::Unconfirmed), [Some(HEADS[0])]);
