@@ -141,9 +141,13 @@ impl LabelTable {
         let is_one_batch = report.tracks.len() <= MAX_AUDIT_BATCH_LENGTH;
         let audit_period = self.level.get_audit_period();
         let has_changed_scope = self.scope != self.sink_scope;
+        let is_joining = has_changed_scope || report.cycle <= self.scope_cycle + JOINING_CYCLES;
         report.tracks.retain_mut(|track| {
             let Some(number) = track.key.get_number() else { return true };
             let Some(entry) = self.entries.get_mut(&number) else { return true };
+            let is_coasting = track.ages.coasting_cycles > 0;
+            // A root merge that lacks the track can list it only from a report.
+            let needs_report = is_coasting && is_joining;
             match entry.label {
                 None => {
                     track.ages.held_cycles = report.cycle.cycles_since(entry.first_cycle) as u32
@@ -151,6 +155,7 @@ impl LabelTable {
                 // Another root merge has other sources under an ID that a partition has passed on.
                 Some(label)
                     if entry.is_tentative
+                        || needs_report
                         || (has_changed_scope
                             && entry.is_from_partition
                             && !label.is_partial()) =>
@@ -159,7 +164,6 @@ impl LabelTable {
                 }
                 Some(label) => track.key = TrackKey::Labelled(label),
             }
-            let is_coasting = track.ages.coasting_cycles > 0;
             let was_coasting = std::mem::replace(&mut entry.was_coasting, is_coasting);
             if entry.direct_cycle == report.cycle {
                 withheld.direct.push(*track);
@@ -174,7 +178,9 @@ impl LabelTable {
                 return is_audited && !is_coasting;
             }
             // The root needs even a coasting track once, to list it.
-            let Some(label) = entry.label.filter(|_| is_coasting) else { return true };
+            let Some(label) = entry.label.filter(|_| is_coasting && !needs_report) else {
+                return true;
+            };
             withheld.coasting.extend((!was_coasting).then_some((label, track.position_m)));
             false
         });

@@ -3,7 +3,11 @@
 use rustc_hash::FxHashMap;
 use trackmesh_types::{Cycle, EndReason, GeoPoint, NodeId, Scope, Source, TrackId, TrackNumber};
 
-use super::{radar::RadarState, restore::restore_last_state, store::Store};
+use super::{
+    radar::{Binding, RadarState},
+    restore::restore_last_state,
+    store::Store,
+};
 use crate::sync::{LabelCursor, LabelUpdate, SyncRequest, UploadedLabel, compute_label_digest};
 
 /// The radar asks for the rest at once, so a large table flows at the rate of its links.
@@ -65,6 +69,14 @@ fn adopt_label(
     label: TrackId,
     request: &SyncRequest,
 ) {
+    let is_reused = |binding: &Binding| {
+        binding.is_older_than(first_cycle)
+            && store.tracks.resolve_label(label) != Some(binding.track)
+    };
+    if store.find_binding(source).is_some_and(is_reused) {
+        // The radar has reported the end to another root merge, and no longer repeats it.
+        store.end_reported_source(source, first_cycle, request.cycle);
+    }
     let old_track = store.find_binding(source).map(|binding| binding.track);
     let is_newer =
         store.scope != Scope::Global && request.scope != Some(store.scope) && !label.is_partial();

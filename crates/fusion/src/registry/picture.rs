@@ -10,7 +10,7 @@ use super::{
     prefetch::{iterate_in_batches, prefetch_tracks},
     radar::RadarState,
     store::Store,
-    track::{EndedSource, GeodeticState, Handle, TrackState},
+    track::{EndedSource, GeodeticState, Handle, Input, TrackState},
 };
 use crate::{
     association::choice::MAX_DOUBT_CYCLES,
@@ -31,8 +31,6 @@ const MIN_RESTART_CYCLES: u64 = 2;
 /// A track with an ID of another scope is published only with data that is at most this old. Its
 /// sources may have ended since without the knowledge of this scope.
 const MAX_INHERITED_AGE_CYCLES: u64 = 4;
-/// A new partition root has had a request of each of its radars after this many cycles.
-const START_CYCLES: u64 = 3;
 /// No number of radars averages this away: the mean of their position biases, and the offset of the
 /// echo of a small target.
 const COMMON_ERROR_M: f64 = 5.0;
@@ -153,13 +151,14 @@ fn is_publishable(store: &Store, track: &TrackState) -> bool {
     if track.id.is_some() {
         // An ended one is kept only so that a restart can resume it. New data must be that of a
         // source which this scope knows, except at its start, when the reports precede the requests.
-        let is_starting = matches!(store.scope, Scope::Partial { since, .. } if store.open_cycle <= since + START_CYCLES);
-        let is_known = is_starting
+        let is_known = store.is_starting()
             || track.inputs.is_empty()
-            || track.sources.iter().any(|s| is_joined(store, s));
-        return !track.has_ended
-            && is_known
-            && data.cycle + MAX_INHERITED_AGE_CYCLES >= store.open_cycle;
+            || track.sources.iter().any(|&source| !store.is_outside(source));
+        // A coasting source is alive, however old its data is.
+        let is_reported = |input: &Input| input.source.is_some_and(|s| track.sources.contains(&s));
+        let is_alive = data.cycle + MAX_INHERITED_AGE_CYCLES >= store.open_cycle
+            || track.inputs.iter().any(is_reported);
+        return !track.has_ended && is_known && is_alive;
     }
     let is_due = |&source: &Source| {
         let (binding, radar) = (store.find_binding(source)?, store.radars.get(&source.radar)?);
@@ -294,17 +293,13 @@ fn list_unused_names(store: &Store, track: &TrackState) -> impl Iterator<Item = 
     track.sources.iter().copied().filter(|&source| store.find_binding(source).is_none())
 }
 
-fn is_joined(store: &Store, source: &Source) -> bool {
-    store.radars.get(&source.radar).is_some_and(|radar| !radar.is_inherited)
-}
-
 /// A partition cannot know whether a radar outside it has ended a source, so it lists such sources
 /// only for a track that has no other.
 fn list_sources(store: &Store, track: &TrackState) -> Arc<[Source]> {
     let sources: Arc<[Source]> = match store.scope {
         _ if track.has_ended => list_unused_names(store, track).collect(),
         Scope::Partial { .. } => {
-            track.sources.iter().copied().filter(|s| is_joined(store, s)).collect()
+            track.sources.iter().copied().filter(|&source| !store.is_outside(source)).collect()
         }
         Scope::Global => return track.sources.clone(),
     };

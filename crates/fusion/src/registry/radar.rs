@@ -121,7 +121,9 @@ impl RadarState {
             health,
         });
         let sync_cycle = cycle - (u64::from(coverage.age_cycles) + 1);
-        Self { sync_cycle, sensor, has_all_labels: true, ..Self::new(0, sync_cycle) }
+        // The unbound sources of a radar that was not watching are a backlog, and no new detections.
+        let synced_since = if coverage.age_cycles > 0 { cycle } else { Cycle(0) };
+        Self { sync_cycle, synced_since, sensor, has_all_labels: true, ..Self::new(0, sync_cycle) }
     }
 
     pub fn is_active(&self, cycle: Cycle) -> bool {
@@ -222,6 +224,16 @@ mod tests {
     use trackmesh_types::FixedPoint;
 
     use super::*;
+
+    #[test]
+    fn a_restored_radar_that_was_not_watching_counts_as_newly_heard() {
+        let watching = RadarCoverage::create_watching(NodeId(1), FixedPoint::default(), 10_000);
+        let cycles = [0, 1].map(|age_cycles| {
+            RadarState::restore(&RadarCoverage { age_cycles, ..watching }, Cycle(100), 0)
+                .synced_since
+        });
+        assert_eq!(cycles, [Cycle(0), Cycle(100)]);
+    }
 
     #[test]
     fn sources_that_began_after_the_last_request_do_not_offset_unpublished_ones() {

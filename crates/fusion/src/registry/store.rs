@@ -15,6 +15,8 @@ use crate::association::{element::Vacancy, group::MAX_BREAK_CYCLES, history::His
 const MAX_END_DELAY_CYCLES: u64 = 4;
 /// A source that has been bound for longer has passed the test of its heads often enough to count.
 const MIN_SETTLED_CYCLES: u64 = 8;
+/// A new partition root has had a request of each of its radars after this many cycles.
+const START_CYCLES: u64 = 3;
 
 #[derive(Debug)]
 pub struct Store {
@@ -157,6 +159,7 @@ impl Store {
         let first_cycle = binding.map_or(end_cycle, Binding::get_earliest_cycle);
         let Some(handle) = self.remove_binding(source) else { return };
         tracing::trace!(%cycle, scope = %self.scope, ?source, ?handle, %end_cycle, "ending");
+        self.remove_outside_sources(handle, source);
         let track = &mut self.tracks[handle];
         let is_late = end_cycle + MAX_END_DELAY_CYCLES < cycle;
         if track.end_cycle + MAX_END_DELAY_CYCLES < cycle {
@@ -173,6 +176,33 @@ impl Store {
             self.tracks.set_awaited(handle, false);
         } else if is_late {
             track.forget_ended_sources(|ended| ended.is_reusable);
+        }
+    }
+
+    /// Returns whether the radar of `source` is known only from the picture that a partition has
+    /// started from. It may have ended the source since, and reused its number.
+    pub fn is_outside(&self, source: Source) -> bool {
+        self.radars.get(&source.radar).is_none_or(|radar| radar.is_inherited)
+    }
+
+    /// Returns whether this is a partition root that may not have had a request of each radar yet.
+    pub fn is_starting(&self) -> bool {
+        matches!(self.scope, Scope::Partial { since, .. } if self.open_cycle <= since + START_CYCLES)
+    }
+
+    /// Lets a published track end with `ended`, if that is its last source inside the partition.
+    fn remove_outside_sources(&mut self, handle: Handle, ended: Source) {
+        let track = &self.tracks[handle];
+        let others = track.sources.iter().copied().filter(|&source| source != ended);
+        if self.scope != Scope::Global
+            && track.is_published
+            && !self.is_starting()
+            && others.clone().all(|source| self.is_outside(source))
+        {
+            for source in others.collect::<Vec<_>>() {
+                self.remove_binding(source);
+                self.tracks[handle].remove_sources(&[source]);
+            }
         }
     }
 

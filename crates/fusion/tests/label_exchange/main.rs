@@ -2,5 +2,6 @@
 
 mod busy_channel;
 mod network;
+mod partitions;
 mod recovery;
 mod source_ends;

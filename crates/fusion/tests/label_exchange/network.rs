@@ -22,6 +22,7 @@ pub struct Radar {
     pub has_dead_head: bool,
     pub loses_requests: bool,
     pub observation_age_s: u32,
+    pub coasting_cycles: u32,
 }
 
 pub struct Network {
@@ -151,7 +152,7 @@ pub fn create_report(id: NodeId, radar: &Radar, cycle: Cycle) -> RadarReport {
         prediction_s: radar.observation_age_s.into(),
         acceleration_mps2: 0.0,
         is_steady: false,
-        ages: SourceAges::default(),
+        ages: SourceAges { coasting_cycles: radar.coasting_cycles, ..SourceAges::default() },
         range_sigma_m: 15.0,
         cross_range_sigma_m: 20.0,
         velocity_sigma_mps: 1.0,

@@ -1,0 +1,74 @@
+//! What a partition root makes of the picture that it starts from, and of the radars that join it.
+
+use trackmesh_fusion::Registry;
+use trackmesh_types::*;
+
+use crate::network::{Network, STALE_LIMIT_CYCLES, list_ids};
+
+fn start_partition(network: &mut Network, base: Option<&Picture>) {
+    let scope = Scope::Partial { root: NodeId(0), since: network.cycle };
+    network.registry = Registry::new(scope, base.map(|base| (base, None)), STALE_LIMIT_CYCLES);
+}
+
+#[test]
+fn a_track_ends_with_its_last_source_inside_the_partition() {
+    let mut network = Network::new(2, 3);
+    let saved = network.run_cycles(3);
+    start_partition(&mut network, Some(&saved));
+    network.radars[1].is_cut_off = true;
+    network.run_cycles(6);
+    network.radars[0].number_by_target.remove(&2);
+    let sources = network.run_cycles(2).tracks[2].sources.clone();
+    assert!(sources.iter().map(|source| source.radar).eq([NodeId(0)]));
+    assert_eq!(list_ids(&network.run_cycles(5)), list_ids(&saved)[..2]);
+}
+
+#[test]
+fn an_upload_ends_the_inherited_source_whose_number_it_reuses() {
+    let mut network = Network::new(1, 3);
+    let saved = network.run_cycles(3);
+    network.run_cycles(3);
+    network.radars[0].number_by_target.remove(&2);
+    network.run_cycles(15);
+    start_partition(&mut network, None);
+    network.run_cycles(3);
+    network.radars[0].number_by_target.insert(40, 2);
+    let expected_ids = list_ids(&network.run_cycles(4));
+    start_partition(&mut network, Some(&saved));
+    network.exchange_labels();
+    let picture = network.run_cycles(3);
+    assert_eq!(list_ids(&picture), expected_ids);
+    network.assert_consistent(&picture);
+}
+
+#[test]
+fn the_older_id_survives_when_its_radar_joins_a_partition() {
+    let mut network = Network::new(2, 3);
+    network.radars[0].is_cut_off = true;
+    let expected_ids = list_ids(&network.run_cycles(3));
+    start_partition(&mut network, None);
+    (network.radars[0].is_cut_off, network.radars[1].is_cut_off) = (false, true);
+    assert!(network.run_cycles(5).tracks.iter().all(|track| track.id.is_partial()));
+    network.radars[1].is_cut_off = false;
+    network.exchange_labels();
+    // The reports arrive after the picture, so the duplicates are found before they are published.
+    network.cycle = network.cycle + 1;
+    network.registry.build_picture(network.cycle);
+    network.cycle = network.cycle - 1;
+    network.send_reports();
+    network.registry.reassociate(network.cycle);
+    assert_eq!(list_ids(&network.run_cycles(4)), expected_ids);
+}
+
+#[test]
+fn a_new_partition_root_lists_a_source_that_has_long_been_coasting() {
+    let mut network = Network::new(1, 3);
+    let expected_ids = list_ids(&network.run_cycles(12));
+    network.radars[0].coasting_cycles = 8;
+    network.run_cycle();
+    start_partition(&mut network, None);
+    network.exchange_labels();
+    let picture = network.run_cycle();
+    assert_eq!(list_ids(&picture), expected_ids);
+    assert!(picture.tracks.iter().all(|track| track.age_cycles == 8));
+}
