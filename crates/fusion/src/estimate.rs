@@ -185,11 +185,27 @@ pub(crate) fn negate_errors(group: &Estimate) -> Estimate {
 pub struct Measurement {
     pub estimate: Estimate,
     pub radar_position_m: Option<[f64; 2]>,
+    /// If it is a slant plot that stands for several, the altitude that they imply together.
+    pub implied_altitude: ImpliedAltitude,
+}
+
+/// A normal likelihood of the square of an altitude. The default holds no information.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct ImpliedAltitude {
+    pub mean_m2: f32,
+    /// The inverse of the variance.
+    pub information: f32,
+}
+
+impl Measurement {
+    pub fn new(estimate: Estimate, radar_position_m: Option<[f64; 2]>) -> Self {
+        Self { estimate, radar_position_m, implied_altitude: ImpliedAltitude::default() }
+    }
 }
 
 impl From<Estimate> for Measurement {
     fn from(estimate: Estimate) -> Self {
-        Self { estimate, radar_position_m: None }
+        Self::new(estimate, None)
     }
 }
 

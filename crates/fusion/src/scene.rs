@@ -21,11 +21,14 @@ const PRIOR_CLUTTER_SPEED_MPS: f64 = 6.0;
 /// The share of clutter that may move as targets do, whatever has been learned.
 const MOVING_CLUTTER_SHARE: f64 = 0.05;
 /// The errors of a radar that has just started are mostly its unknown bias, which has no outliers.
-const INITIAL_OUTLIER_SHARE: f64 = 3e-5;
-/// How many sources each prior share weighs, and how many a learned share covers.
+const OUTLIER_SHARE_LIMITS: [f64; 2] = [3e-5, 0.1];
+/// The share of the outliers that exceed the gate of the heads, and so reach the root.
+const VISIBLE_OUTLIER_SHARE: f64 = 0.14;
+const OUTLIER_DECAY_FACTOR: f64 = 0.95;
+/// How many sources each prior share weighs, and how many the share of long hulls covers.
 const PRIOR_HULL_COUNT: f64 = 4.0;
-const PRIOR_OUTLIER_COUNT: f64 = 30.0;
-const MAX_SOURCE_COUNT: f64 = 2000.0;
+const PRIOR_OUTLIER_COUNT: f64 = 3000.0;
+const MAX_SHIP_COUNT: f64 = 2000.0;
 
 /// The ages and speeds of the tracks of one domain, where enough radars tell clutter from targets.
 #[derive(Clone, Copy, Debug, Default)]
@@ -90,40 +93,59 @@ fn find_age_bin(age_cycles: u64) -> usize {
     (age_cycles.saturating_add(1).ilog2() as usize).min(AGE_BIN_COUNT - 1)
 }
 
-/// Estimates the share of one component of the score by online expectation maximization.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct ShareEstimator {
-    source_count: f64,
-    component_count: f64,
-}
-
-impl ShareEstimator {
-    /// Counts a source. `probability` is that of the component, and `weight` the factor by which a
-    /// crowd had lowered its prior.
-    pub fn count_source(&mut self, probability: f64, weight: f64) {
-        let decay_factor = 1.0 - weight / MAX_SOURCE_COUNT;
-        self.source_count = decay_factor * self.source_count + weight;
-        self.component_count = decay_factor * self.component_count + probability;
-    }
-
-    fn compute_share(&self, prior_share: f64, prior_count: f64) -> f64 {
-        ((self.component_count + prior_count * prior_share) / (self.source_count + prior_count))
-            .min(0.5)
-    }
-}
-
-/// How common the rare causes of a distance are.
+/// How common the rare causes of a distance are, by online expectation maximization.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ShareModel {
-    pub long_hulls: ShareEstimator,
-    pub outliers: ShareEstimator,
+    ship_count: f64,
+    long_hull_count: f64,
+    source_count: f64,
+    outlier_count: f64,
 }
 
 impl ShareModel {
+    /// Counts a source of a ship. `probability` is that of a long hull, and `weight` the factor by
+    /// which a crowd had lowered its prior.
+    pub fn count_ship(&mut self, probability: f64, weight: f64) {
+        let decay_factor = 1.0 - weight / MAX_SHIP_COUNT;
+        self.ship_count = decay_factor * self.ship_count + weight;
+        self.long_hull_count = decay_factor * self.long_hull_count + probability;
+    }
+
+    /// Begins a cycle in which `source_count` sources are tested against the rest of their tracks.
+    pub fn begin_cycle(&mut self, source_count: usize) {
+        self.source_count = OUTLIER_DECAY_FACTOR * self.source_count + source_count as f64;
+        self.outlier_count *= OUTLIER_DECAY_FACTOR;
+    }
+
+    /// Counts one of those sources, with the `probability` that it has failed the test as an outlier.
+    pub fn count_outlier(&mut self, probability: f64) {
+        self.outlier_count += probability / VISIBLE_OUTLIER_SHARE;
+    }
+
     pub fn compute_shares(&self) -> Shares {
+        let long_hull_count = self.long_hull_count + PRIOR_HULL_COUNT * Shares::PRIOR.long_hull;
+        let [min_share, max_share] = OUTLIER_SHARE_LIMITS;
         Shares {
-            long_hull: self.long_hulls.compute_share(Shares::PRIOR.long_hull, PRIOR_HULL_COUNT),
-            outlier: self.outliers.compute_share(INITIAL_OUTLIER_SHARE, PRIOR_OUTLIER_COUNT),
+            long_hull: (long_hull_count / (self.ship_count + PRIOR_HULL_COUNT)).min(0.5),
+            outlier: (self.outlier_count / (self.source_count + PRIOR_OUTLIER_COUNT))
+                .clamp(min_share, max_share),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_outlier_share_follows_the_failed_tests_also_after_a_long_time_without_any() {
+        let mut model = ShareModel::default();
+        (0..100).for_each(|_| model.begin_cycle(5000));
+        assert_eq!(model.compute_shares().outlier, OUTLIER_SHARE_LIMITS[0]);
+        for _ in 0..60 {
+            model.begin_cycle(5000);
+            (0..7).for_each(|_| model.count_outlier(1.0));
+        }
+        assert!((model.compute_shares().outlier - 0.01).abs() < 1e-3);
     }
 }

@@ -83,10 +83,19 @@ pub struct Coverage {
     pub weights: [f64; 2],
 }
 
+impl Coverage {
+    fn covers(&self, position_m: [f64; 2], domain: Domain) -> bool {
+        let offset_m = subtract(position_m, self.position_m);
+        dot(offset_m, offset_m) < (self.range_m - RANGE_MARGIN_M).max(0.0).powi(2)
+            && self.domains.contains(domain)
+    }
+}
+
 /// Finds the radars that cover a position.
 #[derive(Debug, Default)]
 pub struct CoverageMap {
     radars: Vec<Coverage>,
+    indexes: FxHashMap<NodeId, u16>,
     cells: FxHashMap<[i32; 2], SmallVec<[u16; 32]>>,
     long_range_radars: Vec<u16>,
 }
@@ -95,6 +104,7 @@ impl CoverageMap {
     pub fn new(radars: Vec<Coverage>) -> Self {
         let mut map = Self::default();
         for (index, radar) in (0..).zip(&radars) {
+            map.indexes.insert(radar.radar, index);
             if radar.range_m > MAX_INDEXED_RANGE_M {
                 map.long_range_radars.push(index);
                 continue;
@@ -115,11 +125,14 @@ impl CoverageMap {
     ) -> impl Iterator<Item = &Coverage> {
         let indexes = self.cells.get(&find_cell(position_m)).into_iter().flatten();
         let radars = indexes.chain(&self.long_range_radars).map(|&i| &self.radars[usize::from(i)]);
-        radars.filter(move |radar| {
-            let offset_m = subtract(position_m, radar.position_m);
-            dot(offset_m, offset_m) < (radar.range_m - RANGE_MARGIN_M).max(0.0).powi(2)
-                && radar.domains.contains(domain)
-        })
+        radars.filter(move |radar| radar.covers(position_m, domain))
+    }
+
+    /// Returns the weight of `radar`, or 0 if it does not cover the target. A radar can hold a target
+    /// that it does not cover, and must not cancel the miss of one that does.
+    pub fn get_weight(&self, radar: NodeId, position_m: [f64; 2], domain: Domain) -> f64 {
+        let radar = self.indexes.get(&radar).map(|&index| &self.radars[usize::from(index)]);
+        radar.filter(|r| r.covers(position_m, domain)).map_or(0.0, |r| r.weights[domain as usize])
     }
 
     /// Returns the sum of the weights of the radars that cover a target.
@@ -160,5 +173,8 @@ mod tests {
         assert_eq!(map.sum_weights([5000.0, 0.0], Domain::Surface), 3.0);
         assert_eq!(map.sum_weights([5000.0, 0.0], Domain::Air), 2.0);
         assert_eq!(map.sum_weights([8000.0, 0.0], Domain::Surface), 2.0);
+        let weights =
+            [5000.0, 6950.0].map(|m| map.get_weight(NodeId(1), [m, 0.0], Domain::Surface));
+        assert_eq!(weights, [1.0, 0.0]);
     }
 }

@@ -19,6 +19,8 @@ const CONVOY_MARGIN: f64 = 5.0;
 const CONVOY_SIGMA_MPS: f64 = 1.0;
 /// A young source may be clutter in a break, which the restart can displace only while it is tentative.
 const YOUNG_SOURCE_MARGIN: f64 = 8.0;
+/// A source that fits at a higher cost keeps its history, which tells an outlier from a wrong binding.
+const MAX_CONFIRMED_COST: f64 = 9.0;
 
 /// A movable element, and what the associator has found for it.
 pub struct Row<K> {
@@ -42,11 +44,15 @@ impl<K> Row<K> {
         Some((own.long_hull_probability.into(), compute_hull_weight(self.options.len())))
     }
 
-    /// Returns the probability that its fit is an outlier, if its group is the only one near it.
-    pub fn get_outlier_sample(&self) -> Option<f64> {
-        let own =
-            self.find_own_choice().filter(|own| !own.is_coasting && self.options.len() == 1)?;
-        Some(own.outlier_probability.into())
+    /// Returns the probability that it is an outlier of the group that fits it best, and that group.
+    pub fn get_outlier_sample(&self) -> Option<(f64, usize)> {
+        let best = self.options.iter().min_by(|a, b| a.cost.total_cmp(&b.cost))?;
+        (!best.is_coasting).then_some((best.outlier_probability.into(), best.group))
+    }
+
+    /// Returns whether it is so far from its group that a head would not fuse it.
+    pub fn is_misfit(&self) -> bool {
+        self.find_own_choice().is_some_and(|own| f64::from(own.cost) > MAX_CONFIRMED_COST)
     }
 
     /// Compares its group with moving to a vacancy, with a swap, and with having none. `get_holder`

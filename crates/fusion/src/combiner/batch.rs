@@ -143,7 +143,7 @@ impl Batch {
             let (fusion, mut outliers) = self.entries.fuse_consistent(&members, REASSOCIATION_GATE);
             outliers.sort_unstable();
             outliers.into_iter().rev().for_each(|outlier| _ = fused.remove(outlier));
-            if fusion.members.len() < 2 {
+            if !fusion.is_combined() {
                 fused.clear();
             } else if group.sent == Content::Nothing {
                 let estimate = fusion.fused.estimate;
@@ -189,7 +189,7 @@ impl Batch {
             let (fusion, outliers) = self
                 .entries
                 .fuse_consistent(&self.entries.list_measurements(&entries), REASSOCIATION_GATE);
-            if fusion.members.len() < 2 {
+            if !fusion.is_combined() {
                 continue;
             }
             let kept = (0..entries.len()).filter(|offset| !outliers.contains(offset));

@@ -144,7 +144,7 @@ impl Entries {
             let mut estimate = transform.transform_estimate(&variance.widen_track(&track));
             estimate.has_slant_velocity =
                 has_slant_velocities && track.domain == Domain::Air && track.altitude_m.is_none();
-            let measurement = Measurement { estimate, radar_position_m: Some(position_m) };
+            let measurement = Measurement::new(estimate, Some(position_m));
             self.entries.push(Entry { radar, track, measurement });
         }
     }
@@ -185,7 +185,7 @@ impl Entries {
         targets: &mut SharedTargets,
         counts: &mut [OutlierCount],
     ) {
-        let is_fused = |position: &usize| fusion.members.len() >= 2 && !outliers.contains(position);
+        let is_fused = |position: &usize| fusion.is_combined() && !outliers.contains(position);
         for (position, &index) in group.iter().enumerate() {
             let count = &mut counts[self.get_entry(index).radar];
             count.outlier_count += u32::from(!is_fused(&position));
@@ -246,7 +246,7 @@ impl Entries {
         for group in groups.filter(|group| group.len() >= 2) {
             let (fusion, outliers) =
                 self.fuse_consistent(&self.list_measurements(group), STATISTICS_GATE);
-            if !outliers.is_empty() {
+            if !outliers.is_empty() || !fusion.is_combined() {
                 continue;
             }
             for (&index, member) in group.iter().zip(&fusion.members) {

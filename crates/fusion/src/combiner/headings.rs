@@ -80,7 +80,7 @@ impl HeadingError {
 }
 
 /// Widens `measurement` by the false speed that a compass usually causes while it wanders.
-pub fn add_rate_error(Measurement { estimate, radar_position_m }: &mut Measurement) {
+pub fn add_rate_error(Measurement { estimate, radar_position_m, .. }: &mut Measurement) {
     let offset_m = subtract(estimate.position_m, radar_position_m.unwrap_or(estimate.position_m));
     estimate.velocity_variance += USUAL_RATE_DEG_S.to_radians().powi(2) * dot(offset_m, offset_m);
 }
@@ -126,7 +126,7 @@ impl SharedTargets {
         target_m: [f64; 2],
     ) {
         let start = self.positions.len();
-        for (radar, weight, Measurement { estimate, radar_position_m }, plot_m) in members {
+        for (radar, weight, Measurement { estimate, radar_position_m, .. }, plot_m) in members {
             let radar_m = radar_position_m.unwrap_or(target_m);
             let widened_along = turn_clockwise(subtract(plot_m, radar_m));
             let covariance = (estimate.position_covariance).add_along(

@@ -23,9 +23,9 @@ pub type Measurements = SmallVec<[Measurement; 8]>;
 
 /// The fusion of some measurements.
 pub struct Fusion {
+    /// One of the measurements, if they are slant plots that give no precise ground position.
     pub fused: Measurement,
-    /// The measurements in their order, on the ground and at the centre of the hull. It is empty if
-    /// the altitude that this takes is unknown. `fused` is then one of them.
+    /// The measurements in their order, on the ground and at the centre of the hull.
     pub members: Measurements,
     /// The fusion of `members` as if their errors were independent.
     pub mean: Estimate,
@@ -34,6 +34,11 @@ pub struct Fusion {
 }
 
 impl Fusion {
+    /// Returns whether `fused` combines several measurements.
+    pub fn is_combined(&self) -> bool {
+        self.members.len() > 1 && SlantPlot::find(&self.fused).is_none()
+    }
+
     /// Returns the chi-square from each member to the fusion of the others.
     pub fn list_residuals(&self) -> impl Iterator<Item = f64> {
         let negated = negate_errors(&self.mean);
@@ -52,13 +57,15 @@ fn fuse_with_hulls(measurements: &[Measurement], hulls: Option<&HullShares>) -> 
     let mut members = Measurements::from_slice(measurements);
     let mut mean = compute_mean(&members);
     let (mut shared_variance, mut hull_likelihoods) = (0.0, None);
-    if let Some(plot) = find_best_plot(measurements) {
-        let Some(variance) = project_plots(&mut members, &mut mean) else {
-            return Fusion { fused: plot, members: Measurements::new(), mean, hull_likelihoods };
+    if let [single] = *measurements {
+        return Fusion { fused: single, members, mean, hull_likelihoods };
+    } else if let Some(plot) = find_best_plot(measurements) {
+        let (altitude, variance) = project_plots(&mut members, &mut mean);
+        let Some(variance) = variance else {
+            let fused = Measurement { implied_altitude: altitude.into(), ..plot };
+            return Fusion { fused, members, mean, hull_likelihoods };
         };
         shared_variance = variance;
-    } else if let [single] = *measurements {
-        return Fusion { fused: single, members, mean, hull_likelihoods };
     } else if let Some(hulls) = hulls
         && mean.domain == Domain::Surface
         && members.iter().any(|member| member.radar_position_m.is_some())
@@ -134,29 +141,29 @@ fn find_best_plot(measurements: &[Measurement]) -> Option<Measurement> {
     plots.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, &measurement)| measurement)
 }
 
-/// Moves the slant plots among `members` to the ground, and updates `mean`. Returns the variance
-/// per axis that the altitude leaves, or `None` if no altitude is known well enough.
-fn project_plots(members: &mut [Measurement], mean: &mut Estimate) -> Option<f64> {
+/// Moves the slant plots among `members` to the ground, and updates `mean`. Returns the altitude, and
+/// the variance per axis that it leaves, which is `None` if every plot is the better answer.
+fn project_plots(
+    members: &mut [Measurement],
+    mean: &mut Estimate,
+) -> (SquaredAltitude, Option<f64>) {
     let known = mean.altitude_m.map(|metres| SquaredAltitude::new(metres, mean.altitude_variance));
-    let altitude = known.or_else(|| (members.len() > 1).then(|| infer_altitude(members).0))?;
+    let altitude = known.unwrap_or_else(|| infer_altitude(members).0);
     let plots = members.iter().filter_map(SlantPlot::find);
-    let has_only_plots = plots.clone().count() == members.len();
+    let has_only_plots = known.is_none() && plots.clone().count() == members.len();
     let sigma_m = plots.map(|plot| plot.compute_ground_sigma_m(altitude)).fold(f64::MAX, f64::min);
-    let is_better = |plot: &Measurement| sigma_m > compute_max_ground_sigma_m(plot);
-    if known.is_none() && has_only_plots && members.iter().all(is_better) {
-        return None;
-    }
+    let is_imprecise = members.iter().all(|plot| sigma_m > compute_max_ground_sigma_m(plot));
     for member in members.iter_mut() {
         if let Some(plot) = SlantPlot::find(member) {
             member.estimate = plot.project_to_ground(&member.estimate, altitude);
         }
     }
     *mean = compute_mean(members);
-    if known.is_some() {
-        return Some(0.0);
+    if known.is_none() {
+        *mean = add_inferred_altitude(*mean, altitude);
     }
-    *mean = add_inferred_altitude(*mean, altitude);
-    Some(if has_only_plots { sigma_m * sigma_m / 4.0 } else { 0.0 })
+    let variance = if has_only_plots { sigma_m * sigma_m / 4.0 } else { 0.0 };
+    (altitude, (!(has_only_plots && is_imprecise)).then_some(variance))
 }
 
 /// Returns the minimum-variance combination of `members`, if their errors are independent.
@@ -251,6 +258,15 @@ mod tests {
         });
         let (fusion, outliers) = fuse_consistent(&members, REASSOCIATION_GATE);
         assert!(outliers.is_empty() && fusion.fused.estimate.position_m[0].abs() < 10.0);
+    }
+
+    #[test]
+    fn a_wrong_plot_is_found_among_plots_that_give_no_precise_ground_position() {
+        let mut plots =
+            [[9e3, 0.0], [9e3, 300.0], [9e3, -300.0]].map(|radar| create_plot(radar, 3000.0));
+        assert!(!fuse_measurements(&plots).is_combined());
+        plots[1].estimate.velocity_mps = [150.0, 100.0];
+        assert_eq!(fuse_consistent(&plots, REASSOCIATION_GATE).1[..], [1]);
     }
 
     #[test]

@@ -8,6 +8,7 @@ use std::f64::consts::TAU;
 use trackmesh_types::{Covariance, Domain, Estimate};
 
 use super::{
+    fuse::REASSOCIATION_GATE,
     gap::compute_gap_density,
     hull::{LONG_HULL_SHARE, compute_hull_covariance},
     motion::{
@@ -20,10 +21,11 @@ use crate::estimate::{
     CovarianceExt, Measurement, compute_distance_squared, dot, split_vector, subtract,
 };
 
-/// The degrees of freedom of the Student-t distributions. Fewer give heavier tails.
-const TAIL_DEGREES_OF_FREEDOM: f64 = 100.0;
-/// What an outlier adds to the position covariance, as a multiple of it.
-const OUTLIER_VARIANCE_FACTOR: f64 = 6.0;
+/// The degrees of freedom of the Student-t distribution of the noise, which is nearly normal.
+const NOISE_DEGREES_OF_FREEDOM: i32 = 100;
+/// The same for an outlier, and its variance as a multiple of that of the noise.
+const OUTLIER_DEGREES_OF_FREEDOM: i32 = 4;
+const OUTLIER_VARIANCE_FACTOR: f64 = 3.0;
 /// The typical speeds on the surface and in the air, and the range of altitudes, in the prior.
 const SPEED_SCALES_MPS: [f64; 2] = [10.0, 120.0];
 const ALTITUDE_SPAN_M: f64 = 8000.0;
@@ -55,7 +57,8 @@ pub struct Fit {
     pub kernel_density: f64,
     /// The probability that a long hull explains the difference.
     pub long_hull_probability: f64,
-    /// The same for an outlier.
+    /// The expected share of outliers among position, velocity and altitude, if the distance
+    /// exceeds the gate of the heads. Otherwise 0.
     pub outlier_probability: f64,
 }
 
@@ -75,7 +78,11 @@ pub fn compute_rough_distance(a: &Measurement, b: &Measurement) -> f64 {
 /// Moves a slant plot to the ground, if the other measurement has an altitude.
 fn project_to_altitude(a: &Measurement, b: &Measurement) -> Option<(Estimate, Estimate)> {
     let project = |own: &Measurement, other: &Measurement| {
-        SlantPlot::find(own)?.project_towards(&own.estimate, &other.estimate)
+        let estimate = SlantPlot::find(own)?.project_towards(&own.estimate, &other.estimate)?;
+        Some(SquaredAltitude::find_implied(own).map_or(estimate, |implied| {
+            let (altitude_m, altitude_variance) = implied.to_altitude();
+            Estimate { altitude_m: Some(altitude_m), altitude_variance, ..estimate }
+        }))
     };
     project(a, b).map(|own| (own, b.estimate)).or_else(|| Some((a.estimate, project(b, a)?)))
 }
@@ -89,18 +96,32 @@ pub struct Shares {
 }
 
 impl Shares {
-    /// For a comparison without learned shares.
-    pub const PRIOR: Self = Self { long_hull: LONG_HULL_SHARE, outlier: 0.003 };
+    /// For a comparison with a transponder, whose false positions have a model of their own.
+    pub const PRIOR: Self = Self { long_hull: LONG_HULL_SHARE, outlier: 0.0 };
 }
 
 pub fn compute_fit(a: &Measurement, b: &Measurement, shares: Shares) -> Fit {
+    let fit = compute_stated_fit(a, b, shares);
+    if !a.estimate.has_slant_velocity && !b.estimate.has_slant_velocity {
+        return fit;
+    }
+    // A radar takes its velocities for those of its plots until enough aircraft have shown otherwise.
+    let [a, b] = [a, b].map(|measurement| Measurement {
+        estimate: Estimate { has_slant_velocity: false, ..measurement.estimate },
+        ..*measurement
+    });
+    let other = compute_stated_fit(&a, &b, shares);
+    let log_density = libm::log((libm::exp(fit.log_density) + libm::exp(other.log_density)) / 2.0);
+    Fit { log_density, ..if other.log_density > fit.log_density { other } else { fit } }
+}
+
+fn compute_stated_fit(a: &Measurement, b: &Measurement, shares: Shares) -> Fit {
+    let stated_prior = compute_velocity_prior(&a.estimate) * compute_velocity_prior(&b.estimate);
     let (a, b, altitude_factor) = bring_to_ground(a, b);
-    let difference = Difference::new(&a, &b);
+    let difference = Difference::new(&a, &b, shares.outlier);
     let peak = difference.compute_peak_density(Covariance::default(), 0.0);
-    let mut density = difference.compute_density(Covariance::default(), 0.0);
-    let outlier_covariance = difference.position_covariance.scale(OUTLIER_VARIANCE_FACTOR);
-    let outlier_density = shares.outlier * difference.compute_normal_density(outlier_covariance);
-    density += outlier_density - shares.outlier * density;
+    let (mut density, outlier_share) = difference.compute_density(Covariance::default(), 0.0);
+    let outlier_density = outlier_share * density;
     let older = if a.observation_age_s > b.observation_age_s { &a } else { &b };
     let probability = compute_manoeuvre_probability(older.observation_age_s);
     if probability > 0.0 {
@@ -113,8 +134,9 @@ pub fn compute_fit(a: &Measurement, b: &Measurement, shares: Shares) -> Fit {
     let mut hull_density = 0.0;
     if a.domain == Domain::Surface && b.domain == Domain::Surface {
         // No hull is longer than a limit, so this term has no heavy tail.
+        let without_outliers = Difference { outlier_share: 0.0, ..difference };
         hull_density =
-            shares.long_hull * difference.compute_normal_density(compute_hull_covariance(&b));
+            shares.long_hull * without_outliers.compute_density(compute_hull_covariance(&b), 0.0).0;
         density += hull_density - shares.long_hull * density;
     }
     let [long_hull_probability, outlier_probability] = [hull_density, outlier_density]
@@ -126,17 +148,19 @@ pub fn compute_fit(a: &Measurement, b: &Measurement, shares: Shares) -> Fit {
         });
         density = compute_gap_density(newer, older) * altitude_factor;
     }
-    let scale = altitude_factor / compute_velocity_prior(&a);
-    let distance = difference.compute_distance(Covariance::default(), 0.0);
+    // An altitude is unlikely if it converts the velocity of a plot to that of no aircraft.
+    let scale = altitude_factor * compute_velocity_prior(&b) / stated_prior;
+    let (distance, dimension_count) = (difference.list_distances(Covariance::default(), 0.0))
+        .fold((0.0, 0), |sum, (distance, count)| (sum.0 + distance, sum.1 + count));
     let kernel = libm::exp(-0.5 * distance / KERNEL_SIGMA_COUNT.powi(2))
-        / KERNEL_SIGMA_COUNT.powi(difference.count_dimensions());
+        / KERNEL_SIGMA_COUNT.powi(dimension_count);
     let log_density = libm::log(density * scale);
     Fit {
         log_density,
         cost: libm::log(peak * scale) - log_density,
         kernel_density: peak * scale * kernel,
         long_hull_probability,
-        outlier_probability,
+        outlier_probability: if distance > REASSOCIATION_GATE { outlier_probability } else { 0.0 },
     }
 }
 
@@ -167,7 +191,7 @@ pub fn compute_sharp_turn_error(estimate: &Estimate) -> (Covariance, f64) {
     (covariance.add_isotropic(change_m * change_m / 2.0), variance + change_mps * change_mps / 2.0)
 }
 
-/// Moves slant plots to the ground. The factor is the price of an altitude that was fitted for it.
+/// Moves slant plots to the ground. The factor is the prior probability of an altitude that was fitted for it.
 fn bring_to_ground(a: &Measurement, b: &Measurement) -> (Estimate, Estimate, f64) {
     let plots = [a, b].map(SlantPlot::find);
     if plots.iter().all(Option::is_none) {
@@ -176,12 +200,12 @@ fn bring_to_ground(a: &Measurement, b: &Measurement) -> (Estimate, Estimate, f64
     if let Some((a, b)) = project_to_altitude(a, b) {
         return (a, b, 1.0);
     }
-    let (altitude, reduction) = infer_altitude(&[*a, *b]);
+    let (altitude, probability) = infer_altitude(&[*a, *b]);
     let altitude = SquaredAltitude { variance: 0.0, ..altitude };
     let project = |plot: Option<SlantPlot>, Measurement { estimate, .. }: &Measurement| {
         plot.map_or(*estimate, |plot| plot.project_to_ground(estimate, altitude))
     };
-    (project(plots[0], a), project(plots[1], b), 1.0 / reduction.sqrt())
+    (project(plots[0], a), project(plots[1], b), probability)
 }
 
 /// Returns the prior density of the velocity of `estimate`, a bivariate Cauchy distribution.
@@ -199,10 +223,12 @@ struct Difference {
     velocity_variance: f64,
     /// The squared difference and its variance.
     altitude: Option<(f64, f64)>,
+    /// The probability of an outlier in each of position, velocity and altitude.
+    outlier_share: f64,
 }
 
 impl Difference {
-    fn new(a: &Estimate, b: &Estimate) -> Self {
+    fn new(a: &Estimate, b: &Estimate, outlier_share: f64) -> Self {
         let altitude_variance = a.altitude_variance + b.altitude_variance;
         Self {
             position_m: subtract(a.position_m, b.position_m),
@@ -211,18 +237,22 @@ impl Difference {
             velocity_variance: a.velocity_variance + b.velocity_variance,
             altitude: (a.altitude_m.zip(b.altitude_m))
                 .map(|(a, b)| ((a - b).powi(2), altitude_variance)),
+            outlier_share,
         }
     }
 
-    fn count_dimensions(&self) -> i32 {
-        4 + i32::from(self.altitude.is_some())
-    }
-
-    /// Like the next two, it adds `covariance` and `variance` to those of position and velocity.
-    fn compute_distance(&self, covariance: Covariance, variance: f64) -> f64 {
-        self.position_covariance.add(covariance).compute_chi_square(self.position_m)
-            + dot(self.velocity_mps, self.velocity_mps) / (self.velocity_variance + variance)
-            + self.altitude.map_or(0.0, |(square, variance)| square / variance)
+    /// Returns the chi-square and the dimension count of position, velocity and altitude. Like the
+    /// other methods, it adds `covariance` and `variance` to the noise of position and velocity.
+    fn list_distances(
+        &self,
+        covariance: Covariance,
+        variance: f64,
+    ) -> impl Iterator<Item = (f64, i32)> {
+        let position = self.position_covariance.add(covariance).compute_chi_square(self.position_m);
+        let velocity =
+            dot(self.velocity_mps, self.velocity_mps) / (self.velocity_variance + variance);
+        let altitude = self.altitude.map(|(square, variance)| (square / variance, 1));
+        [(position, 2), (velocity, 2)].into_iter().chain(altitude)
     }
 
     fn compute_peak_density(&self, covariance: Covariance, variance: f64) -> f64 {
@@ -261,18 +291,29 @@ impl Difference {
             velocity_mps: [speed_factor * speed_change_mps, turn_mps],
             ..*self
         };
-        speed_factor * residual.compute_density(residual_covariance, variance)
+        speed_factor * residual.compute_density(residual_covariance, variance).0
     }
 
-    fn compute_normal_density(&self, covariance: Covariance) -> f64 {
-        self.compute_peak_density(covariance, 0.0)
-            * libm::exp(-0.5 * self.compute_distance(covariance, 0.0))
-    }
-
-    fn compute_density(&self, covariance: Covariance, variance: f64) -> f64 {
-        let base = 1.0 + self.compute_distance(covariance, variance) / TAIL_DEGREES_OF_FREEDOM;
-        let exponent = TAIL_DEGREES_OF_FREEDOM as i32 + self.count_dimensions();
-        self.compute_peak_density(covariance, variance) / base.sqrt().powi(exponent)
+    /// Returns the density, and the expected share of outliers among position, velocity and
+    /// altitude. Each of them has its own outliers, whose density falls as a power of the distance.
+    fn compute_density(&self, covariance: Covariance, variance: f64) -> (f64, f64) {
+        let mut density = self.compute_peak_density(covariance, variance);
+        let (mut outlier_count, mut block_count) = (0.0, 0.0);
+        for (distance, dimension_count) in self.list_distances(covariance, variance) {
+            let compute_shape = |variance_factor: f64, degrees_of_freedom: i32| {
+                let base = 1.0 + distance / (variance_factor * f64::from(degrees_of_freedom));
+                let power = base.powi(degrees_of_freedom + dimension_count);
+                1.0 / (power * variance_factor.powi(dimension_count)).sqrt()
+            };
+            let outlier = self.outlier_share
+                * compute_shape(OUTLIER_VARIANCE_FACTOR, OUTLIER_DEGREES_OF_FREEDOM);
+            let shape =
+                outlier + (1.0 - self.outlier_share) * compute_shape(1.0, NOISE_DEGREES_OF_FREEDOM);
+            density *= shape;
+            outlier_count += outlier / shape.max(f64::MIN_POSITIVE);
+            block_count += 1.0;
+        }
+        (density, outlier_count / block_count)
     }
 }
 
@@ -316,9 +357,63 @@ mod tests {
         let [rare, common] = [0.0, 0.02]
             .map(|outlier| compute_fit(&source, &track, Shares { long_hull: 0.0, outlier }));
         assert!(
-            common.cost < rare.cost - 4.0 && common.outlier_probability > 0.9,
+            common.cost < rare.cost - 4.0 && common.outlier_probability > 0.45,
             "{rare:?}, {common:?}"
         );
+    }
+
+    #[test]
+    fn an_outlier_of_velocity_costs_about_the_logarithm_of_its_size() {
+        let track = create_estimate([0.0; 2], [10.0, 0.0]).into();
+        let [large, double] = [12.0, 24.0].map(|north_mps| {
+            let source = create_estimate([0.0; 2], [10.0, north_mps]).into();
+            compute_fit(&source, &track, Shares { long_hull: 0.0, outlier: 0.01 }).cost
+        });
+        assert!(large < 13.0 && double < large + 4.5, "{large}, {double}");
+    }
+
+    #[test]
+    fn the_plots_of_distant_aircraft_do_not_fit_as_one_that_is_overhead() {
+        let create_slant_plot = |radar_m, position_m, velocity_mps| {
+            let estimate = Estimate {
+                domain: Domain::Air,
+                has_slant_velocity: true,
+                observation_age_s: 3.0,
+                ..create_estimate(position_m, velocity_mps)
+            };
+            Measurement::new(estimate, Some(radar_m))
+        };
+        let plot = create_slant_plot([0.0; 2], [4e3, 0.0], [30.0, -80.0]);
+        for east_m in [-6e3, 12e3, 20e3] {
+            let other = create_slant_plot([east_m - 2e3, 6e3], [east_m, 0.0], [-45.0, -50.0]);
+            let log_density = compute_fit(&plot, &other, Shares::default()).log_density;
+            assert!(log_density < -35.0, "{log_density} at {east_m} m");
+        }
+    }
+
+    #[test]
+    fn a_ground_velocity_fits_before_its_radar_has_learned_that_it_is_one() {
+        let plot = create_plot([600.0, 0.0], 2e3);
+        let (position_m, altitude_m) = ([0.0; 2], Some(2e3));
+        let track = Estimate { position_m, altitude_m, ..plot.estimate }.into();
+        let [learned, unlearned] = [false, true].map(|has_slant_velocity| {
+            let estimate = Estimate { has_slant_velocity, ..plot.estimate };
+            compute_fit(&Measurement { estimate, ..plot }, &track, Shares::default()).log_density
+        });
+        assert!(unlearned > learned - 0.7, "{learned}, {unlearned}");
+    }
+
+    #[test]
+    fn a_plot_does_not_fit_a_group_of_plots_that_imply_another_altitude() {
+        let single = create_plot([9e3, 0.0], 6e3);
+        let other = create_plot([0.0, 9e3], 6e3);
+        let [right, wrong] = [6e3, 3e3].map(|altitude_m| {
+            let implied_altitude = SquaredAltitude::new(altitude_m, 1e4).into();
+            let group = Measurement { implied_altitude, ..single };
+            compute_fit(&other, &group, Shares::default()).log_density
+        });
+        let without_altitude = compute_fit(&other, &single, Shares::default()).log_density;
+        assert!(right > without_altitude && wrong < without_altitude - 20.0, "{right}, {wrong}");
     }
 
     #[test]

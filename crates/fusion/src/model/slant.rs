@@ -3,11 +3,14 @@
 //!
 //! If its tracker works on those plots, its velocities are theirs too, and not the aircraft's.
 
+use std::f64::consts::FRAC_PI_2;
+
 use trackmesh_types::{Covariance, Domain, Estimate};
 
 use super::motion::CLIMB_RATE_SIGMA_MPS;
 use crate::estimate::{
-    CovarianceExt, Measurement, add_scaled, dot, split_vector, subtract, turn_clockwise,
+    CovarianceExt, ImpliedAltitude, Measurement, add_scaled, dot, split_vector, subtract,
+    turn_clockwise,
 };
 
 /// The altitude of an aircraft is taken to be uniform up to this, and never above the ceiling.
@@ -17,6 +20,8 @@ const CEILING_M: f64 = 14_000.0;
 pub const MAX_CROSS_DOMAIN_ALTITUDE_M: f64 = 1500.0;
 /// How long a tracker trails the bend of the path of a plot.
 const PLOT_TRACKER_LAG_S: f64 = 3.0;
+/// The limit of that lag, in sigmas of the plot's velocity.
+const UNDETECTED_BEND_SIGMA_COUNT: f64 = 4.0;
 /// Velocities are converted as if the ground range were at least this share of the slant range.
 const MIN_GROUND_SHARE: f64 = 0.2;
 const ITERATION_COUNT: usize = 6;
@@ -46,13 +51,34 @@ impl SquaredAltitude {
     pub fn to_altitude(self) -> (f64, f64) {
         (self.mean_m2.sqrt(), self.variance / (4.0 * self.mean_m2 + self.variance.sqrt()))
     }
+
+    /// Returns the integral of this likelihood, scaled to a peak of 1, over a uniform distribution
+    /// of the altitude up to `limit_m2`.
+    fn integrate_over_prior(self, limit_m2: f64) -> f64 {
+        let half_width_m2 = (FRAC_PI_2 * self.variance).sqrt();
+        let [low_m, high_m] = [-half_width_m2, half_width_m2]
+            .map(|offset_m2| (self.mean_m2 + offset_m2).clamp(0.0, limit_m2).sqrt());
+        (high_m - low_m + 1.0) / (limit_m2.sqrt() + 1.0)
+    }
+
+    pub fn find_implied(measurement: &Measurement) -> Option<Self> {
+        let ImpliedAltitude { mean_m2, information } = measurement.implied_altitude;
+        (information > 0.0)
+            .then(|| Self { mean_m2: mean_m2.into(), variance: 1.0 / f64::from(information) })
+    }
+}
+
+impl From<SquaredAltitude> for ImpliedAltitude {
+    fn from(SquaredAltitude { mean_m2, variance }: SquaredAltitude) -> Self {
+        Self { mean_m2: mean_m2 as f32, information: (1.0 / variance) as f32 }
+    }
 }
 
 impl SlantPlot {
     /// Returns `None` unless `measurement` is one radar's air track without an altitude.
     #[inline]
     pub fn find(measurement: &Measurement) -> Option<Self> {
-        let Measurement { estimate, radar_position_m } = measurement;
+        let Measurement { estimate, radar_position_m, .. } = measurement;
         if estimate.domain != Domain::Air || estimate.altitude_m.is_some() {
             return None;
         }
@@ -140,7 +166,9 @@ impl SlantPlot {
         let squared_tangent = 1.0 / (share * share) - 1.0;
         let acceleration_mps2 = dot(velocity_mps, velocity_mps) * squared_tangent / slant_m;
         let delay_s = plot.observation_age_s.max(0.0) + PLOT_TRACKER_LAG_S;
-        let lag_variance = (acceleration_mps2 * delay_s).powi(2) / 2.0;
+        // A sharper bend would have shown in the updates, and then be in the plot's own variance.
+        let lag_variance = ((acceleration_mps2 * delay_s).powi(2) / 2.0)
+            .min(UNDETECTED_BEND_SIGMA_COUNT.powi(2) * plot.velocity_variance);
         plot.position_covariance =
             plot.position_covariance.add_isotropic(lag_variance * delay_s * delay_s / 4.0);
         plot.velocity_variance += lag_variance
@@ -158,8 +186,8 @@ fn compute_range_sigma_m(range_m: f64, variance: f64) -> f64 {
     (variance / (4.0 * range_m.powi(2) + variance.sqrt() + 1.0)).sqrt()
 }
 
-/// Returns the altitude at which `measurements` agree best, by Gauss-Newton iteration, and the
-/// factor by which they have reduced its variance.
+/// Returns the altitude at which `measurements` agree best, by Gauss-Newton iteration, and the prior
+/// probability that the aircraft is near enough to it for that agreement.
 pub fn infer_altitude(measurements: &[Measurement]) -> (SquaredAltitude, f64) {
     let plots = measurements.iter().filter_map(SlantPlot::find);
     let is_low = measurements.iter().any(|m| m.estimate.domain == Domain::Surface);
@@ -167,15 +195,24 @@ pub fn infer_altitude(measurements: &[Measurement]) -> (SquaredAltitude, f64) {
     let limit_m2 = plots.fold(ceiling_m, |limit, plot| limit.min(plot.slant_range_m)).powi(2);
     let prior =
         SquaredAltitude { mean_m2: limit_m2 / 4.0, variance: (limit_m2 / 2.0 + 1.0).powi(2) };
+    let implied = measurements.iter().filter_map(SquaredAltitude::find_implied);
     let mut altitude = prior;
     for _ in 0..ITERATION_COUNT {
-        let (information, gradient) = sum_normal_equations(measurements, altitude.mean_m2);
-        let variance = 1.0 / (information + 1.0 / prior.variance);
-        let step = variance * (gradient + (altitude.mean_m2 - prior.mean_m2) / prior.variance);
-        altitude.mean_m2 = (altitude.mean_m2 - step).clamp(0.0, 0.995 * limit_m2);
-        altitude.variance = variance;
+        let (mut information, mut gradient) = sum_normal_equations(measurements, altitude.mean_m2);
+        for term in implied.clone().chain([prior]) {
+            information += 1.0 / term.variance;
+            gradient += (altitude.mean_m2 - term.mean_m2) / term.variance;
+        }
+        altitude.mean_m2 = (altitude.mean_m2 - gradient / information).clamp(0.0, 0.995 * limit_m2);
+        altitude.variance = 1.0 / information;
     }
-    (altitude, prior.variance / altitude.variance)
+    let compute_likelihood_ratio = |term: SquaredAltitude| {
+        let distance = (altitude.mean_m2 - term.mean_m2).powi(2) / term.variance;
+        let clamped = SquaredAltitude { mean_m2: term.mean_m2.min(limit_m2), ..term };
+        libm::exp(-0.5 * distance) / clamped.integrate_over_prior(limit_m2)
+    };
+    let ratio: f64 = implied.map(compute_likelihood_ratio).product();
+    (altitude, ratio * altitude.integrate_over_prior(limit_m2))
 }
 
 /// Returns the information and the gradient of the squared altitude, with the position eliminated.
@@ -219,7 +256,7 @@ pub(crate) mod tests {
         let (range_m, direction) = split_vector(radar_m);
         let plot_m = add_scaled(radar_m, -libm::hypot(range_m, altitude_m), direction);
         let estimate = Estimate { domain: Domain::Air, ..create_estimate(plot_m, [200.0, 0.0]) };
-        Measurement { estimate, radar_position_m: Some(radar_m) }
+        Measurement::new(estimate, Some(radar_m))
     }
 
     #[test]
@@ -242,6 +279,6 @@ pub(crate) mod tests {
     #[test]
     fn two_radars_at_one_position_give_no_altitude() {
         let plots = [create_plot([8000.0, 0.0], 5000.0); 2];
-        assert!(infer_altitude(&plots).1 < 1.01);
+        assert!(infer_altitude(&plots).1 > 0.9);
     }
 }

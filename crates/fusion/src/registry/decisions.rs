@@ -102,13 +102,18 @@ pub fn apply_decisions(
             && is_ship
             && row.margin >= CONFIRMATION_MARGIN
         {
-            survey.shares.long_hulls.count_source(probability, weight);
+            survey.shares.count_ship(probability, weight);
         }
-        // Only new sources are a fair sample, since others are tested because they do not fit.
-        let is_new =
-            problem.associator.elements[row.element].first_cycle + MAX_DOUBT_CYCLES > problem.cycle;
-        if let Some(probability) = row.get_outlier_sample().filter(|_| is_new) {
-            survey.shares.outliers.count_source(probability, 1.0);
+        // A source that fits another track better is a wrong binding, and no outlier.
+        let origin = &problem.origins[row.element];
+        if let Some((probability, group)) = row.get_outlier_sample()
+            && origin.tentative.is_some()
+            && problem.associator.groups[group]
+                .track
+                .as_ref()
+                .is_some_and(|t| t.key == origin.track)
+        {
+            survey.shares.count_outlier(probability);
         }
         record_evidence(store, survey, &problem, row, track);
     }
@@ -211,7 +216,9 @@ fn record_evidence(
     state.is_doubtful = is_doubtful && state.sources.len() == origin.sources.len();
     match origin.tentative {
         Some(source)
-            if row.lasting_margin < CONFIRMATION_MARGIN || store.keeps_sources_tentative =>
+            if row.lasting_margin < CONFIRMATION_MARGIN
+                || row.is_misfit()
+                || store.keeps_sources_tentative =>
         {
             if let Some(tentative) = store.find_tentative(source) {
                 (tentative.history, tentative.margin) = (row.history, row.lasting_margin as f32);

@@ -222,7 +222,7 @@ impl Problem {
             measurement,
             radar_mask: compute_radar_mask(&radars),
             radars,
-            support: survey.sum_support(sources, measurement.estimate.domain),
+            support: survey.sum_support(sources, &measurement.estimate),
             first_cycle: oldest_cycle.unwrap_or(Cycle(0)),
             absent_since: if first_cycle > track.absent_since {
                 Cycle(0)

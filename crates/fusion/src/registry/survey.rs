@@ -4,7 +4,6 @@
 use std::{collections::BTreeSet, f64::consts::PI};
 
 use rayon::prelude::*;
-use rustc_hash::FxHashMap;
 use trackmesh_types::{Cycle, Domain, Estimate, NodeId, Source};
 
 use super::{
@@ -48,7 +47,6 @@ pub struct Survey {
     /// Whether some radar reports aircraft as ships.
     pub has_uncertain_domain: bool,
     pub coverage: CoverageMap,
-    weights: FxHashMap<NodeId, [f64; 2]>,
     /// By domain.
     clutter: [ClutterModel; 2],
     pub shares: ShareModel,
@@ -67,6 +65,8 @@ struct Findings {
     targets: Vec<(u64, Domain)>,
     suspects: Vec<Handle>,
     young_tracks: Vec<Handle>,
+    /// The sources of the current tracks that have several.
+    shared_source_count: usize,
 }
 
 impl Survey {
@@ -84,7 +84,6 @@ impl Survey {
             Some(Coverage { radar, position_m: state.position_m?, range_m, domains, weights })
         };
         let radars: Vec<_> = store.radars.iter().filter_map(to_coverage).collect();
-        self.weights = radars.iter().map(|radar| (radar.radar, radar.weights)).collect();
         self.has_uncertain_domain = radars.iter().any(|radar| !radar.domains.air);
         self.coverage = CoverageMap::new(radars);
     }
@@ -109,6 +108,7 @@ impl Survey {
         let examine_chunk = |handles| self.examine_chunk(store, handles, cycle);
         let chunks: Vec<_> = handles.par_chunks(CHUNK_TRACK_COUNT).map(examine_chunk).collect();
         let mut young_tracks = Vec::new();
+        self.shares.begin_cycle(chunks.iter().map(|findings| findings.shared_source_count).sum());
         for mut findings in chunks {
             findings.counts.add_to_radars(&mut store.radars);
             for source in findings.stale_sources {
@@ -150,6 +150,9 @@ impl Survey {
                 findings.suspects.extend(is_suspect.then_some(handle));
                 continue;
             }
+            if track.sources.len() > 1 {
+                findings.shared_source_count += track.sources.len();
+            }
             let verdict = findings.counts.count_track(
                 &store.radars,
                 &self.coverage,
@@ -159,6 +162,8 @@ impl Survey {
             let (estimate, age_cycles) =
                 (data.fused.estimate, cycle.cycles_since(track.get_earliest_cycle()));
             match verdict.is_clutter {
+                // The age of a restored or resumed track is unknown.
+                Some(true) if track.get_earliest_cycle() == Cycle(0) => {}
                 Some(true) => findings.clutter.push((age_cycles, estimate)),
                 Some(false) => findings.targets.push((age_cycles, estimate.domain)),
                 None => {}
@@ -197,10 +202,10 @@ impl Survey {
         handles.into_iter().filter_map(to_rival).collect()
     }
 
-    /// Returns the sum of the detection weights of the radars of `sources`.
-    pub fn sum_support(&self, sources: &[Source], domain: Domain) -> f64 {
-        let weights = sources.iter().filter_map(|source| self.weights.get(&source.radar));
-        weights.map(|weights| weights[domain as usize]).sum()
+    /// Returns the sum of the detection weights of the radars of `sources` that cover `estimate`.
+    pub fn sum_support(&self, sources: &[Source], estimate: &Estimate) -> f64 {
+        let Estimate { position_m, domain, .. } = *estimate;
+        sources.iter().map(|s| self.coverage.get_weight(s.radar, position_m, domain)).sum()
     }
 
     /// Returns the prior of a source of `radar` that began in the first of `first_cycles`. Its track
