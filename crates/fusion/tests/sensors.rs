@@ -236,3 +236,18 @@ fn understated_sigmas_are_learned_within_ten_cycles() {
     assert!(get_scales(0).iter().all(|scale| (1.6..2.3).contains(scale)), "{:?}", get_scales(0));
     assert!(get_scales(2).iter().all(|&scale| scale < 1.2), "{:?}", get_scales(2));
 }
+
+#[test]
+fn a_source_that_jumps_away_leaves_its_track_although_its_head_reports_late() {
+    for seed in SEEDS {
+        let mut sector = Sector::new(seed, 3, vec![Target::new([-500.0, 0.0], [0.0, 3.0])]);
+        sector.is_east_head_late = true;
+        sector.radars[0].filter = filter_tracks(|seconds, _, position_m| {
+            position_m[0] += if seconds > 15.0 { 2000.0 } else { 0.0 };
+        });
+        assert_eq!(get_only_track(&sector.run_cycles(15)).sources.len(), 3, "seed {seed}");
+        let picture = sector.run_cycles(12);
+        let counts: Vec<_> = picture.tracks.iter().map(|track| track.sources.len()).collect();
+        assert_eq!(counts, [2, 1], "seed {seed}");
+    }
+}

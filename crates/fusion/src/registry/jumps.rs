@@ -44,22 +44,46 @@ pub fn resolve_jumps(store: &mut Store, cycle: Cycle) {
         if radar.alignment.jumps.is_empty() && radar.alignment.jumping_since.is_none() {
             continue;
         }
-        let jumps = std::mem::take(&mut radar.alignment.jumps).into_iter();
-        let is_valid = |(number, jump): &(_, Jump)| {
-            let age_cycles = jump.input.measurement.estimate.observation_age_s.ceil() as u64;
-            jump.cycle - age_cycles >= radar.alignment.fault_cycle
-                && radar.bindings.get(number).is_some_and(|binding| binding.track == jump.track)
-        };
-        let jumps: Vec<Jump> = jumps.filter(is_valid).map(|(_, jump)| jump).collect();
+        let jumps = take_valid_jumps(radar);
         if !radar.alignment.is_corroborated || !judge_jumps(radar, &store.tracks, &jumps, cycle) {
             (radar.alignment.jumping_since, radar.alignment.jump_count) = (None, 0);
             accepted.extend(jumps);
         }
     }
-    for Jump { track, cycle, input } in accepted {
-        store.add_input(track, cycle, input);
+    add_jumps(store, accepted);
+}
+
+/// Uses the jumps that have arrived since the close, unless their radar may be misaligned. A wrong
+/// binding is a jump in every cycle, and would otherwise never be tested if its head reports late.
+pub fn accept_isolated_jumps(store: &mut Store) {
+    let mut accepted = Vec::new();
+    for radar in store.radars.values_mut() {
+        let state = &radar.alignment;
+        let is_aligned = state.jumping_since.is_none() && state.commanded.is_none();
+        if is_aligned && state.jumps.len() < compute_min_jump_count(radar) {
+            accepted.extend(take_valid_jumps(radar));
+        }
     }
+    add_jumps(store, accepted);
+}
+
+fn take_valid_jumps(radar: &mut RadarState) -> Vec<Jump> {
+    let jumps = std::mem::take(&mut radar.alignment.jumps).into_iter();
+    let is_valid = |(number, jump): &(_, Jump)| {
+        let age_cycles = jump.input.measurement.estimate.observation_age_s.ceil() as u64;
+        jump.cycle - age_cycles >= radar.alignment.fault_cycle
+            && radar.bindings.get(number).is_some_and(|binding| binding.track == jump.track)
+    };
+    jumps.filter(is_valid).map(|(_, jump)| jump).collect()
+}
+
+fn add_jumps(store: &mut Store, jumps: Vec<Jump>) {
+    jumps.into_iter().for_each(|jump| store.add_input(jump.track, jump.cycle, jump.input));
     store.fuse_changed_tracks();
+}
+
+fn compute_min_jump_count(radar: &RadarState) -> usize {
+    MIN_TRACK_COUNT.max((MIN_JUMP_SHARE * radar.bindings.len() as f64) as usize)
 }
 
 /// Returns whether `jumps` are the result of a misalignment.
@@ -90,7 +114,7 @@ fn explain_jumps(
     tracks: &TrackManager,
     jumps: &[Jump],
 ) -> Option<(RigidTransform, usize)> {
-    let min_count = MIN_TRACK_COUNT.max((MIN_JUMP_SHARE * radar.bindings.len() as f64) as usize);
+    let min_count = compute_min_jump_count(radar);
     if jumps.len() < min_count {
         return None;
     }

@@ -214,6 +214,7 @@ impl Registry {
     /// Tests every tentative source and every suspect track. Call it after the picture of `cycle`.
     pub fn reassociate(&mut self, cycle: Cycle) {
         self.remove_obsolete_state();
+        jumps::accept_isolated_jumps(&mut self.store);
         self.survey.examine_tracks(&mut self.store, cycle);
         let mut selected: FxHashMap<Handle, bool> =
             self.survey.suspects.iter().map(|&handle| (handle, true)).collect();

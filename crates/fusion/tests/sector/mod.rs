@@ -155,6 +155,8 @@ pub struct Sector {
     pub solver: BiasSolver,
     /// The sources that the heads have passed on singly although they had a label.
     pub tentative_count: usize,
+    /// The report of the east head arrives after the picture.
+    pub is_east_head_late: bool,
     heads: [Combiner; 2],
     pub registry: Registry,
     pub plane: LocalPlane,
@@ -188,6 +190,7 @@ impl Sector {
             radars: (0..radar_count).map(create_radar).collect(),
             solver: BiasSolver::new(),
             tentative_count: 0,
+            is_east_head_late: false,
             heads: Default::default(),
             registry: Registry::new(Scope::Global, None, 600),
             // On the equator the axes of the plane point east and north everywhere nearby.
@@ -211,6 +214,7 @@ impl Sector {
         }
         let lists: Vec<_> = (0..self.radars.len()).map(|index| self.send_reports(index)).collect();
         self.registry.begin_cycle(cycle);
+        let late_report = self.is_east_head_late.then(|| self.heads[1].flush(cycle)).flatten();
         for head in &mut self.heads {
             if let Some(report) = head.flush(cycle) {
                 self.registry.add_report(&report);
@@ -219,6 +223,7 @@ impl Sector {
             self.solver.add_statistics(&head.take_bias_statistics(cycle));
         }
         let picture = self.registry.build_picture(cycle);
+        late_report.iter().for_each(|report| self.registry.add_report(report));
         self.registry.reassociate(cycle);
         self.solver.solve(cycle);
         for (index, radar) in self.radars.iter_mut().enumerate().filter(|(_, r)| !r.is_silent) {
