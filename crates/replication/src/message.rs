@@ -17,7 +17,7 @@ use crate::{
     window::{convert_from_raft_entry, convert_to_raft_entry},
 };
 
-const MESSAGE_FORMAT_VERSION: u8 = 2;
+const MESSAGE_FORMAT_VERSION: u8 = 3;
 
 /// The Raft messages that cross the network. `RaftMessage::kind` indexes this list.
 const RAFT_KINDS: [MessageType; 12] = [
