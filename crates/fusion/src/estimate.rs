@@ -209,33 +209,53 @@ impl From<Estimate> for Measurement {
     }
 }
 
+/// The relative error of the axis map of two planes is the distance between their origins, times that
+/// of the estimate from its origin, over the Earth's radius squared. This product gives 0.025%.
+const MAX_DISTANCE_PRODUCT_M2: f64 = 1e10;
+
 /// Converts estimates from one plane to another. Build it once for each report.
 #[derive(Clone, Copy, Debug)]
 pub struct PlaneTransform {
     from: LocalPlane,
     to: LocalPlane,
+    /// Between the axes at the origin of `from`, and the squared distance up to which it applies.
     axis_map: AxisMap,
+    axis_map_radius_m2: f64,
     is_identity: bool,
 }
 
 impl PlaneTransform {
     pub fn new(from: &LocalPlane, to: &LocalPlane) -> Self {
-        Self { from: *from, to: *to, axis_map: to.map_axes_from(from), is_identity: from == to }
+        let distance_m = to.measure_distance_m(from.unproject([0.0; 2]));
+        Self {
+            from: *from,
+            to: *to,
+            axis_map: to.map_axes_from(from),
+            axis_map_radius_m2: (MAX_DISTANCE_PRODUCT_M2 / distance_m).powi(2),
+            is_identity: from == to,
+        }
     }
 
-    /// The position is exact. Vectors use the map between the axes at the origin of `from`, whose
-    /// relative error is about the product of the two distances over the Earth's radius squared.
+    /// The position is exact, and vectors are within 0.03%. `estimate` must lie in the near hemisphere
+    /// of both planes.
     #[inline(always)]
     pub fn transform_estimate(&self, estimate: &Estimate) -> Estimate {
         if self.is_identity {
             return *estimate;
         }
-        Estimate {
-            position_m: self.to.project(self.from.unproject(estimate.position_m)),
-            velocity_mps: self.axis_map.apply(estimate.velocity_mps),
-            position_covariance: estimate.position_covariance.map_axes(&self.axis_map),
+        let point = self.from.unproject(estimate.position_m);
+        let map_axes = |estimate: &Estimate, map: &AxisMap| Estimate {
+            velocity_mps: map.apply(estimate.velocity_mps),
+            position_covariance: estimate.position_covariance.map_axes(map),
             ..*estimate
-        }
+        };
+        let mapped = if dot(estimate.position_m, estimate.position_m) < self.axis_map_radius_m2 {
+            map_axes(estimate, &self.axis_map)
+        } else {
+            let geodetic = map_axes(estimate, &self.from.map_axes_at(point).invert());
+            map_axes(&geodetic, &self.to.map_axes_at(point))
+        };
+        Estimate { position_m: self.to.project(point), ..mapped }
     }
 }
 

@@ -13,6 +13,11 @@ use crate::{
 
 /// A time stamp that is further from the start of the cycle is an error of the feed.
 const MAX_PREDICTION_S: f64 = 3600.0;
+/// Of a track from its radar, and of its speed and altitude. Reports and pictures hold all values
+/// within these limits.
+const MAX_DISTANCE_M: f64 = 2e6;
+const MAX_SPEED_MPS: f64 = 3e3;
+const MAX_ALTITUDE_M: f64 = 1e6;
 /// The range of every stated sigma. It keeps covariances invertible in double precision.
 const MIN_POSITION_SIGMA_M: f64 = 1.0;
 const MIN_VELOCITY_SIGMA_MPS: f64 = 0.05;
@@ -20,7 +25,7 @@ const MAX_SIGMA: f64 = 1e5;
 
 /// Builds the report of `list` for `cycle`, which starts at `cycle_start` on the radar's clock.
 ///
-/// Every key is `Unlabelled`. Tracks with values that are not finite are left out.
+/// Every key is `Unlabelled`. Tracks with values that are not finite or beyond a limit are left out.
 pub fn prepare_report(
     list: &TrackList,
     cycle_start: UnixTime,
@@ -37,16 +42,23 @@ pub fn prepare_report(
             manoeuvres.describe_track(track.number);
         let coasting_s = cycle_start.seconds_since(track.time) - coasting_age_s;
         let ages = SourceAges { held_cycles: 0, coasting_cycles: coasting_s.ceil() as u32 };
-        let corrected = correction.correct_track(track);
+        let corrected = correction.correct_track(track)?;
         // A turn goes on between two scans.
         let seconds = corrected.prediction_s.min(list.profile.scan_period_s);
         let velocity_mps = add_scaled(corrected.velocity_mps, seconds, sustained_acceleration_mps2);
         let position_m =
             add_scaled(corrected.position_m, seconds * seconds / 2.0, sustained_acceleration_mps2);
-        ReportedTrack { position_m, velocity_mps, acceleration_mps2, is_steady, ages, ..corrected }
+        Some(ReportedTrack {
+            position_m,
+            velocity_mps,
+            acceleration_mps2,
+            is_steady,
+            ages,
+            ..corrected
+        })
     };
     let mut tracks = Vec::with_capacity(list.tracks.len());
-    tracks.extend(list.tracks.iter().map(report_track).filter(is_usable));
+    tracks.extend(list.tracks.iter().filter_map(report_track).filter(is_usable));
     let tracker_lag_s = manoeuvres.get_tracker_lag_s();
     let has_slant_velocities = manoeuvres.has_slant_velocities();
     RadarReport {
@@ -81,8 +93,10 @@ impl Correction {
         }
     }
 
-    fn correct_track(&self, track: &LocalTrack) -> ReportedTrack {
+    /// Returns `None` beyond `MAX_DISTANCE_M`, since the projection mirrors the far hemisphere.
+    fn correct_track(&self, track: &LocalTrack) -> Option<ReportedTrack> {
         let point = track.position.to_ecef();
+        (self.plane.measure_distance_m(point) < MAX_DISTANCE_M).then_some(())?;
         let axis_map = self.plane.map_axes_at(point);
         let observed_m = self.plane.project(point);
         let covariance = track.position_covariance.map_axes(&axis_map);
@@ -92,7 +106,7 @@ impl Correction {
         let velocity_mps = self.rotation.apply(axis_map.apply(track.velocity_mps));
         let prediction_s = self.cycle_start.seconds_since(track.time);
         let [position_scale, velocity_scale] = self.error_scales;
-        ReportedTrack {
+        Some(ReportedTrack {
             key: TrackKey::Unlabelled(track.number),
             domain: track.domain,
             position_m: add_scaled(corrected_m, prediction_s, velocity_mps),
@@ -107,16 +121,16 @@ impl Correction {
                 * (covariance.trace() - range_variance).max(0.0).sqrt(),
             velocity_sigma_mps: velocity_scale * track.velocity_sigma_mps,
             altitude_sigma_m: position_scale * track.altitude_sigma_m,
-        }
+        })
     }
 }
 
 /// Returns whether the state of `track` is finite and plausible. `widen_track` bounds its sigmas.
 #[inline]
 pub(crate) fn is_usable(track: &ReportedTrack) -> bool {
-    dot(track.position_m, track.position_m) < 4e12
-        && dot(track.velocity_mps, track.velocity_mps) < 1e8
-        && track.altitude_m.is_none_or(|altitude_m| altitude_m.abs() < 1e7)
+    dot(track.position_m, track.position_m) < MAX_DISTANCE_M * MAX_DISTANCE_M
+        && dot(track.velocity_mps, track.velocity_mps) <= MAX_SPEED_MPS * MAX_SPEED_MPS
+        && track.altitude_m.is_none_or(|altitude_m| altitude_m.abs() <= MAX_ALTITUDE_M)
         && track.prediction_s.abs() <= MAX_PREDICTION_S
 }
 

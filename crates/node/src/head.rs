@@ -234,16 +234,20 @@ impl Head {
                 let report = self.combiner.flush(cycle).unwrap_or_else(empty_report);
                 let message = ClusterMessage { report, absences: mem::take(&mut state.absences) };
                 self.uplink.send_report(context, message, self.is_rate_limited);
+                while let Some(report) = self.combiner.flush(cycle) {
+                    let message = ClusterMessage { report, absences: Vec::new() };
+                    self.uplink.send_report(context, message, self.is_rate_limited);
+                }
                 (state.flush_deadline, state.labelled_deadline) = (Instant::NEVER, None);
                 if !mem::replace(&mut state.has_flushed, true) && state.is_head {
                     context.emit_stage(cycle, Stage::HeadReported);
                 }
-            } else if state.labelled_deadline.take_if(|time| context.is_due(*time)).is_some()
-                && let Some(report) = self.combiner.flush_labelled(cycle)
-            {
+            } else if state.labelled_deadline.take_if(|time| context.is_due(*time)).is_some() {
                 // The root radios are idle while the heads wait for their new sources.
-                let message = ClusterMessage { report, absences: Vec::new() };
-                self.uplink.send_report(context, message, self.is_rate_limited);
+                while let Some(report) = self.combiner.flush_labelled(cycle) {
+                    let message = ClusterMessage { report, absences: Vec::new() };
+                    self.uplink.send_report(context, message, self.is_rate_limited);
+                }
             }
         }
         self.uplink.handle_timeout(context);

@@ -226,7 +226,7 @@ impl Node {
             scope: self.mesh.get_sink().map(|sink| sink.scope),
             clock_offset_ms: self.mesh.get_clock_error_ms(now),
             local_track_count: radar.as_ref().map_or(0, Radar::count_tracks),
-            feed_fault: radar.as_ref().and_then(|radar| radar.feed.get_fault(now)),
+            feed_fault: radar.as_ref().and_then(|radar| radar.get_feed_fault(now)),
             head_load: head.get_load(),
             neighbours: Vec::new(),
             key_id: self.mesh.get_key_id(),
@@ -240,6 +240,7 @@ impl Node {
                 .mesh
                 .get_counters()
                 .chain([("messages_shed", self.roles.backlog.get_dropped_count())])
+                .chain(radar.as_ref().map(|radar| ("tracks_rejected", radar.total_rejected_count)))
                 .chain(self.roles.transponders.list_counters())
                 .chain(
                     sink.get_merge().map(|merge| ("merge_tasks_shed", merge.get_dropped_count())),

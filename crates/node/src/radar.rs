@@ -8,8 +8,9 @@ use trackmesh_fusion::{
 };
 use trackmesh_mesh::{Destination, Priority};
 use trackmesh_types::{
-    Absence, Alignment, BiasEstimate, Boot, Cycle, DomainSet, Ecef, GeoPoint, Instant, LocalPlane,
-    LocalTrack, NodeId, Picture, RadarHealth, RadarReport, Reporter, Shedding, TrackList, UnixTime,
+    Absence, Alignment, BiasEstimate, Boot, Cycle, DomainSet, Ecef, FeedFault, GeoPoint, Instant,
+    LocalPlane, LocalTrack, NodeId, Now, Picture, RadarHealth, RadarReport, Reporter, Shedding,
+    TrackList, UnixTime,
 };
 
 use crate::{
@@ -70,6 +71,9 @@ pub struct Radar {
     reporting: Option<ReportingState>,
     /// The last cycle whose report stands in for the request.
     omitted_cycle: Cycle,
+    /// The tracks that `prepare_report` has left out, of the last list and of all lists.
+    rejected_count: usize,
+    pub total_rejected_count: u64,
 }
 
 impl Radar {
@@ -96,6 +100,8 @@ impl Radar {
             reporting: None,
             shedding: Shedding::default(),
             omitted_cycle: Cycle(0),
+            rejected_count: 0,
+            total_rejected_count: 0,
         }
     }
 
@@ -105,6 +111,12 @@ impl Radar {
 
     pub fn count_tracks(&self) -> u32 {
         self.last_list.as_ref().map_or(0, |(_, list)| list.tracks.len() as u32)
+    }
+
+    /// Returns why the feed is unusable, or `None` while it works.
+    pub fn get_feed_fault(&self, now: Now) -> Option<FeedFault> {
+        let is_rejected = self.rejected_count >= self.count_tracks().max(1) as usize;
+        self.feed.get_fault(now).or(is_rejected.then_some(FeedFault::TargetsRejected))
     }
 
     /// Returns the tracks that the root merge is missing, which this node is to combine itself.
@@ -124,6 +136,7 @@ impl Radar {
         let mut absent_tracks = self.update_labels(context, cycle, &list);
         self.cycle_start = cycle_start;
         let mut report = self.create_report(context, cycle, &list);
+        self.record_rejected_tracks(&list, list.tracks.len() - report.tracks.len());
         let direct_report = self.select_tracks(context, &list, &mut report, &mut absent_tracks);
         self.list_count += 1;
         if self.rate_control.is_rate_limited()
@@ -151,6 +164,18 @@ impl Radar {
         self.last_list = Some((cycle, list));
         let (report, is_last_attempt) = (direct_report?, self.labels.is_last_attempt(cycle));
         self.dispatcher.send_overdue_tracks(context, clustering, report, is_last_attempt)
+    }
+
+    fn record_rejected_tracks(&mut self, list: &TrackList, rejected_count: usize) {
+        self.total_rejected_count += rejected_count as u64;
+        if std::mem::replace(&mut self.rejected_count, rejected_count) == 0 && rejected_count > 0 {
+            tracing::warn!(
+                rejected_count,
+                sensor_position = ?list.sensor_position,
+                "rejecting tracks with a distance from sensor_position over 2,000 km, a speed over \
+                 3,000 m/s, an altitude over 1,000 km or an age over 1 h"
+            );
+        }
     }
 
     /// Leaves the tracks for the heads in `report`, and returns those that bypass the heads.
@@ -201,7 +226,7 @@ impl Radar {
             && (level.is_saturated() || !self.labels.has_unsaved_ends())
             && !(report.cycle.0 + u64::from(context.id.0)).is_multiple_of(period)
             && context.mesh.get_sink().is_some_and(|sink| self.labels.is_synchronized(sink.scope))
-            && self.feed.get_fault(context.now).is_none()
+            && self.get_feed_fault(context.now).is_none()
             && self.alignment.is_none()
     }
 
@@ -301,7 +326,7 @@ impl Radar {
         let Some(sink) = context.mesh.get_sink() else { return };
         let network_time = context.mesh.get_network_time(context.now);
         let cycle = network_time.to_cycle();
-        let feed_fault = self.feed.get_fault(context.now);
+        let feed_fault = self.get_feed_fault(context.now);
         // A radar whose feed has never worked has a range of 0, and reports only its health.
         let list = self.last_list.as_ref().map(|(_, list)| list);
         let sensor = Some(SensorState {

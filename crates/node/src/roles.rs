@@ -147,7 +147,7 @@ impl Roles {
                 self.pictures.publish_own_picture(
                     context,
                     picture,
-                    radar.feed.get_fault(context.now),
+                    radar.get_feed_fault(context.now),
                 );
             }
         }

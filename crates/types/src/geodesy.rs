@@ -127,6 +127,14 @@ impl LocalPlane {
         self.origin
     }
 
+    /// Returns the chord length from the origin to `point`.
+    #[inline]
+    pub fn measure_distance_m(&self, point: Ecef) -> f64 {
+        point.distance_m(self.origin_ecef)
+    }
+
+    /// A `point` of the far hemisphere gets the position of its mirror image in the near one, so the
+    /// caller must bound `measure_distance_m`.
     #[inline]
     pub fn project(&self, point: Ecef) -> [f64; 2] {
         let offset = point.offset_from(self.origin_ecef);

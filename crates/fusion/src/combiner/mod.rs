@@ -11,18 +11,21 @@ mod proposals;
 
 use std::collections::BTreeMap;
 
-use trackmesh_types::{ClusterReport, Cycle, RadarReport};
+use trackmesh_types::{ClusterReport, ClusterTrack, Cycle, GeoPoint, RadarReport};
 
 use self::batch::Batch;
 use crate::BiasStatistics;
 
 /// The number of cycles that can be open at once.
 const MAX_OPEN_CYCLES: usize = 4;
+/// A report joins a batch whose origin is within this distance of its own, where lengths shrink by
+/// 0.3%. So a radar with a wrong position does not decide the plane of the others.
+const MAX_ORIGIN_DISTANCE_M: f64 = 500e3;
 
 /// Merges radar reports into cluster reports.
 #[derive(Default)]
 pub struct Combiner {
-    batches: BTreeMap<Cycle, Batch>,
+    batches: BTreeMap<Cycle, Vec<Batch>>,
     /// The buffers of the last closed cycle. New ones would grow by copying, and fault on each page.
     spare_batch: Option<Batch>,
 }
@@ -36,33 +39,54 @@ impl Combiner {
             let farthest = self.batches.keys().copied().max_by_key(|key| key.0.abs_diff(cycle.0));
             self.batches.retain(|&key, _| Some(key) != farthest);
         }
-        let create_batch = || Batch::new(report.origin, self.spare_batch.take());
-        self.batches.entry(cycle).or_insert_with(create_batch).add_report(report);
+        let batches = self.batches.entry(cycle).or_default();
+        let origin = GeoPoint::from(report.origin).to_ecef();
+        let is_near = |batch: &Batch| {
+            GeoPoint::from(batch.origin).to_ecef().distance_m(origin) < MAX_ORIGIN_DISTANCE_M
+        };
+        let index = batches.iter().position(is_near).unwrap_or_else(|| {
+            batches.push(Batch::new(report.origin, self.spare_batch.take()));
+            batches.len() - 1
+        });
+        batches[index].add_report(report);
     }
 
-    /// Returns what the root still needs of `cycle`, or `None` if that is nothing.
+    /// Returns what the root still needs of `cycle`, in one plane. Call it until it returns `None`.
     ///
     /// The first call covers every track so far. Later calls leave out the confirmed sources that fit
     /// a label that has been sent. No local track enters two estimates, so the root can fuse them.
     pub fn flush(&mut self, cycle: Cycle) -> Option<ClusterReport> {
-        let mut report = self.flush_labelled(cycle)?;
-        report.tracks.extend(self.batches.get_mut(&cycle)?.take_proposals());
-        (!report.tracks.is_empty()).then_some(report)
+        self.take_report(cycle, |batch| {
+            let mut tracks = batch.take_tracks();
+            tracks.extend(batch.take_proposals());
+            tracks
+        })
     }
 
-    /// Like `flush`, but keeps the new sources for a later `flush`. The report may be empty.
+    /// Like `flush`, but keeps the new sources for a later `flush`.
     pub fn flush_labelled(&mut self, cycle: Cycle) -> Option<ClusterReport> {
-        let batch = self.batches.get_mut(&cycle)?;
-        Some(ClusterReport { cycle, origin: batch.origin, tracks: batch.take_tracks() })
+        self.take_report(cycle, Batch::take_tracks)
     }
 
     /// Closes `cycle` and all earlier ones, and returns the statistics for the root's `BiasSolver`.
     ///
     /// The result is empty in three cycles of four once the biases have converged.
     pub fn take_bias_statistics(&mut self, cycle: Cycle) -> Vec<BiasStatistics> {
-        let batch = self.batches.remove(&cycle);
+        let batches = self.batches.remove(&cycle).unwrap_or_default();
         self.batches.retain(|&key, _| key > cycle);
-        batch
-            .map_or_else(Vec::new, |batch| self.spare_batch.insert(batch).compute_statistics(cycle))
+        let compute_statistics = |batch| self.spare_batch.insert(batch).compute_statistics(cycle);
+        batches.into_iter().flat_map(compute_statistics).collect()
+    }
+
+    /// Returns the report of the first batch of `cycle` for which `take_tracks` returns any.
+    fn take_report(
+        &mut self,
+        cycle: Cycle,
+        take_tracks: impl Fn(&mut Batch) -> Vec<ClusterTrack>,
+    ) -> Option<ClusterReport> {
+        self.batches.get_mut(&cycle)?.iter_mut().find_map(|batch| {
+            let tracks = take_tracks(batch);
+            (!tracks.is_empty()).then_some(ClusterReport { cycle, origin: batch.origin, tracks })
+        })
     }
 }

@@ -202,7 +202,8 @@ fn compose_correction(
     transform: &RigidTransform,
     bias: Bias,
 ) -> Option<Alignment> {
-    let (plane, radar) = (store.plane?, store.radars.get(&id)?);
+    let radar = store.radars.get(&id)?;
+    let plane = store.atlas.get_chart(radar.position_m?)?.plane;
     let axis_map = plane.map_axes_at(GeoPoint::from(radar.sensor?.position).to_ecef()).invert();
     let shift_m = axis_map.apply(subtract(radar.position_m?, transform.apply(radar.position_m?)));
     let applied = radar.alignment.applied.unwrap_or_default();

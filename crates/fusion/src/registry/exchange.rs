@@ -25,9 +25,10 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
     if let Some(state) = store.radars.get_mut(&radar).filter(|state| state.is_other_node(request)) {
         state.duplicate_alarm_until = request.cycle + DUPLICATE_ALARM_CYCLES;
     }
-    let position_m = request.sensor.filter(|sensor| sensor.range_m > 0).map(|sensor| {
+    let position_m = request.sensor.filter(|sensor| sensor.range_m > 0).and_then(|sensor| {
         let position = GeoPoint::from(sensor.position);
-        store.get_or_create_plane(position).project(position.to_ecef())
+        store.cover_position(position);
+        store.atlas.project(position.to_ecef())
     });
     let state = store.observe_boot(radar, request.boot, request.cycle)?;
     if (request.cycle, request.sequence) < (state.sync_cycle, state.sync_sequence) {

@@ -6,6 +6,7 @@ use trackmesh_types::{
 };
 
 use super::{
+    atlas::Chart,
     jumps::defer_jump,
     prefetch::{BATCH_LENGTH, prefetch_bindings, prefetch_rows, prefetch_tracks},
     radar::Binding,
@@ -25,8 +26,13 @@ const MAX_SILENT_CYCLES: u64 = 5;
 
 /// Adds part of a head's report, of any recent cycle. Returns the number of new sources.
 pub fn add_report(store: &mut Store, report: &ClusterReport) -> usize {
-    let plane = store.get_or_create_plane(report.origin.into());
-    let transform = PlaneTransform::new(&LocalPlane::new(report.origin.into()), &plane);
+    if report.tracks.is_empty() {
+        return 0;
+    }
+    store.cover_position(report.origin.into());
+    let plane = LocalPlane::new(report.origin.into());
+    let create_transform = |chart: &Chart| (*chart, PlaneTransform::new(&plane, &chart.plane));
+    let common_transform = store.atlas.get_only_chart().map(create_transform);
     let mut new_count = 0;
     for (index, ClusterTrack { label, estimate, members }) in report.tracks.iter().enumerate() {
         if index % BATCH_LENGTH == 0 {
@@ -35,7 +41,14 @@ pub fn add_report(store: &mut Store, report: &ClusterReport) -> usize {
                 &report.tracks[index..report.tracks.len().min(index + BATCH_LENGTH)],
             );
         }
-        let mut measurement = Measurement::from(transform.transform_estimate(estimate));
+        let convert = |(chart, transform): &(Chart, PlaneTransform)| {
+            Measurement::from(chart.embed_estimate(transform.transform_estimate(estimate)))
+        };
+        let measurement = common_transform.as_ref().map(convert).or_else(|| {
+            let chart = store.atlas.find_chart(plane.unproject(estimate.position_m))?;
+            Some(convert(&create_transform(chart)))
+        });
+        let Some(mut measurement) = measurement else { continue };
         let mut cycle = report.cycle;
         if let [member] = members[..] {
             let radar = store.radars.get(&member.reporter.radar);

@@ -5,6 +5,7 @@
 
 mod alignment;
 mod alignment_state;
+mod atlas;
 mod backlog;
 mod decisions;
 mod detections;
@@ -166,7 +167,7 @@ impl Registry {
     /// Does a part of the work of `build_picture`, if enough has arrived since the last call.
     pub fn associate_early(&mut self) {
         let (cycle, progress) = (self.store.open_cycle, self.get_progress());
-        if self.survey.cycle.is_some_and(|surveyed| surveyed + 1 >= cycle)
+        if self.survey.is_current(&self.store, cycle)
             && self.early_passes.is_due(cycle, progress, self.new_source_count)
         {
             if !self.early_passes.has_run(cycle) {
@@ -181,7 +182,7 @@ impl Registry {
     /// Closes `cycle`, which must be later than the cycle of the last picture.
     pub fn build_picture(&mut self, cycle: Cycle) -> Picture {
         self.store.open_cycle = cycle;
-        if self.survey.cycle.is_none_or(|surveyed| surveyed + 1 < cycle) {
+        if !self.survey.is_current(&self.store, cycle) {
             self.survey.examine_tracks(&mut self.store, cycle);
         } else if !self.early_passes.has_run(cycle) {
             self.survey.update_coverage(&self.store, cycle);
@@ -214,6 +215,7 @@ impl Registry {
     /// Tests every tentative source and every suspect track. Call it after the picture of `cycle`.
     pub fn reassociate(&mut self, cycle: Cycle) {
         self.remove_obsolete_state();
+        self.store.centre_atlas();
         jumps::accept_isolated_jumps(&mut self.store);
         self.survey.examine_tracks(&mut self.store, cycle);
         let mut selected: FxHashMap<Handle, bool> =

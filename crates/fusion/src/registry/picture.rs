@@ -211,12 +211,12 @@ fn end_track(store: &mut Store, handle: Handle, reason: EndReason) {
 }
 
 fn convert_track(store: &Store, id: TrackId, track: &TrackState) -> Option<Track> {
-    let (data, plane, cycle) = (track.data.as_ref()?, store.plane.as_ref()?, store.open_cycle);
+    let (data, cycle) = (track.data.as_ref()?, store.open_cycle);
     let measurement = data.predict_to(cycle);
     let (estimate, age_cycles) = (&measurement.estimate, cycle.cycles_since(data.cycle));
     let converted = track.geodetic.filter(|_| data.cycle == cycle);
     let GeodeticState { position, velocity_dm_s, velocity_remainder } =
-        converted.unwrap_or_else(|| GeodeticState::compute(plane, estimate));
+        converted.or_else(|| GeodeticState::compute(&store.atlas, estimate))?;
     let mut variance = estimate.position_covariance.trace()
         + COMMON_ERROR_M.powi(2)
         + SlantPlot::find(&measurement).map_or(0.0, SlantPlot::compute_displacement_variance);

@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashMap;
 use trackmesh_types::{
-    Boot, Cycle, GeoPoint, NodeId, RadarCoverage, RadarHealth, TrackId, TrackNumber,
+    Boot, Cycle, Ecef, GeoPoint, NodeId, RadarCoverage, RadarHealth, TrackId, TrackNumber,
 };
 
 use super::{alignment_state::AlignmentState, track::Handle};
@@ -126,6 +126,11 @@ impl RadarState {
         Self { sync_cycle, synced_since, sensor, has_all_labels: true, ..Self::new(0, sync_cycle) }
     }
 
+    /// Returns `None` until its feed has stated a position.
+    pub fn get_position(&self) -> Option<Ecef> {
+        self.sensor.and_then(locate_sensor)
+    }
+
     pub fn is_active(&self, cycle: Cycle) -> bool {
         cycle.cycles_since(self.sync_cycle.max(self.omitted_cycle)) <= ACTIVE_CYCLES
     }
@@ -171,9 +176,7 @@ impl RadarState {
 
     /// Returns whether `request` comes from another position than the last request of its cycle.
     pub fn is_other_node(&self, request: &SyncRequest) -> bool {
-        let to_point = |sensor: SensorState| GeoPoint::from(sensor.position).to_ecef();
-        let locate = |sensor: Option<SensorState>| sensor.filter(|s| s.range_m > 0).map(to_point);
-        let positions = locate(self.sensor).zip(locate(request.sensor));
+        let positions = self.get_position().zip(request.sensor.and_then(locate_sensor));
         request.cycle == self.sync_cycle
             && positions.is_some_and(|(a, b)| a.distance_m(b) > MAX_MOVEMENT_PER_CYCLE_M)
     }
@@ -217,6 +220,10 @@ impl RadarState {
             ..RadarCoverage::create_watching(id, position, range_m)
         })
     }
+}
+
+pub fn locate_sensor(sensor: SensorState) -> Option<Ecef> {
+    (sensor.range_m > 0).then(|| GeoPoint::from(sensor.position).to_ecef())
 }
 
 #[cfg(test)]

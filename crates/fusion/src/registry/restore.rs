@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_types::{
-    Covariance, Cycle, EndReason, Estimate, GeoPoint, LocalPlane, NodeId, Picture, RadarCoverage,
-    Scope, Source, Track, TrackId,
+    Covariance, Cycle, EndReason, Estimate, GeoPoint, NodeId, Picture, RadarCoverage, Scope,
+    Source, Track, TrackId,
 };
 
 use super::{
+    atlas::Atlas,
     radar::{Binding, RESTORED_START_CYCLES, RadarState},
     store::Store,
     track::{Handle, MAX_LATE_CYCLES, TrackData, TrackState},
@@ -23,6 +24,8 @@ const RESTORED_ALTITUDE_VARIANCE: f64 = 1e4;
 const MAX_STALE_SIGMA_M: f64 = 50.0;
 /// From a last observation to its last cycle as data, where the picture does not hold it.
 const ASSUMED_SCAN_LAG_S: u32 = 5;
+/// One track stands for all in a cell of this many `FixedPoint` units, which is 1°.
+const CELL_SIZE_E5: i32 = 100_000;
 /// The tracks of one parallel task.
 const CHUNK_TRACK_COUNT: usize = 8192;
 
@@ -72,16 +75,21 @@ pub fn restore_picture(store: &mut Store, saved: &Picture, earlier: Option<&Pict
     for coverage in &saved.radars {
         let mut radar =
             RadarState::restore(coverage, saved.cycle, max_observation_age_s.unwrap_or(0) + 1);
-        radar.position_m = coverage.position.map(|position| {
+        radar.position_m = coverage.position.and_then(|position| {
             let position = GeoPoint::from(position);
-            store.get_or_create_plane(position).project(position.to_ecef())
+            store.cover_position(position);
+            store.atlas.project(position.to_ecef())
         });
         radar.is_inherited = store.scope != Scope::Global;
         store.radars.insert(coverage.id, radar);
     }
-    let Some(first_track) = saved.tracks.iter().find(|t| !t.sources.is_empty()) else { return };
-    let plane = store.get_or_create_plane(first_track.position.into());
-    let prepare_chunk = |tracks| prepare_chunk(&plane, saved, tracks, earlier);
+    let mut cells = FxHashSet::default();
+    for Track { position, .. } in saved.tracks.iter().filter(|track| !track.sources.is_empty()) {
+        if cells.insert([position.lat_e5, position.lon_e5].map(|value| value / CELL_SIZE_E5)) {
+            store.cover_position((*position).into());
+        }
+    }
+    let prepare_chunk = |tracks| prepare_chunk(&store.atlas, saved, tracks, earlier);
     let mut chunks: Vec<_> =
         saved.tracks.par_chunks(CHUNK_TRACK_COUNT).map(prepare_chunk).collect();
     // The spare capacity keeps the first new tracks from moving all others.
@@ -112,7 +120,7 @@ pub fn restore_picture(store: &mut Store, saved: &Picture, earlier: Option<&Pict
 }
 
 fn prepare_chunk(
-    plane: &LocalPlane,
+    atlas: &Atlas,
     saved: &Picture,
     tracks: &[Track],
     earlier: Option<&Picture>,
@@ -136,7 +144,7 @@ fn prepare_chunk(
         chunk.tracks.push(SavedTrack {
             id: track.id,
             sources: track.sources.clone(),
-            data: restore_data(plane, track, saved.cycle),
+            data: restore_data(atlas, track, saved.cycle),
             end_cycle,
             is_stale: track.is_stale(),
             is_new: earlier.is_some() && known.is_none(),
@@ -218,7 +226,8 @@ fn restore_bindings(
 
 /// Gives a track that has no data the state that its only source had in its last `cycle`.
 pub fn restore_last_state(store: &mut Store, cycle: Cycle, track: &Track) {
-    let data = restore_data(&store.get_or_create_plane(track.position.into()), track, cycle);
+    store.cover_position(track.position.into());
+    let data = restore_data(&store.atlas, track, cycle);
     let handle = store.tracks.adopt_label(track.id, cycle);
     let state = &mut store.tracks[handle];
     if state.data.is_none() && state.get_live_sources().is_empty() && track.sources.len() == 1 {
@@ -228,14 +237,15 @@ pub fn restore_last_state(store: &mut Store, cycle: Cycle, track: &Track) {
 }
 
 /// Returns data that predicts to the position that `track` has in the picture of `cycle`.
-fn restore_data(plane: &LocalPlane, track: &Track, cycle: Cycle) -> TrackData {
+fn restore_data(atlas: &Atlas, track: &Track, cycle: Cycle) -> TrackData {
     let point = GeoPoint::from(track.position).to_ecef();
-    let velocity_mps = plane.map_axes_at(point).apply(track.velocity_mps());
+    let chart = atlas.find_chart(point).expect("the caller has covered `track.position`");
+    let velocity_mps = chart.plane.map_axes_at(point).apply(track.velocity_mps());
     let max_sigma_m = if track.is_stale() { MAX_STALE_SIGMA_M } else { f64::INFINITY };
     let variance = f64::from(track.accuracy_m.max(1)).min(max_sigma_m).powi(2);
     let estimate = Estimate {
         domain: track.domain,
-        position_m: add_scaled(plane.project(point), -f64::from(track.age_cycles), velocity_mps),
+        position_m: add_scaled(chart.project(point), -f64::from(track.age_cycles), velocity_mps),
         velocity_mps,
         altitude_m: track.altitude_m.map(f64::from),
         position_covariance: Covariance::default().add_isotropic(variance / 2.0),

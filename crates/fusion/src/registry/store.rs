@@ -1,9 +1,10 @@
 //! The tracks and the radars together, and the operations that keep their bindings consistent.
 
 use rustc_hash::FxHashMap;
-use trackmesh_types::{Boot, Cycle, GeoPoint, LocalPlane, NodeId, Scope, Source, TrackId};
+use trackmesh_types::{Boot, Cycle, NodeId, Scope, Source, TrackId};
 
 use super::{
+    atlas::Atlas,
     radar::{Binding, RadarState, Tentative},
     track::{EndedSource, Handle, Input},
     tracks::TrackManager,
@@ -23,8 +24,10 @@ pub struct Store {
     pub scope: Scope,
     /// The earliest cycle that the next picture can have.
     pub open_cycle: Cycle,
-    /// The plane of all estimates, at the first position that the registry was given.
-    pub plane: Option<LocalPlane>,
+    /// The coordinates of all estimates.
+    pub atlas: Atlas,
+    /// `atlas` has changed the coordinates of a track or a radar since the last survey.
+    pub has_new_coordinates: bool,
     pub tracks: TrackManager,
     pub radars: FxHashMap<NodeId, RadarState>,
     /// No source is ever confirmed, so each keeps its evidence.
@@ -38,16 +41,13 @@ impl Store {
         Self {
             scope,
             open_cycle,
-            plane: None,
+            atlas: Atlas::default(),
+            has_new_coordinates: false,
             tracks: TrackManager::new(scope, next_id),
             radars: FxHashMap::default(),
             keeps_sources_tentative: false,
             changed_tracks: Vec::new(),
         }
-    }
-
-    pub fn get_or_create_plane(&mut self, origin: GeoPoint) -> LocalPlane {
-        *self.plane.get_or_insert_with(|| LocalPlane::new(origin))
     }
 
     pub fn find_binding(&self, source: Source) -> Option<&Binding> {
@@ -270,10 +270,9 @@ impl Store {
 
     /// Fuses the tracks with new inputs, and makes the sources that do not fit tentative.
     pub fn fuse_changed_tracks(&mut self) {
-        let Some(plane) = self.plane else { return };
         while let Some(handle) = self.changed_tracks.pop() {
             let track = self.tracks.states.get_mut(handle).filter(|track| track.geodetic.is_none());
-            for source in track.map(|track| track.fuse_inputs(&plane)).unwrap_or_default() {
+            for source in track.map(|track| track.fuse_inputs(&self.atlas)).unwrap_or_default() {
                 self.reopen_confirmed(source);
             }
         }

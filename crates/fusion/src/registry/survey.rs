@@ -70,6 +70,11 @@ struct Findings {
 }
 
 impl Survey {
+    /// Returns whether the gates hold in `cycle`.
+    pub fn is_current(&self, store: &Store, cycle: Cycle) -> bool {
+        !store.has_new_coordinates && self.cycle.is_some_and(|surveyed| surveyed + 1 >= cycle)
+    }
+
     /// Follows the positions of the radars, and how many of their tracks are bound.
     pub fn update_coverage(&mut self, store: &Store, cycle: Cycle) {
         let to_coverage = |(&radar, state): (&NodeId, &RadarState)| {
@@ -90,7 +95,7 @@ impl Survey {
 
     pub fn examine_tracks(&mut self, store: &mut Store, cycle: Cycle) {
         self.update_coverage(store, cycle);
-        self.cycle = Some(cycle);
+        (self.cycle, store.has_new_coordinates) = (Some(cycle), false);
         self.gater.clear();
         self.suspects.clear();
         while let Some(&(_, source)) = self.retests.first().filter(|(due, _)| *due <= cycle) {

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use trackmesh_types::{
-    Cycle, Domain, Estimate, FixedPoint, LocalPlane, NodeId, Source, Track, TrackId, TrackOrigin,
+    Cycle, Domain, Estimate, FixedPoint, NodeId, Source, Track, TrackId, TrackOrigin,
 };
 
+use super::atlas::Atlas;
 use crate::{
     association::{element::Vacancy, history::History},
     estimate::Measurement,
@@ -76,12 +77,13 @@ pub struct GeodeticState {
 }
 
 impl GeodeticState {
-    pub fn compute(plane: &LocalPlane, estimate: &Estimate) -> Self {
-        let point = plane.unproject(estimate.position_m);
-        let velocity_mps = plane.map_axes_at(point).invert().apply(estimate.velocity_mps);
+    pub fn compute(atlas: &Atlas, estimate: &Estimate) -> Option<Self> {
+        let chart = atlas.get_chart(estimate.position_m)?;
+        let point = chart.unproject(estimate.position_m);
+        let velocity_mps = chart.plane.map_axes_at(point).invert().apply(estimate.velocity_mps);
         let (velocity_dm_s, velocity_remainder) =
             Track::quantize_velocity(velocity_mps, estimate.is_steady);
-        Self { position: point.to_geo_point().into(), velocity_dm_s, velocity_remainder }
+        Some(Self { position: point.to_geo_point().into(), velocity_dm_s, velocity_remainder })
     }
 }
 
@@ -242,7 +244,7 @@ impl TrackState {
     }
 
     /// Updates `data` from `inputs`, and returns the sources of those that do not fit the others.
-    pub fn fuse_inputs(&mut self, plane: &LocalPlane) -> SmallVec<[Source; 4]> {
+    pub fn fuse_inputs(&mut self, atlas: &Atlas) -> SmallVec<[Source; 4]> {
         let mut misfits = SmallVec::new();
         let Some(data) = &mut self.data else { return misfits };
         if let [input] = self.inputs[..] {
@@ -271,7 +273,7 @@ impl TrackState {
         }
         let altitude = self.earlier_altitude.map(|altitude| altitude.predict_to(data.cycle));
         data.fused = altitude.and_then(|a| project_plot(&data.fused, a)).unwrap_or(data.fused);
-        self.geodetic = Some(GeodeticState::compute(plane, &data.fused.estimate));
+        self.geodetic = GeodeticState::compute(atlas, &data.fused.estimate);
         misfits
     }
 }

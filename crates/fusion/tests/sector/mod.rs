@@ -216,7 +216,7 @@ impl Sector {
         self.registry.begin_cycle(cycle);
         let late_report = self.is_east_head_late.then(|| self.heads[1].flush(cycle)).flatten();
         for head in &mut self.heads {
-            if let Some(report) = head.flush(cycle) {
+            while let Some(report) = head.flush(cycle) {
                 self.registry.add_report(&report);
                 self.registry.associate_early();
             }

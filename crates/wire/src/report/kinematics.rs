@@ -8,8 +8,9 @@ use crate::{
     bits::{BitReader, BitWriter},
 };
 
-/// The largest magnitude of east and north position, east and north velocity, and altitude.
-const LIMITS: [f64; 5] = [3e6, 3e6, 3e3, 3e3, 1e6];
+/// The largest magnitude of east and north position, east and north velocity, and altitude. A message
+/// with a larger one is invalid. A radar refuses a track far below these limits.
+const LIMITS: [f64; 5] = [1e7, 1e7, 1e6, 1e6, 1e7];
 const ALTITUDE_FIELD: usize = 4;
 /// The velocity step of a steady track. At 2 kn it costs under 1° of course.
 const STEADY_VELOCITY_STEP_MPS: f64 = 1.0 / 64.0;
@@ -200,7 +201,10 @@ pub fn read_values(
             {
                 let step = row_steps[index][field];
                 if let Some(value) = rows[index].get_value_mut(field) {
-                    *value = (*value + code as f64 * step).clamp(-limit, limit);
+                    *value += code as f64 * step;
+                    if !(-limit..=limit).contains(value) {
+                        return Err(DecodeError::InvalidField("position, velocity or altitude"));
+                    }
                 }
             }
         }

@@ -37,7 +37,7 @@ const MAX_FIX_WEIGHT_CYCLES: u64 = 8;
 const MIN_COVERAGE_WEIGHT: f64 = 1.5;
 /// A radar does not see the vessel or the aircraft that carries it.
 const MIN_RANGE_M: f64 = 300.0;
-/// The plane of the registry is of no use farther from its origin.
+/// A chart of the registry is of no use farther from its origin.
 const MAX_PLANE_DISTANCE_M: f64 = 3e6;
 /// The offset of a transponder that disagrees is shown in these steps, so that it rarely changes.
 const OFFSET_STEP_M: f64 = 100.0;
@@ -163,10 +163,10 @@ pub fn is_covered(emitter: &Emitter, store: &Store, survey: &Survey, cycle: Cycl
 }
 
 fn predict_in_plane(emitter: &Emitter, store: &Store, cycle: Cycle) -> Option<Estimate> {
-    let plane = store.plane.as_ref()?;
     let point = GeoPoint::from(emitter.fix.position).to_ecef();
-    (point.distance_m(plane.get_origin().to_ecef()) < MAX_PLANE_DISTANCE_M)
-        .then(|| emitter.predict_estimate(plane, cycle))
+    let chart = store.atlas.find_chart(point)?;
+    (chart.plane.measure_distance_m(point) < MAX_PLANE_DISTANCE_M)
+        .then(|| chart.embed_estimate(emitter.predict_estimate(&chart.plane, cycle)))
 }
 
 fn assign_rows(rows: &[Row]) -> Vec<Option<Choice>> {
