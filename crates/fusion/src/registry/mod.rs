@@ -11,6 +11,7 @@ mod decisions;
 mod detections;
 mod early;
 mod exchange;
+mod expiry;
 mod identity;
 mod ingest;
 mod jumps;
@@ -38,6 +39,7 @@ use trackmesh_types::{
 pub use self::tracks::Progress;
 use self::{
     early::EarlyPasses,
+    expiry::ExpiryClock,
     overdue::{MAX_DIRECT_TRACKS_PER_CYCLE, OverdueTracks},
     passes::{associate_early, associate_tracks},
     radar::RadarState,
@@ -56,8 +58,6 @@ use crate::{
 const TENTATIVE_SOURCES_PER_BIT_S: f64 = 0.002;
 /// A smaller part of the network, such as a few jammed radars, does not limit the rest.
 const BUSIEST_RADAR_SHARE: f64 = 0.1;
-/// No track expires until a root merge has run for this long, since its radars may still hold it.
-const MIN_UPTIME_CYCLES: u64 = 10;
 /// The labels of many new sources are under way for this many cycles after the last one is bound.
 const LABEL_DELAY_CYCLES: u64 = 2;
 
@@ -69,12 +69,11 @@ pub struct Registry {
     overdue: OverdueTracks,
     responsibility: Responsibility,
     transponders: Transponders,
-    stale_limit_cycles: u64,
+    expiry_clock: ExpiryClock,
     max_tentative_count: usize,
     /// The last picture after which the tentative sources were requested.
     requested_cycle: Cycle,
     last_picture_cycle: Option<Cycle>,
-    picture_count: u64,
     expected_count: usize,
     /// Since the last picture.
     new_source_count: usize,
@@ -110,11 +109,10 @@ impl Registry {
             overdue: OverdueTracks::default(),
             responsibility: Responsibility::default(),
             transponders: Transponders::new(scope, saved.map(|s| s.0), stale_limit_cycles),
-            stale_limit_cycles,
+            expiry_clock: ExpiryClock::new(stale_limit_cycles),
             max_tentative_count: usize::MAX,
             requested_cycle: Cycle(0),
             last_picture_cycle,
-            picture_count: 0,
             new_source_count: 0,
             sources_per_track: 1,
             forming_cycle: Cycle(0),
@@ -195,9 +193,8 @@ impl Registry {
         associate_tracks(&mut self.store, &mut self.survey, selected, cycle, false);
         let has_backlog = self.has_backlog(cycle);
         backlog::mark_incomplete_tracks(&mut self.store, &self.survey.coverage, has_backlog);
-        self.picture_count += 1;
-        let may_expire = self.picture_count > MIN_UPTIME_CYCLES.min(self.stale_limit_cycles);
-        let expiry_cycle = if may_expire { cycle - self.stale_limit_cycles } else { Cycle(0) };
+        self.expiry_clock.record_picture(cycle);
+        let expiry_cycle = self.expiry_clock.get_expiry_cycle().unwrap_or(Cycle(0));
         let first_new_id = self.store.tracks.next_id;
         let mut picture =
             picture::build_picture(&mut self.store, self.last_picture_cycle, expiry_cycle);
@@ -367,11 +364,9 @@ impl Registry {
 
     /// Forgets a radar that has been silent for the stale limit, except as a track's last source.
     fn remove_obsolete_state(&mut self) {
-        if self.picture_count <= MIN_UPTIME_CYCLES.min(self.stale_limit_cycles) {
-            return;
-        }
+        let Some(expiry_cycle) = self.expiry_clock.get_expiry_cycle() else { return };
         let store = &mut self.store;
-        let oldest_cycle = store.open_cycle - self.stale_limit_cycles;
+        let oldest_cycle = expiry_cycle + 1;
         store.tracks.remove_old_labels(oldest_cycle);
         let mut silent_sources = Vec::new();
         for (&radar, state) in &mut store.radars {
@@ -384,7 +379,10 @@ impl Registry {
             }
         }
         for source in silent_sources {
-            if store.find_binding(source).is_some_and(|b| store.tracks[b.track].sources.len() > 1) {
+            // A partition ends a track whose other sources are all outside it.
+            let keeps_track = |&other: &Source| other != source && !store.is_outside(other);
+            let track = store.find_binding(source).map(|binding| &store.tracks[binding.track]);
+            if track.is_some_and(|track| track.sources.iter().any(keeps_track)) {
                 store.end_source(source, oldest_cycle, oldest_cycle);
             }
         }

@@ -1,6 +1,7 @@
 //! Runs radars, one head and the root merge in a closed loop, with lost messages and failovers.
 
 mod busy_channel;
+mod expiry;
 mod network;
 mod partitions;
 mod recovery;
