@@ -35,8 +35,8 @@ impl History {
         let bytes = file_system.read_file(path)?;
         let segment = match Segment::parse(path, &bytes) {
             Err(ArchiveError::Damaged { .. }) => {
-                warn!(path, "the start of an archive segment is damaged");
-                file_system.rename_file(path, &format!("{path}.damaged"))?;
+                let result = file_system.rename_file(path, &format!("{path}.damaged"));
+                warn!(path, ?result, "the start of an archive segment is damaged");
                 return Ok(None);
             }
             result => result?,
@@ -53,24 +53,29 @@ impl History {
 
     /// Enters `file` in the catalog under the name of its span, or removes it if it has no entries.
     ///
-    /// If the rename fails, the file keeps working under its old name until the next start.
+    /// If the rename fails, the file keeps working under the name that it has until the next start.
     pub fn seal_segment(&self, mut file: SegmentFile) {
         let (file_system, mut catalog) = (&self.store.file_system, self.store.lock_catalog());
         if file.span.last_index == file.span.first_index {
             catalog.segments.remove(&file.span.first_index);
-            if let Err(error) = file_system.remove_file(&file.path) {
-                warn!(%error, "cannot remove an empty archive segment");
-            }
-            return;
+            return self.remove_redundant_file(&file.path);
         }
         let path = format_history_path(&file.span);
         if path != file.path {
-            match file_system.rename_file(&file.path, &path) {
-                Ok(()) => file.path = path,
-                Err(error) => warn!(%error, "cannot rename an archive segment"),
+            let result = file_system.rename_file(&file.path, &path);
+            let result =
+                result.inspect_err(|error| warn!(%error, "cannot rename an archive segment"));
+            if result.is_ok() || file_system.read_file(&path).is_ok() {
+                file.path = path;
             }
         }
         catalog.insert_segment(file);
+    }
+
+    pub fn remove_redundant_file(&self, path: &str) {
+        if let Err(error) = self.store.file_system.remove_file(path) {
+            warn!(%error, "cannot remove a redundant archive segment");
+        }
     }
 
     /// `log_index` is the first index of the log segment, which is left alone.

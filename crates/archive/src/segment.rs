@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
-use trackmesh_replication::{Checkpoint, EncodedPicture, Entry};
+use trackmesh_replication::{Checkpoint, EncodedPicture, Entry, LogPosition};
 use trackmesh_types::{Cycle, MAX_SPAN_GAP_CYCLES};
 
 use crate::ArchiveError;
@@ -52,6 +52,12 @@ impl Record<'_> {
 
 pub fn append_entry_records(bytes: &mut Vec<u8>, entries: &[Entry]) {
     entries.iter().for_each(|entry| Record::Entry(Cow::Borrowed(entry)).append_to(bytes));
+}
+
+pub fn encode_commit_mark(index: u64) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    Record::Commit(index).append_to(&mut bytes);
+    bytes
 }
 
 /// Returns the first bytes of a segment that begins at `checkpoint`.
@@ -133,13 +139,57 @@ impl Segment {
             return Err(damaged());
         };
         let mut segment = Self { checkpoint: checkpoint.into_owned(), ..Self::default() };
-        while let Some((record, rest)) = Record::split_first(records)
+        while let Some((record, rest)) =
+            Record::split_first(records).or_else(|| segment.skip_lost_commit_marks(records))
             && segment.apply_record(record).is_some()
         {
             records = rest;
         }
+        segment.term = segment.term.max(segment.get_last_position().term);
         segment.valid_length = (bytes.len() - records.len()) as u64;
         Ok(segment)
+    }
+
+    /// Returns the first record behind a hole at the start of `bytes`, if no entry is lost in it.
+    ///
+    /// Commit marks are not synced, so a disk can replace them with zeros and keep later records.
+    fn skip_lost_commit_marks<'a>(&self, bytes: &'a [u8]) -> Option<(Record<'static>, &'a [u8])> {
+        let last = self.get_last_position();
+        let mark_length = encode_commit_mark(last.index).len();
+        let max_hole_length = mark_length * self.get_uncommitted_entries().len();
+        let (hole, mut records) = (1..=max_hole_length)
+            .filter_map(|length| bytes.split_at_checked(length))
+            .filter(|(hole, _)| hole.starts_with(&[0]) || hole.ends_with(&[0]))
+            .find(|(_, records)| Record::split_first(records).is_some())?;
+        let first_record = Record::split_first(records);
+        // Any entry is longer than one mark.
+        if hole.len() <= mark_length {
+            return first_record;
+        }
+        loop {
+            let record;
+            (record, records) = Record::split_first(records)?;
+            // A successor in the same term proves that no entry in the hole replaced the last one.
+            if let Record::Entry(entry) = record {
+                let successor = LogPosition { index: last.index + 1, ..last };
+                return first_record.filter(|_| entry.position == successor);
+            }
+        }
+    }
+
+    /// Returns a file with the same contents.
+    pub fn encode_file(&self) -> Vec<u8> {
+        let mut bytes = encode_segment_start(&self.checkpoint);
+        if self.term > 0 {
+            Record::Term(self.term).append_to(&mut bytes);
+        }
+        for entry in self.get_committed_entries() {
+            // With a mark after each entry, damage costs only the entries that follow it.
+            Record::Entry(Cow::Borrowed(entry)).append_to(&mut bytes);
+            Record::Commit(entry.position.index).append_to(&mut bytes);
+        }
+        append_entry_records(&mut bytes, self.get_uncommitted_entries());
+        bytes
     }
 
     /// Returns `None` if `record` contradicts the earlier ones.
@@ -165,6 +215,20 @@ impl Segment {
 
     pub fn get_committed_entries(&self) -> &[Entry] {
         &self.entries[..self.committed_count]
+    }
+
+    pub fn get_uncommitted_entries(&self) -> &[Entry] {
+        &self.entries[self.committed_count..]
+    }
+
+    fn get_last_position(&self) -> LogPosition {
+        self.entries.last().map_or(self.checkpoint.position, |entry| entry.position)
+    }
+
+    /// Of two log segments, the one that was written last has the greater key.
+    pub fn compute_recency_key(&self) -> impl Ord + use<> {
+        let span = self.compute_span();
+        (self.term, span.last_index, self.get_last_position(), span.first_index)
     }
 
     /// Returns the keyframe, if there is one, then the committed deltas.

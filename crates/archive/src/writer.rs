@@ -13,7 +13,7 @@ use crate::{
     catalog::{MARKER_PATH, SegmentFile, Store, contains_archive, format_log_path, list_log_paths},
     history::History,
     retention::{read_pending_retention, write_pending_retention},
-    segment::{Record, Segment, Span, append_entry_records, encode_segment_start},
+    segment::{Record, Segment, append_entry_records, encode_commit_mark},
 };
 
 /// A picture entry whose sync has returned.
@@ -30,11 +30,13 @@ pub type SyncObserver = Box<dyn FnMut(SyncedPicture) + Send>;
 pub struct Archive {
     store: Store,
     history: History,
-    /// Its length is 0 until the first write creates the file.
+    /// Its length counts the synced bytes, and is 0 until the first write creates the file.
     log: SegmentFile,
-    term: u64,
-    /// The entries after `log.span`.
-    uncommitted: Vec<Entry>,
+    /// The contents of `log`.
+    segment: Segment,
+    /// The end of the unsynced commit marks. `None` at the start and after an error, when the page
+    /// cache may differ from the disk: the next write then replaces the file with `segment`.
+    append_offset: Option<u64>,
     found_log: StoredLog,
     sync_observer: Option<SyncObserver>,
 }
@@ -61,23 +63,29 @@ impl Archive {
             file_system.list_directory("")?.iter().any(|entry| entry.name == MARKER_PATH);
         let store = Store::open(file_system)?;
         let history = History::new(store.clone());
-        let segment = recover_log(&store, &history)?.unwrap_or_default();
-        let log =
-            SegmentFile::describe(format_log_path(segment.checkpoint.position.index), &segment);
+        let (path, segment) = recover_log(&store, &history)?
+            .unwrap_or_else(|| (format_log_path(0), Segment::default()));
+        let log = SegmentFile::describe(path, &segment);
         if log.length > 0 {
             store.lock_catalog().insert_segment(log.clone());
         }
-        let uncommitted = segment.entries[segment.committed_count..].to_vec();
         let found_log = StoredLog {
             origin: if is_marked { StorageOrigin::Initialized } else { StorageOrigin::Unmarked },
             term: segment.term,
-            checkpoint: segment.checkpoint,
-            entries: segment.entries,
+            checkpoint: segment.checkpoint.clone(),
+            entries: segment.entries.clone(),
             committed_index: log.span.last_index,
             pending_retention: read_pending_retention(store.file_system.as_ref())?,
         };
-        let term = segment.term;
-        Ok(Self { store, history, log, term, uncommitted, found_log, sync_observer: None })
+        Ok(Self {
+            store,
+            history,
+            log,
+            segment,
+            append_offset: None,
+            found_log,
+            sync_observer: None,
+        })
     }
 
     pub fn create_reader(&self) -> ArchiveReader {
@@ -91,22 +99,41 @@ impl Archive {
 
     /// Appends `bytes` to the log and syncs it. After an error the next write replaces them.
     fn append_durably(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let Some(offset) = self.append_offset.take() else { return self.rewrite_log(bytes) };
         let file_system = &self.store.file_system;
-        if self.log.length == 0 {
-            let start = encode_segment_start(&Checkpoint::default());
-            file_system.write_file_atomically(&self.log.path, &start)?;
-            self.log.length = start.len() as u64;
+        if let Err(error) = file_system.write_tail(&self.log.path, offset, bytes) {
+            // A full disk has lost nothing, and has no space for a second copy of the log.
+            self.append_offset = (error.kind() == io::ErrorKind::StorageFull).then_some(offset);
+            return Err(error);
         }
-        file_system.write_tail(&self.log.path, self.log.length, bytes)?;
         file_system.sync_file(&self.log.path)?;
-        self.log.length += bytes.len() as u64;
+        self.log.length = offset + bytes.len() as u64;
+        self.append_offset = Some(self.log.length);
         Ok(())
     }
 
-    fn encode_commit_mark(&self) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        Record::Commit(self.log.span.last_index).append_to(&mut bytes);
-        bytes
+    /// Replaces the file of the log with a new one that holds `self.segment` and then `records`.
+    fn rewrite_log(&mut self, records: &[u8]) -> io::Result<()> {
+        let log = self.write_log_file(&self.segment, records)?;
+        let previous = self.replace_log(log);
+        if previous.path != self.log.path {
+            self.history.remove_redundant_file(&previous.path);
+        }
+        Ok(())
+    }
+
+    fn write_log_file(&self, segment: &Segment, records: &[u8]) -> io::Result<SegmentFile> {
+        let (span, mut bytes) = (segment.compute_span(), segment.encode_file());
+        bytes.extend_from_slice(records);
+        let path = format_log_path(span.first_index);
+        self.store.file_system.write_file_atomically(&path, &bytes)?;
+        Ok(SegmentFile { path, span, length: bytes.len() as u64 })
+    }
+
+    fn replace_log(&mut self, log: SegmentFile) -> SegmentFile {
+        self.append_offset = Some(log.length);
+        self.store.lock_catalog().insert_segment(log.clone());
+        std::mem::replace(&mut self.log, log)
     }
 
     /// Starts a new log segment at a later `checkpoint`, and moves the old one into the history.
@@ -114,22 +141,14 @@ impl Archive {
         if checkpoint.position.index <= self.log.span.first_index {
             return Err(io::Error::other("the checkpoint is not after the start of the log"));
         }
-        self.append_durably(&self.encode_commit_mark())?;
-        let mut bytes = encode_segment_start(checkpoint);
-        Record::Term(self.term).append_to(&mut bytes);
-        append_entry_records(&mut bytes, &entries);
-        let (path, length) = (format_log_path(checkpoint.position.index), bytes.len() as u64);
-        let file_system = &self.store.file_system;
-        if let Err(error) = file_system.write_file_atomically(&path, &bytes) {
-            // If only the sync of the rename failed, a restart would take the new file for the log.
-            let _ = file_system.remove_file(&path);
-            return Err(error);
-        }
-        let log = SegmentFile { path, span: Span::from_checkpoint(checkpoint), length };
-        let previous = std::mem::replace(&mut self.log, log);
-        self.uncommitted = entries;
+        self.append_durably(&encode_commit_mark(self.log.span.last_index))?;
+        let (checkpoint, term) = (checkpoint.clone(), self.segment.term);
+        let segment = Segment { checkpoint, entries, term, ..Segment::default() };
+        // The new file can exist after an error. `recover_log` then prefers the old one.
+        let log = self.write_log_file(&segment, &[])?;
+        self.segment = segment;
+        let previous = self.replace_log(log);
         self.history.seal_segment(previous);
-        self.store.lock_catalog().insert_segment(self.log.clone());
         Ok(())
     }
 }
@@ -143,26 +162,30 @@ fn report_syncs(observer: &mut Option<SyncObserver>, entries: &[Entry]) {
     }
 }
 
-/// Returns the newest segment whose checkpoint is intact, after making it the only one of the log.
-fn recover_log(store: &Store, history: &History) -> Result<Option<Segment>, ArchiveError> {
-    let mut paths = list_log_paths(store.file_system.as_ref())?;
-    let newest_path = paths.pop();
-    for path in paths {
-        if let Some(segment) = history.salvage_segment(&path)? {
-            history.seal_segment(SegmentFile::describe(path, &segment));
-        }
+/// Returns the newest segment whose checkpoint is intact, with its path. Seals the rest of the log.
+fn recover_log(
+    store: &Store,
+    history: &History,
+) -> Result<Option<(String, Segment)>, ArchiveError> {
+    let (mut logs, mut is_last_intact) = (Vec::new(), false);
+    for path in list_log_paths(store.file_system.as_ref())? {
+        let segment = history.salvage_segment(&path)?;
+        is_last_intact = segment.is_some();
+        logs.extend(segment.map(|segment| (path, segment)));
     }
-    if let Some(path) = newest_path
-        && let Some(segment) = history.salvage_segment(&path)?
-    {
-        return Ok(Some(segment));
+    logs.sort_by_key(|(_, segment)| segment.compute_recency_key());
+    let newest = logs.pop_if(|_| is_last_intact);
+    for (path, segment) in logs {
+        history.seal_segment(SegmentFile::describe(path, &segment));
+    }
+    if newest.is_some() {
+        return Ok(newest);
     }
     store.list_all_shards()?;
     loop {
-        let Some((index, file)) = store.lock_catalog().segments.pop_last() else { return Ok(None) };
+        let Some((_, file)) = store.lock_catalog().segments.pop_last() else { return Ok(None) };
         if let Some(segment) = history.salvage_segment(&file.path)? {
-            store.file_system.rename_file(&file.path, &format_log_path(index))?;
-            return Ok(Some(segment));
+            return Ok(Some((file.path, segment)));
         }
     }
 }
@@ -173,44 +196,50 @@ impl Storage for Archive {
     }
 
     fn sync_log(&mut self) -> io::Result<()> {
-        self.store.file_system.sync_file(&self.log.path)?;
-        report_syncs(&mut self.sync_observer, &self.uncommitted);
+        self.append_durably(&[])?;
+        report_syncs(&mut self.sync_observer, self.segment.get_uncommitted_entries());
         Ok(())
     }
 
     fn append_entries(&mut self, term: u64, entries: &[Entry]) -> io::Result<()> {
         let mut bytes = Vec::new();
-        if term != self.term {
+        if term != self.segment.term {
             Record::Term(term).append_to(&mut bytes);
         }
         append_entry_records(&mut bytes, entries);
         self.append_durably(&bytes)?;
-        self.term = term;
+        self.segment.term = term;
         for entry in entries {
-            self.uncommitted.retain(|kept| kept.position.index < entry.position.index);
-            self.uncommitted.push(entry.clone());
+            let is_kept = |kept: &Entry| kept.position.index < entry.position.index;
+            let kept_count = self.segment.get_uncommitted_entries().partition_point(is_kept);
+            self.segment.entries.truncate(self.segment.committed_count + kept_count);
+            self.segment.entries.push(entry.clone());
         }
         report_syncs(&mut self.sync_observer, entries);
         Ok(())
     }
 
     fn mark_committed(&mut self, index: u64) {
-        let count = self.uncommitted.partition_point(|entry| entry.position.index <= index);
+        let uncommitted = self.segment.get_uncommitted_entries();
+        let count = uncommitted.partition_point(|entry| entry.position.index <= index);
         if count == 0 {
             return;
         }
-        self.log.span.extend_by(self.uncommitted.drain(..count).as_slice());
+        self.log.span.extend_by(&uncommitted[..count]);
+        self.segment.committed_count += count;
         // The mark only saves a restart some waiting, and a later one covers it if this write fails.
-        let mark = self.encode_commit_mark();
-        if self.store.file_system.write_tail(&self.log.path, self.log.length, &mark).is_ok() {
-            self.log.length += mark.len() as u64;
+        let mark = encode_commit_mark(self.log.span.last_index);
+        if let Some(offset) = &mut self.append_offset
+            && self.store.file_system.write_tail(&self.log.path, *offset, &mark).is_ok()
+        {
+            *offset += mark.len() as u64;
         }
         self.store.lock_catalog().insert_segment(self.log.clone());
     }
 
     fn save_checkpoint(&mut self, checkpoint: &Checkpoint) -> io::Result<()> {
         self.mark_committed(checkpoint.position.index);
-        self.rotate_log(checkpoint, self.uncommitted.clone())
+        self.rotate_log(checkpoint, self.segment.get_uncommitted_entries().to_vec())
     }
 
     fn install_checkpoint(&mut self, checkpoint: &Checkpoint) -> io::Result<()> {

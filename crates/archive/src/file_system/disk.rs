@@ -68,7 +68,8 @@ impl DiskFileSystem {
         }
         self.create_parent(directory)?;
         fs::DirBuilder::new().recursive(true).mode(0o750).create(directory)?;
-        self.sync_parent(directory)
+        // The next attempt would take an existing directory for a durable one.
+        self.sync_parent(directory).inspect_err(|_| drop(fs::remove_dir(directory)))
     }
 
     fn create_parent(&self, path: &Path) -> io::Result<()> {
@@ -129,7 +130,12 @@ impl FileSystem for DiskFileSystem {
             }
             let file =
                 File::options().write(true).create(offset == 0).truncate(false).open(path)?;
-            if file.metadata()?.len() != offset {
+            let length = file.metadata()?.len();
+            if length < offset {
+                let message = format!("the file has {length} bytes, but {offset} were written");
+                return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message));
+            }
+            if length > offset {
                 file.set_len(offset)?;
             }
             file.write_all_at(bytes, offset)

@@ -20,12 +20,14 @@ pub trait FileSystem: Send + Sync {
     fn read_file(&self, path: &str) -> io::Result<Vec<u8>>;
 
     /// Replaces everything from `offset` on with `bytes`. Creates the file if `offset` is 0.
+    /// Fails if the file is shorter than `offset`.
     fn write_tail(&self, path: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
-    /// Makes the contents of a file durable.
+    /// Makes the contents of a file durable. After an error, the bytes since the last successful
+    /// sync can be lost at any time, even if a later sync succeeds.
     fn sync_file(&self, path: &str) -> io::Result<()>;
 
-    /// Atomic and durable. Replaces a file at `to`.
+    /// Atomic and durable. Replaces a file at `to`. After an error, the file has either name.
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()>;
 
     fn remove_file(&self, path: &str) -> io::Result<()>;
@@ -35,8 +37,9 @@ pub trait FileSystem: Send + Sync {
     /// Creates or replaces a file. After a crash it is either unchanged or complete.
     fn write_file_atomically(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
         const TEMPORARY_PATH: &str = "incomplete.tmp";
-        self.write_tail(TEMPORARY_PATH, 0, bytes)?;
-        self.sync_file(TEMPORARY_PATH)?;
+        self.write_tail(TEMPORARY_PATH, 0, bytes)
+            .and_then(|()| self.sync_file(TEMPORARY_PATH))
+            .inspect_err(|_| drop(self.remove_file(TEMPORARY_PATH)))?;
         self.rename_file(TEMPORARY_PATH, path)
     }
 }

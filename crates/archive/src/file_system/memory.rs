@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     io,
+    ops::Range,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::Duration,
 };
@@ -19,22 +20,43 @@ pub struct MemoryFileSystem(Arc<Mutex<Disk>>);
 #[derive(Debug, Default)]
 struct Disk {
     files: BTreeMap<String, File>,
+    unsynced_paths: UnsyncedPaths,
+    /// Selects the syncs that fail, and their effects.
+    sync_fault_rng: Option<Pcg64Mcg>,
     is_full: bool,
     capacity_bytes: Option<u64>,
     sync_delay: Duration,
     /// The files before each delayed sync of the last `run_operations`, with the end of that sync.
-    crash_points: Vec<(Duration, BTreeMap<String, File>)>,
+    crash_points: Vec<(Duration, BTreeMap<String, File>, UnsyncedPaths)>,
+}
+
+/// What each path holds after a loss of power, if the sync of its last rename failed.
+type UnsyncedPaths = BTreeMap<String, Option<File>>;
+
+/// What becomes of a change whose sync fails.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SyncFault {
+    Discarded,
+    /// Readable until a loss of power. No later sync writes it, because its pages count as clean.
+    CachedOnly,
+    Persisted,
 }
 
 impl Disk {
     fn get_elapsed_time(&self) -> Duration {
-        self.crash_points.last().map_or(Duration::ZERO, |(end, _)| *end)
+        self.crash_points.last().map_or(Duration::ZERO, |(end, ..)| *end)
     }
 
     fn delay_sync(&mut self) {
         if !self.sync_delay.is_zero() {
-            self.crash_points.push((self.get_elapsed_time() + self.sync_delay, self.files.clone()));
+            let end = self.get_elapsed_time() + self.sync_delay;
+            self.crash_points.push((end, self.files.clone(), self.unsynced_paths.clone()));
         }
+    }
+
+    fn draw_sync_fault(&mut self) -> Option<SyncFault> {
+        let faults = [SyncFault::Discarded, SyncFault::CachedOnly, SyncFault::Persisted];
+        faults.get(self.sync_fault_rng.as_mut()?.random_range(0..3 * faults.len())).copied()
     }
 
     fn count_bytes(&self) -> u64 {
@@ -51,6 +73,8 @@ struct File {
     /// Shared with copies of the disk until either side writes.
     bytes: Arc<Vec<u8>>,
     synced_length: usize,
+    /// The bytes before `synced_length` that are zeros after a loss of power.
+    unwritten_ranges: Vec<Range<usize>>,
 }
 
 impl MemoryFileSystem {
@@ -74,8 +98,8 @@ impl MemoryFileSystem {
     pub(crate) fn interrupt_operations(&self, elapsed: Duration) {
         let mut disk = self.lock_disk();
         let mut crash_points = std::mem::take(&mut disk.crash_points).into_iter();
-        if let Some((_, files)) = crash_points.find(|(end, _)| *end > elapsed) {
-            disk.files = files;
+        if let Some((_, files, paths)) = crash_points.find(|(end, ..)| *end > elapsed) {
+            (disk.files, disk.unsynced_paths) = (files, paths);
         }
     }
 
@@ -84,7 +108,7 @@ impl MemoryFileSystem {
     pub(crate) fn set_sync_delay(&self, sync_delay: Duration, elapsed: Duration) -> Duration {
         let mut disk = self.lock_disk();
         disk.sync_delay = sync_delay;
-        let running_index = disk.crash_points.partition_point(|(end, _)| *end <= elapsed);
+        let running_index = disk.crash_points.partition_point(|(end, ..)| *end <= elapsed);
         for index in running_index + 1..disk.crash_points.len() {
             disk.crash_points[index].0 = disk.crash_points[index - 1].0 + sync_delay;
         }
@@ -95,6 +119,15 @@ impl MemoryFileSystem {
     pub fn lose_power(&self, torn_seed: Option<u64>) {
         let mut rng = torn_seed.map(Pcg64Mcg::seed_from_u64);
         let mut disk = self.lock_disk();
+        for (path, file) in std::mem::take(&mut disk.unsynced_paths) {
+            disk.files.remove(&path);
+            disk.files.extend(file.map(|file| (path, file)));
+        }
+        for file in disk.files.values_mut() {
+            for range in file.unwritten_ranges.drain(..) {
+                Arc::make_mut(&mut file.bytes)[range].fill(0);
+            }
+        }
         for file in disk.files.values_mut().filter(|file| file.synced_length < file.bytes.len()) {
             let bytes = Arc::make_mut(&mut file.bytes);
             match &mut rng {
@@ -114,6 +147,11 @@ impl MemoryFileSystem {
     /// Makes every write fail, or succeed again.
     pub fn set_full(&self, is_full: bool) {
         self.lock_disk().is_full = is_full;
+    }
+
+    /// With a `seed`, a third of the syncs, renames and removals fail, each with a random effect.
+    pub fn set_sync_faults(&self, seed: Option<u64>) {
+        self.lock_disk().sync_fault_rng = seed.map(Pcg64Mcg::seed_from_u64);
     }
 
     /// Makes a write fail if it has more bytes than are free.
@@ -140,6 +178,10 @@ impl MemoryFileSystem {
     fn lock_disk(&self) -> MutexGuard<'_, Disk> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+fn report_sync_fault(fault: Option<SyncFault>) -> io::Result<()> {
+    fault.map_or(Ok(()), |_| Err(io::Error::other("the sync failed")))
 }
 
 impl FileSystem for MemoryFileSystem {
@@ -171,9 +213,16 @@ impl FileSystem for MemoryFileSystem {
             disk.files.insert(path.to_owned(), File::default());
         }
         let file = disk.files.get_mut(path).ok_or(io::ErrorKind::NotFound)?;
+        if (file.bytes.len() as u64) < offset {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
         file.synced_length = file.synced_length.min(offset as usize);
+        file.unwritten_ranges.retain_mut(|range| {
+            range.end = range.end.min(offset as usize);
+            range.start < range.end
+        });
         let contents = Arc::make_mut(&mut file.bytes);
-        contents.resize(offset as usize, 0);
+        contents.truncate(offset as usize);
         contents.extend_from_slice(bytes);
         Ok(())
     }
@@ -181,25 +230,48 @@ impl FileSystem for MemoryFileSystem {
     fn sync_file(&self, path: &str) -> io::Result<()> {
         let mut disk = self.lock_disk();
         disk.delay_sync();
+        let fault = disk.draw_sync_fault();
         let file = disk.files.get_mut(path).ok_or(io::ErrorKind::NotFound)?;
+        let unsynced = file.synced_length..file.bytes.len();
+        match fault {
+            Some(SyncFault::Discarded) => Arc::make_mut(&mut file.bytes).truncate(unsynced.start),
+            Some(SyncFault::CachedOnly) => file.unwritten_ranges.push(unsynced),
+            Some(SyncFault::Persisted) | None => {}
+        }
         file.synced_length = file.bytes.len();
-        Ok(())
+        report_sync_fault(fault)
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
         let mut disk = self.lock_disk();
         disk.delay_sync();
-        let mut file = disk.files.remove(from).ok_or(io::ErrorKind::NotFound)?;
+        if !disk.files.contains_key(from) {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        let fault = disk.draw_sync_fault();
+        for path in [from, to] {
+            match fault {
+                Some(SyncFault::Discarded) => return report_sync_fault(fault),
+                Some(SyncFault::CachedOnly) => {
+                    let previous = disk.files.get(path).cloned();
+                    disk.unsynced_paths.entry(path.to_owned()).or_insert(previous);
+                }
+                Some(SyncFault::Persisted) | None => drop(disk.unsynced_paths.remove(path)),
+            }
+        }
+        let mut file = disk.files.remove(from).expect("the file exists");
         // A renamed segment is complete, so the spare capacity of its buffer would stay unused.
         if let Some(bytes) = Arc::get_mut(&mut file.bytes) {
             bytes.shrink_to_fit();
         }
         disk.files.insert(to.to_owned(), file);
-        Ok(())
+        report_sync_fault(fault)
     }
 
     fn remove_file(&self, path: &str) -> io::Result<()> {
-        self.lock_disk().files.remove(path).map(drop).ok_or(io::ErrorKind::NotFound.into())
+        let mut disk = self.lock_disk();
+        report_sync_fault(disk.draw_sync_fault())?;
+        disk.files.remove(path).map(drop).ok_or(io::ErrorKind::NotFound.into())
     }
 
     fn get_free_bytes(&self) -> Option<u64> {

@@ -18,6 +18,7 @@ struct FaultInjector {
     old_disks: Vec<Vec<MemoryFileSystem>>,
     /// The stations that have lost data and not refilled it. Always a minority.
     damaged: BTreeSet<usize>,
+    has_sync_faults: bool,
 }
 
 impl FaultInjector {
@@ -38,12 +39,14 @@ impl FaultInjector {
         cluster.track_count = if cluster.cycle_length == seconds(1) { 500 } else { 3 };
         cluster.codec_duration = millis(*[0, 2, 15].choose(&mut rng).unwrap());
         (0..station_count).for_each(|index| cluster.create_station(index));
-        Self { cluster, rng, old_disks: vec![Vec::new(); station_count], damaged: BTreeSet::new() }
+        let old_disks = vec![Vec::new(); station_count];
+        Self { cluster, rng, old_disks, damaged: BTreeSet::new(), has_sync_faults: false }
     }
 
     fn inject_faults(&mut self) {
         for _ in 0..FAULT_COUNT {
             self.inject_fault();
+            self.update_sync_faults();
             let limit_ms = *[3, 30, 300, 2000].choose(&mut self.rng).unwrap();
             self.cluster.run_for(millis(self.rng.random_range(0..limit_ms)));
             for index in self.cluster.list_running() {
@@ -55,6 +58,25 @@ impl FaultInjector {
                 }
             }
         }
+    }
+
+    /// A failed sync loses no synced byte, so it does not count against the fault budget.
+    fn update_sync_faults(&mut self) {
+        let is_failing = self.has_sync_faults && self.rng.random_bool(0.3);
+        for station in &self.cluster.stations {
+            station.drive.file_system.set_sync_faults(is_failing.then(|| self.rng.random()));
+        }
+    }
+
+    fn expect_recovery_from_faults(mut self) {
+        self.inject_faults();
+        self.has_sync_faults = false;
+        self.update_sync_faults();
+        self.heal_faults();
+        let cluster = &mut self.cluster;
+        cluster.network.loss = 0.0;
+        cluster.expect_progress(seconds(10));
+        cluster.expect_convergence(&cluster.list_running(), seconds(120));
     }
 
     fn inject_fault(&mut self) {
@@ -138,13 +160,15 @@ fn run_seeds(
 #[test]
 fn no_saved_cycle_is_lost_under_random_faults() {
     run_seeds((0..150).chain(REGRESSION_SEEDS), |seed| {
-        let mut injector = FaultInjector::new(seed, 0.0);
-        injector.inject_faults();
-        injector.heal_faults();
-        let cluster = &mut injector.cluster;
-        cluster.network.loss = 0.0;
-        cluster.expect_progress(seconds(10));
-        cluster.expect_convergence(&cluster.list_running(), seconds(120));
+        FaultInjector::new(seed, 0.0).expect_recovery_from_faults();
+    });
+}
+
+#[test]
+fn no_saved_cycle_is_lost_under_failed_syncs() {
+    run_seeds(0..40, |seed| {
+        let injector = FaultInjector { has_sync_faults: true, ..FaultInjector::new(seed, 0.0) };
+        injector.expect_recovery_from_faults();
     });
 }
 

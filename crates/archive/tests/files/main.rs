@@ -1,5 +1,7 @@
 //! The archive's files: their format, and what damage to them costs.
 
+mod failed_syncs;
+
 use std::{path::Path, sync::Arc};
 
 use trackmesh_archive::{
@@ -31,6 +33,18 @@ fn generate_pictures(count: u64, track_count: usize) -> Vec<Picture> {
     pictures
 }
 
+/// The first of `pictures` has index 1.
+fn create_entry(pictures: &[Picture], index: u64) -> Entry {
+    let (picture, earlier) = pictures[..index as usize].split_last().unwrap();
+    let payload = Payload::Picture(encode(picture, earlier.last()));
+    Entry { position: LogPosition { term: 1, index }, payload }
+}
+
+fn create_checkpoint(pictures: &[Picture], index: u64) -> Checkpoint {
+    let picture = Some(encode(&pictures[index as usize - 1], None));
+    Checkpoint { position: LogPosition { term: 1, index }, group: GroupState::default(), picture }
+}
+
 /// Saves `pictures` from index 1 on, with a checkpoint after every `segment_length` of them.
 fn write_archive(
     file_system: Arc<dyn FileSystem>,
@@ -38,15 +52,11 @@ fn write_archive(
     segment_length: u64,
 ) -> Archive {
     let mut archive = Archive::create(file_system).unwrap();
-    let bases = [None].into_iter().chain(pictures.iter().map(Some));
-    for ((index, picture), base) in (1..).zip(pictures).zip(bases) {
-        let position = LogPosition { term: 1, index };
-        let entry = Entry { position, payload: Payload::Picture(encode(picture, base)) };
-        archive.append_entries(1, &[entry]).unwrap();
+    for index in 1..=pictures.len() as u64 {
+        archive.append_entries(1, &[create_entry(pictures, index)]).unwrap();
         archive.mark_committed(index);
         if index % segment_length == 0 {
-            let (group, picture) = (GroupState::default(), Some(encode(picture, None)));
-            archive.save_checkpoint(&Checkpoint { position, group, picture }).unwrap();
+            archive.save_checkpoint(&create_checkpoint(pictures, index)).unwrap();
         }
     }
     archive
