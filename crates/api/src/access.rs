@@ -29,6 +29,8 @@ pub async fn check_access(State(hub): State<Arc<Hub>>, request: Request, next: N
             (header::ACCESS_CONTROL_MAX_AGE, "7200"),
         ];
         (StatusCode::NO_CONTENT, headers).into_response()
+    } else if !request.method().is_safe() && hub.history.is_none() {
+        ApiError::from_not_found("nothing was changed: only a root replica saves").into_response()
     } else if let Err(error) = check_token(&hub.config, &request) {
         error.into_response()
     } else {

@@ -4,16 +4,17 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{
     Extension, Json, Router,
+    body::Bytes,
     extract::{
         DefaultBodyLimit, Path, Request, State,
-        rejection::{JsonRejection, PathRejection},
+        rejection::{BytesRejection, JsonRejection, PathRejection},
     },
     http::StatusCode,
     middleware::{self, Next},
     response::Response,
     routing::{get, patch, post, put},
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
     sync::{Semaphore, oneshot},
     time::timeout,
@@ -29,7 +30,7 @@ use crate::{
     encodings::Format,
     error::ApiError,
     hub::Hub,
-    message::{Parameters, build_job_response},
+    message::{NoParameters, Parameters, build_job_response},
     saved::read_saved_picture,
 };
 
@@ -112,20 +113,41 @@ struct MarkRequest {
 async fn patch_mark(
     State(hub): State<Arc<Hub>>,
     track: Result<Path<String>, PathRejection>,
+    _: NoParameters,
     body: Body<MarkRequest>,
 ) -> ChangeResult {
     let MarkRequest { name, classification, note, watched, expected } = body?.0;
-    let [name, note] = [name, note].map(|text| text.map(|text| text.trim().to_owned()));
-    let changes = MarkPatch { name, classification, note, watched };
+    let [changes, expected] =
+        [MarkPatch { name, classification, note, watched }, expected].map(trim_text_fields);
     submit_edit(&hub, AnnotationEdit::Mark { track: parse_track(track)?, changes, expected }).await
+}
+
+fn trim_text_fields(patch: MarkPatch) -> MarkPatch {
+    let [name, note] = [patch.name, patch.note].map(|text| Some(text?.trim().to_owned()));
+    MarkPatch { name, note, ..patch }
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct MarkCondition {
+    expected: MarkPatch,
 }
 
 async fn delete_mark(
     State(hub): State<Arc<Hub>>,
     track: Result<Path<String>, PathRejection>,
+    _: NoParameters,
+    body: Result<Bytes, BytesRejection>,
 ) -> ChangeResult {
-    let (changes, expected) = (MarkPatch::create_removal(), MarkPatch::default());
-    submit_edit(&hub, AnnotationEdit::Mark { track: parse_track(track)?, changes, expected }).await
+    let expected = trim_text_fields(parse_optional_body::<MarkCondition>(body)?.expected);
+    submit_edit(&hub, AnnotationEdit::RemoveMark { track: parse_track(track)?, expected }).await
+}
+
+fn parse_optional_body<T: Default + DeserializeOwned>(
+    body: Result<Bytes, BytesRejection>,
+) -> Result<T, JsonRejection> {
+    let bytes = body?;
+    Ok(if bytes.is_empty() { T::default() } else { Json::from_bytes(&bytes)?.0 })
 }
 
 fn parse_track(path: Result<Path<String>, PathRejection>) -> Result<TrackId, ApiError> {
@@ -135,6 +157,7 @@ fn parse_track(path: Result<Path<String>, PathRejection>) -> Result<TrackId, Api
 async fn put_zone(
     State(hub): State<Arc<Hub>>,
     id: Result<Path<u64>, PathRejection>,
+    query: Parameters<ZoneCondition>,
     body: Body<ZoneJson>,
 ) -> ChangeResult {
     let (id, zone) = (id?.0, body?.0);
@@ -142,21 +165,37 @@ async fn put_zone(
         return Err(ApiError::from_bad_request(format!("id differs from {id} in the path")));
     }
     let fields = Some(zone.to_fields().map_err(|text| convert_error(EditError::Invalid(text)))?);
-    submit_edit(&hub, AnnotationEdit::Zone { id, fields, expected_revision: zone.revision }).await
+    let expected_revision = combine_revisions(query, zone.revision)?;
+    submit_edit(&hub, AnnotationEdit::Zone { id, fields, expected_revision }).await
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct DeletionQuery {
+struct ZoneCondition {
     revision: Option<u64>,
+}
+
+/// Returns the revision that the query or the body states.
+fn combine_revisions(
+    query: Parameters<ZoneCondition>,
+    body_revision: Option<u64>,
+) -> Result<Option<u64>, ApiError> {
+    match (query?.revision, body_revision) {
+        (Some(first), Some(second)) if first != second => Err(ApiError::from_bad_request(format!(
+            "revision is {first} in the query and {second} in the body"
+        ))),
+        (first, second) => Ok(first.or(second)),
+    }
 }
 
 async fn delete_zone(
     State(hub): State<Arc<Hub>>,
     id: Result<Path<u64>, PathRejection>,
-    query: Parameters<DeletionQuery>,
+    query: Parameters<ZoneCondition>,
+    body: Result<Bytes, BytesRejection>,
 ) -> ChangeResult {
-    let (id, expected_revision) = (id?.0, query?.revision);
+    let body_revision = parse_optional_body::<ZoneCondition>(body)?.revision;
+    let (id, expected_revision) = (id?.0, combine_revisions(query, body_revision)?);
     submit_edit(&hub, AnnotationEdit::Zone { id, fields: None, expected_revision }).await
 }
 
@@ -168,15 +207,13 @@ struct AcknowledgementRequest {
 
 async fn post_acknowledgement(
     State(hub): State<Arc<Hub>>,
+    _: NoParameters,
     body: Body<AcknowledgementRequest>,
 ) -> ChangeResult {
     submit_edit(&hub, AnnotationEdit::Acknowledge { alarms: body?.0.alarms }).await
 }
 
 async fn submit_edit(hub: &Hub, edit: AnnotationEdit) -> ChangeResult {
-    if hub.history.is_none() {
-        return Err(ApiError::from_not_found("nothing was changed: only a root replica saves"));
-    }
     edit.validate().map_err(|text| convert_error(EditError::Invalid(text)))?;
     let (sender, receiver) = oneshot::channel();
     hub.send_request(NodeRequest::Edit(Edit::Annotation(edit), EditReply(sender)));

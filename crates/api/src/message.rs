@@ -4,15 +4,29 @@ use std::{io, sync::Arc};
 
 use axum::{
     body::Body,
-    extract::{Query, rejection::QueryRejection},
-    http::header,
+    extract::{FromRequestParts, Query, rejection::QueryRejection},
+    http::{header, request::Parts},
     response::{IntoResponse, Response},
 };
 use futures_util::stream;
+use serde::Deserialize;
 
 use crate::{area::Area, backlog::Answer, encodings::Format, error::ApiError, hub::Hub};
 
 pub type Parameters<T> = Result<Query<T>, QueryRejection>;
+
+/// Refuses a request that has any query parameter.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NoParameters {}
+
+impl<S: Sync> FromRequestParts<S> for NoParameters {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
+        Ok(Query::try_from_uri(&parts.uri)?.0)
+    }
+}
 
 pub fn parse_area(bbox: Option<&str>) -> Result<Area, ApiError> {
     bbox.map(str::parse).transpose().map_err(ApiError::from_bad_request)

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use axum::{
     Extension, Json, Router,
     extract::State,
-    http::header,
+    http::{Method, StatusCode, Uri, header},
     middleware,
     response::{IntoResponse, Response},
     routing::get,
@@ -22,7 +22,7 @@ use crate::{
     encodings::{Format, View},
     error::ApiError,
     hub::{Hub, Priority},
-    message::{Parameters, build_answer_response, build_response, parse_area},
+    message::{NoParameters, Parameters, build_answer_response, build_response, parse_area},
     metrics, saved,
     stream::{Cursor, Selection, build_heartbeat_body},
 };
@@ -44,9 +44,15 @@ pub fn build_router(hub: Arc<Hub>) -> Router {
         .route("/v1/console", get(console::get_settings))
         .route("/v1/coastline", get(console::get_coastline))
         .route("/metrics", get(metrics::get_metrics))
+        .method_not_allowed_fallback(refuse_method)
         .route_layer(middleware::from_fn_with_state(hub.clone(), access::check_access))
-        .fallback(get(console::get_asset))
+        .fallback(get(console::get_asset).fallback(refuse_method))
         .with_state(hub)
+}
+
+async fn refuse_method(method: Method, uri: Uri) -> ApiError {
+    let message = format!("{} does not take the method {method}", uri.path());
+    ApiError::new(StatusCode::METHOD_NOT_ALLOWED, message)
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Deserialize)]
@@ -142,11 +148,12 @@ async fn get_stream(
     })
 }
 
-async fn get_heartbeats(State(hub): State<Arc<Hub>>) -> Response {
+async fn get_heartbeats(State(hub): State<Arc<Hub>>, _: NoParameters) -> Response {
     build_response(Format::Binary, build_heartbeat_body(hub))
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct StatusQuery {
     #[serde(default)]
     brief: bool,

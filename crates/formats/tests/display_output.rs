@@ -34,6 +34,7 @@ fn build_picture(scope: Scope, ids: impl IntoIterator<Item = u64>) -> Picture {
         ended: Vec::new(),
         ending: Vec::new(),
         roster: Default::default(),
+        control_state: Default::default(),
         annotations: Default::default(),
         radars: Vec::new(),
         next_track_id: TrackId(u64::MAX),

@@ -40,6 +40,7 @@ fn build_picture() -> Picture {
         ],
         ending: Vec::new(),
         roster: Default::default(),
+        control_state: Default::default(),
         annotations: Default::default(),
         next_track_id: TrackId(48_212),
     }

@@ -53,6 +53,7 @@ pub fn build_own_picture(report: &RadarReport, range_m: u32, labels: &LabelTable
         ended: Vec::new(),
         ending: Vec::new(),
         roster: Default::default(),
+        control_state: Default::default(),
         annotations: Default::default(),
         radars: vec![coverage],
         next_track_id: get_end_id(cycle),

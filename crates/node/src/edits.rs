@@ -1,37 +1,38 @@
 //! The write path: takes an operator's edit from any replica to the leader, into the next picture,
 //! and answers once a majority has saved that picture.
 //!
-//! The requester repeats its request until it has the answer, so the leader's state is only a cache.
+//! The requester repeats its request until it has the answer. Each picture records the outcomes of
+//! the recent requests, so that no leader applies one a second time.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use trackmesh_mesh::Destination;
 use trackmesh_replication::Replica;
-use trackmesh_types::{ChangeLog, Cycle, Edit, EditError, EditResult, Instant, NodeId, Picture};
+use trackmesh_types::{
+    ControlState, Cycle, Edit, EditError, EditOutcome, EditResult, Instant, NodeId, Picture,
+};
 
 use crate::{
     Output,
     annotations::apply_annotation_edit,
     context::Context,
-    message::{EditMessage, Message},
+    message::{EditMessage, EditRequest, Message},
     roster::apply_action,
 };
 
 /// Outlasts a failover and the cycle after it.
 pub const EDIT_TIMEOUT: Duration = Duration::from_secs(8);
 const RETRY_PERIOD: Duration = Duration::from_millis(300);
-/// The leader remembers a request for longer than it is repeated. A late repeat would otherwise
-/// undo a later edit.
-const RETENTION_TIME: Duration = Duration::from_secs(20);
-/// The leader ignores further requests until older ones expire.
+/// A picture keeps an outcome for longer than a running replica repeats its request.
+const RETENTION_CYCLES: u64 = 20;
+/// The leader ignores further requests until it has applied older ones.
 const MAX_RECEIVED_COUNT: usize = 1024;
-/// Further edits wait for the next picture, so that a burst of them does not delay this one.
-const MAX_EDITS_PER_PICTURE: usize = 64;
-/// An edit of a track that merged up to this long ago applies to the surviving track.
-const MAX_MERGE_AGE_CYCLES: u64 = 30;
+/// Exceeds the changes that all replicas together have in progress. Further edits wait for the next
+/// picture, so that a burst of them does not delay this one.
+const MAX_EDITS_PER_PICTURE: usize = 128;
 
 struct Submitted {
-    edit: Edit,
+    request: EditRequest,
     answer: Option<EditResult>,
     retry_time: Instant,
     expiry: Instant,
@@ -39,21 +40,15 @@ struct Submitted {
 
 struct Received {
     origin: NodeId,
-    request_id: u64,
-    edit: Edit,
-    /// The cycle of the last picture that the edit was applied to, and the result.
-    outcome: Option<(Cycle, EditResult)>,
-    needs_answer: bool,
+    request: EditRequest,
     expiry: Instant,
 }
 
 #[derive(Default)]
 pub struct Edits {
     submitted: BTreeMap<u64, Submitted>,
-    /// On the leader, in the order of arrival.
+    /// On the leader, the requests without a saved outcome, in the order of arrival.
     received: Vec<Received>,
-    /// The term of `received`. A picture that was proposed in another term may never be saved.
-    term: u64,
 }
 
 impl Edits {
@@ -70,10 +65,11 @@ impl Edits {
         edit: Edit,
     ) {
         let now = context.now.monotonic;
-        if replica.is_some_and(|replica| replica.has_majority(now)) {
+        if let Some(replica) = replica.filter(|replica| replica.has_majority(now)) {
+            let request = EditRequest { request_id, saved_cycle: get_saved_cycle(replica), edit };
             let expiry = now + EDIT_TIMEOUT;
             self.submitted
-                .insert(request_id, Submitted { edit, answer: None, retry_time: now, expiry });
+                .insert(request_id, Submitted { request, answer: None, retry_time: now, expiry });
         } else {
             let result = Err(EditError::NoMajority);
             context.outputs.push_back(Output::EditFinished { request_id, result });
@@ -82,22 +78,12 @@ impl Edits {
 
     pub fn handle_message(&mut self, now: Instant, origin: NodeId, message: EditMessage) {
         match message {
-            EditMessage::Request { request_id, edit } => {
-                let is_same = |known: &&mut Received| {
-                    (known.origin, known.request_id) == (origin, request_id)
-                };
-                if let Some(known) = self.received.iter_mut().find(is_same) {
-                    known.needs_answer = true;
-                } else if self.received.len() < MAX_RECEIVED_COUNT {
-                    let (outcome, needs_answer, expiry) = (None, true, now + RETENTION_TIME);
-                    self.received.push(Received {
-                        origin,
-                        request_id,
-                        edit,
-                        outcome,
-                        needs_answer,
-                        expiry,
-                    });
+            EditMessage::Request(request) => {
+                let is_known = self.received.iter().any(|known| {
+                    (known.origin, known.request.request_id) == (origin, request.request_id)
+                });
+                if !is_known && self.received.len() < MAX_RECEIVED_COUNT {
+                    self.received.push(Received { origin, request, expiry: now + EDIT_TIMEOUT });
                 }
             }
             EditMessage::Answer { request_id, result } => {
@@ -108,61 +94,45 @@ impl Edits {
         }
     }
 
-    /// Applies the edits that no saved picture holds to `picture`, which the leader then proposes.
-    pub fn apply_edits(
-        &mut self,
-        replica: &Replica,
-        change_log: &ChangeLog,
-        picture: &mut Arc<Picture>,
-    ) {
-        let (saved, saved_cycle) = (replica.get_newest_saved(), get_saved_cycle(replica));
-        let find_recent_end = |id| {
-            let saved = saved.as_deref()?;
-            let entries = change_log.iterate_entries(saved.cycle - MAX_MERGE_AGE_CYCLES, saved);
-            let mut ends = entries.flat_map(|entry| &entry.changes.ended);
-            ends.find(|ended| ended.id == id).map(|ended| ended.reason)
-        };
-        let unsaved = self.received.iter_mut().filter(|received| !received.is_saved(saved_cycle));
-        for received in unsaved.take(MAX_EDITS_PER_PICTURE) {
-            let result = match &received.edit {
-                Edit::Roster { action, radars } => {
-                    apply_action(Arc::make_mut(picture), *action, radars)
-                        .map_err(EditError::Invalid)
-                }
-                Edit::Annotation(edit) => {
-                    apply_annotation_edit(Arc::make_mut(picture), edit, find_recent_end)
-                }
-            };
-            received.outcome = Some((picture.cycle, result.map(|()| picture.cycle)));
+    /// Applies the new requests to `picture`, which the leader then proposes. `base` is the last
+    /// picture in its log.
+    pub fn apply_edits(&self, picture: &mut Picture, base: Option<&Picture>) {
+        if let Some(base) = base {
+            continue_outcomes(&mut picture.control_state, base);
+        }
+        let is_new = |received: &&Received| received.is_new(&picture.control_state);
+        let new_requests: Vec<_> =
+            self.received.iter().filter(is_new).take(MAX_EDITS_PER_PICTURE).collect();
+        for &Received { origin, request: EditRequest { request_id, ref edit, .. }, .. } in
+            new_requests
+        {
+            let error = apply_edit(picture, edit).err();
+            let (outcomes, cycle) = (&mut picture.control_state.outcomes, picture.cycle);
+            let sequence = outcomes.last().map_or(0, |last| last.sequence + 1);
+            outcomes.insert_record(EditOutcome { sequence, cycle, origin, request_id, error });
         }
     }
 
-    /// Call it if the picture of `cycle` was not proposed after all.
-    pub fn discard_outcomes(&mut self, cycle: Cycle) {
-        for received in &mut self.received {
-            received.outcome.take_if(|(applied_cycle, _)| *applied_cycle == cycle);
-        }
-    }
-
-    /// Call it after each change of the state of `replica`, before the next `apply_edits`.
+    /// Call it after each change of the state of `replica`.
     pub fn advance(&mut self, context: &mut Context, replica: &Replica) {
-        let (now, term) = (context.now.monotonic, replica.get_term());
-        let is_same_term = std::mem::replace(&mut self.term, term) == term;
-        self.received.retain(|known| is_same_term && replica.is_leader() && known.expiry > now);
-        if self.received.is_empty() && self.submitted.is_empty() {
-            return;
-        }
+        let (now, saved) = (context.now.monotonic, replica.get_newest_saved());
+        let find_saved_result =
+            |origin, request_id| find_result(&saved.as_ref()?.control_state, origin, request_id);
+        self.received.retain(
+            |&Received { origin, request: EditRequest { request_id, .. }, expiry }| {
+                let Some(result) = find_saved_result(origin, request_id) else {
+                    return replica.is_leader() && expiry > now;
+                };
+                let answer = EditMessage::Answer { request_id, result };
+                context.send_message(Destination::Node(origin), &Message::Edit(answer));
+                false
+            },
+        );
         let saved_cycle = get_saved_cycle(replica);
-        for received in self.received.iter_mut().filter(|received| received.is_saved(saved_cycle)) {
-            if let Some((_, result)) = &received.outcome
-                && std::mem::take(&mut received.needs_answer)
-            {
-                let answer =
-                    EditMessage::Answer { request_id: received.request_id, result: result.clone() };
-                context.send_message(Destination::Node(received.origin), &Message::Edit(answer));
-            }
-        }
         self.submitted.retain(|&request_id, submitted| {
+            if submitted.answer.is_none() {
+                submitted.answer = find_saved_result(context.id, request_id);
+            }
             // Waiting until this replica has the picture lets the operator read the edit back here.
             let is_final = |result: &EditResult| result.clone().ok() <= saved_cycle;
             if submitted.answer.as_ref().is_some_and(is_final) || now >= submitted.expiry {
@@ -173,7 +143,7 @@ impl Edits {
             if now >= submitted.retry_time {
                 submitted.retry_time = now + RETRY_PERIOD;
                 if let Some(leader) = replica.get_leader().filter(|_| submitted.answer.is_none()) {
-                    let request = EditMessage::Request { request_id, edit: submitted.edit.clone() };
+                    let request = EditMessage::Request(submitted.request.clone());
                     context.send_message(Destination::Node(leader), &Message::Edit(request));
                 }
             }
@@ -183,11 +153,72 @@ impl Edits {
 }
 
 impl Received {
-    fn is_saved(&self, saved_cycle: Option<Cycle>) -> bool {
-        self.outcome.as_ref().is_some_and(|&(cycle, _)| Some(cycle) <= saved_cycle)
+    /// Returns whether the request has certainly had no outcome. One that is older than an expired
+    /// outcome, as after a suspend of its replica, may have had that one.
+    fn is_new(&self, state: &ControlState) -> bool {
+        self.request.saved_cycle >= state.expired_outcome_cycle
+            && find_result(state, self.origin, self.request.request_id).is_none()
     }
+}
+
+fn apply_edit(picture: &mut Picture, edit: &Edit) -> Result<(), EditError> {
+    match edit {
+        Edit::Roster { action, radars } => {
+            apply_action(picture, *action, radars).map_err(EditError::Invalid)
+        }
+        Edit::Annotation(edit) => apply_annotation_edit(picture, edit),
+    }
+}
+
+fn continue_outcomes(state: &mut ControlState, base: &Picture) {
+    state.outcomes = base.control_state.outcomes.clone();
+    state.expired_outcome_cycle = base.control_state.expired_outcome_cycle;
+    state.outcomes.retain_records(|outcome| {
+        let is_expired = base.cycle.cycles_since(outcome.cycle) >= RETENTION_CYCLES;
+        if is_expired {
+            state.expired_outcome_cycle = Some(outcome.cycle);
+        }
+        !is_expired
+    });
+}
+
+fn find_result(state: &ControlState, origin: NodeId, request_id: u64) -> Option<EditResult> {
+    let mut outcomes = state.outcomes.iter();
+    let outcome =
+        outcomes.rfind(|known| (known.origin, known.request_id) == (origin, request_id))?;
+    Some(outcome.error.clone().map_or(Ok(outcome.cycle), Err))
 }
 
 fn get_saved_cycle(replica: &Replica) -> Option<Cycle> {
     replica.get_newest_saved().map(|picture| picture.cycle)
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_types::{AnnotationEdit, Scope};
+
+    use super::*;
+
+    /// Returns the picture that a new leader builds after `base`, with one request.
+    fn apply_request(base: &Picture, request_id: u64, saved_cycle: Cycle) -> Picture {
+        let edit = Edit::Annotation(AnnotationEdit::Acknowledge { alarms: Vec::new() });
+        let request = EditRequest { request_id, saved_cycle: Some(saved_cycle), edit };
+        let mut edits = Edits::default();
+        edits.handle_message(Instant::default(), NodeId(2), EditMessage::Request(request));
+        let mut picture = Picture::create_empty(base.cycle + 1, Scope::Global);
+        edits.apply_edits(&mut picture, Some(base));
+        picture
+    }
+
+    #[test]
+    fn a_request_that_is_repeated_after_its_outcome_has_expired_is_not_applied() {
+        let mut picture = Picture::create_empty(Cycle(100), Scope::Global);
+        for _ in 0..3 * RETENTION_CYCLES {
+            picture = apply_request(&picture, 7, Cycle(100));
+            assert!(picture.control_state.outcomes.iter().all(|known| known.cycle == Cycle(101)));
+        }
+        assert!(picture.control_state.outcomes.is_empty());
+        let next = apply_request(&picture, 8, picture.cycle);
+        assert_eq!(find_result(&next.control_state, NodeId(2), 8), Some(Ok(next.cycle)));
+    }
 }

@@ -226,6 +226,14 @@ pub struct PictureReply {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum EditMessage {
-    Request { request_id: u64, edit: Edit },
+    Request(EditRequest),
     Answer { request_id: u64, result: EditResult },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EditRequest {
+    pub request_id: u64,
+    /// The newest saved cycle of the requester when it took the request. Its outcome is in a later one.
+    pub saved_cycle: Option<Cycle>,
+    pub edit: Edit,
 }

@@ -264,19 +264,20 @@ impl Sink {
         }
         let Some(mut picture) = results.picture else { return };
         context.stamp_picture(&mut picture);
-        let saved = self.replica.as_ref().and_then(Replica::get_newest_saved);
-        pictures.roster.complete_picture(Arc::make_mut(&mut picture), saved.as_deref());
-        let base = self.replica.as_ref().and_then(Replica::get_newest_proposed);
-        pictures.annotations.complete_picture(Arc::make_mut(&mut picture), base);
+        let base = self.replica.as_ref().and_then(match picture.scope {
+            Scope::Global => Replica::get_newest_proposed,
+            Scope::Partial { .. } => Replica::get_newest_saved,
+        });
+        pictures.roster.complete_picture(Arc::make_mut(&mut picture), base.as_deref());
+        pictures.annotations.complete_picture(Arc::make_mut(&mut picture), base.clone());
         match self.replica.as_mut().filter(|_| picture.scope == Scope::Global) {
             Some(replica) => {
                 self.continuity.link_picture(&mut picture);
-                self.edits.apply_edits(replica, &pictures.change_log, &mut picture);
+                self.edits.apply_edits(Arc::make_mut(&mut picture), base.as_deref());
                 let cycle = picture.cycle;
                 if replica.propose(context.now.monotonic, picture).is_err() {
                     // The registry is now ahead of the log. It starts again from the saved picture.
                     self.merge = None;
-                    self.edits.discard_outcomes(cycle);
                 } else {
                     self.continuity.record_proposal(replica, cycle);
                 }

@@ -106,6 +106,7 @@ fn check_edits(officer: &BusyOfficer) {
                     marks.iter().any(|mark| Some(&mark.fields.name) == changes.name.as_ref())
                 }
                 AnnotationEdit::Zone { id, .. } => zones.find_record(*id).is_some(),
+                AnnotationEdit::RemoveMark { track, .. } => marks.find_record(track.0).is_none(),
                 AnnotationEdit::Acknowledge { alarms: ids } => (ids.iter())
                     .filter_map(|&id| alarms.find_record(id))
                     .all(|alarm| alarm.acknowledgement_time.is_some()),

@@ -29,6 +29,11 @@ pub enum AnnotationEdit {
     Acknowledge {
         alarms: Vec<u64>,
     },
+    /// Removes the mark that is listed under `track`, and never that of a surviving track.
+    RemoveMark {
+        track: TrackId,
+        expected: MarkPatch,
+    },
 }
 
 /// Some of the [`MarkFields`].
@@ -63,19 +68,14 @@ impl AnnotationEdit {
     /// Checks everything that needs no picture.
     pub fn validate(&self) -> Result<(), String> {
         match self {
-            Self::Mark { track, .. } if track.is_partial() => {
+            Self::Mark { track, .. } | Self::RemoveMark { track, .. } if track.is_partial() => {
                 Err(format!("track {track} has the ID of a partition, which cannot be marked"))
             }
             Self::Mark { changes, .. } if *changes == MarkPatch::default() => {
                 Err("the request sets none of name, classification, note and watched".into())
             }
-            Self::Mark { changes, expected, .. } => {
-                [changes, expected].into_iter().try_for_each(|patch| {
-                    check_name(patch.name.as_deref().unwrap_or_default())?;
-                    let note = patch.note.as_deref().unwrap_or_default();
-                    check_text("note", note, MAX_NOTE_LENGTH, &['\n', '\r', '\t'])
-                })
-            }
+            Self::Mark { changes, expected, .. } => check_patch(changes).and(check_patch(expected)),
+            Self::RemoveMark { expected, .. } => check_patch(expected),
             Self::Zone { id, .. } if *id > MAX_ZONE_ID => {
                 Err(format!("zone ID {id} is above the limit of {MAX_ZONE_ID}"))
             }
@@ -85,6 +85,12 @@ impl AnnotationEdit {
             }
         }
     }
+}
+
+fn check_patch(patch: &MarkPatch) -> Result<(), String> {
+    check_name(patch.name.as_deref().unwrap_or_default())?;
+    let note = patch.note.as_deref().unwrap_or_default();
+    check_text("note", note, MAX_NOTE_LENGTH, &['\n', '\r', '\t'])
 }
 
 fn check_zone(ZoneFields { name, vertices, filter, .. }: &ZoneFields) -> Result<(), String> {

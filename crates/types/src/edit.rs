@@ -22,7 +22,8 @@ pub enum RosterAction {
 /// On success, a cycle whose picture holds the edit and is saved on a majority.
 pub type EditResult = Result<Cycle, EditError>;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+/// Saved pictures hold it in postcard, so the order of the variants is part of the archive format.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 pub enum EditError {
     #[error("nothing was changed: {0}")]
     Invalid(String),

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Annotations, BoundingBox, Cycle, EndReason, EndedTrack, RadarCoverage, RadarRecord, Scope,
-    Track, TrackId, UnixTime,
+    Annotations, BoundingBox, ControlState, Cycle, EndReason, EndedTrack, RadarCoverage,
+    RadarRecord, Scope, Track, TrackId, UnixTime,
 };
 
 /// What the root tier remembers of radars beyond `Picture::radars`. Both lists are sorted by ID.
@@ -38,6 +38,8 @@ pub struct Picture {
     pub roster: Roster,
     #[serde(default)]
     pub annotations: Annotations,
+    #[serde(default)]
+    pub control_state: ControlState,
     /// The smallest ID that this scope has not issued.
     pub next_track_id: TrackId,
 }
@@ -56,6 +58,7 @@ impl Picture {
             radars: Vec::new(),
             roster: Roster::default(),
             annotations: Annotations::default(),
+            control_state: ControlState::default(),
             next_track_id: TrackId(1),
         }
     }
@@ -90,6 +93,7 @@ impl Picture {
     }
 
     /// Returns a copy with only the tracks that satisfy `predicate`. All ends and radars remain.
+    /// No leader continues from such a copy, so it has no control state.
     pub fn filter_tracks(&self, predicate: impl Fn(&Track) -> bool) -> Self {
         let tracks = self.tracks.iter().filter(|track| predicate(track)).cloned().collect();
         Self {
@@ -99,6 +103,7 @@ impl Picture {
             radars: self.radars.clone(),
             roster: self.roster.clone(),
             annotations: self.annotations.clone(),
+            control_state: ControlState::default(),
             ..*self
         }
     }

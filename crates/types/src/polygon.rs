@@ -6,6 +6,8 @@ use crate::{FixedPoint, GeoPoint};
 
 /// The chart ends there.
 const MAX_LATITUDE_DEG: f64 = 89.0;
+/// Far below the resolution of a vertex, and far above the rounding error of the projection.
+const CONTACT_DISTANCE_M: f64 = 1e-3;
 const MEAN_EARTH_RADIUS_M: f64 = 6_371_008.8;
 
 /// Mercator coordinates in radians, east and north.
@@ -55,8 +57,13 @@ impl Polygon {
             return Err("the zone spans over 180° of longitude, or encloses a pole".into());
         }
         for (index, &edge) in edges.iter().enumerate() {
-            if edges[..index].iter().any(|&earlier| is_crossing(earlier, edge)) {
-                return Err(format!("the edge from vertex {} crosses another edge", index + 1));
+            // Adjacent edges share a vertex, and the last edge is adjacent to the first.
+            let earlier_edges = &edges[usize::from(index + 1 == edges.len())..index.max(1) - 1];
+            if earlier_edges.iter().any(|&earlier| has_common_point(earlier, edge)) {
+                return Err(format!(
+                    "the edge from vertex {} crosses or touches another edge",
+                    index + 1
+                ));
             }
         }
         let double_area: f64 = edges.iter().map(|&edge| compute_turn(edge, self.ring[0])).sum();
@@ -66,10 +73,14 @@ impl Polygon {
         Ok(())
     }
 
-    /// Returns whether any part of the line from `end` back by `displacement` is inside.
-    pub fn is_touched(&self, end: ChartPoint, displacement: [f64; 2]) -> bool {
+    pub fn contains_point(&self, point: ChartPoint) -> bool {
+        self.is_touched(point, point)
+    }
+
+    /// Returns whether any part of the line from `start` to `end` is inside.
+    pub fn is_touched(&self, start: ChartPoint, end: ChartPoint) -> bool {
         let end = self.shift_to_polygon(end);
-        let start = [end[0] - displacement[0], end[1] - displacement[1]];
+        let start = shift_near(start, end[0]);
         let is_apart = |axis: usize| {
             start[axis].max(end[axis]) < self.min[axis]
                 || start[axis].min(end[axis]) > self.max[axis]
@@ -96,13 +107,7 @@ impl Polygon {
     /// Returns whether an edge is within `distance` of `point`, on the chart.
     pub fn is_near_border(&self, point: ChartPoint, distance: f64) -> bool {
         let point = self.shift_to_polygon(point);
-        self.iterate_edges().any(|[from, to]| {
-            let [edge, offset] = [to, point].map(|end| [end[0] - from[0], end[1] - from[1]]);
-            let compute_dot = |other: [f64; 2]| edge[0] * other[0] + edge[1] * other[1];
-            let share = (compute_dot(offset) / compute_dot(edge)).clamp(0.0, 1.0);
-            let [east, north] = [0, 1].map(|axis| offset[axis] - share * edge[axis]);
-            east * east + north * north <= distance * distance
-        })
+        self.iterate_edges().any(|edge| is_near_segment(edge, point, distance))
     }
 
     fn iterate_edges(&self) -> impl Iterator<Item = Segment> {
@@ -125,11 +130,28 @@ fn compute_turn([from, to]: Segment, point: ChartPoint) -> f64 {
     (to[0] - from[0]) * (point[1] - from[1]) - (to[1] - from[1]) * (point[0] - from[0])
 }
 
-/// Segments that only share an end do not cross.
+/// A point on a segment counts as right of it, so a line through a vertex crosses one of its edges.
 fn is_crossing(first: Segment, second: Segment) -> bool {
-    let is_dividing =
-        |line, [from, to]: Segment| compute_turn(line, from) * compute_turn(line, to) < 0.0;
+    let is_dividing = |line, [from, to]: Segment| {
+        (compute_turn(line, from) > 0.0) != (compute_turn(line, to) > 0.0)
+    };
     is_dividing(first, second) && is_dividing(second, first)
+}
+
+fn has_common_point(first: Segment, second: Segment) -> bool {
+    let is_touching = |segment, ends: Segment| {
+        ends.into_iter()
+            .any(|end| is_near_segment(segment, end, CONTACT_DISTANCE_M * compute_chart_scale(end)))
+    };
+    is_crossing(first, second) || is_touching(first, second) || is_touching(second, first)
+}
+
+fn is_near_segment([from, to]: Segment, point: ChartPoint, distance: f64) -> bool {
+    let [edge, offset] = [to, point].map(|end| [end[0] - from[0], end[1] - from[1]]);
+    let compute_dot = |other: [f64; 2]| edge[0] * other[0] + edge[1] * other[1];
+    let share = (compute_dot(offset) / compute_dot(edge)).clamp(0.0, 1.0);
+    let [east, north] = [0, 1].map(|axis| offset[axis] - share * edge[axis]);
+    east * east + north * north <= distance * distance
 }
 
 #[cfg(test)]
@@ -142,7 +164,7 @@ mod tests {
     }
 
     fn contains_point(polygon: &Polygon, lat_deg: f64, lon_deg: f64) -> bool {
-        polygon.is_touched(project_to_chart(GeoPoint { lat_deg, lon_deg }), [0.0; 2])
+        polygon.contains_point(project_to_chart(GeoPoint { lat_deg, lon_deg }))
     }
 
     #[test]
@@ -169,6 +191,8 @@ mod tests {
             (&[(0., 0.), (1., 1.)], "needs 3 vertices"),
             (&[(0., 0.), (0., 1.), (0., 2.)], "no area"),
             (&[(0., 0.), (1., 1.), (0., 1.), (1., 0.)], "from vertex 3 crosses"),
+            (&[(0., 0.), (1., 1.), (3., 3.), (0., 2.), (1., 1.), (2., 0.)], "touches"),
+            (&[(0., 0.), (0., 1.), (1., 1.), (0., 0.), (0., 1.), (1., 1.)], "touches"),
             (&[(80., 0.), (80., 120.), (80., -120.)], "encloses a pole"),
         ] {
             let error = build_polygon(vertices).validate().unwrap_err();

@@ -4,27 +4,42 @@ use std::sync::Arc;
 
 use trackmesh_types::{
     AlarmCause, AnnotationEdit, Annotations, EditError, EndReason, Mark, MarkFields, MarkPatch,
-    Picture, TrackId, Zone, ZoneFields, ZoneKind,
+    Picture, TrackEvent, TrackId, Zone, ZoneFields, ZoneKind,
 };
 
 use super::{alarms::acknowledge_alarms, zones::MAX_ALARM_ZONE_COUNT};
 
 pub const MAX_MARK_COUNT: usize = 1000;
 pub const MAX_ZONE_COUNT: usize = 200;
+/// An edit of a track that merged up to this long ago applies to the surviving track. The removal
+/// of a mark can be repeated for as long, although its track is gone.
+pub const MAX_EDIT_DELAY_CYCLES: u64 = 30;
 
-/// `find_recent_end` tells how a track ended shortly before `picture`.
+/// Gives `picture` the recent merges and removals of `previous`, and adds its own merges.
+pub fn record_merges(previous: &Picture, picture: &mut Picture) {
+    let (state, cycle) = (&mut picture.control_state, picture.cycle);
+    let is_recent = |event_cycle| cycle.cycles_since(event_cycle) <= MAX_EDIT_DELAY_CYCLES;
+    state.mark_removals = previous.control_state.mark_removals.clone();
+    state.mark_removals.retain_records(|removal| is_recent(removal.cycle));
+    state.merges = previous.control_state.merges.clone();
+    state.merges.retain_records(|merge| is_recent(merge.cycle));
+    for ended in &picture.ended {
+        if let EndReason::Merged { into } = ended.reason {
+            state.merges.insert_record(TrackEvent { track: ended.id, cycle, value: into });
+        }
+    }
+}
+
 pub fn apply_annotation_edit(
     picture: &mut Picture,
     edit: &AnnotationEdit,
-    find_recent_end: impl Fn(TrackId) -> Option<EndReason>,
 ) -> Result<(), EditError> {
     match edit {
         AnnotationEdit::Mark { track, changes, expected } => {
-            // A removal is of one mark, and never of the mark of the track that it merged into.
-            let is_removal = *changes == MarkPatch::create_removal();
-            let track =
-                if is_removal { *track } else { find_survivor(picture, *track, find_recent_end) };
-            edit_mark(picture, track, changes, expected)
+            edit_mark(picture, find_survivor(picture, *track), changes, expected)
+        }
+        AnnotationEdit::RemoveMark { track, expected } => {
+            edit_mark(picture, *track, &MarkPatch::create_removal(), expected)
         }
         AnnotationEdit::Zone { id, fields, expected_revision } => {
             edit_zone(picture, *id, fields.as_ref(), *expected_revision)
@@ -43,23 +58,10 @@ pub fn apply_annotation_edit(
 }
 
 /// The officer's picture is a moment old, so its track can have merged since.
-fn find_survivor(
-    picture: &Picture,
-    mut id: TrackId,
-    find_recent_end: impl Fn(TrackId) -> Option<EndReason>,
-) -> TrackId {
-    let find_end = |id: TrackId| {
-        let marked_end = picture.annotations.marks.find_record(id.0).and_then(|mark| mark.end);
-        let end = marked_end.map(|(reason, _)| reason).or_else(|| picture.find_end(id));
-        end.or_else(|| find_recent_end(id))
-    };
-    // An ID ends once and is never reused, so the chain ends.
-    while picture.find_track(id).is_none()
-        && let Some(EndReason::Merged { into }) = find_end(id)
-    {
-        id = into;
-    }
-    id
+fn find_survivor(picture: &Picture, id: TrackId) -> TrackId {
+    let merges = &picture.control_state.merges;
+    let chain = std::iter::successors(Some(id), |id| Some(merges.find_record(id.0)?.value));
+    chain.take(merges.len() + 1).last().unwrap_or(id)
 }
 
 fn edit_mark(
@@ -71,24 +73,34 @@ fn edit_mark(
     let old = picture.annotations.marks.find_record(track.0).cloned();
     let old_fields = old.as_ref().map(|mark| mark.fields.clone()).unwrap_or_default();
     let fields = changes.apply_to(&old_fields);
-    if fields == old_fields {
-        return Ok(());
-    }
-    if old.is_none() && picture.find_track(track).is_none() {
-        return Err(EditError::Conflict(format!("track {track} is not in the picture")));
+    let is_repeated_removal = fields == MarkFields::default()
+        && picture.control_state.mark_removals.find_record(track.0).is_some();
+    if old.is_none() && picture.find_track(track).is_none() && !is_repeated_removal {
+        let survivor = find_survivor(picture, track);
+        return Err(EditError::Conflict(if survivor == track {
+            format!("track {track} is not in the picture")
+        } else {
+            format!("track {track} has merged into track {survivor}")
+        }));
     }
     if let Some(field) = find_conflict(&old_fields, changes, expected) {
         let message = format!("another officer has changed the {field} of track {track}");
         return Err(EditError::Conflict(message));
+    }
+    if fields == old_fields {
+        return Ok(());
     }
     let annotations = &mut picture.annotations;
     if old.is_none() && annotations.marks.len() >= MAX_MARK_COUNT {
         evict_mark(annotations)?;
     }
     annotations.advance_revision(picture.cycle);
+    let removals = &mut picture.control_state.mark_removals;
     if fields == MarkFields::default() {
         annotations.marks.remove_record(track.0);
+        removals.insert_record(TrackEvent { track, cycle: picture.cycle, value: () });
     } else {
+        removals.remove_record(track.0);
         let (has_stale_alarm, end) = old.map_or((false, None), |m| (m.has_stale_alarm, m.end));
         let edit_time = picture.time.to_seconds();
         let mark = Mark { track, fields, edit_time, has_stale_alarm, end };
@@ -156,7 +168,11 @@ fn edit_zone(
     check_zone_counts(annotations, id, fields.kind)?;
     let is_only_renamed =
         |old: &Arc<Zone>| ZoneFields { name: fields.name.clone(), ..old.fields.clone() } == *fields;
-    let bit_index = old.filter(is_only_renamed).and_then(|old| old.bit_index);
+    let old = old.filter(|_| fields.kind == ZoneKind::Alarm);
+    let bit_index = old.as_ref().and_then(|old| old.bit_index);
+    if let Some(index) = bit_index.filter(|_| !old.as_ref().is_some_and(is_only_renamed)) {
+        picture.control_state.changed_zone_bits |= 1 << index;
+    }
     let revision = annotations.advance_revision(picture.cycle);
     let zone = Zone { id, revision, fields: fields.clone(), bit_index };
     annotations.zones.insert_record(Arc::new(zone));

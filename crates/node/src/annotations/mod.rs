@@ -4,7 +4,8 @@
 //!
 //! 1. The evaluation of the predecessor raises alarms. It depends on that saved picture alone, so
 //!    every replica computes the same, and does so between two pictures.
-//! 2. The marks follow the merges and ends of the new picture.
+//! 2. The marks follow the merges and ends of the new picture, which also records the zones that its
+//!    tracks have entered since the predecessor.
 //! 3. The officers' edits are applied.
 
 mod alarms;
@@ -61,6 +62,8 @@ impl Evaluation {
         let mut annotations = self.run().clone();
         marks::follow_tracks(&mut annotations, &self.picture, picture);
         picture.annotations = annotations;
+        edit::record_merges(&self.picture, picture);
+        zones::record_crossings(&self.picture, picture);
     }
 }
 
@@ -110,7 +113,7 @@ impl AnnotationKeeper {
     pub fn complete_picture(&self, picture: &mut Picture, base: Option<Arc<Picture>>) {
         if picture.scope != Scope::Global {
             picture.annotations = self.newest.clone();
-        } else if let Some(base) = base.filter(|base| base.annotations.revision > 0) {
+        } else if let Some(base) = base {
             match self.evaluation.as_ref().filter(|known| known.picture.cycle == base.cycle) {
                 Some(evaluation) => evaluation.continue_annotations(picture),
                 None => Evaluation::new(base).continue_annotations(picture),

@@ -1,3 +1,6 @@
+mod edit_targets;
+mod paths;
+
 use std::sync::Arc;
 
 use trackmesh_types::*;
@@ -85,8 +88,7 @@ impl Log {
 
     fn apply_edit(&mut self, edit: AnnotationEdit) -> Result<(), EditError> {
         edit.validate().unwrap();
-        let find_end = |id| (id == TrackId(99)).then_some(EndReason::Merged { into: TrackId(1) });
-        apply_annotation_edit(&mut self.picture, &edit, find_end)
+        apply_annotation_edit(&mut self.picture, &edit)
     }
 
     fn put_zone(
@@ -101,6 +103,10 @@ impl Log {
     fn patch_mark(&mut self, id: u64, changes: MarkPatch) -> Result<(), EditError> {
         let expected = MarkPatch::default();
         self.apply_edit(AnnotationEdit::Mark { track: TrackId(id), changes, expected })
+    }
+
+    fn remove_mark(&mut self, id: u64, expected: MarkPatch) -> Result<(), EditError> {
+        self.apply_edit(AnnotationEdit::RemoveMark { track: TrackId(id), expected })
     }
 
     fn watch_track(&mut self, id: u64) {
@@ -205,7 +211,7 @@ fn a_merge_of_contradicting_marks_keeps_both() {
     }
     log.watch_track(3);
     for _ in 0..2 {
-        log.patch_mark(3, MarkPatch::create_removal()).unwrap();
+        log.remove_mark(3, MarkPatch::default()).unwrap();
         assert!(log.find_mark(3).is_none() && log.find_mark(1).unwrap().fields.watched);
     }
 }
@@ -213,6 +219,7 @@ fn a_merge_of_contradicting_marks_keeps_both() {
 #[test]
 fn an_edit_of_a_track_that_has_just_merged_applies_to_the_survivor() {
     let mut log = Log::new(vec![build_track(1, 0.0)]);
+    log.append_ends(vec![build_track(1, 0.0)], &[(99, EndReason::Merged { into: TrackId(1) })]);
     log.patch_mark(99, build_name_patch("Alpha")).unwrap();
     assert_eq!(log.find_mark(1).unwrap().fields.name, "Alpha");
     let error = log.patch_mark(98, build_name_patch("Bravo")).unwrap_err();

@@ -44,14 +44,9 @@ impl RosterKeeper {
         }
     }
 
-    /// Turns the radars that a root merge has heard into the whole roster. On a replica, `saved` is
-    /// its newest saved picture.
-    pub fn complete_picture(&mut self, picture: &mut Picture, saved: Option<&Picture>) {
-        // This node's last global picture may be a proposal that was lost.
-        let is_unsaved_predecessor = |saved: &&Picture| {
-            saved.cycle < self.global.cycle && picture.previous_cycle == Some(self.global.cycle)
-        };
-        let base = saved.filter(|saved| !is_unsaved_predecessor(saved));
+    /// Turns the radars that a root merge has heard into the whole roster. On a replica, `base` is the
+    /// predecessor of a global picture in the log, and otherwise the newest saved picture.
+    pub fn complete_picture(&mut self, picture: &mut Picture, base: Option<&Picture>) {
         let mut list = base.map_or_else(|| self.global.clone(), RadarList::from_picture);
         if picture.scope == Scope::Global {
             // This differs from the cycle of the base if the clocks have skipped cycles.

@@ -27,6 +27,7 @@ impl PictureDigest {
             radars,
             roster,
             annotations,
+            control_state,
             next_track_id,
         } = picture;
         (cycle, scope, previous_cycle, tracks.len()).hash(&mut hasher);
@@ -37,6 +38,7 @@ impl PictureDigest {
         hash_unless_default(*time, cycle.start_time(), &mut hasher);
         hash_unless_default(roster, &Default::default(), &mut hasher);
         hash_unless_default(annotations, &Default::default(), &mut hasher);
+        hash_unless_default(control_state, &Default::default(), &mut hasher);
         Self(hasher.finish())
     }
 }

@@ -100,6 +100,7 @@ fn are_equal(first: &Picture, second: &Picture) -> bool {
         radars,
         roster,
         annotations,
+        control_state,
         next_track_id,
     } = first;
     let mut chunks =
@@ -115,7 +116,7 @@ fn are_equal(first: &Picture, second: &Picture) -> bool {
         )
         && (ended, ending, radars, roster)
             == (&second.ended, &second.ending, &second.radars, &second.roster)
-        && *annotations == second.annotations
+        && (annotations, control_state) == (&second.annotations, &second.control_state)
         && chunks.all(|(own, other)| {
             black_box(
                 own.iter().chain(other).fold(0, |bits, track| bits | prefetch_sources(track)),

@@ -1,7 +1,8 @@
-//! The annotations of a picture in postcard, as the records that differ from those of the base.
+//! The annotations and the control state of a picture in postcard, as the records that differ from
+//! those of the base.
 
 use serde::{Deserialize, Serialize};
-use trackmesh_types::{Annotations, Record, Table};
+use trackmesh_types::{Annotations, ControlState, Record, Table};
 
 use crate::{DecodeError, bits::BitWriter};
 
@@ -61,7 +62,11 @@ pub fn write_annotations(writer: &mut BitWriter, annotations: &Annotations, base
         compute_delta(&annotations.alarms, &base.alarms),
         compute_delta(&annotations.occupants, &base.occupants),
     );
-    let bytes = postcard::to_extend(&deltas, Vec::new()).expect("every list has a known length");
+    write_postcard(writer, &deltas);
+}
+
+fn write_postcard(writer: &mut BitWriter, value: &impl Serialize) {
+    let bytes = postcard::to_extend(value, Vec::new()).expect("every list has a known length");
     bytes.into_iter().for_each(|byte| writer.write_bits(byte.into(), 8));
 }
 
@@ -74,5 +79,31 @@ pub fn read_annotations(bytes: &[u8], base: &Annotations) -> Result<Annotations,
         zones: apply_delta(zones, &base.zones)?,
         alarms: apply_delta(alarms, &base.alarms)?,
         occupants: apply_delta(occupants, &base.occupants)?,
+    })
+}
+
+pub fn write_control_state(writer: &mut BitWriter, state: &ControlState, base: &ControlState) {
+    let deltas = (
+        compute_delta(&state.outcomes, &base.outcomes),
+        compute_delta(&state.merges, &base.merges),
+        compute_delta(&state.mark_removals, &base.mark_removals),
+        compute_delta(&state.fresh_positions, &base.fresh_positions),
+        compute_delta(&state.zone_crossings, &base.zone_crossings),
+    );
+    write_postcard(writer, &(state.expired_outcome_cycle, state.changed_zone_bits, deltas));
+}
+
+pub fn read_control_state(bytes: &[u8], base: &ControlState) -> Result<ControlState, DecodeError> {
+    let (expired_outcome_cycle, changed_zone_bits, deltas) =
+        postcard::from_bytes(bytes).map_err(|_| DecodeError::InvalidField("control state"))?;
+    let (outcomes, merges, mark_removals, fresh_positions, zone_crossings) = deltas;
+    Ok(ControlState {
+        outcomes: apply_delta(outcomes, &base.outcomes)?,
+        expired_outcome_cycle,
+        merges: apply_delta(merges, &base.merges)?,
+        mark_removals: apply_delta(mark_removals, &base.mark_removals)?,
+        fresh_positions: apply_delta(fresh_positions, &base.fresh_positions)?,
+        zone_crossings: apply_delta(zone_crossings, &base.zone_crossings)?,
+        changed_zone_bits,
     })
 }

@@ -3,7 +3,7 @@
 use std::{hint::black_box, mem, sync::Arc};
 
 use rayon::prelude::*;
-use trackmesh_types::{Annotations, Picture, Roster, Track, TrackId};
+use trackmesh_types::{Annotations, ControlState, Picture, Roster, Track, TrackId};
 
 use super::{
     alignment::{IdEdit, Provenance},
@@ -121,6 +121,7 @@ struct Decoder<'a> {
     blank_track: Track,
     base_roster: Roster,
     base_annotations: Annotations,
+    base_control_state: ControlState,
     elapsed_cycles: u32,
     decoded_count: usize,
     track_count: usize,
@@ -162,6 +163,7 @@ impl<'a> Decoder<'a> {
             radars,
             roster: Roster::default(),
             annotations: Annotations::default(),
+            control_state: ControlState::default(),
             next_track_id,
         };
         let (block, track_count) = (Block::default(), track_edit.count_items());
@@ -171,6 +173,7 @@ impl<'a> Decoder<'a> {
             blank_track: create_blank_track(TrackId(0)),
             base_roster: base.map(|base| base.roster.clone()).unwrap_or_default(),
             base_annotations: base.map(|base| base.annotations.clone()).unwrap_or_default(),
+            base_control_state: base.map(|base| base.control_state.clone()).unwrap_or_default(),
             elapsed_cycles,
             decoded_count: 0,
             track_count,
@@ -212,6 +215,7 @@ impl<'a> Decoder<'a> {
             &mut picture,
             &self.base_roster,
             &self.base_annotations,
+            &self.base_control_state,
             self.elapsed_cycles,
         )?;
         Ok(picture)

@@ -2,11 +2,11 @@
 //!
 //! To add one, take the next tag, and list it in `docs/archive-format.md`.
 
-use trackmesh_types::{Annotations, Cycle, Picture, Roster, TrackId};
+use trackmesh_types::{Annotations, ControlState, Cycle, Picture, Roster, TrackId};
 
 use super::{
     alignment::read_list_length,
-    annotations::{read_annotations, write_annotations},
+    annotations::{read_annotations, read_control_state, write_annotations, write_control_state},
     roster::{read_roster, write_roster},
     sections::{Sections, Version, append_section},
 };
@@ -18,6 +18,7 @@ use crate::{
 const ENDING_TAG: u8 = 1;
 const ROSTER_TAG: u8 = 2;
 const ANNOTATIONS_TAG: u8 = 3;
+const CONTROL_STATE_TAG: u8 = 4;
 
 pub fn append_optional_sections(
     bytes: &mut Vec<u8>,
@@ -48,6 +49,13 @@ pub fn append_optional_sections(
             write_annotations(writer, &picture.annotations, &base)
         });
     }
+    let empty_state = ControlState::default();
+    if picture.control_state != empty_state {
+        let base = base.map_or(&empty_state, |base| &base.control_state);
+        append_tagged_section(CONTROL_STATE_TAG, &|writer| {
+            write_control_state(writer, &picture.control_state, base)
+        });
+    }
 }
 
 /// Reads the rest of `sections` into `picture`.
@@ -56,6 +64,7 @@ pub fn read_optional_sections(
     picture: &mut Picture,
     base_roster: &Roster,
     base_annotations: &Annotations,
+    base_control_state: &ControlState,
     elapsed_cycles: u32,
 ) -> Result<(), DecodeError> {
     // Version 1 has neither a count nor tags, and at most the section of the ending tracks.
@@ -70,6 +79,9 @@ pub fn read_optional_sections(
             ENDING_TAG => picture.ending = read_ending(reader, picture.cycle)?,
             ROSTER_TAG => picture.roster = read_roster(reader, base_roster, elapsed_cycles)?,
             ANNOTATIONS_TAG => picture.annotations = read_annotations(bytes, base_annotations)?,
+            CONTROL_STATE_TAG => {
+                picture.control_state = read_control_state(bytes, base_control_state)?
+            }
             _ => {}
         }
     }

@@ -58,6 +58,7 @@ pub fn generate_sample_picture(
         ended,
         ending: Vec::new(),
         roster: Default::default(),
+        control_state: Default::default(),
         annotations: Default::default(),
         radars,
         next_track_id,

@@ -110,6 +110,26 @@ prop_compose! {
 }
 
 prop_compose! {
+    fn any_control_state()(events in vec((0..6u64, any::<(u64, i32)>()), 0..4)) -> ControlState {
+        let mut state = ControlState::default();
+        for (key, (value, lat_e5)) in events {
+            let (track, cycle) = (TrackId(key), Cycle(value));
+            let error = (lat_e5 < 0).then(|| EditError::Conflict(value.to_string()));
+            let origin = NodeId(key as u16);
+            let outcome = EditOutcome { sequence: key, cycle, origin, request_id: !value, error };
+            state.outcomes.insert_record(outcome);
+            state.merges.insert_record(TrackEvent { track, cycle, value: TrackId(value / 2) });
+            state.mark_removals.insert_record(TrackEvent { track, cycle, value: () });
+            state.zone_crossings.insert_record(TrackEvent { track, cycle, value });
+            (state.expired_outcome_cycle, state.changed_zone_bits) = (Some(Cycle(key)), value);
+            let value = FixedPoint { lat_e5, lon_e5: !lat_e5 };
+            state.fresh_positions.insert_record(TrackEvent { track, cycle, value });
+        }
+        state
+    }
+}
+
+prop_compose! {
     fn any_picture()(
         (cycle, previous_cycle, partition) in any::<(u64, Option<u64>, Option<(u16, u64)>)>(),
         time in any::<i64>().prop_map(UnixTime),
@@ -124,6 +144,7 @@ prop_compose! {
         (retired, records) in (vec(any_radar(), 0..3), vec(any_record(), 0..3)),
         next_track_id in any_id(),
         edit_cycles in vec((1..100u64).prop_map(Cycle), 0..6),
+        control_state in any_control_state(),
     ) -> Picture {
         Picture {
             cycle: Cycle(cycle),
@@ -140,6 +161,7 @@ prop_compose! {
             annotations: edit_cycles.into_iter().fold(Default::default(), |previous, cycle| {
                 generate_sample_annotations(&previous, cycle)
             }),
+            control_state,
             next_track_id,
         }
     }

@@ -1,0 +1,55 @@
+//! The replicated state behind edits and alarms, which no client shows.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Cycle, EditError, FixedPoint, NodeId, Record, Table, TrackId};
+
+/// Part of each whole global picture, so that any leader continues from the same state.
+///
+/// The picture encoding holds the records in postcard: a new field changes the archive format.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ControlState {
+    /// The requests that were applied or refused after `expired_outcome_cycle`.
+    pub outcomes: Table<EditOutcome>,
+    /// The cycle of the newest outcome that has left `outcomes`.
+    pub expired_outcome_cycle: Option<Cycle>,
+    /// The recent merges, each with the surviving ID.
+    pub merges: Table<TrackEvent<TrackId>>,
+    /// The marks that officers have removed recently.
+    pub mark_removals: Table<TrackEvent<()>>,
+    /// The last fresh positions of the stale tracks that may cross an alarm zone.
+    pub fresh_positions: Table<TrackEvent<FixedPoint>>,
+    /// The bits of the alarm zones that a track has entered on its path to this picture.
+    pub zone_crossings: Table<TrackEvent<u64>>,
+    /// The bits of the alarm zones whose shape or filter was changed in this picture.
+    pub changed_zone_bits: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct EditOutcome {
+    /// Ascends in the order of application.
+    pub sequence: u64,
+    pub cycle: Cycle,
+    pub origin: NodeId,
+    pub request_id: u64,
+    pub error: Option<EditError>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TrackEvent<T> {
+    pub track: TrackId,
+    pub cycle: Cycle,
+    pub value: T,
+}
+
+impl Record for EditOutcome {
+    fn get_key(&self) -> u64 {
+        self.sequence
+    }
+}
+
+impl<T: Clone + PartialEq> Record for TrackEvent<T> {
+    fn get_key(&self) -> u64 {
+        self.track.0
+    }
+}
