@@ -8,7 +8,7 @@ use crate::MAX_MEMBER_COUNT;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminRequest {
     GetStatus,
-    /// Passes the command to the leader. Repeat it until the status shows its effect.
+    /// Passes the command to the leader. Repeat it until `GroupStatus::is_command_complete`.
     Submit(Command),
     /// Continues with the replicas that this one reaches. Loses the cycles that only others hold.
     ForceRecovery,
@@ -31,12 +31,16 @@ pub enum AdminResponse {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct GroupStatus {
+    /// Its `members` are those of the leader, if this replica reaches one.
     pub replica: ReplicaStatus,
     /// The other replicas that this one hears and is heard by.
     pub reachable: Vec<NodeId>,
     pub retention_cycles: Option<u64>,
     /// Full disks have kept `retention_cycles` out of the log so far.
     pub is_retention_pending: bool,
+    /// The submitted command is committed, and a new member votes and can write. While there is no
+    /// leader: the retention limit is pending on every reachable member, and they are a majority.
+    pub is_command_complete: bool,
 }
 
 /// Returns the sorted members after `Command::ReplaceMember`, or why it is invalid.
@@ -48,6 +52,8 @@ pub(crate) fn replace_member(
     let is_old_member = old.is_some_and(|old| members.contains(&old));
     let mut result: Vec<NodeId> = members.iter().copied().filter(|&id| Some(id) != old).collect();
     match (members.contains(&new), old) {
+        // A crash during the replacement of a single replica leaves both as members.
+        (true, _) if result == [new] => {}
         (true, _) if is_old_member => return Err(format!("replica {new} is already a member")),
         (true, _) => {}
         (false, Some(old)) if !is_old_member => {

@@ -6,7 +6,7 @@ use raft::{
 };
 use trackmesh_types::NodeId;
 
-use crate::{Incarnation, Membership, transfers::Transfers, window::LogWindow};
+use crate::{Incarnation, Membership, recovery::Standing, transfers::Transfers, window::LogWindow};
 
 /// A learner has caught up once it lacks no more than this many committed entries.
 const MAX_LEARNER_LAG: u64 = 1;
@@ -79,36 +79,69 @@ pub fn set_membership(raft: &mut Raft<LogWindow>, target: &Membership) {
     }
 }
 
+/// Returns the nodes whose logs hold every entry that was committed up to `membership`.
+///
+/// A majority of the outgoing voters has every such entry, so a recovery undoes a joint membership.
+/// If no node is in both lists, it needs all: the incoming ones could otherwise recover on their own.
+pub fn list_recovery_members(membership: &Membership) -> Vec<NodeId> {
+    let incoming = membership.list_nodes();
+    let mut members: Vec<NodeId> =
+        membership.outgoing_voters.iter().map(|voter| voter.get_node()).collect();
+    if !incoming.iter().any(|node| members.contains(node)) {
+        members.extend(incoming);
+        members.sort_unstable();
+    }
+    members
+}
+
 /// Returns the change that the leader `raft` should propose next, so that the `running`
-/// incarnations of `members` vote. Until they have caught up, it makes them learners.
+/// incarnations of the members vote. Until they have caught up, it makes them learners.
+/// `requested_members` become the members once all of them have caught up.
 ///
 /// Learners count towards nothing, so only the leader knows them and no entry records them.
 pub fn plan_membership(
     raft: &mut Raft<LogWindow>,
-    members: &[NodeId],
-    running: &[Incarnation],
+    requested_members: &[NodeId],
+    running: &[Standing],
     transfers: &Transfers,
 ) -> Option<Membership> {
     let current = get_membership(raft);
+    let committed_index = raft.raft_log.committed;
     if !current.outgoing_voters.is_empty() {
-        return Some(Membership { voters: current.voters, outgoing_voters: Vec::new() });
+        // The outgoing voters committed the joint membership on their own. Once its end is in any
+        // log, a recovery no longer waits for them.
+        let has_synced = |voter: &&Incarnation| {
+            raft.prs().get(voter.0).is_some_and(|progress| progress.matched >= committed_index)
+        };
+        return (current.voters.iter().filter(has_synced).count() > current.voters.len() / 2)
+            .then_some(Membership { voters: current.voters, outgoing_voters: Vec::new() });
     }
-    let is_joining = |other: &&Incarnation| {
-        members.contains(&other.get_node()) && !current.voters.contains(other)
+    let members = current.list_nodes();
+    let is_joining = |other: &&Standing| {
+        let node = other.get_node();
+        (members.contains(&node) || (requested_members.contains(&node) && other.can_write))
+            && !current.voters.contains(&other.incarnation)
     };
-    let joining: Vec<Incarnation> = running.iter().filter(is_joining).copied().collect();
+    let joining: Vec<Incarnation> =
+        running.iter().filter(is_joining).map(|other| other.incarnation).collect();
     set_learners(raft, &list_ids(&joining));
     let has_caught_up = |learner: &&Incarnation| {
         raft.prs().get(learner.0).is_some_and(|progress| {
-            transfers.get_received_index(learner.0, progress)
-                >= raft.raft_log.committed.saturating_sub(MAX_LEARNER_LAG).max(1)
+            // A restarted member replaces a voter that has ended. A new one may replace a running
+            // voter, so it must first show that its disk accepts the log.
+            let index = match members.contains(&learner.get_node()) {
+                true => transfers.get_received_index(learner.0, progress),
+                false => progress.matched,
+            };
+            index >= committed_index.saturating_sub(MAX_LEARNER_LAG).max(1)
         })
     };
     let find_voter = |&node: &NodeId| {
         let mut candidates = joining.iter().filter(has_caught_up).chain(&current.voters);
         candidates.find(|candidate| candidate.get_node() == node).copied()
     };
-    let voters: Vec<Incarnation> = members.iter().map(find_voter).collect::<Option<_>>()?;
+    let find_voters = |nodes: &[NodeId]| nodes.iter().map(find_voter).collect::<Option<Vec<_>>>();
+    let voters = find_voters(requested_members).or_else(|| find_voters(&members))?;
     (voters != current.voters).then_some(Membership { voters, outgoing_voters: current.voters })
 }
 

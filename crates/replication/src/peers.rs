@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use trackmesh_types::{Cycle, Instant, NodeId};
 
 use crate::{
-    Incarnation,
+    Incarnation, Membership,
     recovery::{RoundId, Standing},
     topology::{Distances, Topology},
 };
@@ -48,6 +48,42 @@ pub struct Status {
     /// The recovery round for which the sender became this incarnation.
     pub promise: Option<RoundId>,
     pub is_term_synced: bool,
+    pub disk_speed: DiskSpeed,
+    /// From a leader that has applied the entries of all earlier terms.
+    pub settings: Option<Box<LeaderSettings>>,
+    pub pending_limit: Option<PendingLimit>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskSpeed {
+    #[default]
+    Fast,
+    /// A picture that waits for this disk is late.
+    Slow,
+    /// A picture that waits for this disk is too old to be served.
+    Stalled,
+}
+
+/// What a leader has committed. The log of another replica can lag, or be empty.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LeaderSettings {
+    pub members: Vec<NodeId>,
+    /// A change of the voters is not committed yet.
+    pub is_membership_changing: bool,
+    pub retention_cycles: Option<u64>,
+    /// Another limit is pending, or not committed yet.
+    pub is_retention_changing: bool,
+    /// See `Consensus::retention_index`.
+    pub retention_index: u64,
+}
+
+/// The `PendingRetention` of the sender.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PendingLimit {
+    pub retention_cycles: Option<u64>,
+    pub applied_index: u64,
+    /// An operator is asking the sender for this limit, so every receiver applies it.
+    pub is_requested: bool,
 }
 
 /// Names the last status that the sender received from the receiver.
@@ -196,22 +232,31 @@ impl Peers {
         Topology([(own, self.list_distances(now))].into_iter().chain(others).collect())
     }
 
-    /// Returns the last time at which a majority of `voters`, `own` included, heard this replica.
+    /// Returns the last time at which this replica was heard by enough voters to commit an entry
+    /// under `membership` in time. `own` is this replica, if its disk counts.
     pub fn find_majority_time(
         &self,
         now: Instant,
-        own: Incarnation,
-        voters: &[Incarnation],
+        own: Option<Incarnation>,
+        membership: &Membership,
     ) -> Option<Instant> {
         let get_confirmation = |&voter: &Incarnation| {
-            if voter == own {
+            if Some(voter) == own {
                 return Some(now);
             }
-            let peer = self.peers.get(&voter.get_node())?;
-            peer.confirmed_at.filter(|_| peer.status.standing.can_write)
+            let Peer { status, confirmed_at, .. } = self.peers.get(&voter.get_node())?;
+            confirmed_at.filter(|_| {
+                status.standing.incarnation == voter
+                    && status.standing.can_write
+                    && status.disk_speed != DiskSpeed::Stalled
+            })
         };
-        let mut times: Vec<Instant> = voters.iter().filter_map(get_confirmation).collect();
-        times.sort_unstable();
-        times.into_iter().nth_back(voters.len() / 2)
+        let find_time = |voters: &Vec<Incarnation>| {
+            let mut times: Vec<Instant> = voters.iter().filter_map(get_confirmation).collect();
+            times.sort_unstable();
+            times.into_iter().nth_back(voters.len() / 2)
+        };
+        let voter_lists = [&membership.voters, &membership.outgoing_voters];
+        voter_lists.into_iter().filter(|voters| !voters.is_empty()).map(find_time).min()?
     }
 }

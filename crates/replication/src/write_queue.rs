@@ -87,6 +87,17 @@ impl WriteQueue {
         self.writes.push_back(Write::Install { checkpoint, committed_index });
     }
 
+    /// Queues a write without entries, unless another write waits.
+    pub fn push_probe(&mut self) {
+        if self.is_empty() {
+            self.writes.push_back(Write::Append { term: self.queued_term, entries: Vec::new() });
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.writes.is_empty()
+    }
+
     pub fn is_full(&self) -> bool {
         let count_entries = |write: &Write| match write {
             Write::Sync { .. } => 0,

@@ -2,7 +2,9 @@
 
 mod administration;
 mod cluster;
+mod elections;
 mod faults;
 mod random_faults;
+mod replacement;
 mod retention;
 mod slow_disks;

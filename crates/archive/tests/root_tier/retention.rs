@@ -167,3 +167,79 @@ fn the_status_forecasts_a_full_disk_unless_the_limit_prevents_it() {
         assert_eq!(days.map(f64::round), is_filling.then_some(5.0));
     }
 }
+
+/// Asserts that all of the three replicas have `cycle_count` in their logs.
+#[track_caller]
+fn expect_logged_retention(cluster: &mut Cluster, cycle_count: Option<u64>) {
+    cluster.stations.iter().for_each(|station| station.drive.file_system.set_capacity(u64::MAX));
+    cluster.run_for(seconds(10));
+    for index in 0..3 {
+        let status = send_request(cluster, index, AdminRequest::GetStatus);
+        assert_eq!((status.retention_cycles, status.is_retention_pending), (cycle_count, false));
+    }
+}
+
+#[test]
+fn a_limit_that_is_set_on_the_one_full_replica_is_logged_by_the_others() {
+    let mut cluster = Cluster::new(3, BACKBONE, 1);
+    for cycle_count in [Some(5000), None] {
+        fill_disks(&mut cluster, &[2]);
+        set_retention(&mut cluster, 2, cycle_count);
+        cluster.run_for(millis(250));
+        for index in 0..3 {
+            let status = send_request(&mut cluster, index, AdminRequest::GetStatus);
+            assert_eq!(
+                (status.retention_cycles, status.is_retention_pending),
+                (cycle_count, false)
+            );
+        }
+        expect_logged_retention(&mut cluster, cycle_count);
+    }
+}
+
+#[test]
+fn a_limit_that_is_set_on_the_leader_frees_the_disks_of_both_followers() {
+    let mut cluster = Cluster::new(3, BACKBONE, 1);
+    cluster.run_for(seconds(400));
+    let (leader, followers) = (cluster.find_leader().unwrap(), cluster.list_followers());
+    fill_disks(&mut cluster, &followers);
+    assert!(set_retention(&mut cluster, leader, Some(100)).is_retention_pending);
+    expect_history(&mut cluster, &[0, 1, 2], 100);
+    expect_logged_retention(&mut cluster, Some(100));
+}
+
+#[test]
+fn a_leader_that_missed_the_last_pending_limit_logs_it() {
+    for earlier_cycle_count in [None, Some(4000)] {
+        let mut cluster = Cluster::new(3, BACKBONE, 1);
+        fill_disks(&mut cluster, &[0, 1, 2]);
+        if earlier_cycle_count.is_some() {
+            set_retention(&mut cluster, 1, earlier_cycle_count);
+            cluster.run_for(seconds(2));
+        }
+        cluster.kill_station(0);
+        cluster.run_for(seconds(2));
+        set_retention(&mut cluster, 2, Some(5000));
+        cluster.run_for(seconds(2));
+        // After a restart of all, the lowest ID among equal logs leads.
+        (1..3).for_each(|index| cluster.kill_station(index));
+        for index in 0..3 {
+            cluster.stations[index].drive.file_system.set_capacity(u64::MAX);
+            cluster.restart_station(index);
+        }
+        expect_logged_retention(&mut cluster, Some(5000));
+        assert_eq!(cluster.find_leader(), Some(0));
+    }
+}
+
+#[test]
+fn a_full_replica_that_reaches_no_majority_takes_no_limit() {
+    let mut cluster = Cluster::new(3, BACKBONE, 1);
+    cluster.run_for(seconds(400));
+    fill_disks(&mut cluster, &[2]);
+    cluster.isolate_station(2);
+    cluster.run_for(seconds(2));
+    assert_eq!(set_retention(&mut cluster, 2, Some(100)).retention_cycles, None);
+    cluster.run_for(seconds(5));
+    assert_eq!(get_oldest_cycle(&cluster, 2), get_oldest_cycle(&cluster, 0));
+}

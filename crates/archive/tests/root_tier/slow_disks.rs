@@ -1,10 +1,10 @@
-//! Disks whose syncs take long.
+//! Disks whose syncs take long or fail.
 
 use std::time::Duration;
 
 use trackmesh_types::ReplicaState;
 
-use crate::cluster::{BACKBONE, Cluster, millis, seconds};
+use crate::cluster::{BACKBONE, Cluster, RADIO, millis, seconds};
 
 const ALL: [usize; 5] = [0, 1, 2, 3, 4];
 
@@ -122,4 +122,84 @@ fn no_read_misses_a_picture_whose_syncs_only_a_follower_has_counted() {
     assert_eq!(cluster.pending_reads.len(), 2);
     cluster.cuts.clear();
     assert!(cluster.run_until(seconds(1), |cluster| cluster.pending_reads.is_empty()).is_some());
+}
+
+/// Returns how many running replicas offer the global scope.
+fn count_global_offers(cluster: &Cluster) -> usize {
+    let has_majority = |&index: &usize| cluster.get_replica(index).has_majority(cluster.now);
+    cluster.list_running().into_iter().filter(has_majority).count()
+}
+
+#[test]
+fn a_full_or_slow_minority_does_not_keep_a_restarted_replica_from_saving() {
+    // A delay of 0 stands for a full disk.
+    for (station_count, delay_ms, includes_leader) in [
+        (3, 0, false),
+        (3, 5000, false),
+        (3, 1_000_000, false),
+        (3, 1_000_000, true),
+        (5, 0, false),
+        (5, 1_000_000, false),
+        (5, 5000, true),
+    ] {
+        for (network, timeout) in [(BACKBONE, seconds(2)), (RADIO, seconds(6))] {
+            let mut cluster = Cluster::new(station_count, network, 1);
+            cluster.run_for(seconds(5));
+            let mut indexes = cluster.list_followers();
+            let restarted = indexes.remove(0);
+            indexes.extend(cluster.find_leader().filter(|_| includes_leader));
+            let faulty = &indexes[indexes.len() - station_count / 2..];
+            set_sync_delay(&mut cluster, faulty, delay_ms);
+            for &index in faulty {
+                cluster.stations[index].drive.file_system.set_full(delay_ms == 0);
+            }
+            cluster.run_for(millis(6700));
+            cluster.kill_station(restarted);
+            cluster.restart_station(restarted);
+            cluster.expect_progress(timeout);
+            (0..20).for_each(|_| cluster.expect_progress(seconds(3)));
+            assert!(cluster.get_replica(restarted).has_majority(cluster.now));
+        }
+    }
+}
+
+#[test]
+fn no_replica_offers_the_global_scope_while_a_majority_of_the_disks_is_stalled() {
+    for (station_count, delay_ms, first_slow_index) in
+        [(1, 3000, 0), (1, 40_000, 0), (3, 3000, 0), (3, 3500, 1), (3, 40_000, 1), (5, 2000, 2)]
+    {
+        let mut cluster = Cluster::new(station_count, BACKBONE, 1);
+        let slow = &ALL[first_slow_index..=first_slow_index + station_count / 2];
+        cluster.run_for(millis(900));
+        set_sync_delay(&mut cluster, slow, delay_ms);
+        cluster.run_for(millis(800));
+        for &index in slow {
+            let waiting_for = cluster.get_status(index).waiting_for.unwrap_or_default();
+            assert!(waiting_for.contains("slow disk"), "{}", cluster.describe_stations());
+        }
+        cluster.run_for(millis(1400));
+        assert_eq!(cluster.run_until(seconds(37), |c| count_global_offers(c) > 0), None);
+        set_sync_delay(&mut cluster, slow, 0);
+        let is_global = |cluster: &Cluster| count_global_offers(cluster) == station_count;
+        assert!(cluster.run_until(seconds(4), is_global).is_some());
+        cluster.expect_convergence(&ALL[..station_count], seconds(4));
+    }
+}
+
+#[test]
+fn a_stalled_disk_counts_again_although_no_picture_is_proposed() {
+    let mut cluster = Cluster::new(3, BACKBONE, 1);
+    set_sync_delay(&mut cluster, &ALL[..3], 3000);
+    assert!(cluster.run_until(seconds(4), |cluster| count_global_offers(cluster) == 0).is_some());
+    cluster.is_proposing = false;
+    assert_eq!(cluster.run_until(seconds(30), |cluster| count_global_offers(cluster) > 0), None);
+    set_sync_delay(&mut cluster, &ALL[..3], 0);
+    assert!(cluster.run_until(millis(3300), |cluster| count_global_offers(cluster) == 3).is_some());
+}
+
+#[test]
+fn syncs_that_leave_a_picture_current_keep_the_global_scope() {
+    let mut cluster = Cluster::new(3, BACKBONE, 1);
+    set_sync_delay(&mut cluster, &ALL[..3], 1500);
+    assert_eq!(cluster.run_until(seconds(25), |cluster| count_global_offers(cluster) < 3), None);
 }

@@ -63,6 +63,18 @@ pub(super) fn yield_to_pre_candidate(node: &mut RawNode<LogWindow>, yielded_term
     }
 }
 
+/// Skips the election timeout after a vote was refused to a candidate with a shorter log. The term
+/// of that candidate has deposed the leader, and has restarted the timer as if a leader existed.
+pub(super) fn end_lease_after_refused_vote(node: &mut RawNode<LogWindow>) {
+    let raft = &mut node.raft;
+    let is_refusal = (raft.msgs.last())
+        .is_some_and(|last| last.msg_type == MessageType::MsgRequestVoteResponse && last.reject);
+    let is_undecided = raft.vote == raft::INVALID_ID && raft.leader_id == raft::INVALID_ID;
+    if is_refusal && is_undecided && raft.state == StateRole::Follower {
+        raft.election_elapsed = raft.election_elapsed.max(LEASE_TICKS);
+    }
+}
+
 pub fn create_node(
     incarnation: Incarnation,
     mut window: LogWindow,

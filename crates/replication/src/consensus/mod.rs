@@ -21,10 +21,13 @@ use crate::{
     Checkpoint, Entry, Incarnation, LogPosition, Membership, Payload, StoredLog,
     applied::AppliedState,
     codec::CodecTask,
-    membership::{create_conf_state, set_membership},
+    membership::{create_conf_state, list_recovery_members, set_membership},
     window::{LogWindow, convert_from_raft_entry, convert_to_raft_entry},
     write_queue::WriteQueue,
 };
+
+/// Two tags and a varint.
+const MAX_RETENTION_ENTRY_BYTES: usize = 12;
 
 /// What the replica has yet to pass on.
 #[derive(Default)]
@@ -49,6 +52,8 @@ pub struct Consensus {
     pub codec_tasks: VecDeque<CodecTask>,
     /// The index of the newest checkpoint on the disk or in `writes`.
     pub checkpoint_index: u64,
+    /// No applied entry after this index has set the retention limit.
+    pub retention_index: u64,
     /// Set for good if a committed picture cannot be decoded.
     pub decode_error: Option<DecodeError>,
     pictures: PendingPictures,
@@ -88,6 +93,7 @@ impl Consensus {
             writes: WriteQueue::new(term, stored_position, commit),
             codec_tasks: VecDeque::new(),
             checkpoint_index: position.index,
+            retention_index: position.index,
             decode_error,
             pictures: PendingPictures::default(),
             held_acknowledgement: None,
@@ -151,14 +157,27 @@ impl Consensus {
             && self.applied.position.term == self.node.raft.term
     }
 
-    /// Returns the members by the newest membership in the log, whether committed or not.
+    /// Returns the members by the newest membership in the log, whether committed or not. See
+    /// `list_recovery_members` for a joint one.
     pub fn list_members(&self) -> Vec<NodeId> {
         let mut unapplied = self.node.store().iterate_unapplied();
         let change = unapplied.rfind(|entry| entry.entry_type == EntryType::EntryConfChangeV2);
         match change.map(|entry| convert_from_raft_entry(entry).payload) {
-            Some(Payload::Membership(membership)) => membership.list_nodes(),
-            _ => self.applied.group.membership.list_nodes(),
+            Some(Payload::Membership(membership)) => list_recovery_members(&membership),
+            _ => list_recovery_members(&self.applied.group.membership),
         }
+    }
+
+    /// Returns the newest retention limit in the log, whether committed or not.
+    pub fn find_newest_retention(&self) -> Option<u64> {
+        // Longer entries are pictures, which the conversion would copy.
+        let short_entries = (self.node.store().iterate_unapplied())
+            .filter(|entry| entry.data.len() <= MAX_RETENTION_ENTRY_BYTES);
+        let find_limit = |entry| match convert_from_raft_entry(entry).payload {
+            Payload::Retention(cycle_count) => Some(cycle_count),
+            _ => None,
+        };
+        short_entries.rev().find_map(find_limit).unwrap_or(self.applied.group.retention_cycles)
     }
 
     /// Appends to the log of a leader. `RawNode::propose` would parse a membership as protobuf.
@@ -195,11 +214,13 @@ impl Consensus {
         let _ = self.node.step(message);
         self.learn_commit(self.known_commit);
         election::yield_to_pre_candidate(&mut self.node, &mut self.yielded_term);
+        election::end_lease_after_refused_vote(&mut self.node);
         if let Some((committed_index, checkpoint, state)) = installation
             && self.node.snap().is_some()
         {
             self.node.mut_store().reset_to(checkpoint.position);
             (self.applied, self.checkpoint_index) = (state, checkpoint.position.index);
+            self.retention_index = checkpoint.position.index;
             // The term precedes the checkpoint on the disk, as it precedes entries.
             self.writes.push_entries(self.node.raft.term, Vec::new());
             self.writes.push_checkpoint(checkpoint, committed_index);

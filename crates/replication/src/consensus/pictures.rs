@@ -130,6 +130,9 @@ impl Consensus {
         self.applied.group.apply_entry(&entry);
         self.node.advance_apply_to(index);
         self.node.mut_store().mark_applied(index);
+        if let Payload::Retention(_) = entry.payload {
+            self.retention_index = index;
+        }
         if let Payload::Membership(membership) = &entry.payload
             && index > self.founding_index
         {

@@ -64,9 +64,7 @@ impl Replica {
                 self.chunks.handle_acknowledgement(from, message_id, chunk_count)
             }
             Body::Command(command) => self.execute_command(now, &command),
-            Body::PendingRetention(cycle_count) => {
-                self.borrow_retention().accept_pending_retention(cycle_count)
-            }
+            Body::PendingRetention(_) => {}
         }
     }
 
@@ -188,6 +186,7 @@ impl Replica {
             let confirmed_at = self.peers.get_peer(node).and_then(|peer| peer.confirmed_at);
             self.majority_at = self.majority_at.max(leader_majority_at.min(confirmed_at));
         }
+        self.reconcile_pending_retention(node);
         if let Some(round) = promise {
             self.borrow_recovery().handle_promise(now, round, standing, is_term_synced);
         }

@@ -1,7 +1,5 @@
 //! Hands out the jobs of a replica, and takes in their outcomes.
 
-use std::time::Duration;
-
 use trackmesh_types::Instant;
 
 use super::Replica;
@@ -12,9 +10,6 @@ use crate::{
     job::Outcome,
     message::Body,
 };
-
-/// The status names a disk whose writes take longer than this.
-const SLOW_WRITE_DURATION: Duration = Duration::from_millis(500);
 
 impl Replica {
     pub fn poll_job(&mut self, now: Instant) -> Option<ReplicaJob> {
@@ -33,12 +28,16 @@ impl Replica {
     }
 
     fn create_disk_job(&mut self, now: Instant) -> Option<ReplicaJob> {
+        if !self.consensus.writes.is_empty() {
+            self.write_timer.record_waiting_write(now);
+        }
         if !self.disk.is_idle() {
             return None;
         }
         let queue = &mut self.consensus.writes;
         let writes = (self.deadlines.write_retry == Instant::NEVER).then(|| queue.start_writes());
-        self.write_started_at = writes.as_ref().filter(|writes| !writes.is_empty()).map(|_| now);
+        self.write_timer.started_at =
+            writes.as_ref().filter(|writes| !writes.is_empty()).map(|_| now);
         let batch =
             self.disk.create_batch(writes, queue.get_synced_index(), &self.consensus.applied)?;
         Some(ReplicaJob::new_disk(|| batch.run()))
@@ -47,13 +46,17 @@ impl Replica {
     fn finish_disk_job(&mut self, now: Instant, outcome: DiskOutcome) {
         let (synced_count, error, task) = self.disk.finish_batch(outcome);
         let was_running = self.is_running();
+        let previous_position = self.consensus.writes.synced_position;
         if self.consensus.writes.finish_writes(synced_count) {
             self.refill.recheck_history(now);
         }
-        if let Some(started_at) = self.write_started_at.take() {
-            self.is_disk_slow = now - started_at > SLOW_WRITE_DURATION;
+        let has_synced_entries = self.consensus.writes.synced_position != previous_position;
+        if self.write_timer.finish_job(now, has_synced_entries) {
             self.write_error = error.map(|error| error.to_string());
-            self.consensus.confirm_writes();
+            // Any acknowledgement, even of an old index, counts in the leader's check of its quorum.
+            if synced_count > 0 {
+                self.consensus.confirm_writes();
+            }
             self.borrow_sender().announce_sync();
             if self.write_error.is_some() {
                 self.deadlines.write_retry = now + self.peers.get_retry_interval();

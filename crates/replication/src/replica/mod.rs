@@ -1,5 +1,6 @@
 //! One root replica as a state machine without network I/O or clock.
 
+mod commands;
 mod event;
 mod health;
 mod incoming;
@@ -9,6 +10,7 @@ mod outgoing;
 mod retention;
 mod rounds;
 mod timers;
+mod write_timer;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -22,10 +24,12 @@ use trackmesh_types::{Cycle, Instant, NodeId, Picture};
 
 pub use self::event::ReplicaEvent;
 use self::{
+    commands::Submission,
     health::StorageHealth,
     outgoing::{Sender, SenderState},
     retention::{Retention, RetentionState},
     rounds::{Recovery, RecoveryState, advance_nonce},
+    write_timer::WriteTimer,
 };
 use crate::{
     Incarnation, MAX_MEMBER_COUNT, NotReady, Storage, StorageOrigin,
@@ -66,9 +70,7 @@ pub struct Replica {
     is_initialized: bool,
     /// Set while writes fail. The replica then ignores Raft, as if it were paused.
     write_error: Option<String>,
-    /// Set while a disk job has writes of the log.
-    write_started_at: Option<Instant>,
-    is_disk_slow: bool,
+    write_timer: WriteTimer,
     consensus: Consensus,
     /// A checkpoint from the leader is being decoded.
     is_restoring: bool,
@@ -86,7 +88,8 @@ pub struct Replica {
     recovery: RecoveryState,
     /// On a leader: the members that an operator has asked for, and when that request expires.
     requested_members: Option<(Vec<NodeId>, Instant)>,
-    /// The last time at which this replica was joined to a leader that a majority heard.
+    submission: Option<Submission>,
+    /// The last time at which this replica was joined to a leader whose majority could save in time.
     majority_at: Option<Instant>,
     announced_cycle: Option<Cycle>,
     last_saved_at: Option<Instant>,
@@ -122,8 +125,7 @@ impl Replica {
             disk: Disk::new(storage),
             is_initialized: log.origin != StorageOrigin::Unmarked,
             write_error: None,
-            write_started_at: None,
-            is_disk_slow: false,
+            write_timer: WriteTimer::default(),
             is_restoring: false,
             retention: RetentionState { pending: log.pending_retention, ..Default::default() },
             consensus: Consensus::new(incarnation, log, &members),
@@ -137,6 +139,7 @@ impl Replica {
             refill: Refill::new(now, link_rate_bit_s),
             recovery: RecoveryState::default(),
             requested_members: None,
+            submission: None,
             majority_at: None,
             announced_cycle: None,
             last_saved_at: None,
@@ -252,7 +255,6 @@ impl Replica {
 
     fn borrow_retention(&mut self) -> Retention<'_> {
         Retention {
-            leader: self.get_leader(),
             state: &mut self.retention,
             consensus: &mut self.consensus,
             disk: &mut self.disk,

@@ -1,20 +1,14 @@
 //! The status of a replica, and the commands of an operator.
 
-use std::time::Duration;
-
 use raft::StateRole;
-use trackmesh_types::{Instant, NodeId, ReplicaState, ReplicaStatus, SECONDS_PER_DAY};
+use trackmesh_types::{Instant, ReplicaState, ReplicaStatus, SECONDS_PER_DAY};
 
 use super::Replica;
 use crate::{
-    AdminRequest, AdminResponse, Command, GroupStatus,
-    admin::replace_member,
-    message::Body,
+    AdminRequest, AdminResponse, GroupStatus,
+    peers::DiskSpeed,
     recovery::{Obstacle, RecoveryMode},
 };
-
-/// A leader drops a change of members that is not repeated within this time.
-const MEMBER_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Replica {
     pub fn get_status(&self) -> ReplicaStatus {
@@ -63,6 +57,8 @@ impl Replica {
             Some(format!("the disk to accept writes: {error}"))
         } else if self.consensus.writes.is_full() {
             Some("the disk to finish its writes".to_owned())
+        } else if self.write_timer.speed == DiskSpeed::Stalled {
+            Some("a slow disk, whose writes take over 1 s".to_owned())
         } else if !self.consensus.is_voter() || self.get_leader().is_none() {
             Some(match &self.recovery.obstacle {
                 Some(Obstacle::LeaderExists) if self.consensus.is_voter() => {
@@ -74,8 +70,8 @@ impl Replica {
         } else if !progress.gaps.is_empty() {
             let count: u64 = progress.gaps.iter().map(|gap| gap.last_index - gap.after_index).sum();
             Some(format!("{count} entries of history from the other replicas"))
-        } else if self.is_disk_slow {
-            Some("a slow disk, whose last write took over 500 ms".to_owned())
+        } else if self.write_timer.speed == DiskSpeed::Slow {
+            Some("a slow disk, whose writes take over 500 ms".to_owned())
         } else {
             progress.is_checking.then(|| "the check of the archive's checksums".to_owned())
         }
@@ -83,50 +79,30 @@ impl Replica {
 
     pub fn handle_admin(&mut self, now: Instant, request: AdminRequest) -> AdminResponse {
         let result = match request {
-            AdminRequest::GetStatus => Ok(()),
+            AdminRequest::GetStatus => Ok(false),
             AdminRequest::Submit(command) => self.submit_command(now, command),
-            AdminRequest::ForceRecovery => self.force_recovery(now),
+            AdminRequest::ForceRecovery => self.force_recovery(now).map(|()| false),
         };
         self.process_output(now);
-        if let Err(reason) = result {
-            return AdminResponse::Refused(reason);
+        let is_command_complete = match result {
+            Ok(is_complete) => is_complete,
+            Err(reason) => return AdminResponse::Refused(reason),
+        };
+        let mut replica = self.get_status();
+        let mut retention_cycles = self.retention.get_retention_cycles(&self.consensus);
+        if let Some(leader) = self.find_leader_view(now) {
+            replica.members = leader.settings.members;
+            if self.retention.pending.is_none() {
+                retention_cycles = leader.settings.retention_cycles;
+            }
         }
         AdminResponse::Accepted(GroupStatus {
-            replica: self.get_status(),
+            replica,
             reachable: self.peers.list_standings(now).iter().map(|peer| peer.get_node()).collect(),
-            retention_cycles: self.retention.get_retention_cycles(&self.consensus),
+            retention_cycles,
             is_retention_pending: self.retention.pending.is_some(),
+            is_command_complete,
         })
-    }
-
-    fn submit_command(&mut self, now: Instant, command: Command) -> Result<(), String> {
-        if let Command::ReplaceMember { old, new } = command {
-            replace_member(&self.consensus.list_members(), old, new)?;
-        }
-        if self.is_leader() {
-            self.execute_command(now, &command);
-        } else if let Some(leader) = self.get_leader() {
-            self.borrow_sender().send_body(leader, Body::Command(command));
-        } else if let Command::SetRetention(cycle_count) = command {
-            self.request_pending_retention(now, cycle_count);
-        }
-        Ok(())
-    }
-
-    pub(super) fn execute_command(&mut self, now: Instant, command: &Command) {
-        if !self.is_leader() {
-            return;
-        }
-        match *command {
-            Command::ReplaceMember { old, new } => {
-                let members = replace_member(&self.consensus.list_members(), old, new).ok();
-                self.requested_members =
-                    members.map(|members| (members, now + MEMBER_REQUEST_TIMEOUT));
-            }
-            Command::SetRetention(cycle_count) => {
-                self.borrow_retention().propose_retention(cycle_count)
-            }
-        }
     }
 
     fn force_recovery(&mut self, now: Instant) -> Result<(), String> {
@@ -144,19 +120,5 @@ impl Replica {
             }
             Err(obstacle) => Err(format!("the recovery needs {obstacle}")),
         }
-    }
-
-    /// Takes the request of an operator while there is no leader. If full disks are the cause, every
-    /// reachable replica applies the limit at once, which frees the space for its log entry.
-    fn request_pending_retention(&mut self, now: Instant, retention_cycles: Option<u64>) {
-        let standings = self.peers.list_standings(now);
-        if self.write_error.is_none() && standings.iter().all(|standing| standing.can_write) {
-            return;
-        }
-        let nodes: Vec<NodeId> = standings.iter().map(|standing| standing.get_node()).collect();
-        for node in nodes {
-            self.borrow_sender().send_body(node, Body::PendingRetention(retention_cycles));
-        }
-        self.borrow_retention().accept_pending_retention(retention_cycles);
     }
 }

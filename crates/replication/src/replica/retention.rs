@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use trackmesh_types::{Cycle, NodeId};
+use trackmesh_types::Cycle;
 
 use crate::{
     Payload, PendingRetention,
@@ -45,23 +45,24 @@ pub(super) struct Retention<'a> {
     pub state: &'a mut RetentionState,
     pub consensus: &'a mut Consensus,
     pub disk: &'a mut Disk,
-    pub leader: Option<NodeId>,
 }
 
 impl Retention<'_> {
-    pub(super) fn accept_pending_retention(&mut self, retention_cycles: Option<u64>) {
-        if self.leader.is_none() {
-            if let Some(retention_cycles) = retention_cycles {
-                self.disk.push_task(Task::FindExpiry { retention_cycles });
-            }
-            let expired_before = self.state.get_unlogged_expiry();
-            let applied_index = self.consensus.applied.position.index;
-            self.set_pending_retention(Some(PendingRetention {
-                retention_cycles,
-                expired_before,
-                applied_index,
-            }));
+    /// Applies a limit that supersedes those of the entries up to `applied_index`.
+    pub(super) fn accept_pending_retention(
+        &mut self,
+        retention_cycles: Option<u64>,
+        applied_index: u64,
+    ) {
+        if let Some(retention_cycles) = retention_cycles {
+            self.disk.push_task(Task::FindExpiry { retention_cycles });
         }
+        let expired_before = self.state.get_unlogged_expiry();
+        self.set_pending_retention(Some(PendingRetention {
+            retention_cycles,
+            expired_before,
+            applied_index,
+        }));
     }
 
     /// Applies `expiry`, if the pending limit is still the `retention_cycles` that it follows from.
@@ -76,10 +77,13 @@ impl Retention<'_> {
 
     /// On a leader: logs the limit, in place of a pending one.
     pub(super) fn propose_retention(&mut self, retention_cycles: Option<u64>) {
-        if retention_cycles != self.consensus.applied.group.retention_cycles {
+        let pending = self.state.pending;
+        // The entry also tells the other holders of a pending limit that it is superseded.
+        if retention_cycles != self.consensus.find_newest_retention()
+            || pending.is_some_and(|pending| pending.retention_cycles != retention_cycles)
+        {
             self.consensus.propose_payload(Payload::Retention(retention_cycles));
         }
-        let pending = self.state.pending;
         self.set_pending_retention(
             pending.map(|pending| PendingRetention { retention_cycles, ..pending }),
         );
@@ -97,6 +101,15 @@ impl Retention<'_> {
         let &Maintenance { retention_cycles, own_expiry, .. } = maintenance;
         self.state.deletion_limit = maintenance.deletion_limit;
         self.state.time_until_full = maintenance.time_until_full;
+        let saved_cycles = self.consensus.applied.group.retention_cycles;
+        let is_superseded = |pending: PendingRetention| {
+            pending.retention_cycles != saved_cycles
+                && pending.applied_index < self.consensus.retention_index
+        };
+        // A follower learns this from the status of its leader.
+        if self.consensus.is_ready_leader() && self.state.pending.is_some_and(is_superseded) {
+            self.set_pending_retention(None);
+        }
         let applied = &self.consensus.applied;
         let (applied_index, saved_expiry) = (applied.position.index, applied.group.expired_before);
         // The limit may have changed during the job, or an entry that is not applied may change it.
@@ -113,16 +126,9 @@ impl Retention<'_> {
                 self.consensus.propose_payload(Payload::Expiry(expiry));
             }
         }
-        // Once another replica leads, an operator can set a newer limit, which this one must not undo.
-        let own_node = self.consensus.get_incarnation().get_node();
-        if self.leader.is_some_and(|leader| leader != own_node)
-            && self.state.pending.is_some_and(|pending| pending.applied_index < applied_index)
-        {
-            self.set_pending_retention(None);
-        }
     }
 
-    fn set_pending_retention(&mut self, pending: Option<PendingRetention>) {
+    pub(super) fn set_pending_retention(&mut self, pending: Option<PendingRetention>) {
         if std::mem::replace(&mut self.state.pending, pending) != pending {
             self.disk.push_task(Task::SavePendingRetention(pending));
         }

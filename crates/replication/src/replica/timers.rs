@@ -12,7 +12,8 @@ use crate::{
     disk::Task,
     membership::{get_membership, plan_membership},
     message::Body,
-    peers::{MIN_RADIO_TICK, Peer, Status},
+    peers::{DiskSpeed, MIN_RADIO_TICK, Peer, Status},
+    recovery::{RecoveryMode, Standing, can_elect_leader},
 };
 
 const MAX_STATUS_INTERVAL: Duration = Duration::from_millis(250);
@@ -59,7 +60,15 @@ impl Replica {
 
     fn run_tick(&mut self, now: Instant) {
         self.peers.refresh(now);
-        if self.is_yielding(now) {
+        self.write_timer.update_speed(now);
+        if self.write_timer.is_probe_due(now) {
+            self.consensus.writes.push_probe();
+        }
+        // A follower leaves the decision to its leader, which knows the voters first.
+        let needs_recovery = (self.consensus.node.raft.state == StateRole::Leader
+            || self.get_leader().is_none())
+            && self.is_blocked_by_slow_voters(now);
+        if needs_recovery || self.is_yielding(now) {
             if self.consensus.node.raft.state != StateRole::Follower {
                 self.consensus.step_down();
             }
@@ -77,8 +86,39 @@ impl Replica {
         self.update_majority(now);
         self.update_membership(now);
         self.borrow_recovery().update_recovery(now);
+        if needs_recovery
+            && !self.recovery.is_coordinating()
+            && let Ok(round) = self.borrow_recovery().plan_round(now, RecoveryMode::Unanimous)
+        {
+            self.borrow_recovery().start_round(now, round);
+        }
         self.hand_over_leadership(now);
         self.process_output(now);
+    }
+
+    /// Returns whether each commit needs a slow disk, although a majority of the members has fast
+    /// ones. Some of those have restarted, and the entry that makes them voters would wait for the
+    /// slow disk too. A recovery does not, but it needs every member, and no leader.
+    fn is_blocked_by_slow_voters(&self, now: Instant) -> bool {
+        let iterate_statuses = || self.peers.iterate_reachable(now).map(|peer| &peer.status);
+        let is_fast = |status: &Status| status.disk_speed == DiskSpeed::Fast;
+        if self.write_timer.speed == DiskSpeed::Fast && iterate_statuses().all(is_fast) {
+            return false;
+        }
+        let own = self.create_status(now, self.consensus.get_incarnation().get_node());
+        let members = self.consensus.list_members();
+        let is_member = |status: &&Status| members.contains(&status.standing.get_node());
+        let statuses: Vec<&Status> = iterate_statuses().chain([&own]).filter(is_member).collect();
+        // A replica that has synced this term has followed its leader, and has measured its disk.
+        let fast_standings: Vec<Standing> = (statuses.iter())
+            .filter(|status| is_fast(status) && status.is_term_synced)
+            .map(|status| Standing { is_voter: true, ..status.standing })
+            .filter(|standing| standing.can_write && standing.term == self.get_term())
+            .collect();
+        statuses.len() == members.len()
+            && !statuses.into_iter().all(is_fast)
+            && fast_standings.len() > members.len() / 2
+            && !can_elect_leader(&get_membership(&self.consensus.node.raft), &fast_standings)
     }
 
     /// Returns whether this replica is jammed, and a majority of the voters is not.
@@ -95,10 +135,11 @@ impl Replica {
 
     pub(super) fn update_majority(&mut self, now: Instant) {
         if self.is_leader() {
-            let voters = get_membership(&self.consensus.node.raft).voters;
-            let own = self.consensus.get_incarnation();
+            let membership = get_membership(&self.consensus.node.raft);
+            let own = (self.write_timer.speed != DiskSpeed::Stalled)
+                .then_some(self.consensus.get_incarnation());
             self.majority_at =
-                self.majority_at.max(self.peers.find_majority_time(now, own, &voters));
+                self.majority_at.max(self.peers.find_majority_time(now, own, &membership));
         }
     }
 
@@ -107,8 +148,7 @@ impl Replica {
         if !self.is_leader() || self.consensus.node.raft.has_pending_conf() {
             return;
         }
-        let standings = self.peers.list_standings(now);
-        let running: Vec<_> = standings.iter().map(|standing| standing.incarnation).collect();
+        let running = self.peers.list_standings(now);
         let members = self.consensus.list_members();
         let members = self.requested_members.as_ref().map_or(&members, |(members, _)| members);
         if let Some(membership) =
@@ -140,6 +180,7 @@ impl Replica {
     /// Also repeats the proposal of an open recovery round.
     fn broadcast_status(&mut self, now: Instant) {
         let mut nodes = self.consensus.list_members();
+        nodes.extend(self.consensus.applied.group.membership.list_nodes());
         nodes.extend(self.peers.iterate_nodes());
         nodes.extend(self.requested_members.iter().flat_map(|(members, _)| members));
         nodes.sort_unstable();
@@ -155,7 +196,12 @@ impl Replica {
     }
 
     pub(super) fn send_status(&mut self, now: Instant, to: NodeId) {
-        let status = Status {
+        let status = self.create_status(now, to);
+        self.borrow_sender().send_body(to, Body::Status(status));
+    }
+
+    pub(super) fn create_status(&self, now: Instant, to: NodeId) -> Status {
+        Status {
             sent_at: now,
             echo: self.peers.create_echo(now, to),
             standing: self.get_standing(),
@@ -167,8 +213,10 @@ impl Replica {
             is_jammed: self.is_jammed,
             promise: self.recovery.promise,
             is_term_synced: self.consensus.writes.synced_term == self.get_term(),
-        };
-        self.borrow_sender().send_body(to, Body::Status(status));
+            disk_speed: self.write_timer.speed,
+            settings: self.create_settings().map(Box::new),
+            pending_limit: self.create_pending_limit(now),
+        }
     }
 
     /// Asks near replicas first, and the leader last among equally near ones.

@@ -141,14 +141,30 @@ fn repeat_request(
     }
 }
 
+/// Repeats `command` until it has taken effect, and the status satisfies `is_final`.
+fn submit_command(
+    config: &Config,
+    command: GroupCommand,
+    is_final: impl Fn(&GroupStatus) -> bool,
+) -> anyhow::Result<GroupStatus> {
+    // A root of another release would execute the command, and then give an unreadable answer.
+    request_status(config, &AdminRequest::GetStatus)?;
+    let is_done = |status: &GroupStatus| status.is_command_complete && is_final(status);
+    repeat_request(config, &AdminRequest::Submit(command), is_done)
+}
+
 fn join_ids(ids: &[NodeId]) -> String {
     ids.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ")
 }
 
 fn replace_member(config: &Config, old: Option<NodeId>, new: NodeId) -> anyhow::Result<()> {
-    let request = AdminRequest::Submit(GroupCommand::ReplaceMember { old, new });
-    let status = repeat_request(config, &request, |status| status.replica.members.contains(&new))
-        .with_context(|| format!("replica {new} did not become a member"))?;
+    let status = submit_command(config, GroupCommand::ReplaceMember { old, new }, |_| true)
+        .with_context(|| {
+            format!(
+                "replica {new} is not confirmed as a voting member. Check its `trackmesh status`, \
+                 and repeat the command on a member"
+            )
+        })?;
     let members = join_ids(&status.replica.members);
     println!("The members are {members}. Set `replicas` to them in each root's configuration.");
     Ok(())
@@ -157,14 +173,9 @@ fn replace_member(config: &Config, old: Option<NodeId>, new: NodeId) -> anyhow::
 fn set_retention(config: &Config, days: Option<u32>, is_off: bool) -> anyhow::Result<()> {
     let cycle_count = days.map(|days| u64::from(days) * CYCLES_PER_DAY);
     let status = if days.is_some() || is_off {
-        let request = AdminRequest::Submit(GroupCommand::SetRetention(cycle_count));
         let start_time = Instant::now();
-        repeat_request(config, &request, |status| {
-            let is_final = match status.is_retention_pending {
-                true => start_time.elapsed() > PENDING_RETENTION_TIMEOUT,
-                false => status.replica.leader.is_some(),
-            };
-            is_final && status.retention_cycles == cycle_count
+        submit_command(config, GroupCommand::SetRetention(cycle_count), |status| {
+            !status.is_retention_pending || start_time.elapsed() > PENDING_RETENTION_TIMEOUT
         })?
     } else {
         request_status(config, &AdminRequest::GetStatus)?

@@ -1,0 +1,216 @@
+//! Passes the commands of an operator to the leader, and tells when they have taken effect.
+
+use std::time::Duration;
+
+use trackmesh_types::{Instant, NodeId};
+
+use super::Replica;
+use crate::{
+    Command,
+    admin::replace_member,
+    message::Body,
+    peers::{LeaderSettings, Peer, PendingLimit, Status},
+};
+
+/// A leader drops a change of members that is not repeated within this time.
+const MEMBER_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// An equal command after this time is a new one, and no repetition.
+const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The command that an operator is repeating on this replica.
+pub(super) struct Submission {
+    command: Command,
+    started_at: Instant,
+    expires_at: Instant,
+}
+
+pub(super) struct LeaderView {
+    leader: NodeId,
+    pub settings: LeaderSettings,
+    /// `settings` include every change that was committed before this time.
+    confirmed_at: Option<Instant>,
+}
+
+impl Replica {
+    /// Returns whether `command` has taken effect.
+    pub(super) fn submit_command(
+        &mut self,
+        now: Instant,
+        command: Command,
+    ) -> Result<bool, String> {
+        let view = self.find_leader_view(now);
+        if let Command::ReplaceMember { old, new } = command {
+            let members = view.as_ref().map(|view| view.settings.members.clone());
+            replace_member(&members.unwrap_or_else(|| self.consensus.list_members()), old, new)?;
+        }
+        let is_repeated = |last: &Submission| last.command == command && now < last.expires_at;
+        let previous = self.submission.take().filter(is_repeated);
+        let started_at = previous.map_or(now, |previous| previous.started_at);
+        let expires_at = now + SUBMISSION_TIMEOUT;
+        self.submission = Some(Submission { command: command.clone(), started_at, expires_at });
+        let is_complete = match (view, command) {
+            (Some(view), command) => {
+                let is_committed = self.is_committed(&command, &view.settings);
+                match self.is_leader() {
+                    true => self.execute_command(now, &command),
+                    false => self.borrow_sender().send_body(view.leader, Body::Command(command)),
+                }
+                is_committed && view.confirmed_at >= Some(started_at)
+            }
+            (None, Command::SetRetention(cycle_count)) => {
+                self.request_pending_retention(now, cycle_count)
+            }
+            (None, Command::ReplaceMember { .. }) => false,
+        };
+        Ok(is_complete)
+    }
+
+    pub(super) fn execute_command(&mut self, now: Instant, command: &Command) {
+        if !self.is_leader() {
+            return;
+        }
+        match *command {
+            Command::ReplaceMember { old, new } => {
+                let members = replace_member(&self.consensus.list_members(), old, new).ok();
+                self.requested_members =
+                    members.map(|members| (members, now + MEMBER_REQUEST_TIMEOUT));
+            }
+            Command::SetRetention(cycle_count) => {
+                self.borrow_retention().propose_retention(cycle_count)
+            }
+        }
+    }
+
+    fn is_committed(&self, command: &Command, settings: &LeaderSettings) -> bool {
+        match *command {
+            Command::ReplaceMember { old, new } => {
+                let own = Some(self.get_standing()).filter(|own| own.get_node() == new);
+                let standing = own.or(self.peers.get_peer(new).map(|peer| peer.status.standing));
+                !settings.is_membership_changing
+                    && settings.members.contains(&new)
+                    && old.is_none_or(|old| !settings.members.contains(&old))
+                    && standing.is_some_and(|standing| standing.is_voter && standing.can_write)
+            }
+            Command::SetRetention(cycle_count) => {
+                !settings.is_retention_changing && settings.retention_cycles == cycle_count
+            }
+        }
+    }
+
+    pub(super) fn create_settings(&self) -> Option<LeaderSettings> {
+        let group = &self.consensus.applied.group;
+        self.is_leader().then(|| LeaderSettings {
+            members: self.consensus.list_members(),
+            is_membership_changing: self.consensus.node.raft.has_pending_conf()
+                || !group.membership.outgoing_voters.is_empty(),
+            retention_cycles: group.retention_cycles,
+            is_retention_changing: self.retention.pending.is_some()
+                || self.consensus.find_newest_retention() != group.retention_cycles,
+            retention_index: self.consensus.retention_index,
+        })
+    }
+
+    /// Finds the leader by its status, because a replica that is no member or cannot write takes no
+    /// part in Raft.
+    pub(super) fn find_leader_view(&self, now: Instant) -> Option<LeaderView> {
+        if let Some(settings) = self.create_settings() {
+            let leader = self.consensus.get_incarnation().get_node();
+            return Some(LeaderView { leader, settings, confirmed_at: self.majority_at });
+        }
+        let is_leader = |peer: &&Peer| {
+            peer.status.settings.is_some()
+                && self.get_leader().is_none_or(|leader| leader == peer.status.standing.get_node())
+        };
+        let leaders = self.peers.iterate_reachable(now).filter(is_leader);
+        let Peer { status, confirmed_at, .. } =
+            leaders.max_by_key(|peer| peer.status.standing.term)?;
+        let subtract_age = |(time, age): (Instant, Duration)| {
+            time.0.checked_sub(age.as_micros().try_into().ok()?).map(Instant)
+        };
+        Some(LeaderView {
+            leader: status.standing.get_node(),
+            settings: *status.settings.clone()?,
+            confirmed_at: confirmed_at.zip(status.majority_age).and_then(subtract_age),
+        })
+    }
+
+    /// Takes the request of an operator while there is no leader. If full disks are the cause, every
+    /// reachable member applies the limit at once, which frees the space for its log entry. They must
+    /// be a majority, so that the next leader hears of it. Returns whether all of them have it.
+    fn request_pending_retention(&mut self, now: Instant, retention_cycles: Option<u64>) -> bool {
+        let (own, members) = (self.get_standing(), self.consensus.list_members());
+        let own_status = self.create_status(now, own.get_node());
+        let others = self.peers.iterate_reachable(now).map(|peer| &peer.status);
+        let is_member = |status: &&Status| members.contains(&status.standing.get_node());
+        let statuses: Vec<&Status> = others.chain([&own_status]).filter(is_member).collect();
+        if !members.contains(&own.get_node())
+            || statuses.len() <= members.len() / 2
+            || statuses.iter().all(|status| status.standing.can_write)
+            || statuses.iter().any(|status| status.standing.knows_leader)
+        {
+            return false;
+        }
+        let has_limit = |status: &&Status| {
+            status.pending_limit.is_some_and(|limit| limit.retention_cycles == retention_cycles)
+        };
+        // Any two majorities share a member, so a later request gets a higher index.
+        let get_index = |status: &&Status| {
+            let index = status.pending_limit.map(|limit| limit.applied_index);
+            let index = index.map_or(0, |index| index.saturating_add((!has_limit(status)).into()));
+            index.max(status.standing.position.index)
+        };
+        let index = statuses.iter().map(get_index).fold(0, u64::max);
+        let is_complete = statuses.iter().all(has_limit);
+        self.borrow_retention().accept_pending_retention(retention_cycles, index);
+        self.deadlines.status = now;
+        is_complete
+    }
+
+    pub(super) fn create_pending_limit(&self, now: Instant) -> Option<PendingLimit> {
+        let pending = self.retention.pending?;
+        let is_requested = self.submission.as_ref().is_some_and(|submission| {
+            now < submission.expires_at
+                && submission.command == Command::SetRetention(pending.retention_cycles)
+        });
+        Some(PendingLimit {
+            retention_cycles: pending.retention_cycles,
+            applied_index: pending.applied_index,
+            is_requested,
+        })
+    }
+
+    /// Compares the pending limit with the status of `node`. A limit stays pending until a leader
+    /// has logged it, or a later one.
+    pub(super) fn reconcile_pending_retention(&mut self, node: NodeId) {
+        let Some(Peer { status, .. }) = self.peers.get_peer(node) else { return };
+        let own = self.retention.pending;
+        if self.get_leader() == Some(node) {
+            if let Some((own, settings)) = own.zip(status.settings.as_ref())
+                && !settings.is_retention_changing
+                && (settings.retention_cycles == own.retention_cycles
+                    || settings.retention_index > own.applied_index)
+            {
+                self.borrow_retention().set_pending_retention(None);
+            }
+            return;
+        }
+        let Some(other) = status.pending_limit else { return };
+        let is_newer = other.applied_index >= self.consensus.retention_index
+            && own.is_none_or(|own| own.applied_index < other.applied_index);
+        let saved = self.consensus.applied.group.retention_cycles;
+        let is_accepted = match self.is_leader() {
+            true => {
+                status.standing.term == self.get_term()
+                    && self.consensus.find_newest_retention() == saved
+                    && (own.is_some() || other.retention_cycles != saved)
+            }
+            // A leader may have superseded a limit that nobody is asking for, so that one only
+            // replaces an older pending limit.
+            false => own.is_some() || (other.is_requested && self.get_leader().is_none()),
+        };
+        if is_newer && is_accepted && self.consensus.list_members().contains(&node) {
+            self.borrow_retention()
+                .accept_pending_retention(other.retention_cycles, other.applied_index);
+        }
+    }
+}
