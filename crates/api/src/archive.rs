@@ -13,13 +13,14 @@ impl History for ArchiveReader {
         let cycles = statistics.oldest_cycle.zip(statistics.newest_cycle);
         HistorySummary {
             cycles: cycles.map(|(oldest, newest)| oldest..=newest),
+            missing_cycles: statistics.missing_cycles,
             byte_count: statistics.byte_count,
             days_left: statistics.days_left,
         }
     }
 
-    fn read_timeline(&self) -> io::Result<Timeline> {
-        ArchiveReader::read_timeline(self).map_err(convert_error)
+    fn read_timeline(&self, spans_gaps: bool) -> io::Result<Timeline> {
+        ArchiveReader::read_timeline(self, spans_gaps).map_err(convert_error)
     }
 
     fn visit_pictures(
@@ -44,8 +45,14 @@ impl History for ArchiveReader {
     }
 }
 
-/// The cause names a file, so it goes to the log and not to the client.
+/// A cause that names a file goes to the log and not to the client.
 fn convert_error(error: ArchiveError) -> io::Error {
+    if let ArchiveError::MissingCycles { .. } | ArchiveError::Unchecked = error {
+        return io::Error::new(
+            io::ErrorKind::ResourceBusy,
+            format!("{error}; try another replica"),
+        );
+    }
     tracing::warn!(%error, "cannot read the archive");
     let message = "this replica cannot read a part of its history; try another replica";
     io::Error::new(io::ErrorKind::ResourceBusy, message)

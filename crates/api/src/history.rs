@@ -18,10 +18,13 @@ use trackmesh_wire::{
 use crate::encodings::Format;
 
 /// The saved pictures. Methods may block, and an error of kind `ResourceBusy` answers 503.
+///
+/// A read fails if its cycles include a missing one.
 pub trait History: Send + Sync {
     fn read_summary(&self) -> HistorySummary;
 
-    fn read_timeline(&self) -> io::Result<Timeline>;
+    /// With `spans_gaps`, missing cycles count as saved. Otherwise they are an error.
+    fn read_timeline(&self, spans_gaps: bool) -> io::Result<Timeline>;
 
     /// Calls `visit` with each saved picture of `cycles`, in order.
     fn visit_pictures(
@@ -38,9 +41,19 @@ pub trait History: Send + Sync {
 pub struct HistorySummary {
     /// From the oldest saved cycle to the newest.
     pub cycles: Option<RangeInclusive<Cycle>>,
+    /// The saved cycles that this replica lacks are within these ranges. Oldest first.
+    pub missing_cycles: Vec<RangeInclusive<Cycle>>,
     pub byte_count: u64,
     /// The time until the disk is full, if nothing is deleted.
     pub days_left: Option<f64>,
+}
+
+impl HistorySummary {
+    /// Returns whether saved cycles may precede `cycles`.
+    pub fn is_start_missing(&self) -> bool {
+        let ranges = self.missing_cycles.first().zip(self.cycles.as_ref());
+        ranges.is_some_and(|(missing, saved)| missing.start() < saved.start())
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -92,7 +92,7 @@ pub async fn get_saved_range(State(hub): State<Arc<Hub>>) -> Result<Response, Ap
 async fn read_timeline(hub: &Hub) -> Result<Timeline, ApiError> {
     read_complete_range(hub).await?;
     let history = get_history(hub)?;
-    run_job(move || history.read_timeline()).await
+    run_job(move || history.read_timeline(false)).await
 }
 
 pub async fn get_timeline(State(hub): State<Arc<Hub>>) -> Result<Json<TimelineJson>, ApiError> {

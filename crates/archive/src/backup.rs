@@ -1,16 +1,21 @@
 //! Verified copies of an archive. The source may belong to a running replica.
 
-use std::{io, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeSet, io, ops::RangeInclusive, sync::Arc};
 
+use trackmesh_replication::{Entry, Lineage};
 use trackmesh_types::Cycle;
 
 use crate::{
     ArchiveError, FileSystem,
     catalog::{
-        MARKER_PATH, SegmentFile, Store, contains_archive, format_history_path, format_log_path,
-        list_log_paths,
+        Catalog, DAMAGED_SUFFIX, LOG_DIRECTORY, SegmentFile, contains_archive, format_history_path,
+        format_log_path, list_history_files, list_log_paths,
     },
-    segment::Segment,
+    markers::{
+        MARKER_PATH, RESTORING_PATH, format_restored_path, has_marker, refuse_interrupted_restore,
+    },
+    retention::read_pending_retention,
+    segment::{Segment, Span, is_unfinished_record},
 };
 
 /// A copy starts again if the running replica renames a file before it is read.
@@ -20,111 +25,323 @@ const COPY_ATTEMPT_COUNT: usize = 5;
 pub struct CopySummary {
     pub copied_bytes: u64,
     pub newest_cycle: Option<Cycle>,
-    /// Segments that failed their checksums. They were copied as they are.
-    pub damaged_paths: Vec<String>,
+    /// The files of the source that are damaged, unreadable or absent. What is valid was copied.
+    pub damaged_paths: BTreeSet<String>,
+    /// The damaged files of the destination that the source could not replace.
+    pub unrepaired_paths: Vec<String>,
+    /// The cycles in the gaps of the destination that have not expired. A gap before its oldest
+    /// segment begins at cycle 1.
+    pub missing_cycles: Vec<RangeInclusive<Cycle>>,
 }
 
-/// Copies `source` into `backup`, which is empty or an earlier backup. Skips what that holds.
+impl CopySummary {
+    pub fn is_complete(&self) -> bool {
+        self.damaged_paths.is_empty()
+            && self.unrepaired_paths.is_empty()
+            && self.missing_cycles.is_empty()
+    }
+}
+
+/// Copies `source` into `backup`, which is empty or an earlier backup. Skips what is intact there.
 pub fn back_up_archive(
     source: Arc<dyn FileSystem>,
     backup: Arc<dyn FileSystem>,
 ) -> Result<CopySummary, ArchiveError> {
-    if !contains_archive(source.as_ref())? {
-        return Err(ArchiveError::NotFound);
-    }
+    require_archive(source.as_ref())?;
     backup.lock_for_writing()?;
-    let mut summary = CopySummary::default();
+    Ok(copy_archive(source.as_ref(), backup.as_ref(), true)?.0)
+}
+
+/// Copies `backup` into `destination`, which holds no archive, or an interrupted restore.
+pub fn restore_archive(
+    backup: Arc<dyn FileSystem>,
+    destination: Arc<dyn FileSystem>,
+) -> Result<CopySummary, ArchiveError> {
+    let destination = destination.as_ref();
+    require_archive(backup.as_ref())?;
+    if contains_archive(destination)? && !has_marker(destination, RESTORING_PATH)? {
+        return Err(ArchiveError::AlreadyExists);
+    }
+    destination.lock_for_writing()?;
+    destination.write_file_atomically(RESTORING_PATH, &[])?;
+    let (summary, last_index) = copy_archive(backup.as_ref(), destination, false)?;
+    destination.rename_file(RESTORING_PATH, &format_restored_path(last_index))?;
+    Ok(summary)
+}
+
+fn require_archive(file_system: &dyn FileSystem) -> Result<(), ArchiveError> {
+    refuse_interrupted_restore(file_system)?;
+    contains_archive(file_system)?.then_some(()).ok_or(ArchiveError::NotFound)
+}
+
+/// Also returns the last index of the copied log. If `is_live`, a write to `source` may be running.
+fn copy_archive(
+    source: &dyn FileSystem,
+    destination: &dyn FileSystem,
+    is_live: bool,
+) -> Result<(CopySummary, u64), ArchiveError> {
+    let mut destination = Destination::verify_files(destination)?;
     let mut attempt_count = 1;
     loop {
-        match copy_files(&source, &backup, &mut summary) {
+        match Source::read_files(source, is_live).and_then(|it| destination.copy_files(&it)) {
             Err(ArchiveError::Io(error))
                 if error.kind() == io::ErrorKind::NotFound
                     && attempt_count < COPY_ATTEMPT_COUNT =>
             {
                 attempt_count += 1;
             }
-            result => return result.map(|()| summary),
+            result => return result.map(|last_index| (destination.summary, last_index)),
         }
     }
 }
 
-/// Copies `backup` into `destination`, which must hold no archive.
-pub fn restore_archive(
-    backup: Arc<dyn FileSystem>,
-    destination: Arc<dyn FileSystem>,
-) -> Result<CopySummary, ArchiveError> {
-    if contains_archive(destination.as_ref())? {
-        return Err(ArchiveError::AlreadyExists);
-    }
-    back_up_archive(backup, destination)
+struct LoadedFile {
+    path: String,
+    bytes: Vec<u8>,
+    segment: Segment,
+    span: Span,
 }
 
-/// Reads the log first and writes it last, so that the copy holds all history before its log.
-fn copy_files(
-    source: &Arc<dyn FileSystem>,
-    destination: &Arc<dyn FileSystem>,
-    summary: &mut CopySummary,
-) -> Result<(), ArchiveError> {
-    let mut logs = Vec::new();
-    for path in list_log_paths(source.as_ref())? {
-        let bytes = source.read_file(&path)?;
-        logs.push((Segment::parse(&path, &bytes)?, bytes));
+impl LoadedFile {
+    /// Returns `None` if the file is unreadable, or its checkpoint is damaged.
+    fn read_file(file_system: &dyn FileSystem, path: &str) -> Result<Option<Self>, ArchiveError> {
+        use io::ErrorKind::{NotFound, PermissionDenied};
+        let bytes = match file_system.read_file(path) {
+            Err(error) if !matches!(error.kind(), NotFound | PermissionDenied) => return Ok(None),
+            result => result?,
+        };
+        let segment = match Segment::parse(path, &bytes) {
+            Err(ArchiveError::Damaged { .. }) => return Ok(None),
+            result => result?,
+        };
+        Ok(Some(Self { path: path.to_owned(), bytes, span: segment.compute_span(), segment }))
     }
-    let log_span = logs.last().map(|(segment, _)| segment.compute_span()).unwrap_or_default();
-    let [files, existing] = [source, destination].map(list_history);
-    let (files, existing) = (files?, existing?);
-    let old_log_paths = list_log_paths(destination.as_ref())?;
-    for path in &old_log_paths {
-        let span = Segment::parse(path, &destination.read_file(path)?)?.compute_span();
-        let is_behind = span.last_index <= log_span.last_index;
-        if !is_behind || files.first().is_some_and(|file| is_foreign(file, &existing)) {
+
+    /// Returns the valid prefix and the rest.
+    fn split_bytes(&self) -> (&[u8], &[u8]) {
+        self.bytes.split_at(self.segment.valid_length as usize)
+    }
+
+    /// An entry without a commit mark can be a saved cycle, so it counts too.
+    fn compute_progress(&self) -> impl Ord + use<> {
+        (self.span.last_index, self.segment.get_last_position())
+    }
+}
+
+/// Adds `file` to `catalog`, unless a longer one has the same first index.
+fn insert_if_longer(catalog: &mut Catalog, file: SegmentFile) {
+    let present = catalog.segments.get(&file.span.first_index);
+    if present.is_none_or(|present| present.span.last_index < file.span.last_index) {
+        catalog.insert_segment(file);
+    }
+}
+
+struct Source<'a> {
+    file_system: &'a dyn FileSystem,
+    /// The last one reaches furthest, and becomes the log of the copy.
+    logs: Vec<LoadedFile>,
+    /// By first index, and the longest first.
+    history: Vec<SegmentFile>,
+    damaged_paths: BTreeSet<String>,
+}
+
+impl<'a> Source<'a> {
+    /// Reads the log before it lists the history, so that no segment is sealed unseen.
+    fn read_files(file_system: &'a dyn FileSystem, is_live: bool) -> Result<Self, ArchiveError> {
+        let (mut logs, mut damaged_paths) = read_logs(file_system, is_live)?;
+        let mut history = list_history_files(file_system)?;
+        history.sort_by_key(|file| (file.span.first_index, Reverse(file.span.last_index)));
+        if let Some(last) = history.iter().max_by_key(|file| file.span.last_index)
+            && logs.last().is_none_or(|log| log.span.last_index < last.span.last_index)
+        {
+            damaged_paths.extend(logs.is_empty().then(|| LOG_DIRECTORY.to_owned()));
+            logs.extend(LoadedFile::read_file(file_system, &last.path)?);
+            logs.sort_by_key(LoadedFile::compute_progress);
+        }
+        Ok(Self { file_system, logs, history, damaged_paths })
+    }
+
+    fn read_entry(&self, index: u64) -> Result<Option<Entry>, ArchiveError> {
+        let has_entry = |span: Span| span.first_index < index && index <= span.last_index;
+        let file = self.history.iter().find(|file| has_entry(file.span));
+        let loaded = file.map(|file| LoadedFile::read_file(self.file_system, &file.path));
+        let loaded = loaded.transpose()?.flatten();
+        let mut entries =
+            self.logs.iter().chain(&loaded).flat_map(|it| it.segment.get_committed_entries());
+        Ok(entries.find(|entry| entry.position.index == index).cloned())
+    }
+
+    /// Returns whether `earlier` holds an entry that contradicts this archive.
+    fn conflicts_with(&self, earlier: &Self) -> Result<bool, ArchiveError> {
+        let (Some(log), Some(earlier_log)) = (self.logs.last(), earlier.logs.last()) else {
+            return Ok(false);
+        };
+        // The destination can hold segments of a fork before its log, from an earlier version.
+        let get_end = |file: &SegmentFile| (file.span.last_index, file.span.last_cycle);
+        let ends: BTreeSet<_> = self.history.iter().map(get_end).collect();
+        let is_forked = |(index, cycle)| {
+            !ends.contains(&(index, cycle))
+                && ends.range((index, Cycle(0))..=(index, Cycle(u64::MAX))).next().is_some()
+        };
+        if earlier.history.iter().map(get_end).any(is_forked) {
+            return Ok(true);
+        }
+        let index = log.span.last_index.min(earlier_log.span.last_index);
+        if let (Some(entry), Some(other)) = (self.read_entry(index)?, earlier.read_entry(index)?)
+            && (entry != other || entry.get_picture().is_some())
+        {
+            return Ok(entry != other);
+        }
+        let [lineage, earlier_lineage] =
+            [log, earlier_log].map(|LoadedFile { segment, .. }| {
+                Lineage::from_log(&segment.checkpoint, segment.get_committed_entries())
+            });
+        Ok(lineage.conflicts_with(&earlier_lineage))
+    }
+
+    /// Reads the log again, because the replica may have logged an expiry and deleted since.
+    fn read_expiry(&self) -> Result<Cycle, ArchiveError> {
+        let (logs, _) = read_logs(self.file_system, true)?;
+        let logged = self.logs.iter().chain(&logs).map(|log| log.segment.compute_expiry());
+        let pending = read_pending_retention(self.file_system)?;
+        Ok(logged.chain(pending.map(|pending| pending.expired_before)).max().unwrap_or_default())
+    }
+}
+
+/// Returns the log segments, the one that reaches furthest last, and the paths of the damaged ones.
+fn read_logs(
+    file_system: &dyn FileSystem,
+    is_live: bool,
+) -> Result<(Vec<LoadedFile>, BTreeSet<String>), ArchiveError> {
+    let (mut logs, mut damaged_paths) = (Vec::new(), BTreeSet::new());
+    for path in list_log_paths(file_system)? {
+        let log = LoadedFile::read_file(file_system, &path)?;
+        let tail = log.as_ref().map(|log| log.split_bytes().1);
+        if !tail.is_some_and(|tail| tail.is_empty() || (is_live && is_unfinished_record(tail))) {
+            damaged_paths.insert(path);
+        }
+        logs.extend(log);
+    }
+    logs.sort_by_key(LoadedFile::compute_progress);
+    Ok((logs, damaged_paths))
+}
+
+struct Destination<'a> {
+    /// The files before the copy.
+    found: Source<'a>,
+    /// What the sealed segments are known to hold.
+    verified: Catalog,
+    damaged_history: Vec<SegmentFile>,
+    summary: CopySummary,
+}
+
+impl<'a> Destination<'a> {
+    fn verify_files(file_system: &'a dyn FileSystem) -> Result<Self, ArchiveError> {
+        let found = Source::read_files(file_system, false)?;
+        let (mut verified, mut damaged_history) = (Catalog::default(), Vec::new());
+        for file in &found.history {
+            match LoadedFile::read_file(file_system, &file.path)? {
+                Some(loaded) if loaded.span.contains(file.span) => {
+                    insert_if_longer(&mut verified, file.clone());
+                }
+                _ => damaged_history.push(file.clone()),
+            }
+        }
+        Ok(Self { found, verified, damaged_history, summary: CopySummary::default() })
+    }
+
+    fn contains_span(&self, span: Span) -> bool {
+        self.verified.contains_entries(span.first_index, span.last_index)
+    }
+
+    /// Writes the log last, so that the copy holds all history before it. Returns its last index.
+    fn copy_files(&mut self, source: &Source) -> Result<u64, ArchiveError> {
+        let [progress, found_progress] =
+            [source, &self.found].map(|it| it.logs.last().map(LoadedFile::compute_progress));
+        let is_behind = progress < found_progress;
+        if (is_behind && source.damaged_paths.is_empty()) || source.conflicts_with(&self.found)? {
             return Err(ArchiveError::ForeignBackup);
         }
-    }
-    for file in files.iter().filter(|file| file.span.first_index < log_span.first_index) {
-        let index = existing.binary_search_by_key(&file.span.first_index, |f| f.span.first_index);
-        if index.is_ok_and(|index| existing[index].span.last_index >= file.span.last_index) {
-            continue;
+        self.summary.damaged_paths.clone_from(&source.damaged_paths);
+        source.history.iter().try_for_each(|file| self.copy_segment(source, file))?;
+        let expired_before = source.read_expiry()?;
+        let mut logs = std::mem::take(&mut self.found.logs);
+        logs.retain(|log| log.path.starts_with(LOG_DIRECTORY));
+        let newest = if is_behind { logs.last() } else { source.logs.last() };
+        if let Some(newest) = newest {
+            let others = logs.iter().chain(&source.logs);
+            others
+                .filter(|log| !newest.span.contains(log.span))
+                .try_for_each(|log| self.write_history(log))?;
+            self.replace_log(newest, &logs)?;
         }
-        let bytes = source.read_file(&file.path)?;
-        let span = Segment::parse(&file.path, &bytes).map(|segment| segment.compute_span());
-        if !span.is_ok_and(|span| span.last_index >= file.span.last_index) {
-            summary.damaged_paths.push(file.path.clone());
+        self.remove_repaired_files()?;
+        self.found.file_system.write_file_atomically(MARKER_PATH, &[])?;
+        self.summary.missing_cycles = self.verified.find_missing_cycles(expired_before);
+        self.summary.newest_cycle = newest.map(|log| log.span.last_cycle).filter(|it| it.0 > 0);
+        Ok(newest.map_or(0, |log| log.segment.get_last_position().index))
+    }
+
+    fn copy_segment(&mut self, source: &Source, file: &SegmentFile) -> Result<(), ArchiveError> {
+        if self.contains_span(file.span) {
+            return Ok(());
         }
-        destination.write_file_atomically(&format_history_path(&file.span), &bytes)?;
-        summary.copied_bytes += bytes.len() as u64;
+        let loaded = LoadedFile::read_file(source.file_system, &file.path)?;
+        let is_intact = loaded.as_ref().is_some_and(|loaded| loaded.span.contains(file.span));
+        self.summary.damaged_paths.extend((!is_intact).then(|| file.path.clone()));
+        let Some(loaded) = loaded else { return Ok(()) };
+        if !is_intact {
+            self.write_file(&format!("{}{DAMAGED_SUFFIX}", file.path), &loaded.bytes)?;
+        }
+        self.write_history(&loaded)
     }
-    let mut log_paths = Vec::new();
-    for (segment, bytes) in &logs {
-        let path = format_log_path(segment.checkpoint.position.index);
-        destination.write_file_atomically(&path, &bytes[..segment.valid_length as usize])?;
-        summary.copied_bytes += segment.valid_length;
-        log_paths.push(path);
-    }
-    // An earlier log is superseded once the history holds the segment that it grew into.
-    let is_sealed = |path: &&String| {
-        files.iter().any(|file| format_log_path(file.span.first_index) == **path)
-            && !log_paths.contains(path)
-    };
-    for path in old_log_paths.iter().filter(is_sealed) {
-        destination.remove_file(path)?;
-    }
-    destination.write_file_atomically(MARKER_PATH, &[])?;
-    summary.newest_cycle = Some(log_span.last_cycle).filter(|cycle| cycle.0 > 0);
-    Ok(())
-}
 
-/// Returns whether `existing` holds another cycle than `file` at the first index of `file`.
-fn is_foreign(file: &SegmentFile, existing: &[SegmentFile]) -> bool {
-    existing.iter().any(|other| {
-        other.span.first_index == file.span.first_index
-            && other.span.first_cycle != file.span.first_cycle
-    })
-}
+    /// Writes the valid prefix of `file` as a sealed segment, unless its entries are present.
+    fn write_history(&mut self, file: &LoadedFile) -> Result<(), ArchiveError> {
+        if !self.contains_span(file.span) {
+            let path = format_history_path(&file.span);
+            self.write_file(&path, file.split_bytes().0)?;
+            self.damaged_history.retain(|damaged| damaged.path != path);
+            insert_if_longer(&mut self.verified, SegmentFile::describe(path, &file.segment));
+        }
+        Ok(())
+    }
 
-fn list_history(file_system: &Arc<dyn FileSystem>) -> io::Result<Vec<SegmentFile>> {
-    let store = Store::open(Arc::clone(file_system))?;
-    store.list_all_shards()?;
-    let catalog = store.lock_catalog();
-    Ok(catalog.segments.values().cloned().collect())
+    /// The committed entries of `old_logs` are in `log` or in the history.
+    fn replace_log(
+        &mut self,
+        log: &LoadedFile,
+        old_logs: &[LoadedFile],
+    ) -> Result<(), ArchiveError> {
+        let (file_system, path) = (self.found.file_system, format_log_path(log.span.first_index));
+        for damaged in self.found.damaged_paths.iter().filter(|path| *path != LOG_DIRECTORY) {
+            file_system.rename_file(damaged, &format!("{damaged}{DAMAGED_SUFFIX}"))?;
+        }
+        self.write_file(&path, log.split_bytes().0)?;
+        for old in old_logs {
+            if old.path != path && !self.found.damaged_paths.contains(&old.path) {
+                file_system.remove_file(&old.path)?;
+            }
+        }
+        insert_if_longer(&mut self.verified, SegmentFile::describe(path, &log.segment));
+        Ok(())
+    }
+
+    fn remove_repaired_files(&mut self) -> io::Result<()> {
+        for file in std::mem::take(&mut self.damaged_history) {
+            if self.contains_span(file.span) {
+                self.found.file_system.remove_file(&file.path)?;
+            } else {
+                self.summary.unrepaired_paths.push(file.path);
+            }
+        }
+        Ok(())
+    }
+
+    fn write_file(&mut self, path: &str, bytes: &[u8]) -> Result<(), ArchiveError> {
+        self.found.file_system.write_file_atomically(path, bytes)?;
+        self.summary.copied_bytes += bytes.len() as u64;
+        let is_stored = self.found.file_system.read_file(path)? == bytes;
+        is_stored.then_some(()).ok_or_else(|| ArchiveError::Damaged { path: path.to_owned() })
+    }
 }

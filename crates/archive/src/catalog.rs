@@ -6,22 +6,23 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
+    ops::RangeInclusive,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
-use trackmesh_replication::HistoryGap;
+use trackmesh_replication::Entry;
 use trackmesh_types::Cycle;
 
 use crate::{
-    ArchiveError, FileSystem,
+    ArchiveError, DirectoryEntry, FileSystem,
+    markers::MARKER_PATH,
     segment::{Segment, Span},
 };
 
-/// An empty file whose presence tells an initialized archive from a lost disk.
-pub const MARKER_PATH: &str = "initialized";
-const LOG_DIRECTORY: &str = "log";
-const HISTORY_DIRECTORY: &str = "history";
+pub const LOG_DIRECTORY: &str = "log";
+pub const HISTORY_DIRECTORY: &str = "history";
 const SEGMENT_SUFFIX: &str = ".seg";
+pub const DAMAGED_SUFFIX: &str = ".damaged";
 /// One subdirectory of the history holds about 18 hours.
 const INDEXES_PER_SHARD: u64 = 1 << 16;
 /// A lookup is repeated if the writer renames its segment before it is read.
@@ -33,9 +34,12 @@ pub fn format_log_path(first_index: u64) -> String {
 
 pub fn format_history_path(span: &Span) -> String {
     let Span { first_index, last_index, first_cycle, last_cycle } = span;
-    let shard = first_index / INDEXES_PER_SHARD;
     let name = format!("{first_index:012}-{last_index:012}-{first_cycle}-{last_cycle}");
-    format!("{HISTORY_DIRECTORY}/{shard:08}/{name}{SEGMENT_SUFFIX}")
+    format!("{}/{name}{SEGMENT_SUFFIX}", format_shard_path(*first_index))
+}
+
+fn format_shard_path(first_index: u64) -> String {
+    format!("{HISTORY_DIRECTORY}/{:08}", first_index / INDEXES_PER_SHARD)
 }
 
 fn parse_history_name(name: &str) -> Option<Span> {
@@ -44,6 +48,28 @@ fn parse_history_name(name: &str) -> Option<Span> {
         fields.collect::<Option<Vec<u64>>>()?.try_into().ok()?;
     let (first_cycle, last_cycle) = (Cycle(first_cycle), Cycle(last_cycle));
     (first_index <= last_index).then_some(Span { first_index, last_index, first_cycle, last_cycle })
+}
+
+/// Returns the span of the segment from which the file `name` was cut, and the offset of the cut.
+fn parse_tail_name(name: &str) -> Option<(Span, u64)> {
+    let (segment_name, offset) = name.strip_suffix(DAMAGED_SUFFIX)?.rsplit_once('.')?;
+    Some((parse_history_name(segment_name)?, offset.parse().ok()?))
+}
+
+fn list_shard_paths(file_system: &dyn FileSystem) -> io::Result<Vec<String>> {
+    let shards = file_system.list_directory(HISTORY_DIRECTORY)?.into_iter();
+    let shards = shards.filter(|entry| entry.name.parse::<u64>().is_ok());
+    Ok(shards.map(|entry| format!("{HISTORY_DIRECTORY}/{}", entry.name)).collect())
+}
+
+/// Returns every sealed segment, by first and then by last index.
+pub fn list_history_files(file_system: &dyn FileSystem) -> io::Result<Vec<SegmentFile>> {
+    let mut files = Vec::new();
+    for directory in list_shard_paths(file_system)? {
+        let entries = file_system.list_directory(&directory)?;
+        files.extend(entries.iter().filter_map(|entry| SegmentFile::from_entry(&directory, entry)));
+    }
+    Ok(files)
 }
 
 /// Returns the segments of the log, oldest first. There are two only after an interrupted rotation.
@@ -64,61 +90,64 @@ pub struct SegmentFile {
     pub span: Span,
     /// Bytes after this length are invalid, and the next write replaces them.
     pub length: u64,
+    /// Includes the picture of the checkpoint. `None` until the file has been read.
+    pub picture_count: Option<u64>,
 }
 
 impl SegmentFile {
     pub fn describe(path: String, segment: &Segment) -> Self {
-        Self { path, span: segment.compute_span(), length: segment.valid_length }
+        let picture_count = Some(segment.iterate_pictures().count() as u64);
+        Self { path, span: segment.compute_span(), length: segment.valid_length, picture_count }
+    }
+
+    fn from_entry(directory: &str, entry: &DirectoryEntry) -> Option<Self> {
+        let (path, span) =
+            (format!("{directory}/{}", entry.name), parse_history_name(&entry.name)?);
+        Some(Self { path, span, length: entry.length, picture_count: None })
+    }
+
+    pub fn extend_by(&mut self, entries: &[Entry]) {
+        self.span.extend_by(entries);
+        let added_count = entries.iter().filter_map(Entry::get_picture).count() as u64;
+        self.picture_count = self.picture_count.map(|count| count + added_count);
     }
 }
 
 #[derive(Default)]
 pub struct Catalog {
-    /// By first index. The last one is the log, if that has a file.
+    /// By first index, with the log if that has a file. Their spans can overlap or nest.
     pub segments: BTreeMap<u64, SegmentFile>,
+    /// The segments whose last read failed, by first index. They count as gaps.
+    pub unreadable: BTreeMap<u64, SegmentFile>,
     /// The first indexes of the segments whose checksums this process has yet to check.
     pub unchecked: BTreeSet<u64>,
+    /// The paths of the bytes that were cut from sealed segments, by first index and offset.
+    pub tail_paths: BTreeMap<(u64, u64), (String, Span)>,
+    /// Missing cycles before this one have expired.
+    pub expired_before: Cycle,
+    /// The old and the new path of the segment that the writer is renaming.
+    pub running_rename: Option<(String, String)>,
+    /// Increases when the archive is set aside, which invalidates the caches of the readers.
+    pub generation: u64,
+    /// No segment has more entries.
+    pub max_entry_count: u64,
     /// Oldest first.
     unlisted_shards: Vec<String>,
 }
 
 impl Catalog {
     pub fn insert_segment(&mut self, file: SegmentFile) {
-        self.segments.insert(file.span.first_index, file);
+        let Span { first_index, last_index, .. } = file.span;
+        self.max_entry_count = self.max_entry_count.max(last_index - first_index);
+        self.segments.insert(first_index, file);
     }
 
     pub fn is_listed(&self) -> bool {
         self.unlisted_shards.is_empty()
     }
 
-    /// Returns the missing entries that have not expired, newest first.
-    pub fn find_gaps(&self, expired_before: Cycle) -> Vec<HistoryGap> {
-        let mut gaps = Vec::new();
-        let mut after_index = 0;
-        for SegmentFile { span, .. } in self.segments.values() {
-            if span.first_index > after_index && span.first_cycle >= expired_before {
-                gaps.push(HistoryGap { after_index, last_index: span.first_index });
-            }
-            after_index = after_index.max(span.last_index);
-        }
-        gaps.reverse();
-        gaps
-    }
-
-    /// Returns the segment with the first saved picture at or after `cycle`.
-    pub fn find_by_cycle(&self, cycle: Cycle) -> Option<&SegmentFile> {
-        let candidates =
-            self.segments.values().rev().filter(|file| file.span.last_cycle > Cycle(0));
-        candidates.take_while(|file| file.span.last_cycle >= cycle).last()
-    }
-
-    /// Returns the segment with the first entry in `gap`.
-    pub fn find_by_gap(&self, gap: HistoryGap) -> Option<&SegmentFile> {
-        let candidates = self.segments.range(..gap.last_index).map(|(_, file)| file).rev();
-        candidates
-            .take_while(|file| file.span.last_index > gap.after_index)
-            .filter(|file| file.span.last_index > file.span.first_index)
-            .last()
+    pub fn clear_segments(&mut self) {
+        *self = Self { generation: self.generation + 1, ..Self::default() };
     }
 }
 
@@ -131,9 +160,7 @@ pub struct Store {
 
 impl Store {
     pub fn open(file_system: Arc<dyn FileSystem>) -> io::Result<Self> {
-        let shards = file_system.list_directory(HISTORY_DIRECTORY)?.into_iter();
-        let shards = shards.filter(|entry| entry.name.parse::<u64>().is_ok());
-        let unlisted_shards = shards.map(|entry| entry.name).collect();
+        let unlisted_shards = list_shard_paths(file_system.as_ref())?;
         let catalog = Catalog { unlisted_shards, ..Catalog::default() };
         Ok(Self { file_system, catalog: Arc::new(Mutex::new(catalog)) })
     }
@@ -145,16 +172,17 @@ impl Store {
     /// Lists the newest unlisted shard. Returns whether there was one.
     pub fn list_next_shard(&self) -> io::Result<bool> {
         let mut catalog = self.lock_catalog();
-        let Some(shard) = catalog.unlisted_shards.last() else { return Ok(false) };
-        let directory = format!("{HISTORY_DIRECTORY}/{shard}");
+        let Some(directory) = catalog.unlisted_shards.last().cloned() else { return Ok(false) };
         // Of two files with one first index, which a backup can hold, the longer sorts last.
         for entry in self.file_system.list_directory(&directory)?.into_iter().rev() {
-            if let Some(span) = parse_history_name(&entry.name)
-                && !catalog.segments.contains_key(&span.first_index)
+            if let Some(file) = SegmentFile::from_entry(&directory, &entry)
+                && !catalog.segments.contains_key(&file.span.first_index)
             {
+                catalog.unchecked.insert(file.span.first_index);
+                catalog.insert_segment(file);
+            } else if let Some((span, offset)) = parse_tail_name(&entry.name) {
                 let path = format!("{directory}/{}", entry.name);
-                catalog.insert_segment(SegmentFile { path, span, length: entry.length });
-                catalog.unchecked.insert(span.first_index);
+                catalog.tail_paths.insert((span.first_index, offset), (path, span));
             }
         }
         catalog.unlisted_shards.pop();
@@ -166,8 +194,45 @@ impl Store {
         Ok(())
     }
 
+    /// Queues for the check each segment whose file has vanished or shrunk, in the shard of the
+    /// newest segment before `end_index`. Returns the first index of that shard.
+    pub fn compare_shard(&self, end_index: u64) -> io::Result<u64> {
+        let newest = self.lock_catalog().segments.range(..end_index).next_back().map(|(&i, _)| i);
+        let Some(newest_index) = newest else { return Ok(0) };
+        let (directory, start_index) =
+            (format_shard_path(newest_index), newest_index - newest_index % INDEXES_PER_SHARD);
+        let entries = self.file_system.list_directory(&directory)?.into_iter();
+        let lengths: BTreeMap<String, u64> =
+            entries.map(|entry| (format!("{directory}/{}", entry.name), entry.length)).collect();
+        let Catalog { segments, unchecked, .. } = &mut *self.lock_catalog();
+        for (&first_index, file) in segments.range(start_index..end_index) {
+            if file.path.starts_with(&directory) && lengths.get(&file.path) < Some(&file.length) {
+                unchecked.insert(first_index);
+            }
+        }
+        Ok(start_index)
+    }
+
     pub fn read_segment(&self, path: &str) -> Result<Segment, ArchiveError> {
         Segment::parse(path, &self.file_system.read_file(path)?)
+    }
+
+    /// Reads the segment with the first saved picture at or after `from`.
+    ///
+    /// Fails if a cycle of `from..=to` is missing before that picture.
+    pub fn load_segment_from(
+        &self,
+        from: Cycle,
+        to: Cycle,
+    ) -> Result<Option<Segment>, ArchiveError> {
+        self.list_all_shards()?;
+        let segment = self.load_segment(|catalog| catalog.find_by_cycle(from))?;
+        let span = segment.as_ref().map(Segment::compute_span);
+        let missing = span.and_then(|span| self.lock_catalog().find_missing_before(span, from));
+        match missing.map(RangeInclusive::into_inner) {
+            Some((first, last)) if first <= to => Err(ArchiveError::MissingCycles { first, last }),
+            _ => Ok(segment),
+        }
     }
 
     /// Reads the segment that `select` names, with the committed entries of its catalog entry.
@@ -182,7 +247,11 @@ impl Store {
             let Some(file) = select(&self.lock_catalog()).cloned() else { return Ok(None) };
             let committed_count = (file.span.last_index - file.span.first_index) as usize;
             attempt_count += 1;
-            let error = match self.read_segment(&file.path) {
+            let read_renamed = |error| {
+                let rename = self.lock_catalog().running_rename.clone();
+                self.read_segment(&rename.filter(|(from, _)| *from == file.path).ok_or(error)?.1)
+            };
+            let error = match self.read_segment(&file.path).or_else(read_renamed) {
                 Ok(mut segment) if segment.valid_length >= file.length => {
                     segment.committed_count = committed_count.min(segment.entries.len());
                     if segment.compute_span() == file.span {

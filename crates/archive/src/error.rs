@@ -1,5 +1,7 @@
 //! Why an archive cannot be read or written.
 
+use trackmesh_types::Cycle;
+
 #[derive(Debug, thiserror::Error)]
 pub enum ArchiveError {
     #[error(transparent)]
@@ -8,6 +10,12 @@ pub enum ArchiveError {
     UnsupportedVersion { path: String, version: u32 },
     #[error("{path} is damaged")]
     Damaged { path: String },
+    #[error("the archive lacks the saved cycles from {first} to {last}")]
+    MissingCycles { first: Cycle, last: Cycle },
+    #[error("the check of the archive has not finished")]
+    Unchecked,
+    #[error("a `root restore` into the directory was interrupted; run it again")]
+    InterruptedRestore,
     #[error("a stored picture is invalid: {0}")]
     InvalidPicture(#[from] trackmesh_wire::DecodeError),
     #[error("the directory already holds an archive")]

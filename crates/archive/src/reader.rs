@@ -1,20 +1,21 @@
 //! Queries on the saved cycles. They block on the disk, and never see an uncommitted entry.
+//!
+//! A query fails if its cycles reach into a gap, so no result lacks a saved cycle.
 
 use std::{
-    collections::BTreeMap,
+    ops::RangeInclusive,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
-use trackmesh_types::{
-    Cycle, EndReason, EndedTrack, Picture, SECONDS_PER_DAY, Timeline, Track, TrackId, UnixTime,
-};
-use trackmesh_wire::{TrackCursor, decode_picture, read_picture_header};
+use trackmesh_types::{Cycle, Picture, SECONDS_PER_DAY, Timeline, TrackId};
+use trackmesh_wire::decode_picture;
 
 use crate::{
     ArchiveError, FileSystem,
     catalog::{SegmentFile, Store, contains_archive, list_log_paths},
     segment::Segment,
     timeline::TimelineCache,
+    track_history::{TrackHistory, read_track_history},
 };
 
 /// Clones share one cache.
@@ -26,20 +27,13 @@ pub struct ArchiveReader {
     timeline_cache: Arc<Mutex<TimelineCache>>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct TrackHistory {
-    /// After a merge, the points are those of the surviving track.
-    pub points: Vec<(Cycle, Track)>,
-    pub ends: Vec<(Cycle, EndedTrack)>,
-    /// The time of each cycle in `points` and `ends`.
-    pub times: BTreeMap<Cycle, UnixTime>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct ArchiveStatistics {
     pub byte_count: u64,
     pub oldest_cycle: Option<Cycle>,
     pub newest_cycle: Option<Cycle>,
+    /// The cycles in the gaps, oldest first.
+    pub missing_cycles: Vec<RangeInclusive<Cycle>>,
     /// The growth of the last hour, before any deletion.
     pub bytes_per_day: Option<f64>,
     pub free_bytes: Option<u64>,
@@ -49,6 +43,8 @@ pub struct ArchiveStatistics {
 
 /// A position in the pictures of one segment.
 struct Replay {
+    /// That of the catalog, before `segment` was read.
+    generation: u64,
     segment: Segment,
     decoded_count: usize,
     picture: Option<Arc<Picture>>,
@@ -86,13 +82,15 @@ impl ArchiveReader {
         let store = Store::open(file_system)?;
         for path in list_log_paths(store.file_system.as_ref())? {
             let segment = store.read_segment(&path)?;
-            store.lock_catalog().insert_segment(SegmentFile::describe(path, &segment));
+            let mut catalog = store.lock_catalog();
+            catalog.expired_before = catalog.expired_before.max(segment.compute_expiry());
+            catalog.insert_segment(SegmentFile::describe(path, &segment));
         }
         Ok(Self::new(store))
     }
 
     pub fn read_picture(&self, cycle: Cycle) -> Result<Option<Arc<Picture>>, ArchiveError> {
-        Ok(self.read_first_picture_from(cycle)?.filter(|picture| picture.cycle == cycle))
+        Ok(self.read_first_picture_from(cycle, cycle)?.filter(|picture| picture.cycle == cycle))
     }
 
     /// Returns the saved pictures of the cycles `from..=to`, in order. Ends after an error.
@@ -104,7 +102,7 @@ impl ArchiveReader {
         // A cache of its own keeps other queries from resetting the position.
         let (reader, mut next_cycle) = (Self::new(self.store.clone()), Some(from));
         std::iter::from_fn(move || {
-            let result = reader.read_first_picture_from(next_cycle.take()?).transpose()?;
+            let result = reader.read_first_picture_from(next_cycle.take()?, to).transpose()?;
             if let Ok(picture) = &result {
                 next_cycle = (picture.cycle < to).then(|| picture.cycle + 1);
                 (picture.cycle <= to).then_some(())?;
@@ -113,12 +111,19 @@ impl ArchiveReader {
         })
     }
 
-    fn read_first_picture_from(&self, cycle: Cycle) -> Result<Option<Arc<Picture>>, ArchiveError> {
-        let cached = self.lock_replay().take_if(|replay| replay.can_reach(cycle));
+    /// Fails if a cycle up to `to` is missing before the result.
+    fn read_first_picture_from(
+        &self,
+        cycle: Cycle,
+        to: Cycle,
+    ) -> Result<Option<Arc<Picture>>, ArchiveError> {
+        let generation = self.store.lock_catalog().generation;
+        let cached = (self.lock_replay())
+            .take_if(|replay| replay.generation == generation && replay.can_reach(cycle));
         let mut replay = match cached {
             Some(replay) => replay,
-            None => match self.load_segment_from(cycle)? {
-                Some(segment) => Replay { segment, decoded_count: 0, picture: None },
+            None => match self.store.load_segment_from(cycle, to)? {
+                Some(segment) => Replay { generation, segment, decoded_count: 0, picture: None },
                 None => return Ok(None),
             },
         };
@@ -133,34 +138,17 @@ impl ArchiveReader {
     /// The time grows with the range: it reads every segment there until the track ends.
     pub fn read_track_history(
         &self,
-        mut id: TrackId,
-        mut from: Cycle,
+        id: TrackId,
+        from: Cycle,
         to: Cycle,
     ) -> Result<TrackHistory, ArchiveError> {
-        let mut history = TrackHistory::default();
-        while from <= to
-            && let Some(segment) = self.load_segment_from(from)?
-        {
-            while let Some((cycle, reason)) = follow_track(&segment, id, from, to, &mut history)? {
-                history.ends.push((cycle, EndedTrack { id, reason }));
-                let EndReason::Merged { into } = reason else { return Ok(history) };
-                if history.ends.iter().any(|(_, end)| end.id == into) {
-                    return Ok(history);
-                }
-                (id, from) = (into, from.max(cycle));
-            }
-            let last_cycle = segment.compute_span().last_cycle;
-            if last_cycle >= to || last_cycle < from {
-                break;
-            }
-            from = last_cycle + 1;
-        }
-        Ok(history)
+        read_track_history(&self.store, id, from, to)
     }
 
-    pub fn read_timeline(&self) -> Result<Timeline, ArchiveError> {
+    /// With `spans_gaps`, the cycles in a gap count as saved. Otherwise a gap is an error.
+    pub fn read_timeline(&self, spans_gaps: bool) -> Result<Timeline, ArchiveError> {
         let mut cache = self.timeline_cache.lock().unwrap_or_else(PoisonError::into_inner);
-        cache.read_timeline(&self.store)
+        cache.read_timeline(&self.store, spans_gaps)
     }
 
     /// Counts only what is listed so far if the directory cannot be read.
@@ -170,45 +158,20 @@ impl ArchiveReader {
         }
         let free_bytes = self.store.file_system.get_free_bytes();
         let catalog = self.store.lock_catalog();
-        let with_pictures = || catalog.segments.values().filter(|file| file.span.last_cycle.0 > 0);
+        let newest_cycle = catalog.segments.values().map(|file| file.span.last_cycle).max();
         let bytes_per_day = catalog.compute_bytes_per_cycle().map(|bytes| bytes * SECONDS_PER_DAY);
         ArchiveStatistics {
             byte_count: catalog.segments.values().map(|file| file.length).sum(),
-            oldest_cycle: with_pictures().next().map(|file| file.span.first_cycle),
-            newest_cycle: with_pictures().next_back().map(|file| file.span.last_cycle),
+            oldest_cycle: catalog.find_oldest_cycle(),
+            newest_cycle: newest_cycle.filter(|&cycle| cycle > Cycle(0)),
+            missing_cycles: catalog.find_missing_cycles(catalog.expired_before),
             bytes_per_day,
             free_bytes,
             days_left: free_bytes.zip(bytes_per_day).map(|(free, per_day)| free as f64 / per_day),
         }
     }
 
-    fn load_segment_from(&self, cycle: Cycle) -> Result<Option<Segment>, ArchiveError> {
-        self.store.list_all_shards()?;
-        self.store.load_segment(|catalog| catalog.find_by_cycle(cycle))
-    }
-
     fn lock_replay(&self) -> MutexGuard<'_, Option<Replay>> {
         self.last_replay.lock().unwrap_or_else(PoisonError::into_inner)
     }
-}
-
-/// Adds the states of track `id` in `segment` and `from..=to` to `history`. Returns its end.
-fn follow_track(
-    segment: &Segment,
-    id: TrackId,
-    from: Cycle,
-    to: Cycle,
-    history: &mut TrackHistory,
-) -> Result<Option<(Cycle, EndReason)>, ArchiveError> {
-    let mut cursor = TrackCursor::new(id);
-    for encoded in segment.iterate_pictures().take_while(|encoded| encoded.cycle <= to) {
-        history.times.insert(encoded.cycle, read_picture_header(&encoded.bytes)?.time);
-        if let Some(reason) = cursor.advance(&encoded.bytes)? {
-            return Ok(Some((encoded.cycle, reason)));
-        }
-        if let Some(track) = cursor.get_track().filter(|_| encoded.cycle >= from) {
-            history.points.push((encoded.cycle, track.clone()));
-        }
-    }
-    Ok(None)
 }

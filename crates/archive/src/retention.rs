@@ -5,10 +5,10 @@ use std::{io, time::Duration};
 use trackmesh_replication::PendingRetention;
 use trackmesh_types::Cycle;
 
-use crate::{FileSystem, catalog::Catalog};
+use crate::{FileSystem, catalog::Catalog, segment::Span};
 
 /// An empty file with this prefix holds the fields of `PendingRetention` in its name.
-const PENDING_PREFIX: &str = "pending-retention-";
+pub const PENDING_PREFIX: &str = "pending-retention-";
 /// The growth rate is measured over this many segments, which is about an hour.
 const GROWTH_SEGMENT_COUNT: usize = 60;
 /// A shorter history says more about its first keyframe than about its growth.
@@ -18,13 +18,30 @@ const RETENTION_EXCESS_CYCLES: u64 = 120;
 
 impl Catalog {
     pub fn find_expiry_cycle(&self, retention_cycles: u64) -> Cycle {
-        let mut saved_count = 0;
-        let oldest_needed = self.segments.values().rev().find(|file| {
-            saved_count += file.span.count_saved_cycles();
-            saved_count >= retention_cycles
-        });
-        // The first picture of a segment is also the last one of the segment before it.
-        oldest_needed.map_or(Cycle(0), |file| file.span.first_cycle + 1)
+        let mut remaining_count: u64 = self.iterate_cycle_counts().map(|(_, count)| count).sum();
+        let mut expiry = Cycle(0);
+        for (first_cycle, count) in self.iterate_cycle_counts() {
+            if remaining_count < retention_cycles {
+                break;
+            }
+            // The first picture of a segment is also the last one of the segment before it.
+            (expiry, remaining_count) = (first_cycle + 1, remaining_count - count);
+        }
+        expiry
+    }
+
+    /// For each segment, returns the cycle after which it adds to the earlier ones, and a lower
+    /// bound of the saved cycles that it adds.
+    fn iterate_cycle_counts(&self) -> impl Iterator<Item = (Cycle, u64)> {
+        self.iterate_outer_segments().map(|(previous, file)| {
+            let added = Span {
+                first_index: file.span.first_index.max(previous.last_index),
+                first_cycle: file.span.first_cycle.max(previous.last_cycle),
+                ..file.span
+            };
+            let delta_count = file.picture_count.map_or(u64::MAX, |count| count.saturating_sub(1));
+            (added.first_cycle, added.count_saved_cycles().min(delta_count))
+        })
     }
 
     /// Returns the growth of the last hour, before any deletion.

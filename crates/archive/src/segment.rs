@@ -12,6 +12,7 @@ const MAGIC: [u8; 8] = *b"TMARCHIV";
 /// Version 1 differs only in lacking `Payload::Expiry` and picture encoding 2.
 const FORMAT_VERSION: u32 = 2;
 const HEADER_LENGTH: usize = 16;
+const RECORD_HEADER_LENGTH: usize = 8;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Record<'a> {
@@ -60,6 +61,22 @@ pub fn encode_commit_mark(index: u64) -> Vec<u8> {
     bytes
 }
 
+/// Returns whether `tail` is the start of a record that is being written, and not damage.
+pub fn is_unfinished_record(tail: &[u8]) -> bool {
+    let Some((length, _)) = tail.split_first_chunk() else { return true };
+    let mark = encode_commit_mark(u64::MAX);
+    // A damaged length looks the same, but then the record is a commit mark or is followed by one.
+    let is_mark = tail.get(RECORD_HEADER_LENGTH) == mark.get(RECORD_HEADER_LENGTH);
+    let has_mark_at = |offset: usize| {
+        let bytes = &tail[offset..tail.len().min(offset + mark.len())];
+        matches!(Record::split_first(bytes), Some((Record::Commit(_), _)))
+    };
+    let record_length = RECORD_HEADER_LENGTH.saturating_add(u32::from_le_bytes(*length) as usize);
+    tail.len() < record_length
+        && !(is_mark && record_length > mark.len())
+        && !(0..tail.len()).any(has_mark_at)
+}
+
 /// Returns the first bytes of a segment that begins at `checkpoint`.
 pub fn encode_segment_start(checkpoint: &Checkpoint) -> Vec<u8> {
     let version = FORMAT_VERSION.to_le_bytes();
@@ -84,6 +101,10 @@ impl Span {
         let index = checkpoint.position.index;
         let cycle = checkpoint.picture.as_ref().map_or(Cycle(0), |picture| picture.cycle);
         Self { first_index: index, last_index: index, first_cycle: cycle, last_cycle: cycle }
+    }
+
+    pub fn contains(&self, other: Self) -> bool {
+        self.first_index <= other.first_index && other.last_index <= self.last_index
     }
 
     /// Returns whether the entries are too few for the cycles, as after an outage or a clock step.
@@ -221,8 +242,15 @@ impl Segment {
         &self.entries[self.committed_count..]
     }
 
-    fn get_last_position(&self) -> LogPosition {
+    pub fn get_last_position(&self) -> LogPosition {
         self.entries.last().map_or(self.checkpoint.position, |entry| entry.position)
+    }
+
+    /// Returns the cycle before which history has expired, as of the last entry.
+    pub fn compute_expiry(&self) -> Cycle {
+        let mut group = self.checkpoint.group.clone();
+        self.entries.iter().for_each(|entry| group.apply_entry(entry));
+        group.expired_before
     }
 
     /// Of two log segments, the one that was written last has the greater key.

@@ -1,14 +1,35 @@
 //! Finds the times of the saved cycles, from as few segments as possible.
 //!
 //! The cycle offset only grows, so it is constant between two segments that have the same one. The
-//! name of a segment in between then tells its times, unless it shows that the segment has a gap.
+//! name of a segment in between then tells its times, unless it has too few pictures for them.
 
 use std::collections::BTreeMap;
 
-use trackmesh_types::{SavedSpan, Timeline};
+use trackmesh_types::{MAX_SPAN_GAP_CYCLES, SavedSpan, Timeline};
 use trackmesh_wire::read_picture_header;
 
-use crate::{ArchiveError, catalog::Store, segment::Span};
+use crate::{
+    ArchiveError,
+    catalog::{SegmentFile, Store},
+    segment::Span,
+};
+
+/// A query reads up to this many segments that the check after a start has not reached.
+const MAX_UNCHECKED_COUNT: usize = 64;
+
+#[derive(Clone, Copy)]
+struct SegmentSummary {
+    span: Span,
+    /// The number of cycles of `span` that have no picture, if it is known.
+    skipped_count: Option<u64>,
+}
+
+impl SegmentSummary {
+    fn from_file(&SegmentFile { span, picture_count, .. }: &SegmentFile) -> Self {
+        let cycle_count = span.last_cycle.cycles_since(span.first_cycle).saturating_add(1);
+        Self { span, skipped_count: picture_count.map(|count| cycle_count.saturating_sub(count)) }
+    }
+}
 
 #[derive(Default)]
 pub struct TimelineCache {
@@ -17,45 +38,73 @@ pub struct TimelineCache {
 }
 
 impl TimelineCache {
-    pub fn read_timeline(&mut self, store: &Store) -> Result<Timeline, ArchiveError> {
+    pub fn read_timeline(
+        &mut self,
+        store: &Store,
+        spans_gaps: bool,
+    ) -> Result<Timeline, ArchiveError> {
         store.list_all_shards()?;
         let catalog = store.lock_catalog();
         self.segments.retain(|first_index, _| catalog.segments.contains_key(first_index));
-        let spans = catalog.segments.values().map(|file| file.span);
-        let spans: Vec<Span> = spans.filter(|span| span.last_cycle.0 > 0).collect();
+        let segments =
+            catalog.iterate_outer_segments().map(|(_, file)| SegmentSummary::from_file(file));
+        let segments: Vec<_> = segments.filter(|segment| segment.span.last_cycle.0 > 0).collect();
+        let missing_cycles = catalog.find_missing_cycles(catalog.expired_before);
+        let oldest_cycle = catalog.find_oldest_cycle().unwrap_or_default();
         drop(catalog);
-        let mut timeline = Timeline::default();
-        self.append_segments(store, &spans, &mut timeline)?;
+        if let Some(cycles) = missing_cycles.first().filter(|_| !spans_gaps) {
+            return Err(ArchiveError::MissingCycles {
+                first: *cycles.start(),
+                last: *cycles.end(),
+            });
+        }
+        if segments.iter().filter(|it| it.skipped_count.is_none()).count() > MAX_UNCHECKED_COUNT {
+            return Err(ArchiveError::Unchecked);
+        }
+        let (mut parts, mut timeline) = (Vec::new(), Timeline::default());
+        self.append_segments(store, &segments, &mut parts)?;
+        for part in parts {
+            // A part begins with the gap before it, or after its overlap with the previous part.
+            let gap = missing_cycles.iter().find(|cycles| *cycles.end() + 1 == part.first_cycle);
+            let first_cycle = (gap.map_or(part.first_cycle, |cycles| *cycles.start()))
+                .max(timeline.spans.last().map_or(oldest_cycle, |last| last.last_cycle + 1));
+            if first_cycle <= part.last_cycle {
+                let first_time = (first_cycle.0 as i64).wrapping_sub(part.get_cycle_offset_s());
+                timeline.append_span(SavedSpan { first_cycle, first_time, ..part });
+            }
+        }
         Ok(timeline)
     }
 
     fn append_segments(
         &mut self,
         store: &Store,
-        spans: &[Span],
-        timeline: &mut Timeline,
+        segments: &[SegmentSummary],
+        parts: &mut Vec<SavedSpan>,
     ) -> Result<(), ArchiveError> {
-        let (Some(&first), Some(&last)) = (spans.first(), spans.last()) else { return Ok(()) };
+        let (Some(first), Some(last)) = (segments.first(), segments.last()) else { return Ok(()) };
+        let (first, last) = (first.span, last.span);
         let first_offset =
             self.read_segment(store, first)?.first().map(SavedSpan::get_cycle_offset_s);
         let last_offset = self.read_segment(store, last)?.last().map(SavedSpan::get_cycle_offset_s);
         let offset_s = first_offset.filter(|_| first_offset == last_offset);
-        if offset_s.is_none() && spans.len() > 1 {
+        if offset_s.is_none() && segments.len() > 1 {
             // A split at an aligned index reads the same segments again as the archive grows.
             let split_bit = (first.first_index ^ last.first_index).ilog2();
             let split_index = last.first_index >> split_bit << split_bit;
             let (earlier, later) =
-                spans.split_at(spans.partition_point(|span| span.first_index < split_index));
-            self.append_segments(store, earlier, timeline)?;
-            return self.append_segments(store, later, timeline);
+                segments.split_at(segments.partition_point(|it| it.span.first_index < split_index));
+            self.append_segments(store, earlier, parts)?;
+            return self.append_segments(store, later, parts);
         }
-        for &span in spans {
+        for &SegmentSummary { span, skipped_count } in segments {
             let Span { first_cycle, last_cycle, .. } = span;
-            if let Some(offset_s) = offset_s.filter(|_| !span.has_long_gap()) {
+            let is_dense = skipped_count.is_some_and(|count| count <= MAX_SPAN_GAP_CYCLES);
+            if let Some(offset_s) = offset_s.filter(|_| is_dense) {
                 let first_time = (first_cycle.0 as i64).wrapping_sub(offset_s);
-                timeline.append_span(SavedSpan { first_cycle, last_cycle, first_time });
+                parts.push(SavedSpan { first_cycle, last_cycle, first_time });
             } else {
-                self.read_segment(store, span)?.iter().for_each(|&part| timeline.append_span(part));
+                parts.extend(self.read_segment(store, span)?);
             }
         }
         Ok(())
@@ -65,6 +114,12 @@ impl TimelineCache {
     fn read_segment(&mut self, store: &Store, span: Span) -> Result<&[SavedSpan], ArchiveError> {
         if self.segments.get(&span.first_index).is_none_or(|(cached, _)| *cached != span) {
             let segment = store.load_segment(|catalog| catalog.segments.get(&span.first_index))?;
+            let Span { first_cycle: first, last_cycle: last, .. } = span;
+            if segment.as_ref().is_none_or(|segment| segment.compute_span().last_cycle < last)
+                && last >= store.lock_catalog().expired_before
+            {
+                return Err(ArchiveError::MissingCycles { first, last });
+            }
             let mut timeline = Timeline::default();
             for encoded in segment.iter().flat_map(|segment| segment.iterate_pictures()) {
                 let header = read_picture_header(&encoded.bytes)?;

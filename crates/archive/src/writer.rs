@@ -10,8 +10,10 @@ use trackmesh_types::Cycle;
 
 use crate::{
     ArchiveError, ArchiveReader, FileSystem,
-    catalog::{MARKER_PATH, SegmentFile, Store, contains_archive, format_log_path, list_log_paths},
+    catalog::{SegmentFile, Store, contains_archive, format_log_path},
     history::History,
+    markers::{MARKER_PATH, move_archive_aside, read_origin, refuse_interrupted_restore},
+    recovery::recover_log,
     retention::{read_pending_retention, write_pending_retention},
     segment::{Record, Segment, append_entry_records, encode_commit_mark},
 };
@@ -47,6 +49,7 @@ impl Archive {
     /// A replica that runs on the result votes at once, so this is only for its very first start.
     pub fn create(file_system: Arc<dyn FileSystem>) -> Result<Self, ArchiveError> {
         file_system.lock_for_writing()?;
+        refuse_interrupted_restore(file_system.as_ref())?;
         if contains_archive(file_system.as_ref())? {
             return Err(ArchiveError::AlreadyExists);
         }
@@ -57,20 +60,29 @@ impl Archive {
     }
 
     /// Opens an archive in any state, or an empty directory. Reads one segment.
+    ///
+    /// Fails if the log cannot be read, because it may be the only copy and the error temporary.
     pub fn open(file_system: Arc<dyn FileSystem>) -> Result<Self, ArchiveError> {
+        Self::open_replica(file_system, false)
+    }
+
+    /// Like `open`. With `has_peers`, which can replace it, an unreadable log counts as damaged.
+    pub fn open_replica(
+        file_system: Arc<dyn FileSystem>,
+        has_peers: bool,
+    ) -> Result<Self, ArchiveError> {
         file_system.lock_for_writing()?;
-        let is_marked =
-            file_system.list_directory("")?.iter().any(|entry| entry.name == MARKER_PATH);
+        refuse_interrupted_restore(file_system.as_ref())?;
         let store = Store::open(file_system)?;
         let history = History::new(store.clone());
-        let (path, segment) = recover_log(&store, &history)?
+        let (path, segment) = recover_log(&store, &history, has_peers)?
             .unwrap_or_else(|| (format_log_path(0), Segment::default()));
         let log = SegmentFile::describe(path, &segment);
         if log.length > 0 {
             store.lock_catalog().insert_segment(log.clone());
         }
         let found_log = StoredLog {
-            origin: if is_marked { StorageOrigin::Initialized } else { StorageOrigin::Unmarked },
+            origin: read_origin(store.file_system.as_ref(), segment.get_last_position().index)?,
             term: segment.term,
             checkpoint: segment.checkpoint.clone(),
             entries: segment.entries.clone(),
@@ -123,11 +135,11 @@ impl Archive {
     }
 
     fn write_log_file(&self, segment: &Segment, records: &[u8]) -> io::Result<SegmentFile> {
-        let (span, mut bytes) = (segment.compute_span(), segment.encode_file());
+        let mut bytes = segment.encode_file();
         bytes.extend_from_slice(records);
-        let path = format_log_path(span.first_index);
+        let path = format_log_path(segment.checkpoint.position.index);
         self.store.file_system.write_file_atomically(&path, &bytes)?;
-        Ok(SegmentFile { path, span, length: bytes.len() as u64 })
+        Ok(SegmentFile { length: bytes.len() as u64, ..SegmentFile::describe(path, segment) })
     }
 
     fn replace_log(&mut self, log: SegmentFile) -> SegmentFile {
@@ -158,34 +170,6 @@ fn report_syncs(observer: &mut Option<SyncObserver>, entries: &[Entry]) {
         if let (Some(observer), Some(picture)) = (&mut *observer, entry.get_picture()) {
             let LogPosition { term, index } = entry.position;
             observer(SyncedPicture { cycle: picture.cycle, index, term, bytes: &picture.bytes });
-        }
-    }
-}
-
-/// Returns the newest segment whose checkpoint is intact, with its path. Seals the rest of the log.
-fn recover_log(
-    store: &Store,
-    history: &History,
-) -> Result<Option<(String, Segment)>, ArchiveError> {
-    let (mut logs, mut is_last_intact) = (Vec::new(), false);
-    for path in list_log_paths(store.file_system.as_ref())? {
-        let segment = history.salvage_segment(&path)?;
-        is_last_intact = segment.is_some();
-        logs.extend(segment.map(|segment| (path, segment)));
-    }
-    logs.sort_by_key(|(_, segment)| segment.compute_recency_key());
-    let newest = logs.pop_if(|_| is_last_intact);
-    for (path, segment) in logs {
-        history.seal_segment(SegmentFile::describe(path, &segment));
-    }
-    if newest.is_some() {
-        return Ok(newest);
-    }
-    store.list_all_shards()?;
-    loop {
-        let Some((_, file)) = store.lock_catalog().segments.pop_last() else { return Ok(None) };
-        if let Some(segment) = history.salvage_segment(&file.path)? {
-            return Ok(Some((file.path, segment)));
         }
     }
 }
@@ -225,7 +209,7 @@ impl Storage for Archive {
         if count == 0 {
             return;
         }
-        self.log.span.extend_by(&uncommitted[..count]);
+        self.log.extend_by(&uncommitted[..count]);
         self.segment.committed_count += count;
         // The mark only saves a restart some waiting, and a later one covers it if this write fails.
         let mark = encode_commit_mark(self.log.span.last_index);
@@ -246,7 +230,19 @@ impl Storage for Archive {
         self.rotate_log(checkpoint, Vec::new())
     }
 
+    fn set_aside(&mut self) -> io::Result<()> {
+        self.store.lock_catalog().clear_segments();
+        (self.segment, self.append_offset) = (Segment::default(), None);
+        self.log = SegmentFile::describe(format_log_path(0), &self.segment);
+        self.history = History::new(self.store.clone());
+        move_archive_aside(self.store.file_system.as_ref())
+    }
+
     fn maintain_history(&mut self, expired_before: Cycle) -> HistoryProgress {
+        // A query has found the log damaged or unreadable.
+        if self.store.lock_catalog().unchecked.remove(&self.log.span.first_index) {
+            self.append_offset = None;
+        }
         self.history.run_maintenance(self.log.span.first_index, expired_before)
     }
 

@@ -126,7 +126,7 @@ pub struct GroupState {
 }
 
 impl GroupState {
-    pub(crate) fn apply_entry(&mut self, entry: &Entry) {
+    pub fn apply_entry(&mut self, entry: &Entry) {
         if self.term_starts.last().is_none_or(|start| start.term != entry.position.term) {
             self.term_starts.push(entry.position);
             let earlier = list_branches(self.term_starts.drain(..self.count_earlier_starts()));

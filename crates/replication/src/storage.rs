@@ -30,6 +30,10 @@ pub trait Storage {
     /// Replaces the log with a later `checkpoint`. The committed entries become history.
     fn install_checkpoint(&mut self, checkpoint: &Checkpoint) -> io::Result<()>;
 
+    /// Moves the log and the history out of the way without deleting them, and becomes empty and
+    /// unmarked. Can be repeated after an error.
+    fn set_aside(&mut self) -> io::Result<()>;
+
     /// Does a bounded step of checking history. Missing cycles before `expired_before` are no gap.
     fn maintain_history(&mut self, expired_before: Cycle) -> HistoryProgress;
 
@@ -60,6 +64,8 @@ pub enum StorageOrigin {
     Created,
     /// An operator initialized it at some time. Its contents may be old.
     Initialized,
+    /// An operator restored it from a backup, and its log has not grown since.
+    Restored,
     /// It has no mark of initialization, as after the loss of a disk.
     #[default]
     Unmarked,

@@ -41,7 +41,8 @@ pub fn run_node(config: &Config) -> anyhow::Result<()> {
         Some(feed) => RoleSetup::Radar { feed: feed::open_feed(feed)? },
         None => {
             let directory = config.get_archive_directory();
-            let archive = Archive::open(Arc::new(DiskFileSystem::new(&directory)))
+            let file_system = Arc::new(DiskFileSystem::new(&directory));
+            let archive = Archive::open_replica(file_system, config.replicas.len() > 1)
                 .with_context(|| format!("cannot open the archive {}", directory.display()))?;
             if let Err(error) = deny_other_users(&directory) {
                 tracing::warn!(%error, "cannot close the archive to other local users");

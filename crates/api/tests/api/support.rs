@@ -57,10 +57,10 @@ pub struct MemoryHistory(pub Vec<Arc<Picture>>);
 impl History for MemoryHistory {
     fn read_summary(&self) -> HistorySummary {
         let cycles = self.0.first().zip(self.0.last()).map(|(a, b)| a.cycle..=b.cycle);
-        HistorySummary { cycles, byte_count: 0, days_left: Some(30.0) }
+        HistorySummary { cycles, days_left: Some(30.0), ..HistorySummary::default() }
     }
 
-    fn read_timeline(&self) -> io::Result<Timeline> {
+    fn read_timeline(&self, _: bool) -> io::Result<Timeline> {
         let mut timeline = Timeline::default();
         let spans =
             self.0.iter().map(|picture| SavedSpan::from_picture(picture.cycle, picture.time));

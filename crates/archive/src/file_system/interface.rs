@@ -27,7 +27,8 @@ pub trait FileSystem: Send + Sync {
     /// sync can be lost at any time, even if a later sync succeeds.
     fn sync_file(&self, path: &str) -> io::Result<()>;
 
-    /// Atomic and durable. Replaces a file at `to`. After an error, the file has either name.
+    /// Atomic and durable, also for a directory. Replaces a file at `to`. After an error, the file
+    /// has either name.
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()>;
 
     fn remove_file(&self, path: &str) -> io::Result<()>;

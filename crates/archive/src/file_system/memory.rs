@@ -23,6 +23,7 @@ struct Disk {
     unsynced_paths: UnsyncedPaths,
     /// Selects the syncs that fail, and their effects.
     sync_fault_rng: Option<Pcg64Mcg>,
+    unreadable_prefix: Option<String>,
     is_full: bool,
     capacity_bytes: Option<u64>,
     sync_delay: Duration,
@@ -154,6 +155,11 @@ impl MemoryFileSystem {
         self.lock_disk().sync_fault_rng = seed.map(Pcg64Mcg::seed_from_u64);
     }
 
+    /// Makes the reads of the files whose paths begin with `prefix` fail.
+    pub fn set_unreadable_prefix(&self, prefix: Option<&str>) {
+        self.lock_disk().unreadable_prefix = prefix.map(str::to_owned);
+    }
+
     /// Makes a write fail if it has more bytes than are free.
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.lock_disk().capacity_bytes = Some(capacity_bytes);
@@ -201,7 +207,11 @@ impl FileSystem for MemoryFileSystem {
     }
 
     fn read_file(&self, path: &str) -> io::Result<Vec<u8>> {
-        Ok(self.lock_disk().files.get(path).ok_or(io::ErrorKind::NotFound)?.bytes.to_vec())
+        let disk = self.lock_disk();
+        if disk.unreadable_prefix.as_ref().is_some_and(|prefix| path.starts_with(prefix)) {
+            return Err(io::Error::other("the read failed"));
+        }
+        Ok(disk.files.get(path).ok_or(io::ErrorKind::NotFound)?.bytes.to_vec())
     }
 
     fn write_tail(&self, path: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -245,11 +255,16 @@ impl FileSystem for MemoryFileSystem {
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
         let mut disk = self.lock_disk();
         disk.delay_sync();
-        if !disk.files.contains_key(from) {
+        let suffixes = disk.files.keys().filter_map(|path| path.strip_prefix(from));
+        let renames: Vec<[String; 2]> = suffixes
+            .filter(|suffix| suffix.is_empty() || suffix.starts_with('/'))
+            .map(|suffix| [from, to].map(|prefix| format!("{prefix}{suffix}")))
+            .collect();
+        if renames.is_empty() {
             return Err(io::ErrorKind::NotFound.into());
         }
         let fault = disk.draw_sync_fault();
-        for path in [from, to] {
+        for path in renames.as_flattened() {
             match fault {
                 Some(SyncFault::Discarded) => return report_sync_fault(fault),
                 Some(SyncFault::CachedOnly) => {
@@ -259,12 +274,14 @@ impl FileSystem for MemoryFileSystem {
                 Some(SyncFault::Persisted) | None => drop(disk.unsynced_paths.remove(path)),
             }
         }
-        let mut file = disk.files.remove(from).expect("the file exists");
-        // A renamed segment is complete, so the spare capacity of its buffer would stay unused.
-        if let Some(bytes) = Arc::get_mut(&mut file.bytes) {
-            bytes.shrink_to_fit();
+        for [from, to] in renames {
+            let mut file = disk.files.remove(&from).expect("the file exists");
+            // A renamed segment is complete, so the spare capacity of its buffer would stay unused.
+            if let Some(bytes) = Arc::get_mut(&mut file.bytes) {
+                bytes.shrink_to_fit();
+            }
+            disk.files.insert(to, file);
         }
-        disk.files.insert(to.to_owned(), file);
         report_sync_fault(fault)
     }
 

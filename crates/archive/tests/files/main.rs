@@ -1,6 +1,9 @@
 //! The archive's files: their format, and what damage to them costs.
 
+mod backups;
 mod failed_syncs;
+mod gaps;
+mod overlaps;
 
 use std::{path::Path, sync::Arc};
 
@@ -60,6 +63,33 @@ fn write_archive(
         }
     }
     archive
+}
+
+const SHARD_PATH: &str = "history/00000000";
+
+/// Returns a disk with the archive of `write_archive`.
+fn write_disk(pictures: &[Picture], segment_length: u64) -> Arc<MemoryFileSystem> {
+    let disk = Arc::new(MemoryFileSystem::new());
+    write_archive(disk.clone(), pictures, segment_length);
+    disk
+}
+
+fn list_paths(disk: &MemoryFileSystem, directory: &str) -> Vec<String> {
+    let entries = disk.list_directory(directory).unwrap();
+    entries.iter().map(|entry| format!("{directory}/{}", entry.name)).collect()
+}
+
+fn invert_middle_byte(disk: &MemoryFileSystem, path: &str) {
+    let mut bytes = disk.read_file(path).unwrap();
+    let offset = bytes.len() / 2;
+    bytes[offset] ^= 0xFF;
+    disk.write_file_atomically(path, &bytes).unwrap();
+}
+
+/// Finishes the check of the history, and returns its gaps.
+fn check_history(archive: &mut Archive) -> Vec<HistoryGap> {
+    let mut steps = std::iter::repeat_with(|| archive.maintain_history(Cycle(0)));
+    steps.find(|progress| !progress.is_checking).unwrap().gaps
 }
 
 fn read_all_pictures(reader: &ArchiveReader) -> Vec<Picture> {
@@ -125,11 +155,14 @@ fn a_late_history_chunk_leaves_a_log_that_came_from_the_history_writable() {
 #[test]
 fn the_history_of_a_track_follows_merges() {
     let pictures = generate_pictures(50, 20);
-    let reader = write_archive(Arc::new(MemoryFileSystem::new()), &pictures, 10).create_reader();
+    let readers = [1, 7, 10, 100].map(|segment_length| {
+        write_archive(Arc::new(MemoryFileSystem::new()), &pictures, segment_length).create_reader()
+    });
     let mut merge_count = 0;
-    for first_id in pictures[14].tracks.iter().map(|track| track.id).chain([TrackId(55)]) {
+    let ids = (0..=pictures[49].next_track_id.0).map(TrackId);
+    for (first_id, from) in ids.flat_map(|id| [15, 21, 40].map(|index| (id, get_cycle(index)))) {
         let (mut id, mut expected_points, mut expected_ends) = (first_id, Vec::new(), Vec::new());
-        for picture in &pictures[14..45] {
+        for picture in &pictures[..45] {
             if let Some(&end) = picture.ended.iter().find(|end| end.id == id) {
                 expected_ends.push((picture.cycle, end));
                 let EndReason::Merged { into } = end.reason else { break };
@@ -138,8 +171,12 @@ fn the_history_of_a_track_follows_merges() {
             expected_points
                 .extend(picture.find_track(id).map(|track| (picture.cycle, track.clone())));
         }
-        let history = reader.read_track_history(first_id, get_cycle(15), get_cycle(45)).unwrap();
-        assert_eq!((history.points, history.ends), (expected_points, expected_ends));
+        expected_points.retain(|(cycle, _)| *cycle >= from);
+        expected_ends.retain(|(cycle, _)| *cycle >= from);
+        for reader in &readers {
+            let history = reader.read_track_history(first_id, from, get_cycle(45)).unwrap();
+            assert_eq!((&history.points, &history.ends), (&expected_points, &expected_ends));
+        }
     }
     assert!(merge_count > 2);
 }
@@ -155,7 +192,34 @@ fn the_timeline_shows_every_gap_and_change_of_the_cycle_offset() {
     }
     assert_eq!(expected.spans.len(), 7);
     let reader = write_archive(Arc::new(MemoryFileSystem::new()), &pictures, 10).create_reader();
-    assert_eq!(reader.read_timeline().unwrap(), expected);
+    assert_eq!(reader.read_timeline(false).unwrap(), expected);
+}
+
+#[test]
+fn entries_without_a_picture_hide_no_gap_of_the_timeline() {
+    let (disk, pictures) = (Arc::new(MemoryFileSystem::new()), generate_pictures(20, 2));
+    let mut archive = write_archive(disk, &pictures[..8], 100);
+    let picture = Payload::Picture(encode(&pictures[19], Some(&pictures[7])));
+    for (index, payload) in (9..).zip(vec![Payload::Empty; 11].into_iter().chain([picture])) {
+        let entry = Entry { position: LogPosition { term: 1, index }, payload };
+        archive.append_entries(1, &[entry]).unwrap();
+        archive.mark_committed(index);
+    }
+    let spans = archive.create_reader().read_timeline(false).unwrap().spans;
+    assert!(spans.iter().map(|span| span.last_cycle).eq([8, 20].map(get_cycle)), "{spans:?}");
+}
+
+#[test]
+fn an_archive_that_is_set_aside_is_empty_and_its_files_are_kept() {
+    let (disk, pictures) = (Arc::new(MemoryFileSystem::new()), generate_pictures(25, 2));
+    let mut archive = write_archive(disk.clone(), &pictures, 10);
+    let (reader, byte_count) = (archive.create_reader(), disk.count_bytes());
+    assert!(reader.read_picture(get_cycle(3)).unwrap().is_some());
+    disk.set_sync_faults(Some(1));
+    while archive.set_aside().is_err() {}
+    assert_eq!(reader.read_picture(get_cycle(4)).unwrap(), None);
+    assert_eq!(Archive::open(disk.clone()).unwrap().take_log(), Default::default());
+    assert_eq!((list_paths(&disk, "abandoned/1").len(), disk.count_bytes()), (3, byte_count));
 }
 
 #[test]

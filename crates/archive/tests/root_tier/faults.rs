@@ -182,7 +182,8 @@ fn a_checkpoint_keeps_an_entry_whose_commit_the_follower_missed() {
     cluster.run_until(seconds(1), |c| c.get_status(follower).newest_saved_cycle > Some(cycle));
     let reader = cluster.stations[follower].reader.as_ref().unwrap();
     assert!(reader.read_picture(cycle).unwrap().is_some());
-    assert!(reader.read_picture(cycle + 1).unwrap().is_none());
+    let result = reader.read_picture(cycle + 1);
+    assert!(matches!(result, Err(trackmesh_archive::ArchiveError::MissingCycles { .. })));
 }
 
 /// Plain Raft loses a saved cycle here: the wiped replica and the stale one form a majority.

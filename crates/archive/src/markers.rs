@@ -1,0 +1,66 @@
+//! The empty files that tell how an archive came to be, and the setting aside of an archive.
+
+use std::io;
+
+use trackmesh_replication::StorageOrigin;
+
+use crate::{
+    ArchiveError, FileSystem,
+    catalog::{HISTORY_DIRECTORY, LOG_DIRECTORY},
+    retention::PENDING_PREFIX,
+};
+
+/// Its presence tells an initialized archive from a lost disk.
+pub const MARKER_PATH: &str = "initialized";
+/// Present from the start of a restore to its end.
+pub const RESTORING_PATH: &str = "restoring";
+const RESTORED_PREFIX: &str = "restored-";
+const ABANDONED_DIRECTORY: &str = "abandoned";
+
+/// `last_index` is that of the last entry of the restored log, committed or not.
+pub fn format_restored_path(last_index: u64) -> String {
+    format!("{RESTORED_PREFIX}{last_index}")
+}
+
+pub fn has_marker(file_system: &dyn FileSystem, path: &str) -> io::Result<bool> {
+    Ok(file_system.list_directory("")?.iter().any(|entry| entry.name == path))
+}
+
+pub fn refuse_interrupted_restore(file_system: &dyn FileSystem) -> Result<(), ArchiveError> {
+    match has_marker(file_system, RESTORING_PATH)? {
+        true => Err(ArchiveError::InterruptedRestore),
+        false => Ok(()),
+    }
+}
+
+/// Returns the origin of an archive whose log ends at `last_index`.
+pub fn read_origin(file_system: &dyn FileSystem, last_index: u64) -> io::Result<StorageOrigin> {
+    Ok(if has_marker(file_system, &format_restored_path(last_index))? {
+        StorageOrigin::Restored
+    } else if has_marker(file_system, MARKER_PATH)? {
+        StorageOrigin::Initialized
+    } else {
+        StorageOrigin::Unmarked
+    })
+}
+
+/// Moves the archive into a subdirectory, the log last. After an error, the next call continues.
+pub fn move_archive_aside(file_system: &dyn FileSystem) -> io::Result<()> {
+    let entries = file_system.list_directory("")?;
+    let prefixes = [RESTORED_PREFIX, MARKER_PATH, PENDING_PREFIX, HISTORY_DIRECTORY, LOG_DIRECTORY];
+    let list_names = |prefix| {
+        entries.iter().map(|entry| &entry.name).filter(move |name| name.starts_with(prefix))
+    };
+    let names: Vec<&String> = prefixes.into_iter().flat_map(list_names).collect();
+    let mut number = 0;
+    let directory = loop {
+        number += 1;
+        let directory = format!("{ABANDONED_DIRECTORY}/{number}");
+        let present = file_system.list_directory(&directory)?;
+        if !present.iter().any(|entry| entry.name == LOG_DIRECTORY || names.contains(&&entry.name))
+        {
+            break directory;
+        }
+    };
+    names.iter().try_for_each(|name| file_system.rename_file(name, &format!("{directory}/{name}")))
+}

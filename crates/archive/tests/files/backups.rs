@@ -1,0 +1,140 @@
+//! A backup or a restore that reports no problem holds every cycle of its source.
+
+use std::sync::Arc;
+
+use trackmesh_archive::{
+    Archive, ArchiveError, FileSystem, MemoryFileSystem, back_up_archive, restore_archive,
+};
+use trackmesh_replication::{Storage, StorageOrigin};
+use trackmesh_types::Picture;
+
+use crate::{
+    LOG_PATH, SHARD_PATH, generate_pictures, get_cycle, invert_middle_byte, list_paths,
+    read_all_pictures, write_disk,
+};
+
+fn create_disk() -> Arc<MemoryFileSystem> {
+    Arc::default()
+}
+
+fn create_backup(source: Arc<MemoryFileSystem>) -> Arc<MemoryFileSystem> {
+    let backup = create_disk();
+    assert!(back_up_archive(source, backup.clone()).unwrap().is_complete());
+    backup
+}
+
+#[track_caller]
+fn expect_restore(backup: &Arc<MemoryFileSystem>, expected: &[Picture], is_complete: bool) {
+    let disk = create_disk();
+    assert_eq!(restore_archive(backup.clone(), disk.clone()).unwrap().is_complete(), is_complete);
+    let mut archive = Archive::open(disk).unwrap();
+    assert_eq!(archive.take_log().origin, StorageOrigin::Restored);
+    assert!(read_all_pictures(&archive.create_reader()) == expected);
+}
+
+#[test]
+fn damage_is_reported_until_the_backup_is_repaired() {
+    let pictures = generate_pictures(25, 2);
+    let (intact, damaged) = (write_disk(&pictures, 10), write_disk(&pictures, 10));
+    let (backup, path) = (create_disk(), &list_paths(&intact, SHARD_PATH)[1]);
+    invert_middle_byte(&damaged, path);
+    for _ in 0..2 {
+        assert!(!back_up_archive(damaged.clone(), backup.clone()).unwrap().is_complete());
+    }
+    for source in [intact, write_disk(&pictures, 7)] {
+        assert!(back_up_archive(source, backup.clone()).unwrap().is_complete());
+        expect_restore(&backup, &pictures, true);
+        list_paths(&backup, SHARD_PATH).iter().for_each(|path| invert_middle_byte(&backup, path));
+        invert_middle_byte(&backup, &list_paths(&backup, "log")[0]);
+    }
+}
+
+#[test]
+fn any_changed_byte_of_the_log_is_reported_but_a_running_write_is_not() {
+    let source = write_disk(&generate_pictures(4, 2), 10);
+    let bytes = source.read_file(LOG_PATH).unwrap();
+    let first_entry_end = write_disk(&generate_pictures(1, 2), 10).count_bytes() as usize;
+    for offset in 0..bytes.len() {
+        source.write_tail(LOG_PATH, 0, &bytes[..offset]).unwrap();
+        let is_complete = back_up_archive(source.clone(), create_disk()).unwrap().is_complete();
+        assert!(is_complete || offset < first_entry_end, "offset {offset}");
+        let changed_tail = [&[!bytes[offset]], &bytes[offset + 1..]].concat();
+        source.write_tail(LOG_PATH, offset as u64, &changed_tail).unwrap();
+        for copy_archive in [back_up_archive, restore_archive] {
+            let summary = copy_archive(source.clone(), create_disk()).unwrap();
+            assert!(summary.damaged_paths.contains(LOG_PATH), "offset {offset}");
+        }
+    }
+}
+
+#[test]
+fn a_gap_is_named_unless_the_backup_has_its_cycles() {
+    let source = write_disk(&generate_pictures(35, 2), 10);
+    let complete = create_backup(source.clone());
+    source.remove_file(&list_paths(&source, SHARD_PATH)[1]).unwrap();
+    for copy_archive in [back_up_archive, restore_archive] {
+        let summary = copy_archive(source.clone(), create_disk()).unwrap();
+        assert_eq!(summary.missing_cycles, [get_cycle(11)..=get_cycle(19)]);
+    }
+    assert!(back_up_archive(source, complete).unwrap().is_complete());
+}
+
+#[test]
+fn backups_of_several_replicas_share_a_directory() {
+    let (pictures, backup) = (generate_pictures(60, 2), create_disk());
+    for (count, segment_length) in (1..=60).step_by(2).zip([10, 7, 16].into_iter().cycle()) {
+        let source = write_disk(&pictures[..count], segment_length);
+        assert!(back_up_archive(source, backup.clone()).unwrap().is_complete());
+        expect_restore(&backup, &pictures[..count], true);
+    }
+}
+
+#[test]
+fn a_backup_of_a_fork_is_refused_and_changes_nothing() {
+    let pictures = generate_pictures(45, 2);
+    for (common_count, segment_length) in [(5, 10), (5, 7), (22, 10), (24, 10)] {
+        let backup = create_backup(write_disk(&pictures[..25], 10));
+        let mut fork = pictures.clone();
+        fork[common_count..].iter_mut().for_each(|picture| picture.cycle = picture.cycle + 100);
+        let result = back_up_archive(write_disk(&fork, segment_length), backup.clone());
+        assert!(matches!(result, Err(ArchiveError::ForeignBackup)));
+        expect_restore(&backup, &pictures[..25], true);
+    }
+}
+
+#[test]
+fn an_interrupted_copy_can_be_repeated_and_no_replica_starts_on_it() {
+    let pictures = generate_pictures(25, 2);
+    for seed in 0..200 {
+        let (source, backup) =
+            (write_disk(&pictures, 20), create_backup(write_disk(&pictures[..15], 10)));
+        backup.set_sync_faults(Some(seed));
+        let _ = back_up_archive(source.clone(), backup.clone());
+        backup.set_sync_faults(None);
+        backup.lose_power(Some(seed));
+        assert!(back_up_archive(source, backup.clone()).unwrap().is_complete());
+        let disk = create_disk();
+        disk.set_sync_faults(Some(seed));
+        if restore_archive(backup.clone(), disk.clone()).is_err() {
+            disk.set_sync_faults(None);
+            disk.lose_power(Some(seed));
+            match Archive::open(disk.clone()).map(|mut archive| archive.take_log().committed_index)
+            {
+                Ok(25) => {}
+                Ok(0) | Err(ArchiveError::InterruptedRestore) => {
+                    assert!(restore_archive(backup, disk.clone()).unwrap().is_complete());
+                }
+                result => panic!("seed {seed}: {result:?}"),
+            }
+        }
+        assert!(read_all_pictures(&Archive::open(disk).unwrap().create_reader()) == pictures);
+    }
+}
+
+#[test]
+fn a_backup_without_its_log_restores_its_history_and_is_reported() {
+    let pictures = generate_pictures(25, 2);
+    let backup = create_backup(write_disk(&pictures, 10));
+    backup.remove_file(&list_paths(&backup, "log")[0]).unwrap();
+    expect_restore(&backup, &pictures[..20], false);
+}
