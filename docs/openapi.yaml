@@ -197,6 +197,15 @@ paths:
       operationId: deleteMark
       summary: Removes the mark of a track. Roots only
       security: [{ writeToken: [] }]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                expected:
+                  $ref: "#/components/schemas/MarkFields"
+                  description: The answer is 409 if one of these has neither this value nor its default.
       responses:
         "200": { $ref: "#/components/responses/Confirmation" }
         default: { $ref: "#/components/responses/ChangeError" }
@@ -206,6 +215,12 @@ paths:
         in: path
         required: true
         schema: { type: integer, minimum: 0, maximum: 9007199254740991 }
+      - name: revision
+        in: query
+        description: >-
+          The answer is 409 if the zone has another revision, unless it already is as requested.
+          The body can state it instead.
+        schema: { type: integer }
     put:
       operationId: putZone
       summary: Creates or replaces a zone. Roots only
@@ -220,11 +235,6 @@ paths:
       operationId: deleteZone
       summary: Deletes a zone, and acknowledges its alarms. Roots only
       security: [{ writeToken: [] }]
-      parameters:
-        - name: revision
-          in: query
-          description: The answer is 409 if the zone has another revision.
-          schema: { type: integer }
       responses:
         "200": { $ref: "#/components/responses/Confirmation" }
         default: { $ref: "#/components/responses/ChangeError" }
