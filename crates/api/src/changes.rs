@@ -3,7 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use tokio::time::{Instant, sleep};
-use trackmesh_types::{ChangeLog, Changes, Cycle, MAX_SKIPPED_CYCLES, Picture, Publication, Scope};
+use trackmesh_types::{
+    ChangeLog, Changes, Cycle, MAX_SKIPPED_CYCLES, PartialHistory, Picture, Publication, Scope,
+};
 
 use crate::{
     History, NodeRequest,
@@ -44,7 +46,7 @@ pub async fn restore_changes(hub: Arc<Hub>, picture: Arc<Picture>, after: Cycle)
 }
 
 /// Covers the pictures that this replica saved before its start or while it was catching up.
-/// The result lacks changes only if the complete archive does.
+/// The result lacks changes only if no replica has them.
 async fn read_change_log(
     hub: &Hub,
     history: &Arc<dyn History>,
@@ -55,15 +57,21 @@ async fn read_change_log(
     // A replica that catches up publishes its newest picture before it has archived the rest.
     let deadline = Instant::now() + timeout;
     while Instant::now() < deadline {
-        let is_complete = is_archive_complete(hub, history.clone(), picture).await?;
+        let replica = hub.fetch_status().await?.replica;
+        let (is_complete, partial) =
+            replica.map_or((false, None), |it| (it.history_complete, it.partial_history));
+        let is_unrecoverable = partial == Some(PartialHistory::Unrecoverable);
+        let is_final = (is_complete || is_unrecoverable)
+            && has_previous_cycle(history.clone(), picture).await?;
         let (history, cycles) = (history.clone(), after + 1..=picture.cycle - 1);
         let read = move || {
             let mut log = ChangeLog::default();
-            history.visit_pictures(cycles, &mut |saved| log.record_picture(&saved)).map(|()| log)
+            let result = history.visit_pictures(cycles, &mut |saved| log.record_picture(&saved));
+            Ok((log, result.is_ok()))
         };
-        let mut log = hub.run_slow_job(read).await?;
+        let (mut log, is_read) = hub.run_slow_job(read).await?;
         log.record_picture(picture);
-        if is_complete || log.has_changes(after, picture) {
+        if (is_final && (is_read || is_unrecoverable)) || log.has_changes(after, picture) {
             return Ok(log);
         }
         sleep(ARCHIVE_RETRY_INTERVAL).await;
@@ -73,13 +81,11 @@ async fn read_change_log(
     )))
 }
 
-/// Returns whether `history` holds every saved picture before `picture`.
-async fn is_archive_complete(
-    hub: &Hub,
+/// Returns whether `history` reaches the saved picture before `picture`.
+async fn has_previous_cycle(
     history: Arc<dyn History>,
     picture: &Picture,
 ) -> Result<bool, ApiError> {
     let cycles = run_job(move || Ok(history.read_summary().cycles)).await?;
-    let newest_cycle = cycles.map(|cycles| *cycles.end());
-    Ok(newest_cycle >= picture.previous_cycle && hub.is_history_complete().await?)
+    Ok(cycles.map(|cycles| *cycles.end()) >= picture.previous_cycle)
 }

@@ -50,7 +50,7 @@ pub struct HistorySummary {
 
 impl HistorySummary {
     /// Returns whether saved cycles may precede `cycles`.
-    pub fn is_start_missing(&self) -> bool {
+    pub(crate) fn is_start_missing(&self) -> bool {
         let ranges = self.missing_cycles.first().zip(self.cycles.as_ref());
         ranges.is_some_and(|(missing, saved)| missing.start() < saved.start())
     }

@@ -188,10 +188,6 @@ impl Hub {
         )))
     }
 
-    pub async fn is_history_complete(&self) -> Result<bool, ApiError> {
-        Ok(self.fetch_status().await?.replica.is_some_and(|replica| replica.history_complete))
-    }
-
     /// Runs `build` as a slow job, unless unread answers fill the memory.
     pub async fn build_saved_answer<T: Send + 'static>(
         self: &Arc<Self>,

@@ -9,17 +9,17 @@ use axum::{
 };
 use serde::Deserialize;
 use tokio::time::Instant;
-use trackmesh_types::{Cycle, Picture, Scope, Timeline, TrackId};
+use trackmesh_types::{Cycle, PartialHistory, Picture, Scope, Timeline, TrackId};
 
 use crate::{
-    History,
+    History, HistorySummary,
     area::Area,
     backlog::Answer,
     connection::Connection,
     encodings::{Encodings, Format, TiledPicture, View},
     error::ApiError,
     hub::{Hub, run_job},
-    message::{Parameters, build_answer_response, build_job_response, parse_area},
+    message::{NoParameters, Parameters, build_answer_response, build_job_response, parse_area},
     timeline::{TimeLookup, TimelineJson},
 };
 
@@ -50,32 +50,40 @@ fn get_history(hub: &Hub) -> Result<Arc<dyn History>, ApiError> {
     history.ok_or_else(|| ApiError::from_not_found("only a root replica keeps saved cycles"))
 }
 
-/// Fails while the replica fills in its history, because absent data then proves nothing.
-async fn read_complete_range(hub: &Hub) -> Result<Option<RangeInclusive<Cycle>>, ApiError> {
-    let history = get_history(hub)?;
-    if !hub.is_history_complete().await? {
-        return Err(ApiError::from_unavailable("this replica is still filling in its history"));
-    }
-    run_job(move || Ok(history.read_summary().cycles)).await
+struct SavedRange {
+    summary: HistorySummary,
+    /// No replica has the missing cycles, so none could give a more complete answer.
+    is_unrecoverable: bool,
 }
 
-/// Returns the saved cycles of this replica, once they include every saved one up to `cycle`.
+fn create_refill_error() -> ApiError {
+    ApiError::from_unavailable("this replica is still filling in its history")
+}
+
+/// Fails unless the archive knows its gaps, because absent data otherwise proves nothing.
+async fn read_saved_range(hub: &Hub) -> Result<SavedRange, ApiError> {
+    let history = get_history(hub)?;
+    let replica = (hub.fetch_status().await?.replica)
+        .filter(|replica| replica.history_complete || replica.partial_history.is_some())
+        .ok_or_else(create_refill_error)?;
+    let is_unrecoverable = replica.partial_history == Some(PartialHistory::Unrecoverable);
+    run_job(move || Ok(SavedRange { summary: history.read_summary(), is_unrecoverable })).await
+}
+
+/// Returns the saved cycles of this replica, once they reach the last saved one up to `cycle`.
 /// A replica that lags or is cut off would otherwise take the newest ones for absent.
-async fn read_range_up_to(
-    hub: &Hub,
-    cycle: Cycle,
-) -> Result<Option<RangeInclusive<Cycle>>, ApiError> {
-    let has_cycle = |range: &Option<RangeInclusive<Cycle>>, cycle| {
-        range.as_ref().is_some_and(|range| *range.end() >= cycle)
+async fn read_range_up_to(hub: &Hub, cycle: Cycle) -> Result<SavedRange, ApiError> {
+    let has_cycle = |range: &SavedRange, cycle| {
+        range.summary.cycles.as_ref().is_some_and(|cycles| *cycles.end() >= cycle)
     };
-    let range = read_complete_range(hub).await?;
+    let range = read_saved_range(hub).await?;
     if has_cycle(&range, cycle) {
         return Ok(range);
     }
     let newest = hub.read_newest(None).await?;
     let deadline = Instant::now() + ARCHIVE_TIMEOUT;
     while newest.picture.scope == Scope::Global && Instant::now() < deadline {
-        let range = read_complete_range(hub).await?;
+        let range = read_saved_range(hub).await?;
         if has_cycle(&range, cycle.min(newest.picture.cycle)) {
             return Ok(range);
         }
@@ -84,24 +92,35 @@ async fn read_range_up_to(
     Err(ApiError::from_unavailable("this replica may lack the newest saved cycles"))
 }
 
-pub async fn get_saved_range(State(hub): State<Arc<Hub>>) -> Result<Response, ApiError> {
-    let (first, last) = read_complete_range(&hub).await?.map(|r| r.into_inner()).unzip();
+pub async fn get_saved_range(
+    State(hub): State<Arc<Hub>>,
+    _: NoParameters,
+) -> Result<Response, ApiError> {
+    let range = read_saved_range(&hub).await?;
+    if range.summary.is_start_missing() && !range.is_unrecoverable {
+        return Err(create_refill_error());
+    }
+    let (first, last) = range.summary.cycles.map(RangeInclusive::into_inner).unzip();
     Ok(Json(serde_json::json!({ "first": first, "last": last })).into_response())
 }
 
 async fn read_timeline(hub: &Hub) -> Result<Timeline, ApiError> {
-    read_complete_range(hub).await?;
+    let spans_gaps = read_saved_range(hub).await?.is_unrecoverable;
     let history = get_history(hub)?;
-    run_job(move || history.read_timeline(false)).await
+    run_job(move || history.read_timeline(spans_gaps)).await
 }
 
-pub async fn get_timeline(State(hub): State<Arc<Hub>>) -> Result<Json<TimelineJson>, ApiError> {
+pub async fn get_timeline(
+    State(hub): State<Arc<Hub>>,
+    _: NoParameters,
+) -> Result<Json<TimelineJson>, ApiError> {
     Ok(Json(read_timeline(&hub).await?.into()))
 }
 
 pub async fn get_time_lookup(
     State(hub): State<Arc<Hub>>,
     time: Result<Path<i64>, PathRejection>,
+    _: NoParameters,
 ) -> Result<Json<TimeLookup>, ApiError> {
     let time = time?.0;
     let mut timeline = read_timeline(&hub).await?;
@@ -110,7 +129,18 @@ pub async fn get_time_lookup(
         read_range_up_to(&hub, Cycle(u64::MAX)).await?;
         timeline = read_timeline(&hub).await?;
     }
-    Ok(Json(TimeLookup::new(&timeline, time)))
+    let (lookup, summary) =
+        (TimeLookup::new(&timeline, time), read_saved_range(&hub).await?.summary);
+    let is_missing = match lookup.cycle {
+        Some(cycle) => summary.missing_cycles.iter().any(|cycles| cycles.contains(&cycle)),
+        None => lookup.previous_time.is_none() && summary.is_start_missing(),
+    };
+    if is_missing {
+        return Err(ApiError::from_unavailable(format!(
+            "this replica lacks its history at time {time}"
+        )));
+    }
+    Ok(Json(lookup))
 }
 
 pub async fn get_saved_picture(
@@ -200,11 +230,18 @@ pub async fn get_track_history(
     }
     let range = match query.to.or(query.from) {
         Some(cycle) => read_range_up_to(&hub, Cycle(cycle)).await?,
-        None => read_complete_range(&hub).await?,
+        None => read_saved_range(&hub).await?,
     };
-    let (first, last) = range.map(RangeInclusive::into_inner).unwrap_or_default();
+    let is_start_missing = range.summary.is_start_missing();
+    let (first, last) = range.summary.cycles.map(RangeInclusive::into_inner).unwrap_or_default();
     let to = query.to.map_or(last, Cycle).min(last);
-    let from = query.from.map_or(to - DEFAULT_TRACK_CYCLES, Cycle).max(first);
+    let from = query.from.map_or(to - DEFAULT_TRACK_CYCLES, Cycle);
+    if from < first && is_start_missing {
+        return Err(ApiError::from_unavailable(format!(
+            "this replica lacks its history before cycle {first}"
+        )));
+    }
+    let from = from.max(first);
     if to.cycles_since(from) > MAX_TRACK_CYCLES {
         return Err(ApiError::from_bad_request(format!(
             "from={from} and to={to} span more than {MAX_TRACK_CYCLES} saved cycles"

@@ -36,8 +36,8 @@ impl From<Timeline> for TimelineJson {
 #[derive(Serialize)]
 pub struct TimeLookup {
     time: i64,
-    cycle: Option<Cycle>,
-    previous_time: Option<i64>,
+    pub cycle: Option<Cycle>,
+    pub previous_time: Option<i64>,
     next_time: Option<i64>,
 }
 

@@ -22,6 +22,8 @@ pub struct History {
     store: Store,
     /// The segment of the last chunk that another replica asked for.
     served: Option<Segment>,
+    /// That of the last `delete_expired`.
+    deletion_limit: Cycle,
     step_count: u64,
     /// The step of the first failed read of each unreadable segment, and that of the next attempt.
     retry_steps: BTreeMap<u64, (u64, u64)>,
@@ -31,7 +33,14 @@ pub struct History {
 
 impl History {
     pub fn new(store: Store) -> Self {
-        Self { store, served: None, step_count: 0, retry_steps: BTreeMap::new(), compared_index: 0 }
+        Self {
+            store,
+            served: None,
+            deletion_limit: Cycle(0),
+            step_count: 0,
+            retry_steps: BTreeMap::new(),
+            compared_index: 0,
+        }
     }
 
     /// Returns the valid prefix of a segment, or `None` if its checkpoint is damaged.
@@ -101,14 +110,19 @@ impl History {
         }
         let mut catalog = self.store.lock_catalog();
         catalog.expired_before = expired_before;
+        let find_gaps =
+            |cycle| if catalog.is_listed() { catalog.find_gaps(cycle) } else { Vec::new() };
+        let gaps = find_gaps(expired_before);
         HistoryProgress {
             is_checking: !catalog.is_listed()
                 || catalog.unchecked.range(..log_index).next().is_some(),
-            gaps: if catalog.is_listed() { catalog.find_gaps(expired_before) } else { Vec::new() },
+            expired_gap: find_gaps(self.deletion_limit).get(gaps.len()).copied(),
+            gaps,
         }
     }
 
-    pub fn delete_expired(&self, log_index: u64, expired_before: Cycle) {
+    pub fn delete_expired(&mut self, log_index: u64, expired_before: Cycle) {
+        self.deletion_limit = expired_before;
         let pop_expired = |files: &mut BTreeMap<u64, SegmentFile>| {
             let oldest = files.first_entry().filter(|oldest| *oldest.key() < log_index)?;
             (oldest.get().span.last_cycle < expired_before).then(|| oldest.remove())

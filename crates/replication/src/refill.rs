@@ -4,7 +4,7 @@ use std::{ops::Range, time::Duration};
 
 use trackmesh_types::{Instant, NodeId};
 
-use crate::{HistoryProgress, message::Body};
+use crate::{HistoryGap, HistoryProgress, message::Body};
 
 pub const MAX_CHUNK_BYTES: u32 = 512 << 10;
 const MIN_CHUNK_BYTES: u32 = 16 << 10;
@@ -31,13 +31,18 @@ pub struct Refill {
     /// Selects the peer and the gap. Each request that brings nothing moves to the next pair.
     attempt: usize,
     is_waiting: bool,
+    /// They include a station that has been replaced.
+    reachable_peers: Vec<NodeId>,
+    last_request: Option<(NodeId, HistoryGap)>,
+    /// The peers that have answered that they hold no entry of a present gap.
+    refusals: Vec<(NodeId, HistoryGap)>,
     /// How often the timeout of the open request was extended.
     extension_count: usize,
 }
 
 impl Refill {
     pub fn new(now: Instant, link_rate_bit_s: f64) -> Self {
-        let progress = HistoryProgress { is_checking: true, gaps: Vec::new() };
+        let progress = HistoryProgress { is_checking: true, ..HistoryProgress::default() };
         Self {
             link_rate_bit_s,
             due_at: now,
@@ -45,6 +50,9 @@ impl Refill {
             progress,
             attempt: 0,
             is_waiting: false,
+            reachable_peers: Vec::new(),
+            last_request: None,
+            refusals: Vec::new(),
             extension_count: 0,
         }
     }
@@ -76,6 +84,13 @@ impl Refill {
         !self.progress.is_checking && self.progress.gaps.is_empty()
     }
 
+    /// Returns whether there are gaps, and neither `members` nor the reachable peers can fill any.
+    pub fn is_exhausted(&self, members: &[NodeId]) -> bool {
+        let peers = members.iter().chain(&self.reachable_peers);
+        let is_refused = |&gap| peers.clone().all(|&peer| self.refusals.contains(&(peer, gap)));
+        !self.progress.gaps.is_empty() && self.progress.gaps.iter().all(is_refused)
+    }
+
     /// Looks for gaps at once, after the log has skipped entries.
     pub fn recheck_history(&mut self, now: Instant) {
         (self.progress.is_checking, self.due_at) = (true, now);
@@ -94,15 +109,33 @@ impl Refill {
         peers: &[NodeId],
     ) -> Option<(NodeId, Body)> {
         self.attempt += usize::from(std::mem::take(&mut self.is_waiting));
-        self.progress = progress;
+        (self.progress, self.reachable_peers) = (progress, peers.to_vec());
         self.due_at = now + if self.is_complete() { IDLE_INTERVAL } else { BUSY_INTERVAL };
-        let gaps = &self.progress.gaps;
-        let gap = gaps[self.attempt.checked_div(peers.len())?.checked_rem(gaps.len())?];
+        let HistoryProgress { gaps, expired_gap, .. } = &self.progress;
+        self.refusals.retain(|(_, gap)| gaps.contains(gap) || Some(*gap) == *expired_gap);
+        let (peer, gap) = if gaps.is_empty() {
+            let gap = (*expired_gap)?;
+            peers
+                .iter()
+                .map(|&peer| (peer, gap))
+                .find(|request| !self.refusals.contains(request))?
+        } else {
+            let gap = gaps[self.attempt.checked_div(peers.len())? % gaps.len()];
+            (peers[self.attempt % peers.len()], gap)
+        };
+        self.last_request = Some((peer, gap));
         let max_bytes = (self.link_rate_bit_s / 8.0 * CHUNK_AIRTIME_S) as u32;
         let max_bytes = max_bytes.clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
         (self.is_waiting, self.extension_count) = (true, 0);
         self.due_at = now + self.get_request_timeout();
-        Some((peers[self.attempt % peers.len()], Body::HistoryRequest { gap, max_bytes }))
+        Some((peer, Body::HistoryRequest { gap, max_bytes }))
+    }
+
+    /// Follows an answer of `peer` without entries.
+    pub fn handle_refusal(&mut self, now: Instant, peer: NodeId, byte_count: usize) {
+        let request = self.last_request.take_if(|(requested, _)| *requested == peer);
+        self.refusals.extend(request.filter(|request| !self.refusals.contains(request)));
+        self.finish_request(now, false, byte_count);
     }
 
     pub fn finish_request(&mut self, now: Instant, is_stored: bool, byte_count: usize) {

@@ -112,4 +112,7 @@ pub struct HistoryProgress {
     pub is_checking: bool,
     /// Newest first.
     pub gaps: Vec<HistoryGap>,
+    /// The newest gap that counts as expired, although this replica would not delete its entries.
+    /// An expiry of archive version 1 can stem from a wrong clock, so a peer may still have them.
+    pub expired_gap: Option<HistoryGap>,
 }

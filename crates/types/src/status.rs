@@ -181,6 +181,14 @@ pub enum ReplicaState {
     Leader,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum PartialHistory {
+    Temporary,
+    /// No member can supply the missing cycles.
+    Unrecoverable,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     pub state: ReplicaState,
@@ -189,6 +197,8 @@ pub struct ReplicaStatus {
     pub newest_saved_cycle: Option<Cycle>,
     /// Whether the archive holds every saved cycle within the retention limit.
     pub history_complete: bool,
+    /// Set if the history is not complete, but the archive can tell which older cycles it lacks.
+    pub partial_history: Option<PartialHistory>,
     /// What recovery is waiting for, in one sentence.
     pub waiting_for: Option<String>,
     /// At the present growth of the archive. `None` if the retention limit prevents it.

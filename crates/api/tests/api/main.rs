@@ -4,5 +4,6 @@ mod access;
 mod annotations;
 mod areas;
 mod client;
+mod history_gaps;
 mod pictures;
 mod support;

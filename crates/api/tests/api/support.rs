@@ -100,6 +100,10 @@ pub struct TestNode {
 impl TestNode {
     pub fn start(config: ApiConfig, saved: Option<&[Arc<Picture>]>) -> Self {
         let history = saved.map(|saved| Arc::new(MemoryHistory(saved.into())) as Arc<dyn History>);
+        Self::start_with_history(config, history)
+    }
+
+    pub fn start_with_history(config: ApiConfig, history: Option<Arc<dyn History>>) -> Self {
         let (sender, receiver) = mpsc::channel();
         let status = Arc::new(Mutex::new(build_status()));
         let current_status = status.clone();

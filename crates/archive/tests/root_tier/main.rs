@@ -4,6 +4,7 @@ mod administration;
 mod cluster;
 mod elections;
 mod faults;
+mod history_gaps;
 mod random_faults;
 mod replacement;
 mod retention;

@@ -56,7 +56,7 @@ impl Replica {
                         self.refill.wait_for_disk();
                         self.disk.push_task(Task::WriteHistory { chunk, byte_count });
                     }
-                    None => self.refill.finish_request(now, false, byte_count),
+                    None => self.refill.handle_refusal(now, from, byte_count),
                 }
             }
             Body::Chunk(chunk) => self.handle_chunk(now, from, chunk),

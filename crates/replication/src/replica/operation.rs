@@ -1,7 +1,7 @@
 //! The status of a replica, and the commands of an operator.
 
 use raft::StateRole;
-use trackmesh_types::{Instant, ReplicaState, ReplicaStatus, SECONDS_PER_DAY};
+use trackmesh_types::{Instant, PartialHistory, ReplicaState, ReplicaStatus, SECONDS_PER_DAY};
 
 use super::Replica;
 use crate::{
@@ -18,6 +18,14 @@ impl Replica {
         let is_only_member =
             self.is_initialized && members == [self.consensus.get_incarnation().get_node()];
         let knows_log = is_voter || (is_only_member && self.write_error.is_some());
+        // While full disks keep the tier from saving, its archives do not fall behind.
+        let is_tier_full = self.is_initialized
+            && self.write_error.is_some()
+            && (self.peers.iterate_nodes().filter_map(|node| self.peers.get_peer(node)))
+                .all(|peer| !peer.status.standing.knows_leader);
+        let is_synced = self.count_unsynced_entries() == 0;
+        let history_complete = knows_log && is_synced && self.refill.is_complete();
+        let is_partial = (knows_log || is_tier_full) && is_synced && !history_complete;
         ReplicaStatus {
             state: match self.consensus.node.raft.state {
                 _ if !is_voter => ReplicaState::Recovering,
@@ -33,13 +41,21 @@ impl Replica {
                 .picture
                 .as_ref()
                 .map(|picture| picture.cycle),
-            history_complete: knows_log
-                && self.refill.is_complete()
-                && self.count_unsynced_entries() == 0,
+            history_complete,
+            partial_history: is_partial.then(|| match self.is_refill_exhausted() {
+                true => PartialHistory::Unrecoverable,
+                false => PartialHistory::Temporary,
+            }),
             waiting_for: self.describe_wait(),
             disk_full_in_days: (self.retention.time_until_full)
                 .map(|time| time.as_secs_f64() / SECONDS_PER_DAY),
         }
+    }
+
+    fn is_refill_exhausted(&self) -> bool {
+        let mut peers = self.consensus.list_members();
+        peers.retain(|&node| node != self.consensus.get_incarnation().get_node());
+        self.refill.is_exhausted(&peers)
     }
 
     /// Returns the number of applied entries that are not on this replica's disk yet.
@@ -69,7 +85,11 @@ impl Replica {
             })
         } else if !progress.gaps.is_empty() {
             let count: u64 = progress.gaps.iter().map(|gap| gap.last_index - gap.after_index).sum();
-            Some(format!("{count} entries of history from the other replicas"))
+            let source = match self.is_refill_exhausted() {
+                true => "that no replica can read",
+                false => "from the other replicas",
+            };
+            Some(format!("{count} entries of history {source}"))
         } else if self.write_timer.speed == DiskSpeed::Slow {
             Some("a slow disk, whose writes take over 500 ms".to_owned())
         } else {

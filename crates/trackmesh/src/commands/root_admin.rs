@@ -107,8 +107,18 @@ fn report_copy(
         "Copied {} bytes to {destination}. Newest cycle: {newest_cycle}.",
         summary.copied_bytes
     );
-    summary.damaged_paths.iter().for_each(|path| eprintln!("error: {source}/{path} is damaged"));
-    Ok(if summary.damaged_paths.is_empty() { Outcome::Success } else { Outcome::CheckFailed })
+    for path in &summary.damaged_paths {
+        eprintln!("error: {source}/{path} is damaged, unreadable or absent");
+    }
+    for path in &summary.unrepaired_paths {
+        eprintln!("error: {destination}/{path} is damaged, and {source} cannot replace it");
+    }
+    for cycles in &summary.missing_cycles {
+        let first =
+            if cycles.start().0 > 1 { format!("from {} ", cycles.start()) } else { String::new() };
+        eprintln!("error: {destination} lacks the saved cycles {first}up to {}", cycles.end());
+    }
+    Ok(if summary.is_complete() { Outcome::Success } else { Outcome::CheckFailed })
 }
 
 fn request_status(config: &Config, request: &AdminRequest) -> anyhow::Result<GroupStatus> {

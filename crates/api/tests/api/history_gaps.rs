@@ -1,0 +1,48 @@
+//! The answers of a replica whose archive has a gap.
+
+use std::sync::Arc;
+
+use trackmesh_api::ApiConfig;
+use trackmesh_archive::{ArchiveReader, DiskFileSystem, FileSystem, MemoryFileSystem};
+use trackmesh_types::PartialHistory::{Temporary, Unrecoverable};
+
+use crate::support::TestNode;
+
+/// It holds the cycles from 1,800,000,003 to 1,800,000,005. Two earlier ones are in the history.
+const LOG_PATH: &str = "log/000000000003.seg";
+
+#[test]
+fn a_gap_fails_only_the_requests_that_depend_on_it() {
+    let golden = DiskFileSystem::new(concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../archive/tests/golden/version-2"
+    ));
+    let disk = Arc::new(MemoryFileSystem::new());
+    disk.write_file_atomically(LOG_PATH, &golden.read_file(LOG_PATH).unwrap()).unwrap();
+    let history = Arc::new(ArchiveReader::open(disk).unwrap());
+    let node = TestNode::start_with_history(ApiConfig::default(), Some(history));
+    // With `None`, the status has not caught up with the archive yet.
+    for (partial_history, listing_status) in
+        [(None, 503), (Some(Temporary), 503), (Some(Unrecoverable), 200)]
+    {
+        for replica in node.status.lock().unwrap().replica.iter_mut() {
+            (replica.history_complete, replica.partial_history) =
+                (partial_history.is_none(), partial_history);
+        }
+        for (path, expected) in [
+            ("/v1/pictures/1800000002", 503),
+            ("/v1/tracks/1?from=1800000002", 503),
+            ("/v1/timeline/1800000002", 503),
+            ("/v1/pictures/1800000004", 200),
+            ("/v1/tracks/1?from=1800000003", 200),
+            ("/v1/pictures", listing_status),
+            ("/v1/timeline", listing_status),
+            ("/v1/timeline/1800000004", listing_status),
+            ("/v1/pictures?from=1", 400),
+            ("/v1/timeline?from=1", 400),
+            ("/v1/timeline/1800000004?from=1", 400),
+        ] {
+            assert_eq!(node.fetch_json(path).0, expected, "{path} with {partial_history:?}");
+        }
+    }
+}
