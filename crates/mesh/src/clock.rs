@@ -3,20 +3,27 @@
 //! It is the Unix time plus the cycle offset, and numbers the cycles. Once confirmed, it never goes
 //! back by more than `MAX_REWIND`: a larger correction is added to the cycle offset instead.
 
+mod unconfirmed;
+
 use std::ops::Range;
 
 use trackmesh_types::Cycle;
 
+use self::unconfirmed::MAX_COUNTED_DOWNTIME;
+pub use self::unconfirmed::StoredTime;
 use crate::{
     session::OffsetBounds,
     time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND},
-    wall_votes::{do_offsets_agree, find_agreeing_median},
+    wall_votes::do_offsets_agree,
 };
 
 /// The wall clock is used while it is within this of the bounds that the time source gives.
 const WALL_TOLERANCE: Micros = 2 * MILLISECOND;
 /// Repeating this many cycles delays a picture less than a failover may.
-const MAX_REWIND: Micros = 2 * SECOND;
+pub const MAX_REWIND: Micros = 2 * SECOND;
+/// The upper bound on the clock of a peer is too high by any time for which that clock stood still.
+/// So a step forward ends at most this far past the lower bound.
+const MAX_ASSUMED_DELAY: Micros = 100 * MILLISECOND;
 /// A step of the majority's wall clocks is followed once it has lasted this long.
 const STEP_HOLD_TIME: Micros = 4 * SECOND;
 /// A replica whose clock is behind its newest saved picture takes that picture to be this old,
@@ -26,8 +33,9 @@ const ASSUMED_DOWNTIME: Micros = 4 * SECOND;
 const EARLIEST_UNIX_TIME: Micros = 1_767_225_600 * SECOND;
 
 /// Converts a cycle offset from a frame or a file.
-pub fn convert_cycle_offset(cycle_offset_s: u64) -> Micros {
-    cycle_offset_s.min((NEVER / SECOND) as u64) as Micros * SECOND
+pub fn convert_cycle_offset(cycle_offset_s: i64) -> Micros {
+    let limit_s = NEVER / SECOND / 8;
+    cycle_offset_s.clamp(-limit_s, limit_s) * SECOND
 }
 
 /// The network time of a peer.
@@ -36,6 +44,15 @@ pub struct PeerTime {
     pub bounds: OffsetBounds,
     pub cycle_offset: Micros,
     pub is_confirmed: bool,
+    /// See `NetworkClock::is_corroborated`.
+    pub is_corroborated: bool,
+}
+
+impl PeerTime {
+    /// Returns the earliest Unix time that the peer can have, minus the local time.
+    pub fn get_unix_offset(self) -> Micros {
+        self.bounds.lower - self.cycle_offset
+    }
 }
 
 pub struct NetworkClock {
@@ -47,6 +64,8 @@ pub struct NetworkClock {
     pub wall_offset: Micros,
     /// The offset derives from a majority of the replicas.
     pub is_confirmed: bool,
+    /// Without a confirmed time: at least two clocks show it.
+    is_shared: bool,
     /// The cycles that the last step of the majority's wall clocks passed over.
     pub skipped_cycles: Range<Cycle>,
     /// The network time of the newest saved picture that this node holds.
@@ -64,6 +83,7 @@ impl NetworkClock {
             cycle_offset: 0,
             wall_offset,
             is_confirmed: false,
+            is_shared: false,
             skipped_cycles: Cycle(0)..Cycle(0),
             saved_time: LONG_AGO,
             saved_cycle_offset: 0,
@@ -74,6 +94,11 @@ impl NetworkClock {
 
     pub fn to_network_time(&self, time: Micros) -> Micros {
         time.saturating_add(self.offset)
+    }
+
+    /// Returns the Unix time minus the local time.
+    fn get_unix_offset(&self) -> Micros {
+        self.offset - self.cycle_offset
     }
 
     /// Returns the time since the start of the cycle.
@@ -93,31 +118,14 @@ impl NetworkClock {
         if contains(wall_offset, WALL_TOLERANCE) && (is_wall_near || !contains(self.offset, 0)) {
             self.offset = wall_offset;
         } else if !contains(self.offset, 0) || bounds.get_width() < 30 * MILLISECOND {
-            self.offset = bounds.get_middle();
+            self.offset =
+                bounds.get_middle().min(self.offset.max(bounds.lower + MAX_ASSUMED_DELAY));
         }
     }
 
     /// Keeps the offset, except that it follows the slow drift of the wall clock.
     pub fn hold_offset(&mut self) {
         self.follow_bounds(OffsetBounds { lower: self.offset, upper: self.offset });
-    }
-
-    /// Moves to the median of the neighbours' clocks and this one, if they disagree with this one.
-    pub fn follow_median(&mut self, now: Micros, neighbours: impl Iterator<Item = PeerTime>) {
-        if !is_clock_set(now, self.offset - self.cycle_offset)
-            && is_clock_set(now, self.wall_offset)
-        {
-            self.offset = self.wall_offset.saturating_add(self.cycle_offset);
-        }
-        let mut offsets: Vec<_> = neighbours.map(|peer| self.convert_bounds(peer)).collect();
-        offsets.retain(|bounds| is_clock_set(now, bounds.upper - self.cycle_offset));
-        offsets.push(OffsetBounds { lower: self.offset, upper: self.offset });
-        match find_agreeing_median(&offsets, offsets.len() / 2 + 1) {
-            Some(median) if !do_offsets_agree(median.get_middle(), self.offset) => {
-                self.follow_bounds(median)
-            }
-            _ => self.hold_offset(),
-        }
     }
 
     /// Follows `source`, unless it has yet to learn of a step that this node knows.
@@ -151,6 +159,26 @@ impl NetworkClock {
         is_ahead || has_larger_offset
     }
 
+    /// Makes up for a time in which the local clock stood still. `before` and `after` are the time
+    /// of a peer without and with the frame that shows the standstill.
+    pub fn skip_standstill(&mut self, before: PeerTime, after: PeerTime) {
+        if self.has_cycles_of(before) && (after.is_confirmed || !self.is_confirmed) {
+            let duration = (after.bounds.lower - self.offset.max(before.bounds.lower)).max(0);
+            self.offset += duration;
+            self.majority_wall_offset.iter_mut().for_each(|offset| *offset += duration);
+        }
+    }
+
+    /// Records that the wall clocks of the majority have just stepped.
+    pub fn record_majority_step(&mut self, now: Micros) {
+        self.majority_stepped_at = now;
+    }
+
+    /// Returns whether following `wall` would raise the cycle offset.
+    pub fn is_backward_step(&self, wall: OffsetBounds) -> bool {
+        self.get_unix_offset() > wall.upper + MAX_REWIND
+    }
+
     /// On a replica: follows `wall`, the wall clock on which a majority of the replicas agree.
     ///
     /// A large backward step is either an error or the end of one, and only other clocks can tell
@@ -166,7 +194,7 @@ impl NetworkClock {
         }
         let bounds = wall.add_offset(self.cycle_offset);
         let is_settled = now - self.majority_stepped_at >= STEP_HOLD_TIME;
-        let is_backward = self.offset > bounds.upper + MAX_REWIND;
+        let is_backward = self.is_backward_step(wall);
         if do_offsets_agree(bounds.get_middle(), self.offset) {
             self.follow_bounds(bounds);
         } else if !is_settled
@@ -183,9 +211,19 @@ impl NetworkClock {
         }
     }
 
-    /// Returns whether the wall clock shows the confirmed time.
-    pub fn is_wall_correct(&self) -> bool {
-        self.is_confirmed && do_offsets_agree(self.wall_offset, self.offset - self.cycle_offset)
+    /// Returns whether the wall clock shows the confirmed time, or two clocks an unconfirmed one.
+    pub fn is_corroborated(&self) -> bool {
+        if self.is_confirmed { self.has_unix_offset(self.wall_offset) } else { self.is_shared }
+    }
+
+    pub fn has_unix_offset(&self, unix_offset: Micros) -> bool {
+        do_offsets_agree(unix_offset, self.get_unix_offset())
+    }
+
+    /// Returns whether this node and `peer` can be in one partition.
+    pub fn has_cycles_of(&self, peer: PeerTime) -> bool {
+        peer.cycle_offset == self.cycle_offset
+            && peer.bounds.lower.abs_diff(self.offset) < MAX_REWIND as u64
     }
 
     pub fn has_time_of(&self, peer: PeerTime) -> bool {
@@ -207,13 +245,21 @@ impl NetworkClock {
     /// Returns whether `wall` is set, and no earlier than the newest saved picture.
     pub fn is_plausible(&self, now: Micros, wall: OffsetBounds) -> bool {
         is_clock_set(now, wall.upper)
-            && !self.precedes_saved_time(now, wall.upper + self.cycle_offset)
+            && !self.precedes_saved_time(now, wall.upper + self.saved_cycle_offset)
     }
 
     pub fn record_saved_picture(&mut self, now: Micros, network_time: Micros, unix_time: Micros) {
+        let is_first = self.saved_time == LONG_AGO;
         self.saved_time = network_time.min(NEVER);
         self.saved_cycle_offset = network_time.saturating_sub(unix_time).clamp(0, NEVER);
-        self.raise_cycle_offset(self.saved_cycle_offset);
+        if self.is_confirmed || is_first {
+            self.raise_cycle_offset(self.saved_cycle_offset);
+        }
+        let age = self.to_network_time(now) - self.saved_time;
+        let omits_downtime = self.cycle_offset < self.saved_cycle_offset && age < -MAX_REWIND;
+        if omits_downtime || (is_first && !self.is_confirmed && age > MAX_COUNTED_DOWNTIME) {
+            self.continue_cycles(now, self.saved_time);
+        }
         self.pass_saved_time(now);
     }
 
@@ -240,8 +286,13 @@ impl NetworkClock {
 
     /// The offset that a radar has stored may be that of another network, and must not spread to this one.
     fn discard_unconfirmed_cycle_offset(&mut self) {
-        self.offset -= self.cycle_offset - self.saved_cycle_offset;
-        self.cycle_offset = self.saved_cycle_offset;
+        self.set_cycle_offset(self.saved_cycle_offset);
+    }
+
+    /// Keeps the Unix time.
+    fn set_cycle_offset(&mut self, cycle_offset: Micros) {
+        self.offset += cycle_offset - self.cycle_offset;
+        self.cycle_offset = cycle_offset;
     }
 
     fn step_forward(&mut self, now: Micros, bounds: OffsetBounds) {

@@ -5,6 +5,8 @@
 //! ways. Relaying never advances that time, so a candidacy whose candidate is cut off expires on
 //! all nodes at about the same moment.
 
+use std::collections::BTreeSet;
+
 use smallvec::SmallVec;
 use trackmesh_types::{Cycle, Interface, NodeId};
 
@@ -33,6 +35,7 @@ const PATH_DELAY_FACTOR: Micros = 3;
 /// The rank of a jammed node. Every other candidacy has a higher one.
 const JAMMED_RANK: u32 = 0;
 const MAX_CANDIDACIES: usize = 4;
+const MAX_USED_SINCE_COUNT: usize = 1024;
 /// The least share of frames that a link must deliver each way for a node to join a partition over
 /// it, and to stay in it.
 const JOIN_SHARE: f32 = 0.55;
@@ -59,7 +62,8 @@ pub struct Election {
     /// Greatest first. Only the last can be fresh.
     candidacies: SmallVec<[KnownCandidacy; MAX_CANDIDACIES]>,
     own_candidacy: Option<Candidacy>,
-    last_since: Cycle,
+    /// Some lie in the future if an unconfirmed clock was ahead.
+    used_sinces: BTreeSet<Cycle>,
     /// No candidacy is made before this time, in which a new or resumed node learns the current
     /// one.
     listen_until: Micros,
@@ -76,7 +80,7 @@ impl Election {
             is_replica,
             candidacies: SmallVec::new(),
             own_candidacy: None,
-            last_since: Cycle(0),
+            used_sinces: BTreeSet::new(),
             listen_until: now + ELECTION_AGE + candidacy_delay,
             candidacy_delay,
             age_allowance: 0,
@@ -142,12 +146,29 @@ impl Election {
 
     /// Returns a `since` that no past or future candidacy of this node has.
     pub fn reserve_since(&mut self, cycle: Cycle) -> Cycle {
-        self.last_since = self.get_unused_since(cycle);
-        self.last_since
+        let since = self.get_unused_since(cycle);
+        self.used_sinces.insert(since);
+        if self.used_sinces.len() > MAX_USED_SINCE_COUNT {
+            let has_past_entry = self.used_sinces.first() < Some(&cycle);
+            if has_past_entry {
+                self.used_sinces.pop_first()
+            } else {
+                self.used_sinces.pop_last()
+            };
+        }
+        since
     }
 
-    fn get_unused_since(&self, cycle: Cycle) -> Cycle {
-        cycle.max(self.last_since + 1)
+    fn get_unused_since(&self, mut cycle: Cycle) -> Cycle {
+        while self.used_sinces.contains(&cycle) {
+            cycle = cycle + 1;
+        }
+        cycle
+    }
+
+    pub fn withdraw_own_candidacy(&mut self) {
+        let own_candidacy = self.own_candidacy.take();
+        self.candidacies.retain(|known| Some(known.candidacy) != own_candidacy);
     }
 
     pub fn has_candidacy_of(&self, node: NodeId) -> bool {
@@ -201,10 +222,8 @@ impl Election {
     /// `rank` is `None` if this node is jammed. It would then miss most reports, so it lets its
     /// candidacy expire and makes the lowest one.
     pub fn renew_own_candidacy(&mut self, now: Micros, cycle: Cycle, rank: Option<u32>) {
-        if let Some(candidacy) =
-            self.own_candidacy.take_if(|own| rank.is_none() && !is_jammed(*own))
-        {
-            self.candidacies.retain(|known| known.candidacy != candidacy);
+        if rank.is_none() && self.own_candidacy.is_some_and(|own| !is_jammed(own)) {
+            self.withdraw_own_candidacy();
         }
         self.remove_beaten_candidacies(now);
         if self.own_candidacy.is_none() && now >= self.listen_until {
@@ -214,7 +233,7 @@ impl Election {
             let candidacy = Candidacy::Partial { is_replica, rank, root: self.own_id, since };
             if self.candidacies.iter().all(|known| self.may_challenge(now, candidacy, known)) {
                 self.own_candidacy = Some(candidacy);
-                self.last_since = since;
+                self.reserve_since(cycle);
             }
         }
         if let Some(candidacy) = self.own_candidacy {

@@ -31,4 +31,5 @@ mod transfer;
 mod wall_votes;
 
 pub use api::*;
+pub use clock::StoredTime;
 pub use mesh::Mesh;

@@ -110,7 +110,7 @@ pub struct Peer {
     /// The peer's network time minus its Unix time.
     pub cycle_offset: Micros,
     pub is_time_confirmed: bool,
-    pub is_wall_correct: bool,
+    pub is_time_corroborated: bool,
     /// The candidacy that the peer is a sink of.
     pub served_candidacy: Option<Candidacy>,
     /// The nodes that the peer hears well.
@@ -152,7 +152,7 @@ impl Default for Peer {
             time_offset: None,
             cycle_offset: 0,
             is_time_confirmed: false,
-            is_wall_correct: false,
+            is_time_corroborated: false,
             served_candidacy: None,
             neighbour_ids: Vec::new(),
             hub_at: LONG_AGO,

@@ -142,10 +142,10 @@ pub struct NodeState<'a> {
     /// The network time minus the frame's stamp.
     pub time_offset: Micros,
     /// The network time minus the Unix time.
-    pub cycle_offset_s: u64,
+    pub cycle_offset_s: i64,
     pub is_time_confirmed: bool,
-    /// The sender's wall clock shows the confirmed time.
-    pub is_wall_correct: bool,
+    /// The sender's wall clock shows the confirmed time, or two clocks show the unconfirmed one.
+    pub is_time_corroborated: bool,
     pub position: Option<FixedPoint>,
     /// How long frames usually queue for the sender's radio, in each slot of the cycle.
     pub queue_profile: SmallVec<[u8; 24]>,

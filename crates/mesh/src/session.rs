@@ -13,6 +13,8 @@ const REPLAY_WINDOW_FRAMES: usize = 2048;
 const REPLAY_WINDOW_SPAN: Micros = 1500 * MILLISECOND;
 /// Two clocks drift apart by at most one part in this many.
 const DRIFT_DIVISOR: Micros = 10_000;
+/// A frame that is this much earlier than the bounds allow shows that the local clock stood still.
+pub const MIN_STANDSTILL: Micros = 30 * MILLISECOND;
 
 /// Accepts each stamp above a rising floor once.
 struct ReplayWindow {
@@ -76,6 +78,17 @@ impl Session {
             offset: OffsetBounds { lower: header.stamp - now, upper: NEVER },
             widened_at: now,
         }
+    }
+
+    /// Returns whether the frame with `stamp` shows that the local clock has stood still.
+    pub fn shows_standstill(&self, now: Micros, stamp: Micros) -> bool {
+        let drift = (now - self.widened_at) / DRIFT_DIVISOR;
+        stamp - now > self.offset.upper + drift + MIN_STANDSTILL
+    }
+
+    /// Allows for a standstill of the peer's clock of up to `duration`, before the frame with `stamp`.
+    pub fn allow_standstill(&mut self, now: Micros, stamp: Micros, duration: Micros) {
+        self.offset.lower = (self.offset.lower - duration).max(stamp - now);
     }
 
     /// Returns how much longer than the fastest frame this one took, or `None` for a replay.

@@ -20,20 +20,22 @@ const AGREEMENT_TIMEOUT: Micros = SECOND;
 pub struct ReplicaSample {
     pub taken_at: Micros,
     pub wall: OffsetBounds,
-    /// Its network time less its cycle offset.
+    /// Its network time less its cycle offset, if it has heard the clocks of a majority.
     pub confirmed_time: Option<OffsetBounds>,
     /// See `NetworkClock::follow_majority`. It covers the neighbours of that replica.
     pub radar_support: i16,
 }
 
 pub struct WallVotes {
-    started_at: Micros,
+    waiting_since: Micros,
+    /// A probe that was sent earlier spans a standstill of the local clock.
+    valid_since: Micros,
     samples: BTreeMap<NodeId, ReplicaSample>,
 }
 
 impl WallVotes {
     pub fn new(now: Micros) -> Self {
-        Self { started_at: now, samples: BTreeMap::new() }
+        Self { waiting_since: now, valid_since: now, samples: BTreeMap::new() }
     }
 
     pub fn add_sample(&mut self, replica: NodeId, sample: ReplicaSample) {
@@ -42,9 +44,20 @@ impl WallVotes {
             sample.taken_at - old.taken_at < SAMPLE_LIFETIME / 2
                 && old.wall.get_width() * 2 < sample.wall.get_width()
         });
-        if !is_worse {
+        if !is_worse && sample.taken_at - sample.wall.get_width() >= self.valid_since {
             self.samples.insert(replica, sample);
         }
+    }
+
+    /// Call it when the local clock has stood still.
+    pub fn discard_samples(&mut self, now: Micros) {
+        self.samples.clear();
+        self.valid_since = now;
+    }
+
+    /// Starts `AGREEMENT_TIMEOUT` again.
+    pub fn reset_timeout(&mut self, now: Micros) {
+        self.waiting_since = now;
     }
 
     /// Returns the recent wall clocks of the other replicas, and the local one.
@@ -63,7 +76,7 @@ impl WallVotes {
     }
 
     pub fn is_agreement_overdue(&self, now: Micros) -> bool {
-        now - self.started_at > AGREEMENT_TIMEOUT
+        now - self.waiting_since > AGREEMENT_TIMEOUT
     }
 }
 

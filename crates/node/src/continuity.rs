@@ -32,7 +32,11 @@ impl Continuity {
         replica: &Replica,
     ) -> Option<Arc<Picture>> {
         if scope != Scope::Global {
-            return replica.get_newest_saved();
+            // Cycles that omit the downtime would make the saved tracks look recent.
+            let counts_downtime = |saved: &Arc<Picture>| {
+                context.mesh.to_unix_time(saved.cycle.start_time()) <= saved.time
+            };
+            return replica.get_newest_saved().filter(counts_downtime);
         }
         *self = Self { skipped_cycles: context.mesh.get_skipped_cycles(), ..Self::default() };
         let mut base = replica.get_newest_saved()?;

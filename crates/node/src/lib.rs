@@ -40,3 +40,4 @@ pub use io::*;
 pub use merge::Job;
 pub use message::unwrap_radar_report;
 pub use node::Node;
+pub use trackmesh_mesh::StoredTime;

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use trackmesh_mesh::{Mesh, MeshConfig};
+use trackmesh_mesh::{Mesh, MeshConfig, StoredTime};
 use trackmesh_replication::Replica;
 use trackmesh_types::{
     Frame, GeoPoint, Instant, NeighbourStatus, NodeId, NodeStatus, Now, Role, SendQueue, UnixTime,
@@ -86,15 +86,15 @@ impl Node {
         node
     }
 
-    /// The driver of a radar stores this, and passes it to `restore_cycle_offset` after a restart.
-    pub fn get_cycle_offset_s(&self) -> u64 {
-        self.mesh.get_cycle_offset_s()
+    /// The driver of a radar stores this, and passes it to `restore_time` after a restart.
+    pub fn get_stored_time(&self) -> StoredTime {
+        self.mesh.get_stored_time()
     }
 
     /// Lets a radar that starts out of contact continue the cycle numbers of its clients. Call it
     /// before the first input.
-    pub fn restore_cycle_offset(&mut self, cycle_offset_s: u64) {
-        self.mesh.restore_cycle_offset(cycle_offset_s);
+    pub fn restore_time(&mut self, stored: StoredTime) {
+        self.mesh.restore_time(stored);
     }
 
     /// Makes the root merge emit its work as `Output::Job` instead of doing it at once.

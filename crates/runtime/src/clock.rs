@@ -9,8 +9,9 @@ pub fn read_clocks() -> Now {
     Now { monotonic: read_monotonic_clock(), wall: read_wall_clock() }
 }
 
+/// Unlike `CLOCK_MONOTONIC`, this clock counts a suspend, which is then an ordinary pause.
 pub fn read_monotonic_clock() -> Instant {
-    Instant(read_micros(ClockId::CLOCK_MONOTONIC) as u64)
+    Instant(read_micros(ClockId::CLOCK_BOOTTIME) as u64)
 }
 
 pub fn read_wall_clock() -> UnixTime {

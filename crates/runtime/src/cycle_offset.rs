@@ -1,31 +1,46 @@
-//! The cycle offset of a radar, kept across its restarts.
+//! The cycle offset and a recent cycle of a radar, kept across its restarts.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-};
+use std::{fs, path::Path, sync::Arc};
+
+use trackmesh_node::StoredTime;
+use trackmesh_types::Cycle;
 
 use crate::boot::replace_file;
 
-#[derive(Clone)]
+/// The file has one line with the offset in seconds, and may have a second with the cycle.
 pub struct CycleOffsetFile {
-    path: PathBuf,
-    pub offset_s: u64,
+    /// A pending write holds a second reference.
+    path: Arc<Path>,
+    pub time: StoredTime,
 }
 
 impl CycleOffsetFile {
     /// A missing or unreadable file means 0. The radar learns the offset again from its neighbours.
     pub fn open(data_directory: &Path) -> Self {
         let path = data_directory.join("cycle_offset");
-        let offset_s = fs::read_to_string(&path).ok().and_then(|text| text.trim().parse().ok());
-        Self { path, offset_s: offset_s.unwrap_or(0) }
+        let text = fs::read_to_string(&path).unwrap_or_default();
+        let mut lines = text.lines();
+        let time = StoredTime {
+            cycle_offset_s: lines.next().and_then(|line| line.parse().ok()).unwrap_or(0),
+            cycle: lines.next().and_then(|line| line.parse().ok()).map(Cycle),
+        };
+        Self { path: path.into(), time }
     }
 
-    /// Blocks until `offset_s` is synced.
-    pub fn store_offset(&self) {
-        if let Err(error) = replace_file(&self.path, format!("{}\n", self.offset_s).as_bytes()) {
-            tracing::warn!(%error, path = %self.path.display(), "cannot store the cycle offset");
+    /// Returns the blocking write of `time`, unless that is stored or another write is pending.
+    pub fn prepare_write(&mut self, time: StoredTime) -> Option<impl FnOnce() + use<>> {
+        if time == self.time || Arc::strong_count(&self.path) > 1 {
+            return None;
         }
+        self.time = time;
+        let path = self.path.clone();
+        Some(move || {
+            let cycle_line = time.cycle.map(|cycle| format!("{cycle}\n")).unwrap_or_default();
+            let text = format!("{}\n{cycle_line}", time.cycle_offset_s);
+            if let Err(error) = replace_file(&path, text.as_bytes()) {
+                tracing::warn!(%error, path = %path.display(), "cannot store the cycle offset");
+            }
+        })
     }
 }
 
@@ -37,9 +52,21 @@ mod tests {
     fn a_stored_offset_is_read_back() {
         let directory = tempfile::tempdir().unwrap();
         let mut file = CycleOffsetFile::open(directory.path());
-        assert_eq!(file.offset_s, 0);
-        file.offset_s = 3600;
-        file.store_offset();
-        assert_eq!(CycleOffsetFile::open(directory.path()).offset_s, 3600);
+        assert_eq!(file.time, StoredTime::default());
+        for cycle_offset_s in [3600, -3600] {
+            let time = StoredTime { cycle_offset_s, cycle: Some(Cycle(1_800_000_000)) };
+            let write_file = file.prepare_write(time).unwrap();
+            assert!(file.prepare_write(StoredTime::default()).is_none());
+            write_file();
+            assert_eq!(CycleOffsetFile::open(directory.path()).time, time);
+        }
+    }
+
+    #[test]
+    fn a_file_without_a_cycle_is_read() {
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join("cycle_offset"), "3600\n").unwrap();
+        let expected = StoredTime { cycle_offset_s: 3600, cycle: None };
+        assert_eq!(CycleOffsetFile::open(directory.path()).time, expected);
     }
 }

@@ -328,6 +328,8 @@ impl TargetGroup {
 pub enum ActionKind {
     Kill,
     Pause,
+    /// A pause that the monotonic clock of a simulated node does not count.
+    Suspend,
     Partition,
     Jam,
     ClockSkew,

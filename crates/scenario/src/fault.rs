@@ -61,7 +61,7 @@ impl FaultConfig {
     fn to_action(self) -> FaultAction {
         match self.action {
             ActionKind::Kill => FaultAction::Kill { disk: self.disk.unwrap_or_default() },
-            ActionKind::Pause => FaultAction::Pause,
+            ActionKind::Pause | ActionKind::Suspend => FaultAction::Pause,
             ActionKind::Partition => FaultAction::Partition { one_way: self.one_way == Some(true) },
             ActionKind::Jam => FaultAction::Jam { loss: self.loss.unwrap_or(0.0) },
             ActionKind::ClockSkew => {

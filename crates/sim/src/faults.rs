@@ -1,7 +1,7 @@
 //! Starts and ends the faults of the scenario.
 
 use trackmesh_archive::MemoryFileSystem;
-use trackmesh_scenario::{DiskState, FaultAction, FaultCandidate, LinkFaults};
+use trackmesh_scenario::{ActionKind, DiskState, FaultAction, FaultCandidate, LinkFaults};
 use trackmesh_types::{NodeId, NodeStatus, ReplicaState};
 
 use crate::{
@@ -52,10 +52,11 @@ impl Simulation {
             self.environment.world.add_misalignment(&nodes, misalignment);
         }
         self.apply_active_faults(&nodes);
+        let kind = self.environment.scenario.faults[schedule.config_index as usize].action;
         for node in nodes {
             self.scheduler.update_host(node, |host| match schedule.action {
                 FaultAction::Kill { .. } => host.kill_node(self.now, &self.environment, false),
-                FaultAction::Pause => host.pause_node(self.now),
+                FaultAction::Pause => host.pause_node(self.now, kind == ActionKind::Suspend),
                 _ => {}
             });
         }

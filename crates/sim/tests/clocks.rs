@@ -20,6 +20,8 @@ const YEAR_S: f64 = 365.0 * 24.0 * HOUR_S;
 const RECOVERY_TIMEOUT_S: f64 = 10.0;
 const CHECKED_PROMISES: [&str; 3] = ["saved_cycles", "exactly_once", "stable_ids"];
 const ALL_ROOTS: &str = "select = 'root'\ncount = 9";
+const FIRST_ROOT: &str = "area_km = [-0.01, -0.01, 0.01, 0.01]";
+const LAST_ROOT: &str = "area_km = [1.99, -0.01, 2.01, 0.01]";
 
 /// The pictures of one client, each with the true time of its receipt in the scenario.
 type Receipts = Vec<(f64, Arc<Picture>)>;
@@ -226,4 +228,77 @@ fn radars_that_restart_without_the_roots_continue_the_cycles_of_their_clients() 
         offsets_s.len() >= 10 && offsets_s.iter().all(|&offset_s| offset_s == HOUR_S),
         "{offsets_s:?}"
     );
+}
+
+fn format_fault(action: &str, selection: &str, start_s: f64, duration_s: f64) -> String {
+    format!(
+        "[[faults]]\naction = '{action}'\n{selection}\nat_s = {start_s}\nduration_s = {duration_s}\n"
+    )
+}
+
+#[track_caller]
+fn assert_ids_kept(receipts: &Receipts) {
+    let [before, after] = [10.0, 55.0].map(|time_s| list_ids_at(receipts, time_s));
+    assert_eq!(before.iter().filter(|id| after.contains(id)).count(), TARGET_COUNT);
+}
+
+/// Asserts that no picture was early or had a cycle offset.
+#[track_caller]
+fn assert_true_time(clients: &[Receipts]) {
+    for (received_s, picture) in clients.iter().flatten() {
+        let lead_s = picture.time.to_seconds() as f64 - FIRST_UNIX_SECOND - received_s;
+        assert!((-3.0..0.0).contains(&lead_s), "a lead of {lead_s} s at {received_s} s");
+        assert_eq!(get_cycle_offset_s(picture), 0.0, "at {received_s} s");
+    }
+}
+
+#[test]
+fn a_suspend_moves_no_time() {
+    for (root_count, selection, duration_s) in [
+        (3, "select = 'radar'", 2.3),
+        (3, "select = 'radar'\ncount = 3", 2.8),
+        (3, "select = 'root_follower'", 8.0),
+        (3, ALL_ROOTS, 2.5),
+        (1, ALL_ROOTS, 1.5),
+    ] {
+        eprintln!("{root_count} roots, {selection:?}, {duration_s} s");
+        let faults = format_fault("suspend", selection, 12.2, duration_s);
+        let clients = run_network(root_count, &(faults + "repeat = 3\nevery_s = 12.3\n"));
+        assert_true_time(&clients[..1]);
+        assert_live(&clients[0], 13.2 + duration_s, 24.0);
+        assert_ids_kept(&clients[0]);
+    }
+}
+
+#[test]
+fn a_restart_during_a_brief_error_changes_nothing() {
+    for (root_count, selection) in [(3, "select = 'root_follower'"), (3, ALL_ROOTS), (1, ALL_ROOTS)]
+    {
+        for offset_s in [HOUR_S, -HOUR_S] {
+            eprintln!("{root_count} roots, {selection:?}, {offset_s} s");
+            let faults = format_skew(ALL_ROOTS, 20.2, 22.2, offset_s)
+                + &format_fault("kill", selection, 20.4, 0.2);
+            let clients = run_network(root_count, &faults);
+            assert_true_time(&clients);
+            assert_ids_kept(&clients[0]);
+        }
+    }
+}
+
+#[test]
+fn a_replica_that_starts_first_imposes_its_clock_on_no_radar() {
+    for offset_s in [HOUR_S, -7.0] {
+        let faults = [
+            format_skew(FIRST_ROOT, 5.5, DURATION_S, offset_s),
+            format_fault("kill", FIRST_ROOT, 5.0, 8.0),
+            format_fault("kill", LAST_ROOT, 5.0, 35.0),
+            format_fault("kill", ALL_ROOTS, 5.01, 17.0),
+            format_fault("kill", "select = 'radar'", 5.01, 11.0),
+            format_fault("kill", "select = 'radar'\ncount = 5", 5.02, 15.0),
+        ];
+        let clients = run_network(3, &faults.concat());
+        assert_true_time(&clients[1..]);
+        assert_live(&clients[0], 28.0, 39.0);
+        assert_live(&clients[0], 45.0, DURATION_S);
+    }
 }

@@ -15,6 +15,7 @@ use crate::{
     peer_key::PeerKey,
     records::{Candidacy, CandidacyRecord, Hello, HelloKind, Record, RouteRecord, RouteRole},
     routes::Path,
+    session::MIN_STANDSTILL,
     time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND, decode_age},
 };
 
@@ -91,9 +92,14 @@ impl Mesh {
             }
             peer.payload.clear();
             peer.payload.extend(state.payload.iter().take(MAX_BEACON_PAYLOAD_BYTES));
-            peer.time_offset = Some(state.time_offset.clamp(LONG_AGO, NEVER));
+            let time_offset = state.time_offset.clamp(LONG_AGO, NEVER);
+            let step = peer.time_offset.replace(time_offset).map_or(0, |old| time_offset - old);
+            // The step may only make up for a standstill, and must not count twice.
+            if let Some(session) = peer.session.as_mut().filter(|_| step > MIN_STANDSTILL) {
+                session.allow_standstill(self.now, arrival.stamp, step);
+            }
             peer.cycle_offset = convert_cycle_offset(state.cycle_offset_s);
-            peer.is_wall_correct = state.is_wall_correct;
+            peer.is_time_corroborated = state.is_time_corroborated;
             peer.is_time_confirmed = state.is_time_confirmed;
             peer.served_candidacy =
                 state.candidacies.first().filter(|_| state.is_sink).map(|record| record.candidacy);
@@ -140,7 +146,10 @@ impl Mesh {
         let mut has_news = arrival.peer.interface == Interface::Backbone;
         if let Some(state) = &hello.state {
             let witness = Witness::new(self.now, arrival, &self.peers[&arrival.peer]);
-            for record in &state.candidacies {
+            let shares_cycles = state.is_time_confirmed || self.has_cycles_of(arrival.peer);
+            let is_usable =
+                |record: &&CandidacyRecord| shares_cycles || record.candidacy == Candidacy::Global;
+            for record in state.candidacies.iter().filter(is_usable) {
                 let confirmed_at = witness.get_confirmation_time(record.age_ms);
                 has_news |= self.election.confirm(
                     self.now,
@@ -151,6 +160,9 @@ impl Mesh {
             }
             if state.is_time_confirmed {
                 self.learn_peer_time(arrival.peer);
+            } else if self.is_replica && !self.clock.is_confirmed {
+                self.update_clock();
+                has_news |= self.clock.is_confirmed;
             }
         }
         if self.learn_routes(arrival, &hello.routes) {

@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 use trackmesh_types::Interface;
 
-use super::Mesh;
+use super::{Mesh, time_sync::get_peer_time};
 use crate::{
     Priority,
     medium::select_medium,
@@ -116,7 +116,9 @@ impl Mesh {
             }
             is_duplicate_id |= peer.start_session(now, header);
         }
+        let old_time = get_peer_time(peer);
         let session = peer.session.as_mut()?;
+        let has_stood_still = session.shows_standstill(now, header.stamp);
         let Some(lateness) = session.accept_frame(now, header.stamp) else {
             self.counters.frames_replayed += 1;
             return None;
@@ -128,6 +130,12 @@ impl Mesh {
                 .record_round_trip(now - echoed_at);
         }
         let sent_at = session.to_earliest_time(header.stamp).min(now);
+        if has_stood_still && let Some((old, new)) = old_time.zip(get_peer_time(peer)) {
+            self.clock.skip_standstill(old, new);
+            self.wall_votes.discard_samples(now);
+            // Only an echo corrects the bounds that the peer has on the local clock.
+            peer.needs_echo = true;
+        }
         if peer.last_receipt.is_none_or(|last| last.stamp < header.stamp) {
             peer.last_receipt = Some(receipt);
         }

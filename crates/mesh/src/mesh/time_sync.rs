@@ -1,27 +1,36 @@
 //! Keeps the network time, and on a replica the contact with the other replicas.
 
-use std::ops::Range;
+use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
 
-use trackmesh_types::{Cycle, Interface, NodeId, Now, Picture, UnixTime};
+use trackmesh_types::{Cycle, NodeId, Now, Picture, UnixTime};
 
 use super::{Mesh, replica_contact::ReplicaContact};
 use crate::{
-    Destination, Priority,
-    clock::{PeerTime, convert_cycle_offset},
+    Destination, Priority, SinkOffer,
+    clock::{MAX_REWIND, PeerTime, StoredTime},
     peer::Peer,
     peer_key::PeerKey,
     records::{HelloKind, PayloadKind, TimeProbe, encode_into},
     session::OffsetBounds,
     time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND},
-    wall_votes::{ReplicaSample, find_agreeing_median},
+    wall_votes::{ReplicaSample, do_offsets_agree, find_agreeing_median},
 };
 
 const BACKBONE_HELLO_INTERVAL: Micros = 100 * MILLISECOND;
 const PROBE_INTERVAL: Micros = 500 * MILLISECOND;
 
-fn get_peer_time(peer: &Peer) -> Option<PeerTime> {
+pub(super) fn get_peer_time(peer: &Peer) -> Option<PeerTime> {
     let bounds = peer.session.as_ref()?.offset.add_offset(peer.time_offset?);
-    Some(PeerTime { bounds, cycle_offset: peer.cycle_offset, is_confirmed: peer.is_time_confirmed })
+    Some(PeerTime {
+        bounds,
+        cycle_offset: peer.cycle_offset,
+        is_confirmed: peer.is_time_confirmed,
+        is_corroborated: peer.is_time_corroborated,
+    })
+}
+
+fn shows_time(wall: OffsetBounds, time: PeerTime) -> bool {
+    do_offsets_agree(wall.get_middle(), time.get_unix_offset())
 }
 
 impl Mesh {
@@ -30,13 +39,18 @@ impl Mesh {
         UnixTime(network_time.0.saturating_sub(self.clock.cycle_offset))
     }
 
-    pub fn get_cycle_offset_s(&self) -> u64 {
-        (self.clock.cycle_offset / SECOND) as u64
+    pub fn get_cycle_offset_s(&self) -> i64 {
+        self.clock.cycle_offset / SECOND
     }
 
-    /// Sets the cycle offset that holds until this node has the time of the replicas.
-    pub fn restore_cycle_offset(&mut self, cycle_offset_s: u64) {
-        self.clock.raise_cycle_offset(convert_cycle_offset(cycle_offset_s));
+    /// Returns what a radar passes to `restore_time` after a restart. It changes every few cycles.
+    pub fn get_stored_time(&self) -> StoredTime {
+        self.clock.get_stored_time(self.now)
+    }
+
+    /// Sets the cycles that hold until this node has the time of the replicas.
+    pub fn restore_time(&mut self, stored: StoredTime) {
+        self.clock.restore_time(self.now, stored);
     }
 
     /// Returns the wall clock of this node minus the Unix time of the network.
@@ -116,7 +130,7 @@ impl Mesh {
             TimeProbe::Request { sent_at } => {
                 let wall = now.saturating_add(self.clock.wall_offset);
                 let unix_time = self.clock.to_network_time(now) - self.clock.cycle_offset;
-                let confirmed_time = self.clock.is_confirmed.then_some(unix_time);
+                let confirmed_time = self.clock.has_heard_majority().then_some(unix_time);
                 self.send_probe(
                     origin,
                     TimeProbe::Response {
@@ -150,9 +164,24 @@ impl Mesh {
         }
     }
 
+    pub(super) fn has_cycles_of(&self, key: PeerKey) -> bool {
+        let peer_time = self.peers.get(&key).and_then(get_peer_time);
+        peer_time.is_some_and(|time| self.clock.has_cycles_of(time))
+    }
+
     /// Reacts at once to a hello of the peer `key`, whose time is confirmed.
     pub(super) fn learn_peer_time(&mut self, key: PeerKey) {
         let peer_time = self.peers.get(&key).and_then(get_peer_time);
+        if let Some(time) = peer_time
+            && self.clock.has_heard_majority()
+            && time.bounds.lower > self.clock.offset + MAX_REWIND
+        {
+            // The peer follows a step of the majority, of which this replica hears only a part.
+            let walls = self.wall_votes.list_walls(self.now, self.clock.wall_offset);
+            if walls.iter().any(|wall| shows_time(*wall, time)) {
+                self.clock.record_majority_step(self.now);
+            }
+        }
         let has_news = peer_time.is_some_and(|time| self.clock.merge_peer_time(self.now, time));
         if has_news {
             self.trigger_hello();
@@ -166,14 +195,19 @@ impl Mesh {
     /// sink, else the neighbours.
     pub(super) fn update_clock(&mut self) {
         let (old_cycle_offset, old_skipped) = (self.clock.cycle_offset, self.get_skipped_cycles());
+        let (old_offset, was_confirmed) = (self.clock.offset, self.clock.is_confirmed);
         if !(self.is_replica && self.follow_replicas()) {
-            let was_confirmed = self.clock.is_confirmed;
             self.follow_peers();
             self.clock.pass_saved_time(self.now);
             // The time of a peer may predate a correction, which must come before the first picture.
             if self.is_replica && self.clock.is_confirmed && !was_confirmed {
                 self.follow_replicas();
             }
+        }
+        if !was_confirmed && (self.clock.offset - old_offset).abs() > MAX_REWIND {
+            // The cycles of one scope must increase, and must measure the ages of its tracks.
+            self.election.withdraw_own_candidacy();
+            self.trigger_hello();
         }
         if (old_cycle_offset, old_skipped) != (self.clock.cycle_offset, self.get_skipped_cycles()) {
             let cycle_offset_s = self.get_cycle_offset_s();
@@ -191,27 +225,63 @@ impl Mesh {
         let (now, replica_count) = (self.now, self.replicas.len() + 1);
         let majority_count = replica_count / 2 + 1;
         let walls = self.wall_votes.list_walls(now, self.clock.wall_offset);
-        if let Some(wall) = find_agreeing_median(&walls, majority_count) {
-            // Running radars can tell whether the saved cycles were ahead or these clocks are behind.
-            let awaits_radars = !self.clock.is_confirmed
-                && !self.clock.is_plausible(now, wall)
-                && !self.wall_votes.is_agreement_overdue(now);
-            if !awaits_radars {
-                let support =
-                    self.wall_votes.sum_radar_support() + i32::from(self.count_radar_support());
-                self.clock.follow_majority(now, wall, support);
-            }
-            return !awaits_radars;
+        let replica_time = self.wall_votes.find_confirmed_time();
+        if let Some(time) = replica_time.filter(|_| !self.clock.is_confirmed) {
+            self.clock.confirm_wall_clock(now, time);
         }
-        // The earliest plausible clock is the safest, because a later one would skip cycles for good.
-        let rank = |wall: &OffsetBounds| (!self.clock.is_plausible(now, *wall), wall.get_middle());
-        let is_overdue = self.wall_votes.is_agreement_overdue(now) && walls.len() >= majority_count;
-        let earliest = walls.into_iter().min_by_key(rank).filter(|_| is_overdue);
-        let fallback = self.wall_votes.find_confirmed_time().or(earliest);
-        if let Some(wall) = fallback.filter(|_| !self.clock.is_confirmed) {
+        let Some(wall) = find_agreeing_median(&walls, majority_count) else {
+            if walls.len() >= majority_count && !self.clock.is_confirmed {
+                self.select_wall_clock(walls);
+            }
+            return false;
+        };
+        // Running radars can tell whether these clocks have just stepped, and whether the saved
+        // cycles were ahead or these clocks are behind.
+        let awaits_radars = !self.clock.is_confirmed
+            && !self.wall_votes.is_agreement_overdue(now)
+            && (!self.clock.is_plausible(now, wall) || self.count_radars_with_time(wall) == 0);
+        if awaits_radars {
+            return false;
+        }
+        // A new replica cannot know how long the clocks have differed from the confirmed time. If no
+        // other was running, it takes a backward step for the end of an error.
+        if self.clock.is_confirmed
+            && !self.clock.has_heard_majority()
+            && !self.clock.has_unix_offset(wall.get_middle())
+            && (replica_time.is_some() || !self.clock.is_backward_step(wall))
+        {
+            self.clock.record_majority_step(now);
+        }
+        let support = self.wall_votes.sum_radar_support() + i32::from(self.count_radar_support());
+        self.clock.follow_majority(now, wall, support);
+        true
+    }
+
+    /// Confirms one of `walls`, on which no majority agrees, if the global picture needs a time.
+    fn select_wall_clock(&mut self, walls: Vec<OffsetBounds>) {
+        let now = self.now;
+        if self.sink.offer != SinkOffer::Global {
+            self.wall_votes.reset_timeout(now);
+        }
+        // Of equal clocks the earliest is the safest, because a later one would skip cycles for good.
+        let rank = |wall: &OffsetBounds| {
+            let radar_count = self.count_radars_with_time(*wall);
+            (!self.clock.is_plausible(now, *wall), Reverse(radar_count), wall.get_middle())
+        };
+        let best = walls.into_iter().min_by_key(rank);
+        if let Some(wall) = best.filter(|_| self.wall_votes.is_agreement_overdue(now)) {
             self.clock.confirm_wall_clock(now, wall);
         }
-        false
+    }
+
+    fn count_radars_with_time(&self, wall: OffsetBounds) -> usize {
+        let radars = self.list_peer_times().filter(|(id, _)| !self.replicas.contains_key(id));
+        radars.filter(|&(_, time)| shows_time(wall, time)).count()
+    }
+
+    fn list_peer_times(&self) -> impl Iterator<Item = (NodeId, PeerTime)> {
+        let peers = self.peers.iter().filter(|(_, peer)| peer.is_usable(self.now));
+        peers.filter_map(|(key, peer)| Some((key.id, get_peer_time(peer)?)))
     }
 
     /// Returns the neighbouring radars whose wall clocks show the time of this node, less the others.
@@ -224,7 +294,7 @@ impl Mesh {
         let votes = radars.map(|(_, peer)| {
             let has_same_time =
                 get_peer_time(peer).is_some_and(|time| self.clock.has_time_of(time));
-            if peer.is_wall_correct && has_same_time { 1 } else { -1 }
+            if peer.is_time_corroborated && has_same_time { 1 } else { -1 }
         });
         votes.fold(0, i16::saturating_add)
     }
@@ -235,18 +305,17 @@ impl Mesh {
         let source = match parent {
             Some(parent) if parent.is_time_confirmed => Some(parent),
             _ if self.clock.is_confirmed => None,
-            _ => self.peers.values().find(is_source).or(parent),
+            _ => self.peers.values().find(is_source),
         };
         if let Some(source) = source.and_then(get_peer_time) {
             self.clock.follow_peer(source);
         } else if self.clock.is_confirmed {
             self.clock.hold_offset();
         } else {
-            let neighbours = self.peers.iter().filter(|(key, peer)| {
-                key.interface == Interface::Radio && peer.is_usable(self.now)
-            });
-            self.clock
-                .follow_median(self.now, neighbours.filter_map(|(_, peer)| get_peer_time(peer)));
+            // A replica can be a peer on two interfaces.
+            let neighbours =
+                Vec::from_iter(BTreeMap::from_iter(self.list_peer_times()).into_values());
+            self.clock.follow_neighbours(self.now, &neighbours, parent.and_then(get_peer_time));
         }
     }
 }

@@ -1,5 +1,8 @@
 //! Network time under wrong and stepping wall clocks.
 
+use trackmesh_mesh::{SinkOffer, StoredTime};
+use trackmesh_types::{Cycle, Scope};
+
 use crate::network::{Conditions, EPOCH, MILLISECOND, Network, SECOND};
 
 const HOUR: i64 = 3600 * SECOND as i64;
@@ -89,7 +92,180 @@ fn a_single_replica_follows_a_step_of_its_wall_clock_once_it_has_lasted() {
 #[test]
 fn the_stored_cycle_offset_of_a_radar_does_not_spread() {
     let mut network = Network::new_grid(Conditions::default());
-    network.stations[62].mesh.as_mut().unwrap().restore_cycle_offset(3600);
+    network.stations[62]
+        .mesh
+        .as_mut()
+        .unwrap()
+        .restore_time(StoredTime { cycle_offset_s: 3600, cycle: None });
     network.run_for(3 * SECOND);
     assert_error_below(&mut network, 3 * SECOND, 1);
+}
+
+/// Returns `station_count` stopped stations that are all in reach of each other.
+fn create_stopped_network(replica_count: usize, station_count: u32) -> Network {
+    let positions_km: Vec<_> = (0..station_count).map(|index| [f64::from(index), 0.0]).collect();
+    let conditions = Conditions { outage_share: 0.0, ..Conditions::default() };
+    let mut network = Network::new(conditions, replica_count, &positions_km);
+    (0..positions_km.len()).for_each(|index| network.kill(index));
+    network
+}
+
+/// Starts a station that has stored its time `downtime_s` ago, if that is given.
+fn start_station(network: &mut Network, index: usize, wall_error: i64, downtime_s: Option<u64>) {
+    network.stations[index].wall_error = wall_error;
+    network.start(index);
+    let cycle = downtime_s.map(|seconds| Cycle((EPOCH as u64 + network.time) / SECOND - seconds));
+    network.call(index, |mesh, _| mesh.restore_time(StoredTime { cycle_offset_s: 0, cycle }));
+}
+
+/// Returns the errors of the Unix time and of the network time of a station, in seconds.
+fn get_errors_s(network: &Network, index: usize) -> [i64; 2] {
+    let mesh = network.get_mesh(index);
+    let time = mesh.get_network_time(network.get_now(index));
+    [mesh.to_unix_time(time), time]
+        .map(|time| ((time.0 - EPOCH - network.time as i64) as f64 / 1e6).round() as i64)
+}
+
+#[track_caller]
+fn assert_one_partition(network: &Network) {
+    let scope = network.get_scope(0);
+    assert!((0..network.stations.len()).all(|index| network.get_scope(index) == scope));
+    let cycle = network.get_mesh(0).get_network_time(network.get_now(0)).to_cycle();
+    assert!(matches!(scope, Some(Scope::Partial { since, .. }) if since <= cycle), "{scope:?}");
+}
+
+#[test]
+fn the_first_node_imposes_no_time_and_joins_a_majority() {
+    for wall_error in [HOUR, -HOUR] {
+        let mut network = create_stopped_network(0, 3);
+        start_station(&mut network, 2, wall_error, None);
+        network.run_for(4 * SECOND);
+        start_station(&mut network, 1, 0, None);
+        network.run_for(4 * SECOND);
+        assert_eq!(get_errors_s(&network, 1), [0, 0]);
+        assert!(matches!(network.get_scope(1), Some(Scope::Partial { root, .. }) if root.0 == 1));
+        start_station(&mut network, 0, 0, None);
+        network.run_for(4 * SECOND);
+        assert_error_below(&mut network, SECOND, 10 * MILLISECOND);
+        assert_one_partition(&network);
+    }
+}
+
+#[test]
+fn a_node_with_one_neighbour_follows_a_time_that_two_clocks_show() {
+    let conditions = Conditions { outage_share: 0.0, ..Conditions::default() };
+    let mut network = Network::new_chain(conditions, 0, 3);
+    start_station(&mut network, 2, HOUR, None);
+    network.run_for(6 * SECOND);
+    assert_error_below(&mut network, SECOND, 10 * MILLISECOND);
+}
+
+#[test]
+fn a_scope_does_not_start_in_the_future_after_a_boot_with_a_clock_ahead() {
+    let mut network = create_stopped_network(1, 2);
+    start_station(&mut network, 1, HOUR, None);
+    network.run_for(4 * SECOND);
+    network.start(0);
+    network.run_for(4 * SECOND);
+    network.kill(0);
+    network.run_for(4 * SECOND);
+    let cycle = network.get_now(0).wall.to_cycle();
+    assert!(matches!(network.get_scope(1), Some(Scope::Partial { since, .. }) if since <= cycle));
+}
+
+#[test]
+fn a_lone_radar_continues_its_stored_cycles_whatever_its_clock_shows() {
+    for error_s in [3600, -3600, -1_700_000_000] {
+        let mut network = create_stopped_network(0, 1);
+        start_station(&mut network, 0, error_s * SECOND as i64, Some(30));
+        network.run_for(3 * SECOND);
+        assert_eq!(get_errors_s(&network, 0), [error_s, -25]);
+    }
+    let mut network = create_stopped_network(0, 1);
+    start_station(&mut network, 0, 0, Some(30));
+    assert_eq!(get_errors_s(&network, 0), [0, 0]);
+}
+
+#[test]
+fn radars_with_different_downtimes_share_the_latest_cycles_until_a_replica_starts() {
+    let mut network = create_stopped_network(1, 4);
+    for (index, wall_error, downtime_s) in [(1, 0, 1005), (2, HOUR, 2000), (3, 0, 90_000)] {
+        start_station(&mut network, index, wall_error, Some(downtime_s));
+    }
+    network.run_for(4 * SECOND);
+    for index in 1..4 {
+        assert_eq!(get_errors_s(&network, index), [0, -1000]);
+        assert_eq!(network.get_scope(index).unwrap(), network.get_scope(1).unwrap());
+    }
+    network.start(0);
+    network.run_for(2 * SECOND);
+    assert_error_below(&mut network, SECOND, 10 * MILLISECOND);
+}
+
+#[test]
+fn radars_with_unset_clocks_share_a_time_and_follow_the_first_clock_that_is_set() {
+    for downtime_s in [None, Some(30)] {
+        let mut network = create_stopped_network(0, 3);
+        for index in 0..3 {
+            let wall_error = -EPOCH - network.time as i64;
+            start_station(&mut network, index, wall_error, downtime_s);
+            network.run_for(5 * SECOND);
+        }
+        assert_one_partition(&network);
+        network.stations[1].wall_error = 0;
+        network.run_for(5 * SECOND);
+        assert_error_below(&mut network, SECOND, 10 * MILLISECOND);
+        assert_one_partition(&network);
+    }
+}
+
+#[test]
+fn replicas_whose_clocks_disagree_do_not_take_one_that_is_behind() {
+    for offer in [SinkOffer::Global, SinkOffer::Candidate { rank: 0 }] {
+        let mut network = create_stopped_network(3, 6);
+        network.stations[1].wall_error = -20 * SECOND as i64;
+        (1..6).for_each(|index| network.start(index));
+        (1..3).for_each(|index| network.call(index, |mesh, _| mesh.set_sink_offer(offer)));
+        network.run_for(4 * SECOND);
+        assert_error_below(&mut network, SECOND, 10 * MILLISECOND);
+        assert_eq!(network.get_scope(5) == Some(Scope::Global), offer == SinkOffer::Global);
+    }
+}
+
+#[test]
+fn a_replica_that_learns_of_a_step_from_a_peer_counts_its_cycles_as_skipped() {
+    let mut network = create_stopped_network(3, 4);
+    (0..4).for_each(|index| network.start(index));
+    network.run_for(2 * SECOND);
+    network.stations[0].group = 1;
+    (1..3).for_each(|index| network.stations[index].wall_error = HOUR);
+    network.stations[0].wall_error = HOUR;
+    network.run_for(20 * SECOND);
+    network.stations[0].group = 0;
+    network.run_for(3 * SECOND);
+    let cycles = network.get_mesh(0).get_skipped_cycles();
+    assert!(cycles.end.cycles_since(cycles.start).abs_diff(3600) <= 1, "{cycles:?}");
+}
+
+/// A downtime of 5 minutes looks the same to that radar.
+#[test]
+#[should_panic(expected = "the cycles are ahead")]
+fn a_lone_radar_whose_clock_is_minutes_ahead_serves_no_future_cycles() {
+    let mut network = create_stopped_network(0, 1);
+    start_station(&mut network, 0, 300 * SECOND as i64, Some(30));
+    assert!(get_errors_s(&network, 0)[1] <= 0, "the cycles are ahead");
+}
+
+/// A radar whose own clock is wrong, beside replicas that were corrected, sees the same.
+#[test]
+#[should_panic(expected = "the partition keeps the wrong time")]
+fn a_partition_that_was_cut_off_during_an_error_returns_to_the_true_time() {
+    let mut network = create_stopped_network(1, 3);
+    (0..3).for_each(|index| network.start(index));
+    network.run_for(2 * SECOND);
+    network.stations[0].wall_error = HOUR;
+    network.run_for(7 * SECOND);
+    (network.stations[0].group, network.stations[0].wall_error) = (1, 0);
+    network.run_for(20 * SECOND);
+    assert_eq!(get_errors_s(&network, 1)[0], 0, "the partition keeps the wrong time");
 }

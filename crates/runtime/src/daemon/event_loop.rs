@@ -357,13 +357,10 @@ impl<P: Platform> EventLoop<P> {
     }
 
     fn store_cycle_offset(&mut self) {
-        let (file, offset_s) =
-            (&mut self.services.cycle_offset_file, self.node.get_cycle_offset_s());
-        if let Some(file) = file.as_mut().filter(|file| file.offset_s != offset_s) {
-            file.offset_s = offset_s;
-            let file = file.clone();
+        let (file, time) = (&mut self.services.cycle_offset_file, self.node.get_stored_time());
+        if let Some(write_file) = file.as_mut().and_then(|file| file.prepare_write(time)) {
             self.workers.start_task(Worker::Disk, move || {
-                file.store_offset();
+                write_file();
                 None
             });
         }

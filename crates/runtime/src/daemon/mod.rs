@@ -121,7 +121,7 @@ impl Daemon {
             }
         };
         if let Some(file) = &services.cycle_offset_file {
-            node.restore_cycle_offset(file.offset_s);
+            node.restore_time(file.time);
         }
         let feeds: Vec<_> = feed.into_iter().chain(inputs).collect();
         let feed = (!feeds.is_empty()).then(|| Box::new(feeds) as Box<dyn Feed>);

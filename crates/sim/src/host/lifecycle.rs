@@ -39,7 +39,7 @@ impl Host {
         self.node = Some(Box::new(match &mut self.disk {
             None => {
                 let mut node = Node::new_radar(config, clocks);
-                node.restore_cycle_offset(self.cycle_offset_s);
+                node.restore_time(self.stored_time);
                 node
             }
             Some(disk) => {
@@ -68,7 +68,7 @@ impl Host {
 
     pub fn kill_node(&mut self, now: Instant, environment: &Environment, is_crash: bool) {
         let Some(node) = self.node.take() else { return };
-        self.cycle_offset_s = node.get_cycle_offset_s();
+        self.stored_time = node.get_stored_time();
         self.backlog = None;
         self.wake_time = Instant::NEVER;
         if let Some(disk) = &mut self.disk {
@@ -79,7 +79,8 @@ impl Host {
         self.notifications.push((now, Notification::Disconnected));
     }
 
-    pub fn pause_node(&mut self, now: Instant) {
+    pub fn pause_node(&mut self, now: Instant, stops_clock: bool) {
+        self.suspended_at = stops_clock.then_some(now);
         self.backlog = Some(Vec::new());
         self.wake_time = Instant::NEVER;
         self.log_entry(now, Entry::NodePaused { node: self.spec.id });
@@ -87,6 +88,7 @@ impl Host {
 
     pub fn resume_node(&mut self, now: Instant) {
         let Some(backlog) = self.backlog.take() else { return };
+        self.started_at = self.started_at + (now - self.suspended_at.unwrap_or(now));
         backlog.into_iter().for_each(|input| self.events.push(now, HostEvent::Input(input)));
         self.wake_time = now;
         self.log_entry(now, Entry::NodeResumed { node: self.spec.id });

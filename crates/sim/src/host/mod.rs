@@ -15,7 +15,7 @@ use std::{
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 use tracing::{Level, level_filters::LevelFilter};
-use trackmesh_node::{Input, Node, Output};
+use trackmesh_node::{Input, Node, Output, StoredTime};
 use trackmesh_replication::JobKind;
 use trackmesh_scenario::{NodeSpec, Scenario};
 use trackmesh_types::{
@@ -86,8 +86,10 @@ pub(crate) struct Host {
     load_meter: LoadMeter,
     boot: Boot,
     /// What a radar has stored for its next start.
-    cycle_offset_s: u64,
+    stored_time: StoredTime,
+    /// The start of the node, plus the duration of its suspends.
     started_at: Instant,
+    suspended_at: Option<Instant>,
     /// The inputs that wait while the node is paused. `None` while it is not.
     backlog: Option<Vec<HostInput>>,
     events: EventQueue<HostEvent>,
@@ -109,8 +111,9 @@ impl Host {
             node: None,
             load_meter: LoadMeter::default(),
             boot: 0,
-            cycle_offset_s: 0,
+            stored_time: StoredTime::default(),
             started_at: Instant(0),
+            suspended_at: None,
             backlog: None,
             events: EventQueue::new(),
             wake_time: Instant::NEVER,

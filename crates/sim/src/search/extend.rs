@@ -17,11 +17,19 @@ use super::generate::{
     QUIET_END_S, ROOT_SELECTORS, choose, create_fault, draw_half_plane, generate_base_scenario,
 };
 
+/// From this seed on, the scenarios repeat with a suspend in place of each pause.
+const FIRST_SUSPEND_SEED: u64 = 1_000_000_000_000;
 const DRIFT_DURATION_S: u32 = 150;
 const DRIFTING_AREA_SIZE_KM: f64 = 3.0;
 
 /// Returns the scenario of one seed of the fault search.
 pub fn generate_scenario(seed: u64) -> Scenario {
+    if seed >= FIRST_SUSPEND_SEED {
+        let mut scenario = generate_scenario(seed % FIRST_SUSPEND_SEED);
+        let pauses = scenario.faults.iter_mut().filter(|fault| fault.action == ActionKind::Pause);
+        pauses.for_each(|fault| fault.action = ActionKind::Suspend);
+        return scenario;
+    }
     let mut scenario = generate_base_scenario(seed);
     let rng = &mut Pcg64Mcg::seed_from_u64(!seed);
     if rng.random_bool(0.3) {
