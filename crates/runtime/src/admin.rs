@@ -66,7 +66,14 @@ fn send_operation<T: DeserializeOwned>(
         writeln!(&stream, "{}", serde_json::to_string(request)?)?;
         anyhow::Ok(serde_json::from_reader(BufReader::new(stream))?)
     };
-    exchange().with_context(|| format!("no running replica answers on {}", path.display()))
+    let answer: serde_json::Value =
+        exchange().with_context(|| format!("no running replica answers on {}", path.display()))?;
+    serde_json::from_value(answer).with_context(|| {
+        format!(
+            "the replica on {} runs another release; use the program of that release",
+            path.display()
+        )
+    })
 }
 
 /// Removes the socket file when dropped. The thread ends with the process.

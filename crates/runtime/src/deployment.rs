@@ -6,9 +6,11 @@ use std::{
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     sync::Arc,
+    thread,
 };
 
 use anyhow::{Context, bail};
+use signal_hook::{consts::SIGHUP, iterator::Signals};
 use trackmesh_api::ApiConfig;
 use trackmesh_archive::{Archive, DiskFileSystem};
 use trackmesh_node::NodeConfig;
@@ -24,14 +26,15 @@ use crate::{
 
 impl Platform for UdpLink {}
 
-/// Runs the node of `config` until SIGINT or SIGTERM.
-pub fn run_node(config: &Config) -> anyhow::Result<()> {
+/// Runs the node of `config`, which was read from `config_path`, until SIGINT or SIGTERM.
+pub fn run_node(config: &Config, config_path: &Path) -> anyhow::Result<()> {
     let _span = tracing::info_span!("node", id = config.id.0).entered();
     config.list_warnings().into_iter().for_each(|warning| tracing::warn!("{warning}"));
     let keys = keys::read_key_file(&config.key_file)?;
     let api = load_api_config(config)?;
     // The ports also keep a second process from opening the data directory of this node.
-    let link = UdpLink::bind(config.id, &config.radio, config.backbone.as_ref())?;
+    let mut link = UdpLink::bind(config.id, &config.radio, config.backbone.as_ref())?;
+    spawn_address_reloader(&mut link, config_path.to_owned())?;
     // A root has no sources to number, and must start on a full disk.
     let boot = match config.get_role() {
         Role::Radar => boot::advance_boot(&config.data_directory, clock::read_wall_clock())?,
@@ -81,6 +84,28 @@ pub fn run_node(config: &Config) -> anyhow::Result<()> {
         "started"
     );
     daemon.run(link)
+}
+
+/// Reads `backbone.addresses` again on each SIGHUP. A restart would end the vote of this replica,
+/// which stops all saving while another station is down.
+fn spawn_address_reloader(link: &mut UdpLink, config_path: PathBuf) -> anyhow::Result<()> {
+    let Some(sender) = link.open_address_channel() else { return Ok(()) };
+    let reload_addresses = move || {
+        let backbone = Config::load(&config_path, Role::Root)?.backbone;
+        let addresses = backbone.context("removing [backbone] needs a restart")?.addresses;
+        tracing::info!(?addresses, "reloaded the backbone addresses");
+        anyhow::Ok(sender.send(addresses)?)
+    };
+    let (mut signals, span) = (Signals::new([SIGHUP])?, tracing::Span::current());
+    thread::Builder::new().name("reload".into()).spawn(move || {
+        let _span = span.entered();
+        for _ in signals.forever() {
+            if let Err(error) = reload_addresses() {
+                tracing::error!("keeping the previous backbone addresses: {error:#}");
+            }
+        }
+    })?;
+    Ok(())
 }
 
 /// An archive that version 0.1.0 created, or that was copied, may be readable by every user.

@@ -4,29 +4,51 @@ mod common;
 
 use std::{fs, path::Path, sync::Arc};
 
-use common::{Program, wait_until};
+use common::{Program, run_command, wait_until};
 use nix::sys::signal::Signal;
 use trackmesh_archive::{ArchiveReader, DiskFileSystem};
 use trackmesh_replication::{AdminRequest, AdminResponse, GroupStatus};
 use trackmesh_runtime::admin::send_admin_request;
 use trackmesh_types::{Cycle, NodeId, Picture};
 
+/// Returns the first three bytes of a loopback subnet. The process ID and `test_index` keep
+/// concurrent tests apart.
+fn get_subnet_prefix(test_index: u8) -> String {
+    let [_, _, high, low] = std::process::id().to_be_bytes();
+    format!("127.{}.{low}", high & 0x3f | test_index << 6 | 0x80)
+}
+
+/// Writes `ID.toml`, with backbone addresses up to the highest of `replicas`.
+fn write_config(directory: &Path, prefix: &str, id: u16, replicas: &[u16], radio_port: u16) {
+    let addresses: String =
+        (1..=replicas[replicas.len() - 1]).map(|id| format_address(prefix, id)).collect();
+    let config = format!(
+        "id = {id}\nkey_file = 'key'\ndata_directory = 'data{id}'\nposition = [63, 4]\n\
+         replicas = {replicas:?}\napi.listen = '{prefix}.{id}:7501'\n\
+         [radio]\nsubnet = '{prefix}.0/24'\nport = {radio_port}\nrate_mbit_s = 10\n\
+         [backbone]\nrate_mbit_s = 1000\n[backbone.addresses]\n{addresses}"
+    );
+    fs::write(directory.join(format!("{id}.toml")), config).unwrap();
+}
+
+fn format_address(prefix: &str, id: u16) -> String {
+    format!("{id} = '{prefix}.{id}:7500'\n")
+}
+
+/// Appends `line` to `[backbone.addresses]` in `ID.toml`.
+fn append_config_line(directory: &Path, id: u16, line: &str) {
+    let path = directory.join(format!("{id}.toml"));
+    fs::write(&path, fs::read_to_string(&path).unwrap() + line).unwrap();
+}
+
 /// Writes `1.toml` to `4.toml`. Station 4 is configured to replace station 3.
 fn write_configs(directory: &Path) {
-    // The process ID picks a loopback subnet, so that concurrent test runs do not collide.
-    let [_, _, high, low] = std::process::id().to_be_bytes();
-    let prefix = format!("127.{}.{low}", high | 0x80);
-    let addresses: String = (1..=4).map(|id| format!("{id} = '{prefix}.{id}:7500'\n")).collect();
-    for id in 1..=4 {
-        let config = format!(
-            "id = {id}\nkey_file = 'key'\ndata_directory = 'data{id}'\nposition = [63, 4]\n\
-             replicas = [1, 2, {}]\napi.listen = '127.0.0.1:0'\n\
-             [radio]\nsubnet = '{prefix}.0/24'\nrate_mbit_s = 10\n\
-             [backbone]\nrate_mbit_s = 1000\n[backbone.addresses]\n{addresses}",
-            id.max(3)
-        );
-        fs::write(directory.join(format!("{id}.toml")), config).unwrap();
+    let prefix = get_subnet_prefix(0);
+    for id in 1..=3 {
+        write_config(directory, &prefix, id, &[1, 2, 3], 7400);
+        append_config_line(directory, id, &format_address(&prefix, 4));
     }
+    write_config(directory, &prefix, 4, &[1, 2, 4], 7400);
 }
 
 #[track_caller]
@@ -108,4 +130,57 @@ fn a_saved_cycle_survives_replace_recover_and_restore() {
     assert_eq!(status.replica.members, [NodeId(4)]);
     assert_eq!(status.retention_cycles, Some(30 * 86_400));
     assert_eq!(read_picture(directory, 4, cycle), picture);
+}
+
+/// Waits until `trackmesh status` on `url` exits with 1 and prints `alarm`.
+fn wait_for_alarm(directory: &Path, url: &str, alarm: &str) {
+    wait_until(&format!("status prints {alarm:?}"), || {
+        let (code, output) = run_command(directory, &format!("status {url}")).err()?;
+        (code == Some(1) && output.contains(alarm)).then_some(())
+    });
+}
+
+/// Follows "Replace a station" in `docs/root-tier.md`.
+#[test]
+fn a_dead_station_is_reported_and_replaced_without_a_restart_of_the_others() {
+    let directory = tempfile::tempdir().unwrap();
+    let (directory, prefix) = (directory.path(), get_subnet_prefix(1));
+    let get_url = |id: u16| format!("http://{prefix}.{id}:7501");
+    expect_exit_code(directory, "keygen key", 0);
+    for id in 1..=3 {
+        write_config(directory, &prefix, id, &[1, 2, 3], 7400);
+        expect_exit_code(directory, &format!("root init --config {id}.toml"), 0);
+    }
+    let [first, second, third] = [1, 2, 3].map(|id| start_root(directory, id));
+    let cycle = (1..=3).map(|id| wait_for_cycle_after(directory, id, Cycle(0))).min().unwrap();
+    drop(third);
+    wait_for_alarm(directory, &get_url(3), "no node answered");
+    wait_until("status on the follower says that it lacks the radars", || {
+        let mut failures = (1..=2)
+            .filter_map(|id| run_command(directory, &format!("status {}", get_url(id))).err());
+        failures.find(|(code, output)| *code == Some(1) && output.contains("were not checked"))
+    });
+
+    for (id, root) in [(1, &first), (2, &second)] {
+        append_config_line(directory, id, &format_address(&prefix, 4));
+        root.send_signal(Signal::SIGHUP);
+    }
+    // Another port puts the new station out of radio reach.
+    write_config(directory, &prefix, 4, &[1, 2, 4], 7410);
+    let _fourth = start_root(directory, 4);
+    expect_exit_code(directory, "root replace --old 3 --new 4 --config 2.toml", 0);
+    let newest_cycle = wait_for_cycle_after(directory, 4, cycle);
+    assert_eq!(read_picture(directory, 4, cycle), read_picture(directory, 1, cycle));
+    let urls = [1, 2, 4].map(get_url).join(" ");
+    wait_until("status has no alarm", || run_command(directory, &format!("status {urls}")).ok());
+
+    // An invalid file keeps the addresses, and the new station is half of the majority.
+    append_config_line(directory, 2, "invalid");
+    second.send_signal(Signal::SIGHUP);
+    drop(first);
+    wait_for_cycle_after(directory, 4, newest_cycle + 3);
+
+    // A tier that grows back after `recover` passes through two members.
+    write_config(directory, &prefix, 2, &[2, 4], 7400);
+    expect_exit_code(directory, "validate 2.toml", 0);
 }

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use anyhow::{Context, ensure};
+use trackmesh_replication::MAX_MEMBER_COUNT;
 use trackmesh_types::Role;
 
 use super::{Config, RadioConfig, host::is_conflicting};
@@ -58,6 +59,10 @@ impl Config {
     pub fn list_warnings(&self) -> Vec<&'static str> {
         let warnings = [
             (self.replicas.len() == 1, "replicas has one member, so one disk holds all history"),
+            (
+                matches!(self.replicas.len(), 2 | 4),
+                "replicas has an even number of members, which tolerates no more failures than one fewer",
+            ),
             (
                 self.replicas.len() > 1 && self.backbone.is_none(),
                 "without [backbone], the replicas send each picture over the radio",
@@ -119,7 +124,10 @@ fn check_link(table: &str, rate_mbit_s: f64, mtu_bytes: usize) -> anyhow::Result
 fn check_root(config: &Config) -> anyhow::Result<()> {
     let replica_count = config.replicas.len();
     ensure!(replica_count > 0, "a radar needs a [feed] table, and a root needs replicas");
-    ensure!([1, 3, 5].contains(&replica_count), "replicas has {replica_count} IDs, not 1, 3 or 5");
+    ensure!(
+        replica_count <= MAX_MEMBER_COUNT,
+        "replicas has {replica_count} IDs, and the limit is {MAX_MEMBER_COUNT}"
+    );
     let replicas: BTreeSet<_> = config.replicas.iter().collect();
     ensure!(replicas.len() == replica_count, "replicas repeats an ID");
     ensure!(replicas.contains(&config.id), "replicas lacks id {}", config.id);

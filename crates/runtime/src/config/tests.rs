@@ -86,7 +86,7 @@ fn each_error_names_its_key() {
         (add_receivers(RADAR, &["udp://0.0.0.0:7410"]), "transponders[0].input udp://0.0.0.0:7410"),
         (add_receivers(ROOT, &["tcp://192.0.2.9:1"; 2]), "transponders[1].input"),
         (add_receivers(ROOT, &["192.0.2.9:1"]), "is not udp://IP:PORT"),
-        (ROOT.replace("[1, 2, 3]", "[1, 2]"), "replicas has 2 IDs"),
+        (ROOT.replace("[1, 2, 3]", "[1, 2, 3, 4, 5, 6]"), "replicas has 6 IDs"),
         (ROOT.replace("[1, 2, 3]", "[1, 2, 4]"), "backbone.addresses lacks replica 4"),
         (ROOT.replace("id = 2", "id = 9"), "replicas lacks id 9"),
         (ROOT.replace("[63,", "[163,"), "position is not"),

@@ -4,6 +4,7 @@ use std::{
     collections::BTreeMap,
     net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket},
     os::fd::AsFd,
+    sync::mpsc,
 };
 
 use anyhow::Context;
@@ -25,6 +26,8 @@ use crate::{
 
 const RADIO_QUEUE_FRAMES: usize = 256;
 const BACKBONE_QUEUE_FRAMES: usize = 16_384;
+
+type BackboneAddresses = BTreeMap<NodeId, SocketAddr>;
 
 pub struct UdpLink {
     radio: Radio,
@@ -49,7 +52,8 @@ struct Radio {
 
 struct Backbone {
     socket: UdpSocket,
-    addresses: BTreeMap<NodeId, SocketAddr>,
+    addresses: BackboneAddresses,
+    address_updates: Option<mpsc::Receiver<BackboneAddresses>>,
     limiter: RateLimiter,
 }
 
@@ -67,6 +71,13 @@ impl UdpLink {
             is_deferrable_urgent: false,
             log_limit: LogLimit::default(),
         })
+    }
+
+    /// Returns a channel that replaces the addresses of the other roots, if there is a backbone.
+    pub fn open_address_channel(&mut self) -> Option<mpsc::Sender<BackboneAddresses>> {
+        let (sender, receiver) = mpsc::channel();
+        self.backbone.as_mut()?.address_updates = Some(receiver);
+        Some(sender)
     }
 
     fn send_due_frames(&mut self, now: Instant) {
@@ -105,6 +116,11 @@ impl UdpLink {
 impl Link for UdpLink {
     fn receive(&mut self, now: Instant, frames: &mut Vec<ReceivedFrame>) {
         self.radio.renew_membership(now);
+        if let Some(Backbone { addresses, address_updates: Some(updates), .. }) = &mut self.backbone
+            && let Ok(update) = updates.try_recv()
+        {
+            *addresses = update;
+        }
         self.send_due_frames(now);
         // The kernel loops the broadcasts of this node back to it.
         let own_source = Some(SocketAddrV4::new(self.radio.own_address, self.radio.config.port));
@@ -221,6 +237,6 @@ impl Backbone {
         let socket = bind_socket(own_address.context("backbone.addresses lacks this node")?)
             .context("cannot open the backbone")?;
         let limiter = RateLimiter::new(config.to_link_config().rate_bit_s, BACKBONE_QUEUE_FRAMES);
-        Ok(Self { socket, addresses, limiter })
+        Ok(Self { socket, addresses, address_updates: None, limiter })
     }
 }

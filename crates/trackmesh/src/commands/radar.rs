@@ -15,6 +15,6 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
-    deployment::run_node(&Config::load(&arguments.config, Role::Radar)?)?;
+    deployment::run_node(&Config::load(&arguments.config, Role::Radar)?, &arguments.config)?;
     Ok(Outcome::Success)
 }

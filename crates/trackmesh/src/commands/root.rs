@@ -23,6 +23,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     let config = Config::load(&path, Role::Root)?;
     match arguments.command {
         Some(command) => command.run(&config),
-        None => deployment::run_node(&config).map(|()| Outcome::Success),
+        None => deployment::run_node(&config, &path).map(|()| Outcome::Success),
     }
 }

@@ -39,24 +39,53 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     let mut answers = fetch_statuses(&config, config.base_urls.clone());
     let statuses = || answers.iter().filter_map(|(_, status)| status.as_ref().ok());
     if statuses().next().is_none() {
-        anyhow::bail!("no node answered\n  {}", list_alarms(&answers).join("\n  "));
+        let message = format!("no node answered\n  {}", list_alarms(&answers).join("\n  "));
+        // A node that is down is an alarm. Any other error, such as a wrong token, is bad input.
+        let is_down = |(_, status): &Answer| {
+            matches!(status, Err(ClientError::Transport(_) | ClientError::Io(_)))
+        };
+        anyhow::ensure!(answers.iter().any(is_down), message);
+        eprintln!("ALARM {message}");
+        return Ok(Outcome::CheckFailed);
     }
     // Only the leader knows the whole fleet, so a replica is asked for the other replicas.
-    if statuses().any(|s| s.replica.is_some()) && statuses().all(|s| s.radars.is_empty()) {
-        let replica_urls = NodeClient::new(&config, REQUEST_TIMEOUT)?.fetch_replica_urls();
-        let known_ids: Vec<_> = statuses().map(|status| status.id).collect();
-        let is_new_leader = |(_, status): &Answer| {
-            status.as_ref().is_ok_and(|s| !s.radars.is_empty() && !known_ids.contains(&s.id))
-        };
-        let others = fetch_statuses(&config, replica_urls.unwrap_or_default());
-        answers.extend(others.into_iter().filter(is_new_leader));
+    let mut leader_alarm = None;
+    if statuses().any(|status| status.replica.is_some()) && !statuses().any(has_fleet_view) {
+        match fetch_leader_status(&config) {
+            Ok(answer) => answers.push(answer),
+            Err(error) => {
+                leader_alarm = Some(format!(
+                    "the radars were not checked, because only the leader knows them: {error:#}"
+                ))
+            }
+        }
     }
-    let alarms = list_alarms(&answers);
+    let mut alarms = list_alarms(&answers);
+    alarms.extend(leader_alarm);
     write_stdout(|output| match arguments.json {
         true => Ok(write_json(output, &answers)?),
         false => Ok(write_report(output, &answers, &alarms)?),
     })?;
     Ok(if alarms.is_empty() { Outcome::Success } else { Outcome::CheckFailed })
+}
+
+/// Returns whether the node runs a root merge. The fleet of a leader can be empty.
+fn has_fleet_view(status: &NodeStatus) -> bool {
+    !status.radars.is_empty()
+        || status.replica.as_ref().is_some_and(|replica| replica.state == ReplicaState::Leader)
+}
+
+fn fetch_leader_status(config: &ClientConfig) -> anyhow::Result<Answer> {
+    let replica_urls = NodeClient::new(config, REQUEST_TIMEOUT)?.fetch_replica_urls()?;
+    let mut errors = String::new();
+    for (url, status) in fetch_statuses(config, replica_urls) {
+        match status {
+            Ok(status) if has_fleet_view(&status) => return Ok((url, Ok(status))),
+            Ok(_) => {}
+            Err(error) => errors += &format!("{url}: {error}; "),
+        }
+    }
+    anyhow::bail!("{errors}give the URLs of all roots, or list them in api.replica_urls")
 }
 
 fn fetch_statuses(config: &ClientConfig, urls: Vec<String>) -> Vec<Answer> {
