@@ -29,7 +29,7 @@ export type SavedAnswer = (DecodedFrame & { url: string }) | { absence: ReplayAb
 export async function fetchSavedRange({ urls, token }: Nodes): Promise<SavedRange | undefined> {
   const results = await Promise.allSettled(
     urls.map((url) =>
-      fetchJson<Timeline>({ urls: [url], token }, "/v1/timeline", TIMELINE_TIMEOUT_MS),
+      fetchJson<Timeline>({ urls: [url], token }, "/v1/timeline?local=true", TIMELINE_TIMEOUT_MS),
     ),
   );
   const getLastCycle = ({ spans }: Timeline) => spans.at(-1)?.last_cycle ?? 0;

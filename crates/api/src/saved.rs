@@ -110,10 +110,20 @@ async fn read_timeline(hub: &Hub) -> Result<Timeline, ApiError> {
     run_job(move || history.read_timeline(spans_gaps)).await
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TimelineQuery {
+    #[serde(default)]
+    local: bool,
+}
+
 pub async fn get_timeline(
     State(hub): State<Arc<Hub>>,
-    _: NoParameters,
+    query: Parameters<TimelineQuery>,
 ) -> Result<Json<TimelineJson>, ApiError> {
+    if !query?.local {
+        read_range_up_to(&hub, Cycle(u64::MAX)).await?;
+    }
     Ok(Json(read_timeline(&hub).await?.into()))
 }
 

@@ -29,6 +29,8 @@ pub enum ClientError {
     Transport(reqwest::Error),
     #[error("the node answered {status}: {message}")]
     Refused { status: StatusCode, message: String },
+    #[error("the node is a radar; only a root replica keeps saved cycles")]
+    NotReplica,
     #[error("the node closed the stream")]
     Closed,
     #[error("the answer is longer than {0} bytes")]

@@ -51,9 +51,15 @@ impl NodeClient {
         Ok(range.first.zip(range.last).map(|(first, last)| first..=last))
     }
 
-    /// Returns the saved cycles with their times.
+    /// Returns all saved cycles with their times.
     pub fn fetch_timeline(&mut self) -> Result<Timeline, ClientError> {
         Ok(serde_json::from_slice(&self.fetch_body("/v1/timeline", &[])?)?)
+    }
+
+    /// Needs no majority, and can lack the newest saved cycles.
+    pub fn fetch_local_timeline(&mut self) -> Result<Timeline, ClientError> {
+        let body = self.fetch_body("/v1/timeline", &[("local", Some("true".into()))])?;
+        Ok(serde_json::from_slice(&body)?)
     }
 
     /// Returns `None` if no picture was saved for `cycle`.
@@ -85,20 +91,38 @@ impl NodeClient {
         path: &str,
         parameters: &[(&str, Option<String>)],
     ) -> Result<Vec<u8>, ClientError> {
-        let mut result = Err(ClientError::NoUrl);
+        let mut last_error = ClientError::NoUrl;
         for _ in 0..self.endpoints.len() {
-            result = self.runtime.block_on(async {
-                let response = self.endpoints[0].send_request(path, parameters).await?;
-                read_body(response, MAX_BODY_BYTES).await
-            });
-            match &result {
-                Ok(_) => break,
-                Err(ClientError::Refused { status, .. }) if status.is_client_error() => break,
-                Err(_) => self.endpoints.rotate_left(1),
+            match self.runtime.block_on(request_body(&self.endpoints[0], path, parameters)) {
+                Err(error @ ClientError::Refused { status, .. }) if status.is_client_error() => {
+                    return Err(error);
+                }
+                // The failure of a replica tells more than that another node is none.
+                Err(ClientError::NotReplica) if !matches!(last_error, ClientError::NoUrl) => {}
+                Err(error) => last_error = error,
+                Ok(body) => return Ok(body),
             }
+            self.endpoints.rotate_left(1);
         }
-        result
+        Err(last_error)
     }
+}
+
+/// Passes on a 404 only from a replica, because no other server can tell that a cycle is not saved.
+async fn request_body(
+    endpoint: &Endpoint,
+    path: &str,
+    parameters: &[(&str, Option<String>)],
+) -> Result<Vec<u8>, ClientError> {
+    let result = endpoint.send_request(path, parameters).await;
+    if let Err(ClientError::Refused { status: StatusCode::NOT_FOUND, .. }) = result {
+        let response =
+            endpoint.send_request("/v1/status", &[("brief", Some("true".into()))]).await?;
+        let status: NodeStatus =
+            serde_json::from_slice(&read_body(response, MAX_BODY_BYTES).await?)?;
+        status.replica.ok_or(ClientError::NotReplica)?;
+    }
+    read_body(result?, MAX_BODY_BYTES).await
 }
 
 fn decode_pictures(body: &[u8]) -> Result<Vec<Arc<Picture>>, ClientError> {

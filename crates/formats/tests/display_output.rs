@@ -178,3 +178,16 @@ fn events_show_stale_and_partial_and_delete_a_missing_track_once() {
     }
     assert_eq!(encode(&picture).len(), 1);
 }
+
+#[test]
+fn a_display_that_may_have_missed_a_batch_is_reset_and_keeps_the_numbers() {
+    let mut encoder = create_encoder();
+    let first_batch = encoder.encode_picture(&build_picture(Scope::Global, [10, 20]));
+    let picture = build_picture(Scope::Global, [20]);
+    encoder.encode_picture(&picture);
+    encoder.reset_display();
+    assert_eq!(encoder.encode_picture(&picture)[..2], first_batch[..2], "both values of STTN");
+    encoder.reset_display();
+    assert_eq!(describe_batch(&mut encoder, &picture), ["1/2+"]);
+    assert_eq!(describe_batch(&mut encoder, &picture), ["1/2"]);
+}

@@ -8,12 +8,16 @@ use std::{
     time::{Duration, Instant},
 };
 
-use nix::sys::socket::{MsgFlags, recv};
+use nix::{
+    errno::Errno,
+    sys::socket::{MsgFlags, recv},
+};
 use socket2::{Domain, Socket, Type};
 
 use crate::{clock, endpoint::Endpoint, log_limit::LogLimit};
 
 const TCP_TIMEOUT: Duration = Duration::from_secs(2);
+const TCP_ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The most input that is discarded for each batch of messages.
 const DISCARD_BYTES: usize = 1 << 20;
 /// Shorter sleeps would cost more than the sends between them.
@@ -39,10 +43,13 @@ impl MessageSender {
         Self { endpoint, rate_bit_s, multicast, socket: None, log_limit: LogLimit::default() }
     }
 
-    /// Returns whether all `messages` were sent. On a failure, logs it and drops the remaining ones.
-    /// The next call opens a new socket, which also finds an interface that was replugged.
-    pub fn send_messages(&mut self, messages: &[Vec<u8>]) -> bool {
-        let result = self.write_messages(messages);
+    /// Returns whether all messages of `encode` were sent. On a failure, logs it and drops the
+    /// remaining ones. The next call opens a new socket, which also finds an interface that was replugged.
+    ///
+    /// `encode` is called only once a socket is open, and is told whether that is new: any number of
+    /// the messages to an earlier one may have been lost.
+    pub fn send_messages(&mut self, encode: impl FnOnce(bool) -> Vec<Vec<u8>>) -> bool {
+        let result = self.write_messages(encode);
         if let Err(error) = &result
             && let Some(error_count) = self.log_limit.admit_message(clock::read_monotonic_clock())
         {
@@ -55,17 +62,18 @@ impl MessageSender {
         result.is_ok()
     }
 
-    fn write_messages(&mut self, messages: &[Vec<u8>]) -> io::Result<()> {
-        let mut socket = self.socket.take().map_or_else(|| self.open_socket(), Ok)?;
+    fn write_messages(&mut self, encode: impl FnOnce(bool) -> Vec<Vec<u8>>) -> io::Result<()> {
         // A TAK server sends its other traffic back, and would stall if nobody read it.
-        if let Endpoint::Tcp(_) = self.endpoint
-            && recv(socket.as_raw_fd(), &mut vec![0; DISCARD_BYTES], MsgFlags::MSG_DONTWAIT)
-                == Ok(0)
-        {
-            socket = self.open_socket()?;
-        }
+        let open_socket = self.socket.take().filter(|socket| {
+            matches!(self.endpoint, Endpoint::Udp(_))
+                || recv(socket.as_raw_fd(), &mut vec![0; DISCARD_BYTES], MsgFlags::MSG_DONTWAIT)
+                    .map_or_else(|error| error == Errno::EAGAIN, |byte_count| byte_count > 0)
+        });
+        let is_new = open_socket.is_none();
+        let mut socket = open_socket.map_or_else(|| self.open_socket(), Ok)?;
+        let messages = encode(is_new);
         let mut due_time = Instant::now();
-        for message in messages {
+        for message in &messages {
             match self.endpoint {
                 Endpoint::Udp(address) => socket.send_to(message, &address.into()).map(drop)?,
                 Endpoint::Tcp(_) => socket.write_all(message)?,
@@ -97,6 +105,8 @@ impl MessageSender {
             Endpoint::Tcp(address) => {
                 let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
                 socket.connect_timeout(&address.into(), TCP_TIMEOUT)?;
+                // Otherwise the kernel queues pictures through an outage, and delivers them late.
+                socket.set_tcp_user_timeout(Some(TCP_ACKNOWLEDGEMENT_TIMEOUT))?;
                 socket.set_write_timeout(Some(TCP_TIMEOUT))?;
                 Ok(socket)
             }
@@ -123,7 +133,24 @@ mod tests {
         display.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into()).unwrap();
         let endpoint = Endpoint::Tcp(display.local_addr().unwrap().as_socket().unwrap());
         let multicast = MulticastOptions { ttl: 1, interface: None };
-        assert!(!MessageSender::new(endpoint, 1e8, multicast).send_messages(&[vec![0]]));
+        assert!(
+            !MessageSender::new(endpoint, 1e8, multicast)
+                .send_messages(|_| panic!("a picture was encoded for no display"))
+        );
+    }
+
+    #[test]
+    fn a_display_that_takes_no_data_is_given_up_before_the_send_buffer_is_full() {
+        let display = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        display.set_recv_buffer_size(1).unwrap();
+        display.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into()).unwrap();
+        display.listen(1).unwrap();
+        let endpoint = Endpoint::Tcp(display.local_addr().unwrap().as_socket().unwrap());
+        let multicast = MulticastOptions { ttl: 1, interface: None };
+        let mut sender = MessageSender::new(endpoint, 1e8, multicast);
+        assert!(sender.send_messages(|_| vec![vec![0; 8000]]));
+        let entry = PollFd::new(sender.socket.as_ref().unwrap().as_fd(), PollFlags::POLLIN);
+        assert_eq!(poll(&mut [entry], PollTimeout::from(30_000u16)), Ok(1));
     }
 
     #[test]
@@ -133,7 +160,14 @@ mod tests {
         let mut sender =
             MessageSender::new(Endpoint::Tcp(listener.local_addr().unwrap()), 1e8, multicast);
         for expected in [b"abcd", b"efgh"] {
-            assert!(sender.send_messages(&[expected[..2].to_vec(), expected[2..].to_vec()]));
+            assert!(sender.send_messages(|is_new| {
+                assert!(is_new);
+                vec![expected[..1].to_vec(), expected[1..2].to_vec()]
+            }));
+            assert!(sender.send_messages(|is_new| {
+                assert!(!is_new);
+                vec![expected[2..].to_vec()]
+            }));
             let (mut display, mut received) = (listener.accept().unwrap().0, [0; 4]);
             display.read_exact(&mut received).unwrap();
             assert_eq!(&received, expected);

@@ -251,7 +251,7 @@ fn the_timeline_maps_times_to_cycles_and_lists_gaps() {
         {"first_cycle": 100, "last_cycle": 101, "first_time": 100},
         {"first_cycle": 1102, "last_cycle": 1104, "first_time": 122},
     ]});
-    assert_eq!(node.fetch_json("/v1/timeline").1, expected);
+    assert_eq!(node.fetch_json("/v1/timeline?local=true").1, expected);
     assert_eq!(node.fetch_json("/v1/timeline/123").1["cycle"], 1103);
     let expected = json!({"time": 110, "cycle": null, "previous_time": 101, "next_time": 122});
     assert_eq!(node.fetch_json("/v1/timeline/110").1, expected);

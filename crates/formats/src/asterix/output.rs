@@ -33,6 +33,10 @@ pub struct PictureEncoder {
     sent_tracks: BTreeMap<TrackId, SentTrack>,
     /// The number that has been free longest is first.
     free_numbers: VecDeque<u16>,
+    /// What the display holds is not known.
+    needs_reset: bool,
+    /// The display may hold tracks of both sources.
+    has_changed_source: bool,
 }
 
 impl PictureEncoder {
@@ -45,7 +49,14 @@ impl PictureEncoder {
             previous: None,
             sent_tracks: BTreeMap::new(),
             free_numbers: (1..=u16::MAX).collect(),
+            needs_reset: true,
+            has_changed_source: false,
         }
+    }
+
+    /// Makes the next batch end all tracks of the display and begin them again, under their numbers.
+    pub fn reset_display(&mut self) {
+        self.needs_reset = true;
     }
 
     /// Returns the datagrams of one batch. Tracks that `picture` lacks get a last record.
@@ -53,6 +64,8 @@ impl PictureEncoder {
         let is_global = picture.scope == Scope::Global;
         let source = if is_global { self.global_source } else { self.partial_source };
         let previous_source = std::mem::replace(&mut self.current_source, source);
+        let needs_reset = std::mem::take(&mut self.needs_reset);
+        self.has_changed_source |= self.previous.is_some() && source != previous_source;
         let mut records = Vec::with_capacity(picture.tracks.len());
         let mut released_numbers = Vec::new();
         self.sent_tracks.retain(|&id, SentTrack { last_record: record, .. }| {
@@ -65,7 +78,11 @@ impl PictureEncoder {
             is_present
         });
         for track in &picture.tracks {
-            records.extend(self.update_track(picture, track, source != previous_source));
+            records.extend(self.update_track(
+                picture,
+                track,
+                needs_reset || source != previous_source,
+            ));
         }
         // Only now, so that no number names two tracks within one batch.
         self.free_numbers.extend(released_numbers);
@@ -75,13 +92,18 @@ impl PictureEncoder {
             | if is_overloaded { STATUS_OVERLOAD } else { 0 };
         let final_status = Some(status | STATUS_RENUMBERING);
         let mut datagrams = Vec::new();
-        // A display detects new numbers by a change of STTN. This process does not know the value
-        // that the last one sent, so it sends both before its first record.
-        if self.previous.replace((picture.scope, picture.time, picture.next_track_id)).is_none() {
-            datagrams.extend(
-                [Some(status), final_status].map(|s| encode_service(source, picture.time, &[s])),
-            );
+        // A display ends the tracks of a source on a change of STTN. The value that it last got is
+        // not known, so both are sent before the first record.
+        if needs_reset {
+            let other_source = if is_global { self.partial_source } else { self.global_source };
+            let other = self.has_changed_source.then_some((other_source, STATUS_NOT_CONNECTED));
+            for (source, status) in other.into_iter().chain([(source, status)]) {
+                let statuses = [status, status | STATUS_RENUMBERING];
+                datagrams
+                    .extend(statuses.map(|s| encode_service(source, picture.time, &[Some(s)])));
+            }
         }
+        self.previous = Some((picture.scope, picture.time, picture.next_track_id));
         datagrams.extend(pack_records(&records));
         datagrams.push(encode_service(source, picture.time, &[final_status, None]));
         datagrams

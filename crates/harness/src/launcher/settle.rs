@@ -60,7 +60,8 @@ fn read_replica(
     };
     let deadline = Instant::now() + timeout;
     let (status, timeline) = loop {
-        match client.fetch_status().and_then(|status| Ok((status, client.fetch_timeline()?))) {
+        match client.fetch_status().and_then(|status| Ok((status, client.fetch_local_timeline()?)))
+        {
             Ok((status, timeline)) if is_settled(&status, &timeline) => break (status, timeline),
             result if Instant::now() > deadline => break result?,
             _ => thread::sleep(STATUS_INTERVAL),

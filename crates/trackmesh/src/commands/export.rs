@@ -1,8 +1,8 @@
 //! `trackmesh export`.
 
 use std::{
-    fs::{self, File},
-    io::{self, BufWriter, Write},
+    collections::HashSet,
+    io::{self, Write},
     ops::RangeInclusive,
     path::{Path, PathBuf},
     time::Duration,
@@ -16,9 +16,9 @@ use trackmesh_types::{BoundingBox, Cycle, EndReason, Picture, TrackId};
 
 use super::{
     connection::ConnectionArguments,
-    export_range::{Bound, parse_bound, select_cycles},
+    export_range::{Bound, fetch_timeline_up_to, parse_bound, select_cycles},
     outcome::Outcome,
-    output::write_stdout,
+    output::{write_new_file, write_stdout},
 };
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -72,17 +72,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     let format = select_format(arguments.format, arguments.out.as_deref())?;
     let config = arguments.connection.build_config(arguments.bbox)?;
     let mut client = NodeClient::new(&config, REQUEST_TIMEOUT)?;
-    let timeline = client.fetch_timeline().context("cannot list the saved cycles")?;
+    let timeline =
+        fetch_timeline_up_to(&mut client, arguments.to).context("cannot list the saved cycles")?;
     let ranges = select_cycles(&timeline, arguments.from, arguments.to)?;
-    let mut write =
+    let write =
         |output: &mut dyn Write| write_export(output, format, &arguments, &mut client, &ranges);
     match &arguments.out {
-        Some(path) => {
-            let file = File::create_new(path)
-                .with_context(|| format!("cannot create {}", path.display()))?;
-            // A truncated file would pass for a complete one, and would block the next attempt.
-            write(&mut BufWriter::new(file)).inspect_err(|_| drop(fs::remove_file(path)))?;
-        }
+        Some(path) => write_new_file(path, write)?,
         None => write_stdout(write)?,
     }
     Ok(Outcome::Success)
@@ -132,13 +128,18 @@ fn visit_selection(
             picture.map(|picture| visit(&picture)).transpose()?;
         }
     }
+    // Two IDs that have merged have the same history from then on.
+    let mut written_rows = HashSet::new();
     for mut id in arguments.ids.iter().copied() {
         for cycles in ranges.iter().flat_map(split_range) {
             let pictures = client
                 .fetch_track(id, cycles)
                 .with_context(|| format!("cannot read track {id}"))?;
             for picture in pictures {
-                visit(&arguments.bbox.map_or((*picture).clone(), |area| picture.crop_to(&area)))?;
+                let mut rows =
+                    arguments.bbox.map_or((*picture).clone(), |area| picture.crop_to(&area));
+                rows.tracks.retain(|track| written_rows.insert((picture.cycle, track.id)));
+                visit(&rows)?;
                 match picture.ended.last().map(|ended| ended.reason) {
                     Some(EndReason::Merged { into }) => id = into,
                     Some(EndReason::Lost | EndReason::Expired) | None => {}

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Context, ensure};
 use jiff::{Timestamp, civil::DateTime, tz::TimeZone};
+use trackmesh_client::{ClientError, NodeClient};
 use trackmesh_types::{Cycle, SavedSpan, Timeline};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -21,6 +22,21 @@ pub fn parse_bound(text: &str) -> Result<Bound, String> {
     let time = (text.parse::<Timestamp>().or_else(parse_as_utc))
         .map_err(|_| "expected a cycle number or a time such as 2027-01-15T08:00:00")?;
     Ok(Bound::Time(time.as_second()))
+}
+
+/// Returns a timeline with every saved cycle up to `to`. A replica without a majority knows those
+/// only if it has reached `to`.
+pub fn fetch_timeline_up_to(
+    client: &mut NodeClient,
+    to: Option<Bound>,
+) -> Result<Timeline, ClientError> {
+    let Some(to) = to else { return client.fetch_timeline() };
+    let timeline = client.fetch_local_timeline()?;
+    let is_complete = timeline.spans.last().is_some_and(|newest| match to {
+        Bound::Cycle(cycle) => cycle <= newest.last_cycle,
+        Bound::Time(time) => time <= newest.get_last_time(),
+    });
+    if is_complete { Ok(timeline) } else { client.fetch_timeline() }
 }
 
 /// Returns the cycles within both bounds: in order of time if a bound is a time, else of cycle.

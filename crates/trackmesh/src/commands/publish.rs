@@ -112,18 +112,23 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     while arguments.count.is_none_or(|count| picture_count < count) {
         // The encoders compare whole pictures, so a slow display can skip to the newest one.
         let waiting = std::iter::from_fn(|| client.receive_update(Duration::ZERO)).last();
-        let messages = match waiting.or_else(|| client.receive_update(OUTAGE_TIMEOUT)) {
-            Some(update) => {
-                picture_count += 1;
-                encoder.encode_picture(&update.picture)
+        let update = waiting.or_else(|| client.receive_update(OUTAGE_TIMEOUT));
+        if update.is_some() {
+            picture_count += 1;
+        } else {
+            let errors: Vec<_> = client.get_errors().into_iter().flatten().collect();
+            eprintln!("warning: no picture for {OUTAGE_TIMEOUT:?}: {}", errors.join("; "));
+        }
+        let is_sent = sender.send_messages(|is_new_socket| {
+            if is_new_socket && let Encoder::Asterix(encoder) = &mut encoder {
+                encoder.reset_display();
             }
-            None => {
-                let errors: Vec<_> = client.get_errors().into_iter().flatten().collect();
-                eprintln!("warning: no picture for {OUTAGE_TIMEOUT:?}: {}", errors.join("; "));
-                encoder.encode_outage()
+            match update {
+                Some(update) => encoder.encode_picture(&update.picture),
+                None => encoder.encode_outage(),
             }
-        };
-        failure_count += u64::from(!sender.send_messages(&messages));
+        });
+        failure_count += u64::from(!is_sent);
     }
     ensure!(
         failure_count == 0,

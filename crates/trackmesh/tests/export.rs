@@ -1,0 +1,71 @@
+//! `export` writes every row, or leaves no file.
+
+mod common;
+
+use std::{
+    fs,
+    io::{BufRead, BufReader, Write},
+    net::TcpListener,
+    time::Duration,
+};
+
+use common::{Program, run_command, wait_until};
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use serde_json::Value;
+use trackmesh_client::{ClientConfig, NodeClient};
+
+const SCENARIO: &str = r#"
+roots = [{ position_km = [0, 0] }, { position_km = [5, 0] }, { position_km = [10, 0] }]
+radars = [{ kind = "boat", count = 1, area_km = [4, 2, 6, 4], speed_mps = [1, 2] }]
+targets = [{ domain = "surface", count = 5, area_km = [3, 0, 7, 6], speed_mps = [1, 2] }]
+"#;
+
+#[test]
+fn neither_a_radar_nor_a_replica_without_a_majority_passes_for_the_whole_history() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join("tiny.toml"), SCENARIO).unwrap();
+    let _launcher = Program::start(directory.path(), "up tiny.toml --forever --out run");
+    let list: Value = wait_until("nodes.json exists", || {
+        serde_json::from_slice(&fs::read(directory.path().join("run/nodes.json")).ok()?).ok()
+    });
+    let [root, radar] = [0, 3].map(|index| list["nodes"][index]["api"].as_str().unwrap());
+    let connect = |urls: &[&str]| {
+        let base_urls = urls.iter().map(|&url| url.to_owned()).collect();
+        let config = ClientConfig { base_urls, ..ClientConfig::default() };
+        NodeClient::new(&config, Duration::from_secs(60)).unwrap()
+    };
+    let saved_cycles =
+        wait_until("a cycle is saved", || connect(&[root]).fetch_saved_range().ok()?);
+    let cycle = *saved_cycles.end();
+    assert!(connect(&[radar, root]).fetch_picture(cycle).unwrap().is_some());
+
+    for index in [1, 2] {
+        let pid = list["nodes"][index]["pid"].as_i64().unwrap();
+        kill(Pid::from_raw(pid as i32), Signal::SIGSTOP).unwrap();
+    }
+    let (code, message) = run_command(directory.path(), &format!("export {root}")).unwrap_err();
+    assert!(code == Some(2) && message.contains("503"), "{message}");
+    run_command(directory.path(), &format!("export {root} --to {cycle}")).unwrap();
+}
+
+#[test]
+fn an_interrupted_export_leaves_no_file() {
+    for signal in [Signal::SIGINT, Signal::SIGTERM] {
+        let (directory, server) =
+            (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let arguments = format!("export http://{} --out rows.csv", server.local_addr().unwrap());
+        let export = Program::start(directory.path(), &arguments);
+        let mut connection = server.accept().unwrap().0;
+        BufReader::new(&connection).lines().find(|line| line.as_ref().unwrap().is_empty());
+        let timeline = r#"{"spans": [{"first_cycle": 1, "last_cycle": 9, "first_time": 1}]}"#;
+        write!(connection, "HTTP/1.0 200 OK\r\n\r\n{timeline}").unwrap();
+        drop(connection);
+        let _unanswered_request = server.accept().unwrap();
+        export.send_signal(signal);
+        assert_eq!(export.wait_for_exit_code(), None);
+        assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
+    }
+}
