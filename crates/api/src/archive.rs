@@ -23,6 +23,10 @@ impl History for ArchiveReader {
         ArchiveReader::read_timeline(self, spans_gaps).map_err(convert_error)
     }
 
+    fn subtract_saved_cycles(&self, end: Cycle, cycle_count: u64) -> io::Result<Cycle> {
+        ArchiveReader::subtract_saved_cycles(self, end, cycle_count).map_err(convert_error)
+    }
+
     fn visit_pictures(
         &self,
         cycles: RangeInclusive<Cycle>,

@@ -26,6 +26,9 @@ pub trait History: Send + Sync {
     /// With `spans_gaps`, missing cycles count as saved. Otherwise they are an error.
     fn read_timeline(&self, spans_gaps: bool) -> io::Result<Timeline>;
 
+    /// Returns the cycle that is `cycle_count` before `end`, without the gaps of the timeline.
+    fn subtract_saved_cycles(&self, end: Cycle, cycle_count: u64) -> io::Result<Cycle>;
+
     /// Calls `visit` with each saved picture of `cycles`, in order.
     fn visit_pictures(
         &self,

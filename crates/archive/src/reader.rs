@@ -151,6 +151,16 @@ impl ArchiveReader {
         cache.read_timeline(&self.store, spans_gaps)
     }
 
+    /// Returns the cycle that is `cycle_count` before `end`, without the gaps of the timeline.
+    pub fn subtract_saved_cycles(
+        &self,
+        end: Cycle,
+        cycle_count: u64,
+    ) -> Result<Cycle, ArchiveError> {
+        let mut cache = self.timeline_cache.lock().unwrap_or_else(PoisonError::into_inner);
+        cache.subtract_saved_cycles(&self.store, end, cycle_count)
+    }
+
     /// Counts only what is listed so far if the directory cannot be read.
     pub fn get_statistics(&self) -> ArchiveStatistics {
         if let Err(error) = self.store.list_all_shards() {

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use trackmesh_types::{MAX_SPAN_GAP_CYCLES, SavedSpan, Timeline};
+use trackmesh_types::{Cycle, MAX_SPAN_GAP_CYCLES, SavedSpan, Timeline};
 use trackmesh_wire::read_picture_header;
 
 use crate::{
@@ -28,6 +28,11 @@ impl SegmentSummary {
     fn from_file(&SegmentFile { span, picture_count, .. }: &SegmentFile) -> Self {
         let cycle_count = span.last_cycle.cycles_since(span.first_cycle).saturating_add(1);
         Self { span, skipped_count: picture_count.map(|count| cycle_count.saturating_sub(count)) }
+    }
+
+    /// Returns whether the segment is known to have no gap that the timeline lists.
+    fn is_dense(&self) -> bool {
+        self.skipped_count.is_some_and(|count| count <= MAX_SPAN_GAP_CYCLES)
     }
 }
 
@@ -76,6 +81,38 @@ impl TimelineCache {
         Ok(timeline)
     }
 
+    pub fn subtract_saved_cycles(
+        &mut self,
+        store: &Store,
+        mut end: Cycle,
+        cycle_count: u64,
+    ) -> Result<Cycle, ArchiveError> {
+        store.list_all_shards()?;
+        let mut start = end - cycle_count;
+        // Each pass extends the range by the gaps that end in `start + 1..=end`.
+        while start < end {
+            let catalog = store.lock_catalog();
+            let segments =
+                catalog.iterate_outer_segments().map(|(_, file)| SegmentSummary::from_file(file));
+            let spans: Vec<Span> = (segments.filter(|segment| !segment.is_dense()))
+                .map(|segment| segment.span)
+                .filter(|span| span.last_cycle > start && span.first_cycle < end)
+                .collect();
+            drop(catalog);
+            let mut gap_lengths = BTreeMap::new();
+            for span in spans {
+                let pairs = self.read_segment(store, span)?.windows(2);
+                gap_lengths.extend(pairs.map(|pair| {
+                    (pair[1].first_cycle, pair[1].first_cycle.cycles_since(pair[0].last_cycle + 1))
+                }));
+            }
+            let skipped_count: u64 =
+                gap_lengths.range(start + 1..=end).map(|(_, length)| length).sum();
+            (start, end) = (start - skipped_count, start);
+        }
+        Ok(start)
+    }
+
     fn append_segments(
         &mut self,
         store: &Store,
@@ -97,10 +134,9 @@ impl TimelineCache {
             self.append_segments(store, earlier, parts)?;
             return self.append_segments(store, later, parts);
         }
-        for &SegmentSummary { span, skipped_count } in segments {
+        for segment @ &SegmentSummary { span, .. } in segments {
             let Span { first_cycle, last_cycle, .. } = span;
-            let is_dense = skipped_count.is_some_and(|count| count <= MAX_SPAN_GAP_CYCLES);
-            if let Some(offset_s) = offset_s.filter(|_| is_dense) {
+            if let Some(offset_s) = offset_s.filter(|_| segment.is_dense()) {
                 let first_time = (first_cycle.0 as i64).wrapping_sub(offset_s);
                 parts.push(SavedSpan { first_cycle, last_cycle, first_time });
             } else {

@@ -6,7 +6,7 @@ use trackmesh_api::ApiConfig;
 use trackmesh_archive::{ArchiveReader, DiskFileSystem, FileSystem, MemoryFileSystem};
 use trackmesh_types::PartialHistory::{Temporary, Unrecoverable};
 
-use crate::support::TestNode;
+use crate::support::{TestNode, generate_pictures};
 
 /// It holds the cycles from 1,800,000,003 to 1,800,000,005. Two earlier ones are in the history.
 const LOG_PATH: &str = "log/000000000003.seg";
@@ -36,7 +36,7 @@ fn a_gap_fails_only_the_requests_that_depend_on_it() {
             ("/v1/pictures/1800000004", 200),
             ("/v1/tracks/1?from=1800000003", 200),
             ("/v1/pictures", listing_status),
-            ("/v1/timeline", listing_status),
+            ("/v1/timeline?local=true", listing_status),
             ("/v1/timeline/1800000004", listing_status),
             ("/v1/pictures?from=1", 400),
             ("/v1/timeline?from=1", 400),
@@ -44,5 +44,16 @@ fn a_gap_fails_only_the_requests_that_depend_on_it() {
         ] {
             assert_eq!(node.fetch_json(path).0, expected, "{path} with {partial_history:?}");
         }
+    }
+}
+
+#[test]
+fn the_cycles_that_a_clock_step_skips_do_not_count_towards_a_track_history() {
+    let mut pictures = generate_pictures(3, 20);
+    Arc::make_mut(&mut pictures[2]).cycle.0 += 2 * 86_400;
+    let node = TestNode::start_root(&pictures);
+    for query in ["", "?from=100"] {
+        let (_, body) = node.fetch_json(&format!("/v1/tracks/{}{query}", pictures[2].tracks[0].id));
+        assert_eq!(body["points"].as_array().map(Vec::len), Some(3), "{body}");
     }
 }

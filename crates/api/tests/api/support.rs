@@ -68,6 +68,11 @@ impl History for MemoryHistory {
         Ok(timeline)
     }
 
+    fn subtract_saved_cycles(&self, end: Cycle, cycle_count: u64) -> io::Result<Cycle> {
+        let mut earlier = self.0.iter().rev().map(|picture| picture.cycle).filter(|&it| it <= end);
+        Ok(earlier.nth(cycle_count as usize).unwrap_or_default())
+    }
+
     fn visit_pictures(
         &self,
         cycles: RangeInclusive<Cycle>,

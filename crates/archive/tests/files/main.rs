@@ -193,6 +193,12 @@ fn the_timeline_shows_every_gap_and_change_of_the_cycle_offset() {
     assert_eq!(expected.spans.len(), 7);
     let reader = write_archive(Arc::new(MemoryFileSystem::new()), &pictures, 10).create_reader();
     assert_eq!(reader.read_timeline(false).unwrap(), expected);
+    for (count, picture) in (0..).zip(pictures[..=180].iter().rev()) {
+        assert_eq!(
+            reader.subtract_saved_cycles(pictures[180].cycle, count).unwrap(),
+            picture.cycle
+        );
+    }
 }
 
 #[test]
