@@ -391,6 +391,9 @@ impl Mesh {
         let is_global = |offer| offer == SinkOffer::Global;
         let previous_offer = std::mem::replace(&mut self.sink.offer, offer);
         if is_global(previous_offer) != is_global(offer) {
+            if !self.clock.has_heard_majority() {
+                self.update_clock();
+            }
             self.update_sink();
         }
     }

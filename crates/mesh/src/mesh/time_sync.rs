@@ -240,7 +240,9 @@ impl Mesh {
         let awaits_radars = !self.clock.is_confirmed
             && !self.wall_votes.is_agreement_overdue(now)
             && (!self.clock.is_plausible(now, wall) || self.count_radars_with_time(wall) == 0);
-        if awaits_radars {
+        // Only a working majority shows that `replicas` are the members. A new station lists itself.
+        let is_member = self.sink.offer == SinkOffer::Global || self.sink.global_at > LONG_AGO;
+        if awaits_radars || !is_member {
             return false;
         }
         // A new replica cannot know how long the clocks have differed from the confirmed time. If no

@@ -269,3 +269,16 @@ fn a_partition_that_was_cut_off_during_an_error_returns_to_the_true_time() {
     network.run_for(20 * SECOND);
     assert_eq!(get_errors_s(&network, 1)[0], 0, "the partition keeps the wrong time");
 }
+
+#[test]
+fn a_new_station_is_no_majority_by_itself() {
+    let mut network = create_stopped_network(2, 3);
+    network.stations[1].wall_error = HOUR;
+    for index in [0, 2, 1] {
+        network.start(index);
+        network.call(index, |mesh, _| mesh.set_replicas(&[]));
+    }
+    network.call(1, |mesh, _| mesh.set_sink_offer(SinkOffer::Candidate { rank: 0 }));
+    network.run_for(3 * SECOND);
+    assert_error_below(&mut network, 6 * SECOND, 10 * MILLISECOND);
+}
