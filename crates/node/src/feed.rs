@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_types::{
-    Cycle, FeedFault, Instant, LocalTrack, Now, TrackList, TrackNumber, UnixTime, continuity::Gate,
+    Cycle, FeedFault, Instant, LocalTrack, Now, TrackList, TrackNumber, UnixTime,
+    continuity::{Gate, MAX_GAP_DISTANCE_M},
 };
 
 use crate::list_age::ListAges;
@@ -22,10 +23,10 @@ const STEADY_LATENESS_TIME: Duration = Duration::from_millis(2500);
 const FEED_TIMEOUT: Duration = Duration::from_secs(2);
 /// The last list is reported for this long, which lets the root learn not to wait for the radar.
 const MAX_HOLD_TIME: Duration = Duration::from_secs(5);
-/// After more than `MAX_HOLD_TIME` between two lists, a number outside this gate has been reused.
+/// Between two lists that are further apart, one has been lost.
+const MAX_LIST_INTERVAL_S: f64 = 1.5;
+/// After a lost list, a number outside this gate has been reused.
 const GAP_GATE: Gate = Gate { margin_m: 300.0, sigma_count: 6.0 };
-/// The gate of an aircraft soon covers the whole sensor, so it is limited to this radius.
-const MAX_GAP_DISTANCE_M: f64 = 3000.0;
 
 /// The data of one cycle.
 pub struct CycleList {
@@ -99,8 +100,7 @@ impl Feed {
             return None;
         }
         // Time stamps do not tell a gap from a step of the clock.
-        let has_gap =
-            |held: &&HeldList| held.compute_age_s(now) - age_s > MAX_HOLD_TIME.as_secs_f64();
+        let has_gap = |held: &&HeldList| held.compute_age_s(now) - age_s > MAX_LIST_INTERVAL_S;
         if let Some(held) = self.held.as_ref().filter(has_gap) {
             self.ended_numbers.extend(list_reused_numbers(&held.list, &list));
         }
@@ -181,7 +181,12 @@ fn list_reused_numbers(previous: &TrackList, next: &TrackList) -> Vec<TrackNumbe
     let is_reused = |track: &&LocalTrack| {
         old_tracks.get(&track.number).is_some_and(|old| {
             let distance_m = GAP_GATE.measure_distance_m(old, track);
-            old.domain != track.domain || distance_m.is_none_or(|m| m > MAX_GAP_DISTANCE_M)
+            // After a longer gap, this test would explain any two plots near the sensor.
+            let is_overhead_pass = track.time.seconds_since(old.time)
+                <= MAX_HOLD_TIME.as_secs_f64()
+                && GAP_GATE.is_overhead_pass(next.sensor_position, [old, track]);
+            let has_jumped = distance_m.is_none_or(|m| m > MAX_GAP_DISTANCE_M);
+            old.domain != track.domain || (has_jumped && !is_overhead_pass)
         })
     };
     next.tracks.iter().filter(is_reused).map(|track| track.number).collect()
@@ -356,6 +361,15 @@ mod tests {
         [100_000, 101_000].into_iter().for_each(|ms| driver.send_list(ms, ms, &[1, 2, 3]));
         let numbers = driver.reports.iter().filter(|r| r.0 >= 100_000).map(|r| r.3.clone());
         assert_eq!(numbers.collect::<Vec<_>>(), [vec![1], vec![1, 2, 3]]);
+    }
+
+    #[test]
+    fn one_lost_list_hides_no_reuse_of_a_number() {
+        let mut driver = Driver::default();
+        driver.send_list(1000, 1000, &[1, 2]);
+        driver.feed.held.as_mut().unwrap().list.tracks[1].position.lat_deg = 0.01;
+        driver.send_list(3000, 3000, &[1, 2]);
+        assert_eq!(driver.reports.pop().unwrap().3, [1]);
     }
 
     #[test]

@@ -6,6 +6,8 @@ use crate::{Domain, GeoPoint, LocalTrack, METRES_PER_DEGREE};
 const SPEED_MARGIN_MPS: f64 = 5.0;
 /// No aircraft at a larger slant range is above its radar.
 const MAX_OVERHEAD_RANGE_M: f64 = 15_000.0;
+/// After lost input, the gate of an aircraft soon covers the whole sensor. It is limited to this radius.
+pub const MAX_GAP_DISTANCE_M: f64 = 3000.0;
 
 /// The distance beyond which an update is of another target, before any allowance for manoeuvres.
 #[derive(Clone, Copy)]

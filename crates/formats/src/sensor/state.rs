@@ -24,6 +24,8 @@ const MIN_TIMEOUT_S: f64 = 1.5;
 const FEED_TIMEOUT_MARGIN_S: f64 = 1.5;
 /// A time stamp further in the future than this is not a prediction, but a clock that is ahead.
 const MAX_LEAD_S: f64 = 1.0;
+/// After a longer pause, no prediction can tell whether a number still names the same target.
+const MAX_PAUSE_S: f64 = 600.0;
 
 /// The tracks and the health of one feed.
 pub struct Sensor {
@@ -38,6 +40,9 @@ pub struct Sensor {
     observer: ProfileObserver,
     /// The configured scan period, or the observed one as of the last list if that is longer.
     scan_period_s: f64,
+    /// The wall clock minus the clock of `now`, which must not step. Time stamps in the input and in
+    /// the lists are on the wall clock.
+    pub wall_offset_s: f64,
 }
 
 impl Sensor {
@@ -52,6 +57,7 @@ impl Sensor {
             framers: Default::default(),
             has_barometric_altitude: false,
             observer: ProfileObserver::default(),
+            wall_offset_s: 0.0,
         }
     }
 
@@ -68,11 +74,20 @@ impl Sensor {
             displaced_track_s: self.convert_scans_to_s(UPDATE_SCAN_LIMIT),
             coasting_s: profile.compute_coasting_age_s(),
         };
-        let tracks = self.tracks.take_tracks(now, &timeouts);
+        let mut tracks = self.tracks.take_tracks(now, &timeouts);
+        tracks.iter_mut().for_each(|track| track.time = track.time.add_seconds(self.wall_offset_s));
         let sensor_position =
             self.own_ship.find_position(now).or(self.own_ship.get_last_position())?;
         let sensor_range_m = self.config.range_km * 1e3;
-        Some(TrackList { time: now, sensor_position, sensor_range_m, profile, tracks })
+        let time = now.add_seconds(self.wall_offset_s);
+        Some(TrackList { time, sensor_position, sensor_range_m, profile, tracks })
+    }
+
+    /// Records that the input of the last `duration_s` was not read, which is no silence of the sensor.
+    pub fn record_pause(&mut self, duration_s: f64) {
+        if duration_s <= MAX_PAUSE_S {
+            self.tracks.record_pause(duration_s);
+        }
     }
 
     /// Returns the callsigns and squawks of the tracks in the last list.
@@ -166,6 +181,7 @@ impl Sensor {
         let (Some(time_of_day_s), TrackClock::Sensor) = (time_of_day_s, self.config.clock) else {
             return Ok(now);
         };
+        let time_of_day_s = time_of_day_s - self.wall_offset_s;
         let day = ((now.seconds_since(UnixTime(0)) - time_of_day_s) / SECONDS_PER_DAY).round();
         let time = UnixTime(0).add_seconds(day * SECONDS_PER_DAY).add_seconds(time_of_day_s);
         let offset_s = time.seconds_since(now);

@@ -5,7 +5,10 @@ use std::{
     ops::RangeInclusive,
 };
 
-use trackmesh_types::{Description, Domain, LocalTrack, TrackNumber, UnixTime, continuity::Gate};
+use trackmesh_types::{
+    Description, Domain, LocalTrack, TrackNumber, UnixTime,
+    continuity::{Gate, MAX_GAP_DISTANCE_M},
+};
 
 use super::{
     duplicates::{Candidate, mark_duplicates},
@@ -30,6 +33,8 @@ struct Entry {
     /// Another target has since appeared under its number. The number was reused, unless two
     /// senders that cannot be told apart share it, in which case this track is updated again.
     is_displaced: bool,
+    /// Input has been lost since its last update, and its end may have been in that.
+    has_lost_input: bool,
     /// The track of another sender that is listed for the same target.
     original: Option<TrackNumber>,
     description: Description,
@@ -68,10 +73,14 @@ impl TrackTable {
     pub fn update_track(&mut self, now: UnixTime, key: SenderTrack, track: LocalTrack) -> Update {
         let nearest = (self.entries.range_mut(get_key_range(key)))
             .filter_map(|(_, entry)| Some((GATE.measure_distance_m(&entry.track, &track)?, entry)))
+            .filter(|(distance_m, entry)| {
+                !entry.has_lost_input || *distance_m <= MAX_GAP_DISTANCE_M
+            })
             .min_by(|a, b| a.0.total_cmp(&b.0));
         if let Some((_, entry)) = nearest {
             let previous = entry.track;
-            (entry.last_message_time, entry.is_displaced) = (now, false);
+            (entry.last_message_time, entry.is_displaced, entry.has_lost_input) =
+                (now, false, false);
             if previous.time <= track.time {
                 // An aircraft stays one when it descends, or when an update lacks its altitude.
                 let domain =
@@ -92,11 +101,20 @@ impl TrackTable {
             track,
             last_message_time: now,
             is_displaced: false,
+            has_lost_input: false,
             original: None,
             description: Description::default(),
         };
         self.entries.insert((key, number), entry);
         Update::Started
+    }
+
+    /// Postpones the timeout of every track by `duration_s`.
+    pub fn record_pause(&mut self, duration_s: f64) {
+        for entry in self.entries.values_mut() {
+            entry.last_message_time = entry.last_message_time.add_seconds(duration_s);
+            entry.has_lost_input = true;
+        }
     }
 
     /// Keeps the tracks under `key` in the list, with the time of their last observation.

@@ -1,5 +1,8 @@
 //! Receives single tracks as CAT062 or TTM, and builds a list at the start of each cycle.
 
+#[cfg(test)]
+mod clock_tests;
+
 use std::{net::Ipv4Addr, time::Duration};
 
 use anyhow::Context;
@@ -14,6 +17,10 @@ use crate::{endpoint::Endpoint, log_limit::LogLimit, socket::Descriptors};
 /// If a poll is later than this, the process was paused. The input that waits is then of unknown
 /// age, and is discarded so that a TTM sentence without a time cannot pass as fresh.
 const MAX_POLL_DELAY: Duration = Duration::from_secs(1);
+/// A smaller change of the wall clock against the monotonic one may be the time between two readings.
+const MIN_CLOCK_STEP_S: f64 = 0.02;
+/// The root merge waits this long for the tracks of a new boot, before it ends those of the old one.
+const REBOOT_TOLERANCE_S: f64 = 2.0;
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -37,6 +44,10 @@ pub struct SensorFeed {
     sensor: Sensor,
     last_list_cycle: Option<Cycle>,
     deadline: Instant,
+    /// The clocks at the first poll, and the time of the last one.
+    poll_times: Option<(Now, Instant)>,
+    /// The time from the first poll to the first list.
+    warmup_time: Duration,
     log_limit: LogLimit,
 }
 
@@ -55,12 +66,29 @@ impl SensorFeed {
             sensor: Sensor::new(config.sensor.clone()),
             last_list_cycle: None,
             deadline: Instant(0),
+            poll_times: None,
+            warmup_time: Duration::from_secs_f64(
+                (config.sensor.scan_period_s - REBOOT_TOLERANCE_S).max(0.0),
+            ),
             log_limit: LogLimit::default(),
         })
     }
 
-    fn read_ports(&mut self, now: Now) {
+    /// Returns `now` with a wall clock that has not stepped since `start`.
+    fn remove_clock_steps(&mut self, start: Now, now: Now) -> Now {
+        let wall = start.wall.add_seconds((now.monotonic - start.monotonic).as_secs_f64());
+        let offset_s = now.wall.seconds_since(wall);
+        if (offset_s - self.sensor.wall_offset_s).abs() > MIN_CLOCK_STEP_S {
+            self.sensor.wall_offset_s = offset_s;
+        }
+        Now { wall, ..now }
+    }
+
+    fn read_ports(&mut self, now: Now, last_poll_time: Instant) {
         let is_backlog = now.monotonic > self.deadline + MAX_POLL_DELAY;
+        if is_backlog {
+            self.sensor.record_pause((now.monotonic - last_poll_time).as_secs_f64());
+        }
         let mut log_error = |error: &dyn std::fmt::Display| {
             if let Some(error_count) = self.log_limit.admit_message(now.monotonic) {
                 tracing::warn!(%error, error_count, "cannot use feed input");
@@ -85,11 +113,16 @@ impl SensorFeed {
 
 impl Feed for SensorFeed {
     fn poll_inputs(&mut self, now: Now, network_time: UnixTime) -> Vec<Input<'static>> {
-        self.read_ports(now);
+        let (start, last_poll_time) = self.poll_times.unwrap_or((now, now.monotonic));
+        self.poll_times = Some((start, now.monotonic));
+        let now = self.remove_clock_steps(start, now);
+        self.read_ports(now, last_poll_time);
         let cycle = network_time.to_cycle();
         let remaining_us = (cycle + 1).start_time().0.saturating_sub(network_time.0);
         self.deadline = now.monotonic + Duration::from_micros(remaining_us.max(0) as u64);
-        if self.last_list_cycle.replace(cycle).is_none_or(|last| last == cycle) {
+        let is_new_cycle = self.last_list_cycle.replace(cycle).is_some_and(|last| last != cycle);
+        let until = start.monotonic + self.warmup_time;
+        if !is_new_cycle || now.monotonic < until {
             return Vec::new();
         }
         let list = self.sensor.take_list(now.wall).map(Input::TrackList);
@@ -116,13 +149,15 @@ mod tests {
 
     use super::*;
 
-    /// The wall clock is 300 ms ahead of the network time.
+    /// Counts the tracks of the last 8 s. The wall clock is 300 ms ahead of the network time.
     fn poll_track_count(feed: &mut SensorFeed, time_ms: u64) -> Option<(usize, Option<FeedFault>)> {
         let network_time = UnixTime(time_ms as i64 * 1000);
         let now = Now { monotonic: Instant(time_ms * 1000), wall: network_time.add_seconds(0.3) };
         match &feed.poll_inputs(now, network_time)[..] {
             [Input::FeedFault(fault), Input::TrackList(list), _] => {
-                Some((list.tracks.len(), *fault))
+                let tracks = list.tracks.iter();
+                let recent = tracks.filter(|track| list.time.seconds_since(track.time) < 8.0);
+                Some((recent.count(), *fault))
             }
             _ => None,
         }

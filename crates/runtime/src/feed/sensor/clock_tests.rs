@@ -1,0 +1,89 @@
+//! A TTM feed across steps of the wall clock, pauses and restarts.
+
+use std::net::UdpSocket;
+
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+
+use super::*;
+
+struct Driver {
+    feed: SensorFeed,
+    wall_error_s: f64,
+}
+
+impl Driver {
+    fn new(scan_period_s: u32) -> Self {
+        let text = format!(
+            "input = 'udp://127.0.0.1:0'
+            sensor = {{ range_km = 20, scan_period_s = {scan_period_s}, position = [63, 4] }}"
+        );
+        let config = toml::from_str(&text).unwrap();
+        let feed = SensorFeed::open(Protocol::Nmea(NmeaInput::Radar), &config).unwrap();
+        Self { feed, wall_error_s: 0.0 }
+    }
+
+    /// Sends a stationary target that lies `range_nm` north of the sensor.
+    fn send_target(&self, range_nm: f64) {
+        let (_, port @ Port::Udp { socket, .. }) = &self.feed.ports[0] else { panic!("not UDP") };
+        let body = format!("RATTM,1,{range_nm},0,T,0,0,T,,,N,,T");
+        let sentence = format!("${body}*{:02X}\r\n", body.bytes().fold(0, |sum, byte| sum ^ byte));
+        let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
+        sender.send_to(sentence.as_bytes(), socket.local_addr().unwrap()).unwrap();
+        let entry = PollFd::new(port.get_descriptor().unwrap(), PollFlags::POLLIN);
+        poll(&mut [entry], PollTimeout::from(60_000u16)).unwrap();
+    }
+
+    /// Returns the number, the age in seconds and the range in 0.01 NM of each listed track.
+    fn poll_tracks(&mut self, time_s: u64) -> Option<Vec<[i64; 3]>> {
+        let network_time = Cycle(1_800_000_000 + time_s).start_time();
+        let wall = network_time.add_seconds(self.wall_error_s);
+        let now = Now { monotonic: Instant(time_s * 1_000_000), wall };
+        self.feed.poll_inputs(now, network_time).into_iter().find_map(|input| {
+            let Input::TrackList(list) = input else { return None };
+            assert_eq!(list.time, wall);
+            let tracks = list.tracks.iter().map(|track| {
+                let range_m = track.position.to_ecef().distance_m(list.sensor_position.to_ecef());
+                [track.number.into(), wall.seconds_since(track.time), range_m / 18.52]
+                    .map(|value| value.round() as i64)
+            });
+            Some(tracks.collect())
+        })
+    }
+}
+
+#[test]
+fn a_step_of_the_wall_clock_changes_no_track() {
+    for step_s in [-600.0, -3.0, 600.0] {
+        let mut driver = Driver::new(2);
+        driver.poll_tracks(0);
+        driver.send_target(1.0);
+        assert_eq!(driver.poll_tracks(1).unwrap(), [[1, 0, 100]]);
+        driver.wall_error_s = step_s;
+        assert_eq!(driver.poll_tracks(2).unwrap(), [[1, 1, 100]]);
+        driver.send_target(1.02);
+        assert_eq!(driver.poll_tracks(3).unwrap(), [[1, 0, 102]]);
+    }
+}
+
+#[test]
+fn a_pause_of_the_node_ends_no_track_and_hides_no_reuse_of_a_number() {
+    for (range_nm, expected) in
+        [(1.02, vec![[1, 0, 102]]), (2.64, vec![[1, 591, 100], [u16::MAX.into(), 0, 264]])]
+    {
+        let mut driver = Driver::new(2);
+        driver.send_target(1.0);
+        driver.poll_tracks(0);
+        assert_eq!(driver.poll_tracks(590).unwrap(), [[1, 590, 100]]);
+        driver.send_target(range_nm);
+        assert_eq!(driver.poll_tracks(591).unwrap(), expected);
+        (592..598).for_each(|time_s| drop(driver.poll_tracks(time_s)));
+        assert!(driver.poll_tracks(598).unwrap().is_empty());
+    }
+}
+
+#[test]
+fn the_first_list_waits_for_most_of_a_slow_scan() {
+    let mut driver = Driver::new(10);
+    driver.send_target(1.0);
+    assert_eq!((0..20).find(|&time_s| driver.poll_tracks(time_s).is_some()), Some(8));
+}
