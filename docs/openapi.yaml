@@ -72,6 +72,11 @@ paths:
     get:
       operationId: getTimeline
       summary: The saved times, their gaps and their cycles. Roots only
+      parameters:
+        - name: local
+          in: query
+          description: Lists this replica's cycles without asking the majority for newer ones.
+          schema: { type: boolean, default: false }
       responses:
         "200":
           description: Times are Unix seconds. `first` and `last` are null before the first saved cycle

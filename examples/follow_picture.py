@@ -12,8 +12,10 @@ import sys
 import time
 from collections.abc import Iterator, Sequence
 from http.client import HTTPException
+from ipaddress import ip_address
 from typing import Literal, NotRequired, TypedDict
-from urllib.request import Request, urlopen
+from urllib.parse import urlsplit
+from urllib.request import ProxyHandler, Request, build_opener, getproxies
 
 TIMEOUT_S = 3.0
 RETRY_DELAY_S = 0.2
@@ -40,15 +42,33 @@ class Picture(TypedDict):
     ended: list[TrackEnd]
 
 
+def is_confidential(url: str) -> bool:
+    """Returns whether a request to `url` is encrypted or stays on this host."""
+    parts = urlsplit(url)
+    if parts.scheme == "https" or parts.hostname == "localhost":
+        return True
+    try:
+        return ip_address(parts.hostname or "").is_loopback
+    except ValueError:
+        return False
+
+
 def follow_pictures(base_urls: Sequence[str], token: str | None) -> Iterator[Picture]:
     """Yields global pictures with increasing cycles, and moves to the next node on a failure."""
-    headers = {"Authorization": f"Bearer {token}"} if token else {}
+    for url in base_urls:
+        if token and not is_confidential(url):
+            sys.exit(f"{url} is plain HTTP beyond loopback, which would expose the token")
+    # A proxy from the environment would get the token of a loopback URL in clear.
+    proxies = {scheme: url for scheme, url in getproxies().items() if scheme == "https"}
+    opener = build_opener(ProxyHandler(proxies))
     after = ""
     for base_url in itertools.cycle(url.rstrip("/") for url in base_urls):
         try:
             while True:
-                request = Request(f"{base_url}/v1/picture?scope=global{after}", headers=headers)
-                with urlopen(request, timeout=TIMEOUT_S) as response:
+                request = Request(f"{base_url}/v1/picture?scope=global{after}")
+                if token:
+                    request.add_unredirected_header("Authorization", f"Bearer {token}")
+                with opener.open(request, timeout=TIMEOUT_S) as response:
                     picture: Picture = json.load(response)
                 after = f"&after={picture['cycle']}"
                 yield picture
