@@ -3,6 +3,11 @@
 #[allow(dead_code, reason = "each test file uses a part of the sector")]
 mod sector;
 
+#[path = "transponders/descriptions.rs"]
+mod descriptions;
+#[path = "transponders/outages.rs"]
+mod outages;
+
 use std::ops::Range;
 
 use sector::{Sector, Target};
@@ -117,6 +122,18 @@ impl Harbour {
             panic!("expected one track: {:?}", self.picture.tracks)
         };
         (track.id, get_transponder(track).status, track.sources.len())
+    }
+
+    /// Lets one receiver hear the first target, as `edit_report` changes it.
+    fn add_message(&mut self, receiver_index: usize, edit_report: impl FnOnce(&mut SelfReport)) {
+        let transmitter = Transmitter { mmsi: MMSI, offset_m: [0.0; 2], is_on: true };
+        let mut report = self.build_report(transmitter, &self.sector.targets[0]);
+        edit_report(&mut report);
+        self.receivers[receiver_index].as_mut().unwrap().add_self_report(&report);
+    }
+
+    fn restart_root_merge(&mut self) {
+        self.sector.registry = Registry::new(Scope::Global, Some((&self.picture, None)), 600);
     }
 
     fn count_sent_descriptions(&self) -> usize {
@@ -296,7 +313,7 @@ fn a_new_root_merge_keeps_every_identity_and_asks_for_no_name() {
         harbour.picture.tracks.iter().map(|t| get_transponder(t).status as u8).collect();
     statuses.sort_unstable();
     assert_eq!(statuses, [Confirmed, Disagrees, Unseen, Silent].map(|status| status as u8));
-    harbour.sector.registry = Registry::new(Scope::Global, Some((&harbour.picture, None)), 600);
+    harbour.restart_root_merge();
     harbour.reports.clear();
     for cycle_index in 0..80 {
         assert_eq!(summarize(harbour.run_cycles(1)), expected, "cycle {cycle_index}");

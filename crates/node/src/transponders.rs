@@ -21,6 +21,7 @@ impl TransponderReceiver {
 
     pub fn add_self_reports(&mut self, context: &Context, reports: Vec<SelfReport>) {
         let network_time = context.mesh.get_network_time(context.now);
+        self.outbox.start_heartbeats();
         for report in reports {
             let time = network_time.add_seconds(report.time.seconds_since(context.now.wall));
             self.outbox.add_self_report(&SelfReport { time, ..report });
@@ -35,7 +36,7 @@ impl TransponderReceiver {
         self.outbox.handle_reply(context.get_cycle(), reply);
     }
 
-    /// Call it once a cycle, after the picture. A node that has heard nothing sends nothing.
+    /// Call it once a cycle, after the picture. A node without an input sends nothing.
     pub fn send_reports(&mut self, context: &mut Context, level: LoadLevel) {
         let now = context.mesh.get_network_time(context.now);
         let share = RATE_SHARE * level.get_tentative_share();

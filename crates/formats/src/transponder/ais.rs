@@ -6,7 +6,7 @@ use ais::{
     AisFragments, AisParser,
     messages::{
         AisMessage,
-        position_report::NavigationStatus::{AtAnchor, Moored},
+        position_report::NavigationStatus::{AisSartIsActive, AtAnchor, Moored},
         static_data_report::MessagePart,
         types::ShipType,
     },
@@ -21,6 +21,8 @@ const USED_PAYLOAD_TYPES: &[u8] = b"12359BCEH";
 const MAX_MMSI: u32 = 999_999_999;
 /// The craft of a parent ship have these, and state its MMSI in place of their dimensions.
 const AUXILIARY_MMSIS: std::ops::Range<u32> = 980_000_000..990_000_000;
+/// With this time stamp, the positioning system is inoperative and the position is an old one.
+const INOPERATIVE_TIME_STAMP: u8 = 63;
 const MAX_SEQUENCE_COUNT: usize = 64;
 /// The sentences of one message follow each other at once.
 const SEQUENCE_TIMEOUT_S: f64 = 2.0;
@@ -31,6 +33,8 @@ const MAX_STILL_SPEED_KN: f32 = 0.5;
 const STILL_INTERVAL_S: u8 = 180;
 const CLASS_A_INTERVAL_S: u8 = 10;
 const CLASS_B_INTERVAL_S: u8 = 30;
+/// A distress beacon sends one burst of messages in each minute.
+const BEACON_INTERVAL_S: u8 = 60;
 const CLASS_A_STILL_SPEED_KN: f32 = 3.0;
 const CLASS_B_STILL_SPEED_KN: f32 = 2.0;
 
@@ -97,6 +101,7 @@ fn convert_message(message: AisMessage, time: UnixTime) -> Option<SelfReport> {
         ($report:expr, $interval_s:expr) => {{
             let velocity = convert_velocity($report.speed_over_ground, $report.course_over_ground);
             create_fix($report.latitude, $report.longitude, velocity, $interval_s)
+                .filter(|_| $report.timestamp != INOPERATIVE_TIME_STAMP)
         }};
     }
     let none = Description::default();
@@ -104,7 +109,11 @@ fn convert_message(message: AisMessage, time: UnixTime) -> Option<SelfReport> {
         AisMessage::PositionReport(report) => {
             let is_still = matches!(report.navigation_status, Some(AtAnchor | Moored))
                 && report.speed_over_ground.is_none_or(|knots| knots <= CLASS_A_STILL_SPEED_KN);
-            let interval_s = if is_still { STILL_INTERVAL_S } else { CLASS_A_INTERVAL_S };
+            let interval_s = match report.navigation_status {
+                Some(AisSartIsActive) => BEACON_INTERVAL_S,
+                _ if is_still => STILL_INTERVAL_S,
+                _ => CLASS_A_INTERVAL_S,
+            };
             (report.mmsi, read_fix!(report, interval_s), none)
         }
         AisMessage::StandardClassBPositionReport(report) => {

@@ -150,3 +150,25 @@ proptest! {
         }
     }
 }
+
+/// Returns the fix of `POSITION` with the characters from `index` of its payload replaced.
+fn decode_edited_fix(index: usize, characters: &str) -> Option<Fix> {
+    let mut body = POSITION[1..POSITION.len() - 3].to_owned();
+    body.replace_range(13 + index..13 + index + characters.len(), characters);
+    let checksum = body.bytes().fold(0, |sum, byte| sum ^ byte);
+    let (reports, error) = decode_text(Ais, &format!("!{body}*{checksum:02X}"));
+    assert_eq!(error, None);
+    reports.first()?.fix
+}
+
+#[test]
+fn a_distress_beacon_reports_once_a_minute() {
+    // The MMSI ends with two zero bits, and the navigation status 14 follows.
+    assert_eq!(decode_edited_fix(6, ">").unwrap().interval_s, 60);
+}
+
+#[test]
+fn the_position_of_an_inoperative_positioning_system_is_no_fix() {
+    // Bits 137 to 142 are the time stamp.
+    assert_eq!(decode_edited_fix(22, "Gv"), None);
+}

@@ -5,7 +5,9 @@ use std::hash::BuildHasher;
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{Boot, Cycle, Description, Fix, TrackNumber, TransponderId, UnixTime};
 
-/// A node that holds anything reports at least this often, so that the root can answer it.
+use super::description::DatedDescription;
+
+/// A node that has an input reports at least this often, so that the root can answer it.
 pub const HEARTBEAT_CYCLES: u64 = 2;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -14,9 +16,11 @@ pub struct TransponderReport {
     pub boot: Boot,
     /// That of the last reply.
     pub epoch: u32,
+    /// The longest time for which a fix has waited without being sent.
+    pub backlog_cycles: u64,
     pub fixes: Vec<ReportedFix>,
     /// Those that the last reply asked for.
-    pub descriptions: Vec<(TransponderId, Description)>,
+    pub descriptions: Vec<(TransponderId, DatedDescription)>,
     /// What the radar states of its local tracks. An empty description withdraws an earlier one.
     pub statements: Vec<(TrackNumber, Description)>,
 }
@@ -44,6 +48,8 @@ pub struct TransponderReply {
     /// Another node reports these, so this one omits them for `compute_pause_cycles`.
     pub paused: Vec<TransponderId>,
     pub resumed: Vec<TransponderId>,
+    /// The root has a newer fix than the one of this address and time, so the node forgets that.
+    pub superseded: Vec<(TransponderId, UnixTime)>,
     /// Each with the digest of its description.
     pub received_statements: Vec<(TrackNumber, u16)>,
 }

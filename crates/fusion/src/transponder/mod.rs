@@ -1,12 +1,14 @@
 //! The exchange between a node that hears transponders and the root merge.
 //!
-//! A node sends positions, each with a digest of its description. The root asks one receiver for
-//! the description, and pauses all but one receiver of each transmitter.
+//! A node sends positions, each with a digest of its description. The root asks for a description
+//! that it lacks, and pauses all but one receiver of each transmitter.
 
+mod description;
 mod messages;
 mod outbox;
 
 pub use self::{
+    description::DatedDescription,
     messages::{
         HEARTBEAT_CYCLES, ReportedFix, TransponderReply, TransponderReport,
         compute_description_digest, compute_pause_cycles,

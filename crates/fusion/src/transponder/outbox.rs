@@ -7,6 +7,7 @@ use trackmesh_types::{
     Boot, Cycle, Description, Fix, SelfReport, TrackNumber, TransponderId, UnixTime,
 };
 
+use super::description::DatedDescription;
 use super::messages::{
     HEARTBEAT_CYCLES, ReportedFix, TransponderReply, TransponderReport, compute_description_digest,
     compute_pause_cycles,
@@ -18,9 +19,12 @@ const MAX_ENTRY_COUNT: usize = 10_000;
 const REPEAT_CYCLES: u64 = 15;
 /// Ships send their descriptions every 6 minutes, so one is kept through a gap in the reception.
 const DESCRIPTION_LIFETIME_S: f64 = 400.0;
+/// The resolution of `ReportedFix::age_ds`.
+const TIME_STEP_S: f64 = 0.1;
 /// The typical sizes in a report.
 const FIX_BYTES: usize = 26;
-const DESCRIPTION_BYTES: usize = 40;
+const DESCRIPTION_BYTES: usize = 60;
+const STATEMENT_BYTES: usize = 40;
 /// A report of this size fits one frame of the default size.
 const MAX_REPORT_BYTES: usize = 1000;
 
@@ -29,13 +33,15 @@ struct HeldFix {
     fix: Fix,
     /// It is sent from this cycle on.
     due_cycle: Cycle,
+    /// An earlier fix came from the same transmitter, so this is no wild position.
+    is_confirmed: bool,
 }
 
 #[derive(Default)]
 struct Entry {
     /// One for each transmitter of the address.
     fixes: SmallVec<[HeldFix; 1]>,
-    description: Description,
+    description: DatedDescription,
     heard_time: UnixTime,
     paused_until: Cycle,
 }
@@ -51,6 +57,7 @@ pub struct TransponderOutbox {
     epoch: u32,
     report_cycle: Cycle,
     refused_count: u64,
+    is_active: bool,
 }
 
 impl TransponderOutbox {
@@ -61,6 +68,11 @@ impl TransponderOutbox {
     /// Returns how many messages were dropped because `MAX_ENTRY_COUNT` addresses were held.
     pub fn get_refused_count(&self) -> u64 {
         self.refused_count
+    }
+
+    /// Starts the heartbeats, by which the root tells a node that hears nothing from one out of contact.
+    pub fn start_heartbeats(&mut self) {
+        self.is_active = true;
     }
 
     pub fn add_self_report(&mut self, report: &SelfReport) {
@@ -96,6 +108,11 @@ impl TransponderOutbox {
         for id in &reply.resumed {
             self.entries.get_mut(id).into_iter().for_each(|entry| entry.resume_reports(cycle));
         }
+        for (id, time) in &reply.superseded {
+            if let Some(entry) = self.entries.get_mut(id) {
+                entry.fixes.retain(|held| held.time.seconds_since(*time).abs() > TIME_STEP_S);
+            }
+        }
         for (number, digest) in &reply.received_statements {
             if self.statements.get(number).map_or(0, compute_description_digest) == *digest {
                 self.unacknowledged.remove(number);
@@ -104,7 +121,8 @@ impl TransponderOutbox {
     }
 
     /// Returns the reports of the cycle of `now`, with about `budget_bytes` at most. The fixes that
-    /// have waited longest go first. There are none until `period_cycles` after the last ones.
+    /// have waited longest for their timeout go first. There are none until `period_cycles` after
+    /// the last ones.
     pub fn take_reports(
         &mut self,
         now: UnixTime,
@@ -127,39 +145,47 @@ impl TransponderOutbox {
                 packer.reserve_bytes(DESCRIPTION_BYTES).descriptions.push((id, description));
             }
         }
-        for &number in self.unacknowledged.iter().take(description_count) {
+        for &number in self.unacknowledged.iter().take((budget_bytes / 4).div_ceil(STATEMENT_BYTES))
+        {
             let description = self.statements.get(&number).cloned().unwrap_or_default();
-            packer.reserve_bytes(DESCRIPTION_BYTES).statements.push((number, description));
+            packer.reserve_bytes(STATEMENT_BYTES).statements.push((number, description));
         }
-        self.pack_fixes(cycle, period_cycles.saturating_sub(1) as u8, &mut packer);
-        let holds_anything = !self.entries.is_empty() || !self.statements.is_empty();
-        if holds_anything && cycle.0.abs_diff(self.report_cycle.0) >= HEARTBEAT_CYCLES {
+        let backlog_cycles =
+            self.pack_fixes(cycle, period_cycles.saturating_sub(1) as u8, &mut packer);
+        self.is_active |= !self.entries.is_empty() || !self.statements.is_empty();
+        if self.is_active && cycle.0.abs_diff(self.report_cycle.0) >= HEARTBEAT_CYCLES {
             packer.reserve_bytes(0);
         }
         if !packer.reports.is_empty() {
             self.report_cycle = cycle;
         }
+        packer.reports.iter_mut().for_each(|report| report.backlog_cycles = backlog_cycles);
         packer.reports
     }
 
     /// Adds `delay_s` to each interval, or the root would ask other receivers for the late fixes.
-    fn pack_fixes(&mut self, cycle: Cycle, delay_s: u8, packer: &mut Packer) {
+    /// Returns the longest wait, in cycles, among the fixes that did not fit.
+    fn pack_fixes(&mut self, cycle: Cycle, delay_s: u8, packer: &mut Packer) -> u64 {
         let mut due = Vec::new();
         for (&id, entry) in self.entries.iter_mut().filter(|(_, e)| e.paused_until <= cycle) {
             let fixes = entry.fixes.iter_mut().filter(|held| held.due_cycle <= cycle);
             due.extend(fixes.map(|held| (id, held, &entry.description)));
         }
-        due.sort_by_key(|(_, held, _)| held.due_cycle);
-        due.truncate(packer.budget_bytes.div_ceil(FIX_BYTES));
+        let measure_urgency = |held: &HeldFix| {
+            (cycle + 1).cycles_since(held.due_cycle) as f64 / held.fix.compute_timeout_s()
+        };
+        due.sort_by(|a, b| measure_urgency(b.1).total_cmp(&measure_urgency(a.1)));
+        let waiting = due.split_off(packer.budget_bytes.div_ceil(FIX_BYTES).min(due.len()));
         for (id, held, description) in due {
             held.due_cycle = cycle + REPEAT_CYCLES;
             packer.reserve_bytes(FIX_BYTES).fixes.push(ReportedFix {
                 id,
                 fix: Fix { interval_s: held.fix.interval_s.saturating_add(delay_s), ..held.fix },
                 age_ds: ((cycle + 1).start_time().seconds_since(held.time) * 10.0).round() as u16,
-                description_digest: compute_description_digest(description),
+                description_digest: compute_description_digest(&description.fields),
             });
         }
+        waiting.iter().map(|(_, held, _)| cycle.cycles_since(held.due_cycle)).max().unwrap_or(0)
     }
 
     fn remove_old_entries(&mut self, now: UnixTime) {
@@ -168,7 +194,7 @@ impl TransponderOutbox {
         self.entries.retain(|_, entry| {
             entry.fixes.retain(|held| is_within(held.time, held.fix.compute_timeout_s()));
             !entry.fixes.is_empty()
-                || (!entry.description.is_empty()
+                || (!entry.description.fields.is_empty()
                     && is_within(entry.heard_time, DESCRIPTION_LIFETIME_S))
         });
     }
@@ -186,28 +212,33 @@ impl Entry {
         match nearest {
             Some((_, held)) if held.time > time => {}
             Some((_, held)) => {
-                *held = HeldFix { time, fix, due_cycle: held.due_cycle.min(due_cycle) }
+                // The root expects the next fix after the old interval, and would not ask sooner.
+                if fix.interval_s < held.fix.interval_s {
+                    self.paused_until = Cycle(0);
+                }
+                let due_cycle = held.due_cycle.min(due_cycle);
+                *held = HeldFix { time, fix, due_cycle, is_confirmed: true }
             }
             None => {
                 if self.fixes.len() >= Fix::MAX_TRANSMITTER_COUNT {
                     self.fixes.sort_by_key(|held| held.time);
                     self.fixes.remove(0);
                 }
-                self.fixes.push(HeldFix { time, fix, due_cycle });
+                self.fixes.push(HeldFix { time, fix, due_cycle, is_confirmed: false });
                 self.paused_until = Cycle(0);
             }
         }
     }
 
     fn add_description(&mut self, description: &Description, cycle: Cycle) {
-        let old = self.description.clone();
-        self.description.update_from(description);
+        let (old, mut stated) = (self.description.fields.clone(), description.clone());
         // A description has no position, so with two transmitters it would alternate.
-        if self.fixes.len() > 1 {
-            self.description.update_from(&old);
+        if self.fixes.iter().filter(|held| held.is_confirmed).count() > 1 {
+            stated.update_from(&old);
         }
+        self.description.merge_from(&DatedDescription::new(stated, cycle));
         // The receiver that reports this transmitter may have missed the message.
-        if self.description != old {
+        if self.description.fields != old {
             self.resume_reports(cycle);
         }
     }

@@ -50,6 +50,8 @@ pub fn open_transponder_feed(config: &TransponderConfig) -> anyhow::Result<Box<d
 impl Feed for TransponderFeed {
     fn poll_inputs(&mut self, now: Now, _: UnixTime) -> Vec<Input<'static>> {
         let is_backlog = now.monotonic > self.deadline + MAX_POLL_DELAY;
+        // An empty list tells the node that it has an input.
+        let is_first_poll = self.deadline == Instant(0);
         self.deadline = now.monotonic + POLL_INTERVAL;
         let mut log_error = |error: &dyn std::fmt::Display| {
             if let Some(error_count) = self.log_limit.admit_message(now.monotonic) {
@@ -65,7 +67,9 @@ impl Feed for TransponderFeed {
             }
         });
         result.unwrap_or_else(|error| log_error(&error));
-        Vec::from_iter((!reports.is_empty()).then_some(Input::SelfReports(reports)))
+        Vec::from_iter(
+            (is_first_poll || !reports.is_empty()).then_some(Input::SelfReports(reports)),
+        )
     }
 
     fn list_descriptors<'a>(&'a self, descriptors: &mut Descriptors<'a>) {

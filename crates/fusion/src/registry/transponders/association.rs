@@ -3,7 +3,7 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 use slotmap::SlotMap;
 use smallvec::SmallVec;
-use trackmesh_types::{Cycle, Domain, Estimate, GeoPoint, TrackId, TrackOrigin};
+use trackmesh_types::{Cycle, Domain, Estimate, GeoPoint, TrackId, TrackOrigin, TransponderId};
 
 use super::emitter::{Emitter, EmitterKey};
 use crate::{
@@ -23,6 +23,8 @@ use crate::{
 };
 
 type Emitters = SlotMap<EmitterKey, Emitter>;
+/// A radar track, and whether this is its binding for AIS as an aircraft, which it has beside ADS-B.
+type Slot = (Handle, bool);
 
 const CANDIDATE_COUNT: usize = 6;
 /// The probability that a transmitter is not where it says, or that all radars miss it together.
@@ -33,6 +35,8 @@ const MAX_CLEAR_COST: f64 = 7.0;
 const UNTESTED_SCORE: f64 = 0.5;
 /// One fix counts in the history for the cycles since the one before, up to this many.
 const MAX_FIX_WEIGHT_CYCLES: u64 = 8;
+/// If fixes are further apart than this, one that fits in neither position nor velocity ends a binding.
+const MAX_CONFIRMATION_INTERVAL_S: u8 = 60;
 /// A position is covered if the radars there would miss a target with under e to the minus this.
 const MIN_COVERAGE_WEIGHT: f64 = 1.5;
 /// A radar does not see the vessel or the aircraft that carries it.
@@ -46,6 +50,7 @@ const OFFSET_STEP_M: f64 = 100.0;
 #[derive(Clone, Copy)]
 struct Choice {
     handle: Handle,
+    slot: Slot,
     id: TrackId,
     /// Of this cycle alone, and with the earlier ones.
     fit_score: f64,
@@ -68,7 +73,7 @@ struct Context<'a> {
     store: &'a Store,
     survey: &'a Survey,
     gater: &'a Gater<Handle>,
-    holders: &'a FxHashMap<Handle, EmitterKey>,
+    holders: &'a FxHashMap<Slot, EmitterKey>,
     cycle: Cycle,
 }
 
@@ -78,7 +83,7 @@ pub fn associate_emitters(emitters: &mut Emitters, store: &Store, survey: &Surve
     for (key, emitter) in emitters.iter() {
         let handle = emitter.label.and_then(|label| store.tracks.resolve_label(label));
         // Two tracks with a transponder each can merge.
-        let rival = handle.and_then(|handle| holders.insert(handle, key));
+        let rival = handle.and_then(|handle| holders.insert(get_slot(store, emitter, handle), key));
         let has_news = match emitter.label {
             Some(_) => emitter.time != emitter.scored_time || rival.is_some(),
             None => emitter.fix_count > 0 && !emitter.is_coasting(cycle),
@@ -91,7 +96,7 @@ pub fn associate_emitters(emitters: &mut Emitters, store: &Store, survey: &Surve
         if selected.insert(key) {
             let row = context.create_row(key, &emitters[key]);
             let contested = row.choices.iter().filter(|choice| choice.score > 0.0);
-            pending.extend(contested.filter_map(|choice| holders.get(&choice.handle)));
+            pending.extend(contested.filter_map(|choice| holders.get(&choice.slot)));
             rows.push(row);
         }
     }
@@ -132,7 +137,7 @@ pub fn bind_new_tracks(
 /// Moves the prediction of the coasting radar track that `emitter` carries to where the picture
 /// shows it, so that a radar which finds the target there resumes that track.
 pub fn steer_carried_track(emitter: &Emitter, store: &mut Store, cycle: Cycle) -> Option<()> {
-    let is_carrying = emitter.is_self_reported() && emitter.is_trusted(cycle);
+    let is_carrying = emitter.is_self_reported() && emitter.is_trusted();
     let handle = store.tracks.resolve_label(emitter.label.filter(|_| is_carrying)?)?;
     let own = predict_in_plane(emitter, store, cycle).filter(|_| emitter.fix_count > 0)?;
     let track = Some(&mut store.tracks[handle]).filter(|track| track.is_coasting(cycle))?;
@@ -169,18 +174,25 @@ fn predict_in_plane(emitter: &Emitter, store: &Store, cycle: Cycle) -> Option<Es
         .then(|| chart.embed_estimate(emitter.predict_estimate(&chart.plane, cycle)))
 }
 
+fn get_slot(store: &Store, emitter: &Emitter, handle: Handle) -> Slot {
+    let is_ais_aircraft =
+        emitter.fix.domain == Domain::Air && matches!(emitter.id, TransponderId::Mmsi(_));
+    let data = store.tracks[handle].data.as_ref();
+    (handle, is_ais_aircraft && data.is_some_and(|data| data.fused.estimate.domain == Domain::Air))
+}
+
 fn assign_rows(rows: &[Row]) -> Vec<Option<Choice>> {
-    let (mut columns, mut candidates) = (FxHashMap::<Handle, u32>::default(), Vec::new());
+    let (mut columns, mut candidates) = (FxHashMap::<Slot, u32>::default(), Vec::new());
     for (row, Row { choices, .. }) in (0..).zip(rows) {
         for choice in choices {
             let column_count = columns.len() as u32;
-            let column = *columns.entry(choice.handle).or_insert(column_count);
+            let column = *columns.entry(choice.slot).or_insert(column_count);
             candidates.push(Candidate { row, column, gain: choice.score });
         }
     }
     let assigned = solve_assignment(rows.len(), columns.len(), &candidates);
     let find_choice = |(row, column): (&Row, Option<u32>)| {
-        row.choices.iter().find(|choice| Some(columns[&choice.handle]) == column).copied()
+        row.choices.iter().find(|choice| Some(columns[&choice.slot]) == column).copied()
     };
     rows.iter().zip(assigned).map(find_choice).collect()
 }
@@ -236,7 +248,7 @@ impl Context<'_> {
     fn create_row(&self, key: EmitterKey, emitter: &Emitter) -> Row {
         let bound = emitter.label.and_then(|label| self.store.tracks.resolve_label(label));
         let bound = bound.and_then(|handle| Some((handle, self.store.tracks[handle].id?)));
-        let is_testable = emitter.fix_count > 0 && !emitter.is_silent(self.cycle);
+        let is_testable = emitter.fix_count > 0 && !emitter.is_silent();
         let own = predict_in_plane(emitter, self.store, self.cycle).filter(|_| is_testable);
         let tested = bound.map(|(handle, _)| handle).filter(|&h| own.is_some() && self.has_data(h));
         // An ended track keeps its emitter, which gives its ID to the track that resumes it.
@@ -248,6 +260,7 @@ impl Context<'_> {
             choices.retain(|choice| choice.handle != handle);
             choices.push(Choice {
                 handle,
+                slot: get_slot(self.store, emitter, handle),
                 id,
                 fit_score: score,
                 score,
@@ -290,7 +303,8 @@ impl Context<'_> {
             // A track without data fits many emitters, and must not draw one from its track.
             let is_available = |handle| {
                 self.has_data(handle)
-                    || (emitter.label.is_none() && !self.holders.contains_key(&handle))
+                    || (emitter.label.is_none()
+                        && !self.holders.contains_key(&get_slot(self.store, emitter, handle)))
             };
             let find_measurement = |h| self.find_measurement(h).filter(|_| is_available(h));
             for handle in
@@ -314,10 +328,13 @@ impl Context<'_> {
                 let Estimate { position_m, altitude_m, .. } = other.estimate;
                 let moved = Estimate { position_m, altitude_m, ..own.estimate };
                 cost = cost.min(compute_fit(&moved.into(), &other, Shares::PRIOR).cost);
-                score = score.max(libm::log(FALSE_POSITION_SHARE) + history_score);
+                if cost <= MAX_CLEAR_COST || emitter.fix.interval_s <= MAX_CONFIRMATION_INTERVAL_S {
+                    score = score.max(libm::log(FALSE_POSITION_SHARE) + history_score);
+                }
             }
             Some(Choice {
                 handle,
+                slot: get_slot(self.store, emitter, handle),
                 id,
                 fit_score,
                 score,

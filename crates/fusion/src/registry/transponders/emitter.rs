@@ -2,15 +2,17 @@
 
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use trackmesh_types::{
-    Covariance, Cycle, Description, Domain, Estimate, Fix, GeoPoint, Identity, LocalPlane, NodeId,
-    Scope, Track, TrackId, TrackOrigin, TransponderId, TransponderStatus, UnixTime,
+    Covariance, Cycle, Domain, Estimate, Fix, GeoPoint, Identity, LocalPlane, NodeId, Scope, Track,
+    TrackId, TrackOrigin, Transponder, TransponderId, TransponderStatus, UnixTime,
 };
 
 use crate::{
     association::history::History,
     estimate::{CovarianceExt, add_scaled, split_vector},
     model::motion::{compute_manoeuvre_error, compute_manoeuvre_probability, predict_straight},
+    transponder::DatedDescription,
 };
 
 /// The errors of a fix, per axis. The velocities are by domain.
@@ -24,8 +26,8 @@ const ALTITUDE_SIGMA_M: f64 = 100.0;
 const ALTITUDE_SIGMA_SHARE: f64 = 0.03;
 /// The distance between the antenna and the echo, per axis, as a share of the stated length.
 const ANTENNA_SIGMA_SHARE: f64 = 0.25;
-/// By domain: the longest usual interval of a moving transmitter. A picture does not hold it.
-const RESTORED_INTERVALS_S: [u8; 2] = [30, 1];
+/// The reporting intervals of ADS-B, and then of AIS. A picture does not hold the interval.
+const STANDARD_INTERVALS_S: [u8; 5] = [1, 10, 30, 60, 180];
 /// A radar takes a few scans to start a track, so a position is unseen only after this long.
 const MIN_UNSEEN_CYCLES: u32 = 10;
 /// One fix can be an outlier, so it takes this many in succession to disagree.
@@ -43,11 +45,16 @@ pub struct Emitter {
     pub first_time: UnixTime,
     /// The fixes that this root merge has received.
     pub fix_count: u32,
-    pub description: Description,
-    /// That of the last description received, of which `description` can be a superset.
-    pub received_digest: u16,
-    pub request_cycle: Cycle,
-    /// The node that reports it. The others that hear it are paused.
+    /// Up to this cycle, a newer fix would have reached this root merge.
+    pub listening_cycle: Cycle,
+    pub description: DatedDescription,
+    /// `description` comes from a picture, which mixes it with the statements of radars.
+    pub is_description_restored: bool,
+    /// Those of the received descriptions that `description` includes.
+    pub known_digests: SmallVec<[u16; 4]>,
+    /// When a description was last asked for, and its digest.
+    pub request: (Cycle, u16),
+    /// The node that reports it. The others that hear it are paused. A picture does not name it.
     pub receiver: Option<NodeId>,
     /// The radar track that it is bound to.
     pub label: Option<TrackId>,
@@ -79,9 +86,11 @@ impl Emitter {
             time,
             first_time: time,
             fix_count: 0,
-            description: Description::default(),
-            received_digest: 0,
-            request_cycle: Cycle(0),
+            listening_cycle: Cycle(0),
+            description: DatedDescription::default(),
+            is_description_restored: false,
+            known_digests: SmallVec::new(),
+            request: (Cycle(0), 0),
             receiver: None,
             label: None,
             own_id: None,
@@ -105,22 +114,23 @@ impl Emitter {
         let (age_s, velocity_mps) = (f64::from(track.observation_age_s), track.velocity_mps());
         let offset_m = add_scaled([0.0; 2], -age_s, velocity_mps);
         let position = LocalPlane::new(track.position.into()).unproject(offset_m).to_geo_point();
-        // A fresh track whose fix is old shows that its interval is long.
-        let shown_interval_s = track.observation_age_s.saturating_sub(track.age_cycles).min(180);
         let fix = Fix {
             domain: track.domain,
             position: position.into(),
             velocity_dm_s: Some(track.velocity_dm_s),
             altitude_m: track.altitude_m,
-            interval_s: RESTORED_INTERVALS_S[track.domain as usize].max(shown_interval_s as u8),
+            interval_s: 0,
         };
+        let fix = Fix { interval_s: infer_interval_s(track, transponder, fix), ..fix };
         let is_silent =
             transponder.status == TransponderStatus::Silent && !track.sources.is_empty();
-        let age_s = if is_silent { age_s + fix.compute_timeout_s() } else { age_s };
+        let age_s = if is_silent { age_s + fix.compute_timeout_s() + 1.0 } else { age_s };
         let label = (!track.sources.is_empty()).then_some(track.id);
         let count_if = |status, count| if transponder.status == status { count } else { 0 };
         Some(Self {
-            description: identity.description.clone(),
+            listening_cycle: cycle,
+            description: DatedDescription::new(identity.description.clone(), Cycle(0)),
+            is_description_restored: true,
             label,
             own_id: track.sources.is_empty().then_some(track.id),
             is_inherited: scope != Scope::Global,
@@ -141,7 +151,7 @@ impl Emitter {
         (self.own_id, self.is_inherited) = (own_id, is_inherited);
         self.fix_count += successor.fix_count;
         self.misfit_count = MIN_MISFIT_COUNT;
-        self.description.update_from(&successor.description);
+        self.description.merge_from(&successor.description);
     }
 
     pub fn compute_age_s(&self, cycle: Cycle) -> f64 {
@@ -152,8 +162,8 @@ impl Emitter {
         self.compute_age_s(cycle) > self.fix.compute_coasting_age_s()
     }
 
-    pub fn is_silent(&self, cycle: Cycle) -> bool {
-        self.compute_age_s(cycle) > self.fix.compute_timeout_s()
+    pub fn is_silent(&self) -> bool {
+        self.compute_age_s(self.listening_cycle) > self.fix.compute_timeout_s()
     }
 
     pub fn disagrees(&self) -> bool {
@@ -162,10 +172,8 @@ impl Emitter {
 
     /// Returns whether its position may be shown in place of that of the radars. A fix that was
     /// restored from a radar track is none of the transponder's.
-    pub fn is_trusted(&self, cycle: Cycle) -> bool {
-        !self.disagrees()
-            && !self.is_silent(cycle)
-            && (self.fix_count > 0 || self.is_self_reported())
+    pub fn is_trusted(&self) -> bool {
+        !self.disagrees() && !self.is_silent() && (self.fix_count > 0 || self.is_self_reported())
     }
 
     /// Returns whether the last picture showed its position.
@@ -191,7 +199,8 @@ impl Emitter {
             }
             None => ([0.0; 2], UNKNOWN_VELOCITY_SIGMAS_MPS),
         };
-        let antenna_m = ANTENNA_SIGMA_SHARE * f64::from(self.description.length_m.unwrap_or(0));
+        let antenna_m =
+            ANTENNA_SIGMA_SHARE * f64::from(self.description.fields.length_m.unwrap_or(0));
         let variance = POSITION_SIGMA_M.powi(2) + antenna_m.powi(2);
         let altitude_m = altitude_m.filter(|_| domain == Domain::Air).map(f64::from);
         let altitude_share_m = ALTITUDE_SIGMA_SHARE * altitude_m.unwrap_or(0.0);
@@ -235,4 +244,23 @@ impl Emitter {
             identity: None,
         }
     }
+}
+
+/// Returns an interval with which `fix` is never fresher than the one behind `track`.
+fn infer_interval_s(track: &Track, transponder: Transponder, fix: Fix) -> u8 {
+    let is_ais = matches!(transponder.id, TransponderId::Mmsi(_));
+    let intervals_s = &STANDARD_INTERVALS_S[usize::from(is_ais)..];
+    let compute_coasting_age_s =
+        |&interval_s: &u8| Fix { interval_s, ..fix }.compute_coasting_age_s();
+    let fresh_age_s = f64::from(track.observation_age_s.saturating_sub(track.age_cycles));
+    let interval_s = if !track.sources.is_empty() && !track.is_self_reported() {
+        // The ages are those of the radars.
+        None
+    } else if track.is_stale() {
+        (1..=u8::MAX).rfind(|interval_s| compute_coasting_age_s(interval_s) <= fresh_age_s)
+    } else {
+        let mut candidates_s = intervals_s.iter().copied().chain(180..=u8::MAX);
+        candidates_s.find(|interval_s| compute_coasting_age_s(interval_s).round() >= fresh_age_s)
+    };
+    interval_s.unwrap_or(intervals_s[0])
 }

@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use trackmesh_types::{Cycle, Fix, GeoPoint, NodeId, TransponderId, UnixTime};
+use trackmesh_types::{Cycle, Fix, GeoPoint, NodeId, Source, TransponderId, UnixTime};
 
 use super::{
     Transponders,
@@ -11,7 +11,7 @@ use super::{
     receiver::Receiver,
 };
 use crate::transponder::{
-    ReportedFix, TransponderReply, TransponderReport, compute_description_digest,
+    DatedDescription, ReportedFix, TransponderReply, TransponderReport, compute_description_digest,
     compute_pause_cycles,
 };
 
@@ -34,47 +34,61 @@ impl Transponders {
         let (cycle, epoch) = (report.cycle, self.observe_receiver(node, report)?);
         let mut reply = TransponderReply { epoch, ..TransponderReply::default() };
         for (id, description) in &report.descriptions {
-            for &key in self.keys.get(id).into_iter().flatten() {
+            let keys = self.keys.get(id).map_or(&[][..], |keys| keys);
+            for &key in keys {
                 let emitter = &mut self.emitters[key];
-                if emitter.receiver == Some(node) || emitter.description.is_empty() {
-                    emitter.description.update_from(description);
-                    emitter.received_digest = compute_description_digest(description);
+                if may_describe(emitter, node, keys.len()) {
+                    add_description(emitter, description);
                 }
             }
         }
         report.fixes.iter().for_each(|reported| self.add_fix(node, cycle, reported, &mut reply));
         for (number, description) in &report.statements {
-            self.statements.set_statement(node, report.boot, *number, description);
+            let source = Source { radar: node, boot: report.boot, number: *number };
+            self.statements.set_statement(source, description, cycle);
             reply.received_statements.push((*number, compute_description_digest(description)));
         }
-        let paused = &mut self.receivers.get_mut(&node)?.paused;
+        let mut paused = std::mem::take(&mut self.receivers.get_mut(&node)?.paused);
         paused.retain(|_, end_cycle| *end_cycle > cycle);
-        let is_late = |id: &TransponderId, _: &mut Cycle| {
+        // A reply can be lost, so only a fix shows that the node has resumed.
+        report.fixes.iter().for_each(|reported| _ = paused.remove(&reported.id));
+        let is_needed = |id: &&TransponderId| {
             let keys = self.keys.get(id).map_or(&[][..], |keys| keys);
-            keys.len() != 1 || is_late(&self.emitters[keys[0]], cycle)
+            keys.len() != 1 || self.needs_other_receiver(keys[0], cycle)
         };
-        reply.resumed.extend(paused.extract_if(is_late).map(|(id, _)| id));
+        reply.resumed.extend(paused.keys().filter(is_needed));
         paused.extend(reply.paused.iter().map(|&id| (id, cycle + compute_pause_cycles(id))));
+        self.receivers.get_mut(&node)?.paused = paused;
         let is_empty = reply == TransponderReply { epoch: report.epoch, ..Default::default() };
         (!is_empty).then_some(reply)
     }
 
     /// Returns the epoch of `node`, unless a later report or boot has replaced this one.
     fn observe_receiver(&mut self, node: NodeId, report: &TransponderReport) -> Option<u32> {
-        let TransponderReport { cycle, boot, .. } = *report;
+        let TransponderReport { cycle, boot, backlog_cycles, .. } = *report;
         if let Some(receiver) = self.receivers.get_mut(&node) {
             if cycle < receiver.heard_cycle {
                 return None;
             }
-            if receiver.boot == boot && receiver.is_in_contact(cycle) {
-                receiver.heard_cycle = cycle;
+            // Any other epoch is of a root merge that has acknowledged reports in place of this one.
+            let is_own_epoch = [receiver.epoch, receiver.previous_epoch].contains(&report.epoch);
+            if receiver.boot == boot && receiver.is_in_contact(cycle) && is_own_epoch {
+                (receiver.heard_cycle, receiver.backlog_cycles) = (cycle, backlog_cycles);
                 return Some(receiver.epoch);
             }
         }
         // Reports and replies have been lost, so the node must send everything again.
         let epoch = FxBuildHasher.hash_one((cycle, report.epoch)) as u32;
         let paused = FxHashMap::default();
-        let receiver = Receiver { boot, epoch, heard_cycle: cycle, contact_cycle: cycle, paused };
+        let receiver = Receiver {
+            boot,
+            epoch,
+            previous_epoch: report.epoch,
+            backlog_cycles,
+            heard_cycle: cycle,
+            contact_cycle: cycle,
+            paused,
+        };
         self.receivers.insert(node, receiver);
         self.statements.remove_radar(node);
         Some(epoch)
@@ -89,29 +103,58 @@ impl Transponders {
     ) {
         let ReportedFix { id, fix, description_digest, .. } = *reported;
         let time = reported.compute_time(cycle);
+        let is_older = |newest: UnixTime| newest.seconds_since(time) > LATE_MARGIN_S;
+        if !self.keys.contains_key(&id)
+            && self.last_fix_times.get(&id).is_some_and(|&last| is_older(last))
+        {
+            return reply.superseded.push((id, time));
+        }
         let Some(key) = self.find_or_create_emitter(id, fix, time, cycle) else { return };
-        let is_unique = self.keys[&id].len() == 1;
+        let (emitter_count, needs_receiver) =
+            (self.keys[&id].len(), self.needs_other_receiver(key, cycle));
         let emitter = &mut self.emitters[key];
         let is_first = emitter.fix_count == 0;
+        // A fix that was restored from a radar track has the time of the radars.
+        let is_superseded = is_older(emitter.time) && (!is_first || emitter.own_id.is_some());
+        // The node would hold this fix for longer than the root holds the newer one.
+        if is_superseded && fix.interval_s > emitter.fix.interval_s {
+            reply.superseded.push((id, time));
+        }
         let is_newer = time.seconds_since(emitter.time) >= MIN_FIX_INTERVAL_S;
-        if emitter.receiver.is_none() || (is_newer && is_late(emitter, cycle)) {
+        if !is_superseded && (emitter.receiver.is_none() || (is_newer && needs_receiver)) {
             emitter.receiver = Some(node);
         }
-        if is_first || is_newer {
+        if (is_first && !is_superseded) || is_newer {
             (emitter.fix, emitter.time) = (fix, time);
             emitter.fix_count += 1;
         }
-        let is_chosen = emitter.receiver == Some(node);
-        let is_known = [0, emitter.received_digest].contains(&description_digest)
-            || description_digest == compute_description_digest(&emitter.description);
-        let is_needed = !is_known && (is_chosen || emitter.description.is_empty());
-        if is_needed && emitter.request_cycle + REQUEST_CYCLES <= cycle {
-            emitter.request_cycle = cycle;
+        let is_equal =
+            description_digest == compute_description_digest(&emitter.description.fields);
+        emitter.is_description_restored &= !is_equal;
+        let is_known = is_equal
+            || description_digest == 0
+            || emitter.known_digests.contains(&description_digest);
+        let is_needed = !is_known && may_describe(emitter, node, emitter_count);
+        let (request_cycle, requested_digest) = emitter.request;
+        if is_needed
+            && (request_cycle + REQUEST_CYCLES <= cycle || requested_digest != description_digest)
+        {
+            emitter.request = (cycle, description_digest);
             reply.requested_descriptions.push(id);
         }
-        if !is_chosen && !is_needed && is_unique && !is_late(emitter, cycle) {
+        let is_chosen = emitter.receiver == Some(node);
+        if !is_chosen && !is_needed && emitter_count == 1 && !self.needs_other_receiver(key, cycle)
+        {
             reply.paused.push(id);
         }
+    }
+
+    /// Returns whether the fix of the emitter is late, or its receiver is out of contact.
+    fn needs_other_receiver(&self, key: EmitterKey, cycle: Cycle) -> bool {
+        let emitter = &self.emitters[key];
+        let receiver = emitter.receiver.and_then(|id| self.receivers.get(&id));
+        emitter.compute_age_s(cycle) > f64::from(emitter.fix.interval_s) + LATE_MARGIN_S
+            || !receiver.is_some_and(|receiver| receiver.is_in_contact(cycle))
     }
 
     /// Returns the nearest emitter of `id` that can have reached `fix`, or else a new one.
@@ -148,6 +191,21 @@ impl Transponders {
     }
 }
 
-fn is_late(emitter: &Emitter, cycle: Cycle) -> bool {
-    emitter.compute_age_s(cycle) > f64::from(emitter.fix.interval_s) + LATE_MARGIN_S
+/// A description has no position, so among several emitters of an address it is of the node's own.
+fn may_describe(emitter: &Emitter, node: NodeId, emitter_count: usize) -> bool {
+    emitter_count == 1 || emitter.receiver == Some(node) || emitter.description.fields.is_empty()
+}
+
+fn add_description(emitter: &mut Emitter, description: &DatedDescription) {
+    let old_fields = emitter.description.fields.clone();
+    emitter.description.merge_from(description);
+    if emitter.description.fields != old_fields {
+        emitter.known_digests.clear();
+    }
+    // A node with an outdated field is asked again, because the transmitter may return to that value.
+    let [_, outdated] = description.partition_fields(&emitter.description.fields);
+    let digest = compute_description_digest(&description.fields);
+    if outdated.fields.is_empty() && !emitter.known_digests.contains(&digest) {
+        emitter.known_digests.push(digest);
+    }
 }

@@ -13,30 +13,47 @@ mod statements;
 use rustc_hash::FxHashMap;
 use slotmap::SlotMap;
 use smallvec::SmallVec;
-use trackmesh_types::{Cycle, NodeId, Picture, Scope, TransponderId};
+use trackmesh_types::{Cycle, NodeId, Picture, Scope, TransponderId, UnixTime};
 
 use self::{
     emitter::{Emitter, EmitterKey},
     receiver::Receiver,
     statements::Statements,
 };
-use super::{store::Store, survey::Survey};
+use super::{expiry::ExpiryClock, store::Store, survey::Survey};
 
-#[derive(Debug, Default)]
+/// No node holds a fix for longer: six times the longest interval.
+const MAX_FIX_LIFETIME_S: f64 = 6.0 * u8::MAX as f64;
+
+#[derive(Debug)]
 pub struct Transponders {
     emitters: SlotMap<EmitterKey, Emitter>,
     /// Each list has one key, unless several transmitters send the address.
     keys: FxHashMap<TransponderId, SmallVec<[EmitterKey; 1]>>,
+    /// For the addresses whose own track has ended. Another node may still hold an older fix.
+    last_fix_times: FxHashMap<TransponderId, UnixTime>,
     receivers: FxHashMap<NodeId, Receiver>,
     statements: Statements,
     /// An emitter whose receiver is out of contact, and that receiver, are kept for this long.
     stale_limit_cycles: u64,
+    /// The cycle of the last picture, or an earlier one just after an absence of the root merge.
+    listening_cycle: Cycle,
+    expiry_clock: ExpiryClock,
 }
 
 impl Transponders {
     /// Starts from the identities of `saved`, if there is one.
     pub fn new(scope: Scope, saved: Option<&Picture>, stale_limit_cycles: u64) -> Self {
-        let mut transponders = Self { stale_limit_cycles, ..Self::default() };
+        let mut transponders = Self {
+            emitters: SlotMap::default(),
+            keys: FxHashMap::default(),
+            last_fix_times: FxHashMap::default(),
+            receivers: FxHashMap::default(),
+            statements: Statements::default(),
+            stale_limit_cycles,
+            listening_cycle: Cycle(0),
+            expiry_clock: ExpiryClock::new(stale_limit_cycles),
+        };
         let Some(saved) = saved else { return transponders };
         for track in saved.tracks.iter().filter(|track| track.identity.is_some()) {
             match Emitter::restore(track, saved.cycle, scope) {
@@ -49,7 +66,9 @@ impl Transponders {
 
     /// Associates the emitters with the radar tracks. Call it after the picture of `cycle`.
     pub fn reassociate(&mut self, store: &mut Store, survey: &Survey, cycle: Cycle) {
-        let oldest_cycle = cycle - self.stale_limit_cycles;
+        self.last_fix_times
+            .retain(|_, time| cycle.start_time().seconds_since(*time) < MAX_FIX_LIFETIME_S);
+        let oldest_cycle = self.listening_cycle - self.stale_limit_cycles;
         for (id, _) in self.receivers.extract_if(|_, receiver| receiver.heard_cycle < oldest_cycle)
         {
             self.statements.remove_radar(id);

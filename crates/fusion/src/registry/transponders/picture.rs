@@ -17,6 +17,7 @@ use super::{
 use crate::{
     association::history::History,
     registry::{store::Store, survey::Survey, track::MAX_LATE_CYCLES},
+    transponder::DatedDescription,
 };
 
 /// A position that another transmitter of its address cannot have reached may be a wild one. It
@@ -31,15 +32,25 @@ impl Transponders {
         picture: &mut Picture,
         first_new_id: TrackId,
     ) {
+        self.expiry_clock.record_picture(picture.cycle);
+        let expiry_cycle = self.expiry_clock.get_expiry_cycle();
+        self.listening_cycle =
+            expiry_cycle.map_or(Cycle(0), |cycle| cycle + self.stale_limit_cycles);
+        for emitter in self.emitters.values_mut() {
+            let receiver = emitter.receiver.and_then(|id| self.receivers.get(&id));
+            let backlog_cycles = receiver.map_or(0, |receiver| receiver.backlog_cycles);
+            emitter.listening_cycle =
+                emitter.listening_cycle.max(self.listening_cycle - backlog_cycles);
+        }
         if self.emitters.is_empty() {
-            return self.statements.describe_tracks(store, picture);
+            return self.statements.describe_tracks(store, &self.receivers, picture);
         }
         let ids = picture.tracks.iter().rev().map(|track| track.id);
         let new_ids = first_new_id..picture.next_track_id;
         let ids = ids.take_while(|&id| id >= first_new_id).filter(|id| new_ids.contains(id));
         association::bind_new_tracks(&mut self.emitters, (store, survey), ids, picture.cycle);
         self.reconcile_ids(store, picture, |id| new_ids.contains(&id));
-        self.statements.describe_tracks(store, picture);
+        self.statements.describe_tracks(store, &self.receivers, picture);
         let keys: Vec<_> = self.emitters.keys().collect();
         let mut own_tracks = Vec::new();
         for key in keys {
@@ -106,15 +117,17 @@ impl Transponders {
             return;
         };
         let (cycle, track) = (picture.cycle, &mut picture.tracks[index]);
-        let is_duplicate = self.has_duplicate(key, cycle);
+        let is_duplicate = self.has_duplicate(key);
         let emitter = &mut self.emitters[key];
-        // Until the next association, two emitters can be bound to a track that has merged.
+        // An aircraft can have two emitters, and so can a track that has merged.
         let rival = track.identity.as_ref().and_then(|identity| identity.transponder);
-        if rival.is_some_and(|rival| rival.status != TransponderStatus::Silent) {
+        if rival
+            .is_some_and(|rival| rival.status != TransponderStatus::Silent || emitter.is_silent())
+        {
             return;
         }
         // A transponder that agreed carries the track on while the radars have no data.
-        let is_carrying = emitter.is_trusted(cycle)
+        let is_carrying = emitter.is_trusted()
             && (u64::from(track.age_cycles) > MAX_LATE_CYCLES
                 || (track.is_stale() && emitter.is_self_reported()))
             && emitter.compute_age_s(cycle)
@@ -125,12 +138,12 @@ impl Transponders {
             *track = Track { sources, identity, origin, ..emitter.build_track(label, cycle) };
         }
         let status = match () {
-            () if emitter.is_silent(cycle) => TransponderStatus::Silent,
+            () if emitter.is_silent() => TransponderStatus::Silent,
             () if is_carrying => emitter.get_self_reported_status(),
             () if emitter.disagrees() => TransponderStatus::Disagrees,
             () => TransponderStatus::Confirmed,
         };
-        set_identity(track, emitter, status, is_duplicate);
+        set_identity(track, emitter, self.statements.find_description(label), status, is_duplicate);
     }
 
     /// Returns the track of an emitter without a binding, or ends it.
@@ -142,18 +155,23 @@ impl Transponders {
     ) -> Option<Track> {
         let (cycle, emitter) = (picture.cycle, &self.emitters[key]);
         let listed_id = emitter.own_id.filter(|_| !emitter.is_inherited);
-        if emitter.is_silent(cycle) {
+        if emitter.is_silent() {
             let reason = self.find_end_reason(emitter, cycle);
             if listed_id.is_none() || reason.is_some() {
                 picture
                     .ended
                     .extend(listed_id.zip(reason).map(|(id, reason)| EndedTrack { id, reason }));
+                self.last_fix_times.extend(listed_id.map(|_| (emitter.id, emitter.time)));
                 self.remove_emitter(key);
                 return None;
             }
         }
-        let may_be_wild =
-            self.keys[&emitter.id].len() > 1 && emitter.fix_count < MIN_DUPLICATE_FIX_COUNT;
+        let is_better_known = |other: &Emitter| {
+            other.label.is_some() || other.own_id.is_some() || other.fix_count > emitter.fix_count
+        };
+        let mut others = self.keys[&emitter.id].iter().filter(|&&other| other != key);
+        let may_be_wild = emitter.fix_count < MIN_DUPLICATE_FIX_COUNT
+            && others.any(|&other| is_better_known(&self.emitters[other]));
         let is_ready = emitter.is_examined
             && emitter.fix_count > 0
             && emitter.doubt_cycle.is_none()
@@ -162,7 +180,7 @@ impl Transponders {
         if listed_id.is_none() && !is_ready {
             return None;
         }
-        let is_duplicate = self.has_duplicate(key, cycle);
+        let is_duplicate = self.has_duplicate(key);
         let emitter = &mut self.emitters[key];
         // A radar of the partition may hold that ID, and not have reported its track yet.
         emitter
@@ -171,30 +189,31 @@ impl Transponders {
         let id = *emitter.own_id.get_or_insert_with(|| store.tracks.issue_id());
         emitter.is_inherited = false;
         let mut track = Track { origin: emitter.origin.take(), ..emitter.build_track(id, cycle) };
-        let status = match emitter.is_silent(cycle) {
+        let status = match emitter.is_silent() {
             true => TransponderStatus::Silent,
             false => emitter.get_self_reported_status(),
         };
-        set_identity(&mut track, emitter, status, is_duplicate);
+        set_identity(&mut track, emitter, None, status, is_duplicate);
         Some(track)
     }
 
-    /// A silent emitter is lost, unless its receiver is out of contact and may still hear it.
+    /// A silent emitter is lost, unless its receiver is unknown or out of contact, and may still hear it.
     fn find_end_reason(&self, emitter: &Emitter, cycle: Cycle) -> Option<EndReason> {
-        let receiver = emitter.receiver.map(|id| self.receivers.get(&id));
-        if receiver.is_none_or(|state| state.is_some_and(|state| state.is_up_to_date(cycle))) {
+        let receiver = emitter.receiver.and_then(|id| self.receivers.get(&id));
+        if receiver.is_some_and(|receiver| receiver.is_up_to_date(cycle)) {
             return Some(EndReason::Lost);
         }
-        let stale_s = emitter.compute_age_s(cycle) - emitter.fix.compute_coasting_age_s();
+        let stale_s =
+            emitter.compute_age_s(self.listening_cycle) - emitter.fix.compute_coasting_age_s();
         (stale_s > self.stale_limit_cycles as f64).then_some(EndReason::Expired)
     }
 
     /// Returns whether another transmitter of the same address has a track, and is being heard.
-    fn has_duplicate(&self, key: EmitterKey, cycle: Cycle) -> bool {
+    fn has_duplicate(&self, key: EmitterKey) -> bool {
         let others = self.keys[&self.emitters[key].id].iter().filter(|&&other| other != key);
-        others.map(|&other| &self.emitters[other]).any(|other| {
-            (other.label.is_some() || other.own_id.is_some()) && !other.is_silent(cycle)
-        })
+        others
+            .map(|&other| &self.emitters[other])
+            .any(|other| (other.label.is_some() || other.own_id.is_some()) && !other.is_silent())
     }
 }
 
@@ -223,7 +242,7 @@ fn follow_label(
         return;
     }
     let has_ended = picture.ended.binary_search_by_key(&label, |ended| ended.id).is_ok();
-    let is_trusted = emitter.is_trusted(picture.cycle);
+    let is_trusted = emitter.is_trusted();
     if has_ended && is_trusted && emitter.own_id.is_none() && inherited.insert(label) {
         (emitter.own_id, emitter.is_inherited) = (Some(label), false);
     }
@@ -247,22 +266,30 @@ fn rename_tracks(picture: &mut Picture, renamed: &FxHashMap<TrackId, TrackId>) {
     }
 }
 
-/// The description of `emitter` goes before the one that radars have stated for `track`.
+/// Of a field that radars have `stated` too, the newer value is shown, or theirs if `emitter` is silent.
 fn set_identity(
     track: &mut Track,
     emitter: &mut Emitter,
+    stated: Option<&DatedDescription>,
     status: TransponderStatus,
     is_duplicate: bool,
 ) {
     let offset_m = if status == TransponderStatus::Disagrees { emitter.offset_m } else { 0 };
     let transponder = Some(Transponder { id: emitter.id, status, is_duplicate, offset_m });
-    let stated = track.identity.take().filter(|identity| identity.transponder.is_none());
     let combined = stated.map(|stated| {
-        let mut description = stated.description.clone();
-        description.update_from(&emitter.description);
-        description
+        // These fields must end with the statement. A receiver repeats those that were the emitter's.
+        if std::mem::take(&mut emitter.is_description_restored) {
+            [_, emitter.description] = emitter.description.partition_fields(&stated.fields);
+            emitter.known_digests.clear();
+        }
+        let mut description = stated.clone();
+        description.merge_from(&emitter.description);
+        if emitter.is_silent() {
+            description.fields.update_from(&stated.fields);
+        }
+        description.fields
     });
-    let description = combined.as_ref().unwrap_or(&emitter.description);
+    let description = combined.as_ref().unwrap_or(&emitter.description.fields);
     let is_current =
         |old: &Arc<Identity>| old.transponder == transponder && old.description == *description;
     if !emitter.identity.as_ref().is_some_and(is_current) {

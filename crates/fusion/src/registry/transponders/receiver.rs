@@ -12,6 +12,10 @@ const MAX_MISSED_HEARTBEAT_COUNT: u64 = 3;
 pub struct Receiver {
     pub(super) boot: Boot,
     pub(super) epoch: u32,
+    /// The epoch that the node states until it has received `epoch`.
+    pub(super) previous_epoch: u32,
+    /// As in its last report.
+    pub(super) backlog_cycles: u64,
     pub heard_cycle: Cycle,
     /// Since when it has been in contact.
     pub(super) contact_cycle: Cycle,
@@ -26,6 +30,7 @@ impl Receiver {
 
     /// Returns whether it has had the time to report every fix that it holds.
     pub fn is_up_to_date(&self, cycle: Cycle) -> bool {
-        self.is_in_contact(cycle) && self.contact_cycle + 2 * HEARTBEAT_CYCLES < cycle
+        self.is_in_contact(cycle)
+            && self.contact_cycle + self.backlog_cycles + 2 * HEARTBEAT_CYCLES < cycle
     }
 }

@@ -1,0 +1,108 @@
+//! A description ends with its source, and the newest statement of each field wins.
+
+use super::*;
+
+const ORDINARY: Option<u16> = Some(0o1234);
+const EMERGENCY: Option<u16> = Some(0o7700);
+
+impl Harbour {
+    /// Receivers 0 and 1 are also the two radars that hold the target.
+    fn create_with_two_receivers() -> Self {
+        let mut harbour = Self::new(1, &[Target::new([1000.0, 0.0], [5.0, 0.0])], 0);
+        harbour.receivers.push(Some(TransponderOutbox::default()));
+        harbour.run_cycles(10);
+        harbour
+    }
+
+    /// Runs 10 cycles. In each, the given receivers hear a position with the given squawk.
+    fn transmit_squawks(&mut self, squawks: &[(usize, Option<u16>)]) {
+        for _ in 0..10 {
+            for &(index, squawk) in squawks {
+                self.add_message(index, |report| report.description.squawk = squawk);
+            }
+            self.run_cycles(1);
+        }
+    }
+
+    fn state_squawk(&mut self, radar_index: usize, squawk: Option<u16>) {
+        let statement = squawk.map(|_| (0, Description { squawk, ..Default::default() }));
+        self.receivers[radar_index].as_mut().unwrap().set_statements(Vec::from_iter(statement));
+    }
+
+    fn read_squawk_after(&mut self, cycle_count: usize) -> Option<u16> {
+        self.run_cycles(cycle_count)[0].identity.as_ref()?.description.squawk
+    }
+}
+
+#[test]
+fn a_newer_squawk_of_a_radar_replaces_that_of_a_transponder_or_another_radar() {
+    for radar_index in 0..2 {
+        let mut harbour = Harbour::create_with_two_receivers();
+        harbour.state_squawk(1 - radar_index, ORDINARY);
+        harbour.transmit_squawks(&[(0, ORDINARY)]);
+        harbour.state_squawk(radar_index, EMERGENCY);
+        assert_eq!([3, 80].map(|count| harbour.read_squawk_after(count)), [EMERGENCY; 2]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the track does not count as transmitting")]
+fn a_track_with_a_silent_transponder_is_transmitting_while_a_radar_states_its_squawk() {
+    let mut harbour = Harbour::create_with_two_receivers();
+    harbour.state_squawk(0, ORDINARY);
+    harbour.transmit_squawks(&[(0, ORDINARY)]);
+    assert_eq!(harbour.run_single_track(80).1, Silent);
+    assert!(
+        harbour.picture.tracks[0].is_transmitting(),
+        "the track does not count as transmitting"
+    );
+}
+
+#[test]
+fn a_stated_squawk_changes_and_ends_after_a_failover() {
+    for squawk in [EMERGENCY, None] {
+        let mut harbour = Harbour::create_with_two_receivers();
+        harbour.state_squawk(0, ORDINARY);
+        harbour.transmit_squawks(&[(0, None)]);
+        harbour.restart_root_merge();
+        harbour.transmit_squawks(&[(0, None)]);
+        harbour.state_squawk(0, squawk);
+        assert_eq!(harbour.read_squawk_after(15), squawk);
+    }
+}
+
+#[test]
+fn the_newest_squawk_wins_whichever_receiver_heard_it() {
+    let mut harbour = Harbour::create_with_two_receivers();
+    harbour.transmit_squawks(&[(0, ORDINARY), (1, ORDINARY)]);
+    for (index, squawk) in [(1, EMERGENCY), (0, ORDINARY)] {
+        harbour.transmit_squawks(&[(index, squawk), (1 - index, None)]);
+        for _ in 0..3 {
+            assert_eq!(harbour.read_squawk_after(0), squawk);
+            harbour.transmit_squawks(&[(0, None), (1, None)]);
+        }
+    }
+}
+
+#[test]
+fn one_wild_position_delays_no_change_of_the_squawk() {
+    let mut harbour = Harbour::create_with_two_receivers();
+    harbour.transmit_squawks(&[(0, ORDINARY)]);
+    harbour.add_message(0, |report| report.fix.as_mut().unwrap().position.lat_e5 += 50_000);
+    harbour.add_message(0, |report| report.description.squawk = EMERGENCY);
+    assert_eq!(harbour.read_squawk_after(3), EMERGENCY);
+}
+
+#[test]
+fn a_withdrawal_that_another_root_merge_acknowledged_reaches_the_global_one() {
+    let mut harbour = Harbour::create_with_two_receivers();
+    harbour.state_squawk(0, ORDINARY);
+    assert_eq!(harbour.read_squawk_after(10), ORDINARY);
+    harbour.state_squawk(0, None);
+    let (cycle, outbox) = (harbour.sector.cycle + 1, harbour.receivers[0].as_mut().unwrap());
+    let mut partition = Registry::new(Scope::Partial { root: NodeId(0), since: cycle }, None, 600);
+    for report in outbox.take_reports(cycle.start_time(), 1, 10_000, 1) {
+        outbox.handle_reply(cycle, &partition.handle_transponders(NodeId(0), &report).unwrap());
+    }
+    assert_eq!(harbour.read_squawk_after(15), None);
+}

@@ -1,0 +1,178 @@
+//! The absence of the root merge, or of a receiver, is no evidence about a transmitter.
+
+use super::*;
+
+fn create_unseen_ship() -> (Harbour, TrackId) {
+    let mut harbour = Harbour::create_with_ship(1);
+    harbour.set_visible(false);
+    let (id, ..) = harbour.run_single_track(30);
+    (harbour, id)
+}
+
+/// Returns a ship that no radar sees, whose moored fix two receivers have heard.
+fn create_moored_ship() -> Harbour {
+    let mut harbour = Harbour::new(1, &[Target::new([1000.0, 0.0], [0.0; 2])], 0);
+    harbour.set_visible(false);
+    harbour.receivers.push(Some(TransponderOutbox::default()));
+    harbour.run_cycles(1);
+    for index in 0..2 {
+        harbour.add_message(index, |report| report.fix.as_mut().unwrap().interval_s = 180);
+    }
+    harbour.run_single_track(15);
+    harbour
+}
+
+#[test]
+fn a_new_root_merge_neither_ends_nor_refreshes_the_track_of_an_unreachable_receiver() {
+    for failover_index in [5, 25, 50, 100] {
+        let [(mut harbour, id), (mut control, _)] = [(); 2].map(|()| create_unseen_ship());
+        (harbour.receivers[0], control.receivers[0]) = (None, None);
+        for cycle_index in 0..250 {
+            if cycle_index == failover_index {
+                harbour.restart_root_merge();
+            }
+            let statuses = [&mut harbour, &mut control].map(|h| h.run_single_track(1).1);
+            let [age, true_age] = [&harbour, &control].map(|h| h.picture.tracks[0].age_cycles);
+            assert!((true_age..=true_age + 1).contains(&age), "{age} for {true_age}");
+            assert_eq!(statuses[0] == Silent, statuses[1] == Silent, "cycle {cycle_index}");
+        }
+        harbour.receivers[0] = Some(TransponderOutbox::default());
+        assert_eq!(harbour.run_single_track(25), (id, Unseen, 0));
+    }
+}
+
+#[test]
+fn an_outage_of_the_root_merge_silences_no_transmitter() {
+    for (is_restarted, is_visible) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut harbour = Harbour::new(1, &[Target::new([1000.0, 0.0], [0.0; 2])], 1);
+        harbour.set_visible(is_visible);
+        let (id, ..) = harbour.run_single_track(30);
+        harbour.sector.cycle = harbour.sector.cycle + 200;
+        if is_restarted {
+            harbour.restart_root_merge();
+        }
+        harbour.add_message(0, |_| ());
+        for _ in 0..30 {
+            assert_eq!(harbour.run_single_track(1).0, id);
+            assert!(harbour.picture.tracks[0].is_transmitting());
+        }
+    }
+}
+
+#[test]
+fn fixes_that_wait_for_the_radio_end_no_track() {
+    let mut harbour = Harbour::new(1, &[], 0);
+    let mut outbox = TransponderOutbox::default();
+    for _ in 0..250 {
+        harbour.run_cycles(1);
+        assert_eq!(harbour.picture.ended, []);
+        for mmsi in 1..=100 {
+            let transmitter = Transmitter { mmsi, offset_m: [0.0; 2], is_on: true };
+            let target = Target::new([80e3, 500.0 * f64::from(mmsi)], [0.0; 2]);
+            let report = harbour.build_report(transmitter, &target);
+            outbox.add_self_report(&SelfReport { description: Description::default(), ..report });
+        }
+        let cycle = harbour.sector.cycle;
+        for report in outbox.take_reports(cycle.start_time(), 1, 1, 1) {
+            let reply = harbour.sector.registry.handle_transponders(NodeId(5), &report);
+            reply.iter().for_each(|reply| outbox.handle_reply(cycle, reply));
+        }
+    }
+    assert_eq!(harbour.picture.tracks.len(), 100);
+}
+
+#[test]
+fn an_older_fix_of_another_receiver_revives_no_ended_track() {
+    for is_cut_off in [false, true] {
+        let mut harbour = create_moored_ship();
+        let absent_receiver = harbour.receivers.split_off(2 - usize::from(is_cut_off));
+        harbour.sector.targets[0].velocity_mps = [8.0, 0.0];
+        for _ in 0..4 {
+            harbour.add_message(0, |_| ());
+            harbour.run_single_track(10);
+        }
+        harbour.run_cycles(55);
+        harbour.receivers.extend(absent_receiver);
+        for _ in 0..2 {
+            (0..40).for_each(|_| assert_eq!(harbour.run_cycles(1), []));
+            harbour.restart_root_merge();
+        }
+    }
+}
+
+#[test]
+fn a_paused_receiver_reports_the_departure_of_a_moored_ship() {
+    let mut harbour = create_moored_ship();
+    harbour.receivers[0] = None;
+    harbour.sector.targets[0].velocity_mps = [8.0, 0.0];
+    harbour.add_message(1, |_| ());
+    assert_eq!(harbour.run_cycles(3)[0].velocity_dm_s, [80, 0]);
+}
+
+#[test]
+fn a_track_is_lost_if_its_receiver_restarts_and_hears_nothing() {
+    let (mut harbour, _) = create_unseen_ship();
+    harbour.transmitters[0].is_on = false;
+    harbour.receivers[0].insert(TransponderOutbox::default()).start_heartbeats();
+    assert_eq!(harbour.run_cycles(65), []);
+}
+
+#[test]
+fn an_address_that_first_comes_from_two_positions_gets_a_track_at_once() {
+    let mut harbour = Harbour::new(1, &[Target::new([80e3, 0.0], [0.0; 2])], 0);
+    harbour.set_visible(false);
+    harbour.run_cycles(1);
+    harbour.add_message(0, |_| ());
+    harbour.add_message(0, |report| report.fix.as_mut().unwrap().position.lat_e5 += 10_000);
+    harbour.run_single_track(4);
+}
+
+#[test]
+fn the_next_fix_of_a_moored_ship_takes_its_identity_back_from_a_departing_boat() {
+    let mut harbour = create_moored_ship();
+    let position = harbour.picture.tracks[0].position;
+    harbour.set_visible(true);
+    let add_moored_fix = |harbour: &mut Harbour| {
+        harbour.add_message(0, |report| {
+            let velocity_dm_s = Some([0; 2]);
+            report.fix =
+                report.fix.map(|fix| Fix { position, velocity_dm_s, interval_s: 180, ..fix });
+        });
+    };
+    harbour.run_cycles(20);
+    add_moored_fix(&mut harbour);
+    assert_eq!(harbour.run_single_track(10).1, Confirmed);
+    harbour.sector.targets[0].velocity_mps = [8.0, 0.0];
+    harbour.run_cycles(170);
+    add_moored_fix(&mut harbour);
+    let named = harbour.run_cycles(4).iter().filter(|track| track.identity.is_some());
+    assert_eq!(Vec::from_iter(named.map(|track| track.position)), [position]);
+}
+
+/// Returns the number of tracks of an aircraft that sends both AIS and ADS-B.
+fn count_tracks_of_rescue_aircraft(is_visible: bool) -> usize {
+    let aircraft = Target { altitude_m: Some(900.0), ..Target::new([0.0; 2], [50.0, 0.0]) };
+    let mut harbour = Harbour::new(1, &[aircraft], 0);
+    harbour.set_visible(is_visible);
+    for _ in 0..30 {
+        harbour.run_cycles(1);
+        for id in [TransponderId::Mmsi(MMSI), TransponderId::Icao(1)] {
+            harbour.add_message(0, |report| {
+                let (domain, altitude_m) = (Domain::Air, Some(900));
+                (report.id, report.fix) = (id, report.fix.map(|f| Fix { domain, altitude_m, ..f }));
+            });
+        }
+    }
+    harbour.picture.tracks.len()
+}
+
+#[test]
+fn an_aircraft_with_ais_and_adsb_is_one_track() {
+    assert_eq!(count_tracks_of_rescue_aircraft(true), 1);
+}
+
+#[test]
+#[should_panic(expected = "the aircraft stands twice")]
+fn an_aircraft_with_ais_and_adsb_that_no_radar_holds_is_one_track() {
+    assert!(count_tracks_of_rescue_aircraft(false) < 2, "the aircraft stands twice");
+}

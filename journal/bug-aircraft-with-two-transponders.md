@@ -1,0 +1,13 @@
+# An aircraft with AIS and ADS-B stood twice
+
+**Found by** the independent connector test.
+
+**Symptom.** A rescue helicopter had a second track, marked `unseen`, in every picture.
+
+**Cause and fix.** A radar track took one emitter. An air track now also takes one that sends AIS as an
+aircraft. Allowing one of each kind on any track was rejected, since a helicopter over a ship would hide in the
+ship's track. The track shows one of its two addresses.
+
+**Test.** `an_aircraft_with_ais_and_adsb_is_one_track`.
+
+**Open.** Emitters are not associated with each other, so beyond all radars the aircraft still stands twice.

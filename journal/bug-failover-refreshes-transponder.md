@@ -1,0 +1,17 @@
+# A new leader showed a stale AIS track as fresh
+
+**Found by** the independent connector test.
+
+**Symptom.** Without a new fix, `age_cycles` fell from 8 to 0, and `silent` became `unverified`.
+
+**Cause.** A picture does not hold the reporting interval. The new leader assumed at least 30 s, and took the
+coasting age for the interval.
+
+**Fix.** For a stale track the two ages give the interval. Otherwise the shortest standard one that fits is
+taken, so an error makes a track staler and never fresher. The receiver's first report corrects it.
+
+**Test.** `a_new_root_merge_neither_ends_nor_refreshes_the_track_of_an_unreachable_receiver` compares each
+picture with a run without the failover.
+
+**Remains.** The ages of a radar track are the radars', so a failover restarts the timeout of its transponder if
+no receiver holds a fix.

@@ -1,0 +1,16 @@
+# A departing boat kept a moored ship's identity
+
+**Found by** the independent connector test.
+
+**Symptom.** The boat stayed `confirmed` as the ship after a fix that was 1.2 km away and said moored.
+
+**Cause.** One misfit was taken for an outlier, and the history kept the binding, although the next fix is 3
+minutes away.
+
+**Fix.** With fixes over a minute apart, one that fits in neither position nor velocity ends the binding.
+Testing the old fix in each cycle was rejected: until the next one, the observations are those of a ship that
+leaves with its AIS switched off.
+
+**Test.** `the_next_fix_of_a_moored_ship_takes_its_identity_back_from_a_departing_boat`.
+
+**Remains.** The ID stays with the radar's track, and the ship gets a new one with `split_from`.

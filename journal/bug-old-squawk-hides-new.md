@@ -1,0 +1,23 @@
+# An old squawk hid a newer one, such as 7700
+
+**Found by** the independent connector test, and the last case by the independent test of clients and
+connectors.
+
+**Symptom.** A silent transponder's 1234 stayed although a radar stated 7700. After a failover, a radar's squawk
+was frozen. What only a second receiver heard was discarded. One wild position froze the squawk for 30 s.
+
+**Cause.** Senders had a fixed rank: the transponder above the radars, one receiver above the others, and the
+radar with the highest ID above the rest. A new leader took the combined description for the transponder's own.
+A single wild fix counted as a second transmitter.
+
+**Fix.** Each field carries the cycle of its statement, and the newest wins. One date for the whole description
+was rejected: a receiver that hears a callsign would renew its old squawk with it. A receiver with an outdated
+field is asked again until it agrees, or a return to that value would go unseen. A new leader removes the fields
+that radars state from the restored description. A second transmitter needs two fixes.
+
+**Tests.** `crates/fusion/tests/transponders/descriptions.rs`.
+
+**Cost.** About 20 bytes more for each description on the radio (calculated), in frames of version 5.
+
+**Open.** A track with a silent transponder does not count as transmitting while a radar states its squawk,
+because the picture does not say whose squawk it shows.
