@@ -13,4 +13,5 @@ leaves with its AIS switched off.
 
 **Test.** `the_next_fix_of_a_moored_ship_takes_its_identity_back_from_a_departing_boat`.
 
-**Remains.** The ID stays with the radar's track, and the ship gets a new one with `split_from`.
+**Open.** Until that fix, for up to 3 minutes, the boat is still `confirmed`, so the first case still fails.
+The ID stays with the radar's track, and the ship gets a new one with `split_from`.

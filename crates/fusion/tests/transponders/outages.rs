@@ -127,26 +127,39 @@ fn an_address_that_first_comes_from_two_positions_gets_a_track_at_once() {
     harbour.run_single_track(4);
 }
 
-#[test]
-fn the_next_fix_of_a_moored_ship_takes_its_identity_back_from_a_departing_boat() {
+fn add_moored_fix(harbour: &mut Harbour, position: FixedPoint) {
+    harbour.add_message(0, |report| {
+        let velocity_dm_s = Some([0; 2]);
+        report.fix = report.fix.map(|fix| Fix { position, velocity_dm_s, interval_s: 180, ..fix });
+    });
+}
+
+/// The radars hold only a boat beside a moored ship, and the boat leaves. Also returns the berth.
+fn run_departure_of_boat() -> (Harbour, FixedPoint) {
     let mut harbour = create_moored_ship();
-    let position = harbour.picture.tracks[0].position;
+    let berth = harbour.picture.tracks[0].position;
     harbour.set_visible(true);
-    let add_moored_fix = |harbour: &mut Harbour| {
-        harbour.add_message(0, |report| {
-            let velocity_dm_s = Some([0; 2]);
-            report.fix =
-                report.fix.map(|fix| Fix { position, velocity_dm_s, interval_s: 180, ..fix });
-        });
-    };
     harbour.run_cycles(20);
-    add_moored_fix(&mut harbour);
+    add_moored_fix(&mut harbour, berth);
     assert_eq!(harbour.run_single_track(10).1, Confirmed);
     harbour.sector.targets[0].velocity_mps = [8.0, 0.0];
     harbour.run_cycles(170);
-    add_moored_fix(&mut harbour);
+    (harbour, berth)
+}
+
+#[test]
+fn the_next_fix_of_a_moored_ship_takes_its_identity_back_from_a_departing_boat() {
+    let (mut harbour, berth) = run_departure_of_boat();
+    add_moored_fix(&mut harbour, berth);
     let named = harbour.run_cycles(4).iter().filter(|track| track.identity.is_some());
-    assert_eq!(Vec::from_iter(named.map(|track| track.position)), [position]);
+    assert_eq!(Vec::from_iter(named.map(|track| track.position)), [berth]);
+}
+
+#[test]
+#[should_panic(expected = "the identity is confirmed far from its fix")]
+fn a_departing_boat_is_not_confirmed_as_a_moored_ship_before_the_next_fix() {
+    let (_, status, _) = run_departure_of_boat().0.run_single_track(1);
+    assert!(status != Confirmed, "the identity is confirmed far from its fix");
 }
 
 /// Returns the number of tracks of an aircraft that sends both AIS and ADS-B.
