@@ -172,8 +172,11 @@ proptest! {
     #[test]
     fn arbitrary_datagrams_are_rejected(bytes in proptest::collection::vec(any::<u8>(), 0..1300)) {
         let mut network = start_pair();
+        let handshake_count = network.get_counter(0, "frames_unverified");
         inject(&mut network, &bytes);
-        let names = ["frames_truncated", "frames_foreign", "frames_forged"];
-        prop_assert_eq!(names.iter().map(|name| network.get_counter(0, name)).sum::<u64>(), 1);
+        // A short header that names no session counts as unverified.
+        let names = ["frames_truncated", "frames_foreign", "frames_forged", "frames_unverified"];
+        let rejected_count: u64 = names.iter().map(|name| network.get_counter(0, name)).sum();
+        prop_assert_eq!(rejected_count - handshake_count, 1);
     }
 }
