@@ -2,7 +2,7 @@
 
 use std::{ops::Deref, sync::Arc, time::Duration};
 
-use tokio::time::Instant;
+use boot_time::Instant;
 use trackmesh_types::Publication;
 use trackmesh_wire::stream::Announcement;
 
@@ -14,6 +14,7 @@ use crate::{
 pub struct Snapshot {
     publication: Publication,
     pub encodings: Arc<Encodings>,
+    /// This clock counts a suspend, after which the picture is not live.
     published_at: Instant,
 }
 

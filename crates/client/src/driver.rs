@@ -48,7 +48,8 @@ struct Driver {
     area: Option<BoundingBox>,
     mailbox: Arc<Mailbox>,
     events: mpsc::Sender<Event>,
-    started_at: std::time::Instant,
+    /// This clock counts a suspend of the host.
+    started_at: boot_time::Instant,
     failover: Failover,
     stream: Option<Stream>,
     /// The last decoded picture. No other copy is kept, so the next can be decoded in its memory.
@@ -72,7 +73,7 @@ pub async fn follow_pictures(
         area,
         mailbox,
         events,
-        started_at: std::time::Instant::now(),
+        started_at: boot_time::Instant::now(),
         stream: None,
         last_picture: None,
         last_offered: None,

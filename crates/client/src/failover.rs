@@ -64,6 +64,7 @@ pub struct Failover {
     /// The newest global picture that any node has had, with the time that the first one got it.
     newest_global: Option<KnownPicture>,
     last_cycle: Option<Cycle>,
+    last_scope: Option<Scope>,
     accepted_at: Instant,
     progress_at: Instant,
     /// The routes that were abandoned since the last accepted picture.
@@ -78,6 +79,7 @@ impl Failover {
             route: None,
             newest_global: None,
             last_cycle: None,
+            last_scope: None,
             accepted_at: now,
             progress_at: now,
             failure_count: 0,
@@ -130,7 +132,7 @@ impl Failover {
         record_global(&mut self.newest_global, KnownPicture { cycle, scope, time: now });
         let is_accepted = self.is_acceptable(now, cycle, scope);
         if is_accepted {
-            self.last_cycle = Some(cycle);
+            (self.last_cycle, self.last_scope) = (Some(cycle), Some(scope));
             self.accepted_at = now;
             self.failure_count = 0;
         }
@@ -191,9 +193,13 @@ impl Failover {
     }
 
     fn is_acceptable(&self, now: Instant, cycle: Cycle, scope: Scope) -> bool {
-        let is_plausible = self.newest_global.is_none_or(|global| {
-            cycle <= global.cycle + (now - global.time).as_secs() + MAX_PARTIAL_LEAD_CYCLES
-        });
+        let can_follow = |known_cycle: Cycle, time: Instant| {
+            cycle <= known_cycle + (now - time).as_secs() + MAX_PARTIAL_LEAD_CYCLES
+        };
+        // One scope has one clock. If that leaps ahead, the clock of this client has stood still.
+        let is_plausible = self.last_scope == Some(scope)
+            || self.last_cycle.is_some_and(|last_cycle| can_follow(last_cycle, self.accepted_at))
+            || self.newest_global.is_none_or(|global| can_follow(global.cycle, global.time));
         Some(cycle) > self.last_cycle
             && (scope == Scope::Global || (is_plausible && self.accepts_partial(now)))
     }

@@ -193,3 +193,20 @@ fn a_late_global_picture_does_not_postpone_the_partial_ones() {
     failover.handle_heartbeat(now, 0, Some(Announcement { cycle, scope: PARTIAL, age_ms: 0 }));
     assert!(failover.accept_picture(Instant(6_700_000), cycle, PARTIAL));
 }
+
+#[test]
+fn a_partition_goes_on_after_the_clock_of_the_client_stood_still() {
+    let mut failover = Failover::new(Instant(0), 1);
+    let other = |since| Scope::Partial { root: NodeId(2), since: Cycle(since) };
+    let pictures = [
+        (1, 100, Scope::Global),
+        (4, 103, PARTIAL),
+        (5, 114, PARTIAL),
+        (6, 3715, other(3715)),
+        (6, 115, other(115)),
+    ];
+    let results = pictures.map(|(time_s, cycle, scope)| {
+        failover.accept_picture(Instant(time_s * 1_000_000), Cycle(cycle), scope)
+    });
+    assert_eq!(results, [true, true, true, false, true]);
+}

@@ -10,7 +10,7 @@ use std::{
 use anyhow::Context;
 use nix::sys::socket::{setsockopt, sockopt::ReceiveTimestampns};
 use socket2::SockRef;
-use trackmesh_types::{Frame, Instant, Interface, NodeId, SendQueue};
+use trackmesh_types::{Frame, Instant, Interface, NodeId, Now, SendQueue, UnixTime};
 
 use super::{
     interface::{Link, ReceivedFrame},
@@ -35,6 +35,8 @@ pub struct UdpLink {
     receiver: BatchReceiver,
     deferrable_receiver: BatchReceiver,
     is_deferrable_urgent: bool,
+    /// The clocks when the sockets were last read.
+    last_clocks: Now,
     log_limit: LogLimit,
 }
 
@@ -69,6 +71,7 @@ impl UdpLink {
             receiver: BatchReceiver::new(MAX_DATAGRAM_BYTES),
             deferrable_receiver: BatchReceiver::new(MAX_DATAGRAM_BYTES),
             is_deferrable_urgent: false,
+            last_clocks: clock::read_clocks(),
             log_limit: LogLimit::default(),
         })
     }
@@ -125,12 +128,14 @@ impl Link for UdpLink {
         // The kernel loops the broadcasts of this node back to it.
         let own_source = Some(SocketAddrV4::new(self.radio.own_address, self.radio.config.port));
         let clocks = clock::read_clocks();
+        let last_clocks = std::mem::replace(&mut self.last_clocks, clocks);
         let first_index = frames.len();
         for socket in [&self.radio.beacon_socket, &self.radio.ack_socket] {
             self.deferrable_receiver.receive(socket, |datagram| {
                 if datagram.source != own_source {
-                    let age_us = datagram.receive_time.map_or(0, |time| clocks.wall.0 - time.0);
-                    let arrival = Instant(clocks.monotonic.0.saturating_sub(age_us.max(0) as u64));
+                    let arrival = (datagram.receive_time).map_or(clocks.monotonic, |time| {
+                        convert_receive_time(time, last_clocks, clocks)
+                    });
                     let (interface, bytes) = (Interface::Radio, datagram.bytes.to_vec());
                     frames.push(ReceivedFrame { interface, bytes, arrival: Some(arrival) });
                 }
@@ -238,5 +243,27 @@ impl Backbone {
             .context("cannot open the backbone")?;
         let limiter = RateLimiter::new(config.to_link_config().rate_bit_s, BACKBONE_QUEUE_FRAMES);
         Ok(Self { socket, addresses, address_updates: None, limiter })
+    }
+}
+
+/// Returns the latest time between `before` and `after` at which the wall clock can have shown
+/// `time`, although it may have stepped. An earlier one would put the clock of the sender ahead.
+fn convert_receive_time(time: UnixTime, before: Now, after: Now) -> Instant {
+    let convert = |now: Now| Instant(now.monotonic.0.saturating_add_signed(time.0 - now.wall.0));
+    convert(before).max(convert(after)).min(after.monotonic)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_step_of_the_wall_clock_makes_no_frame_arrive_early() {
+        let before = Now { monotonic: Instant(1000), wall: UnixTime(5000) };
+        let arrivals = [0, 300, -300].map(|step_us| {
+            let after = Now { monotonic: Instant(1500), wall: UnixTime(5500 + step_us) };
+            convert_receive_time(UnixTime(5400), before, after).0
+        });
+        assert_eq!(arrivals, [1400, 1400, 1500]);
     }
 }
