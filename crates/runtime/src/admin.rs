@@ -3,9 +3,12 @@
 use std::{
     fs::{self, Permissions},
     io::{BufRead, BufReader, Read, Write},
-    os::unix::{
-        fs::PermissionsExt,
-        net::{UnixListener, UnixStream},
+    os::{
+        fd::AsFd,
+        unix::{
+            fs::PermissionsExt,
+            net::{UnixListener, UnixStream},
+        },
     },
     path::{Path, PathBuf},
     sync::mpsc,
@@ -13,14 +16,18 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use trackmesh_node::EDIT_TIMEOUT;
 use trackmesh_replication::{AdminRequest, AdminResponse};
 use trackmesh_types::{Edit, EditResult};
 
-use crate::request::{Request, RequestSender};
 pub use crate::roster_report::RosterReport;
+use crate::{
+    clock,
+    request::{Request, RequestSender},
+};
 
 const MAX_REQUEST_BYTES: u64 = 4096;
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -118,8 +125,14 @@ fn serve_stream(stream: UnixStream, sender: &RequestSender) -> anyhow::Result<()
     if BufReader::new((&stream).take(MAX_REQUEST_BYTES)).read_line(&mut line)? == 0 {
         return Ok(());
     }
+    let deadline = clock::read_monotonic_clock() + ANSWER_TIMEOUT;
+    // A command that gave up on a paused root has reported a failure, and must not undo a later one.
+    let mut descriptors = [PollFd::new(stream.as_fd(), PollFlags::empty())];
+    ensure!(poll(&mut descriptors, PollTimeout::ZERO)? == 0, "the client has disconnected");
     let response = match serde_json::from_str(&line)? {
-        Operation::Replica(request) => ask_node(sender, |reply| Request::Admin(request, reply)),
+        Operation::Replica(request) => {
+            ask_node(sender, |reply| Request::Admin(request, deadline, reply))
+        }
         Operation::GetRoster => ask_node(sender, Request::Roster),
         Operation::Edit(edit) => ask_node(sender, |reply| Request::Edit(edit, reply)),
     }?;

@@ -8,7 +8,7 @@ use std::{
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use trackmesh_api::NodeRequest;
 use trackmesh_replication::{AdminRequest, AdminResponse};
-use trackmesh_types::{Edit, EditResult};
+use trackmesh_types::{Edit, EditResult, Instant};
 
 use crate::roster_report::RosterReport;
 
@@ -16,7 +16,8 @@ const QUEUE_CAPACITY: usize = 1024;
 
 pub enum Request {
     Api(NodeRequest),
-    Admin(AdminRequest, mpsc::Sender<AdminResponse>),
+    /// With the time after which nobody waits for the answer, so that it must not be executed.
+    Admin(AdminRequest, Instant, mpsc::Sender<AdminResponse>),
     Roster(mpsc::Sender<RosterReport>),
     Edit(Edit, mpsc::Sender<EditResult>),
 }

@@ -340,8 +340,10 @@ impl<P: Platform> EventLoop<P> {
                 // The operator may have disconnected.
                 self.submit_edit(edit, Box::new(move |result| drop(reply.send(result))));
             }
-            Request::Admin(request, reply) => {
-                if let Some(replica) = self.node.replica_mut() {
+            Request::Admin(request, deadline, reply) => {
+                if clock::read_monotonic_clock() < deadline
+                    && let Some(replica) = self.node.replica_mut()
+                {
                     // The operator may have disconnected.
                     let _ = reply.send(replica.handle_admin(now.monotonic, request));
                 }
