@@ -311,6 +311,10 @@ impl Sink {
             context.mesh.record_saved_picture(context.now, &saved);
             pictures.annotations.record_annotations(&saved.annotations);
         }
+        if std::mem::replace(&mut self.members_cycle, context.get_cycle()) != self.members_cycle {
+            self.members = replica.get_status().members;
+            context.mesh.set_replicas(&self.members);
+        }
         while let Some(event) = replica.poll_event() {
             match event {
                 ReplicaEvent::Send { to, bytes, is_bulk, lifetime } => {
@@ -322,6 +326,7 @@ impl Sink {
                         lifetime,
                         wrap_replication(&bytes),
                     );
+                    context.mesh.discover_backbone_peer(to);
                 }
                 ReplicaEvent::Saved(picture) => {
                     // Without a worker a restoration takes no time, so it is left to the takeover.
@@ -336,10 +341,6 @@ impl Sink {
         context
             .outputs
             .extend(std::iter::from_fn(|| replica.poll_job(now)).map(Output::ReplicaJob));
-        if std::mem::replace(&mut self.members_cycle, context.get_cycle()) != self.members_cycle {
-            self.members = replica.get_status().members;
-            context.mesh.set_replicas(&self.members);
-        }
         self.edits.advance(context, replica);
         let rank = replica.get_newest_saved().map_or(0, |picture| picture.cycle.0 as u32);
         context.mesh.set_sink_offer(if replica.has_majority(now) {

@@ -1,7 +1,7 @@
 //! When hellos are sent, and which links they list.
 
 use rand::{Rng, seq::SliceRandom};
-use trackmesh_types::{FrameKind, Interface};
+use trackmesh_types::{FrameKind, Interface, NodeId};
 
 use super::{Mesh, hello_schedule::STARTUP_INTERVAL};
 use crate::{
@@ -238,6 +238,17 @@ impl Mesh {
     }
 
     /// Sends a unicast hello, which echoes the peer's last frame.
+    /// Looks on the backbone for a root that `set_replicas` does not name, such as one that is to
+    /// become a member. It creates no peer, because a silent backbone peer gets nothing by radio.
+    pub fn discover_backbone_peer(&mut self, id: NodeId) {
+        if self.backbone.is_some()
+            && !self.replicas.contains_key(&id)
+            && self.borrow_locator().get_backbone_peer(id).is_none()
+        {
+            self.send_hello(Some(PeerKey::on_backbone(id)), HelloKind::Request, FrameKind::Control);
+        }
+    }
+
     pub(super) fn greet_peer(&mut self, key: PeerKey, kind: HelloKind) {
         let peer = self.peers.entry(key).or_default();
         peer.needs_echo = true;
