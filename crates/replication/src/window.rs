@@ -9,9 +9,10 @@ use raft::{
 
 use crate::{Entry, LogPosition, Payload};
 
-/// Applied entries that stay in memory. A checkpoint is about as large as ten entries, so a
-/// follower that lags by more catches up sooner from a checkpoint.
+/// The bounds on the applied entries that stay in memory. A follower that lags by more gets a
+/// checkpoint, which is as large as about ten entries unless it has many annotations.
 const RETAINED_ENTRY_COUNT: u64 = 16;
+const MAX_RETAINED_ENTRY_COUNT: u64 = 4096;
 
 pub fn convert_to_raft_entry(entry: &Entry) -> eraftpb::Entry {
     // The library delays elections and further changes while an entry of this type is unapplied.
@@ -37,6 +38,9 @@ pub struct LogWindow {
     start: LogPosition,
     entries: VecDeque<eraftpb::Entry>,
     applied_index: u64,
+    /// The size of the last checkpoint that was sent. As many bytes of entries stay in memory: on a
+    /// link that keeps up with the log, fewer are applied while that checkpoint is on its way.
+    pub checkpoint_bytes: usize,
 }
 
 impl LogWindow {
@@ -55,8 +59,14 @@ impl LogWindow {
 
     pub fn mark_applied(&mut self, index: u64) {
         self.applied_index = index;
-        let is_old = |entry: &mut eraftpb::Entry| entry.index + RETAINED_ENTRY_COUNT <= index;
-        while let Some(entry) = self.entries.pop_front_if(is_old) {
+        let mut retained_bytes: usize = self.entries.iter().map(|entry| entry.data.len()).sum();
+        let mut is_old = |entry: &mut eraftpb::Entry| {
+            retained_bytes -= entry.data.len();
+            let age = index.saturating_sub(entry.index);
+            age >= MAX_RETAINED_ENTRY_COUNT
+                || (age >= RETAINED_ENTRY_COUNT && retained_bytes >= self.checkpoint_bytes)
+        };
+        while let Some(entry) = self.entries.pop_front_if(&mut is_old) {
             self.start = LogPosition { term: entry.term, index: entry.index };
         }
     }
@@ -114,5 +124,32 @@ impl raft::Storage for LogWindow {
         let mut snapshot = eraftpb::Snapshot::default();
         snapshot.mut_metadata().index = self.applied_index;
         Ok(snapshot)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use raft::Storage;
+
+    use super::*;
+
+    #[test]
+    fn the_entries_after_a_checkpoint_stay_until_they_outweigh_it() {
+        for (checkpoint_bytes, expected_count) in
+            [(0, 16), (1000, 16), (30_000, 300), (1 << 30, 4096)]
+        {
+            let mut window = LogWindow { checkpoint_bytes, ..LogWindow::default() };
+            for index in 1..=5000 {
+                let data = vec![0; 100].into();
+                window.append_entries(vec![eraftpb::Entry {
+                    term: 1,
+                    index,
+                    data,
+                    ..Default::default()
+                }]);
+                window.mark_applied(index);
+            }
+            assert_eq!(5001 - window.first_index().unwrap(), expected_count);
+        }
     }
 }

@@ -133,6 +133,9 @@ impl Sender<'_> {
         let Some(converted) = RaftMessage::from_raft(message, checkpoint) else { return };
         let to = converted.receiver.get_node();
         let bytes = self.encode_body(Body::Raft(converted.into()));
+        if message.msg_type == MessageType::MsgSnapshot {
+            self.consensus.node.mut_store().checkpoint_bytes = bytes.len();
+        }
         let is_long = self.transfers.compute_airtime(bytes.len()) > LONG_AIRTIME;
         let is_bulk = is_long && self.is_background_catch_up(now, message);
         let queued_bytes = bytes.len() + self.transfers.count_bytes_in_flight(now, message.to);
