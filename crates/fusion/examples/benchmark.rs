@@ -85,6 +85,7 @@ fn observe_targets(
         bias: BiasEstimate::default(),
         tracker_lag_s: 0.0,
         has_slant_velocities: false,
+        is_realigned: false,
         tracks,
     }
 }

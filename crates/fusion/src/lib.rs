@@ -20,7 +20,8 @@ mod sync;
 mod transponder;
 
 pub use bias::{
-    BiasSolver, BiasStatistics, correct_alignment, get_bias_prior, reset_alignment_bias,
+    BiasSolver, BiasStatistics, REALIGNMENT_CYCLES, correct_alignment, get_bias_prior,
+    reset_alignment_bias,
 };
 pub use combiner::Combiner;
 pub use estimate::CovarianceExt;

@@ -68,6 +68,7 @@ pub fn prepare_report(
         bias: *bias,
         tracker_lag_s,
         has_slant_velocities,
+        is_realigned: false,
         tracks,
     }
 }

@@ -32,6 +32,7 @@ fn create_report(radar: u16, boats: &[(TrackKey, f64)]) -> RadarReport {
         bias: BiasEstimate::default(),
         tracker_lag_s: 0.0,
         has_slant_velocities: false,
+        is_realigned: false,
         tracks: boats.iter().map(create_track).collect(),
     }
 }

@@ -129,6 +129,7 @@ mod tests {
             bias: BiasEstimate::default(),
             tracker_lag_s: 0.0,
             has_slant_velocities: false,
+            is_realigned: false,
             tracks: (0..1000).map(create_track).collect(),
         };
         let samples = admission.limit_report(&mut report, Some(period));

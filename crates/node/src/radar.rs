@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use trackmesh_fusion::{
-    ErrorProfile, LabelTable, ManoeuvreMonitor, ReportingState, SensorState, build_own_picture,
-    correct_alignment, get_bias_prior, prepare_report, reset_alignment_bias,
+    ErrorProfile, LabelTable, ManoeuvreMonitor, REALIGNMENT_CYCLES, ReportingState, SensorState,
+    build_own_picture, correct_alignment, get_bias_prior, prepare_report, reset_alignment_bias,
 };
 use trackmesh_mesh::{Destination, Priority};
 use trackmesh_types::{
@@ -50,6 +50,8 @@ pub struct Radar {
     /// The correction for the next list, and that of `last_list`.
     alignment: Option<Alignment>,
     list_alignment: Option<Alignment>,
+    /// The cycle in which `alignment` last changed.
+    alignment_cycle: Option<Cycle>,
     manoeuvres: ManoeuvreMonitor,
     sync_deadline: Instant,
     /// Until when the reply to an urgent request may still arrive.
@@ -85,6 +87,7 @@ impl Radar {
             bias: get_bias_prior(),
             alignment: None,
             list_alignment: None,
+            alignment_cycle: None,
             manoeuvres: ManoeuvreMonitor::default(),
             sync_deadline: Instant::NEVER,
             reply_deadline: Instant(0),
@@ -136,6 +139,9 @@ impl Radar {
         let mut absent_tracks = self.update_labels(context, cycle, &list);
         self.cycle_start = cycle_start;
         let mut report = self.create_report(context, cycle, &list);
+        report.is_realigned = self
+            .alignment_cycle
+            .is_some_and(|changed| (changed..=changed + REALIGNMENT_CYCLES).contains(&cycle));
         self.record_rejected_tracks(&list, list.tracks.len() - report.tracks.len());
         let direct_report = self.select_tracks(context, &list, &mut report, &mut absent_tracks);
         self.list_count += 1;
@@ -380,6 +386,7 @@ impl Radar {
         if let Some(alignment) = labels.alignment {
             let correction = (alignment != Alignment::default()).then_some(alignment);
             if std::mem::replace(&mut self.alignment, correction) != correction {
+                self.alignment_cycle = Some(context.get_cycle());
                 tracing::warn!(?correction, "the correction of a misaligned sensor has changed");
             }
             self.bias = reset_alignment_bias(self.bias);

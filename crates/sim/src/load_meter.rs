@@ -74,6 +74,7 @@ mod tests {
             bias: BiasEstimate::default(),
             tracker_lag_s: 0.0,
             has_slant_velocities: false,
+            is_realigned: false,
             tracks: (0..300).map(create_track).collect(),
         };
         let message = RadarMessage { report, absences: Vec::new() };

@@ -1,8 +1,8 @@
-//! The replicated state behind edits and alarms, which no client shows.
+//! The replicated state behind edits, alarms and corrections, which no client shows.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cycle, EditError, FixedPoint, NodeId, Record, Table, TrackId};
+use crate::{Alignment, Boot, Cycle, EditError, FixedPoint, NodeId, Record, Table, TrackId};
 
 /// Part of each whole global picture, so that any leader continues from the same state.
 ///
@@ -23,6 +23,36 @@ pub struct ControlState {
     pub zone_crossings: Table<TrackEvent<u64>>,
     /// The bits of the alarm zones whose shape or filter was changed in this picture.
     pub changed_zone_bits: u64,
+    /// The corrections of the misaligned radars.
+    pub corrections: Table<SavedCorrection>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SavedCorrection {
+    pub radar: NodeId,
+    pub boot: Boot,
+    /// The cycle since which `boot` applies it, or `None` if `boot` has yet to.
+    pub applied_since: Option<Cycle>,
+    /// From `Alignment::to_codes`.
+    pub codes: [i32; 3],
+}
+
+impl Alignment {
+    /// Returns the heading in 0.001°, and the east and north offsets in metres.
+    pub fn to_codes(self) -> [i32; 3] {
+        [self.heading_deg * 1e3, self.offset_m[0], self.offset_m[1]]
+            .map(|value| value.round() as i32)
+    }
+
+    pub fn from_codes([heading_mdeg, east_m, north_m]: [i32; 3]) -> Self {
+        Self { heading_deg: heading_mdeg as f32 / 1e3, offset_m: [east_m as f32, north_m as f32] }
+    }
+}
+
+impl Record for SavedCorrection {
+    fn get_key(&self) -> u64 {
+        self.radar.0.into()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

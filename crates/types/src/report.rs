@@ -99,6 +99,7 @@ pub struct BiasEstimate {
     pub mean: Bias,
     pub sigma: Bias,
     /// The natural logarithm of the true sigma over the stated one, for position and velocity.
+    #[serde(default)]
     pub log_error_scale: [f32; 2],
 }
 
@@ -115,6 +116,8 @@ pub struct RadarReport {
     pub tracker_lag_s: f64,
     /// The velocities of its air tracks without an altitude are those of their slant plots.
     pub has_slant_velocities: bool,
+    /// Its `Alignment` has just changed, so its labels may be those of other targets.
+    pub is_realigned: bool,
     pub tracks: Vec<ReportedTrack>,
 }
 

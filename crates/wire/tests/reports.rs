@@ -48,6 +48,7 @@ fn generate_radar_report(track_count: u16) -> RadarReport {
         bias: BiasEstimate::default(),
         tracker_lag_s: 0.0,
         has_slant_velocities: false,
+        is_realigned: false,
         tracks: tracks.collect(),
     }
 }
@@ -116,6 +117,30 @@ fn assert_within_quarter_sigma(decoded: &[RadarMessage], expected: &RadarReport)
         );
         assert!((actual.cross_range_sigma_m / expected.cross_range_sigma_m - 1.0).abs() < 0.07);
     }
+}
+
+#[test]
+fn the_tracker_lag_and_the_realignment_flag_round_trip() {
+    for (tracker_lag_s, is_realigned) in [(0.0, false), (0.0, true), (2.0, false), (2.0, true)] {
+        let report = RadarReport { tracker_lag_s, is_realigned, ..generate_radar_report(3) };
+        let messages = ReportEncoder::new(SENDER).encode(None, &to_message(&report), MAX_BYTES);
+        let decoded: Vec<RadarMessage> = decode_all(&mut ReportDecoder::default(), &messages);
+        assert_eq!(decoded[0].report.is_realigned, is_realigned);
+        assert!((decoded[0].report.tracker_lag_s - tracker_lag_s).abs() < 0.2);
+    }
+}
+
+#[test]
+fn a_large_value_is_decoded_or_refused_but_never_clamped() {
+    let decode_position = |east_m: f64| {
+        let mut report = generate_radar_report(1);
+        report.tracks[0].position_m[0] = east_m;
+        let messages = ReportEncoder::new(SENDER).encode(None, &to_message(&report), MAX_BYTES);
+        let decoded = ReportDecoder::<RadarMessage>::default().decode(&messages[0]);
+        decoded.map(|message| (message.report.tracks[0].position_m[0] / 100.0).round() * 100.0)
+    };
+    assert_eq!(decode_position(5.6e6), Ok(5.6e6));
+    assert!(matches!(decode_position(5e7), Err(DecodeError::InvalidField(_))));
 }
 
 #[test]

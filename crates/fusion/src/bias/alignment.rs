@@ -5,6 +5,9 @@ use trackmesh_types::{Alignment, AxisMap, BiasEstimate, LocalPlane, TrackList};
 use super::parameters::get_bias_prior;
 use crate::estimate::CovarianceExt;
 
+/// The reports of this many cycles after a change of the correction have `is_realigned`.
+pub const REALIGNMENT_CYCLES: u64 = 5;
+
 /// Removes the errors in `alignment` from the tracks and from the position of the sensor.
 pub fn correct_alignment(list: &mut TrackList, alignment: Alignment) {
     let reported_plane = LocalPlane::new(list.sensor_position);

@@ -6,14 +6,16 @@
 
 mod alignment;
 mod parameters;
+pub(crate) mod references;
 pub(crate) mod registration;
+pub(crate) mod rigid;
 mod solver;
 mod statistics;
 
 pub(crate) use statistics::{BiasAccumulator, are_statistics_due};
 
 pub use self::{
-    alignment::{correct_alignment, reset_alignment_bias},
+    alignment::{REALIGNMENT_CYCLES, correct_alignment, reset_alignment_bias},
     parameters::get_bias_prior,
     solver::BiasSolver,
     statistics::BiasStatistics,

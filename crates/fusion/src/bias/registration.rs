@@ -1,177 +1,281 @@
 //! Finds the rigid transform that maps one radar's tracks onto tracks of the same targets.
 //!
-//! Speed, altitude and the distance between two targets do not depend on the transform. So any two
-//! correspondences that keep them give a hypothesis, and the one with the most inliers is refined
-//! by weighted least squares (Procrustes).
+//! Speed, altitude and the distance between two targets do not depend on the transform. So two
+//! matches that keep them give a hypothesis, which grows outwards by one track at a time. Its evidence
+//! is a log-likelihood ratio against chance matches at the local density, in nats.
 
-use trackmesh_types::{AxisMap, Estimate};
+use std::f64::consts::{PI, TAU};
 
-use crate::{
-    estimate::{CovarianceExt, Measurement, add_scaled, dot, split_vector, subtract},
-    model::slant::SlantPlot,
+use trackmesh_types::Estimate;
+
+use super::{
+    references::References,
+    rigid::{PairFit, Point, RigidTransform, measure_squared_m2},
 };
 
-/// Of a squared difference over the sum of the two mean squared errors.
-const INLIER_GATE: f64 = 9.0;
-/// The same ratio, above which two positions are not those of one target in one frame.
-const JUMP_GATE: f64 = 25.0;
-/// Hypotheses come from this many tracks: those with the fewest candidates.
-const MAX_SAMPLE_COUNT: usize = 48;
-/// Bounds one search to about a millisecond.
-const MAX_COMPARISON_COUNT: usize = 400_000;
-const REFINEMENT_COUNT: usize = 3;
+/// The search covers references up to this far beyond the range of the radar.
+pub const MAX_OFFSET_M: f64 = 30e3;
+/// Chance gives this much evidence in under one search of 8,000.
+pub const MIN_EVIDENCE: f64 = 9.0;
+/// The mean squared errors of position and heading that remain beside a gross error of the other.
+pub const RESIDUAL_VARIANCE_M2: f64 = 50.0 * 50.0;
+pub const RESIDUAL_VARIANCE_RAD2: f64 = 1.5e-4;
+/// A transform counts as a wrong heading alone if that is this many times likelier than all else.
+const MIN_ROTATION_ODDS: f64 = 50.0;
+/// Tracks that a second transform matches with this share of the evidence form a regular pattern.
+const MIN_RIVAL_SHARE: f64 = 0.4;
+/// Any two matches fit some transform.
+pub const MIN_MATCH_COUNT: usize = 3;
+const MAX_HYPOTHESIS_COUNT: usize = 16;
+/// A seed track forms hypotheses with this many of its nearest neighbours.
+const PARTNER_COUNT: usize = 4;
+/// A search that has a result ends after the first number of seed tracks, and any after the second.
+const MIN_SEED_COUNT: usize = 8;
+const MAX_SEED_COUNT: usize = 32;
+/// A prime above the number of tracks, so that successive seed tracks differ and lie apart.
+const SEED_STRIDE: usize = 7919;
+/// Bounds the time of each of the three stages of a search.
+const MAX_LOOKUP_COUNT: usize = 60_000;
 
-/// The state of a track, with isotropic errors.
+/// The tracks of one radar, and those that may be of the same targets.
+pub struct Registration<'a> {
+    pub points: &'a [Point],
+    pub references: &'a References,
+    pub radar_position_m: [f64; 2],
+    /// Returns the probability that the target of a correctly placed point has a reference.
+    pub get_match_probability: &'a dyn Fn(&Estimate) -> f64,
+}
+
 #[derive(Clone, Copy, Debug)]
-pub struct Point {
-    pub estimate: Estimate,
-    /// The mean squared error of the position, slant range included.
-    variance_m2: f64,
-    speed_mps: f64,
+pub struct Match {
+    pub point_index: usize,
+    pub reference_index: usize,
+    evidence: f64,
 }
 
-impl Point {
-    pub fn new(measurement: &Measurement) -> Self {
-        let estimate = measurement.estimate;
-        let variance_m2 = estimate.position_covariance.trace()
-            + 2.0 * estimate.shared_sigma_m.powi(2)
-            + SlantPlot::find(measurement).map_or(0.0, SlantPlot::compute_displacement_variance);
-        Self { estimate, variance_m2, speed_mps: split_vector(estimate.velocity_mps).0 }
+#[derive(Clone, Debug)]
+pub struct Hypothesis {
+    pub transform: RigidTransform,
+    /// Sorted by `point_index`.
+    pub matches: Vec<Match>,
+    /// Of its matches and its misses.
+    pub evidence: f64,
+}
+
+impl Hypothesis {
+    pub fn find_reference(&self, point_index: usize) -> Option<usize> {
+        let index = self.matches.binary_search_by_key(&point_index, |m| m.point_index).ok()?;
+        Some(self.matches[index].reference_index)
     }
 
-    pub fn is_far_from(&self, other: &Self) -> bool {
-        let offset_m = subtract(self.estimate.position_m, other.estimate.position_m);
-        dot(offset_m, offset_m) > JUMP_GATE * (self.variance_m2 + other.variance_m2)
-    }
-
-    /// Returns whether domain, speed and altitude allow `other` to be the same target.
-    pub fn has_same_invariants(&self, other: &Self) -> bool {
-        let (own, theirs) = (&self.estimate, &other.estimate);
-        let altitude_gate = INLIER_GATE * (own.altitude_variance + theirs.altitude_variance);
-        own.domain == theirs.domain
-            && (self.speed_mps - other.speed_mps).powi(2) < self.compute_velocity_gate(other)
-            && own
-                .altitude_m
-                .zip(theirs.altitude_m)
-                .is_none_or(|(a, b)| (a - b).powi(2) < altitude_gate)
-    }
-
-    fn compute_velocity_gate(&self, other: &Self) -> f64 {
-        2.0 * INLIER_GATE * (self.estimate.velocity_variance + other.estimate.velocity_variance)
+    fn is_variant_of(&self, other: &Self) -> bool {
+        let is_common = |m: &&Match| other.find_reference(m.point_index) == Some(m.reference_index);
+        2 * self.matches.iter().filter(is_common).count()
+            > self.matches.len().min(other.matches.len())
     }
 }
 
-/// A track of the radar, and the tracks that may be the same target.
-pub struct Correspondence {
-    pub point: Point,
-    pub candidates: Vec<Point>,
+/// Returns the probability of a transform within the errors of `transform`, if the radar at
+/// `radar_position_m` has a wrong heading, a wrong position, or both.
+fn compute_priors(transform: &RigidTransform, radar_position_m: [f64; 2]) -> [f64; 3] {
+    let RigidTransform { variance_m2, variance_rad2, .. } = *transform;
+    let shift_variance_m2 = transform.compute_variance_m2(radar_position_m) + RESIDUAL_VARIANCE_M2;
+    let shift_misfit = transform.measure_shift_m(radar_position_m).powi(2) / shift_variance_m2;
+    let no_shift = libm::exp(-shift_misfit) * variance_m2 / shift_variance_m2;
+    let turn_variance_rad2 = variance_rad2 + RESIDUAL_VARIANCE_RAD2;
+    let turn_misfit = transform.get_rotation_deg().to_radians().powi(2) / turn_variance_rad2;
+    let no_turn = libm::exp(-turn_misfit / 2.0) * (variance_rad2 / turn_variance_rad2).sqrt();
+    let any_shift = variance_m2 / MAX_OFFSET_M.powi(2);
+    let any_turn = (2.0 * PI * variance_rad2).sqrt() / TAU;
+    [any_turn * no_shift, no_turn * any_shift, any_turn * any_shift]
 }
 
-/// A counterclockwise rotation about the origin of the plane, followed by a translation.
-#[derive(Clone, Copy, Debug)]
-pub struct RigidTransform {
-    rotation: AxisMap,
-    translation_m: [f64; 2],
+/// Returns whether a wrong heading of a radar at `position_m` is the explanation of `transform`.
+pub fn is_rotation_about(transform: &RigidTransform, position_m: [f64; 2]) -> bool {
+    let [rotation, shift, both] = compute_priors(transform, position_m);
+    rotation > MIN_ROTATION_ODDS * (shift + both)
 }
 
-impl RigidTransform {
-    pub fn apply(&self, position_m: [f64; 2]) -> [f64; 2] {
-        add_scaled(self.rotation.apply(position_m), 1.0, self.translation_m)
-    }
-
-    pub fn get_rotation_deg(&self) -> f64 {
-        libm::atan2(self.rotation.0[1][0], self.rotation.0[0][0]).to_degrees()
-    }
-
-    /// Returns the least-squares transform from the first point of each pair to the second.
-    fn fit_pairs(pairs: &[[&Point; 2]]) -> Self {
-        let get_weight = |[from, to]: &[&Point; 2]| 1.0 / (from.variance_m2 + to.variance_m2);
-        let total_weight: f64 = pairs.iter().map(get_weight).sum();
-        let centroids_m = [0, 1].map(|side| {
-            pairs.iter().fold([0.0; 2], |sum, pair| {
-                add_scaled(sum, get_weight(pair) / total_weight, pair[side].estimate.position_m)
-            })
-        });
-        let (mut cos, mut sin) = (f64::MIN_POSITIVE.sqrt(), 0.0);
-        for pair in pairs {
-            let [from, to] = [0, 1].map(|i| subtract(pair[i].estimate.position_m, centroids_m[i]));
-            cos += get_weight(pair) * dot(from, to);
-            sin += get_weight(pair) * (from[0] * to[1] - from[1] * to[0]);
-        }
-        let [cos, sin] = split_vector([cos, sin]).1;
-        let rotation = AxisMap([[cos, -sin], [sin, cos]]);
-        Self { rotation, translation_m: subtract(centroids_m[1], rotation.apply(centroids_m[0])) }
-    }
-
-    /// Returns the nearest of `candidates` that fits the transformed `point`.
-    fn find_match<'a>(&self, point: &Point, candidates: &'a [Point]) -> Option<&'a Point> {
-        let position_m = self.apply(point.estimate.position_m);
-        let velocity_mps = self.rotation.apply(point.estimate.velocity_mps);
-        let measure = |other: &'a Point| {
-            let offset_m = subtract(position_m, other.estimate.position_m);
-            let offset_mps = subtract(velocity_mps, other.estimate.velocity_mps);
-            let distance = dot(offset_m, offset_m) / (point.variance_m2 + other.variance_m2);
-            (distance < INLIER_GATE
-                && dot(offset_mps, offset_mps) < point.compute_velocity_gate(other))
-            .then_some((distance, other))
-        };
-        Some(candidates.iter().filter_map(measure).min_by(|a, b| a.0.total_cmp(&b.0))?.1)
-    }
-
-    fn list_inliers<'a>(&self, correspondences: &'a [Correspondence]) -> Vec<[&'a Point; 2]> {
-        let to_pair =
-            |c: &'a Correspondence| Some([&c.point, self.find_match(&c.point, &c.candidates)?]);
-        correspondences.iter().filter_map(to_pair).collect()
-    }
-}
-
-/// Returns the transform that explains the most of `correspondences`, and how many that is.
-pub fn find_transform(mut correspondences: Vec<Correspondence>) -> Option<(RigidTransform, usize)> {
-    correspondences.retain(|correspondence| !correspondence.candidates.is_empty());
-    correspondences.sort_by_key(|correspondence| correspondence.candidates.len());
-    let mut transform =
-        search_hypotheses(&correspondences[..correspondences.len().min(MAX_SAMPLE_COUNT)])?;
-    let mut inlier_count = 0;
-    for _ in 0..REFINEMENT_COUNT {
-        let inliers = Some(transform.list_inliers(&correspondences)).filter(|i| i.len() >= 2)?;
-        (transform, inlier_count) = (RigidTransform::fit_pairs(&inliers), inliers.len());
-    }
-    Some((transform, inlier_count))
-}
-
-fn search_hypotheses(samples: &[Correspondence]) -> Option<RigidTransform> {
-    let candidate_count: usize = samples.iter().map(|sample| sample.candidates.len()).sum();
-    let (mut best, mut best_count, mut comparison_count) = (None, 0, 0);
-    let index_pairs = (1..samples.len()).flat_map(|last| (0..last).map(move |first| (first, last)));
-    for (first, second) in index_pairs.map(|(i, j)| (&samples[i], &samples[j])) {
-        let measure_m = |a: &Point, b: &Point| {
-            split_vector(subtract(a.estimate.position_m, b.estimate.position_m)).0
-        };
-        let distance_m = measure_m(&first.point, &second.point);
-        for (a, b) in
-            first.candidates.iter().flat_map(|a| second.candidates.iter().map(move |b| (a, b)))
-        {
-            comparison_count += 1;
-            if comparison_count > MAX_COMPARISON_COUNT || 4 * best_count > 3 * samples.len() {
-                return best;
-            }
-            let variance_m2: f64 =
-                [&first.point, &second.point, a, b].map(|p| p.variance_m2).iter().sum();
-            if (distance_m - measure_m(a, b)).powi(2) > INLIER_GATE * variance_m2 / 2.0 {
-                continue;
-            }
-            let pairs = [[&first.point, a], [&second.point, b]];
-            let transform = RigidTransform::fit_pairs(&pairs);
-            if pairs.iter().all(|[from, to]| transform.find_match(from, &[**to]).is_some()) {
-                comparison_count += candidate_count;
-                let inlier_count = transform.list_inliers(samples).len();
-                if inlier_count > best_count {
-                    (best, best_count) = (Some(transform), inlier_count);
+impl Registration<'_> {
+    /// Returns the transform that neither chance nor a regular pattern explains. Searches with
+    /// different values of `attempt` start from different tracks.
+    pub fn find_transform(&self, attempt: usize) -> Option<Hypothesis> {
+        let mut search = Search { registration: self, hypotheses: Vec::new(), lookup_count: 0 };
+        let count = self.points.len();
+        let seeds = (0..count).map(|step| (attempt % count + step * SEED_STRIDE) % count);
+        seeds.clone().for_each(|seed| search.try_rotations(seed));
+        for try_seed in [Search::try_translations, Search::try_pairs] {
+            search.lookup_count = 0;
+            for (step, seed) in seeds.clone().take(MAX_SEED_COUNT).enumerate() {
+                if step >= MIN_SEED_COUNT && search.find_result().is_some() {
+                    break;
                 }
+                try_seed(&mut search, seed);
+            }
+        }
+        search.find_result().cloned()
+    }
+
+    /// Returns the matches and the evidence of `transform`.
+    pub fn test_transform(&self, transform: RigidTransform) -> Hypothesis {
+        let mut hypothesis = Hypothesis { transform, matches: Vec::new(), evidence: 0.0 };
+        for (point_index, point) in self.points.iter().enumerate() {
+            let point = transform.transform_point(point);
+            let is_unused =
+                |&index: &usize| hypothesis.matches.iter().all(|m| m.reference_index != index);
+            let index = self.references.find_match(&point).filter(is_unused);
+            let ratio = index.map_or(0.0, |i| self.references.compute_likelihood_ratio(&point, i));
+            let probability = (self.get_match_probability)(&point.estimate);
+            let evidence = libm::log(1.0 - probability + probability * ratio);
+            hypothesis.evidence += evidence;
+            let to_match = |reference_index| Match { point_index, reference_index, evidence };
+            hypothesis.matches.extend(index.map(to_match));
+        }
+        hypothesis
+    }
+
+    /// Returns the evidence of a fitted `hypothesis`, less what the choice of its transform costs.
+    fn compute_score(&self, hypothesis: &Hypothesis) -> f64 {
+        let priors = compute_priors(&hypothesis.transform, self.radar_position_m);
+        hypothesis.evidence + libm::log(priors.iter().sum::<f64>() / priors.len() as f64)
+    }
+
+    /// Returns the indexes of all points, in the order of their distance from the one at `seed`.
+    fn sort_by_distance(&self, seed: usize) -> Vec<usize> {
+        let mut indexes: Vec<_> = (0..self.points.len()).collect();
+        let measure_m = |index: usize| self.points[index].measure_distance_m(&self.points[seed]);
+        indexes.sort_by_cached_key(|&index| measure_m(index).to_bits());
+        indexes
+    }
+}
+
+struct Search<'a> {
+    registration: &'a Registration<'a>,
+    /// Each with its score, the best first. None is a variant of another.
+    hypotheses: Vec<(f64, Hypothesis)>,
+    lookup_count: usize,
+}
+
+impl Search<'_> {
+    /// Tries each rotation about the radar that matches the point at `seed`.
+    fn try_rotations(&mut self, seed: usize) {
+        let &Registration { points, references, radar_position_m, .. } = self.registration;
+        let (point, order) = (&points[seed], self.registration.sort_by_distance(seed));
+        let measure_range_m =
+            |point: &Point| measure_squared_m2(point.estimate.position_m, radar_position_m).sqrt();
+        let (range_m, gate_m) = (measure_range_m(point), references.compute_gate_radius_m(point));
+        let mut fit = PairFit::default();
+        fit.add_positions([radar_position_m; 2], RESIDUAL_VARIANCE_M2);
+        for (index, reference) in references.points.iter().enumerate() {
+            if (measure_range_m(reference) - range_m).abs() < gate_m {
+                self.grow_hypothesis(fit, &[(seed, index)], &order);
             }
         }
     }
-    best
+
+    /// Tries each translation that matches the point at `seed`.
+    fn try_translations(&mut self, seed: usize) {
+        let &Registration { points, references, .. } = self.registration;
+        let fit = PairFit::create_translation(RESIDUAL_VARIANCE_RAD2);
+        let order = self.registration.sort_by_distance(seed);
+        for (index, reference) in references.points.iter().enumerate() {
+            if points[seed].has_same_motion(reference) {
+                self.grow_hypothesis(fit, &[(seed, index)], &order);
+            }
+        }
+    }
+
+    /// Tries each transform that matches the point at `seed` and one of its neighbours.
+    fn try_pairs(&mut self, seed: usize) {
+        let &Registration { points, references, .. } = self.registration;
+        let (point, order) = (&points[seed], self.registration.sort_by_distance(seed));
+        // A nearer point does not determine the rotation.
+        let partners = order.iter().copied().filter(|&index| points[index].is_far_from(point));
+        for partner in partners.take(PARTNER_COUNT) {
+            let distance_m = point.measure_distance_m(&points[partner]);
+            let gate_m = references.compute_gate_radius_m(&points[partner]);
+            for (first, reference) in references.points.iter().enumerate() {
+                if self.lookup_count > MAX_LOOKUP_COUNT || !point.has_same_invariants(reference) {
+                    continue;
+                }
+                self.lookup_count += 1;
+                references.visit_disc(reference, distance_m + gate_m, |second| {
+                    let length_m = reference.measure_distance_m(&references.points[second]);
+                    if length_m > distance_m - gate_m && second != first {
+                        let pairs = [(seed, first), (partner, second)];
+                        self.grow_hypothesis(PairFit::default(), &pairs, &order);
+                    }
+                });
+            }
+        }
+    }
+
+    /// Adds `first_pairs` of a point and a reference to `fit`, and then the matches of the points in
+    /// `order`. Gives up once most of the points that should have a reference lack one.
+    fn grow_hypothesis(
+        &mut self,
+        mut fit: PairFit,
+        first_pairs: &[(usize, usize)],
+        order: &[usize],
+    ) -> Option<()> {
+        let &Registration { points, references, get_match_probability, .. } = self.registration;
+        let first_points = first_pairs.iter().map(|&(i, j)| (&points[i], &references.points[j]));
+        let is_known = |(_, known): &(f64, Hypothesis)| {
+            first_pairs.iter().all(|&(point, other)| known.find_reference(point) == Some(other))
+        };
+        if self.lookup_count > MAX_LOOKUP_COUNT
+            || !first_points.clone().all(|(point, other)| point.has_same_invariants(other))
+        {
+            return None;
+        }
+        self.lookup_count += 1;
+        first_points.clone().for_each(|(point, other)| fit.add_pair(point, other));
+        for (point, other) in first_points {
+            fit.to_transform().transform_point(point).compute_misfit(other)?;
+        }
+        (!self.hypotheses.iter().any(is_known)).then_some(())?;
+        let (mut pairs, mut miss_count) = (first_pairs.to_vec(), 0);
+        for &index in order.iter().filter(|&&i| first_pairs.iter().all(|pair| pair.0 != i)) {
+            self.lookup_count += 1;
+            let point = fit.to_transform().transform_point(&points[index]);
+            match references.find_match(&point).filter(|&j| pairs.iter().all(|pair| pair.1 != j)) {
+                Some(other) => {
+                    fit.add_pair(&points[index], &references.points[other]);
+                    pairs.push((index, other));
+                }
+                None => miss_count += usize::from(get_match_probability(&point.estimate) > 0.5),
+            }
+            (miss_count <= pairs.len() + 1).then_some(())?;
+        }
+        (pairs.len() >= MIN_MATCH_COUNT).then(|| self.add_hypothesis(fit.to_transform()))
+    }
+
+    fn add_hypothesis(&mut self, transform: RigidTransform) {
+        let hypothesis = self.registration.test_transform(transform);
+        self.lookup_count += self.registration.points.len() + 3 * hypothesis.matches.len();
+        let score = self.registration.compute_score(&hypothesis);
+        if !self.hypotheses.iter().any(|old| old.0 >= score && old.1.is_variant_of(&hypothesis)) {
+            self.hypotheses.retain(|(_, old)| !old.is_variant_of(&hypothesis));
+            let index = self.hypotheses.partition_point(|old| old.0 >= score);
+            self.hypotheses.insert(index, (score, hypothesis));
+            self.hypotheses.truncate(MAX_HYPOTHESIS_COUNT);
+        }
+    }
+
+    fn find_result(&self) -> Option<&Hypothesis> {
+        let ((score, best), others) = self.hypotheses.split_first()?;
+        // A second row of buoys or a second formation would match as well, so a pattern is no evidence.
+        let rivals = others.iter().filter(|(_, h)| h.evidence > MIN_RIVAL_SHARE * best.evidence);
+        let is_in_pattern =
+            |m: &&Match| rivals.clone().any(|(_, h)| h.find_reference(m.point_index).is_some());
+        let pattern_evidence: f64 =
+            best.matches.iter().filter(is_in_pattern).map(|m| m.evidence.max(0.0)).sum();
+        // No pattern explains that the centre of the rotation is the radar.
+        let is_clear_rotation =
+            is_rotation_about(&best.transform, self.registration.radar_position_m)
+                && score - others.first().map_or(0.0, |other| other.0.max(0.0)) >= MIN_EVIDENCE;
+        (score - pattern_evidence >= MIN_EVIDENCE || is_clear_rotation).then_some(best)
+    }
 }
 
 #[cfg(test)]
@@ -185,38 +289,34 @@ mod tests {
             let (sin, cos) = libm::sincos(f64::from(index * index));
             let position_m = [cos, sin].map(|value| value * 200.0 * f64::from(index));
             let velocity_mps = [sin, 1.0].map(|value| value * f64::from(index % 4) * 5.0);
-            let estimate = create_estimate(
-                transform.apply(position_m),
-                transform.rotation.apply(velocity_mps),
-            );
-            Point::new(&estimate.into())
+            transform
+                .transform_point(&Point::new(&create_estimate(position_m, velocity_mps).into()))
         };
         indexes.map(create_point).collect()
     }
 
-    fn register(points: Vec<Point>, references: &[Point]) -> Option<(RigidTransform, usize)> {
-        let to_correspondence = |point: Point| {
-            let candidates = references.iter().filter(|other| point.has_same_invariants(other));
-            Correspondence { point, candidates: candidates.copied().collect() }
-        };
-        find_transform(points.into_iter().map(to_correspondence).collect())
-    }
-
     #[test]
     fn a_partial_overlap_gives_the_transform_and_no_overlap_gives_no_consensus() {
-        let identity =
-            RigidTransform { rotation: AxisMap([[1.0, 0.0], [0.0, 1.0]]), translation_m: [0.0; 2] };
-        let expected = RigidTransform {
-            rotation: AxisMap([[0.0, -1.0], [1.0, 0.0]]),
-            translation_m: [3000.0, -500.0],
+        let (identity, centre_m) = (RigidTransform::new([[0.0; 2]; 2], 0.0), [3000.0, -500.0]);
+        let expected = RigidTransform::new([[0.0; 2], centre_m], 90.0);
+        let references = &References::new(create_points(30..100, &expected));
+        let get_match_probability = &|estimate: &Estimate| {
+            if measure_squared_m2(estimate.position_m, centre_m).sqrt() > 5900.0 {
+                0.7
+            } else {
+                0.0
+            }
         };
-        let references = create_points(30..100, &expected);
-        let (transform, inlier_count) =
-            register(create_points(1..40, &identity), &references).unwrap();
-        assert_eq!(inlier_count, 10);
+        let register = |indexes| {
+            let points = &create_points(indexes, &identity);
+            Registration { points, references, radar_position_m: [0.0; 2], get_match_probability }
+                .find_transform(0)
+        };
+        let Hypothesis { transform, matches, .. } = register(1..40).unwrap();
+        assert_eq!(matches.len(), 10);
         assert!((transform.get_rotation_deg() - 90.0).abs() < 0.01);
-        assert!(split_vector(subtract(transform.translation_m, expected.translation_m)).0 < 1.0);
-        let unrelated = register(create_points(1..30, &identity), &references);
-        assert!(unrelated.is_none_or(|(_, inlier_count)| inlier_count < 4), "{unrelated:?}");
+        assert!(measure_squared_m2(transform.apply([0.0; 2]), centre_m) < 1.0);
+        let unrelated = register(1..30);
+        assert!(unrelated.is_none(), "{unrelated:?}");
     }
 }

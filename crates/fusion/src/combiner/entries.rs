@@ -42,6 +42,7 @@ struct Radar {
     bias: BiasEstimate,
     position_m: [f64; 2],
     tracker_lag_s: f64,
+    is_realigned: bool,
 }
 
 /// Of the shared tracks of one radar in a calibration.
@@ -74,6 +75,7 @@ impl Entry {
 pub struct Entries {
     plane: LocalPlane,
     radars: Vec<Radar>,
+    has_realigned_radar: bool,
     /// By radar.
     heading_errors: Vec<HeadingError>,
     hulls: HullShares,
@@ -100,6 +102,7 @@ impl Entries {
         Self {
             plane,
             radars: Vec::new(),
+            has_realigned_radar: false,
             heading_errors: Vec::new(),
             hulls: HullShares::default(),
             seen_keys: FxHashSet::with_capacity_and_hasher(entries.len(), FxBuildHasher),
@@ -129,12 +132,15 @@ impl Entries {
     pub fn add_report(&mut self, report: &mut RadarReport) {
         let radar_plane = LocalPlane::new(report.origin.into());
         let position_m = self.plane.project(radar_plane.unproject([0.0; 2]));
-        let RadarReport { reporter, bias, tracker_lag_s, has_slant_velocities, .. } = *report;
+        let RadarReport {
+            reporter, bias, tracker_lag_s, has_slant_velocities, is_realigned, ..
+        } = *report;
         let mut variance = BiasVariance::new(bias.sigma);
         let heading_error = HeadingError::new(std::mem::take(&mut variance.heading_rad2));
         let known = self.radars.iter().position(|radar| radar.reporter.radar == reporter.radar);
         let radar = known.unwrap_or_else(|| {
-            self.radars.push(Radar { reporter, bias, position_m, tracker_lag_s });
+            self.radars.push(Radar { reporter, bias, position_m, tracker_lag_s, is_realigned });
+            self.has_realigned_radar |= is_realigned;
             self.heading_errors.push(heading_error);
             self.radars.len() - 1
         });
@@ -153,7 +159,8 @@ impl Entries {
     pub fn calibrate<'a>(&mut self, groups: impl Iterator<Item = &'a Indexes>) {
         self.heading_errors.iter_mut().for_each(|error| *error = error.to_prior());
         let stride = self.entries.len().div_ceil(MAX_CALIBRATION_ENTRY_COUNT).max(1);
-        let groups: Vec<_> = groups.filter(|group| group.len() >= 2).step_by(stride).collect();
+        let groups: Vec<_> =
+            groups.filter(|group| self.is_reliable(group)).step_by(stride).collect();
         let mut targets = std::mem::take(&mut self.targets);
         targets.clear();
         self.hulls = HullShares::default();
@@ -175,6 +182,13 @@ impl Entries {
         }
         targets.estimate_heading_errors(&mut self.heading_errors);
         self.targets = targets;
+    }
+
+    /// Returns whether `group` shows the errors of its radars. The labels from before a correction
+    /// agree on its inverse, and would undo it.
+    fn is_reliable(&self, group: &Indexes) -> bool {
+        let is_realigned = |&index: &u32| self.radars[self.get_entry(index).radar].is_realigned;
+        group.len() >= 2 && !(self.has_realigned_radar && group.iter().any(is_realigned))
     }
 
     /// Adds one target to `targets`, which has no samples if fewer than two members are fused.
@@ -243,7 +257,7 @@ impl Entries {
         };
         let mut accumulators: Vec<_> =
             self.radars.iter().zip(&self.heading_errors).map(create_accumulator).collect();
-        for group in groups.filter(|group| group.len() >= 2) {
+        for group in groups.filter(|group| self.is_reliable(group)) {
             let (fusion, outliers) =
                 self.fuse_consistent(&self.list_measurements(group), STATISTICS_GATE);
             if !outliers.is_empty() || !fusion.is_combined() {

@@ -3,38 +3,55 @@
 //! The transform comes from the jumps of its sources, or else from registering its single-sensor
 //! tracks against the tracks that it lacks. `journal/misalignment.md` has the reasons.
 
-use trackmesh_types::{Alignment, Bias, Cycle, GeoPoint, NodeId, Source};
+use std::cmp::Reverse;
+
+use trackmesh_types::{Alignment, Bias, Cycle, Ecef, GeoPoint, NodeId, Source};
 
 use super::{
-    alignment_state::{Agreement, AlignmentState, MIN_TRACK_COUNT},
+    alignment_state::{
+        Agreement, AlignmentState, MAX_PREDICTION_CYCLES, MERGE_CYCLES, MIN_GROSS_HEADING_DEG,
+        MIN_GROSS_OFFSET_M, MIN_TRACK_COUNT, is_gross_correction,
+    },
+    atlas::CHART_RADIUS_M,
     radar::RadarState,
+    repairs::is_refuted_by_witnesses,
     store::Store,
     survey::Survey,
-    track::TrackState,
+    witnesses::{Attribution, Comparison},
 };
-use crate::{
-    BiasSolver,
-    bias::registration::{Correspondence, Point, RigidTransform, find_transform},
-    estimate::{split_vector, subtract},
-};
+use crate::{BiasSolver, bias::rigid::RigidTransform, estimate::subtract};
 
-/// Smaller errors are left to the bias solver. A correction below half of both is removed.
-const MIN_GROSS_HEADING_DEG: f64 = 2.5;
-const MIN_GROSS_OFFSET_M: f64 = 200.0;
-/// The search covers tracks up to this far beyond the range of the radar.
-const MAX_OFFSET_M: f64 = 30e3;
-const MAX_POINT_COUNT: usize = 256;
-const TRACKS_PER_CHANCE_INLIER: usize = 25;
-const MAX_SEARCHES_PER_CYCLE: usize = 6;
-/// A search that has failed in the first cycles of a contradiction is repeated with this period.
+const MAX_SEARCHES_PER_CYCLE: usize = 4;
+/// A search that has failed in the first cycles of a contradiction is repeated with this period. So
+/// is the test of a correction.
 const RETRY_CYCLES: u32 = 4;
-/// The associator has this long to merge the duplicate tracks that a correction has resolved.
-const MERGE_CYCLES: u64 = 4;
+/// Without a contradiction, the period doubles up to this value.
+const MAX_RETRY_CYCLES: u32 = 32;
+
+/// The result of a search that has found a gross transform.
+enum Finding {
+    Error(Attribution, RigidTransform),
+    /// The inverse error of this witness explains it as well.
+    Undecided(NodeId),
+}
 
 pub fn is_gross(transform: &RigidTransform, radar_position_m: [f64; 2]) -> bool {
     transform.get_rotation_deg().abs() > MIN_GROSS_HEADING_DEG
-        || split_vector(subtract(radar_position_m, transform.apply(radar_position_m))).0
-            > MIN_GROSS_OFFSET_M
+        || transform.measure_shift_m(radar_position_m) > MIN_GROSS_OFFSET_M
+}
+
+/// Returns the active radars that are too far from the majority to be in one network with it. If no
+/// majority is together, nothing tells which are wrong, and it returns all.
+pub fn list_remote_radars(store: &Store) -> Vec<NodeId> {
+    let Some(centre) = store.find_central_position() else { return Vec::new() };
+    let is_remote = |position: &Ecef| position.distance_m(centre) > CHART_RADIUS_M;
+    let remote_count = store.list_active_positions().filter(is_remote).count();
+    let has_majority = 2 * remote_count < store.list_active_positions().count();
+    let radars = store.radars.iter().filter(|(_, radar)| {
+        radar.is_active(store.open_cycle)
+            && radar.get_position().is_some_and(|position| !has_majority || is_remote(&position))
+    });
+    radars.map(|(&id, _)| id).collect()
 }
 
 /// Marks the radars that others agree with or have corrected, among those that `is_selected` accepts.
@@ -54,8 +71,8 @@ pub fn update_corroboration(store: &mut Store, is_selected: fn(&AlignmentState) 
             Agreement { disputed_count, missed_count, .. } => disputed_count.min(missed_count),
         };
         let AlignmentState { applied, applied_since, .. } = radar.alignment;
-        count >= min_count.max(MIN_TRACK_COUNT)
-            || (applied.is_some() && applied_since + MERGE_CYCLES < store.open_cycle)
+        (count >= min_count.max(MIN_TRACK_COUNT) || applied.is_some())
+            && applied_since + MERGE_CYCLES < store.open_cycle
     };
     let radars = store.radars.iter().filter(|(_, RadarState { alignment, .. })| {
         !alignment.is_corroborated && !alignment.is_suspended() && is_selected(alignment)
@@ -68,8 +85,9 @@ pub fn update_corroboration(store: &mut Store, is_selected: fn(&AlignmentState) 
 /// Call it once after each picture, when `survey` has examined the tracks of `cycle`.
 pub fn correct_radars(store: &mut Store, survey: &Survey, solver: &mut BiasSolver, cycle: Cycle) {
     update_corroboration(store, |_| true);
-    let (mut corrections, mut suspects) = (Vec::new(), Vec::new());
+    let (mut corrections, mut suspects, mut retests) = (Vec::new(), Vec::new(), Vec::new());
     for (&id, radar) in &mut store.radars {
+        expire_corroboration(radar, cycle);
         let state = &mut radar.alignment;
         // The position of the radar must be from after the jump too.
         let transform =
@@ -84,96 +102,120 @@ pub fn correct_radars(store: &mut Store, survey: &Survey, solver: &mut BiasSolve
             }
             radar.tentative.values_mut().for_each(|source| source.history = Default::default());
             radar.detection = Default::default();
-        } else if state.agreement.is_contradiction() {
-            state.contradiction_cycles += 1;
-            let count = state.contradiction_cycles;
-            suspects.extend((count < RETRY_CYCLES || count % RETRY_CYCLES == 0).then_some(id));
+        } else {
+            let has_turn = (cycle.0 + u64::from(id.0)).is_multiple_of(RETRY_CYCLES.into());
+            let is_due = count_doubt(state);
+            retests.extend((state.applied.is_some() && (has_turn || is_due)).then_some(id));
+            suspects.extend(is_due.then_some(id));
             continue;
         }
-        state.contradiction_cycles = 0;
+        (state.contradiction_cycles, state.doubt_cycles, state.searched_doubt_cycles) = (0, 0, 0);
     }
     for (id, transform) in corrections {
         command_correction(store, solver, id, &transform);
     }
-    // Two radars that contradict each other are both suspects, and only one may be corrected.
-    suspects.sort_by_key(|id| (store.radars[id].alignment.agreement.shared_count, *id));
+    retests.retain(|&id| is_refuted_by_witnesses(store, survey, id, cycle));
+    for id in retests {
+        suspects.retain(|&suspect| suspect != id);
+        store.radars.entry(id).and_modify(|radar| radar.alignment.remove_correction());
+    }
+    let removals = store.radars.iter().filter(|(_, radar)| radar.alignment.is_removing());
+    removals.for_each(|(&id, _)| _ = solver.remove_radar(id));
+    search_transforms((store, survey), solver, suspects, cycle);
+}
+
+/// Ends the corroboration of a radar in which a fault could begin unnoticed, or has not been resolved.
+fn expire_corroboration(radar: &mut RadarState, cycle: Cycle) {
+    let state = &mut radar.alignment;
+    if state.displaced_from.is_some_and(|(_, since)| since + MAX_PREDICTION_CYCLES < cycle)
+        && !state.is_suspended()
+    {
+        state.is_corroborated =
+            state.agreement.shared_count >= MIN_TRACK_COUNT && !state.agreement.is_doubtful();
+        state.displaced_from.take_if(|_| state.is_corroborated);
+    }
+    state.is_corroborated &= radar.bindings.len() >= MIN_TRACK_COUNT;
+}
+
+/// Counts a cycle of `state.agreement`. Returns whether a search is due.
+fn count_doubt(state: &mut AlignmentState) -> bool {
+    let advance = |count: u32, holds: bool| if holds { count + 1 } else { 0 };
+    let is_contradiction = state.agreement.is_contradiction();
+    state.contradiction_cycles = advance(state.contradiction_cycles, is_contradiction);
+    state.doubt_cycles = advance(state.doubt_cycles, state.agreement.is_doubtful());
+    if state.doubt_cycles == 0 {
+        (state.searched_doubt_cycles, state.undecided_until) = (0, Cycle(0));
+    }
+    let period = match state.contradiction_cycles {
+        0 => state.searched_doubt_cycles.clamp(1, MAX_RETRY_CYCLES),
+        1..RETRY_CYCLES => 1,
+        _ => RETRY_CYCLES,
+    };
+    state.doubt_cycles >= state.searched_doubt_cycles + period
+}
+
+fn search_transforms(
+    (store, survey): (&mut Store, &Survey),
+    solver: &mut BiasSolver,
+    mut suspects: Vec<NodeId>,
+    cycle: Cycle,
+) {
+    suspects.sort_by_key(|id| {
+        let AlignmentState { agreement, doubt_cycles, searched_doubt_cycles, .. } =
+            store.radars[id].alignment;
+        // The waiting time keeps radars with a lasting contradiction from taking every search.
+        let weight = agreement.disputed_count * (doubt_cycles - searched_doubt_cycles) as usize;
+        let priority = weight as f64 / (agreement.shared_count + agreement.disputed_count) as f64;
+        (!agreement.is_contradiction(), Reverse(priority.to_bits()), *id)
+    });
     suspects.truncate(MAX_SEARCHES_PER_CYCLE);
-    while let Some((id, transform)) = select_correction(store, survey, &mut suspects, cycle) {
-        store.radars.entry(id).and_modify(|radar| radar.alignment.is_corroborated = false);
-        command_correction(store, solver, id, &transform);
+    for radar in store.radars.iter_mut().filter(|(id, _)| suspects.contains(id)).map(|r| r.1) {
+        radar.alignment.searched_doubt_cycles = radar.alignment.doubt_cycles;
+    }
+    // Two radars that contradict each other are both suspects, and only one may be corrected.
+    loop {
+        let register = |&id: &NodeId| Some((id, register_radar(store, survey, id, cycle)?));
+        let findings: Vec<_> = suspects.iter().filter_map(register).collect();
+        let errors = findings.iter().filter_map(|(id, finding)| match finding {
+            Finding::Error(attribution, transform) => Some((attribution, *id, transform)),
+            Finding::Undecided(_) => None,
+        });
+        let Some((_, faulty_id, transform)) = errors.min_by_key(|error| error.0) else {
+            return findings.iter().for_each(|(id, finding)| mark_undecided(store, *id, finding));
+        };
+        store.radars.entry(faulty_id).and_modify(|radar| radar.alignment.is_corroborated = false);
+        command_correction(store, solver, faulty_id, transform);
+        suspects = findings.iter().map(|&(id, _)| id).filter(|&id| id != faulty_id).collect();
     }
 }
 
-/// Returns the likeliest fault. Removes its radar from `suspects`, and those without a transform.
-fn select_correction(
-    store: &Store,
-    survey: &Survey,
-    suspects: &mut Vec<NodeId>,
-    cycle: Cycle,
-) -> Option<(NodeId, RigidTransform)> {
-    let register = |&id: &NodeId| Some((id, register_radar(store, survey, id, cycle)?));
-    let results: Vec<_> = suspects.iter().filter_map(register).collect();
-    let to_choice = |&(id, (transform, inlier_count)): &(NodeId, (RigidTransform, usize))| {
-        let correction = compose_correction(store, id, &transform, Bias::default())?;
-        // A wrong heading of one radar is also a wrong heading and position of the other.
-        let offset_m = split_vector(correction.offset_m.map(f64::from)).0;
-        let cost = (offset_m + MIN_GROSS_OFFSET_M) / inlier_count as f64;
-        let state = &store.radars[&id].alignment;
-        let is_removal = state.applied.is_some() && !is_gross_correction(correction, 1.0);
-        // A wrong position may be that of a neighbour which is no suspect yet.
-        let is_ready =
-            offset_m < MIN_GROSS_OFFSET_M || state.contradiction_cycles >= RETRY_CYCLES - 1;
-        Some(((!is_removal, state.is_corroborated, cost.to_bits()), is_ready, id, transform))
-    };
-    let choice = results.iter().filter_map(to_choice).min_by_key(|choice| choice.0);
-    let (_, _, best, transform) = choice.filter(|choice| choice.1)?;
-    *suspects = results.iter().map(|&(id, _)| id).filter(|&id| id != best).collect();
-    Some((best, transform))
+/// Raises the alarm for `id` and its witness, once other radars have had time to decide between them.
+fn mark_undecided(store: &mut Store, id: NodeId, finding: &Finding) {
+    if let Finding::Undecided(witness_id) = *finding
+        && store.radars[&id].alignment.doubt_cycles >= 2 * RETRY_CYCLES
+    {
+        let end_cycle = store.open_cycle + u64::from(2 * MAX_RETRY_CYCLES);
+        for id in [id, witness_id] {
+            store.radars.entry(id).and_modify(|radar| radar.alignment.undecided_until = end_cycle);
+        }
+    }
 }
 
-/// Returns the gross transform that makes the single-sensor tracks of `id` duplicates of other
-/// tracks, and for how many it does so.
-fn register_radar(
-    store: &Store,
-    survey: &Survey,
-    id: NodeId,
-    cycle: Cycle,
-) -> Option<(RigidTransform, usize)> {
+/// Searches for a gross transform that makes the single-sensor tracks of `id` duplicates of others.
+fn register_radar(store: &Store, survey: &Survey, id: NodeId, cycle: Cycle) -> Option<Finding> {
     let radar = &store.radars[&id];
-    let (position_m, range_m) = (radar.position_m?, f64::from(radar.sensor?.range_m));
-    let to_point = |track: &TrackState| {
-        Some(Point::new(&track.data.filter(|_| !track.is_coasting(cycle))?.predict_to(cycle)))
-    };
-    let own_tracks = radar.bindings.values().map(|binding| &store.tracks[binding.track]);
-    let points: Vec<_> = own_tracks.filter(|t| t.sources.len() == 1).filter_map(to_point).collect();
-    let is_witness = |other: NodeId| {
-        other != id && store.radars.get(&other).is_some_and(|r| !r.alignment.is_suspended())
-    };
-    let references: Vec<_> = (store.tracks.states.values())
-        .filter(|track| track.sources.iter().any(|source| is_witness(source.radar)))
-        .filter_map(to_point)
-        .filter(|p| {
-            split_vector(subtract(p.estimate.position_m, position_m)).0 < range_m + MAX_OFFSET_M
-        })
-        .collect();
-    let stride = points.len().div_ceil(MAX_POINT_COUNT).max(1);
-    let points = points.iter().step_by(stride);
-    let to_correspondence = |&point: &Point| {
-        let candidates = references.iter().filter(|other| point.has_same_invariants(other));
-        Correspondence { point, candidates: candidates.copied().collect() }
-    };
-    let (transform, inlier_count) =
-        find_transform(points.clone().map(to_correspondence).collect())?;
-    let is_covered = |point: &&Point| {
-        let position_m = transform.apply(point.estimate.position_m);
-        survey.coverage.list_radars(position_m, point.estimate.domain).any(|c| is_witness(c.radar))
-    };
-    let min_count = MIN_TRACK_COUNT.max(points.clone().filter(is_covered).count().div_ceil(2));
-    // Among many candidates a few inliers are chance, and the correction would undo the shared tracks.
-    let min_count = (min_count.max(radar.alignment.agreement.shared_count / stride + 1))
-        .max(points.len() / TRACKS_PER_CHANCE_INLIER);
-    (inlier_count >= min_count && is_gross(&transform, position_m))
-        .then_some((transform, inlier_count))
+    let position_m = radar.position_m?;
+    let comparison = Comparison::new((store, survey), id, position_m, cycle)?;
+    let hypothesis = comparison.find_transform().filter(|h| is_gross(&h.transform, position_m))?;
+    let correction = compose_correction(store, id, &hypothesis.transform, Bias::default())?;
+    if radar.alignment.applied.is_some() && !is_gross_correction(correction, 1.0) {
+        return Some(Finding::Error(Attribution::Removal, hypothesis.transform));
+    }
+    let witness_id = comparison.find_main_witness(&hypothesis)?;
+    Some(match comparison.attribute_error(&hypothesis, witness_id) {
+        Some(attribution) => Finding::Error(attribution, hypothesis.transform),
+        None => Finding::Undecided(witness_id),
+    })
 }
 
 /// The correction takes over the bias estimate of the radar, which starts afresh.
@@ -184,15 +226,9 @@ fn command_correction(
     transform: &RigidTransform,
 ) {
     let correction = compose_correction(store, id, transform, solver.remove_radar(id));
-    let commanded =
-        correction.map(|c| if is_gross_correction(c, 0.5) { c } else { Alignment::default() });
-    store.radars.entry(id).and_modify(|radar| radar.alignment.commanded = commanded);
-}
-
-/// Returns whether `correction` exceeds `share` of a limit of the bias solver.
-fn is_gross_correction(correction: Alignment, share: f64) -> bool {
-    f64::from(correction.heading_deg).abs() > share * MIN_GROSS_HEADING_DEG
-        || split_vector(correction.offset_m.map(f64::from)).0 > share * MIN_GROSS_OFFSET_M
+    if let Some((radar, correction)) = store.radars.get_mut(&id).zip(correction) {
+        radar.alignment.command_correction(correction);
+    }
 }
 
 /// Returns the sum of `transform`, `bias` and the correction that the radar applies.

@@ -1,17 +1,73 @@
 //! What the root merge knows of one radar's alignment, and the exchange of its correction.
 
-use rustc_hash::FxHashMap;
-use trackmesh_types::{Alignment, Boot, Cycle, TrackNumber};
+use std::collections::VecDeque;
 
-use super::track::{Handle, Input};
-use crate::bias::registration::RigidTransform;
+use rustc_hash::FxHashMap;
+use trackmesh_types::{
+    Alignment, Boot, Cycle, Ecef, LocalPlane, NodeId, SavedCorrection, TrackNumber,
+};
+
+use super::track::{Handle, Input, TrackData};
+use crate::{
+    bias::{registration::MIN_MATCH_COUNT, rigid::RigidTransform},
+    estimate::split_vector,
+};
 
 /// Fewer tracks than this neither contradict nor corroborate a radar.
 pub const MIN_TRACK_COUNT: usize = 4;
 /// Chance gives a misaligned radar fewer shared tracks than this, except in a crowd.
 const MAX_CHANCE_SHARED_COUNT: usize = 20;
+const MAX_SHARED_PER_DISPUTED_TRACK: usize = 4;
 /// A contradiction that no transform has explained for this long raises an alarm.
 const ALARM_DELAY_CYCLES: u32 = 10;
+/// Smaller errors are left to the bias solver. A correction below half of both is removed.
+pub const MIN_GROSS_HEADING_DEG: f64 = 2.5;
+pub const MIN_GROSS_OFFSET_M: f64 = 200.0;
+/// The associator has this long to merge the duplicate tracks that a correction has resolved.
+pub const MERGE_CYCLES: u64 = 4;
+/// An older track is no reference for a jump. This outlasts a failover.
+pub const MAX_PREDICTION_CYCLES: u64 = 8;
+/// The position of a radar has jumped if it has moved by this distance more than this speed explains.
+const MIN_POSITION_JUMP_M: f64 = 700.0;
+const MAX_RADAR_SPEED_MPS: f64 = 300.0;
+/// An uncorrected position is right if it is within this share of the offset from the corrected one.
+const MAX_REPAIR_ERROR_SHARE: f64 = 0.1;
+const MAX_EARLIER_TRACK_COUNT: usize = 4096;
+
+/// Returns whether `correction` exceeds `share` of a limit of the bias solver.
+pub fn is_gross_correction(correction: Alignment, share: f64) -> bool {
+    f64::from(correction.heading_deg).abs() > share * MIN_GROSS_HEADING_DEG
+        || split_vector(correction.offset_m.map(f64::from)).0 > share * MIN_GROSS_OFFSET_M
+}
+
+/// The last state of a track before a source of a corrected radar has ended in it, or has jumped.
+#[derive(Debug)]
+pub struct EarlierTrack {
+    pub data: TrackData,
+    /// The cycles in which the radar has held tracks since.
+    pub tested_cycles: u64,
+}
+
+/// The position that a working feed has stated, with the correction that it includes.
+#[derive(Clone, Copy, Debug)]
+struct StatedPosition {
+    position: Ecef,
+    applied: Option<Alignment>,
+    cycle: Cycle,
+    is_corroborated: bool,
+}
+
+impl StatedPosition {
+    /// Returns whether `last` was corrected in position only, and is now stated without a correction.
+    fn is_repair_of(self, last: Self) -> bool {
+        let Some(correction) = last.applied else { return false };
+        let offset_m = self.applied.unwrap_or_default().offset_m.map(f64::from);
+        let reported = LocalPlane::new(self.position.to_geo_point()).unproject(offset_m);
+        let error_m = split_vector(correction.offset_m.map(f64::from)).0;
+        !is_gross_correction(Alignment { offset_m: [0.0; 2], ..correction }, 1.0)
+            && reported.distance_m(last.position) < MAX_REPAIR_ERROR_SHARE * error_m
+    }
+}
 
 /// An input that is far from the prediction of its track, and waits for the close of the cycle.
 #[derive(Debug)]
@@ -35,6 +91,14 @@ pub struct Agreement {
 }
 
 impl Agreement {
+    /// Returns whether a search for a transform is worth its time. In dense traffic, chance can give a
+    /// misaligned radar more shared tracks than disputed ones.
+    pub fn is_doubtful(self) -> bool {
+        let count = self.disputed_count.min(self.missed_count);
+        count >= MIN_MATCH_COUNT.max(self.shared_count / MAX_SHARED_PER_DISPUTED_TRACK)
+            && count + self.shared_count >= MIN_TRACK_COUNT
+    }
+
     /// Clutter gives only disputed tracks, and a weak radar only missed ones. The clutter of a
     /// neighbour is missed too, so it does not count against a radar with many shared tracks.
     pub fn is_contradiction(self) -> bool {
@@ -62,34 +126,125 @@ pub struct AlignmentState {
     pub fault_cycle: Cycle,
     /// The transform of the jumps, once it is to be corrected.
     pub jump_transform: Option<RigidTransform>,
-    /// Other radars have agreed with it, so its tracks are right and a jump is wrong.
+    /// Other radars have agreed with it, and no fault can have begun unnoticed since. So its tracks
+    /// are right and a jump is wrong.
     pub is_corroborated: bool,
     pub agreement: Agreement,
     /// The successive cycles in which `agreement` has been a contradiction.
     pub contradiction_cycles: u32,
+    /// The same for `Agreement::is_doubtful`, and their number at the last search.
+    pub doubt_cycles: u32,
+    pub searched_doubt_cycles: u32,
+    /// Until then a transform relates it to another radar, and nothing tells which of them is wrong.
+    pub undecided_until: Cycle,
+    pub earlier_tracks: VecDeque<EarlierTrack>,
+    last_position: Option<StatedPosition>,
+    /// The last corroborated position and its cycle, while nothing has resolved a jump from there.
+    pub displaced_from: Option<(Ecef, Cycle)>,
 }
 
 impl AlignmentState {
+    pub fn restore(saved: &SavedCorrection) -> Self {
+        let applied = Some(Alignment::from_codes(saved.codes));
+        Self {
+            applied,
+            boot: saved.boot,
+            commanded: applied.filter(|_| saved.applied_since.is_none()),
+            applied_since: saved.applied_since.unwrap_or_default(),
+            ..Self::default()
+        }
+    }
+
+    pub fn to_saved_correction(&self, radar: NodeId) -> Option<SavedCorrection> {
+        let codes = self.commanded.or(self.applied).filter(|_| !self.is_removing())?.to_codes();
+        let applied_since = self.commanded.is_none().then_some(self.applied_since);
+        Some(SavedCorrection { radar, boot: self.boot, applied_since, codes })
+    }
+
     /// Returns whether the radar counts as not watching, and may bind no new source.
     pub fn is_suspended(&self) -> bool {
         self.commanded.is_some() || self.jumping_since.is_some()
     }
 
-    pub fn is_contradicted(&self) -> bool {
-        self.jumping_since.is_some() || self.contradiction_cycles >= ALARM_DELAY_CYCLES
+    pub fn is_contradicted(&self, cycle: Cycle) -> bool {
+        cycle < self.undecided_until
+            || self.jumping_since.is_some()
+            || self.displaced_from.is_some()
+            || self.contradiction_cycles >= ALARM_DELAY_CYCLES
+    }
+
+    /// Returns whether the radar has yet to remove its correction.
+    pub fn is_removing(&self) -> bool {
+        self.commanded == Some(Alignment::default())
+    }
+
+    pub fn command_correction(&mut self, correction: Alignment) {
+        // The radar and a restored root merge must have exactly the same value.
+        let correction = Alignment::from_codes(correction.to_codes());
+        self.commanded =
+            Some(Some(correction).filter(|&c| is_gross_correction(c, 0.5)).unwrap_or_default());
+        (self.displaced_from, self.undecided_until) = (None, Cycle(0));
+        self.earlier_tracks.clear();
+    }
+
+    /// The tracks that the correction has displaced will jump back, which is no fault.
+    pub fn remove_correction(&mut self) {
+        self.command_correction(Alignment::default());
+        self.is_corroborated = false;
+    }
+
+    /// Keeps `data` for the test of a repair, if it is in the frame of the correction.
+    pub fn keep_earlier_track(&mut self, data: Option<TrackData>) {
+        let Some(data) = data.filter(|_| self.applied.is_some()) else { return };
+        if data.cycle > self.applied_since + MERGE_CYCLES && self.commanded.is_none() {
+            self.earlier_tracks.truncate(MAX_EARLIER_TRACK_COUNT - 1);
+            self.earlier_tracks.push_front(EarlierTrack { data, tested_cycles: 0 });
+        }
+    }
+
+    pub fn record_boot(&mut self, boot: Boot) {
+        if std::mem::replace(&mut self.boot, boot) != boot {
+            // A radar keeps no correction across a restart.
+            (self.commanded, self.is_corroborated) = (self.commanded.or(self.applied), false);
+        }
     }
 
     /// Records that `boot` has corrected its list of `cycle` by `applied`.
     pub fn record_applied(&mut self, boot: Boot, applied: Option<Alignment>, cycle: Cycle) {
-        if std::mem::replace(&mut self.boot, boot) != boot {
-            // A radar keeps no correction across a restart.
-            self.commanded = self.commanded.or(self.applied);
-        }
-        self.applied = applied;
+        self.record_boot(boot);
+        let has_changed = std::mem::replace(&mut self.applied, applied) != applied;
         if self.commanded.take_if(|commanded| *commanded == applied.unwrap_or_default()).is_some() {
             (self.applied_since, self.jump_count) = (cycle, 0);
             self.fault_cycle = self.jumping_since.take().unwrap_or_default();
+        } else if has_changed && (applied.is_some() || self.commanded.is_none()) {
+            // Another root merge has commanded it, from newer data.
+            (self.commanded, self.applied_since, self.is_corroborated) = (None, cycle, false);
+            self.earlier_tracks.clear();
         }
+    }
+
+    /// Records the corrected `position` of a working feed. Call it after `record_applied`.
+    pub fn record_position(&mut self, position: Ecef, cycle: Cycle) {
+        let stated = StatedPosition {
+            position,
+            applied: self.applied,
+            cycle,
+            is_corroborated: self.is_corroborated,
+        };
+        let Some(last) = self.last_position.replace(stated) else { return };
+        let is_reachable = |(start, start_cycle): (Ecef, Cycle)| {
+            let travel_m = MAX_RADAR_SPEED_MPS * cycle.cycles_since(start_cycle) as f64;
+            position.distance_m(start) < MIN_POSITION_JUMP_M + travel_m
+        };
+        if stated.is_repair_of(last) {
+            self.remove_correction();
+        } else if last.applied == self.applied && !is_reachable((last.position, last.cycle)) {
+            self.displaced_from = match self.displaced_from {
+                Some(start) => (!is_reachable(start)).then_some(start),
+                None => last.is_corroborated.then_some((last.position, last.cycle)),
+            };
+        }
+        self.is_corroborated &= cycle <= last.cycle + MAX_PREDICTION_CYCLES;
     }
 }
 

@@ -157,6 +157,7 @@ impl Store {
         }
         for radar in self.radars.values_mut() {
             radar.alignment.jumps.values_mut().for_each(|j| convert(&mut j.input.measurement));
+            radar.alignment.earlier_tracks.iter_mut().for_each(|t| convert(&mut t.data.fused));
         }
         for radar in self.radars.values_mut() {
             let position_m = radar.get_position().and_then(|point| self.atlas.project(point));

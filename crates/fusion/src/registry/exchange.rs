@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 use trackmesh_types::{Cycle, EndReason, GeoPoint, NodeId, Scope, Source, TrackId, TrackNumber};
 
 use super::{
-    radar::{Binding, RadarState},
+    radar::{Binding, RadarState, locate_sensor},
     restore::restore_last_state,
     store::Store,
 };
@@ -43,6 +43,9 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
     state.is_inherited = false;
     if let Some(sensor) = request.sensor {
         state.alignment.record_applied(request.boot, sensor.alignment, request.cycle);
+        if let Some(position) = locate_sensor(sensor).filter(|_| sensor.health.feed_ok) {
+            state.alignment.record_position(position, request.cycle);
+        }
     }
     state.has_all_labels |= request.upload.is_some() && request.cursor.is_none();
     let ends = request.ended.iter().map(|end| (end.number, request.cycle - end.cycles_ago.into()));

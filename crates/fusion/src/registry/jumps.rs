@@ -1,24 +1,34 @@
 //! Keeps a sudden misalignment out of the picture.
 //!
 //! An input that is far from its track waits for the close of the cycle. It is dropped if one rigid
-//! transform explains many such inputs of its radar, and is otherwise used as any other.
+//! transform explains many such inputs of its radar and no manoeuvre does. Otherwise it is used as
+//! any other.
 
 use trackmesh_types::Cycle;
 
 use super::{
     alignment::{is_gross, update_corroboration},
-    alignment_state::{Jump, MIN_TRACK_COUNT},
-    radar::RadarState,
+    alignment_state::{Jump, MAX_PREDICTION_CYCLES, MIN_TRACK_COUNT},
+    radar::{Binding, RadarState},
     store::Store,
     track::{Handle, Input},
     tracks::TrackManager,
 };
-use crate::bias::registration::{Correspondence, Point, RigidTransform, find_transform};
+use crate::{
+    bias::{
+        registration::MAX_OFFSET_M,
+        rigid::{Point, RigidTransform, find_common_transform},
+    },
+    estimate::Measurement,
+};
 
 /// A scan of 10 s shows a fault in about this share of the tracks in its first cycle.
 const MIN_JUMP_SHARE: f64 = 0.08;
-/// An older track is no reference for a jump. This outlasts a failover.
-const MAX_PREDICTION_CYCLES: u64 = 8;
+/// One jump that no manoeuvre explains may be an error of the tracker.
+const MIN_IMPOSSIBLE_JUMP_COUNT: usize = 2;
+/// A fault moves all tracks. A transform is refuted if over one track, and one for each so many jumps,
+/// has stayed in position.
+const JUMPS_PER_UNMOVED_TRACK: usize = 8;
 
 /// Returns whether `input` is a jump, which `resolve_jumps` will add to `handle` or drop.
 pub fn defer_jump(store: &mut Store, handle: Handle, cycle: Cycle, input: &Input) -> bool {
@@ -45,6 +55,9 @@ pub fn resolve_jumps(store: &mut Store, cycle: Cycle) {
             continue;
         }
         let jumps = take_valid_jumps(radar);
+        if radar.alignment.is_removing() {
+            continue;
+        }
         if !radar.alignment.is_corroborated || !judge_jumps(radar, &store.tracks, &jumps, cycle) {
             (radar.alignment.jumping_since, radar.alignment.jump_count) = (None, 0);
             accepted.extend(jumps);
@@ -78,7 +91,12 @@ fn take_valid_jumps(radar: &mut RadarState) -> Vec<Jump> {
 }
 
 fn add_jumps(store: &mut Store, jumps: Vec<Jump>) {
-    jumps.into_iter().for_each(|jump| store.add_input(jump.track, jump.cycle, jump.input));
+    for Jump { track, cycle, input } in jumps {
+        if let Some(radar) = input.source.and_then(|source| store.radars.get_mut(&source.radar)) {
+            radar.alignment.keep_earlier_track(store.tracks[track].data);
+        }
+        store.add_input(track, cycle, input);
+    }
     store.fuse_changed_tracks();
 }
 
@@ -118,12 +136,46 @@ fn explain_jumps(
     if jumps.len() < min_count {
         return None;
     }
-    let to_correspondence = |jump: &Jump| {
-        let candidates = vec![Point::new(&tracks[jump.track].data?.predict_to(jump.cycle))];
-        Some(Correspondence { point: Point::new(&jump.input.measurement), candidates })
+    let to_pair = |jump: &Jump| {
+        let predicted = tracks[jump.track].data?.predict_to(jump.cycle);
+        Some([&jump.input.measurement, &predicted].map(Point::new))
     };
-    let (transform, inlier_count) =
-        find_transform(jumps.iter().filter_map(to_correspondence).collect())?;
-    (inlier_count >= min_count.max(jumps.len() / 2) && is_gross(&transform, radar.position_m?))
-        .then_some((transform, inlier_count))
+    let pairs: Vec<_> = jumps.iter().filter_map(to_pair).collect();
+    let ((transform, inliers), position_m) = (find_common_transform(&pairs)?, radar.position_m?);
+    // The turn of a formation is a rigid transform too.
+    let impossible =
+        inliers.iter().filter(|[point, predicted]| point.is_beyond_manoeuvre(predicted));
+    let is_fault = inliers.len() >= min_count.max(jumps.len() / 2)
+        && impossible.count() >= MIN_IMPOSSIBLE_JUMP_COUNT
+        && is_gross(&transform, position_m)
+        && transform.measure_shift_m(position_m) < MAX_OFFSET_M
+        && count_unmoved_tracks(radar, tracks, jumps, &transform)
+            <= (inliers.len() / JUMPS_PER_UNMOVED_TRACK).max(1);
+    is_fault.then_some((transform, inliers.len()))
+}
+
+/// Returns how many single-sensor tracks `radar` has observed after the first of `jumps` without a
+/// jump, although `transform` implies one.
+fn count_unmoved_tracks(
+    radar: &RadarState,
+    tracks: &TrackManager,
+    jumps: &[Jump],
+    transform: &RigidTransform,
+) -> usize {
+    let get_time_s = |cycle: Cycle, measurement: &Measurement| {
+        cycle.0 as f64 - measurement.estimate.observation_age_s
+    };
+    let jump_times_s = jumps.iter().map(|jump| get_time_s(jump.cycle, &jump.input.measurement));
+    let first_time_s = jump_times_s.fold(f64::INFINITY, f64::min);
+    let is_unmoved = |binding: &&Binding| {
+        let track = &tracks[binding.track];
+        let Some(data) = track.data.filter(|_| track.sources.len() == 1) else { return false };
+        // The factor of the variance leaves out a track that may have moved by just under a jump.
+        let mut point = Point::new(&data.fused);
+        point.variance_m2 *= 4.0;
+        (binding.first_cycle.0 as f64) < first_time_s - MAX_PREDICTION_CYCLES as f64
+            && get_time_s(data.cycle, &data.fused) >= first_time_s
+            && transform.transform_point(&point).is_far_from(&point)
+    };
+    radar.bindings.values().filter(is_unmoved).count()
 }

@@ -22,6 +22,7 @@ mod prefetch;
 mod problem;
 mod radar;
 mod regions;
+mod repairs;
 mod responsibility;
 mod restore;
 mod store;
@@ -29,6 +30,7 @@ mod survey;
 mod track;
 mod tracks;
 mod transponders;
+mod witnesses;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_types::{
@@ -185,6 +187,7 @@ impl Registry {
         } else if !self.early_passes.has_run(cycle) {
             self.survey.update_coverage(&self.store, cycle);
         }
+        repairs::detect_repairs(&mut self.store, cycle);
         jumps::resolve_jumps(&mut self.store, cycle);
         let tracks = &self.store.tracks;
         let is_new = |&&handle: &&Handle| tracks.states.get(handle).is_some_and(|t| t.id.is_none());
@@ -320,6 +323,7 @@ impl Registry {
 
     /// Returns the status of each radar. The caller adds the bias and the residual.
     pub fn list_radar_statuses(&self, cycle: Cycle) -> Vec<RadarStatus> {
+        let remote_radars = alignment::list_remote_radars(&self.store);
         let statuses = self.store.radars.iter().filter_map(|(&id, radar)| {
             let sensor = radar.sensor?;
             Some(RadarStatus {
@@ -335,7 +339,7 @@ impl Registry {
                     / radar.count_tracks().max(1) as f32,
                 duplicate_id: cycle < radar.duplicate_alarm_until,
                 misalignment: radar.alignment.applied,
-                contradicted: radar.alignment.is_contradicted(),
+                contradicted: radar.alignment.is_contradicted(cycle) || remote_radars.contains(&id),
             })
         });
         let mut statuses: Vec<_> = statuses.collect();

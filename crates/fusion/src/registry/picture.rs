@@ -106,6 +106,8 @@ pub fn build_picture(
         radar.to_coverage(id, cycle, unpublished_counts.get(&id).copied().unwrap_or(0))
     }));
     picture.radars.sort_unstable_by_key(|radar| radar.id);
+    (store.radars.iter().filter_map(|(&id, radar)| radar.alignment.to_saved_correction(id)))
+        .for_each(|correction| picture.control_state.corrections.insert_record(correction));
     picture
 }
 

@@ -10,6 +10,7 @@ use trackmesh_types::{
 };
 
 use super::{
+    alignment_state::AlignmentState,
     atlas::Atlas,
     radar::{Binding, RESTORED_START_CYCLES, RadarState},
     store::Store,
@@ -80,6 +81,8 @@ pub fn restore_picture(store: &mut Store, saved: &Picture, earlier: Option<&Pict
             store.cover_position(position);
             store.atlas.project(position.to_ecef())
         });
+        let correction = saved.control_state.corrections.find_record(coverage.id.0.into());
+        radar.alignment = correction.map(AlignmentState::restore).unwrap_or_default();
         radar.is_inherited = store.scope != Scope::Global;
         store.radars.insert(coverage.id, radar);
     }

@@ -159,6 +159,8 @@ impl Store {
         let first_cycle = binding.map_or(end_cycle, Binding::get_earliest_cycle);
         let Some(handle) = self.remove_binding(source) else { return };
         tracing::trace!(%cycle, scope = %self.scope, ?source, ?handle, %end_cycle, "ending");
+        let data = self.tracks[handle].data;
+        self.get_radar_mut(source).alignment.keep_earlier_track(data);
         self.remove_outside_sources(handle, source);
         let track = &mut self.tracks[handle];
         let is_late = end_cycle + MAX_END_DELAY_CYCLES < cycle;
@@ -237,6 +239,7 @@ impl Store {
             let state = self.radars.get_mut(&radar)?;
             (state.boot, state.sync_sequence, state.synced_since) = (boot, 0, cycle);
             state.recent_ends.clear();
+            state.alignment.record_boot(boot);
             state.sensor.iter_mut().for_each(|sensor| sensor.is_starting = true);
         }
         let state = self.radars.get_mut(&radar)?;

@@ -167,6 +167,7 @@ pub fn create_report(id: NodeId, radar: &Radar, cycle: Cycle) -> RadarReport {
         bias: BiasEstimate::default(),
         tracker_lag_s: 0.0,
         has_slant_velocities: false,
+        is_realigned: false,
         tracks: tracks.collect(),
     }
 }

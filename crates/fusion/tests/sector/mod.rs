@@ -40,9 +40,12 @@ impl Target {
 pub type ListFilter = Box<dyn FnMut(&mut TrackList)>;
 
 pub struct Radar {
-    position_m: [f64; 2],
+    pub position_m: [f64; 2],
     pub true_bias: Bias,
     pub bias: BiasEstimate,
+    /// The correction that the root merge has commanded.
+    pub alignment: Option<Alignment>,
+    alignment_cycle: Cycle,
     /// The time from each observation to the start of its cycle.
     pub lag_s: f64,
     /// The targets that the radar does not see. Each restarts under a new number.
@@ -63,7 +66,7 @@ impl Radar {
     pub fn reboot(&mut self) {
         (self.boot, self.next_number) = (self.boot + 1, 1);
         (self.labels, self.bias) = (LabelTable::default(), get_bias_prior());
-        self.manoeuvres = ManoeuvreMonitor::default();
+        (self.manoeuvres, self.alignment) = (ManoeuvreMonitor::default(), None);
         self.tracks.clear();
     }
 
@@ -174,6 +177,8 @@ impl Sector {
                 position_m: [6000.0 * sin, 6000.0 * cos],
                 true_bias: Bias::default(),
                 bias: get_bias_prior(),
+                alignment: None,
+                alignment_cycle: Cycle(0),
                 lag_s: 0.0,
                 hidden_targets: BTreeSet::new(),
                 is_silent: false,
@@ -225,11 +230,12 @@ impl Sector {
         let picture = self.registry.build_picture(cycle);
         late_report.iter().for_each(|report| self.registry.add_report(report));
         self.registry.reassociate(cycle);
+        self.registry.correct_radars(&mut self.solver, cycle);
         self.solver.solve(cycle);
         for (index, radar) in self.radars.iter_mut().enumerate().filter(|(_, r)| !r.is_silent) {
             let id = NodeId(index as u16);
             let sensor = Some(SensorState {
-                alignment: None,
+                alignment: radar.alignment,
                 reporting: None,
                 position: lists[index].sensor_position.into(),
                 range_m: lists[index].sensor_range_m as u32,
@@ -244,7 +250,12 @@ impl Sector {
                 has_barometric_altitude: false,
             });
             let request = radar.labels.create_request(cycle, radar.boot, sensor, Scope::Global);
-            radar.labels.apply_update(&self.registry.handle_sync(id, &request, cycle).unwrap());
+            let update = self.registry.handle_sync(id, &request, cycle).unwrap();
+            radar.labels.apply_update(&update);
+            if let Some(alignment) = update.alignment {
+                radar.alignment = (alignment != Alignment::default()).then_some(alignment);
+                (radar.bias, radar.alignment_cycle) = (reset_alignment_bias(radar.bias), cycle);
+            }
             radar.bias = self.solver.get_estimate(id).unwrap_or(radar.bias);
         }
         picture
@@ -264,8 +275,10 @@ impl Sector {
         }
         let reporter = Reporter { radar: id, boot, label_version: radar.labels.get_version() };
         radar.manoeuvres.observe_list(&list, radar.bias.log_error_scale[1]);
+        radar.alignment.into_iter().for_each(|alignment| correct_alignment(&mut list, alignment));
         let mut report =
             prepare_report(&list, list.time, cycle, reporter, &radar.bias, &radar.manoeuvres);
+        report.is_realigned = cycle <= radar.alignment_cycle + REALIGNMENT_CYCLES;
         let direct_tracks = radar.labels.label_report(&mut report).direct;
         report.tracks.extend(direct_tracks);
         let is_tentative = |track: &&ReportedTrack| matches!(track.key, TrackKey::Tentative(..));

@@ -122,6 +122,7 @@ prop_compose! {
             state.mark_removals.insert_record(TrackEvent { track, cycle, value: () });
             state.zone_crossings.insert_record(TrackEvent { track, cycle, value });
             (state.expired_outcome_cycle, state.changed_zone_bits) = (Some(Cycle(key)), value);
+            state.corrections.insert_record(trackmesh_types::SavedCorrection { radar: origin, boot: value as u32, applied_since: (lat_e5 < 0).then_some(cycle), codes: [lat_e5, !lat_e5, 0] });
             let value = FixedPoint { lat_e5, lon_e5: !lat_e5 };
             state.fresh_positions.insert_record(TrackEvent { track, cycle, value });
         }

@@ -85,7 +85,9 @@ impl Codec for RadarMessage {
         write_large(writer, self.report.reporter.boot.into());
         writer.write_exp_golomb(self.report.cycle.cycles_since(self.report.reporter.label_version));
         write_bias(writer, &self.report.bias);
-        writer.write_signed(encode_duration(self.report.tracker_lag_s));
+        // No lag is negative, so its sign holds `is_realigned`, which is rare, at no cost.
+        let lag_code = encode_duration(self.report.tracker_lag_s.max(0.0));
+        writer.write_signed(if self.report.is_realigned { !lag_code } else { lag_code });
         writer.write_bits(self.report.has_slant_velocities.into(), 1);
         write_tracks(writer, tracks, predictions);
     }
@@ -98,7 +100,9 @@ impl Codec for RadarMessage {
             label_version: id.cycle - reader.read_exp_golomb()?,
         };
         let bias = read_bias(reader)?;
-        let tracker_lag_s = decode_duration(reader.read_signed()?);
+        let lag_code = reader.read_signed()?;
+        let (tracker_lag_s, is_realigned) =
+            (decode_duration(lag_code.max(!lag_code)), lag_code < 0);
         let has_slant_velocities = reader.read_bits(1)? != 0;
         let tracks = read_tracks(reader, &predictions)?;
         Ok(Self {
@@ -109,6 +113,7 @@ impl Codec for RadarMessage {
                 bias,
                 tracker_lag_s,
                 has_slant_velocities,
+                is_realigned,
                 tracks,
             },
             absences,

@@ -1,0 +1,273 @@
+//! Gross errors of heading and position are corrected, and a healthy radar is never moved.
+
+#[allow(dead_code, reason = "each test file uses a part of the sector")]
+mod sector;
+
+use std::ops::Range;
+
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64;
+use sector::{ListFilter, Sector, Target};
+use trackmesh_fusion::Registry;
+use trackmesh_types::{Bias, Picture, Scope};
+
+const HEADING_ERROR: Bias = Bias { heading_deg: 10.0, position_m: [0.0; 2], clock_s: 0.0 };
+const POSITION_ERROR: Bias = Bias { heading_deg: 0.0, position_m: [3e3, -1e3], clock_s: 0.0 };
+const BOTH_ERRORS: Bias = Bias { heading_deg: -70.0, ..POSITION_ERROR };
+
+fn create_ships(seed: u64, count: usize) -> Vec<Target> {
+    let mut rng = Pcg64::seed_from_u64(seed);
+    let mut draw_vector = |limit: f64| [(); 2].map(|()| rng.random_range(-limit..limit));
+    (0..count).map(|_| Target::new(draw_vector(10e3), draw_vector(6.0))).collect()
+}
+
+fn create_grid([columns, rows]: [u32; 2], corner_m: [f64; 2], step_m: [f64; 2]) -> Vec<Target> {
+    let create_target = |index: u32| {
+        let [column, row] = [index % columns, index / columns].map(f64::from);
+        let offset_m = [column * step_m[0] - row * step_m[1], column * step_m[1] + row * step_m[0]];
+        Target::new([0, 1].map(|axis| corner_m[axis] + offset_m[axis]), [0.0; 2])
+    };
+    (0..columns * rows).map(create_target).collect()
+}
+
+/// A feed starts new sources for tracks that jump by kilometres.
+fn offset_numbers(offset: u16) -> ListFilter {
+    Box::new(move |list| list.tracks.iter_mut().for_each(|track| track.number += offset))
+}
+
+/// A new boot reports no track before its first reply.
+fn restart_first_radar(sector: &mut Sector) {
+    let radar = &mut sector.radars[0];
+    radar.reboot();
+    radar.is_silent = false;
+    radar.filter = Box::new(|list| list.tracks.clear());
+    sector.run_cycle();
+    sector.radars[0].filter = Box::new(|_| {});
+}
+
+fn hide_targets(sector: &mut Sector, radars: Range<usize>, targets: Range<usize>) {
+    sector.radars[radars].iter_mut().for_each(|radar| radar.hidden_targets.extend(targets.clone()));
+}
+
+fn list_alarms(sector: &Sector) -> Vec<bool> {
+    sector.registry.list_radar_statuses(sector.cycle).iter().map(|s| s.contradicted).collect()
+}
+
+#[track_caller]
+fn run_without_correction(sector: &mut Sector, cycle_count: usize) -> Picture {
+    for _ in 0..cycle_count {
+        sector.run_cycle();
+        let corrections: Vec<_> = sector.radars.iter().map(|radar| radar.alignment).collect();
+        assert!(corrections.iter().all(Option::is_none), "false correction: {corrections:?}");
+    }
+    sector.run_cycle()
+}
+
+#[track_caller]
+fn assert_only_first_radar_corrected(sector: &Sector) {
+    let (error, correction) = (sector.radars[0].true_bias, sector.radars[0].alignment);
+    let is_accurate = correction.is_some_and(|correction| {
+        (correction.heading_deg - error.heading_deg).abs() < 1.0
+            && (0..2).all(|axis| (correction.offset_m[axis] - error.position_m[axis]).abs() < 150.0)
+    });
+    assert!(is_accurate, "{} targets: {correction:?} for {error:?}", sector.targets.len());
+    assert!(sector.radars[1..].iter().all(|radar| radar.alignment.is_none()));
+}
+
+/// Returns a sector whose first radar has been corrected for `error`, and no longer shares a target.
+fn create_corrected_sector(error: Bias) -> Sector {
+    let mut sector = Sector::new(1, 3, create_ships(1, 16));
+    sector.radars[0].true_bias = error;
+    sector.run_cycles(15);
+    hide_targets(&mut sector, 1..3, 0..16);
+    sector.run_cycles(30);
+    assert_only_first_radar_corrected(&sector);
+    sector
+}
+
+#[test]
+fn a_misaligned_radar_is_corrected_from_4_targets_and_in_dense_traffic() {
+    for (count, seed_count) in [(4, 5), (30, 5), (300, 2), (1500, 1)] {
+        for error in [HEADING_ERROR, POSITION_ERROR, BOTH_ERRORS] {
+            for seed in 0..seed_count {
+                let mut sector = Sector::new(seed, 3, create_ships(seed, count));
+                sector.radars[0].true_bias = error;
+                sector.run_cycles(8);
+                assert_only_first_radar_corrected(&sector);
+                let track_count = sector.run_cycles(8).tracks.len();
+                assert!(track_count.abs_diff(count) <= count / 100, "{track_count} of {count}");
+            }
+        }
+    }
+}
+
+#[test]
+fn unrelated_tracks_give_no_correction_at_any_density() {
+    for (count, seed_count) in [(8, 20), (16, 20), (100, 3), (1500, 1)] {
+        for seed in 0..seed_count {
+            let mut sector = Sector::new(seed, 3, create_ships(seed, count));
+            hide_targets(&mut sector, 0..1, 0..count / 2);
+            hide_targets(&mut sector, 1..3, count / 2..count);
+            run_without_correction(&mut sector, 16);
+        }
+    }
+}
+
+#[test]
+fn congruent_regular_patterns_stay_distinct() {
+    for (radar_count, shape) in [(2, [5, 1]), (3, [5, 1]), (3, [12, 1]), (3, [2, 2]), (3, [6, 5])] {
+        for (spacing_m, direction) in [(500.0, [0.6, -0.8]), (500.0, [0.0, 1.0]), (2e3, [0.0, 1.0])]
+        {
+            let mut targets = create_grid(shape, [-5e3, 2e3], [0.0, spacing_m]);
+            let count = targets.len();
+            targets.extend(create_grid(shape, [7.7e3, -3e3], direction.map(|v| v * spacing_m)));
+            let mut sector = Sector::new(1, radar_count, targets);
+            hide_targets(&mut sector, 0..1, 0..count);
+            hide_targets(&mut sector, 1..radar_count, count..2 * count);
+            let picture = run_without_correction(&mut sector, 20);
+            sector.get_pure_ids(&picture);
+            assert!(picture.radars.iter().all(|radar| radar.age_cycles == 0));
+        }
+    }
+}
+
+#[test]
+fn a_regular_pattern_does_not_prevent_a_correction() {
+    for (error, ship_count) in [(HEADING_ERROR, 0), (POSITION_ERROR, 8), (BOTH_ERRORS, 8)] {
+        let mut targets = create_grid([4, 4], [3e3, -3e3], [0.0, 2500.0]);
+        targets.extend(create_ships(1, ship_count));
+        let mut sector = Sector::new(1, 3, targets);
+        sector.radars[0].true_bias = error;
+        sector.run_cycles(10);
+        assert_only_first_radar_corrected(&sector);
+    }
+}
+
+#[test]
+fn of_two_radars_neither_is_moved_unless_the_data_tells_which_is_wrong() {
+    for faulty_index in [0, 1] {
+        let mut sector = Sector::new(1, 2, create_ships(1, 30));
+        sector.radars[faulty_index].true_bias = POSITION_ERROR;
+        let picture = run_without_correction(&mut sector, 20);
+        assert_eq!(list_alarms(&sector), [true, true]);
+        assert!(picture.radars.iter().all(|radar| radar.age_cycles == 0));
+    }
+    for (error, healthy_cycles) in [(HEADING_ERROR, 0), (POSITION_ERROR, 10), (BOTH_ERRORS, 10)] {
+        let mut sector = Sector::new(1, 2, create_ships(1, 30));
+        (0..healthy_cycles).for_each(|_| _ = sector.run_cycle());
+        (sector.radars[0].true_bias, sector.radars[0].filter) = (error, offset_numbers(1000));
+        assert_eq!(sector.run_cycles(15).tracks.len(), 30, "{error:?}");
+        assert_only_first_radar_corrected(&sector);
+        assert_eq!(list_alarms(&sector), [false, false]);
+    }
+}
+
+#[test]
+fn a_formation_that_turns_during_an_outage_gives_no_correction() {
+    for ship_count in [0, 3] {
+        let mut targets = create_grid([4, 2], [-9e3, 0.0], [600.0, 0.0]);
+        for target in &mut targets {
+            (target.velocity_mps, target.altitude_m) = ([200.0, 0.0], Some(1000.0));
+        }
+        targets.extend(create_ships(1, 5 + ship_count));
+        let mut sector = Sector::new(1, 2, targets);
+        hide_targets(&mut sector, 1..2, 0..8 + ship_count);
+        sector.run_cycles(10);
+        hide_targets(&mut sector, 0..2, 8 + ship_count..13 + ship_count);
+        sector.run_cycles(8);
+        sector.radars[0].is_silent = true;
+        for turn_deg in [15.0, 15.0, 15.0, 0.0, 0.0, 0.0] {
+            sector.targets[..8].iter_mut().for_each(|target| target.turn_by(turn_deg));
+            let pivot_m = sector.targets[0].position_m;
+            for target in &mut sector.targets[..8] {
+                let mut arm =
+                    Target::new(pivot_m, [0, 1].map(|i| target.position_m[i] - pivot_m[i]));
+                arm.turn_by(turn_deg);
+                target.position_m = arm.predict_position(1.0);
+            }
+            sector.run_cycle();
+        }
+        sector.radars[0].is_silent = false;
+        let picture = sector.run_cycles(2);
+        assert!(picture.tracks.iter().all(|track| sector.compute_error_m(track) < 300.0));
+        run_without_correction(&mut sector, 10);
+    }
+}
+
+#[test]
+fn tracks_that_stay_in_position_refute_the_jump_of_the_others() {
+    let mut sector = Sector::new(1, 2, create_ships(1, 11));
+    sector.run_cycles(10);
+    hide_targets(&mut sector, 1..2, 0..11);
+    sector.run_cycles(10);
+    sector.targets[..8].iter_mut().for_each(|target| target.position_m[0] += 1500.0);
+    run_without_correction(&mut sector, 10);
+}
+
+#[test]
+fn a_correction_goes_after_a_repair_without_shared_targets() {
+    for error in [HEADING_ERROR, POSITION_ERROR, BOTH_ERRORS] {
+        for outage_cycles in [0, 3, 60] {
+            let mut sector = create_corrected_sector(error);
+            let picture = sector.run_cycle();
+            let ids = sector.get_pure_ids(&picture);
+            sector.radars[0].true_bias = Bias::default();
+            if outage_cycles == 0 {
+                sector.radars[0].filter = offset_numbers(1000);
+            } else {
+                sector.radars[0].is_silent = true;
+                sector.run_cycles(outage_cycles);
+                restart_first_radar(&mut sector);
+            }
+            sector.run_cycles(3);
+            let picture = run_without_correction(&mut sector, 12);
+            assert_eq!(picture.tracks.len(), 16);
+            assert_eq!(list_alarms(&sector), [false; 3], "{error:?}, {outage_cycles}");
+            assert!(outage_cycles != 3 || sector.get_pure_ids(&picture) == ids, "{error:?}");
+        }
+    }
+}
+
+#[test]
+fn a_correction_outlasts_failovers_while_its_radar_restarts() {
+    for error in [HEADING_ERROR, POSITION_ERROR] {
+        let mut sector = create_corrected_sector(error);
+        let fail_over = |sector: &mut Sector| {
+            let picture = sector.run_cycles(2);
+            sector.registry = Registry::new(Scope::Global, Some((&picture, None)), 600);
+        };
+        sector.radars[0].is_silent = true;
+        fail_over(&mut sector);
+        fail_over(&mut sector);
+        restart_first_radar(&mut sector);
+        // The reply with the correction is lost.
+        (sector.radars[0].alignment, sector.radars[0].is_silent) = (None, true);
+        fail_over(&mut sector);
+        sector.radars[0].is_silent = false;
+        sector.run_cycles(40);
+        assert_only_first_radar_corrected(&sector);
+    }
+}
+
+#[test]
+fn a_false_correction_goes_although_it_has_moved_the_radar_out_of_all_coverage() {
+    let mut sector = Sector::new(1, 3, create_ships(1, 300));
+    sector.radars[0].alignment =
+        Some(trackmesh_types::Alignment { heading_deg: 40.0, offset_m: [130e3, 0.0] });
+    sector.run_cycles(8);
+    assert!(run_without_correction(&mut sector, 10).tracks.len() <= 303);
+}
+
+#[test]
+fn a_position_beyond_any_correction_raises_an_alarm_while_it_lasts() {
+    for (error_m, healthy_cycles) in [(500e3, 10), (5000e3, 10), (5000e3, 0)] {
+        let mut sector = Sector::new(1, 3, create_ships(1, 30));
+        (0..healthy_cycles).for_each(|_| _ = sector.run_cycle());
+        for (error_m, offset) in [(error_m, 1000), (0.0, 2000)] {
+            sector.radars[0].true_bias.position_m = [error_m, 0.0];
+            sector.radars[0].filter = offset_numbers(offset);
+            run_without_correction(&mut sector, 20);
+            assert_eq!(list_alarms(&sector), [error_m > 0.0, false, false], "error_m={error_m}");
+        }
+    }
+}
