@@ -6,12 +6,14 @@ use trackmesh_types::{Cycle, NodeId};
 
 use crate::{
     HistoryChunk, HistoryGap, HistoryProgress, PendingRetention, Storage, applied::AppliedState,
-    write_queue::Write,
+    forks::CycleSample, write_queue::Write,
 };
 
 const MAX_TASK_COUNT: usize = 32;
 /// A slow disk always has writes waiting, so a task joins a batch after yielding to this many.
 const MAX_YIELD_COUNT: u32 = 3;
+/// A sample looks for a picture among this many entries.
+const MAX_SAMPLE_ENTRY_COUNT: usize = 64;
 
 /// Work that no commit waits for.
 pub enum Task {
@@ -26,6 +28,10 @@ pub enum Task {
         requester: NodeId,
         gap: HistoryGap,
         max_bytes: usize,
+    },
+    ReadSample {
+        requester: NodeId,
+        index: u64,
     },
     WriteHistory {
         chunk: Box<HistoryChunk>,
@@ -54,6 +60,7 @@ pub enum TaskOutcome {
     Maintained(Maintenance),
     ExpiryFound { retention_cycles: u64, expiry: Cycle },
     HistoryRead { requester: NodeId, chunk: Option<Box<HistoryChunk>> },
+    SampleRead { requester: NodeId, sample: CycleSample },
     HistoryWritten { is_stored: bool, byte_count: usize },
 }
 
@@ -104,6 +111,12 @@ impl Disk {
         } else if self.tasks.len() < MAX_TASK_COUNT || !matches!(task, Task::ReadHistory { .. }) {
             self.tasks.push_back(task);
         }
+    }
+
+    /// Forgets the work on an archive that is set aside. No job may have the storage.
+    pub fn discard_work(&mut self) {
+        self.tasks.clear();
+        self.marked_index = 0;
     }
 
     pub fn cancel_checkpoint(&mut self) {
@@ -160,7 +173,9 @@ impl Batch {
 impl Task {
     fn get_key(&self) -> impl PartialEq + use<> {
         match self {
-            Self::ReadHistory { requester, .. } => (discriminant(self), Some(*requester)),
+            Self::ReadHistory { requester, .. } | Self::ReadSample { requester, .. } => {
+                (discriminant(self), Some(*requester))
+            }
             _ => (discriminant(self), None),
         }
     }
@@ -187,12 +202,26 @@ impl Task {
                 requester,
                 chunk: storage.read_history(gap, max_bytes).map(Box::new),
             },
+            Self::ReadSample { requester, index } => TaskOutcome::SampleRead {
+                requester,
+                sample: CycleSample { index, cycle: find_last_cycle(storage, index) },
+            },
             Self::WriteHistory { chunk, byte_count } => TaskOutcome::HistoryWritten {
                 is_stored: storage.write_history(&chunk).is_ok(),
                 byte_count,
             },
         })
     }
+}
+
+/// Returns the cycle of the last picture up to `last_index`, unless an entry after it is missing.
+fn find_last_cycle(storage: &mut dyn Storage, last_index: u64) -> Option<Cycle> {
+    let read_entry = |index: u64| {
+        let gap = HistoryGap { after_index: index - 1, last_index: index };
+        storage.read_history(gap, 1)?.entries.pop()
+    };
+    let mut entries = (1..=last_index).rev().take(MAX_SAMPLE_ENTRY_COUNT).map_while(read_entry);
+    entries.find_map(|entry| Some(entry.get_picture()?.cycle))
 }
 
 fn maintain_history(storage: &mut dyn Storage, request: &MaintenanceRequest) -> Maintenance {

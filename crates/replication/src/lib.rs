@@ -14,6 +14,7 @@ mod chunks;
 mod codec;
 mod consensus;
 mod disk;
+mod forks;
 mod job;
 mod limits;
 mod lineage;

@@ -6,14 +6,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{Cycle, NodeId};
 
-use crate::lineage::list_branches;
+use crate::lineage::{count_earlier_starts, push_term_start};
 
 pub const MAX_MEMBER_COUNT: usize = 5;
-
-/// The number of terms whose first index a checkpoint records.
-const TERM_HISTORY_LENGTH: usize = 64;
-/// The number of branches before those terms whose first entry it records.
-const BRANCH_HISTORY_LENGTH: usize = 192;
 
 /// One start of one replica, and its Raft ID: the node in the top 16 bits, then a nonce.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -121,17 +116,14 @@ pub struct GroupState {
     pub expired_before: Cycle,
     /// The first entries of the latest terms. They tell a replica that receives a checkpoint which
     /// of its own entries were committed, so that it keeps them. Before them come the first entries
-    /// of earlier branches, for the `Lineage`.
+    /// of some earlier terms, for the `Lineage`.
     pub term_starts: Vec<LogPosition>,
 }
 
 impl GroupState {
     pub fn apply_entry(&mut self, entry: &Entry) {
         if self.term_starts.last().is_none_or(|start| start.term != entry.position.term) {
-            self.term_starts.push(entry.position);
-            let earlier = list_branches(self.term_starts.drain(..self.count_earlier_starts()));
-            let dropped_count = earlier.len().saturating_sub(BRANCH_HISTORY_LENGTH);
-            self.term_starts.splice(..0, earlier.into_iter().skip(dropped_count));
+            push_term_start(&mut self.term_starts, entry.position);
         }
         match &entry.payload {
             // The version that wrote encoding 1 expired history by cycle number, and logged nothing.
@@ -147,13 +139,8 @@ impl GroupState {
     }
 
     pub(crate) fn find_term(&self, index: u64) -> Option<u64> {
-        let latest = &self.term_starts[self.count_earlier_starts()..];
+        let latest = &self.term_starts[count_earlier_starts(&self.term_starts)..];
         latest.iter().rfind(|start| start.index <= index).map(|start| start.term)
-    }
-
-    /// Returns the number of `term_starts` between which terms can be missing.
-    fn count_earlier_starts(&self) -> usize {
-        self.term_starts.len().saturating_sub(TERM_HISTORY_LENGTH)
     }
 }
 

@@ -64,12 +64,9 @@ pub enum Body {
         max_bytes: u32,
     },
     HistoryResponse {
-        term: u64,
         chunk: Option<Box<HistoryChunk>>,
     },
     Command(Command),
-    /// A retention limit that the group cannot save, because its disks are full.
-    PendingRetention(Option<u64>),
     /// A part of an encoded `Envelope`.
     Chunk(Chunk),
     ChunkAcknowledgement {
@@ -78,6 +75,12 @@ pub enum Body {
     },
     /// The sender has synced the entries up to this position, while it was in the term of it.
     Synced(LogPosition),
+    /// Asks `source` for its entries after `committed_index`. The sender's log ends at `position`.
+    LogRequest {
+        source: Incarnation,
+        position: LogPosition,
+        committed_index: u64,
+    },
 }
 
 impl Envelope {

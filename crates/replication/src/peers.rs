@@ -10,6 +10,7 @@ use trackmesh_types::{Cycle, Instant, NodeId};
 
 use crate::{
     Incarnation, Membership,
+    forks::HistoryReport,
     recovery::{RoundId, Standing},
     topology::{Distances, Topology},
 };
@@ -34,6 +35,7 @@ pub struct Status {
     pub sent_at: Instant,
     pub echo: Option<Echo>,
     pub standing: Standing,
+    pub history: Box<HistoryReport>,
     /// That of the sender's slowest reachable peer.
     pub measured_round_trip: Duration,
     pub distances: Distances,

@@ -11,6 +11,8 @@
 //! voter, so the earlier membership commits nothing more. A majority stores the term, and so it
 //! does for every elected term or the one before, so no term is used twice. `model` checks this
 //! argument exhaustively.
+//!
+//! The log of another history (`forks`) counts as a lost disk.
 
 use serde::{Deserialize, Serialize};
 use trackmesh_types::NodeId;
@@ -19,17 +21,13 @@ use crate::{Incarnation, LogPosition, Membership, limits::MAX_COUNTER};
 
 #[cfg(test)]
 mod model;
+mod plan;
 
-/// The bits of a term above these count the recoveries that an operator forced without some member.
-const EPOCH_SHIFT: u32 = 40;
+pub use self::plan::{Candidate, Survey};
 
 /// A replica votes in terms up to this far above the one on its disk, so an election waits for no
-/// sync. A recovery skips as many terms, because one of them may have had a leader.
+/// sync. A recovery skips at least as many, because one of them may have had a leader.
 pub const MAX_UNSYNCED_TERM_COUNT: u64 = 1;
-
-pub fn get_epoch(term: u64) -> u64 {
-    term >> EPOCH_SHIFT
-}
 
 /// The facts about one replica on which recovery decides.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -49,12 +47,6 @@ impl Standing {
     pub fn get_node(&self) -> NodeId {
         self.incarnation.get_node()
     }
-
-    /// Returns whether a forced recovery before `term` left this replica out. Its log may then
-    /// hold saved entries that the others have replaced.
-    pub fn has_diverged_from(&self, term: u64) -> bool {
-        self.position.index > 0 && get_epoch(self.term) < get_epoch(term)
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -70,15 +62,20 @@ pub struct Proposal {
     pub position: LogPosition,
     /// Includes the coordinator.
     pub participants: Vec<Incarnation>,
+    /// The participants whose last entries are not of the coordinator's history, with those entries.
+    pub superseded: Vec<(Incarnation, LogPosition)>,
 }
 
 impl Proposal {
     pub fn is_acceptable_to(&self, standing: &Standing) -> bool {
         self.participants.contains(&standing.incarnation)
             && (standing.term + 1..MAX_COUNTER).contains(&self.round.term)
-            && standing.position <= self.position
+            && (standing.position <= self.position || self.is_superseding(standing))
             && !standing.knows_leader
-            && !standing.has_diverged_from(self.position.term)
+    }
+
+    pub fn is_superseding(&self, standing: &Standing) -> bool {
+        self.superseded.contains(&(standing.incarnation, standing.position))
     }
 }
 
@@ -98,13 +95,33 @@ pub enum Obstacle {
     )]
     Blank(Vec<NodeId>),
     #[error(
-        "an empty data directory on replicas {}, because `root recover` ran without them",
+        "a leader to admit this replica, because replicas {} have abandoned its history",
         join_nodes(.0)
     )]
-    Diverged(Vec<NodeId>),
+    Abandoned(Vec<NodeId>),
+    #[error(
+        "`root recover` on a replica whose history is to continue, because replicas {} hold another",
+        join_nodes(.0)
+    )]
+    Forked(Vec<NodeId>),
+    #[error(
+        "`root recover` on a replica whose history is to continue, because replicas {} hold another \
+         with other members",
+        join_nodes(.0)
+    )]
+    Disputed(Vec<NodeId>),
+    #[error(
+        "replicas {}, which its configuration names. If its log has the present members, set \
+         `replicas = [{}]`",
+        join_nodes(.absent),
+        join_nodes(.members)
+    )]
+    Configuration { absent: Vec<NodeId>, members: Vec<NodeId> },
+    #[error("a copy of the best log from replica {0}, which cannot lead")]
+    LogCopy(NodeId),
     #[error("replica {0}, which has the best log, to coordinate the recovery")]
     BetterLog(NodeId),
-    #[error("`root replace` to make this replica a member")]
+    #[error("`root replace` to make this replica a member, or `root recover` if no member is left")]
     NotMember,
 }
 
@@ -131,43 +148,6 @@ pub struct Round {
 }
 
 impl Round {
-    /// Returns the round that `own` should coordinate, given the `others` that it reaches.
-    pub fn plan(
-        mode: RecoveryMode,
-        members: &[NodeId],
-        own: &Standing,
-        others: &[Standing],
-    ) -> Result<Self, Obstacle> {
-        let participants = select_participants(mode, members, own, others)?;
-        let rank = |standing: &&Standing| {
-            (standing.position, standing.can_write, std::cmp::Reverse(standing.get_node()))
-        };
-        let best = participants.iter().max_by_key(rank).unwrap_or(own);
-        if best.incarnation != own.incarnation {
-            return Err(Obstacle::BetterLog(best.get_node()));
-        }
-        let members = if participants.len() > members.len() / 2 {
-            members.to_vec()
-        } else {
-            list_nodes(&participants, |_| true)
-        };
-        let writable_count = participants.iter().filter(|standing| standing.can_write).count();
-        if !own.can_write || writable_count <= members.len() / 2 {
-            return Err(Obstacle::DiskFull(list_nodes(&participants, |other| !other.can_write)));
-        }
-        let last_term = participants.iter().map(|standing| standing.term).fold(0, u64::max);
-        let term = match mode {
-            RecoveryMode::Unanimous => last_term + MAX_UNSYNCED_TERM_COUNT + 1,
-            RecoveryMode::Forced => (get_epoch(last_term) + 1) << EPOCH_SHIFT,
-        };
-        let proposal = Proposal {
-            round: RoundId { coordinator: own.incarnation, term },
-            position: own.position,
-            participants: participants.iter().map(|standing| standing.incarnation).collect(),
-        };
-        Ok(Self { proposal, members, promises: Vec::new() })
-    }
-
     /// Records the standing of a participant that has promised for this round. Its `can_write`
     /// tells whether it has synced the term.
     pub fn record_promise(&mut self, standing: Standing) {
@@ -217,47 +197,4 @@ pub fn can_elect_leader(membership: &Membership, standings: &[Standing]) -> bool
         voters.is_empty() || standings.iter().filter(can_vote).count() > voters.len() / 2
     };
     has_majority(&membership.voters) && has_majority(&membership.outgoing_voters)
-}
-
-fn list_nodes(standings: &[Standing], predicate: impl Fn(&Standing) -> bool) -> Vec<NodeId> {
-    standings.iter().filter(|standing| predicate(standing)).map(Standing::get_node).collect()
-}
-
-/// Returns the standings of the members that take part, sorted by node.
-fn select_participants(
-    mode: RecoveryMode,
-    members: &[NodeId],
-    own: &Standing,
-    others: &[Standing],
-) -> Result<Vec<Standing>, Obstacle> {
-    let find_standing =
-        |&node: &NodeId| [own].into_iter().chain(others).find(|other| other.get_node() == node);
-    let mut participants: Vec<Standing> =
-        members.iter().filter_map(find_standing).copied().collect();
-    let best_term = participants.iter().map(|standing| standing.position.term).fold(0, u64::max);
-    let diverged = list_nodes(&participants, |standing| standing.has_diverged_from(best_term));
-    if !members.contains(&own.get_node()) {
-        return Err(Obstacle::NotMember);
-    }
-    if diverged.contains(&own.get_node()) {
-        return Err(Obstacle::Diverged(diverged));
-    }
-    if participants.iter().any(|standing| standing.knows_leader) {
-        return Err(Obstacle::LeaderExists);
-    }
-    if mode == RecoveryMode::Forced {
-        participants.retain(|standing| !diverged.contains(&standing.get_node()));
-        return Ok(participants);
-    }
-    let blank = list_nodes(&participants, |standing| standing.is_blank);
-    if participants.len() < members.len() {
-        let unreachable = members.iter().filter(|node| find_standing(node).is_none());
-        Err(Obstacle::Unreachable(unreachable.copied().collect()))
-    } else if !diverged.is_empty() {
-        Err(Obstacle::Diverged(diverged))
-    } else if members.len() - blank.len() <= members.len() / 2 {
-        Err(Obstacle::Blank(blank))
-    } else {
-        Ok(participants)
-    }
 }

@@ -10,8 +10,24 @@
 //! | 30 | The term is random. Earlier releases numbered their terms consecutively |
 //! | below 30 | 29 random bits, plus the number of elections since the recovery |
 
+use crate::recovery::RecoveryMode;
+
 const GENERATION_SHIFT: u32 = 32;
+const UNANIMOUS_FLAG: u64 = 1 << 31;
 const RANDOM_FLAG: u64 = 1 << 30;
+const RANDOM_BIT_COUNT: u32 = 29;
+
+/// The term before the first election of archives that the running processes have created.
+pub const INITIAL_TERM: u64 = RANDOM_FLAG;
+
+/// Returns a term of the generation after that of `last_term`, from the high bits of `nonce`.
+pub fn draw_recovery_term(mode: RecoveryMode, last_term: u64, nonce: u64) -> u64 {
+    let mode_flag = if mode == RecoveryMode::Unanimous { UNANIMOUS_FLAG } else { 0 };
+    (get_generation(last_term) + 1) << GENERATION_SHIFT
+        | mode_flag
+        | RANDOM_FLAG
+        | nonce >> (u64::BITS - RANDOM_BIT_COUNT)
+}
 
 pub fn get_generation(term: u64) -> u64 {
     term >> GENERATION_SHIFT
@@ -21,12 +37,12 @@ pub fn is_random(term: u64) -> bool {
     term & RANDOM_FLAG != 0
 }
 
-/// Returns whether a history can fork where its log goes from `previous_term` to `term`.
-/// Consecutive terms do not tell a recovery from an election, so each of them can.
-pub fn starts_branch(previous_term: u64, term: u64) -> bool {
-    if is_random(term) {
-        get_generation(term) != get_generation(previous_term)
-    } else {
-        term != previous_term
-    }
+/// Returns whether the generation of `term` began with `root recover`.
+pub fn is_forced(term: u64) -> bool {
+    get_generation(term) > 0 && term & UNANIMOUS_FLAG == 0
+}
+
+/// Returns whether no recovery lies between the terms. Consecutive terms cannot show that.
+pub fn is_same_generation(term: u64, later_term: u64) -> bool {
+    is_random(term) && get_generation(term) == get_generation(later_term)
 }

@@ -18,6 +18,9 @@ use crate::{Incarnation, window::LogWindow};
 /// generous, because the mesh repairs long messages and a timeout discards all that has arrived.
 const LINK_SHARING_FACTOR: u32 = 16;
 const MAX_BACKOFF_FACTOR: u32 = 8;
+/// A repetition of fewer bytes costs about as much as the heartbeats in its timeout, so
+/// it needs no backoff.
+const MIN_BACKOFF_BYTES: usize = 1200;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Content {
@@ -87,7 +90,8 @@ impl Transfers {
             _ if has_entries(message) => Content::EntriesAfter(message.index),
             _ => return timeout,
         };
-        let previous = self.in_flight.get(&(message.to, content));
+        let previous =
+            self.in_flight.get(&(message.to, content)).filter(|_| byte_count >= MIN_BACKOFF_BYTES);
         let backoff_factor =
             previous.map_or(1, |previous| (previous.backoff_factor * 2).min(MAX_BACKOFF_FACTOR));
         let retry_at = now + timeout * backoff_factor;

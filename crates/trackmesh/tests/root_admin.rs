@@ -124,6 +124,13 @@ fn a_saved_cycle_survives_replace_recover_and_restore() {
     assert_eq!(fourth.wait_for_exit_code(), Some(0));
     fs::remove_dir_all(directory.join("data4/archive")).unwrap();
     expect_exit_code(directory, "root restore --from backup --config 4.toml", 0);
+    let fourth = start_root(directory, 4);
+    wait_for_status(directory, 4, |status| {
+        status.replica.waiting_for.as_ref().is_some_and(|wait| wait.contains("`replicas = [4]`"))
+    });
+    drop(fourth);
+    let config = fs::read_to_string(directory.join("4.toml")).unwrap();
+    fs::write(directory.join("4.toml"), config.replace("[1, 2, 4]", "[4]")).unwrap();
     let _fourth = start_root(directory, 4);
     wait_for_cycle_after(directory, 4, newest_cycle + 1);
     let status = wait_for_status(directory, 4, |_| true);

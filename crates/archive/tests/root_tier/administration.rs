@@ -70,7 +70,7 @@ fn invalid_requests_are_refused() {
 }
 
 #[test]
-fn a_forced_recovery_continues_alone_and_admits_the_others_only_when_empty() {
+fn a_forced_recovery_continues_alone_and_admits_the_others_only_on_request() {
     let mut cluster = Cluster::new(3, BACKBONE, 1);
     cluster.run_for(millis(500));
     (0..2).for_each(|index| cluster.kill_station(index));
@@ -80,8 +80,8 @@ fn a_forced_recovery_continues_alone_and_admits_the_others_only_when_empty() {
     cluster.expect_convergence(&[2], seconds(3));
     assert_eq!(cluster.get_status(2).members, [NodeId(2)]);
     cluster.restart_station(0);
-    submit_command(&mut cluster, 2, Command::ReplaceMember { old: None, new: NodeId(0) });
-    assert!(cluster.get_status(0).waiting_for.unwrap().contains("`root recover` ran without"));
+    cluster.run_for(seconds(2));
+    cluster.expect_wait(0, "`root replace`");
     assert_eq!(cluster.get_status(2).members, [NodeId(2)]);
     for index in 0..2 {
         cluster.kill_station(index);

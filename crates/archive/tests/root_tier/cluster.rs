@@ -378,12 +378,15 @@ impl Cluster {
                 let previous = self.stations[index].announced_cycle.replace(picture.cycle);
                 assert!(previous < Some(picture.cycle));
                 let cycle = picture.cycle;
+                // An archive can hold cycles that were synced before this cluster existed.
+                let is_known = self.saved.contains_key(&cycle);
                 let (_, first) = self.saved.entry(cycle).or_insert((self.now, picture.clone()));
                 let holders =
                     self.syncs.range((cycle, 0)..=(cycle, u64::MAX)).map(|(_, set)| set.len());
                 if self.checks_promises {
                     assert!(*first == picture, "two pictures were saved for cycle {cycle}");
-                    assert!(holders.max() > Some(self.members.len() / 2), "{cycle} is not synced");
+                    let is_synced = is_known || holders.max() > Some(self.members.len() / 2);
+                    assert!(is_synced, "{cycle} is not synced");
                 }
             }
             ReplicaEvent::ReadReady { request_id } => {

@@ -143,7 +143,7 @@ impl FaultInjector {
 }
 
 /// `TRACKMESH_SEEDS=A..B` runs other seeds than `default`.
-fn run_seeds(
+pub fn run_seeds(
     default: impl Iterator<Item = u64>,
     run_seed: impl Fn(u64) + std::panic::RefUnwindSafe,
 ) {

@@ -86,7 +86,6 @@ fn a_replacement_that_waits_for_its_station_lets_a_restarted_member_vote() {
 }
 
 #[test]
-#[should_panic(expected = "which has the best log")]
 fn a_crash_at_any_moment_of_a_replacement_needs_no_forced_recovery() {
     // Bit N of a mask selects station N. The highest is the new one.
     for (station_count, old, slow_mask, killed_mask) in [

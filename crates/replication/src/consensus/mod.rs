@@ -1,5 +1,6 @@
 //! One incarnation's Raft node, the writes that it waits for, and the state that it has applied.
 
+mod comparison;
 mod durability;
 mod election;
 mod pending_pictures;

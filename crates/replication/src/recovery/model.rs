@@ -7,6 +7,7 @@
 use stateright::{Checker, Model, Property};
 
 use super::*;
+use crate::forks::Relation;
 
 const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
 /// The replica whose disk can roll back. It also wins ties for the best log.
@@ -198,10 +199,17 @@ impl RecoveryModel {
 
     fn propose_round(&self, nodes: &mut [Node; 3], index: usize) -> Option<()> {
         let member_count = if self.rule == Rule::CompareMajority { 2 } else { 3 };
-        let standings: Vec<Standing> = (0..3).map(|i| nodes[i].get_standing(i)).collect();
         let members = &NODES[..member_count];
-        let round =
-            Round::plan(RecoveryMode::Unanimous, members, &standings[index], &standings).ok()?;
+        let create_candidate = |index: usize| Candidate {
+            standing: nodes[index].get_standing(index),
+            relation: Relation::Level,
+            members,
+            is_restored: false,
+        };
+        let others = (0..3).filter(|&other| other != index).map(create_candidate).collect();
+        let survey = Survey { own: create_candidate(index), others, configured: members };
+        let draw_term = |last_term| last_term + MAX_UNSYNCED_TERM_COUNT + 1;
+        let round = survey.plan_round(RecoveryMode::Unanimous, draw_term).ok()?;
         matches!(nodes[index].role, Role::Follower).then_some(())?;
         (round.proposal.round.term <= self.get_term_limit().into()).then_some(())?;
         nodes[index].role = Role::Coordinator(round);

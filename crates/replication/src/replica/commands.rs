@@ -141,7 +141,10 @@ impl Replica {
         let (own, members) = (self.get_standing(), self.consensus.list_members());
         let own_status = self.create_status(now, own.get_node());
         let others = self.peers.iterate_reachable(now).map(|peer| &peer.status);
-        let is_member = |status: &&Status| members.contains(&status.standing.get_node());
+        let is_member = |status: &&Status| {
+            members.contains(&status.standing.get_node())
+                && self.compute_relation(status).is_same_history()
+        };
         let statuses: Vec<&Status> = others.chain([&own_status]).filter(is_member).collect();
         if !members.contains(&own.get_node())
             || statuses.len() <= members.len() / 2

@@ -3,7 +3,7 @@
 use raft::{StateRole, eraftpb::MessageType};
 use trackmesh_types::{Instant, NodeId};
 
-use super::Replica;
+use super::{Replica, log_copy::is_log_copy};
 use crate::{
     Incarnation, MAX_MEMBER_COUNT,
     applied::AppliedState,
@@ -13,7 +13,6 @@ use crate::{
     limits::MAX_COUNTER,
     message::{Body, Envelope, RaftMessage},
     peers::Status,
-    recovery::get_epoch,
     refill::MAX_CHUNK_BYTES,
     topology::Hop,
 };
@@ -42,7 +41,7 @@ impl Replica {
             Body::Receipt { term, index } => self.handle_receipt(sender, term, index),
             Body::Status(status) => self.handle_status(now, sender, status),
             Body::Proposal(proposal) => {
-                if self.borrow_recovery().handle_proposal(&proposal) {
+                if self.borrow_recovery().handle_proposal(now, &proposal) {
                     self.send_status(now, from);
                 }
             }
@@ -50,8 +49,8 @@ impl Replica {
                 let max_bytes = max_bytes.min(MAX_CHUNK_BYTES) as usize;
                 self.disk.push_task(Task::ReadHistory { requester: from, gap, max_bytes });
             }
-            Body::HistoryResponse { term, chunk } => {
-                match chunk.filter(|_| get_epoch(term) == get_epoch(self.get_term())) {
+            Body::HistoryResponse { chunk } => {
+                match chunk.filter(|_| self.find_relation(sender).is_same_history()) {
                     Some(chunk) => {
                         self.refill.wait_for_disk();
                         self.disk.push_task(Task::WriteHistory { chunk, byte_count });
@@ -63,8 +62,16 @@ impl Replica {
             Body::ChunkAcknowledgement { message_id, chunk_count } => {
                 self.chunks.handle_acknowledgement(from, message_id, chunk_count)
             }
-            Body::Command(command) => self.execute_command(now, &command),
-            Body::PendingRetention(_) => {}
+            Body::Command(command) => {
+                if self.find_relation(sender).is_same_history() {
+                    self.execute_command(now, &command);
+                }
+            }
+            Body::LogRequest { source, position, committed_index } => {
+                if source == self.consensus.get_incarnation() {
+                    self.send_log_copy(sender, position, committed_index);
+                }
+            }
         }
     }
 
@@ -113,14 +120,16 @@ impl Replica {
         state: Option<AppliedState>,
     ) {
         let standing = self.get_standing();
-        if message.receiver != standing.incarnation
-            || !standing.can_write
-            || standing.has_diverged_from(message.term)
+        if message.receiver != standing.incarnation || !standing.can_write {
+            return;
+        }
+        let last_index = self.consensus.node.raft.raft_log.last_index();
+        let Some(converted) = message.to_raft(sender, last_index) else { return };
+        if !is_log_copy(&converted)
+            && !self.admit_message(now, sender, converted.msg_type, message.term)
         {
             return;
         }
-        let raft = &self.consensus.node.raft;
-        let Some(converted) = message.to_raft(sender, raft.raft_log.last_index()) else { return };
         if converted.msg_type == MessageType::MsgTimeoutNow
             && !self.consensus.is_term_covered(message.term + 1)
         {
@@ -132,6 +141,10 @@ impl Replica {
             }
             return;
         }
+        if is_log_copy(&converted) {
+            return self.accept_log_copy(now, converted, message.checkpoint.zip(state));
+        }
+        let raft = &self.consensus.node.raft;
         if converted.msg_type == MessageType::MsgReadIndex {
             // A duplicate would let old acknowledgements confirm the reads that are queued before it.
             let context = &converted.entries[0].data;
@@ -159,15 +172,15 @@ impl Replica {
         }
     }
 
-    fn handle_status(&mut self, now: Instant, sender: Incarnation, status: Status) {
+    fn handle_status(&mut self, now: Instant, sender: Incarnation, mut status: Status) {
         let Status { standing, promise, majority_age, deletion_limit, is_term_synced, .. } = status;
         if standing.incarnation != sender || standing.term >= MAX_COUNTER {
             return;
         }
-        if self.write_error.is_some()
-            && majority_age.is_some()
-            && !self.get_standing().has_diverged_from(standing.term)
-        {
+        self.request_sample(&status);
+        if !self.compute_relation(&status).is_same_history() {
+            (status.settings, status.pending_limit) = (None, None);
+        } else if self.write_error.is_some() && majority_age.is_some() {
             self.retention.announced_expiry = self.retention.announced_expiry.max(deletion_limit);
         }
         let node = sender.get_node();

@@ -88,8 +88,11 @@ impl Replica {
                 self.borrow_retention().extend_pending_expiry(retention_cycles, expiry)
             }
             TaskOutcome::HistoryRead { requester, chunk } => {
-                let body = Body::HistoryResponse { term: self.get_term(), chunk };
-                self.borrow_sender().send_body(requester, body)
+                self.borrow_sender().send_body(requester, Body::HistoryResponse { chunk })
+            }
+            TaskOutcome::SampleRead { requester, sample } => {
+                self.recovery.history.samples.insert(requester, sample);
+                self.send_status(now, requester);
             }
             TaskOutcome::HistoryWritten { is_stored, byte_count } => {
                 self.refill.finish_request(now, is_stored, byte_count)

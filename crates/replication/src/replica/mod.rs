@@ -3,8 +3,10 @@
 mod commands;
 mod event;
 mod health;
+mod history;
 mod incoming;
 mod jobs;
+mod log_copy;
 mod operation;
 mod outgoing;
 mod retention;
@@ -26,6 +28,7 @@ pub use self::event::ReplicaEvent;
 use self::{
     commands::Submission,
     health::StorageHealth,
+    history::HistoryState,
     outgoing::{Sender, SenderState},
     retention::{Retention, RetentionState},
     rounds::{Recovery, RecoveryState, advance_nonce},
@@ -40,6 +43,7 @@ use crate::{
     reads::Reads,
     recovery::Standing,
     refill::Refill,
+    term::INITIAL_TERM,
     transfers::Transfers,
 };
 
@@ -56,7 +60,7 @@ const MAX_MAJORITY_GRACE: Duration = Duration::from_millis(1600);
 #[derive(Clone, Debug)]
 pub struct ReplicaConfig {
     pub id: NodeId,
-    /// One to five replicas. The log overrides this list once it holds a change of membership.
+    /// One to five replicas. The members are those of the log, except after a restore on a majority.
     pub members: Vec<NodeId>,
     /// Names the incarnation. Must differ at each start.
     pub seed: u64,
@@ -114,9 +118,10 @@ impl Replica {
     pub fn new(config: ReplicaConfig, mut storage: Box<dyn Storage + Send>, now: Instant) -> Self {
         let log = storage.take_log();
         let nonce = advance_nonce(config.seed);
-        let incarnation = match log.origin {
-            StorageOrigin::Created => Incarnation::first(config.id),
-            _ => Incarnation::from_nonce(config.id, nonce),
+        let is_created = log.origin == StorageOrigin::Created;
+        let incarnation = match is_created {
+            true => Incarnation::first(config.id),
+            false => Incarnation::from_nonce(config.id, nonce),
         };
         let members = if config.members.is_empty() { vec![config.id] } else { config.members };
         let link_rate_bit_s = config.link_rate_bit_s.max(1000.0);
@@ -128,6 +133,7 @@ impl Replica {
             write_timer: WriteTimer::default(),
             is_restoring: false,
             retention: RetentionState { pending: log.pending_retention, ..Default::default() },
+            recovery: RecoveryState::new(HistoryState::new(&members, &log)),
             consensus: Consensus::new(incarnation, log, &members),
             nonce,
             peers: Peers::new(link_rate_bit_s),
@@ -137,7 +143,6 @@ impl Replica {
             reads: Reads::default(),
             last_read_contexts: BTreeMap::new(),
             refill: Refill::new(now, link_rate_bit_s),
-            recovery: RecoveryState::default(),
             requested_members: None,
             submission: None,
             majority_at: None,
@@ -156,6 +161,9 @@ impl Replica {
             },
             events: VecDeque::new(),
         };
+        if is_created {
+            replica.consensus.restart_as(incarnation, INITIAL_TERM);
+        }
         replica.process_output(now);
         // The node starts from the newest saved picture, so the replay of the log is no job.
         while let Some(task) = replica.consensus.codec_tasks.pop_front() {

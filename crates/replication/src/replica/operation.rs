@@ -4,19 +4,16 @@ use raft::StateRole;
 use trackmesh_types::{Instant, PartialHistory, ReplicaState, ReplicaStatus, SECONDS_PER_DAY};
 
 use super::Replica;
-use crate::{
-    AdminRequest, AdminResponse, GroupStatus,
-    peers::DiskSpeed,
-    recovery::{Obstacle, RecoveryMode},
-};
+use crate::{AdminRequest, AdminResponse, GroupStatus, peers::DiskSpeed, recovery::Obstacle};
 
 impl Replica {
     pub fn get_status(&self) -> ReplicaStatus {
         let is_voter = self.consensus.is_voter() && self.is_running();
         let members = self.consensus.applied.group.membership.list_nodes();
         // No other replica can save a cycle that the only one lacks, even while it cannot write.
-        let is_only_member =
-            self.is_initialized && members == [self.consensus.get_incarnation().get_node()];
+        let is_only_member = self.is_initialized
+            && members == [self.consensus.get_incarnation().get_node()]
+            && matches!(self.recovery.obstacle, Some(Obstacle::DiskFull(_)));
         let knows_log = is_voter || (is_only_member && self.write_error.is_some());
         // While full disks keep the tier from saving, its archives do not fall behind.
         let is_tier_full = self.is_initialized
@@ -68,7 +65,9 @@ impl Replica {
         let progress = &self.refill.progress;
         if let Some(error) = &self.consensus.decode_error {
             let index = self.consensus.applied.position.index + 1;
-            Some(format!("an empty data directory, because entry {index} is invalid: {error}"))
+            Some(format!(
+                "its archive to be moved aside, because entry {index} is invalid: {error}"
+            ))
         } else if let Some(error) = &self.write_error {
             Some(format!("the disk to accept writes: {error}"))
         } else if self.consensus.writes.is_full() {
@@ -129,12 +128,11 @@ impl Replica {
         if self.recovery.is_coordinating() {
             return Ok(());
         }
-        match self.borrow_recovery().plan_round(now, RecoveryMode::Forced) {
-            Ok(round) => {
-                self.borrow_recovery().start_round(now, round);
-                Ok(())
+        match self.borrow_recovery().force_round(now) {
+            Ok(()) => Ok(()),
+            Err(Obstacle::LeaderExists | Obstacle::NotMember) => {
+                Err("a leader exists, so no recovery is needed".into())
             }
-            Err(Obstacle::LeaderExists) => Err("a leader exists, so no recovery is needed".into()),
             Err(Obstacle::BetterLog(node)) => {
                 Err(format!("replica {node} has the best log: run the command there"))
             }

@@ -1,13 +1,19 @@
 //! The part of a replica in the rounds of a recovery.
 
-use trackmesh_types::Instant;
+use raft::StateRole;
+use trackmesh_types::{Instant, NodeId};
 
-use super::health::StorageHealth;
+use super::{health::StorageHealth, history::HistoryState, log_copy::CopyRequest};
 use crate::{
     Incarnation,
     consensus::Consensus,
+    forks::Relation,
     peers::Peers,
-    recovery::{Obstacle, Proposal, RecoveryMode, Round, RoundId, Standing, can_elect_leader},
+    recovery::{
+        Candidate, Obstacle, Proposal, RecoveryMode, Round, RoundId, Standing, Survey,
+        can_elect_leader,
+    },
+    term::draw_recovery_term,
 };
 
 /// While a majority of the voters are left, elections get this many retry intervals first.
@@ -24,9 +30,17 @@ pub(super) struct RecoveryState {
     /// Since when this replica could have started a round.
     possible_since: Option<Instant>,
     pub obstacle: Option<Obstacle>,
+    pub history: HistoryState,
+    pub copy_request: Option<CopyRequest>,
+    /// An operator has forced a recovery, which waits for the copy of a log.
+    is_forcing: bool,
 }
 
 impl RecoveryState {
+    pub fn new(history: HistoryState) -> Self {
+        Self { history, ..Self::default() }
+    }
+
     pub fn is_coordinating(&self) -> bool {
         self.round.is_some() || self.completed_round.is_some()
     }
@@ -45,43 +59,101 @@ pub(super) struct Recovery<'a> {
 
 impl Recovery<'_> {
     pub(super) fn plan_round(&self, now: Instant, mode: RecoveryMode) -> Result<Round, Obstacle> {
-        let others = self.peers.list_standings(now);
-        Round::plan(mode, &self.consensus.list_members(), &self.get_standing(), &others)
+        let draw_term = |last_term| draw_recovery_term(mode, last_term, advance_nonce(*self.nonce));
+        self.create_survey(now, &self.consensus.list_members()).plan_round(mode, draw_term)
+    }
+
+    fn create_survey<'a>(&'a self, now: Instant, members: &'a [NodeId]) -> Survey<'a> {
+        let (standing, history) = (self.get_standing(), &self.state.history);
+        let others = self.peers.iterate_reachable(now).map(|peer| Candidate {
+            standing: peer.status.standing,
+            relation: history.compute_relation(self.consensus, &standing, &peer.status),
+            members: &peer.status.history.members,
+            is_restored: peer.status.history.is_restored,
+        });
+        let is_restored = history.is_restored(self.consensus);
+        Survey {
+            own: Candidate { standing, relation: Relation::Level, members, is_restored },
+            others: others.collect(),
+            configured: &history.configured,
+        }
     }
 
     pub(super) fn update_recovery(&mut self, now: Instant) {
         self.state.round.take_if(|(_, expires_at)| *expires_at <= now);
-        if self.state.is_coordinating() {
+        if self.state.is_coordinating() || (self.state.is_forcing && self.force_round(now).is_ok())
+        {
             return;
         }
-        match self.plan_round(now, RecoveryMode::Unanimous) {
-            Err(obstacle) => {
-                (self.state.obstacle, self.state.possible_since) = (Some(obstacle), None);
-            }
+        let plan = self.plan_round(now, RecoveryMode::Unanimous);
+        self.state.obstacle = plan.as_ref().err().cloned();
+        match plan {
             Ok(round) => {
-                self.state.obstacle = None;
-                let elapsed = now - *self.state.possible_since.get_or_insert(now);
-                let mut standings = self.peers.list_standings(now);
-                standings.push(self.get_standing());
-                if !can_elect_leader(&self.consensus.applied.group.membership, &standings)
-                    || elapsed > self.peers.get_retry_interval() * ELECTION_PRIORITY_RETRIES
-                {
+                if !self.is_election_preferred(now) {
                     self.start_round(now, round);
+                }
+            }
+            Err(Obstacle::LogCopy(_)) => {}
+            Err(obstacle) => {
+                (self.state.possible_since, self.state.copy_request) = (None, None);
+                if matches!(obstacle, Obstacle::Abandoned(_) | Obstacle::Disputed(_)) {
+                    self.stop_voting(now);
                 }
             }
         }
     }
 
+    pub(super) fn is_election_preferred(&mut self, now: Instant) -> bool {
+        let elapsed = now - *self.state.possible_since.get_or_insert(now);
+        let mut standings = self.peers.list_standings(now);
+        standings.push(self.get_standing());
+        can_elect_leader(&self.consensus.applied.group.membership, &standings)
+            && elapsed <= self.peers.get_retry_interval() * ELECTION_PRIORITY_RETRIES
+    }
+
+    /// Starts a forced round, now or when the best log has been copied.
+    pub(super) fn force_round(&mut self, now: Instant) -> Result<(), Obstacle> {
+        let plan = self.plan_round(now, RecoveryMode::Forced);
+        self.state.is_forcing = matches!(plan, Err(Obstacle::LogCopy(_)));
+        if self.state.is_forcing {
+            self.state.obstacle = plan.err();
+        } else {
+            self.start_round(now, plan?);
+        }
+        Ok(())
+    }
+
+    fn stop_voting(&mut self, now: Instant) {
+        let raft = &self.consensus.node.raft;
+        if self.consensus.is_voter() || raft.state != StateRole::Follower {
+            self.renew_incarnation(raft.term);
+            *self.status_deadline = now;
+        }
+    }
+
+    pub(super) fn draw_incarnation(&mut self) -> Incarnation {
+        *self.nonce = advance_nonce(*self.nonce);
+        Incarnation::from_nonce(self.consensus.get_incarnation().get_node(), *self.nonce)
+    }
+
+    /// Continues with the same log as a new incarnation in `term`, and queues the write of `term`.
+    pub(super) fn renew_incarnation(&mut self, term: u64) {
+        let incarnation = self.draw_incarnation();
+        self.consensus.restart_as(incarnation, term);
+        (self.state.promise, self.state.round, self.state.completed_round) = (None, None, None);
+    }
+
     pub(super) fn start_round(&mut self, now: Instant, round: Round) {
         self.state.round =
             Some((round, now + self.peers.get_retry_interval() * ROUND_TIMEOUT_RETRIES));
-        *self.status_deadline = now;
+        (self.state.obstacle, *self.status_deadline) = (None, now);
         self.complete_round(now);
     }
 
     /// Returns whether this replica has made the promise.
-    pub(super) fn handle_proposal(&mut self, proposal: &Proposal) -> bool {
-        let is_acceptable = proposal.is_acceptable_to(&self.get_standing());
+    pub(super) fn handle_proposal(&mut self, now: Instant, proposal: &Proposal) -> bool {
+        let is_acceptable = proposal.is_acceptable_to(&self.get_standing())
+            && self.create_survey(now, &self.consensus.list_members()).is_compatible_with(proposal);
         if is_acceptable {
             self.make_promise(proposal);
         }
@@ -114,13 +186,12 @@ impl Recovery<'_> {
         }
     }
 
-    /// Becomes a new incarnation in the proposed term, and queues the write of that term.
     fn make_promise(&mut self, proposal: &Proposal) {
-        *self.nonce = advance_nonce(*self.nonce);
-        let node = self.consensus.get_incarnation().get_node();
-        self.consensus.restart_as(Incarnation::from_nonce(node, *self.nonce), proposal.round.term);
+        if !proposal.is_superseding(&self.get_standing()) {
+            self.state.history.verified_term = proposal.round.term;
+        }
+        self.renew_incarnation(proposal.round.term);
         self.state.promise = Some(proposal.round);
-        (self.state.round, self.state.completed_round) = (None, None);
     }
 
     /// Promises the term of the own round, if all others have.

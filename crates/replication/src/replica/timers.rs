@@ -17,6 +17,8 @@ use crate::{
 };
 
 const MAX_STATUS_INTERVAL: Duration = Duration::from_millis(250);
+/// A replica without a leader sends its status to this many of the members that its peers name.
+const MAX_PEER_MEMBER_COUNT: usize = 32;
 const HANDOVER_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Returns whether `deadline` has come, and if so clears it.
@@ -86,6 +88,7 @@ impl Replica {
         self.update_majority(now);
         self.update_membership(now);
         self.borrow_recovery().update_recovery(now);
+        self.request_log_copy(now);
         if needs_recovery
             && !self.recovery.is_coordinating()
             && let Ok(round) = self.borrow_recovery().plan_round(now, RecoveryMode::Unanimous)
@@ -181,7 +184,14 @@ impl Replica {
     fn broadcast_status(&mut self, now: Instant) {
         let mut nodes = self.consensus.list_members();
         nodes.extend(self.consensus.applied.group.membership.list_nodes());
+        nodes.extend(&self.recovery.history.configured);
         nodes.extend(self.peers.iterate_nodes());
+        if self.get_leader().is_none() {
+            let peers = self.peers.iterate_reachable(now);
+            nodes.extend(
+                peers.flat_map(|peer| &peer.status.history.members).take(MAX_PEER_MEMBER_COUNT),
+            );
+        }
         nodes.extend(self.requested_members.iter().flat_map(|(members, _)| members));
         nodes.sort_unstable();
         nodes.dedup();
@@ -205,6 +215,7 @@ impl Replica {
             sent_at: now,
             echo: self.peers.create_echo(now, to),
             standing: self.get_standing(),
+            history: self.create_history_report(to).into(),
             measured_round_trip: self.peers.measured_round_trip,
             distances: self.peers.list_distances(now),
             majority_age: self.majority_at.filter(|_| self.is_leader()).map(|at| now - at),
@@ -222,6 +233,8 @@ impl Replica {
     /// Asks near replicas first, and the leader last among equally near ones.
     pub(super) fn refill_history(&mut self, now: Instant, progress: HistoryProgress) {
         let can_refill = self.is_running() && self.consensus.is_voter();
+        let is_source =
+            |peer: &&Peer| can_refill && self.compute_relation(&peer.status).is_same_history();
         let get_cost = |peer: &Peer| {
             let node = peer.status.standing.get_node();
             (
@@ -231,7 +244,7 @@ impl Replica {
             )
         };
         let mut costs: Vec<_> =
-            self.peers.iterate_reachable(now).filter(|_| can_refill).map(get_cost).collect();
+            self.peers.iterate_reachable(now).filter(is_source).map(get_cost).collect();
         costs.sort_unstable();
         let peers: Vec<NodeId> = costs.into_iter().map(|(_, _, node)| node).collect();
         if let Some((peer, body)) = self.refill.finish_step(now, progress, &peers) {

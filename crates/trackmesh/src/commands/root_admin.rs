@@ -1,6 +1,7 @@
 //! The subcommands of `trackmesh root`. `docs/root-tier.md` gives the procedures.
 
 use std::{
+    collections::BTreeSet,
     path::{Path, PathBuf},
     sync::Arc,
     thread,
@@ -11,7 +12,7 @@ use anyhow::{Context, bail, ensure};
 use trackmesh_archive::{Archive, CopySummary, DiskFileSystem, back_up_archive, restore_archive};
 use trackmesh_replication::{AdminRequest, AdminResponse, Command as GroupCommand, GroupStatus};
 use trackmesh_runtime::{admin::send_admin_request, config::Config};
-use trackmesh_types::NodeId;
+use trackmesh_types::{NodeId, ReplicaState};
 
 use super::outcome::Outcome;
 
@@ -214,21 +215,32 @@ fn force_recovery(config: &Config, accepts_data_loss: bool) -> anyhow::Result<()
     println!("Recovery continues from the log of replica {}.", config.id);
     println!("Its newest saved cycle: {newest_cycle}. Reachable members: {}.", join_ids(&present));
     println!("Risks:");
-    println!("- Saved cycles that no reachable member holds are lost for good.");
+    println!("- Saved cycles that no reachable replica holds are lost.");
     if !absent.is_empty() {
         let absent = join_ids(&absent);
         println!("- If replicas {absent} still run elsewhere, two global pictures can exist.");
-        println!("- Replicas {absent} can return only with an empty archive directory.");
+        println!("- If replicas {absent} return with such cycles, their archives are set aside.");
     }
     if present.len() <= replica.members.len() / 2 {
         println!("- The root tier shrinks to the reachable members, until `root replace --new`.");
     }
     ensure!(accepts_data_loss, "nothing was changed; pass --accept-data-loss to recover");
     request_status(config, &AdminRequest::ForceRecovery)?;
+    let participant_count = present.len() + usize::from(!present.contains(&config.id));
     let is_recovered = |status: &GroupStatus| {
-        status.replica.leader.is_some() && status.replica.members.len() < 2 * present.len()
+        status.replica.leader.is_some()
+            && status.replica.state != ReplicaState::Recovering
+            && status.replica.members.contains(&config.id)
+            && status.replica.members.len() < 2 * participant_count
     };
     let status = repeat_request(config, &AdminRequest::GetStatus, is_recovered)?;
     println!("Recovered. The members are {}.", join_ids(&status.replica.members));
+    if BTreeSet::from_iter(&status.replica.members) != BTreeSet::from_iter(&config.replicas) {
+        println!(
+            "Set `replicas = [{}]` in their configurations now. After a restart they can otherwise \
+             wait for the other replicas that it names.",
+            join_ids(&status.replica.members)
+        );
+    }
     Ok(())
 }

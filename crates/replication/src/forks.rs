@@ -1,0 +1,209 @@
+//! How the histories of two replicas relate, and which side of a fork continues.
+//!
+//! Both replicas apply the same rule to the same two reports, so they reach the same result.
+
+use serde::{Deserialize, Serialize};
+use trackmesh_types::{Cycle, NodeId};
+
+use crate::{
+    Lineage, LogPosition,
+    recovery::Standing,
+    term::{get_generation, is_forced, is_random},
+};
+
+/// What a status tells one peer of the sender's history.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HistoryReport {
+    pub lineage: Lineage,
+    /// `lineage` omits the earliest terms of the sender.
+    pub is_truncated: bool,
+    /// The members by the sender's log.
+    pub members: Vec<NodeId>,
+    /// The sender's configuration names no other replica.
+    pub is_configured_alone: bool,
+    /// The sender's log is as `root restore` wrote it.
+    pub is_restored: bool,
+    /// At the committed index of the peer, if `find_sample_index` asks for it.
+    pub sample: Option<CycleSample>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CycleSample {
+    pub index: u64,
+    /// The cycle of the last picture up to `index`. `None` if the archive lacks it.
+    pub cycle: Option<Cycle>,
+}
+
+/// The history of a peer, as seen from the own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Relation {
+    /// A further exchange of statuses will tell.
+    Unknown,
+    /// Each log has the entries that the other knows to be committed.
+    Level,
+    /// The peer has committed entries that the own log lacks.
+    Ahead,
+    /// The log of the peer lacks committed entries.
+    Behind,
+    /// Each has committed entries that the other lacks.
+    Forked(Precedence),
+}
+
+/// The side of a fork that continues.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Precedence {
+    Own,
+    Peer,
+    /// Neither, until an operator decides.
+    Disputed,
+    /// The histories share no entry. That of a majority of the members continues.
+    Unrelated,
+}
+
+impl Relation {
+    pub fn is_same_history(self) -> bool {
+        matches!(self, Self::Level | Self::Ahead | Self::Behind)
+    }
+}
+
+impl HistoryReport {
+    /// Drops the terms that the sender of `peer` does not need for a comparison.
+    pub fn truncate_for(mut self, peer: Option<&Self>) -> Self {
+        let first_start = match peer.filter(|peer| peer.lineage.last_index > 0) {
+            Some(peer) => self.lineage.find_common_start(&peer.lineage),
+            None => self.lineage.term_starts.last().copied(),
+        };
+        let term_starts = &mut self.lineage.term_starts;
+        let dropped_count = term_starts.partition_point(|&start| Some(start) < first_start);
+        term_starts.drain(..dropped_count);
+        Self { is_truncated: dropped_count > 0, ..self }
+    }
+
+    /// Returns the committed index of `shorter`, if only the own archive can confirm it as a prefix:
+    /// earlier releases wrote consecutive terms, which other histories repeat.
+    pub fn find_sample_index(&self, shorter: &Self) -> Option<u64> {
+        let (own, other) = (&self.lineage, &shorter.lineage);
+        let is_needed = !is_random(own.find_common_start(other)?.term)
+            && other.newest_cycle? < own.newest_cycle?
+            && !own.conflicts_with(other);
+        is_needed.then_some(other.committed_index)
+    }
+
+    /// Returns `None` until `sample` is at the index that `shorter` needs.
+    fn is_sample_conflicting(&self, shorter: &Self) -> Option<bool> {
+        let Some(index) = self.find_sample_index(shorter) else { return Some(false) };
+        let cycle = self.sample.filter(|sample| sample.index == index)?.cycle;
+        Some(cycle.is_some() && cycle != shorter.lineage.newest_cycle)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Side<'a> {
+    pub standing: &'a Standing,
+    pub report: &'a HistoryReport,
+}
+
+impl Side<'_> {
+    pub fn compute_relation(self, peer: Self) -> Relation {
+        let (own, other) = (&self.report.lineage, &peer.report.lineage);
+        let common_start = own.find_common_start(other);
+        let samples = [(self, peer), (peer, self)]
+            .map(|(longer, shorter)| longer.report.is_sample_conflicting(shorter.report));
+        let common_index = own.find_common_index(other);
+        if samples.contains(&None)
+            || (common_start.is_none() && peer.report.is_truncated && own.last_index > 0)
+        {
+            Relation::Unknown
+        } else if samples.contains(&Some(true)) {
+            Relation::Forked(self.decide_precedence(peer, None))
+        } else if own.conflicts_with(other) {
+            Relation::Forked(self.decide_precedence(peer, common_start))
+        } else if other.committed_index > common_index {
+            Relation::Ahead
+        } else if own.committed_index > common_index {
+            Relation::Behind
+        } else {
+            Relation::Level
+        }
+    }
+
+    fn decide_precedence(self, peer: Self, common_start: Option<LogPosition>) -> Precedence {
+        use Precedence::{Disputed, Own, Peer, Unrelated};
+        let is_related = common_start.is_some();
+        let [own, peer] = [self, peer].map(|side| Fork::new(side, common_start));
+        for (fork, other, wins, loses) in [(&own, &peer, Own, Peer), (&peer, &own, Peer, Own)] {
+            if fork.has_bypassed(other) {
+                // Among stopped replicas, one rolled-back disk looks like a restore after a total loss.
+                if other.activity > Activity::Stopped || (is_related && other.cycle >= fork.cycle) {
+                    return loses;
+                } else if is_related || fork.report.is_configured_alone {
+                    return Disputed;
+                }
+            }
+            // The other side has not resumed since this one left it. If it has a leader even so, the
+            // recovery did not include its voters, which only an operator can decide.
+            if is_related && fork.has_recovered && !other.has_recovered {
+                return if fork.is_forced || other.activity < Activity::Led { wins } else { loses };
+            }
+        }
+        match own.compute_rank().cmp(&peer.compute_rank()) {
+            _ if !is_related => Unrelated,
+            std::cmp::Ordering::Greater => Own,
+            std::cmp::Ordering::Less => Peer,
+            std::cmp::Ordering::Equal => Disputed,
+        }
+    }
+}
+
+/// A voter has not restarted since its history last committed, so it does not run on an old copy.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Activity {
+    Stopped,
+    Voting,
+    Led,
+}
+
+/// One side of a fork, after the last term that both share.
+struct Fork<'a> {
+    report: &'a HistoryReport,
+    activity: Activity,
+    cycle: Option<Cycle>,
+    has_recovered: bool,
+    is_forced: bool,
+}
+
+impl<'a> Fork<'a> {
+    fn new(Side { standing, report }: Side<'a>, common_start: Option<LogPosition>) -> Self {
+        let generation = get_generation(common_start.unwrap_or_default().term);
+        let terms = report.lineage.term_starts.iter().map(|start| start.term);
+        let mut recovery_terms = terms.filter(|&term| get_generation(term) > generation).peekable();
+        Self {
+            report,
+            activity: match (standing.knows_leader, standing.is_voter) {
+                (true, _) => Activity::Led,
+                (false, true) => Activity::Voting,
+                (false, false) => Activity::Stopped,
+            },
+            cycle: report.lineage.newest_cycle,
+            has_recovered: recovery_terms.peek().is_some(),
+            is_forced: recovery_terms.any(is_forced),
+        }
+    }
+
+    /// Returns whether a minority of the members of `other` has resumed without an operator.
+    fn has_bypassed(&self, other: &Self) -> bool {
+        let (members, other_members) = (&self.report.members, &other.report.members);
+        self.has_recovered
+            && !self.is_forced
+            && members.len() <= other_members.len() / 2
+            && members.iter().all(|node| other_members.contains(node))
+    }
+
+    /// The side that saved last ranks higher. While both save, only what stays constant counts.
+    fn compute_rank(&self) -> impl Ord + use<> {
+        let last_start = self.report.lineage.term_starts.last().copied();
+        let constant_rank = (self.is_forced, self.report.members.len(), last_start);
+        let is_saving = self.activity == Activity::Led;
+        (self.activity, is_saving.then_some(constant_rank), self.cycle, constant_rank)
+    }
+}

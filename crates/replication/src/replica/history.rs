@@ -1,0 +1,152 @@
+//! Keeps a replica from mixing its history with another.
+
+use std::collections::BTreeMap;
+
+use raft::{StateRole, eraftpb::MessageType};
+use trackmesh_types::{Instant, NodeId};
+
+use super::{Replica, rounds::RecoveryState};
+use crate::{
+    Incarnation, LogPosition, StorageOrigin, StoredLog,
+    consensus::Consensus,
+    disk::Task,
+    forks::{CycleSample, HistoryReport, Precedence, Relation, Side},
+    peers::Status,
+    recovery::{Obstacle, Standing},
+};
+
+#[derive(Default)]
+pub(super) struct HistoryState {
+    /// The replicas of the configuration, sorted.
+    pub configured: Vec<NodeId>,
+    /// The last entry that `root restore` wrote.
+    restored_position: Option<LogPosition>,
+    /// By the peer whose committed index they have.
+    pub samples: BTreeMap<NodeId, CycleSample>,
+    /// The leader of this term is known to continue the own history.
+    pub verified_term: u64,
+}
+
+impl HistoryState {
+    pub fn new(configured: &[NodeId], log: &StoredLog) -> Self {
+        let mut configured = configured.to_vec();
+        configured.sort_unstable();
+        configured.dedup();
+        let position = log.entries.last().map_or(log.checkpoint.position, |entry| entry.position);
+        let restored_position = (log.origin == StorageOrigin::Restored).then_some(position);
+        Self { configured, restored_position, ..Self::default() }
+    }
+
+    pub fn create_report(&self, consensus: &Consensus, peer: NodeId) -> HistoryReport {
+        HistoryReport {
+            lineage: consensus.compute_lineage(),
+            is_truncated: false,
+            members: consensus.list_members(),
+            is_configured_alone: self.configured.len() == 1,
+            is_restored: self.is_restored(consensus),
+            sample: self.samples.get(&peer).copied(),
+        }
+    }
+
+    pub fn is_restored(&self, consensus: &Consensus) -> bool {
+        self.restored_position == Some(consensus.get_recovery_position())
+    }
+
+    pub fn compute_relation(
+        &self,
+        consensus: &Consensus,
+        own: &Standing,
+        peer: &Status,
+    ) -> Relation {
+        let report = &self.create_report(consensus, peer.standing.get_node());
+        Side { standing: own, report }
+            .compute_relation(Side { standing: &peer.standing, report: &peer.history })
+    }
+}
+
+impl Replica {
+    pub(super) fn create_history_report(&self, to: NodeId) -> HistoryReport {
+        let report = self.recovery.history.create_report(&self.consensus, to);
+        report.truncate_for(self.peers.get_peer(to).map(|peer| &*peer.status.history))
+    }
+
+    pub(super) fn compute_relation(&self, peer: &Status) -> Relation {
+        self.recovery.history.compute_relation(&self.consensus, &self.get_standing(), peer)
+    }
+
+    pub(super) fn find_relation(&self, sender: Incarnation) -> Relation {
+        let status = self.peers.get_peer(sender.get_node()).map(|peer| &peer.status);
+        let status = status.filter(|status| status.standing.incarnation == sender);
+        status.map_or(Relation::Unknown, |status| self.compute_relation(status))
+    }
+
+    /// Has the disk read the sample that the comparison with `peer` needs, if any.
+    pub(super) fn request_sample(&mut self, peer: &Status) {
+        let (history, requester) = (&mut self.recovery.history, peer.standing.get_node());
+        history.samples.retain(|&node, _| self.peers.get_peer(node).is_some());
+        let report = history.create_report(&self.consensus, requester);
+        if let Some(index) = report.find_sample_index(&peer.history)
+            && report.sample.is_none_or(|sample| sample.index != index)
+        {
+            self.disk.push_task(Task::ReadSample { requester, index });
+        }
+    }
+
+    /// Returns whether Raft may see a message of `kind` and `term` from `sender`. Raft takes every
+    /// committed entry for a prefix of the log of its leader, so that must be verified first.
+    pub(super) fn admit_message(
+        &mut self,
+        now: Instant,
+        sender: Incarnation,
+        kind: MessageType,
+        term: u64,
+    ) -> bool {
+        use MessageType::{MsgAppend, MsgHeartbeat, MsgSnapshot};
+        let is_stopped = matches!(self.recovery.obstacle, Some(Obstacle::Abandoned(_)));
+        // Other messages go to voters only, or answer the own.
+        let is_verified = !matches!(kind, MsgAppend | MsgHeartbeat | MsgSnapshot)
+            || term == self.recovery.history.verified_term
+            || self.consensus.applied.group.membership.voters.contains(&sender);
+        if is_verified {
+            return !is_stopped;
+        }
+        match self.find_relation(sender) {
+            Relation::Level | Relation::Ahead if !is_stopped => {
+                self.recovery.history.verified_term = term;
+                return true;
+            }
+            Relation::Forked(Precedence::Peer | Precedence::Unrelated) => self.set_aside(now, term),
+            _ => {}
+        }
+        false
+    }
+
+    /// Moves the archive aside, and continues in `term` as after a lost disk.
+    fn set_aside(&mut self, now: Instant, term: u64) {
+        let consensus = &self.consensus;
+        let is_active = consensus.is_voter()
+            || consensus.get_leader().is_some()
+            || consensus.node.raft.state != StateRole::Follower;
+        // The outcome of a job must not reach the new log.
+        if is_active || !self.disk.is_idle() || self.is_restoring || consensus.has_codec_job() {
+            return;
+        }
+        tracing::warn!("the archive holds another history than the leader's, and is set aside");
+        let (log, configured) = (StoredLog::default(), self.recovery.history.configured.clone());
+        // An incarnation that has promised `term` is one of its voters, and has acknowledged nothing.
+        let incarnation = match self.recovery.promise {
+            Some(round) if [round.term, self.get_term()] == [term; 2] => {
+                consensus.get_incarnation()
+            }
+            _ => self.borrow_recovery().draw_incarnation(),
+        };
+        self.recovery = RecoveryState::new(HistoryState::new(&configured, &log));
+        self.consensus = Consensus::new(incarnation, log, &configured);
+        self.consensus.writes.push_set_aside();
+        self.consensus.restart_as(incarnation, term);
+        self.disk.discard_work();
+        self.refill.recheck_history(now);
+        (self.retention, self.sender) = Default::default();
+        (self.is_initialized, self.majority_at, self.deadlines.status) = (false, None, now);
+    }
+}
