@@ -68,6 +68,8 @@ pub struct NetworkClock {
     is_shared: bool,
     /// The cycles that the last step of the majority's wall clocks passed over.
     pub skipped_cycles: Range<Cycle>,
+    /// The sum of the standstills of the local clock that peers have shown.
+    pub standstill_duration: Micros,
     /// The network time of the newest saved picture that this node holds.
     saved_time: Micros,
     saved_cycle_offset: Micros,
@@ -85,6 +87,7 @@ impl NetworkClock {
             is_confirmed: false,
             is_shared: false,
             skipped_cycles: Cycle(0)..Cycle(0),
+            standstill_duration: 0,
             saved_time: LONG_AGO,
             saved_cycle_offset: 0,
             majority_wall_offset: None,
@@ -165,6 +168,7 @@ impl NetworkClock {
         if self.has_cycles_of(before) && (after.is_confirmed || !self.is_confirmed) {
             let duration = (after.bounds.lower - self.offset.max(before.bounds.lower)).max(0);
             self.offset += duration;
+            self.standstill_duration += duration;
             self.majority_wall_offset.iter_mut().for_each(|offset| *offset += duration);
         }
     }

@@ -65,12 +65,23 @@ pub struct Feed {
     /// When a list was last reported that was new enough to hold a current track.
     last_current_report: Option<Instant>,
     driver_fault: Option<FeedFault>,
+    standstill_duration: Duration,
 }
 
 impl Feed {
     /// Records what the driver's decoder knows. It holds until the next call.
     pub fn set_driver_fault(&mut self, fault: Option<FeedFault>) {
         self.driver_fault = fault;
+    }
+
+    /// Takes the sum of the standstills of the monotonic clock, in which the held list has aged too.
+    pub fn record_standstills(&mut self, now: Now, duration: Duration) {
+        let increase = duration - std::mem::replace(&mut self.standstill_duration, duration);
+        if let Some(held) = &mut self.held {
+            // Only its time stamp tells whether the list is from before a standstill.
+            let uncounted_s = now.wall.seconds_since(held.list.time) - held.compute_age_s(now);
+            held.arrival_age_s += uncounted_s.clamp(0.0, increase.as_secs_f64());
+        }
     }
 
     /// Returns why the feed is unusable, or `None` while it works.
@@ -361,6 +372,16 @@ mod tests {
         [100_000, 101_000].into_iter().for_each(|ms| driver.send_list(ms, ms, &[1, 2, 3]));
         let numbers = driver.reports.iter().filter(|r| r.0 >= 100_000).map(|r| r.3.clone());
         assert_eq!(numbers.collect::<Vec<_>>(), [vec![1], vec![1, 2, 3]]);
+    }
+
+    #[test]
+    fn a_list_ages_in_a_standstill_of_the_monotonic_clock() {
+        let mut driver = Driver::default();
+        driver.send_list(1000, 1000, &[1]);
+        let now = Now { monotonic: to_now(1100).monotonic, wall: to_now(4100).wall };
+        driver.feed.record_standstills(now, Duration::from_secs(3));
+        let report = driver.feed.handle_timeout(now, now.wall).unwrap();
+        assert_eq!(report.cycle_start.seconds_since(report.list.time).round(), 3.0);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! The interface of one node to its driver: inputs, outputs, deadline and status.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use trackmesh_mesh::{Mesh, MeshConfig, StoredTime};
 use trackmesh_replication::Replica;
@@ -95,6 +95,11 @@ impl Node {
     /// before the first input.
     pub fn restore_time(&mut self, stored: StoredTime) {
         self.mesh.restore_time(stored);
+    }
+
+    /// Returns the time that the monotonic clock has not counted, as in a paused virtual machine.
+    pub fn get_standstill_duration(&self) -> Duration {
+        self.mesh.get_standstill_duration()
     }
 
     /// Makes the root merge emit its work as `Output::Job` instead of doing it at once.

@@ -77,11 +77,9 @@ impl Roles {
         action: impl FnOnce(&mut Feed, UnixTime) -> Option<CycleList>,
     ) {
         let network_time = context.mesh.get_network_time(context.now);
-        let Some(list) =
-            self.radar.as_mut().and_then(|radar| action(&mut radar.feed, network_time))
-        else {
-            return;
-        };
+        let Some(radar) = &mut self.radar else { return };
+        radar.feed.record_standstills(context.now, context.mesh.get_standstill_duration());
+        let Some(list) = action(&mut radar.feed, network_time) else { return };
         self.pictures.record_track_list(context.now.monotonic, &list.list);
         match self.clustering.compute_report_delay(context.now, context.mesh) {
             Some(delay) => self.deferred_list = Some((context.now.monotonic + delay, list)),

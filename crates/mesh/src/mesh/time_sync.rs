@@ -1,6 +1,6 @@
 //! Keeps the network time, and on a replica the contact with the other replicas.
 
-use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
+use std::{cmp::Reverse, collections::BTreeMap, ops::Range, time::Duration};
 
 use trackmesh_types::{Cycle, NodeId, Now, Picture, UnixTime};
 
@@ -12,7 +12,7 @@ use crate::{
     peer_key::PeerKey,
     records::{HelloKind, PayloadKind, TimeProbe, encode_into},
     session::OffsetBounds,
-    time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND},
+    time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND, to_duration},
     wall_votes::{ReplicaSample, do_offsets_agree, find_agreeing_median},
 };
 
@@ -51,6 +51,11 @@ impl Mesh {
     /// Sets the cycles that hold until this node has the time of the replicas.
     pub fn restore_time(&mut self, stored: StoredTime) {
         self.clock.restore_time(self.now, stored);
+    }
+
+    /// Returns for how long in all the monotonic clock is known to have stood still.
+    pub fn get_standstill_duration(&self) -> Duration {
+        to_duration(self.clock.standstill_duration)
     }
 
     /// Returns the wall clock of this node minus the Unix time of the network.

@@ -216,8 +216,10 @@ impl<P: Platform> EventLoop<P> {
     fn poll_feed(&mut self) {
         let Some(feed) = &mut self.feed else { return };
         let now = self.platform.read_clocks();
-        let inputs = feed.poll_inputs(now, self.node.get_network_time(now));
-        self.feed_deadline = feed.next_deadline();
+        // The feed sees a standstill of the monotonic clock as a pause.
+        let monotonic = now.monotonic + self.node.get_standstill_duration();
+        let inputs = feed.poll_inputs(Now { monotonic, ..now }, self.node.get_network_time(now));
+        self.feed_deadline = now.monotonic + (feed.next_deadline() - monotonic);
         if !inputs.is_empty() {
             inputs.into_iter().for_each(|input| self.handle_input(input));
             let now = self.platform.read_clocks();
