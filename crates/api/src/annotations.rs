@@ -39,9 +39,6 @@ const MAX_BODY_BYTES: usize = 32 << 10;
 const MAX_CONCURRENT_CHANGES: usize = 16;
 /// For the body of a request and the answer of the node, which gives up sooner.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(15);
-/// Every area has all annotations, so a radar need not pull any track for them.
-const EMPTY_AREA: BoundingBox =
-    BoundingBox { west_deg: 0.0, south_deg: 0.0, east_deg: 0.0, north_deg: 0.0 };
 
 type Body<T> = Result<Json<T>, JsonRejection>;
 type ChangeResult = Result<Json<Confirmation>, ApiError>;
@@ -93,7 +90,8 @@ async fn get_annotations(
     connection.lower_priority().await;
     let picture = match cycle {
         Some(cycle) => read_saved_picture(&hub, cycle).await?,
-        None => hub.read_newest(Some(EMPTY_AREA)).await?.picture.clone(),
+        // Every area has all annotations, so a radar need not pull any track for them.
+        None => hub.read_newest(Some(BoundingBox::EMPTY)).await?.picture.clone(),
     };
     let encode = move || Ok(serde_json::to_vec(&AnnotationsJson::new(&picture))?);
     build_job_response(&hub, Format::Json, encode).await

@@ -14,7 +14,7 @@ use tokio::{
     sync::{Semaphore, oneshot, watch},
     time::{Instant, timeout},
 };
-use trackmesh_types::{Cycle, MAX_SKIPPED_CYCLES, NodeStatus, Scope};
+use trackmesh_types::{BoundingBox, Cycle, MAX_SKIPPED_CYCLES, NodeStatus, Scope};
 
 use crate::{
     ApiConfig, History, NodeRequest, StatusReply,
@@ -171,12 +171,16 @@ impl Hub {
         let (sender, mut receiver) = watch::channel(None);
         lock_mutex(&self.pending_reads).insert(request_id, sender);
         let _pending_read = PendingRead { hub: self, request_id };
+        let needs_tracks = area != Some(BoundingBox::EMPTY);
         let is_answer = |answer: &Option<Arc<Snapshot>>| {
-            answer.as_ref().is_some_and(|snapshot| covers_area(snapshot.area, area))
+            answer
+                .as_ref()
+                .is_some_and(|snapshot| !needs_tracks || covers_area(snapshot.area, area))
         };
         let deadline = Instant::now() + READ_TIMEOUT;
         while Instant::now() < deadline {
-            let area = lock_mutex(&self.subscriptions).unite_with(area);
+            let area =
+                if needs_tracks { lock_mutex(&self.subscriptions).unite_with(area) } else { area };
             self.send_request(NodeRequest::Read { request_id, area });
             let answer = timeout(READ_RETRY_INTERVAL, receiver.wait_for(is_answer)).await;
             if let Some(snapshot) = answer.ok().and_then(|answer| answer.ok()?.clone()) {

@@ -1,6 +1,6 @@
 //! A radar's copy of the IDs of its local tracks.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::Range};
 
 use rustc_hash::FxHashMap;
 use trackmesh_types::{
@@ -52,6 +52,8 @@ struct Entry {
 struct End {
     number: TrackNumber,
     label: Option<TrackId>,
+    /// The first cycle of the track, or 0 if that is not known.
+    first_cycle: Cycle,
     cycle: Cycle,
     /// The first request that carries this end.
     first_sequence: u32,
@@ -87,6 +89,8 @@ pub struct LabelTable {
     scope: Option<Scope>,
     /// The value of `list_cycle` at the first update from `scope`.
     scope_cycle: Cycle,
+    /// The cycle of the last request to another scope than `scope`.
+    joining_cycle: Cycle,
     cursor: Option<LabelCursor>,
     /// The cursor after the last update from the global scope.
     global_cursor: Option<LabelCursor>,
@@ -111,7 +115,7 @@ impl LabelTable {
         let ended: Vec<_> = self.entries.extract_if(|_, entry| entry.listed != cycle).collect();
         for (number, entry) in &ended {
             // After a pause, the track may have ended long before this list.
-            self.add_end(*number, entry.label, entry.listed + 1);
+            self.add_end(*number, entry.label, entry.first_cycle..entry.listed + 1);
         }
     }
 
@@ -215,7 +219,7 @@ impl LabelTable {
         if self.scope != Some(sink_scope) {
             // The responsible radars may be in another partition.
             self.entries.values_mut().for_each(|entry| entry.is_redundant = false);
-            self.assignment_cycle = Cycle(0);
+            (self.assignment_cycle, self.joining_cycle) = (Cycle(0), cycle);
         }
         let past_ends = self.past_ends.iter().filter(|_| needs_upload);
         let ends = past_ends.chain(&self.ends);
@@ -342,9 +346,10 @@ impl LabelTable {
         }
     }
 
-    fn add_end(&mut self, number: TrackNumber, label: Option<TrackId>, cycle: Cycle) {
+    fn add_end(&mut self, number: TrackNumber, label: Option<TrackId>, cycles: Range<Cycle>) {
+        let Range { start: first_cycle, end: cycle } = cycles;
         let first_sequence = self.next_sequence;
-        self.ends.push(End { number, label, cycle, first_sequence, confirmed: None });
+        self.ends.push(End { number, label, first_cycle, cycle, first_sequence, confirmed: None });
     }
 
     fn confirm_ends(&mut self, update: &LabelUpdate) {
@@ -357,6 +362,12 @@ impl LabelTable {
             self.past_ends.retain_mut(|end| {
                 *end.confirmed.get_or_insert(update.version) + SAVED_PICTURE_LAG_CYCLES
                     > update.version
+            });
+        } else {
+            // Another root merge can know a track that began in this partition only from a recent picture.
+            self.past_ends.retain(|end| {
+                end.first_cycle <= self.joining_cycle
+                    || end.cycle + SAVED_PICTURE_LAG_CYCLES > update.version
             });
         }
     }
@@ -371,7 +382,7 @@ impl LabelTable {
             (entry.label, entry.is_from_partition) = (label, scope != Scope::Global);
             entry.is_redundant = false;
         } else {
-            self.add_end(number, label, self.list_cycle);
+            self.add_end(number, label, Cycle(0)..self.list_cycle);
         }
     }
 }

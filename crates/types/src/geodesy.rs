@@ -178,6 +178,9 @@ pub struct BoundingBox {
 }
 
 impl BoundingBox {
+    /// The area of a reader that needs no track, and takes a picture of any area.
+    pub const EMPTY: Self = Self { west_deg: 0.0, south_deg: 0.0, east_deg: 0.0, north_deg: 0.0 };
+
     pub fn contains(&self, point: GeoPoint) -> bool {
         let (after_west, before_east) =
             (point.lon_deg >= self.west_deg, point.lon_deg <= self.east_deg);

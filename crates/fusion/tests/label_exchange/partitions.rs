@@ -72,3 +72,22 @@ fn a_new_partition_root_lists_a_source_that_has_long_been_coasting() {
     assert_eq!(list_ids(&picture), expected_ids);
     assert!(picture.tracks.iter().all(|track| track.age_cycles == 8));
 }
+
+#[test]
+fn a_radar_rejoins_without_the_ends_of_tracks_that_only_its_partition_knew() {
+    let mut network = Network::new(1, 20);
+    let saved = network.run_cycles(3);
+    start_partition(&mut network, Some(&saved));
+    network.run_cycles(3);
+    for step in 1..=100 {
+        network.radars[0].number_by_target.values_mut().take(10).for_each(|number| *number += 20);
+        network.run_cycles(if step < 100 { 1 } else { 15 });
+    }
+    let request = network.radars[0].labels.create_request(network.cycle, 0, None, Scope::Global);
+    let mut numbers: Vec<_> = request.ended.iter().map(|end| end.number).collect();
+    numbers.sort_unstable();
+    assert_eq!(numbers, Vec::from_iter(0..10));
+    network.registry = Registry::new(Scope::Global, Some((&saved, None)), 600);
+    let picture = network.run_cycles(4);
+    network.assert_consistent(&picture);
+}

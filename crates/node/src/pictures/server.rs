@@ -38,14 +38,16 @@ pub struct Server {
     /// Pictures of an earlier scope stay as bases, since a keyframe is ten times a delta.
     recent: VecDeque<Arc<Picture>>,
     requests: BTreeMap<NodeId, Request>,
+    /// The last picture sent to each node, with an expiry. A long transfer outlasts `recent`.
+    sent_pictures: BTreeMap<NodeId, (Arc<Picture>, Instant)>,
     /// The archive lacks some changes after this cycle, so it is not read again for an older one.
     unarchived_after: Cycle,
 }
 
 impl Server {
     pub fn new(radio_rate_bit_s: f64) -> Self {
-        let (recent, requests) = Default::default();
-        Self { radio_rate_bit_s, recent, requests, unarchived_after: Cycle(0) }
+        let (recent, requests, sent_pictures) = Default::default();
+        Self { radio_rate_bit_s, recent, requests, sent_pictures, unarchived_after: Cycle(0) }
     }
 
     pub fn add_picture(&mut self, picture: Arc<Picture>) {
@@ -94,6 +96,7 @@ impl Server {
 
     pub fn remove_expired_requests(&mut self, now: Instant) {
         self.requests.retain(|_, request| request.expiry > now);
+        self.sent_pictures.retain(|_, (_, expiry)| *expiry > now);
     }
 
     pub fn iterate_tokens(&self) -> impl Iterator<Item = u64> {
@@ -123,6 +126,7 @@ impl Server {
                 PictureReply { request, picture: None, changes: Vec::new() }
             } else {
                 let base = (self.recent.iter())
+                    .chain(self.sent_pictures.get(&origin).map(|(picture, _)| picture))
                     .find(|base| Some((base.scope, base.cycle)) == request.base);
                 let after = select_first_cycle(&request, newest);
                 let mut reply = build_reply(request, newest, base.map(Arc::as_ref), change_log);
@@ -139,6 +143,7 @@ impl Server {
             let airtime_s = reply.len() as f64 * 8.0 / self.radio_rate_bit_s;
             let lifetime = Duration::from_secs_f64(0.7 + TRANSFER_TIME_FACTOR * airtime_s);
             (state.is_answered, state.expiry) = (true, context.now.monotonic + lifetime);
+            self.sent_pictures.insert(origin, (newest.clone(), state.expiry + REQUEST_LIFETIME));
             context.mesh.send(
                 context.now,
                 Destination::Node(origin),

@@ -56,8 +56,13 @@ impl Subscriber {
     pub fn subscribe(&mut self, now: Instant, area: Option<BoundingBox>) {
         if self.get_subscription_age(now).is_none() {
             self.subscribed_at = now;
+        } else if area == Some(BoundingBox::EMPTY)
+            && (area != self.area || now < self.whole_picture_until)
+        {
+            return;
         }
-        if area.is_some() && (area == self.area || now >= self.area_until) {
+        let is_replaceable = now >= self.area_until || self.area == Some(BoundingBox::EMPTY);
+        if area.is_some() && (area == self.area || is_replaceable) {
             (self.area, self.area_until) = (area, now + SUBSCRIPTION_LIFETIME);
         } else {
             self.whole_picture_until = now + SUBSCRIPTION_LIFETIME;
@@ -153,5 +158,20 @@ impl Subscriber {
             change_log: change_log.clone(),
         });
         Some((self.base.clone(), token))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_for_no_tracks_leaves_the_area_of_the_other_clients() {
+        let area = BoundingBox { west_deg: 4.0, south_deg: 63.0, east_deg: 5.0, north_deg: 64.0 };
+        let (mut subscriber, now) = (Subscriber::default(), Instant(1));
+        for requested in [BoundingBox::EMPTY, area, BoundingBox::EMPTY] {
+            subscriber.subscribe(now, Some(requested));
+        }
+        assert!(subscriber.area == Some(area) && subscriber.whole_picture_until < now);
     }
 }

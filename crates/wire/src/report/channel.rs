@@ -260,6 +260,12 @@ fn split_into_messages<M: Report>(
         let clip = |offset: usize, length: usize| {
             start.saturating_sub(offset).min(length)..end.saturating_sub(offset).min(length)
         };
+        let member_counts =
+            tracks[clip(0, tracks.len())].iter().map(|track| M::count_members(track));
+        if member_counts.sum::<usize>() > MAX_ROW_COUNT && end - start > 1 {
+            row_limit = (end - start) / 2;
+            continue;
+        }
         let predicted = clip(0, predictions.len());
         let indices = &base_indices[predicted.clone()];
         // A message names only the parts that it needs, so it outlives the loss of the others.

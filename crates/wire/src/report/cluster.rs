@@ -94,6 +94,10 @@ impl Codec for ClusterMessage {
         }
     }
 
+    fn count_members(track: &ClusterTrack) -> usize {
+        track.members.len()
+    }
+
     fn get_kinematics(track: &ClusterTrack) -> Kinematics {
         let Estimate { domain, position_m, velocity_mps, altitude_m, is_steady, .. } =
             track.estimate;

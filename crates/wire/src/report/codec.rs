@@ -25,6 +25,9 @@ pub trait Codec: Sized {
     fn get_tracks(&self) -> &[Self::Track];
     fn get_absences(&self) -> &[Absence];
     fn get_key(track: &Self::Track) -> TrackKey;
+    fn count_members(_: &Self::Track) -> usize {
+        0
+    }
     fn get_kinematics(track: &Self::Track) -> Kinematics;
     fn get_variance_codes(track: &Self::Track) -> VarianceCodes;
     /// The first `predictions.len()` of `tracks` have a prediction. The rest are sorted by key.

@@ -1,0 +1,60 @@
+//! A keyframe that takes longer than the sink keeps its recent pictures.
+
+use std::{cell::RefCell, path::Path, rc::Rc, sync::Arc};
+
+use trackmesh_scenario::Scenario;
+use trackmesh_sim::{Officer, Options, simulate_with_officer};
+use trackmesh_types::*;
+
+const RADAR: NodeId = NodeId(2);
+const SCENARIO: &str = "
+    duration_s = 70
+    clients = 1
+    radio = { rate_mbit_s = 1 }
+    roots = [{ position_km = [0, 0] }]
+    radars = [{ kind = 'boat', count = 1, area_km = [2, 2, 3, 3], speed_mps = [0, 0] }]
+    targets = [{ domain = 'surface', count = 600, area_km = [-3, -3, 8, 8], speed_mps = [1, 2] }]
+    faults = [{ action = 'kill', select = 'radar', count = 1, at_s = 15, duration_s = 1 }]";
+
+/// Fills the notes of all tracks, and records when the radar serves a global picture.
+#[derive(Default)]
+struct NoteOfficer {
+    request_count: u64,
+    saved_cycle: Cycle,
+    served: Vec<Arc<Picture>>,
+}
+
+impl Officer for NoteOfficer {
+    fn handle_picture(&mut self, node: NodeId, picture: &Arc<Picture>) -> Vec<(u64, Edit)> {
+        if node == RADAR {
+            self.served.extend((picture.scope == Scope::Global).then(|| picture.clone()));
+            return Vec::new();
+        }
+        self.saved_cycle = picture.cycle;
+        let ids = picture.tracks.iter().map(|track| track.id);
+        let unmarked = ids.filter(|id| picture.annotations.marks.find_record(id.0).is_none());
+        let create_request = |track| {
+            self.request_count += 1;
+            let changes = MarkPatch { note: Some("🚢".repeat(500)), ..MarkPatch::default() };
+            let edit = AnnotationEdit::Mark { track, changes, expected: MarkPatch::default() };
+            (self.request_count, Edit::Annotation(edit))
+        };
+        unmarked.take(100).map(create_request).collect()
+    }
+
+    fn handle_result(&mut self, _: u64, _: EditResult) {}
+}
+
+#[test]
+fn a_radar_serves_global_pictures_after_a_keyframe_of_over_ten_seconds() {
+    let scenario = Scenario::parse(SCENARIO, Path::new("test.toml")).unwrap();
+    let (officer, directory) =
+        (Rc::new(RefCell::new(NoteOfficer::default())), tempfile::tempdir().unwrap());
+    let options = Options { client_radar: Some(RADAR), ..Options::default() };
+    simulate_with_officer(&scenario, options, directory.path(), Some(officer.clone()), drop)
+        .unwrap();
+    let NoteOfficer { saved_cycle, mut served, .. } = officer.take();
+    served.retain(|picture| (saved_cycle - 15..saved_cycle - 5).contains(&picture.cycle));
+    assert_eq!(served.len(), 10);
+    assert!(served[0].annotations.marks.len() >= 600);
+}
