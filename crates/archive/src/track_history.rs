@@ -61,7 +61,7 @@ fn find_scan_start(store: &Store, id: TrackId, from: Cycle) -> Result<Cycle, Arc
     let catalog = store.lock_catalog();
     let spans: Vec<_> = (catalog.iterate_outer_segments().map(|(_, file)| file.span))
         .filter(|span| span.last_cycle > Cycle(0))
-        .take_while(|span| span.first_cycle < from)
+        .take_while(|span| span.first_cycle <= from)
         .collect();
     drop(catalog);
     // The track is absent from the keyframes from `end` on. Most queries need only the last one.

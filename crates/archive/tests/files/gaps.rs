@@ -31,6 +31,8 @@ fn a_segment_that_vanishes_is_noticed_and_fails_only_its_queries() {
         assert_eq!(reader.read_track_history(id, from, to).is_ok(), is_complete);
         assert_eq!(reader.iterate_pictures(from, to).all(|result| result.is_ok()), is_complete);
     }
+    let ended_id = pictures[10..19].iter().flat_map(|picture| &picture.ended).next().unwrap().id;
+    assert!(reader.read_track_history(ended_id, get_cycle(20), get_cycle(35)).is_err());
     assert!(reader.read_timeline(false).is_err());
     assert_eq!(reader.read_timeline(true).unwrap(), timeline);
 }

@@ -32,6 +32,8 @@ fn a_full_replica_serves_its_history_only_while_the_others_save_nothing() {
     let mut cluster = Cluster::new(3, BACKBONE, 1);
     // Between two proposals, so that all logs are equal.
     cluster.run_for(millis(500));
+    // A station that joined with an empty disk has no such marker.
+    cluster.stations[0].drive.file_system.remove_file("initialized").unwrap();
     for index in 0..3 {
         cluster.kill_station(index);
         cluster.stations[index].drive.file_system.set_full(true);

@@ -16,7 +16,7 @@ impl Replica {
             && matches!(self.recovery.obstacle, Some(Obstacle::DiskFull(_)));
         let knows_log = is_voter || (is_only_member && self.write_error.is_some());
         // While full disks keep the tier from saving, its archives do not fall behind.
-        let is_tier_full = self.is_initialized
+        let is_tier_full = self.consensus.applied.position.index > 0
             && self.write_error.is_some()
             && (self.peers.iterate_nodes().filter_map(|node| self.peers.get_peer(node)))
                 .all(|peer| !peer.status.standing.knows_leader);
