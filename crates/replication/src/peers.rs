@@ -56,7 +56,7 @@ pub struct Status {
     pub pending_limit: Option<PendingLimit>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum DiskSpeed {
     #[default]
     Fast,
@@ -72,6 +72,8 @@ pub struct LeaderSettings {
     pub members: Vec<NodeId>,
     /// A change of the voters is not committed yet.
     pub is_membership_changing: bool,
+    /// The members that are unreachable, have no vote or cannot write.
+    pub inactive_members: Vec<NodeId>,
     pub retention_cycles: Option<u64>,
     /// Another limit is pending, or not committed yet.
     pub is_retention_changing: bool,

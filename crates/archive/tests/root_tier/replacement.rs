@@ -14,7 +14,7 @@ pub fn start_new_station(cluster: &mut Cluster, old: usize) -> usize {
 }
 
 /// Only the configuration of `new` names the members after the replacement of `old`.
-fn restart_new_station(cluster: &mut Cluster, old: usize, new: usize) {
+pub fn restart_new_station(cluster: &mut Cluster, old: usize, new: usize) {
     let members = cluster.members.clone();
     cluster.members.retain(|&member| member != NodeId(old as u16));
     cluster.members.push(NodeId(new as u16));
@@ -32,7 +32,7 @@ pub fn request_replacement(cluster: &mut Cluster, index: usize, old: usize, new:
 }
 
 /// Repeats the request for up to 10 s, as the command does.
-fn run_replacement(cluster: &mut Cluster, index: usize, old: usize, new: usize) -> bool {
+pub fn run_replacement(cluster: &mut Cluster, index: usize, old: usize, new: usize) -> bool {
     (0..40).any(|_| {
         cluster.run_for(millis(250));
         request_replacement(cluster, index, old, new)
@@ -68,6 +68,18 @@ fn a_replacement_is_complete_on_any_station_only_once_the_new_one_votes() {
         assert_ne!(cluster.get_status(new).state, ReplicaState::Recovering);
         (0..2).for_each(|index| cluster.kill_station(index));
         cluster.expect_convergence(&[2, new], seconds(3));
+    }
+}
+
+#[test]
+fn a_leader_that_cannot_reach_its_replacement_hands_over() {
+    for index in 0..2 {
+        let mut cluster = Cluster::new(3, BACKBONE, 1);
+        let old = cluster.find_leader().unwrap();
+        let new = start_new_station(&mut cluster, old);
+        cluster.cuts.extend([(old, new), (new, old)]);
+        assert!(run_replacement(&mut cluster, index, old, new));
+        cluster.expect_convergence(&[new], seconds(3));
     }
 }
 

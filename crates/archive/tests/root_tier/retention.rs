@@ -243,3 +243,17 @@ fn a_full_replica_that_reaches_no_majority_takes_no_limit() {
     cluster.run_for(seconds(5));
     assert_eq!(get_oldest_cycle(&cluster, 2), get_oldest_cycle(&cluster, 0));
 }
+
+#[test]
+fn a_limit_is_not_confirmed_while_an_earlier_one_waits_for_its_commit() {
+    let mut cluster = Cluster::new(3, BACKBONE, 1);
+    let now = cluster.now;
+    cluster.stations.iter_mut().for_each(|station| station.drive.set_sync_delay(now, seconds(1)));
+    assert!(!set_retention(&mut cluster, 0, Some(5000)).is_command_complete);
+    let repeat_request = |_: &usize| {
+        cluster.run_for(millis(250));
+        set_retention(&mut cluster, 1, None).is_command_complete
+    };
+    assert!((0..40).find(repeat_request) >= Some(4));
+    expect_logged_retention(&mut cluster, None);
+}

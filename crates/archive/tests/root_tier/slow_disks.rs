@@ -163,6 +163,23 @@ fn a_full_or_slow_minority_does_not_keep_a_restarted_replica_from_saving() {
     }
 }
 
+/// No commit succeeds after the restart, so no later write shows that the disk is fast again.
+#[test]
+fn one_slow_write_of_a_restarted_replica_does_not_leave_the_commits_to_a_stalled_disk() {
+    for restart_ms in (6000..11_000).step_by(250) {
+        let mut cluster = Cluster::new(3, BACKBONE, 1);
+        let followers = cluster.list_followers();
+        set_sync_delay(&mut cluster, &followers[..1], 5000);
+        cluster.run_for(millis(restart_ms));
+        cluster.kill_station(followers[1]);
+        set_sync_delay(&mut cluster, &followers[1..], 600);
+        cluster.restart_station(followers[1]);
+        cluster.run_for(seconds(3));
+        set_sync_delay(&mut cluster, &followers[1..], 0);
+        (0..3).for_each(|_| cluster.expect_progress(seconds(2)));
+    }
+}
+
 #[test]
 fn no_replica_offers_the_global_scope_while_a_majority_of_the_disks_is_stalled() {
     for (station_count, delay_ms, first_slow_index) in

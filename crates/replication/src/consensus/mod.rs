@@ -169,8 +169,8 @@ impl Consensus {
         }
     }
 
-    /// Returns the newest retention limit in the log, whether committed or not.
-    pub fn find_newest_retention(&self) -> Option<u64> {
+    /// Returns the limit of the newest `Payload::Retention` that is not applied yet.
+    pub fn find_unapplied_retention(&self) -> Option<Option<u64>> {
         // Longer entries are pictures, which the conversion would copy.
         let short_entries = (self.node.store().iterate_unapplied())
             .filter(|entry| entry.data.len() <= MAX_RETENTION_ENTRY_BYTES);
@@ -178,7 +178,7 @@ impl Consensus {
             Payload::Retention(cycle_count) => Some(cycle_count),
             _ => None,
         };
-        short_entries.rev().find_map(find_limit).unwrap_or(self.applied.group.retention_cycles)
+        short_entries.rev().find_map(find_limit)
     }
 
     /// Appends to the log of a leader. `RawNode::propose` would parse a membership as protobuf.

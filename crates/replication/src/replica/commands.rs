@@ -14,6 +14,8 @@ use crate::{
 
 /// A leader drops a change of members that is not repeated within this time.
 const MEMBER_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// A leader that is to be replaced hands over if it has not reached the new member in this time.
+const NEW_MEMBER_CONTACT_TIMEOUT: Duration = Duration::from_secs(2);
 /// An equal command after this time is a new one, and no repetition.
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -29,6 +31,22 @@ pub(super) struct LeaderView {
     pub settings: LeaderSettings,
     /// `settings` include every change that was committed before this time.
     confirmed_at: Option<Instant>,
+}
+
+impl LeaderSettings {
+    fn is_command_committed(&self, command: &Command) -> bool {
+        match *command {
+            Command::ReplaceMember { old, new } => {
+                !self.is_membership_changing
+                    && self.members.contains(&new)
+                    && !self.inactive_members.contains(&new)
+                    && old.is_none_or(|old| !self.members.contains(&old))
+            }
+            Command::SetRetention(cycle_count) => {
+                !self.is_retention_changing && self.retention_cycles == cycle_count
+            }
+        }
+    }
 }
 
 impl Replica {
@@ -50,8 +68,10 @@ impl Replica {
         self.submission = Some(Submission { command: command.clone(), started_at, expires_at });
         let is_complete = match (view, command) {
             (Some(view), command) => {
-                let is_committed = self.is_committed(&command, &view.settings);
+                let is_committed = view.settings.is_command_committed(&command);
                 match self.is_leader() {
+                    // A last copy could arrive after the operator's next command.
+                    _ if is_committed => {}
                     true => self.execute_command(now, &command),
                     false => self.borrow_sender().send_body(view.leader, Body::Command(command)),
                 }
@@ -72,6 +92,9 @@ impl Replica {
         match *command {
             Command::ReplaceMember { old, new } => {
                 let members = replace_member(&self.consensus.list_members(), old, new).ok();
+                if self.requested_members.is_none() {
+                    self.next_handover_at = now + NEW_MEMBER_CONTACT_TIMEOUT;
+                }
                 self.requested_members =
                     members.map(|members| (members, now + MEMBER_REQUEST_TIMEOUT));
             }
@@ -81,31 +104,27 @@ impl Replica {
         }
     }
 
-    fn is_committed(&self, command: &Command, settings: &LeaderSettings) -> bool {
-        match *command {
-            Command::ReplaceMember { old, new } => {
-                let own = Some(self.get_standing()).filter(|own| own.get_node() == new);
-                let standing = own.or(self.peers.get_peer(new).map(|peer| peer.status.standing));
-                !settings.is_membership_changing
-                    && settings.members.contains(&new)
-                    && old.is_none_or(|old| !settings.members.contains(&old))
-                    && standing.is_some_and(|standing| standing.is_voter && standing.can_write)
-            }
-            Command::SetRetention(cycle_count) => {
-                !settings.is_retention_changing && settings.retention_cycles == cycle_count
-            }
-        }
-    }
-
-    pub(super) fn create_settings(&self) -> Option<LeaderSettings> {
+    pub(super) fn create_settings(&self, now: Instant) -> Option<LeaderSettings> {
+        let is_inactive = |&node: &NodeId| {
+            let others = self.peers.iterate_reachable(now).map(|peer| peer.status.standing);
+            !(others.chain([self.get_standing()])).any(|standing| {
+                standing.get_node() == node && standing.is_voter && standing.can_write
+            })
+        };
         let group = &self.consensus.applied.group;
         self.is_leader().then(|| LeaderSettings {
             members: self.consensus.list_members(),
             is_membership_changing: self.consensus.node.raft.has_pending_conf()
                 || !group.membership.outgoing_voters.is_empty(),
+            inactive_members: self
+                .consensus
+                .list_members()
+                .into_iter()
+                .filter(is_inactive)
+                .collect(),
             retention_cycles: group.retention_cycles,
             is_retention_changing: self.retention.pending.is_some()
-                || self.consensus.find_newest_retention() != group.retention_cycles,
+                || self.consensus.find_unapplied_retention().is_some(),
             retention_index: self.consensus.retention_index,
         })
     }
@@ -113,7 +132,7 @@ impl Replica {
     /// Finds the leader by its status, because a replica that is no member or cannot write takes no
     /// part in Raft.
     pub(super) fn find_leader_view(&self, now: Instant) -> Option<LeaderView> {
-        if let Some(settings) = self.create_settings() {
+        if let Some(settings) = self.create_settings(now) {
             let leader = self.consensus.get_incarnation().get_node();
             return Some(LeaderView { leader, settings, confirmed_at: self.majority_at });
         }
@@ -204,7 +223,7 @@ impl Replica {
         let is_accepted = match self.is_leader() {
             true => {
                 status.standing.term == self.get_term()
-                    && self.consensus.find_newest_retention() == saved
+                    && self.consensus.find_unapplied_retention().is_none()
                     && (own.is_some() || other.retention_cycles != saved)
             }
             // A leader may have superseded a limit that nobody is asking for, so that one only

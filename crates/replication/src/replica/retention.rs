@@ -78,8 +78,9 @@ impl Retention<'_> {
     /// On a leader: logs the limit, in place of a pending one.
     pub(super) fn propose_retention(&mut self, retention_cycles: Option<u64>) {
         let pending = self.state.pending;
+        let saved_cycles = self.consensus.applied.group.retention_cycles;
         // The entry also tells the other holders of a pending limit that it is superseded.
-        if retention_cycles != self.consensus.find_newest_retention()
+        if retention_cycles != self.consensus.find_unapplied_retention().unwrap_or(saved_cycles)
             || pending.is_some_and(|pending| pending.retention_cycles != retention_cycles)
         {
             self.consensus.propose_payload(Payload::Retention(retention_cycles));

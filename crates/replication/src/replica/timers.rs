@@ -7,7 +7,7 @@ use trackmesh_types::{Instant, NodeId};
 
 use super::Replica;
 use crate::{
-    HistoryProgress, Payload,
+    HistoryProgress, Incarnation, Payload,
     consensus::MAX_ROUND_TRIP_TICKS,
     disk::Task,
     membership::{get_membership, plan_membership},
@@ -99,7 +99,7 @@ impl Replica {
         self.process_output(now);
     }
 
-    /// Returns whether each commit needs a slow disk, although a majority of the members has fast
+    /// Returns whether each commit needs a slow disk, although a majority of the members has faster
     /// ones. Some of those have restarted, and the entry that makes them voters would wait for the
     /// slow disk too. A recovery does not, but it needs every member, and no leader.
     fn is_blocked_by_slow_voters(&self, now: Instant) -> bool {
@@ -112,16 +112,19 @@ impl Replica {
         let members = self.consensus.list_members();
         let is_member = |status: &&Status| members.contains(&status.standing.get_node());
         let statuses: Vec<&Status> = iterate_statuses().chain([&own]).filter(is_member).collect();
-        // A replica that has synced this term has followed its leader, and has measured its disk.
-        let fast_standings: Vec<Standing> = (statuses.iter())
-            .filter(|status| is_fast(status) && status.is_term_synced)
-            .map(|status| Standing { is_voter: true, ..status.standing })
-            .filter(|standing| standing.can_write && standing.term == self.get_term())
-            .collect();
+        let is_blocked_at = |slow_speed: DiskSpeed| {
+            // A replica that has synced this term has followed its leader, and has measured its disk.
+            let faster_standings: Vec<Standing> = (statuses.iter())
+                .filter(|status| status.disk_speed < slow_speed && status.is_term_synced)
+                .map(|status| Standing { is_voter: true, ..status.standing })
+                .filter(|standing| standing.can_write && standing.term == self.get_term())
+                .collect();
+            statuses.iter().any(|status| status.disk_speed >= slow_speed)
+                && faster_standings.len() > members.len() / 2
+                && !can_elect_leader(&get_membership(&self.consensus.node.raft), &faster_standings)
+        };
         statuses.len() == members.len()
-            && !statuses.into_iter().all(is_fast)
-            && fast_standings.len() > members.len() / 2
-            && !can_elect_leader(&get_membership(&self.consensus.node.raft), &fast_standings)
+            && (is_blocked_at(DiskSpeed::Slow) || is_blocked_at(DiskSpeed::Stalled))
     }
 
     /// Returns whether this replica is jammed, and a majority of the voters is not.
@@ -147,8 +150,9 @@ impl Replica {
     }
 
     fn update_membership(&mut self, now: Instant) {
-        self.requested_members.take_if(|(_, expires_at)| *expires_at <= now);
-        if !self.is_leader() || self.consensus.node.raft.has_pending_conf() {
+        let is_leader = self.is_leader();
+        self.requested_members.take_if(|(_, expires_at)| *expires_at <= now || !is_leader);
+        if !is_leader || self.consensus.node.raft.has_pending_conf() {
             return;
         }
         let running = self.peers.list_standings(now);
@@ -161,21 +165,30 @@ impl Replica {
         }
     }
 
-    /// A central leader halves the paths of reports and entries on a radio.
+    /// A central leader halves the paths of reports and entries on a radio. And a new station
+    /// need not have the address of the leader that it replaces.
     fn hand_over_leadership(&mut self, now: Instant) {
         if !self.is_leader() || now < self.next_handover_at {
             return;
         }
         let own = self.consensus.get_incarnation().get_node();
-        let raft = &mut self.consensus.node.raft;
-        let voters = get_membership(raft).voters;
-        let Some(successor) = self.peers.create_topology(now, own).find_better_leader(own, &voters)
-        else {
-            return;
+        let is_unreachable = |&node: &NodeId| {
+            self.peers.iterate_reachable(now).all(|peer| peer.status.standing.get_node() != node)
         };
-        let last_index = raft.raft_log.last_index();
-        if raft.prs().get(successor.0).is_some_and(|progress| progress.matched == last_index) {
-            raft.send_timeout_now(successor.0);
+        let is_blocking_replacement = (self.requested_members.as_ref())
+            .is_some_and(|(nodes, _)| !nodes.contains(&own) && nodes.iter().any(is_unreachable));
+        let raft = &self.consensus.node.raft;
+        let (voters, last_index) = (get_membership(raft).voters, raft.raft_log.last_index());
+        let is_ready = |voter: &Incarnation| {
+            !is_unreachable(&voter.get_node())
+                && raft.prs().get(voter.0).is_some_and(|progress| progress.matched == last_index)
+        };
+        let successor = match is_blocking_replacement {
+            true => voters.into_iter().find(is_ready),
+            false => self.peers.create_topology(now, own).find_better_leader(own, &voters),
+        };
+        if let Some(successor) = successor.filter(is_ready) {
+            self.consensus.node.raft.send_timeout_now(successor.0);
             self.next_handover_at = now + HANDOVER_INTERVAL;
         }
     }
@@ -225,7 +238,7 @@ impl Replica {
             promise: self.recovery.promise,
             is_term_synced: self.consensus.writes.synced_term == self.get_term(),
             disk_speed: self.write_timer.speed,
-            settings: self.create_settings().map(Box::new),
+            settings: self.create_settings(now).map(Box::new),
             pending_limit: self.create_pending_limit(now),
         }
     }

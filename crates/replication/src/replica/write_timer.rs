@@ -12,6 +12,8 @@ const STALLED_WRITE_DURATION: Duration = Duration::from_millis(1600);
 /// The limit for an unfinished write. The grace period of `Replica::has_majority` follows it, and
 /// outlasts `STALLED_WRITE_DURATION`.
 const STALLED_WAIT_DURATION: Duration = Duration::from_secs(1);
+/// Longer than a cycle, so that a probe delays no picture on a disk that is only slow.
+const SLOW_PROBE_DELAY: Duration = Duration::from_millis(1100);
 const MIN_PROBE_BACKOFF: Duration = Duration::from_secs(8);
 const MAX_PROBE_BACKOFF: Duration = Duration::from_secs(32);
 
@@ -41,8 +43,11 @@ impl WriteTimer {
         let was_stalled = self.last_duration > STALLED_WRITE_DURATION;
         (self.last_duration, self.waiting_since) = (now - started_at, None);
         let is_stalled = self.last_duration > STALLED_WRITE_DURATION;
+        if !is_stalled {
+            self.next_probe_at = now + SLOW_PROBE_DELAY;
+        }
         if has_synced_entries && !is_stalled {
-            (self.probe_backoff, self.next_probe_at) = (Duration::ZERO, now);
+            self.probe_backoff = Duration::ZERO;
         } else if is_stalled && self.has_passed_probe {
             // The disk is slow only with data, and each false result of a probe costs pictures.
             self.probe_backoff =
@@ -67,10 +72,10 @@ impl WriteTimer {
         };
     }
 
-    /// Returns whether to measure the disk with an empty write. While a majority of the disks is
-    /// stalled, no picture is proposed, so no other write would show that the stall has ended.
+    /// Returns whether to measure the disk with an empty write. While nothing can be committed, no
+    /// picture is proposed, so no other write would show that the disk is fast again.
     pub fn is_probe_due(&self, now: Instant) -> bool {
-        self.last_duration > STALLED_WRITE_DURATION && now >= self.next_probe_at
+        self.last_duration > SLOW_WRITE_DURATION && now >= self.next_probe_at
     }
 }
 
