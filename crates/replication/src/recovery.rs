@@ -86,7 +86,7 @@ pub enum Obstacle {
     LeaderExists,
     #[error("a majority of voting replicas, or else replicas {} to compare logs", join_nodes(.0))]
     Unreachable(Vec<NodeId>),
-    #[error("free disk space on replicas {}", join_nodes(.0))]
+    #[error("replicas {} to be able to write; their status has the cause", join_nodes(.0))]
     DiskFull(Vec<NodeId>),
     #[error(
         "`root init` (first start) or `root recover` (lost disks), because the archives of \

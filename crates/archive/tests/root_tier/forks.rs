@@ -152,3 +152,39 @@ fn only_one_side_of_a_forced_recovery_saves_once_they_meet() {
         losers.into_iter().for_each(|new| cluster.replace_member(None, new));
     }
 }
+
+#[test]
+fn an_old_backup_joins_its_leader_beside_an_abandoned_replica_with_later_cycles() {
+    let mut cluster = create_split_tier(&[1, 2]);
+    let backups = ALL.map(|index| cluster.create_backup(index));
+    cluster.run_for(seconds(10));
+    cluster.cuts.clear();
+    cluster.run_for(seconds(3));
+    let winner = cluster.find_leader().unwrap();
+    cluster.reset_saved(&cluster.stations[winner].reader.clone().unwrap());
+    (cluster.members, cluster.checks_promises) = (list_node_ids(&[winner]), true);
+    cluster.restore_backup(0, &backups[winner]);
+    cluster.start_with_configuration(0, &ALL);
+    cluster.run_for(seconds(1));
+    cluster.expect_wait(0, "`root replace`");
+    cluster.replace_member(None, 0);
+    assert_eq!(cluster.count_abandoned_archives(0), 0);
+}
+
+/// Only their cycles order two stopped sides that have both resumed since the fork.
+#[test]
+#[should_panic(expected = "replicas 0 have abandoned its history")]
+fn an_abandoned_backup_with_future_cycles_does_not_block_a_restart_of_all() {
+    let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
+    let (older, first_cycle) = (cluster.create_backup(0), cluster.first_cycle);
+    cluster.first_cycle = first_cycle + 3600;
+    cluster.power_cycle(&ALL);
+    cluster.run_for(seconds(5));
+    let abandoned = cluster.create_backup(0);
+    cluster.first_cycle = first_cycle;
+    cluster.restore_after_total_loss(&ALL, &older);
+    cluster.run_for(millis(5500));
+    cluster.restore_backup(0, &abandoned);
+    cluster.power_cycle(&ALL);
+    cluster.expect_progress(seconds(3));
+}
