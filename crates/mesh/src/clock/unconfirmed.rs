@@ -28,16 +28,21 @@ pub struct StoredTime {
 impl NetworkClock {
     pub fn get_stored_time(&self, now: Micros) -> StoredTime {
         let cycle = (self.to_network_time(now).max(0) / SECOND) as u64;
-        let cycle =
-            is_clock_set(now, self.offset).then_some(Cycle(cycle - cycle % STORAGE_PERIOD_CYCLES));
+        let cycle = Some(Cycle(cycle - cycle % STORAGE_PERIOD_CYCLES));
         StoredTime { cycle_offset_s: self.cycle_offset / SECOND, cycle }
     }
 
     pub fn restore_time(&mut self, now: Micros, stored: StoredTime) {
-        self.set_cycle_offset(convert_cycle_offset(stored.cycle_offset_s));
-        if let Some(cycle) = stored.cycle {
-            self.continue_cycles(now, cycle.0.min((NEVER / SECOND) as u64) as Micros * SECOND);
+        let stored_time =
+            stored.cycle.map(|cycle| cycle.0.min((NEVER / SECOND) as u64) as Micros * SECOND);
+        // A set clock replaces the cycles of an unset one.
+        if stored_time.is_some_and(|time| !is_clock_set(0, time))
+            && is_clock_set(now, self.wall_offset)
+        {
+            return self.set_cycle_offset(0);
         }
+        self.set_cycle_offset(convert_cycle_offset(stored.cycle_offset_s));
+        stored_time.into_iter().for_each(|time| self.continue_cycles(now, time));
     }
 
     /// Changes the cycle offset, unless the network time is shortly after `stored_time`.
@@ -45,6 +50,7 @@ impl NetworkClock {
         let min_offset = stored_time - now - self.get_unix_offset();
         let offsets = min_offset - MAX_REWIND..=min_offset + MAX_COUNTED_DOWNTIME;
         let known = [self.cycle_offset, 0].into_iter().find(|offset| offsets.contains(offset));
+        let known = known.filter(|_| is_clock_set(now, self.get_unix_offset()));
         let continued_s = min_offset.div_euclid(SECOND) + STORAGE_PERIOD_CYCLES as i64;
         self.set_cycle_offset(known.unwrap_or(convert_cycle_offset(continued_s)));
     }
@@ -57,9 +63,9 @@ impl NetworkClock {
         parent: Option<PeerTime>,
     ) {
         if !is_clock_set(now, self.get_unix_offset()) && is_clock_set(now, self.wall_offset) {
-            let stored_time = is_clock_set(now, self.offset).then(|| self.to_network_time(now));
+            let stored = self.get_stored_time(now);
             self.offset = self.wall_offset.saturating_add(self.cycle_offset);
-            stored_time.into_iter().for_each(|time| self.continue_cycles(now, time));
+            self.restore_time(now, stored);
         }
         if let Some(peer) = self.find_better_time(now, neighbours) {
             let lead = (self.offset - peer.bounds.lower) / SECOND * SECOND;

@@ -282,3 +282,23 @@ fn a_new_station_is_no_majority_by_itself() {
     network.run_for(3 * SECOND);
     assert_error_below(&mut network, 6 * SECOND, 10 * MILLISECOND);
 }
+
+#[test]
+fn a_radar_whose_clock_restarts_in_1970_repeats_no_scope() {
+    let mut network = create_stopped_network(0, 1);
+    let (mut stored, mut scopes) = (StoredTime::default(), Vec::new());
+    for _ in 0..3 {
+        network.stations[0].wall_error = 100 * SECOND as i64 - EPOCH - network.time as i64;
+        network.start(0);
+        network.call(0, |mesh, _| mesh.restore_time(stored));
+        network.run_for(3 * SECOND);
+        let scope = network.get_scope(0).unwrap();
+        assert!(!scopes.contains(&scope), "{scope:?}");
+        scopes.push(scope);
+        stored = network.get_mesh(0).get_stored_time();
+    }
+    network.stations[0].wall_error = 0;
+    network.start(0);
+    network.call(0, |mesh, _| mesh.restore_time(stored));
+    assert_eq!(get_errors_s(&network, 0), [0, 0]);
+}
