@@ -23,6 +23,8 @@ pub struct ControlState {
     pub zone_crossings: Table<TrackEvent<u64>>,
     /// The bits of the alarm zones whose shape or filter was changed in this picture.
     pub changed_zone_bits: u64,
+    /// The cycles without a picture before this picture, and before each of its three predecessors.
+    pub skipped_cycle_counts: [u32; 4],
     /// The corrections of the misaligned radars.
     pub corrections: Table<SavedCorrection>,
 }

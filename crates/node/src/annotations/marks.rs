@@ -11,12 +11,22 @@ use super::alarms::{create_sighting, raise_alarm};
 /// A report that is late or lost makes a track stale for up to this long, which is no alarm.
 pub const MAX_TOLERATED_AGE_CYCLES: u32 = 3;
 
+pub fn record_skipped_cycles(previous: &Picture, picture: &mut Picture) {
+    let mut counts = previous.control_state.skipped_cycle_counts;
+    counts.rotate_right(1);
+    counts[0] = picture.cycle.cycles_since(previous.cycle + 1).try_into().unwrap_or(u32::MAX);
+    picture.control_state.skipped_cycle_counts = counts;
+}
+
 pub fn detect_stale_tracks(annotations: &mut Annotations, picture: &Picture) {
+    // No source could report while the root was absent.
+    let skipped_counts = picture.control_state.skipped_cycle_counts;
+    let max_age_cycles =
+        skipped_counts.into_iter().fold(MAX_TOLERATED_AGE_CYCLES, u32::saturating_add);
     for mark in annotations.marks.clone().iter() {
         let Some(track) = picture.find_track(mark.track) else { continue };
         let has_stale_alarm = mark.fields.watched
-            && (track.age_cycles > MAX_TOLERATED_AGE_CYCLES
-                || (mark.has_stale_alarm && track.is_stale()));
+            && (track.age_cycles > max_age_cycles || (mark.has_stale_alarm && track.is_stale()));
         if has_stale_alarm == mark.has_stale_alarm {
             continue;
         }

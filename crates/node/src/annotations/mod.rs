@@ -62,6 +62,7 @@ impl Evaluation {
         let mut annotations = self.run().clone();
         marks::follow_tracks(&mut annotations, &self.picture, picture);
         picture.annotations = annotations;
+        marks::record_skipped_cycles(&self.picture, picture);
         edit::record_merges(&self.picture, picture);
         zones::record_crossings(&self.picture, picture);
     }

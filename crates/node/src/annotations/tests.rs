@@ -345,3 +345,30 @@ fn the_counts_of_marks_and_zones_are_limited() {
     let alarms = log.list_open_alarms();
     assert_eq!(alarms.iter().filter(|&&(_, id)| id == 5000).count(), MAX_ALARM_ZONE_COUNT);
 }
+
+#[test]
+fn a_stale_alarm_needs_four_pictures_without_data() {
+    for gaps in [[20, 1, 1, 1], [4; 4]] {
+        for has_returned in [false, true] {
+            let mut log = Log::new(vec![build_track(1, 0.0)]);
+            log.watch_track(1);
+            let data_cycle = log.picture.cycle;
+            for (index, gap) in gaps.into_iter().chain([1]).enumerate() {
+                assert_eq!(log.list_open_alarms(), []);
+                let (cycle, previous_cycle) = (log.picture.cycle + gap, Some(log.picture.cycle));
+                let is_fresh = has_returned && index >= 3;
+                let age_cycles = if is_fresh { 0 } else { cycle.cycles_since(data_cycle) as u32 };
+                let tracks = vec![Track { age_cycles, ..build_track(1, 0.0) }];
+                let mut picture = Picture {
+                    tracks,
+                    previous_cycle,
+                    ..Picture::create_empty(cycle, Scope::Global)
+                };
+                Evaluation::new(log.picture.into()).continue_annotations(&mut picture);
+                log.picture = picture;
+            }
+            let expected = (!has_returned).then_some((AlarmCause::Stale, 1));
+            assert_eq!(log.list_open_alarms(), expected.as_slice());
+        }
+    }
+}

@@ -91,11 +91,14 @@ pub fn write_control_state(writer: &mut BitWriter, state: &ControlState, base: &
         compute_delta(&state.zone_crossings, &base.zone_crossings),
         compute_delta(&state.corrections, &base.corrections),
     );
-    write_postcard(writer, &(state.expired_outcome_cycle, state.changed_zone_bits, deltas));
+    write_postcard(
+        writer,
+        &(state.expired_outcome_cycle, state.changed_zone_bits, state.skipped_cycle_counts, deltas),
+    );
 }
 
 pub fn read_control_state(bytes: &[u8], base: &ControlState) -> Result<ControlState, DecodeError> {
-    let (expired_outcome_cycle, changed_zone_bits, deltas) =
+    let (expired_outcome_cycle, changed_zone_bits, skipped_cycle_counts, deltas) =
         postcard::from_bytes(bytes).map_err(|_| DecodeError::InvalidField("control state"))?;
     let (outcomes, merges, mark_removals, fresh_positions, zone_crossings, corrections) = deltas;
     Ok(ControlState {
@@ -106,6 +109,7 @@ pub fn read_control_state(bytes: &[u8], base: &ControlState) -> Result<ControlSt
         fresh_positions: apply_delta(fresh_positions, &base.fresh_positions)?,
         zone_crossings: apply_delta(zone_crossings, &base.zone_crossings)?,
         changed_zone_bits,
+        skipped_cycle_counts,
         corrections: apply_delta(corrections, &base.corrections)?,
     })
 }

@@ -118,6 +118,7 @@ prop_compose! {
             let origin = NodeId(key as u16);
             let outcome = EditOutcome { sequence: key, cycle, origin, request_id: !value, error };
             state.outcomes.insert_record(outcome);
+            state.skipped_cycle_counts[key as usize % 4] = value as u32;
             state.merges.insert_record(TrackEvent { track, cycle, value: TrackId(value / 2) });
             state.mark_removals.insert_record(TrackEvent { track, cycle, value: () });
             state.zone_crossings.insert_record(TrackEvent { track, cycle, value });
