@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use trackmesh_replication::{FinishedJob, ReplicaJob};
 use trackmesh_types::{
     Boot, BoundingBox, ChangeLog, ClusteringPolicy, Cycle, Description, Edit, EditResult,
-    FeedFault, GeoPoint, Interface, KeyRing, LinkConfig, NodeId, Picture, Publication, SelfReport,
-    TrackList, TrackNumber,
+    FeedFault, GeoPoint, Instant, Interface, KeyRing, LinkConfig, NodeId, Picture, Publication,
+    SelfReport, TrackList, TrackNumber,
 };
 
 use crate::{Evaluation, Job};
@@ -41,6 +41,11 @@ pub enum Input<'a> {
     TrackList(TrackList),
     /// Why the input of the feed is unusable from now on, or `None` once it is usable again.
     FeedFault(Option<FeedFault>),
+    /// The feed collects its first scan. The radar stays silent `until` then, because the news of its
+    /// boot would end the tracks that the scan has yet to reach.
+    FeedWarmup {
+        until: Instant,
+    },
     /// What the radar states of its local tracks. It replaces the last such input.
     TrackDescriptions(Vec<(TrackNumber, Description)>),
     /// Messages of transponders. Any node takes them.

@@ -118,6 +118,9 @@ impl Node {
             Input::FeedFault(fault) => {
                 roles.radar.iter_mut().for_each(|radar| radar.feed.set_driver_fault(fault))
             }
+            Input::FeedWarmup { until } => {
+                roles.radar.iter_mut().for_each(|radar| radar.warmup_deadline = until)
+            }
             Input::TrackDescriptions(list) => roles.transponders.set_statements(list),
             Input::SelfReports(reports) => roles.transponders.add_self_reports(&context, reports),
             Input::Timeout => {

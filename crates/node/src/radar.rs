@@ -54,6 +54,8 @@ pub struct Radar {
     alignment_cycle: Option<Cycle>,
     manoeuvres: ManoeuvreMonitor,
     sync_deadline: Instant,
+    /// See `Input::FeedWarmup`.
+    pub warmup_deadline: Instant,
     /// Until when the reply to an urgent request may still arrive.
     reply_deadline: Instant,
     /// An urgent request was left out because the reply to the last one was under way.
@@ -90,6 +92,7 @@ impl Radar {
             alignment_cycle: None,
             manoeuvres: ManoeuvreMonitor::default(),
             sync_deadline: Instant::NEVER,
+            warmup_deadline: Instant(0),
             reply_deadline: Instant(0),
             has_skipped_request: false,
             admission: Admission::default(),
@@ -329,7 +332,8 @@ impl Radar {
     }
 
     pub fn send_sync_request(&mut self, context: &mut Context) {
-        let Some(sink) = context.mesh.get_sink() else { return };
+        let sink = context.mesh.get_sink().filter(|_| context.is_due(self.warmup_deadline));
+        let Some(sink) = sink else { return };
         let network_time = context.mesh.get_network_time(context.now);
         let cycle = network_time.to_cycle();
         let feed_fault = self.get_feed_fault(context.now);
