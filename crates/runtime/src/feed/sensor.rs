@@ -113,6 +113,7 @@ impl SensorFeed {
 
 impl Feed for SensorFeed {
     fn poll_inputs(&mut self, now: Now, network_time: UnixTime) -> Vec<Input<'static>> {
+        let is_first_poll = self.poll_times.is_none();
         let (start, last_poll_time) = self.poll_times.unwrap_or((now, now.monotonic));
         self.poll_times = Some((start, now.monotonic));
         let now = self.remove_clock_steps(start, now);
@@ -123,7 +124,7 @@ impl Feed for SensorFeed {
         let is_new_cycle = self.last_list_cycle.replace(cycle).is_some_and(|last| last != cycle);
         let until = start.monotonic + self.warmup_time;
         if !is_new_cycle || now.monotonic < until {
-            return Vec::new();
+            return Vec::from_iter(is_first_poll.then_some(Input::FeedWarmup { until }));
         }
         let list = self.sensor.take_list(now.wall).map(Input::TrackList);
         let fault = Input::FeedFault(self.sensor.find_fault(now.wall));

@@ -84,6 +84,9 @@ fn a_pause_of_the_node_ends_no_track_and_hides_no_reuse_of_a_number() {
 #[test]
 fn the_first_list_waits_for_most_of_a_slow_scan() {
     let mut driver = Driver::new(10);
+    let now = Now { monotonic: Instant(0), wall: Cycle(1_800_000_000).start_time() };
+    let inputs = driver.feed.poll_inputs(now, now.wall);
+    assert!(matches!(inputs[..], [Input::FeedWarmup { until: Instant(8_000_000) }]));
     driver.send_target(1.0);
     assert_eq!((0..20).find(|&time_s| driver.poll_tracks(time_s).is_some()), Some(8));
 }
