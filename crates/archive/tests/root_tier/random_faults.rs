@@ -6,7 +6,10 @@ use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_pcg::Pcg64Mcg;
 use trackmesh_archive::MemoryFileSystem;
 
-use crate::cluster::{BACKBONE, Cluster, Network, RADIO, millis, seconds};
+use crate::{
+    cluster::{BACKBONE, Cluster, Network, RADIO, millis, seconds},
+    replacement::{request_replacement, restart_new_station, run_replacement, start_new_station},
+};
 
 const FAULT_COUNT: usize = 120;
 /// Each left enough voters for a majority, but not for both halves of a joint membership.
@@ -19,6 +22,8 @@ struct FaultInjector {
     /// The stations that have lost data and not refilled it. Always a minority.
     damaged: BTreeSet<usize>,
     has_sync_faults: bool,
+    /// The old and the new station of a `root replace` that is repeated during the faults.
+    replacement: Option<(usize, usize)>,
 }
 
 impl FaultInjector {
@@ -40,13 +45,26 @@ impl FaultInjector {
         cluster.codec_duration = millis(*[0, 2, 15].choose(&mut rng).unwrap());
         (0..station_count).for_each(|index| cluster.create_station(index));
         let old_disks = vec![Vec::new(); station_count];
-        Self { cluster, rng, old_disks, damaged: BTreeSet::new(), has_sync_faults: false }
+        Self {
+            cluster,
+            rng,
+            old_disks,
+            damaged: BTreeSet::new(),
+            has_sync_faults: false,
+            replacement: None,
+        }
     }
 
     fn inject_faults(&mut self) {
         for _ in 0..FAULT_COUNT {
             self.inject_fault();
             self.update_sync_faults();
+            if let Some((old, new)) = self.replacement
+                && let Some(&index) = self.cluster.list_running().choose(&mut self.rng)
+                && self.rng.random_bool(0.2)
+            {
+                request_replacement(&mut self.cluster, index, old, new);
+            }
             let limit_ms = *[3, 30, 300, 2000].choose(&mut self.rng).unwrap();
             self.cluster.run_for(millis(self.rng.random_range(0..limit_ms)));
             for index in self.cluster.list_running() {
@@ -76,7 +94,24 @@ impl FaultInjector {
         let cluster = &mut self.cluster;
         cluster.network.loss = 0.0;
         cluster.expect_progress(seconds(10));
-        cluster.expect_convergence(&cluster.list_running(), seconds(120));
+        let mut indexes = cluster.list_running();
+        if let Some((old, new)) = self.replacement {
+            // A new member may lag by one entry, which a round trip of several cycles exceeds.
+            cluster.is_proposing = false;
+            assert!(run_replacement(cluster, 0, old, new), "{}", cluster.describe_stations());
+            cluster.is_proposing = true;
+            indexes.remove(old);
+            // It needs the whole history, and on the radio a lost request for it takes 102 s.
+            cluster.run_until(seconds(102), |cluster| cluster.get_status(new).history_complete);
+        }
+        cluster.expect_convergence(&indexes, seconds(120));
+    }
+
+    fn restart_station(&mut self, index: usize) {
+        match self.replacement {
+            Some((old, new)) if index == new => restart_new_station(&mut self.cluster, old, new),
+            _ => self.cluster.restart_station(index),
+        }
     }
 
     fn inject_fault(&mut self) {
@@ -89,12 +124,12 @@ impl FaultInjector {
             1..=3 => {
                 cluster.kill_station(index);
                 self.damage_disk(index);
-                self.cluster.restart_station(index);
+                self.restart_station(index);
             }
             4 => {
                 (0..station_count).for_each(|index| cluster.kill_station(index));
                 self.damage_disk(index);
-                (0..station_count).for_each(|index| self.cluster.restart_station(index));
+                (0..station_count).for_each(|index| self.restart_station(index));
             }
             5 => cluster.stations[index].is_paused = true,
             6 => cluster.stations[index].drive.file_system.set_full(true),
@@ -114,7 +149,7 @@ impl FaultInjector {
 
     fn damage_disk(&mut self, index: usize) {
         let other_count = self.damaged.iter().filter(|&&other| other != index).count();
-        if other_count >= self.cluster.stations.len() / 2 {
+        if other_count >= self.cluster.members.len() / 2 {
             return;
         }
         let disk = &mut self.cluster.stations[index].drive.file_system;
@@ -136,7 +171,7 @@ impl FaultInjector {
                 .drive
                 .set_sync_delay(self.cluster.now, millis(self.rng.random_range(0..3)));
             if self.cluster.stations[index].replica.is_none() {
-                self.cluster.restart_station(index);
+                self.restart_station(index);
             }
         }
     }
@@ -168,6 +203,17 @@ fn no_saved_cycle_is_lost_under_random_faults() {
 fn no_saved_cycle_is_lost_under_failed_syncs() {
     run_seeds(0..40, |seed| {
         let injector = FaultInjector { has_sync_faults: true, ..FaultInjector::new(seed, 0.0) };
+        injector.expect_recovery_from_faults();
+    });
+}
+
+#[test]
+fn no_saved_cycle_is_lost_while_a_station_is_replaced_under_random_faults() {
+    run_seeds(0..60, |seed| {
+        let mut injector = FaultInjector::new(seed, 0.0);
+        let old = injector.rng.random_range(0..injector.cluster.stations.len());
+        injector.old_disks.push(Vec::new());
+        injector.replacement = Some((old, start_new_station(&mut injector.cluster, old)));
         injector.expect_recovery_from_faults();
     });
 }
