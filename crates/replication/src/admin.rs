@@ -35,6 +35,8 @@ pub struct GroupStatus {
     pub replica: ReplicaStatus,
     /// The other replicas that this one hears and is heard by.
     pub reachable: Vec<NodeId>,
+    /// Without a leader, the members and the retention limit can be out of date.
+    pub is_leader_reachable: bool,
     pub retention_cycles: Option<u64>,
     /// Full disks have kept `retention_cycles` out of the log so far.
     pub is_retention_pending: bool,

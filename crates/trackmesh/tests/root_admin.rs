@@ -2,20 +2,20 @@
 
 mod common;
 
-use std::{fs, path::Path, sync::Arc};
+use std::{fs, io::Write, net::Shutdown, os::unix::net::UnixStream, path::Path, sync::Arc};
 
 use common::{Program, run_command, wait_until};
 use nix::sys::signal::Signal;
 use trackmesh_archive::{ArchiveReader, DiskFileSystem};
-use trackmesh_replication::{AdminRequest, AdminResponse, GroupStatus};
-use trackmesh_runtime::admin::send_admin_request;
+use trackmesh_replication::{AdminRequest, AdminResponse, Command, GroupStatus};
+use trackmesh_runtime::admin::{get_admin_socket_path, send_admin_request};
 use trackmesh_types::{Cycle, NodeId, Picture};
 
 /// Returns the first three bytes of a loopback subnet. The process ID and `test_index` keep
 /// concurrent tests apart.
 fn get_subnet_prefix(test_index: u8) -> String {
     let [_, _, high, low] = std::process::id().to_be_bytes();
-    format!("127.{}.{low}", high & 0x3f | test_index << 6 | 0x80)
+    format!("127.{}.{low}", high & 0x1f | test_index << 5 | 0x80)
 }
 
 /// Writes `ID.toml`, with backbone addresses up to the highest of `replicas`.
@@ -162,6 +162,7 @@ fn a_dead_station_is_reported_and_replaced_without_a_restart_of_the_others() {
     let cycle = (1..=3).map(|id| wait_for_cycle_after(directory, id, Cycle(0))).min().unwrap();
     drop(third);
     wait_for_alarm(directory, &get_url(3), "no node answered");
+    wait_for_alarm(directory, &get_url(1), "node 1 reports that replica 3 is unreachable");
     wait_until("status on the follower says that it lacks the radars", || {
         let mut failures = (1..=2)
             .filter_map(|id| run_command(directory, &format!("status {}", get_url(id))).err());
@@ -190,4 +191,36 @@ fn a_dead_station_is_reported_and_replaced_without_a_restart_of_the_others() {
     // A tier that grows back after `recover` passes through two members.
     write_config(directory, &prefix, 2, &[2, 4], 7400);
     expect_exit_code(directory, "validate 2.toml", 0);
+}
+
+#[test]
+fn a_single_replica_is_replaced_over_the_backbone_and_ignores_an_abandoned_command() {
+    let directory = tempfile::tempdir().unwrap();
+    let (directory, prefix) = (directory.path(), get_subnet_prefix(2));
+    expect_exit_code(directory, "keygen key", 0);
+    write_config(directory, &prefix, 1, &[1], 7400);
+    append_config_line(directory, 1, &format_address(&prefix, 2));
+    expect_exit_code(directory, "root init --config 1.toml", 0);
+    let first = start_root(directory, 1);
+    let cycle = wait_for_cycle_after(directory, 1, Cycle(0));
+
+    // A command that times out on a paused root leaves its request in the backlog of the socket.
+    let socket_path = get_admin_socket_path(&directory.join("data1"));
+    let blocking_stream = UnixStream::connect(&socket_path).unwrap();
+    let request = serde_json::to_string(&AdminRequest::Submit(Command::SetRetention(Some(86_400))));
+    let abandoned_stream = UnixStream::connect(&socket_path).unwrap();
+    writeln!(&abandoned_stream, "{}", request.unwrap()).unwrap();
+    abandoned_stream.shutdown(Shutdown::Both).unwrap();
+    drop(blocking_stream);
+    let newest_cycle = wait_for_cycle_after(directory, 1, cycle);
+    wait_for_cycle_after(directory, 1, newest_cycle);
+    assert_eq!(wait_for_status(directory, 1, |_| true).retention_cycles, None);
+
+    write_config(directory, &prefix, 2, &[2], 7410);
+    let _second = start_root(directory, 2);
+    expect_exit_code(directory, "root replace --old 1 --new 2 --config 1.toml", 0);
+    let newest_cycle = wait_for_cycle_after(directory, 2, newest_cycle);
+    drop(first);
+    wait_for_cycle_after(directory, 2, newest_cycle + 1);
+    assert_eq!(read_picture(directory, 2, cycle), read_picture(directory, 1, cycle));
 }

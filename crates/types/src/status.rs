@@ -203,4 +203,23 @@ pub struct ReplicaStatus {
     pub waiting_for: Option<String>,
     /// At the present growth of the archive. `None` if the retention limit prevents it.
     pub disk_full_in_days: Option<f64>,
+    /// What this replica sees wrong with the members. `None` from an earlier release.
+    pub member_faults: Option<Vec<MemberFault>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberFault {
+    pub id: NodeId,
+    pub kind: MemberFaultKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MemberFaultKind {
+    Unreachable,
+    CannotWrite,
+    SlowDisk,
+    Recovering,
+    /// Two running nodes use its ID.
+    DuplicateId,
 }

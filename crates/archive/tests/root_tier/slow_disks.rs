@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trackmesh_types::ReplicaState;
+use trackmesh_types::{MemberFaultKind, ReplicaState};
 
 use crate::cluster::{BACKBONE, Cluster, RADIO, millis, seconds};
 
@@ -219,4 +219,20 @@ fn syncs_that_leave_a_picture_current_keep_the_global_scope() {
     let mut cluster = Cluster::new(3, BACKBONE, 1);
     set_sync_delay(&mut cluster, &ALL[..3], 1500);
     assert_eq!(cluster.run_until(seconds(25), |cluster| count_global_offers(cluster) < 3), None);
+}
+
+#[test]
+fn the_status_of_the_leader_names_each_faulty_member() {
+    let mut cluster = Cluster::new(5, BACKBONE, 1);
+    let list_faults = |cluster: &Cluster| {
+        let faults = cluster.get_status(0).member_faults.unwrap();
+        faults.into_iter().map(|fault| (fault.id.0, fault.kind)).collect::<Vec<_>>()
+    };
+    assert_eq!(list_faults(&cluster), []);
+    set_sync_delay(&mut cluster, &[2], 700);
+    cluster.stations[3].drive.file_system.set_full(true);
+    cluster.kill_station(4);
+    cluster.run_for(seconds(3));
+    use MemberFaultKind::{CannotWrite, SlowDisk, Unreachable};
+    assert_eq!(list_faults(&cluster), [(2, SlowDisk), (3, CannotWrite), (4, Unreachable)]);
 }

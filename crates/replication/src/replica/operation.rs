@@ -1,7 +1,10 @@
 //! The status of a replica, and the commands of an operator.
 
 use raft::StateRole;
-use trackmesh_types::{Instant, PartialHistory, ReplicaState, ReplicaStatus, SECONDS_PER_DAY};
+use trackmesh_types::{
+    Instant, MemberFault, MemberFaultKind, NodeId, PartialHistory, ReplicaState, ReplicaStatus,
+    SECONDS_PER_DAY,
+};
 
 use super::Replica;
 use crate::{AdminRequest, AdminResponse, GroupStatus, peers::DiskSpeed, recovery::Obstacle};
@@ -31,6 +34,7 @@ impl Replica {
                 StateRole::PreCandidate | StateRole::Candidate => ReplicaState::Candidate,
             },
             leader: self.get_leader(),
+            member_faults: Some(members.iter().filter_map(|&id| self.find_fault(id)).collect()),
             members,
             newest_saved_cycle: self
                 .consensus
@@ -47,6 +51,21 @@ impl Replica {
             disk_full_in_days: (self.retention.time_until_full)
                 .map(|time| time.as_secs_f64() / SECONDS_PER_DAY),
         }
+    }
+
+    /// Returns why the other member `id` cannot help to save a cycle in time, as of the next tick.
+    fn find_fault(&self, id: NodeId) -> Option<MemberFault> {
+        let mut statuses =
+            self.peers.iterate_reachable(self.deadlines.tick).map(|peer| &peer.status);
+        let kind = match statuses.find(|status| status.standing.get_node() == id) {
+            _ if id == self.consensus.get_incarnation().get_node() => return None,
+            None => MemberFaultKind::Unreachable,
+            Some(status) if !status.standing.can_write => MemberFaultKind::CannotWrite,
+            Some(status) if status.disk_speed != DiskSpeed::Fast => MemberFaultKind::SlowDisk,
+            Some(status) if !status.standing.is_voter => MemberFaultKind::Recovering,
+            Some(_) => return None,
+        };
+        Some(MemberFault { id, kind })
     }
 
     fn is_refill_exhausted(&self) -> bool {
@@ -109,7 +128,9 @@ impl Replica {
         };
         let mut replica = self.get_status();
         let mut retention_cycles = self.retention.get_retention_cycles(&self.consensus);
-        if let Some(leader) = self.find_leader_view(now) {
+        let leader = self.find_leader_view(now);
+        let is_leader_reachable = leader.is_some();
+        if let Some(leader) = leader {
             replica.members = leader.settings.members;
             if self.retention.pending.is_none() {
                 retention_cycles = leader.settings.retention_cycles;
@@ -121,6 +142,7 @@ impl Replica {
             retention_cycles,
             is_retention_pending: self.retention.pending.is_some(),
             is_command_complete,
+            is_leader_reachable,
         })
     }
 

@@ -191,6 +191,13 @@ fn set_retention(config: &Config, days: Option<u32>, is_off: bool) -> anyhow::Re
     } else {
         request_status(config, &AdminRequest::GetStatus)?
     };
+    ensure!(
+        status.is_leader_reachable || status.is_retention_pending,
+        "replica {} reaches no leader, so it cannot confirm the limit. Its own log has {}",
+        config.id,
+        (status.retention_cycles)
+            .map_or("none".to_owned(), |count| format!("{} days", count / CYCLES_PER_DAY))
+    );
     match status.retention_cycles {
         Some(count) => println!("Saved cycles are deleted after {} days.", count / CYCLES_PER_DAY),
         None => println!("Saved cycles are never deleted."),

@@ -10,7 +10,8 @@ use tabwriter::TabWriter;
 use trackmesh_client::{ClientConfig, ClientError, NodeClient};
 use trackmesh_formats::json::get_scope_name;
 use trackmesh_types::{
-    Alignment, NodeStatus, RadarHealth, RadarStatus, ReplicaState, Scope, Shedding,
+    Alignment, MemberFault, MemberFaultKind, NodeStatus, RadarHealth, RadarStatus, ReplicaState,
+    Scope, Shedding,
 };
 
 use super::{
@@ -132,6 +133,13 @@ fn list_node_alarms(status: &NodeStatus) -> Vec<String> {
         Some((None, ReplicaState::Recovering)) => alarms.push("is recovering".to_owned()),
         _ => {}
     }
+    match status.replica.as_ref().map(|replica| &replica.member_faults) {
+        Some(Some(faults)) => alarms.extend(faults.iter().map(describe_member_fault)),
+        Some(None) => {
+            alarms.push("runs an earlier release, which hides faults of replicas".to_owned())
+        }
+        None => {}
+    }
     let days_left = status.replica.as_ref().and_then(|replica| replica.disk_full_in_days);
     if let Some(days) = days_left.filter(|&days| days <= DISK_ALARM_DAYS) {
         alarms.push(format!(
@@ -140,6 +148,17 @@ fn list_node_alarms(status: &NodeStatus) -> Vec<String> {
     }
     alarms.extend(list_key_alarms(status, |radar| radar.is_on_duty() && radar.is_silent()));
     alarms.iter().map(|alarm| format!("node {} {alarm}", status.id)).collect()
+}
+
+fn describe_member_fault(fault: &MemberFault) -> String {
+    let description = match fault.kind {
+        MemberFaultKind::Unreachable => "is unreachable",
+        MemberFaultKind::CannotWrite => "cannot write to its disk",
+        MemberFaultKind::SlowDisk => "has a slow disk",
+        MemberFaultKind::Recovering => "is recovering",
+        MemberFaultKind::DuplicateId => "has a duplicate ID, used by two running nodes",
+    };
+    format!("reports that replica {} {description}", fault.id)
 }
 
 fn list_fleet_alarms(radars: &[RadarStatus]) -> Vec<String> {
