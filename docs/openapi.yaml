@@ -614,6 +614,14 @@ components:
           required: [state, leader, members, newest_saved_cycle, history_complete, waiting_for]
           properties:
             state: { type: string, enum: [recovering, follower, candidate, leader] }
+            member_faults:
+              type: array
+              description: What this replica sees wrong with the members.
+              items:
+                type: object
+                required: [id, kind]
+                properties:
+                  kind: { type: string, enum: [unreachable, cannot_write, slow_disk, recovering, duplicate_id] }
             disk_full_in_days:
               type: [number, "null"]
               description: At the present growth. Null if the retention limit prevents it.

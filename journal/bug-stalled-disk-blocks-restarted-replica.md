@@ -1,0 +1,15 @@
+# One stalled disk and one restart stopped every picture
+
+**Found by** the independent storage test.
+
+**Symptom.** Syncs blocked on one follower, and the other restarted. No replica served a picture, and `waiting_for` was null.
+
+**Cause.** The entry that gives a restarted replica its vote needs a majority of the old voters, so it needed the stalled disk. That replica answered heartbeats, so the leader stayed.
+
+**Fix.** Each status carries the speed of the sender's disk. If all members are reachable, and a majority of them has faster disks than any majority of the voters, the leader steps down, nobody campaigns, and all compare logs. A promise needs no sync, so the slow disk delays nothing.
+
+**What failed.** The first version demanded a majority of fast disks. One run on real processes, on a busy host, still had a gap of 10.7 s. On virtual time one slow write of the restarted replica gave the same: with commits blocked, no later write corrected its speed. Now an idle slow disk is measured again, and a slow disk outranks a stalled one.
+
+**Test.** `a_full_or_slow_minority_does_not_keep_a_restarted_replica_from_saving`, `one_slow_write_of_a_restarted_replica_does_not_leave_the_commits_to_a_stalled_disk`.
+
+**Cost.** One byte in each status, and one change of term in that situation.
