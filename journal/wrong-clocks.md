@@ -49,7 +49,7 @@ A reserve file was the first idea. Pictures would use up the released space with
 
 A marker from `root restore` would miss a disk that was copied back by other means, and would have to survive until the first new picture. Reserving IDs for every missing cycle needs no state. The cost is longer IDs after an outage: in one restore with 21 missing cycles, the next IDs were above 2,100,000.
 
-## Open: a radar that boots alone with its clock ahead
+## A radar that boots alone with its clock ahead
 
 It numbers its partial pictures by that clock. A client that has never had a global picture accepts them, and then refuses the lower global cycles until it restarts. No option was built, because each breaks a promise.
 
@@ -59,3 +59,5 @@ It numbers its partial pictures by that clock. A client that has never had a glo
 | The client goes back, with a reset | A client's cycles must strictly increase. |
 | The client refuses pictures ahead of its own clock | The radar must serve a partial picture, and a client on the same host shares the error. |
 | A radar without a confirmed time counts on from its last stored cycle | Nothing, but that cycle must be stored ahead of every picture, and a new unit has none. This is the one to build. |
+
+The last option was built later: see [the bug](bug-lone-clock-blocks-clients.md).

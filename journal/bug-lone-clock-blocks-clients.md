@@ -1,0 +1,15 @@
+# A radar that booted alone with its clock ahead blocked its clients
+
+**Found by** the earlier work on [wrong clocks](wrong-clocks.md). The independent core test found the same cause in a radar whose clock starts in 1970: each boot repeated its scope and its partition IDs, and a mark moved to another vessel.
+
+**Cause.** Without a confirmed time, cycles came from the wall clock alone.
+
+**Fix.** A radar stores its cycle every 5 s, and a replica has its archive. If the clock is unset, behind that cycle or over 10 minutes past it, the node counts on from the stored cycle. `time` still shows its clock.
+
+Always counting on was rejected. After every ordinary restart out of contact, the cycles would lag by the downtime, and a client that had later ones from another node would wait that long.
+
+**Test.** `a_lone_radar_continues_its_stored_cycles_whatever_its_clock_shows`; `radars_with_different_downtimes_share_the_latest_cycles_until_a_replica_starts`; `a_radar_whose_clock_restarts_in_1970_repeats_no_scope`.
+
+**Open.** A clock that is ahead by under 10 minutes looks like a downtime, and a new unit has no stored cycle. `a_lone_radar_whose_clock_is_minutes_ahead_serves_no_future_cycles` is the expected failure.
+
+**Cost.** One small synced write every 5 s on a radar. The cycle offset in a hello is signed (frame version 5). After a downtime of over 10 minutes, `cycle` is less than `time` until the node has the replicas' time, and a client that had later cycles elsewhere refuses those pictures.
