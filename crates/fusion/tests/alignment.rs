@@ -260,14 +260,32 @@ fn a_false_correction_goes_although_it_has_moved_the_radar_out_of_all_coverage()
 
 #[test]
 fn a_position_beyond_any_correction_raises_an_alarm_while_it_lasts() {
-    for (error_m, healthy_cycles) in [(500e3, 10), (5000e3, 10), (5000e3, 0)] {
+    for (error_m, healthy_cycles) in [(500e3, 10), (5000e3, 10), (1200e3, 0)] {
         let mut sector = Sector::new(1, 3, create_ships(1, 30));
         (0..healthy_cycles).for_each(|_| _ = sector.run_cycle());
         for (error_m, offset) in [(error_m, 1000), (0.0, 2000)] {
             sector.radars[0].true_bias.position_m = [error_m, 0.0];
             sector.radars[0].filter = offset_numbers(offset);
-            run_without_correction(&mut sector, 20);
+            let picture = run_without_correction(&mut sector, 20);
+            let is_watching = picture.radars[0].age_cycles == 0;
+            assert!(is_watching == (error_m == 0.0), "error_m={error_m}");
             assert_eq!(list_alarms(&sector), [error_m > 0.0, false, false], "error_m={error_m}");
         }
+    }
+}
+
+#[test]
+fn an_error_that_the_bias_solver_absorbs_raises_an_alarm_and_moves_no_other_radar() {
+    let small_heading_error = Bias { heading_deg: 3.0, ..HEADING_ERROR };
+    for error in [small_heading_error, Bias { position_m: [260.0, 0.0], ..POSITION_ERROR }] {
+        let mut sector = Sector::new(1, 3, create_ships(1, 30));
+        sector.radars[0].true_bias = error;
+        let picture = sector.run_cycles(30);
+        let errors_m = picture.tracks.iter().map(|track| sector.compute_error_m(track));
+        let mean_error_m = errors_m.sum::<f64>() / 30.0;
+        assert!(mean_error_m < 40.0, "{error:?}: mean_error_m={mean_error_m}");
+        let statuses = sector.registry.list_radar_statuses(sector.cycle);
+        let alarms: Vec<_> = statuses.iter().map(|status| status.misalignment.is_some()).collect();
+        assert_eq!(alarms, [true, false, false], "{error:?}");
     }
 }

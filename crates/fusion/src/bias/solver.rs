@@ -30,6 +30,14 @@ const CHANGE_SIGMA_COUNT: f64 = 3.0;
 const MAX_VARIANCE_REDUCTION: f64 = 12.0;
 /// In units of the prior sigma: 20° of heading, 800 m and 4 s.
 const MAX_BIAS: f64 = 40.0;
+/// A position error is tested as a fault beyond this chi-square, and this share of that of all biases.
+const MIN_FAULT_CHI_SQUARE: f64 = 9.0;
+const MIN_FAULT_SHARE: f64 = 0.15;
+/// The fault must lower the chi-square of all biases by this much, against no fault and against a
+/// fault of any other radar.
+const MIN_FAULT_GAINS: [f64; 2] = [25.0, 9.0];
+/// The information of the prior on a faulty position: a sigma of 630 m.
+const FAULT_PRIOR_WEIGHT: f64 = 1e-3;
 /// 2° and 140 m. A larger step of an estimate would look like a sudden misalignment.
 const MAX_STEPS: [f64; 4] = [4.0, 7.0, 7.0, MAX_BIAS];
 /// The weight of one update in the mean square of the heading's random walk.
@@ -107,7 +115,8 @@ impl BiasSolver {
             });
             solution.push(state.mean);
         }
-        system.improve_solution(&mut solution);
+        system.improve_solution(&mut solution, None);
+        let solution = system.solve_with_fault(&solution).unwrap_or(solution);
         for (unknown, measured) in system.unknowns.iter().zip(solution) {
             let Some(state) = self.radars.get_mut(&unknown.first.radar) else { continue };
             let noise = unknown.covariance.diagonal() * SOLUTION_VARIANCE_FACTOR;
@@ -266,13 +275,40 @@ impl<'a> System<'a> {
         sums
     }
 
-    /// Runs preconditioned conjugate gradients from `solution`. The prior is the identity matrix.
-    fn improve_solution(&self, solution: &mut [BiasVector]) {
+    /// Returns the solution in which one radar's position is faulty, if only that explains `solution`.
+    /// The normal prior spreads such a fault over the radars that agree with each other.
+    fn solve_with_fault(&self, solution: &[BiasVector]) -> Option<Vec<BiasVector>> {
+        const CANDIDATE_COUNT: usize = 4;
+        let normal_cost = compute_dot_product(solution, solution);
+        let get_chi_square = |index: &usize| solution[*index].rows(1, 2).norm_squared();
+        let mut indexes: Vec<_> = (0..solution.len()).collect();
+        indexes.sort_by(|a, b| get_chi_square(b).total_cmp(&get_chi_square(a)));
+        if get_chi_square(indexes.first()?)
+            < MIN_FAULT_CHI_SQUARE.max(MIN_FAULT_SHARE * normal_cost)
+        {
+            return None;
+        }
+        let solve_candidate = |&index: &usize| {
+            let mut candidate = solution.to_vec();
+            self.improve_solution(&mut candidate, Some(index));
+            (compute_dot_product(&candidate, &apply_prior(&candidate, Some(index))), candidate)
+        };
+        let mut candidates: Vec<_> =
+            indexes.iter().take(CANDIDATE_COUNT).map(solve_candidate).collect();
+        candidates.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let (cost, best) = candidates.pop()?;
+        (normal_cost - cost > MIN_FAULT_GAINS[0]
+            && candidates.last()?.0 - cost > MIN_FAULT_GAINS[1])
+            .then_some(best)
+    }
+
+    /// Runs preconditioned conjugate gradients from `solution`.
+    fn improve_solution(&self, solution: &mut [BiasVector], faulty_index: Option<usize>) {
         let mut residuals = self.sum_projected(|Entry { unknown, equations, .. }| {
             equations.gradient
                 + equations.information * (equations.applied_mean - solution[*unknown])
         });
-        add_multiple(&mut residuals, -1.0, solution);
+        add_multiple(&mut residuals, -1.0, &apply_prior(solution, faulty_index));
         let mut direction = vec![BiasVector::zeros(); solution.len()];
         let mut previous_norm = f64::INFINITY;
         for _ in 0..ITERATION_COUNT {
@@ -287,7 +323,7 @@ impl<'a> System<'a> {
             (direction, previous_norm) = (next_direction, norm);
             let mut product =
                 self.sum_projected(|entry| entry.equations.information * direction[entry.unknown]);
-            add_multiple(&mut product, 1.0, &direction);
+            add_multiple(&mut product, 1.0, &apply_prior(&direction, faulty_index));
             let step = norm / compute_dot_product(&direction, &product);
             add_multiple(solution, step, &direction);
             add_multiple(&mut residuals, -step, &product);
@@ -302,6 +338,13 @@ impl<'a> Patch<'a> {
         });
         Self { entries, motion_covariance: invert_symmetric(information) }
     }
+}
+
+/// Multiplies by the information of the prior: the identity, except for the position of `faulty_index`.
+fn apply_prior(vectors: &[BiasVector], faulty_index: Option<usize>) -> Vec<BiasVector> {
+    let mut products = vectors.to_vec();
+    faulty_index.into_iter().for_each(|i| products[i].rows_mut(1, 2).scale_mut(FAULT_PRIOR_WEIGHT));
+    products
 }
 
 /// Returns zero for a matrix that is not positive definite.

@@ -5,14 +5,13 @@
 
 use std::cmp::Reverse;
 
-use trackmesh_types::{Alignment, Bias, Cycle, Ecef, GeoPoint, NodeId, Source};
+use trackmesh_types::{Alignment, Bias, Cycle, GeoPoint, NodeId, Source};
 
 use super::{
     alignment_state::{
-        Agreement, AlignmentState, MAX_PREDICTION_CYCLES, MERGE_CYCLES, MIN_GROSS_HEADING_DEG,
-        MIN_GROSS_OFFSET_M, MIN_TRACK_COUNT, is_gross_correction,
+        Agreement, AlignmentState, Location, MAX_PREDICTION_CYCLES, MERGE_CYCLES,
+        MIN_GROSS_HEADING_DEG, MIN_GROSS_OFFSET_M, MIN_TRACK_COUNT, is_gross_correction,
     },
-    atlas::CHART_RADIUS_M,
     radar::RadarState,
     repairs::is_refuted_by_witnesses,
     store::Store,
@@ -21,6 +20,9 @@ use super::{
 };
 use crate::{BiasSolver, bias::rigid::RigidTransform, estimate::subtract};
 
+/// A radar is remote beyond this distance from the central one, and this multiple of the median distance.
+const MIN_REMOTE_DISTANCE_M: f64 = 1000e3;
+const REMOTE_DISTANCE_FACTOR: f64 = 4.0;
 const MAX_SEARCHES_PER_CYCLE: usize = 4;
 /// A search that has failed in the first cycles of a contradiction is repeated with this period. So
 /// is the test of a correction.
@@ -40,18 +42,23 @@ pub fn is_gross(transform: &RigidTransform, radar_position_m: [f64; 2]) -> bool 
         || transform.measure_shift_m(radar_position_m) > MIN_GROSS_OFFSET_M
 }
 
-/// Returns the active radars that are too far from the majority to be in one network with it. If no
-/// majority is together, nothing tells which are wrong, and it returns all.
-pub fn list_remote_radars(store: &Store) -> Vec<NodeId> {
-    let Some(centre) = store.find_central_position() else { return Vec::new() };
-    let is_remote = |position: &Ecef| position.distance_m(centre) > CHART_RADIUS_M;
-    let remote_count = store.list_active_positions().filter(is_remote).count();
-    let has_majority = 2 * remote_count < store.list_active_positions().count();
-    let radars = store.radars.iter().filter(|(_, radar)| {
-        radar.is_active(store.open_cycle)
-            && radar.get_position().is_some_and(|position| !has_majority || is_remote(&position))
-    });
-    radars.map(|(&id, _)| id).collect()
+/// Marks the active radars that are too far from the others to be in one network with them.
+fn mark_remote_radars(store: &mut Store) {
+    let Some(centre) = store.find_central_position() else { return };
+    let mut distances_m: Vec<_> =
+        store.list_active_positions().map(|p| p.distance_m(centre)).collect();
+    distances_m.sort_unstable_by(f64::total_cmp);
+    let max_distance_m = (REMOTE_DISTANCE_FACTOR * distances_m[(distances_m.len() - 1) / 2])
+        .clamp(MIN_REMOTE_DISTANCE_M, 2.0 * MIN_REMOTE_DISTANCE_M);
+    let has_majority = distances_m[distances_m.len() / 2] <= max_distance_m;
+    for radar in store.radars.values_mut() {
+        let position = radar.get_position().filter(|_| radar.is_active(store.open_cycle));
+        radar.alignment.location = match position {
+            Some(_) if !has_majority => Location::Undecided,
+            Some(position) if position.distance_m(centre) > max_distance_m => Location::Remote,
+            _ => Location::Plausible,
+        };
+    }
 }
 
 /// Marks the radars that others agree with or have corrected, among those that `is_selected` accepts.
@@ -85,10 +92,15 @@ pub fn update_corroboration(store: &mut Store, is_selected: fn(&AlignmentState) 
 /// Call it once after each picture, when `survey` has examined the tracks of `cycle`.
 pub fn correct_radars(store: &mut Store, survey: &Survey, solver: &mut BiasSolver, cycle: Cycle) {
     update_corroboration(store, |_| true);
+    mark_remote_radars(store);
     let (mut corrections, mut suspects, mut retests) = (Vec::new(), Vec::new(), Vec::new());
     for (&id, radar) in &mut store.radars {
         expire_corroboration(radar, cycle);
         let state = &mut radar.alignment;
+        state.gross_bias = (solver.get_estimate(id).map(|estimate| estimate.mean))
+            .map(|mean| Alignment { heading_deg: mean.heading_deg, offset_m: mean.position_m })
+            .or(state.gross_bias.filter(|_| state.commanded.is_none()))
+            .filter(|&bias| is_gross_correction(bias, 1.0));
         // The position of the radar must be from after the jump too.
         let transform =
             state.jump_transform.take().filter(|_| state.jumping_since <= Some(radar.sync_cycle));

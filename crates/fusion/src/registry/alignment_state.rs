@@ -9,7 +9,10 @@ use trackmesh_types::{
 
 use super::track::{Handle, Input, TrackData};
 use crate::{
-    bias::{registration::MIN_MATCH_COUNT, rigid::RigidTransform},
+    bias::{
+        registration::{MAX_OFFSET_M, MIN_MATCH_COUNT},
+        rigid::RigidTransform,
+    },
     estimate::split_vector,
 };
 
@@ -108,13 +111,26 @@ impl Agreement {
     }
 }
 
+/// The position of a radar, compared with those of all others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Location {
+    #[default]
+    Plausible,
+    /// The radars are far apart, and no majority of them is together.
+    Undecided,
+    Remote,
+}
+
 #[derive(Debug, Default)]
 pub struct AlignmentState {
+    pub location: Location,
     /// The correction of the radar's newest list, and the boot that has stated it.
     pub applied: Option<Alignment>,
     boot: Boot,
     /// The correction that the radar has yet to apply. `Alignment::default()` removes one.
     pub commanded: Option<Alignment>,
+    /// A gross error that the bias solver corrects.
+    pub gross_bias: Option<Alignment>,
     /// Data before this cycle was made with another correction.
     pub applied_since: Cycle,
     pub jumps: FxHashMap<TrackNumber, Jump>,
@@ -166,8 +182,17 @@ impl AlignmentState {
         self.commanded.is_some() || self.jumping_since.is_some()
     }
 
+    /// Returns whether the radar is known not to watch the area around its stated position.
+    pub fn has_wrong_coverage(&self) -> bool {
+        let jump = self.displaced_from.zip(self.last_position);
+        self.is_suspended()
+            || self.location == Location::Remote
+            || jump.is_some_and(|((start, _), last)| start.distance_m(last.position) > MAX_OFFSET_M)
+    }
+
     pub fn is_contradicted(&self, cycle: Cycle) -> bool {
         cycle < self.undecided_until
+            || self.location != Location::Plausible
             || self.jumping_since.is_some()
             || self.displaced_from.is_some()
             || self.contradiction_cycles >= ALARM_DELAY_CYCLES
@@ -206,6 +231,7 @@ impl AlignmentState {
         if std::mem::replace(&mut self.boot, boot) != boot {
             // A radar keeps no correction across a restart.
             (self.commanded, self.is_corroborated) = (self.commanded.or(self.applied), false);
+            self.gross_bias = None;
         }
     }
 

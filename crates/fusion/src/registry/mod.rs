@@ -323,7 +323,6 @@ impl Registry {
 
     /// Returns the status of each radar. The caller adds the bias and the residual.
     pub fn list_radar_statuses(&self, cycle: Cycle) -> Vec<RadarStatus> {
-        let remote_radars = alignment::list_remote_radars(&self.store);
         let statuses = self.store.radars.iter().filter_map(|(&id, radar)| {
             let sensor = radar.sensor?;
             Some(RadarStatus {
@@ -338,8 +337,8 @@ impl Registry {
                 unconfirmed_share: radar.unconfirmed_count as f32
                     / radar.count_tracks().max(1) as f32,
                 duplicate_id: cycle < radar.duplicate_alarm_until,
-                misalignment: radar.alignment.applied,
-                contradicted: radar.alignment.is_contradicted(cycle) || remote_radars.contains(&id),
+                misalignment: radar.alignment.applied.or(radar.alignment.gross_bias),
+                contradicted: radar.alignment.is_contradicted(cycle),
             })
         });
         let mut statuses: Vec<_> = statuses.collect();

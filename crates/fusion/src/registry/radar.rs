@@ -209,7 +209,7 @@ impl RadarState {
                 (is_incomplete
                     || is_starting
                     || self.is_inherited
-                    || self.alignment.is_suspended())
+                    || self.alignment.has_wrong_coverage())
                 .into(),
             ),
             position: (range_m > 0).then_some(position),
