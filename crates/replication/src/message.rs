@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
-use trackmesh_types::NodeId;
+use trackmesh_types::{Instant, NodeId};
 
 use crate::{
     Checkpoint, Command, Entry, HistoryChunk, HistoryGap, Incarnation, LogPosition, Payload,
@@ -66,7 +66,12 @@ pub enum Body {
     HistoryResponse {
         chunk: Option<Box<HistoryChunk>>,
     },
-    Command(Command),
+    /// `term` and `status_sent_at` are those of the leader's last status before the command.
+    Command {
+        command: Command,
+        term: u64,
+        status_sent_at: Instant,
+    },
     /// A part of an encoded `Envelope`.
     Chunk(Chunk),
     ChunkAcknowledgement {

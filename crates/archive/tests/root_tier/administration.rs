@@ -153,3 +153,25 @@ fn a_restored_backup_holds_every_cycle_that_was_saved_before_it() {
     cluster.restart_station(0);
     cluster.expect_convergence(&[0], seconds(3));
 }
+
+#[test]
+fn a_late_copy_of_a_command_does_not_undo_a_later_one() {
+    let mut cluster = Cluster::initialize_tier(&[0, 1, 2], BACKBONE, 1);
+    let replacement = Command::ReplaceMember { old: Some(NodeId(2)), new: NodeId(3) };
+    cluster.network.delay = seconds(20);
+    for command in [replacement, Command::SetRetention(Some(100))] {
+        cluster.send_admin_request(1, AdminRequest::Submit(command));
+    }
+    cluster.network = BACKBONE;
+    for retention_cycles in [Some(100), None] {
+        submit_command(&mut cluster, 1, Command::SetRetention(retention_cycles));
+    }
+    cluster.replace_member(Some(2), 3);
+    cluster.replace_member(Some(3), 2);
+    cluster.run_for(seconds(20));
+    let AdminResponse::Accepted(status) = cluster.send_admin_request(0, AdminRequest::GetStatus)
+    else {
+        panic!("the status request was refused");
+    };
+    assert_eq!((status.replica.members, status.retention_cycles), (cluster.members, None));
+}

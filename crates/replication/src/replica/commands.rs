@@ -28,6 +28,9 @@ pub(super) struct Submission {
 
 pub(super) struct LeaderView {
     leader: NodeId,
+    term: u64,
+    /// The time of `settings`, on the clock of the leader.
+    status_sent_at: Instant,
     pub settings: LeaderSettings,
     /// `settings` include every change that was committed before this time.
     confirmed_at: Option<Instant>,
@@ -73,7 +76,11 @@ impl Replica {
                     // A last copy could arrive after the operator's next command.
                     _ if is_committed => {}
                     true => self.execute_command(now, &command),
-                    false => self.borrow_sender().send_body(view.leader, Body::Command(command)),
+                    false => {
+                        let LeaderView { leader, term, status_sent_at, .. } = view;
+                        self.borrow_sender()
+                            .send_body(leader, Body::Command { command, term, status_sent_at })
+                    }
                 }
                 is_committed && view.confirmed_at >= Some(started_at)
             }
@@ -88,6 +95,9 @@ impl Replica {
     pub(super) fn execute_command(&mut self, now: Instant, command: &Command) {
         if !self.is_leader() {
             return;
+        }
+        if self.last_command.as_ref().is_none_or(|(last, _)| last != command) {
+            self.last_command = Some((command.clone(), now));
         }
         match *command {
             Command::ReplaceMember { old, new } => {
@@ -134,7 +144,13 @@ impl Replica {
     pub(super) fn find_leader_view(&self, now: Instant) -> Option<LeaderView> {
         if let Some(settings) = self.create_settings(now) {
             let leader = self.consensus.get_incarnation().get_node();
-            return Some(LeaderView { leader, settings, confirmed_at: self.majority_at });
+            return Some(LeaderView {
+                leader,
+                term: self.get_term(),
+                status_sent_at: now,
+                settings,
+                confirmed_at: self.majority_at,
+            });
         }
         let is_leader = |peer: &&Peer| {
             peer.status.settings.is_some()
@@ -148,6 +164,8 @@ impl Replica {
         };
         Some(LeaderView {
             leader: status.standing.get_node(),
+            term: status.standing.term,
+            status_sent_at: status.sent_at,
             settings: *status.settings.clone()?,
             confirmed_at: confirmed_at.zip(status.majority_age).and_then(subtract_age),
         })

@@ -62,8 +62,11 @@ impl Replica {
             Body::ChunkAcknowledgement { message_id, chunk_count } => {
                 self.chunks.handle_acknowledgement(from, message_id, chunk_count)
             }
-            Body::Command(command) => {
-                if self.find_relation(sender).is_same_history() {
+            Body::Command { command, term, status_sent_at } => {
+                // The network can deliver a copy of a finished command after a later command.
+                let is_current = term == self.get_term()
+                    && self.last_command.as_ref().is_none_or(|(_, at)| *at < status_sent_at);
+                if is_current && self.find_relation(sender).is_same_history() {
                     self.execute_command(now, &command);
                 }
             }

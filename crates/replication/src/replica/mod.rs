@@ -35,7 +35,7 @@ use self::{
     write_timer::WriteTimer,
 };
 use crate::{
-    Incarnation, MAX_MEMBER_COUNT, NotReady, Storage, StorageOrigin,
+    Command, Incarnation, MAX_MEMBER_COUNT, NotReady, Storage, StorageOrigin,
     chunks::Chunks,
     consensus::Consensus,
     disk::Disk,
@@ -93,6 +93,8 @@ pub struct Replica {
     /// On a leader: the members that an operator has asked for, and when that request expires.
     requested_members: Option<(Vec<NodeId>, Instant)>,
     submission: Option<Submission>,
+    /// On a leader: the last command, and the time of the first of its repetitions.
+    last_command: Option<(Command, Instant)>,
     /// The last time at which this replica was joined to a leader whose majority could save in time.
     majority_at: Option<Instant>,
     announced_cycle: Option<Cycle>,
@@ -145,6 +147,7 @@ impl Replica {
             refill: Refill::new(now, link_rate_bit_s),
             requested_members: None,
             submission: None,
+            last_command: None,
             majority_at: None,
             announced_cycle: None,
             last_saved_at: None,
