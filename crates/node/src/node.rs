@@ -5,7 +5,8 @@ use std::{collections::VecDeque, time::Duration};
 use trackmesh_mesh::{Mesh, MeshConfig, StoredTime};
 use trackmesh_replication::Replica;
 use trackmesh_types::{
-    Frame, GeoPoint, Instant, NeighbourStatus, NodeId, NodeStatus, Now, Role, SendQueue, UnixTime,
+    Frame, GeoPoint, Instant, MemberFault, MemberFaultKind, NeighbourStatus, NodeId, NodeStatus,
+    Now, ReplicaStatus, Role, SendQueue, UnixTime,
 };
 
 use crate::{
@@ -224,6 +225,11 @@ impl Node {
         let Roles { radar, head, sink, .. } = &self.roles;
         let network_time = self.mesh.get_network_time(now);
         let cycle = network_time.to_cycle();
+        let mut replica = sink.get_replica().map(Replica::get_status);
+        if let Some(ReplicaStatus { members, member_faults: Some(faults), .. }) = &mut replica {
+            let ids = members.iter().copied().filter(|&id| self.mesh.is_duplicate_id(id));
+            faults.extend(ids.map(|id| MemberFault { id, kind: MemberFaultKind::DuplicateId }));
+        }
         NodeStatus {
             id: self.id,
             role: if radar.is_some() { Role::Radar } else { Role::Root },
@@ -243,7 +249,7 @@ impl Node {
             key_mismatches: self.mesh.list_key_mismatches(),
             heads: Vec::new(),
             radars: Vec::new(),
-            replica: sink.get_replica().map(Replica::get_status),
+            replica,
             counters: self
                 .mesh
                 .get_counters()
