@@ -3,7 +3,11 @@
 use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use trackmesh_scenario::Scenario;
-use trackmesh_sim::{Options, search::list_broken_promises, simulate};
+use trackmesh_sim::{
+    Options,
+    search::{check_scenario, list_broken_promises},
+    simulate,
+};
 use trackmesh_types::{Picture, Scope, TrackId};
 use trackmesh_verify::{
     VerifyOptions,
@@ -40,17 +44,21 @@ fn format_kill(start_s: f64, duration_s: f64) -> String {
     )
 }
 
-/// Returns what each client received. Asserts that `CHECKED_PROMISES` held.
-fn run_network(root_count: usize, faults: &str) -> Vec<Receipts> {
+fn create_scenario(root_count: usize, duration_s: f64, faults: &str) -> Scenario {
     let roots: String =
         (0..root_count).map(|index| format!("[[roots]]\nposition_km = [{index}, 0]\n")).collect();
     let text = format!(
-        "duration_s = {DURATION_S}\n{roots}\
+        "duration_s = {duration_s}\n{roots}\
          [[radars]]\nkind = 'boat'\ncount = 6\narea_km = [0, 0, 9, 9]\nspeed_mps = [5, 5]\n\
          [[targets]]\ndomain = 'surface'\ncount = {TARGET_COUNT}\narea_km = [0, 0, 9, 9]\nspeed_mps = [5, 5]\n\
          {faults}"
     );
-    let scenario = Scenario::parse(&text, Path::new("clocks.toml")).unwrap();
+    Scenario::parse(&text, Path::new("clocks.toml")).unwrap()
+}
+
+/// Returns what each client received. Asserts that `CHECKED_PROMISES` held.
+fn run_network(root_count: usize, faults: &str) -> Vec<Receipts> {
+    let scenario = create_scenario(root_count, DURATION_S, faults);
     let directory = tempfile::tempdir().unwrap();
     let outcome = simulate(&scenario, Options::default(), directory.path(), |_| {}).unwrap();
     assert_eq!(outcome.problems, [""; 0]);
@@ -301,4 +309,25 @@ fn a_replica_that_starts_first_imposes_its_clock_on_no_radar() {
         assert_live(&clients[0], 28.0, 39.0);
         assert_live(&clients[0], 45.0, DURATION_S);
     }
+}
+
+/// The nodes see the same as in a forward step of all wall clocks, which is not followed for 4 s.
+#[test]
+#[should_panic(expected = "picture_late")]
+fn a_suspend_of_every_node_moves_no_time() {
+    run_network(3, &format_fault("suspend", "area_km = [-99, -99, 99, 99]", 20.2, 8.0));
+}
+
+#[test]
+fn every_promise_holds_when_nodes_count_on_after_a_long_outage() {
+    let faults = [
+        format_fault("kill", LAST_ROOT, 30.0, 680.0),
+        format_fault("kill", ALL_ROOTS, 30.1, 660.0),
+        format_fault("kill", "select = 'radar'\ncount = 2", 20.0, 650.0),
+        format_fault("kill", "select = 'radar'\ncount = 4", 40.0, 630.0),
+    ];
+    let (scenario, directory) =
+        (create_scenario(3, 730.0, &faults.concat()), tempfile::tempdir().unwrap());
+    let result = check_scenario(&scenario, Options::default(), directory.path()).unwrap();
+    assert_eq!(result.failures, []);
 }

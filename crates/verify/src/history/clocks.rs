@@ -47,9 +47,13 @@ impl History {
     /// takes the one that puts the start of the cycle closest to `expected_start_s`.
     pub(super) fn remove_cycle_offset(&self, cycle: Cycle, expected_start_s: f64) -> Cycle {
         let compute_error_s = |cycle: &Cycle| (self.get_start_s(*cycle) - expected_start_s).abs();
-        (self.cycle_offsets.iter().filter_map(|&offset| cycle.0.checked_sub(offset)).map(Cycle))
-            .chain([cycle])
-            .min_by(|a, b| compute_error_s(a).total_cmp(&compute_error_s(b)))
-            .unwrap_or(cycle)
+        (self
+            .cycle_offsets
+            .iter()
+            .filter_map(|&offset| cycle.0.checked_sub_signed(offset))
+            .map(Cycle))
+        .chain([cycle])
+        .min_by(|a, b| compute_error_s(a).total_cmp(&compute_error_s(b)))
+        .unwrap_or(cycle)
     }
 }

@@ -176,7 +176,7 @@ impl Loader {
                 delivery.start_s = time.seconds_since(origin);
                 history
                     .cycle_offsets
-                    .extend(delivery.cycle.0.checked_sub(time.to_seconds() as u64));
+                    .extend((delivery.cycle.0 as i64).checked_sub(time.to_seconds()));
             }
             client.deliveries.sort_by(|a, b| a.time_s.total_cmp(&b.time_s));
         }

@@ -81,7 +81,7 @@ pub struct History {
     pub read_backs: BTreeMap<(Cycle, NodeId), Option<PictureDigest>>,
     pub wrong_time_intervals: Vec<Interval>,
     /// The values of `cycle` minus `time` in the pictures, other than 0.
-    cycle_offsets: BTreeSet<u64>,
+    cycle_offsets: BTreeSet<i64>,
     /// By the cycle number without its offset.
     pub loads: BTreeMap<Cycle, LoadRecord>,
     pub bias_estimates: BTreeMap<NodeId, Bias>,
