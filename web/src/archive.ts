@@ -1,12 +1,17 @@
 /** Reads the saved pictures of the replicas by time. Times are Unix seconds. */
 
-import type { Timeline, TimeLookup, TimeRange } from "./api";
+import type { Timeline, TimeLookup, TimeRange, TrackHistory } from "./api";
 import type { EncodedPicture } from "./feed/delta";
 import { type DecodedFrame, FrameDecoder } from "./feed/stream";
 import { fetchJson, hasStatus, type Nodes, requestAny, sendRequest } from "./request";
 
 const PICTURE_TIMEOUT_MS = 15_000;
 const TIMELINE_TIMEOUT_MS = 2000;
+const HISTORY_TIMEOUT_MS = 20_000;
+/** The timeline lists every longer gap. */
+const MAX_SKIPPED_CYCLE_COUNT = 10;
+/** Asks whether a cycle is saved without downloading its tracks. */
+const PROBE_QUERY = "format=binary&bbox=0,0,0.001,0.001";
 
 export interface SavedRange extends TimeRange {
   gaps: TimeRange[];
@@ -18,7 +23,7 @@ export interface ReplayAbsence {
    * and with `refused` the token is why.
    */
   reason: "unsaved" | "skipped" | "unavailable" | "refused";
-  /** The nearest times on the timeline. */
+  /** The nearest saved times. */
   previousTime?: number;
   nextTime?: number;
 }
@@ -39,6 +44,12 @@ export async function fetchSavedRange({ urls, token }: Nodes): Promise<SavedRang
   return { first: newest.first, last: newest.last, gaps: newest.gaps };
 }
 
+/** Returns the `cycleCount` cycles up to `lastCycle` of a track, unless no replica answers. */
+export function fetchTrackHistory(nodes: Nodes, id: string, lastCycle: number, cycleCount: number) {
+  const path = `/v1/tracks/${id}?from=${Math.max(0, lastCycle - cycleCount)}&to=${lastCycle}`;
+  return fetchJson<TrackHistory>(nodes, path, HISTORY_TIMEOUT_MS).catch(() => undefined);
+}
+
 /** Returns the picture of exactly `time`, or why there is none. It comes as a delta to `base`. */
 export function fetchSavedPicture(
   { urls, token }: Nodes,
@@ -57,6 +68,19 @@ export function fetchSavedPicture(
       nextTime: lookup.next_time ?? undefined,
     };
     if (lookup.cycle === null) return { absence: { reason: "unsaved", ...neighbours } };
+    const { cycle } = lookup;
+    const findSavedTime = async (step: number) => {
+      for (let offset = step; Math.abs(offset) <= MAX_SKIPPED_CYCLE_COUNT; offset += step) {
+        reportProgress();
+        try {
+          await fetchPath(`/v1/pictures/${cycle + offset}?${PROBE_QUERY}`);
+          return time + offset;
+        } catch (error) {
+          if (!hasStatus(error, 404)) throw error;
+        }
+      }
+      return undefined;
+    };
     try {
       const query = `format=binary${base ? `&base=${base.cycle}` : ""}`;
       const response = await fetchPath(`/v1/pictures/${lookup.cycle}?${query}`);
@@ -71,7 +95,8 @@ export function fetchSavedPicture(
       throw new RangeError(`the answer for cycle ${lookup.cycle} is truncated`);
     } catch (error) {
       if (!hasStatus(error, 404)) throw error;
-      return { absence: { reason: "skipped", ...neighbours } };
+      const [previousTime, nextTime] = await Promise.all([-1, 1].map(findSavedTime));
+      return { absence: { reason: "skipped", previousTime, nextTime } };
     }
   };
   return requestAny(urls, PICTURE_TIMEOUT_MS, request).catch((error: unknown) => ({

@@ -19,6 +19,8 @@ const MAX_CLOCK_ERROR_S = 2;
 const CLOCK_POLL_INTERVAL_MS = 10_000;
 
 let clockPolledAt = -Infinity;
+/** By URL. It names and locates a replica that no longer answers. */
+const lastStatuses = new Map<string, NodeStatus>();
 
 export function connectToNodes() {
   setInterval(() => (state.clock.value = performance.now()), CLOCK_INTERVAL_MS);
@@ -97,23 +99,26 @@ async function pollClock() {
 async function pollNetwork() {
   if (!state.showsNetwork.value && state.selectedRadarId.value === undefined) {
     state.network.value = undefined;
+    if (state.replicas.value.length > 0) state.replicas.value = [];
     return;
   }
   const reports = await Promise.all(state.listReplicaUrls().map(pollReplica));
-  state.replicas.value = reports;
   const isLeader = ({ failure, status }: state.ReplicaReport) =>
     !failure && status?.replica?.state === "leader" && status.scope === "global";
   // The leader knows nothing current about the other side of a partition.
   const isPartial = state.livePicture.value?.frame.scope === "partial";
   const sourceStatus = isPartial ? (await pollReplica(getSourceUrl())).status : undefined;
+  state.replicas.value = reports;
   state.network.value = sourceStatus ?? reports.find(isLeader)?.status;
 }
 
 async function pollReplica(url: string): Promise<state.ReplicaReport> {
   try {
-    return { url, status: await fetchFrom<NodeStatus>([url], "/v1/status") };
+    const status = await fetchFrom<NodeStatus>([url], "/v1/status");
+    lastStatuses.set(url, status);
+    return { url, status };
   } catch (error) {
-    const status = state.replicas.value.find((report) => report.url === url)?.status;
+    const status = lastStatuses.get(url);
     return { url, status, failure: hasStatus(error, 401) ? "token refused" : "no answer" };
   }
 }

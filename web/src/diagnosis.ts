@@ -1,6 +1,7 @@
 /** Judges the health of radars and the balance of heads. */
 
 import type { HeadStatus, RadarState, RadarStatus } from "./api";
+import { isHeard } from "./radar-state";
 import { settings } from "./state";
 import { formatDuration } from "./units";
 
@@ -12,20 +13,9 @@ const MAX_HEADING_BIAS_DEG = 0.2;
 const MAX_POSITION_BIAS_M = 40;
 const MAX_CLOCK_BIAS_S = 0.5;
 
-/** A radar is often unheard for a cycle or two on a lossy radio, while its tracks arrive. */
-const SILENT_CYCLE_COUNT = 3;
-
 export interface Problem {
   severity: "alarm" | "warning" | "note";
   text: string;
-}
-
-export function isHeard(radar: RadarState): boolean {
-  return radar.age_cycles < SILENT_CYCLE_COUNT;
-}
-
-export function isWatching(radar: RadarState): boolean {
-  return isHeard(radar) && radar.feed_ok;
 }
 
 export function isOnDuty(radar: RadarState): boolean {

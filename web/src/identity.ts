@@ -34,9 +34,14 @@ export function isTransmitting(identity?: Identity): boolean {
   return identity?.squawk !== undefined;
 }
 
-/** A track has no more than one sensor unless a second radar, or its transponder, confirms it. */
-export function hasOneSensor({ sources, identity }: Track): boolean {
-  return sources.length + Number(identity?.transponder === "confirmed") < 2;
+/**
+ * A track has no more than one sensor unless a second radar, or its transponder, confirms it. With
+ * `watchingIds`, only those radars count.
+ */
+export function hasOneSensor({ sources, identity }: Track, watchingIds?: Set<number>): boolean {
+  const counted = watchingIds ? sources.filter(([radar]) => watchingIds.has(radar)) : sources;
+  if (identity?.transponder === "confirmed") return counted.length === 0;
+  return counted.every(([radar]) => radar === counted[0][0]);
 }
 
 export function isSelfReported({ sources, identity }: Track): boolean {

@@ -5,6 +5,9 @@ import { render } from "preact";
 
 import { Chart } from "./chart/chart";
 import { connectToNodes } from "./connection";
+import { recordHealing } from "./healing";
+import { confirmChanges } from "./marks/changes";
+import { updateKnownIdentities } from "./marks/known-identities";
 import { startNotifications } from "./marks/notification";
 import { liveOpenAlarms } from "./marks/state";
 import { takeTokenFromUrl } from "./marks/write";
@@ -12,7 +15,7 @@ import { startReplay } from "./replay";
 import { followPicks } from "./selection";
 import * as state from "./state";
 import { Banner, HEADLINES } from "./ui/banner";
-import { WriteTokenForm } from "./ui/change";
+import { ChangeNotices, WriteTokenForm } from "./ui/change";
 import { TokenForm } from "./ui/panel";
 import { StatusLine } from "./ui/status-line";
 import { AbsenceNotice, Timeline } from "./ui/timeline";
@@ -52,6 +55,7 @@ render(
       <WatchColumn />
       <Panels />
       <AbsenceNotice />
+      <ChangeNotices />
       <ReadTokenForm />
       <WriteTokenForm />
     </main>
@@ -68,6 +72,11 @@ effect(() => {
 });
 addEventListener("keydown", handleKey);
 new Chart(document.querySelector(".chart") as HTMLElement);
+state.livePicture.subscribe((shown) => {
+  recordHealing(shown?.frame);
+  confirmChanges(shown?.frame);
+});
+state.picture.subscribe((shown) => shown && updateKnownIdentities(shown.frame));
 effect(() => {
   const frame = state.picture.value?.frame;
   untracked(() => followPicks(frame));

@@ -37,6 +37,11 @@ export function parseTime(text: string, shownTime: number, newestTime: number) {
   return !year && time > newestTime + MAX_LEAD_S ? time - SECONDS_PER_DAY : time;
 }
 
+/** Returns the parameters in `hash`, which begins with `#`. Unlike in a query, `+` is no space. */
+export function parseFragment(hash: string): URLSearchParams {
+  return new URLSearchParams(hash.slice(1).replaceAll("+", "%2B"));
+}
+
 /** Returns a speed in knots, and 0 for no text. `1,000` is refused: it may be 1 or 1000. */
 export function parseSpeed(text: string): number | undefined {
   const match = /^(\d*)(?:[.,](\d{0,2}))? ?(?:KN|KTS?|KNOTS?)?$/.exec(normalizeText(text));

@@ -87,5 +87,5 @@ function advanceReplay() {
   const isUnanswered = ["unavailable", "refused"].includes(result.absence?.reason ?? "");
   if (!isUnanswered && nextTime > replay.time) seekToTime(nextTime);
   // A replica may have returned, or the time may have been saved since.
-  else if (result.absence) requestPicture(replay.time);
+  else if (result.absence && result.absence.reason !== "skipped") requestPicture(replay.time);
 }

@@ -1,27 +1,28 @@
 /** Finds a position, a radar or a track, also one that has merged or ended. */
 
 import type { Position, Track, TrackHistory } from "./api";
-import { findTrack, type Frame, readTrack } from "./feed/frame";
+import { fetchTrackHistory } from "./archive";
+import { findTrack, type Frame, listTracks, readTrack } from "./feed/frame";
+import { findGlobalId, listReplacedIds } from "./healing";
+import { getIdentityLabel } from "./identity";
 import { listIdentityMatches } from "./identity-search";
 import type { Mark, Sighting, Zone } from "./marks/api";
 import { listNameMatches } from "./marks/search";
-import { findNotableTrack, selectedSighting } from "./marks/state";
+import { findNotableTrack, marksByTrack, selectedSighting } from "./marks/state";
 import { measureBounds } from "./marks/survey";
 import { normalizeText, parsePosition, parseQuery } from "./parse";
-import { fetchJson } from "./request";
-import { describeEnd, NOT_IN_PICTURE, selectRadar, selectTrack } from "./selection";
+import { describeEnd, followPicks, NOT_IN_PICTURE, selectRadar, selectTrack } from "./selection";
 import * as state from "./state";
-import { EARTH_RADIUS_M, formatTrackId, RADIANS_PER_DEGREE } from "./units";
+import { EARTH_RADIUS_M, formatPosition, formatTrackId, RADIANS_PER_DEGREE } from "./units";
 
 /** The scale of a result, unless the chart is already closer. */
 const RESULT_METRES_PER_PIXEL = 10;
 const RADAR_RANGE_PIXELS = 220;
 const ZONE_PIXELS = 300;
-const MAX_LISTED_MATCH_COUNT = 5;
-const MAX_LISTED_TRACK_COUNT = 12;
 /** The short history comes first, because it answers most searches with a small download. */
 const HISTORY_CYCLE_COUNTS = [120, 3600];
-const HISTORY_TIMEOUT_MS = 20_000;
+/** A shorter number is no squawk, address or MMSI. */
+const MIN_IDENTITY_LENGTH = 4;
 
 let searchCount = 0;
 
@@ -37,23 +38,24 @@ export async function runSearch(text: string, movesChart = true): Promise<boolea
     zoomTo(position);
     return true;
   }
-  const named = frame ? listNameMatches(frame.annotations, text) : [];
-  if (frame && showIdentityMatch(frame, text, named)) return !state.searchMatches.value;
-  if (!query && named.length > 0) return showNameMatch(named);
-  if (!query)
-    return reportFailure("Not an ID, a name or a position: try 58, R17 or 63°42.6′N 4°15′E");
   if (!frame) return reportFailure("No picture to search");
-  if (query.kind === "radar") return searchRadar(frame, Number(query.id), movesChart);
-  const matches = listShortIdMatches(frame, query.id);
-  if (matches.length > 1) return reportFailure(`Type the full ID: ${matches.join(" or ")}`);
-  const track = findTrack(frame, matches.at(0) ?? query.id);
-  const endedMark = frame.annotations.marks.find((mark) => mark.track === query.id);
-  if (track) selectTrack(track);
-  else if (endedMark?.sighting && !endedMark.end?.into) return showNameMatch([endedMark]);
-  else if (named.some(({ name }) => name === text.trim())) return showNameMatch(named);
-  else if (!(await searchHistory(frame, query.id))) return false;
-  if (movesChart && state.selection.value) zoomTo(state.selection.value.track);
-  return true;
+  const fullIds = query ? listShortIdMatches(frame, query.id) : [];
+  if (fullIds.length > 1) return reportFailure(`Type the full ID: ${fullIds.join(" or ")}`);
+  const id = fullIds.at(0) ?? query?.id ?? "";
+  const findIdMatch = query?.kind === "radar" ? findRadarMatch : findTrackMatch;
+  const idMatch = query && findIdMatch(frame, id, movesChart);
+  const matches = removeDuplicates([idMatch ?? [], listTextMatches(frame, text, !query)].flat());
+  // The matches in the picture do not wait for the archive.
+  const isShown = showMatches(matches);
+  if (query?.kind === "track" && !idMatch) {
+    const lookup = searchHistory(frame, id, matches, movesChart);
+    return matches.length > 0 ? isShown : lookup;
+  }
+  if (matches.length > 0) return isShown;
+  if (query) return reportFailure("Not in this picture");
+  return reportFailure(
+    "Not an ID, a position or a name in this picture: try 58, R17 or 63°42.6′N 4°15′E",
+  );
 }
 
 /** Selects a track. If it is stale or absent, the chart marks its `sighting`. */
@@ -75,45 +77,66 @@ export function showZone({ vertices }: Zone) {
   state.viewRequest.value = { center, metresPerPixel };
 }
 
-/**
- * Selects the track whose identity matches `text`, or lists several. A present track or radar of that
- * ID goes first, and so does an officer's name unless only the identity matches it whole.
- */
-function showIdentityMatch(frame: Frame, text: string, named: (Mark | Zone)[]): boolean {
-  const query = parseQuery(text);
-  const isPresent =
-    query?.kind === "radar"
-      ? frame.roster.some(({ id }) => id === Number(query.id))
-      : query && findTrack(frame, query.id);
-  if (isPresent || named.some(({ name }) => normalizeText(name) === normalizeText(text)))
-    return false;
-  const indexes = listIdentityMatches(frame, text, !query && named.length === 0);
-  const tracks = indexes.slice(0, MAX_LISTED_TRACK_COUNT).map((index) => readTrack(frame, index));
-  if (tracks.length === 1) showTrack(tracks[0].id);
-  if (tracks.length > 1) state.searchMatches.value = { tracks, count: indexes.length };
-  return tracks.length > 0;
+/** Shows a single match and returns true, or else lists the matches. */
+function showMatches(matches: state.SearchMatch[]): boolean {
+  if (matches.length === 1) matches[0].show();
+  if (matches.length > 1) state.searchMatches.value = matches;
+  return matches.length === 1;
 }
 
-function showNameMatch(matches: (Mark | Zone)[]): boolean {
-  const [match, frame] = [matches[0], state.picture.value?.frame];
-  const tracks = matches.flatMap((m) => ("track" in m && findNotableTrack(frame, m.track)) || []);
-  if (matches.length > 1 && tracks.length === matches.length) {
-    state.searchMatches.value = {
-      tracks: tracks.slice(0, MAX_LISTED_TRACK_COUNT),
-      count: tracks.length,
-    };
-    return false;
-  }
-  if (matches.length > 1) {
-    const names = matches.map((m) => `${m.name} (${"track" in m ? `track ${m.track}` : "zone"})`);
-    const rest = names.length > MAX_LISTED_MATCH_COUNT ? ", …" : "";
-    return reportFailure(
-      `Several match: ${names.slice(0, MAX_LISTED_MATCH_COUNT).join(", ")}${rest}`,
-    );
-  }
-  if ("track" in match) showTrack(match.end?.into ?? match.track, match.sighting);
-  else showZone(match);
-  return true;
+/** Keeps the first match of each track. */
+function removeDuplicates(matches: state.SearchMatch[]): state.SearchMatch[] {
+  const ids = new Set<string>();
+  return matches.filter(({ trackId }) => !trackId || (!ids.has(trackId) && ids.add(trackId)));
+}
+
+/** Returns the marks, zones and identities that match `text`. */
+function listTextMatches(frame: Frame, text: string, acceptsPart: boolean): state.SearchMatch[] {
+  const named = listNameMatches(frame.annotations, text).filter(
+    ({ name }) => acceptsPart || normalizeText(name) === normalizeText(text),
+  );
+  const indexes = listIdentityMatches(frame, text, acceptsPart);
+  return [
+    ...named.map((record) => buildNameMatch(frame, record)),
+    ...indexes.map((index) => buildTrackMatch(readTrack(frame, index))),
+  ];
+}
+
+function buildTrackMatch(track: Track, movesChart = true): state.SearchMatch {
+  const { cycle = 0, time = 0 } = state.picture.value?.frame ?? {};
+  const name = marksByTrack.value.get(track.id)?.name || getIdentityLabel(track.identity);
+  return {
+    trackId: track.id,
+    label: name ?? `Track ${formatTrackId(track.id)}`,
+    detail: formatPosition(track),
+    show: () => {
+      // The track can have moved, merged or ended since it was listed.
+      selectTrack(track, { cycle, time });
+      followPicks(state.picture.value?.frame);
+      if (movesChart) zoomTo(state.selection.value?.track ?? track);
+    },
+  };
+}
+
+function buildNameMatch(frame: Frame, record: Mark | Zone): state.SearchMatch {
+  if (!("track" in record))
+    return { label: record.name, detail: "zone", show: () => showZone(record) };
+  const track = findNotableTrack(frame, record.track);
+  if (track) return buildTrackMatch(track);
+  const trackId = record.end?.into ?? record.track;
+  return {
+    trackId,
+    label: record.name || `Track ${record.track}`,
+    detail: record.end?.reason ?? "not in this picture",
+    show: () => showTrack(trackId, record.sighting),
+  };
+}
+
+function findTrackMatch(frame: Frame, id: string, movesChart: boolean) {
+  const track = findTrack(frame, id);
+  if (track) return buildTrackMatch(track, movesChart);
+  const mark = frame.annotations.marks.find((candidate) => candidate.track === id);
+  return mark?.sighting && !mark.end?.into ? buildNameMatch(frame, mark) : undefined;
 }
 
 function reportFailure(message: string): false {
@@ -124,8 +147,9 @@ function reportFailure(message: string): false {
 /** Returns the full IDs that are shown as `shortId`. */
 function listShortIdMatches(frame: Frame, shortId: string): string[] {
   if (!shortId.startsWith("p")) return [];
-  const ids = Array.from({ length: frame.trackCount }, (_, index) => readTrack(frame, index).id);
-  return ids.filter((id) => formatTrackId(id) === shortId);
+  const ids = listTracks(frame).map(({ id }) => id);
+  const presentIds = ids.filter((id) => formatTrackId(id) === shortId);
+  return presentIds.length > 0 ? presentIds : listReplacedIds(shortId);
 }
 
 function zoomTo(center: Position) {
@@ -134,34 +158,57 @@ function zoomTo(center: Position) {
   state.viewRequest.value = { center, metresPerPixel };
 }
 
-function searchRadar({ roster, radars }: Frame, id: number, movesChart: boolean): boolean {
-  if (!roster.some((radar) => radar.id === id)) return reportFailure("Not in this picture");
-  selectRadar(id, false);
-  const center = radars.find((radar) => radar.id === id);
-  if (center && movesChart) {
+function findRadarMatch(
+  { roster, radars }: Frame,
+  idText: string,
+  movesChart: boolean,
+): state.SearchMatch | undefined {
+  const id = Number(idText);
+  if (!roster.some((radar) => radar.id === id)) return undefined;
+  const showRadar = () => {
+    selectRadar(id, false);
+    const center = radars.find((radar) => radar.id === id);
+    if (!center || !movesChart) return;
     const metresPerPixel = (center.range_km * 1000) / RADAR_RANGE_PIXELS;
     state.viewRequest.value = { center, metresPerPixel };
-  }
-  return true;
+  };
+  return { label: `Radar ${id}`, detail: "radar", show: showRadar };
 }
 
-/** Selects the track that `id` merged into, or its last saved state. A later search cancels it. */
-async function searchHistory({ cycle }: Frame, id: string): Promise<boolean> {
-  const searchIndex = searchCount;
-  state.searchError.value = "Searching the archive…";
+/**
+ * Selects the track that `id` merged into, or its last saved state, or offers it beside the
+ * `otherMatches`. A later search cancels it.
+ */
+async function searchHistory(
+  { cycle }: Frame,
+  id: string,
+  otherMatches: state.SearchMatch[],
+  movesChart: boolean,
+): Promise<boolean> {
+  const [searchIndex, globalId] = [searchCount, findGlobalId(id)];
+  const reportStatus = (message: string) => otherMatches.length === 0 && reportFailure(message);
+  if (!globalId)
+    return reportStatus("Not in this picture. The archive cannot be searched for a partition's ID");
+  reportStatus("Searching the archive…");
   for (const cycleCount of HISTORY_CYCLE_COUNTS) {
-    const path = `/v1/tracks/${id}?from=${Math.max(0, cycle - cycleCount)}&to=${cycle}`;
-    const request = fetchJson<TrackHistory>(state.getReplicas(), path, HISTORY_TIMEOUT_MS);
-    const history = await request.catch(() => undefined);
+    const history = await fetchTrackHistory(state.getReplicas(), globalId, cycle, cycleCount);
     if (searchIndex !== searchCount) return false;
-    if (!history) return reportFailure("Not in this picture, and the archive gives no answer");
+    if (!history) return reportStatus("Not in this picture, and the archive gives no answer");
     const lastPoint = history.points.at(-1);
     if (!lastPoint) continue;
-    selectFromHistory(lastPoint, history.ended);
-    state.searchError.value = undefined;
-    return true;
+    const showHistory = () => {
+      selectFromHistory(lastPoint, history.ended);
+      if (movesChart) zoomTo(state.selection.value?.track ?? lastPoint);
+    };
+    const label = `Track ${formatTrackId(id)}`;
+    const match = { trackId: lastPoint.id, label, detail: "in the archive", show: showHistory };
+    return showMatches(removeDuplicates([match, ...otherMatches]));
   }
-  return reportFailure("Not in this picture, nor in the hour before it");
+  return reportStatus(
+    id.length < MIN_IDENTITY_LENGTH
+      ? "Not in this picture, nor in the hour before it"
+      : "Not in this picture, and no track ID of the hour before it. The archive cannot be searched for an MMSI or a squawk",
+  );
 }
 
 function selectFromHistory(point: TrackHistory["points"][number], ends: TrackHistory["ended"]) {

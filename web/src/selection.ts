@@ -3,7 +3,9 @@
 import { batch } from "@preact/signals";
 
 import type { Track, TrackEnd, TrackHistory } from "./api";
-import { findSuccessor, type Frame } from "./feed/frame";
+import { fetchTrackHistory } from "./archive";
+import { findSuccessor, findTrack, type Frame, MAX_SOURCE_STEP_S } from "./feed/frame";
+import { findGlobalId } from "./healing";
 import { selectedSighting, zoneDraft } from "./marks/state";
 import { fetchJson } from "./request";
 import * as state from "./state";
@@ -13,11 +15,14 @@ const TRAIL_CYCLE_COUNT = 600;
 const TRAIL_TIMEOUT_MS = 3000;
 /** A longer step between two pictures leaves a hole in the trail, which the archive fills. */
 const MAX_TRAIL_STEP_CYCLES = 5;
-/** Radars reuse track numbers, so sources identify a target only across a step up to this. */
-const MAX_SOURCE_STEP_S = 15;
 export const NOT_IN_PICTURE = "Not in this picture.";
+const MAX_LOOKUP_CYCLE_COUNT = 3600;
+/** A lookup that has explained nothing is repeated for a picture this far from its own. */
+const LOOKUP_INTERVAL_CYCLES = 60;
 
 let isFetchingTrail = false;
+/** For the last known state of an absent track, the ends that the archive lists up to `cycle`. */
+const endLookups = new WeakMap<Track, { cycle: number; ends: TrackHistory["ended"] }>();
 
 /** `details` override those of a track of the shown picture. */
 export function selectTrack(track: Track | undefined, details?: Partial<state.TrackSelection>) {
@@ -90,9 +95,33 @@ function followTrack(old: state.FollowedTrack, frame: Frame | undefined): state.
   const hasSources = !hasEnded && Math.abs(frame.time - old.time) <= MAX_SOURCE_STEP_S;
   const track = findSuccessor(frame, hasSources ? old.track : { ...old.track, sources: [] });
   if (track) return { track, time: frame.time };
-  const knownEnd = frame.time > old.time ? old.absence : undefined;
   const end = frame.ended.find((ended) => ended.id === old.track.id);
-  return { ...old, absence: end ? describeEnd(end, frame.time) : (knownEnd ?? NOT_IN_PICTURE) };
+  if (end) return { ...old, absence: describeEnd(end, frame.time) };
+  if (frame.time <= old.time) return { ...old, absence: NOT_IN_PICTURE };
+  return hasEnded ? old : followSkippedEnds(old, frame);
+}
+
+/** Follows `old` through the pictures before `frame` that were not shown. */
+function followSkippedEnds(old: state.FollowedTrack, frame: Frame): state.FollowedTrack {
+  const id = findGlobalId(old.track.id);
+  if (id === undefined) return { ...old, absence: NOT_IN_PICTURE };
+  const lookup = endLookups.get(old.track);
+  const end = lookup?.ends.findLast(({ time }) => time <= frame.time);
+  const track = findTrack(frame, end?.into ?? id);
+  if (track) return { track, time: frame.time };
+  if (end && !end.into) return { ...old, absence: describeEnd(end, end.time) };
+  const isDue = !lookup || Math.abs(frame.cycle - lookup.cycle) > LOOKUP_INTERVAL_CYCLES;
+  if (isDue && frame.scope === "global") void lookUpEnds(old, id, frame);
+  return { ...old, absence: NOT_IN_PICTURE };
+}
+
+async function lookUpEnds(old: state.FollowedTrack, id: string, { cycle, time }: Frame) {
+  endLookups.set(old.track, { cycle, ends: [] });
+  const cycleCount = Math.min(time - old.time, MAX_LOOKUP_CYCLE_COUNT);
+  const history = await fetchTrackHistory(state.getReplicas(), id, cycle, cycleCount);
+  if (!history) return void endLookups.delete(old.track);
+  endLookups.set(old.track, { cycle, ends: history.ended });
+  followPicks(state.picture.value?.frame);
 }
 
 /** A picture lists every end since the previous one, which can be long ago: hence "by". */

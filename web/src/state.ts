@@ -56,6 +56,14 @@ export interface TrackSelection extends FollowedTrack {
 
 export type RulerEnd = FollowedTrack | { position: Position };
 
+export interface SearchMatch {
+  /** Unset for a radar or a zone. */
+  trackId?: string;
+  label: string;
+  detail: string;
+  show: () => void;
+}
+
 export interface ReplicaReport {
   url: string;
   failure?: "no answer" | "token refused";
@@ -130,8 +138,8 @@ export const viewRequest = signal<ViewRequest>();
 export const chosenView = signal<{ center: Position; metresPerPixel: number }>();
 /** Why the last search, or the selection in the URL, has no result yet. */
 export const searchError = signal<string>();
-/** The first of the tracks that the last search found, if there are several. */
-export const searchMatches = signal<{ tracks: Track[]; count: number }>();
+/** What the last search found, if there are several matches. */
+export const searchMatches = signal<SearchMatch[]>();
 /** What the chart last drew. */
 export const chartSummary = signal({ hiddenCount: 0, airVectorS: 0, surfaceVectorS: 0 });
 

@@ -1,6 +1,6 @@
 /** Nautical units, and the text for positions, bearings and times. */
 
-import type { Position } from "./api";
+import type { Position, Track } from "./api";
 
 export const METRES_PER_NM = 1852;
 export const MPS_PER_KNOT = METRES_PER_NM / 3600;
@@ -15,14 +15,34 @@ export function wrapLongitude(degrees: number): number {
   return degrees - 360 * Math.round(degrees / 360);
 }
 
+/** `lat` is in radians. The radius of the meridian is `meridianShare * normalRadiusM`. */
+function computeCurvature(lat: number) {
+  const curvature = 1 - WGS84_ECCENTRICITY_SQUARED * Math.sin(lat) ** 2;
+  return {
+    normalRadiusM: WGS84_RADIUS_M / Math.sqrt(curvature),
+    meridianShare: (1 - WGS84_ECCENTRICITY_SQUARED) / curvature,
+  };
+}
+
+/** Returns where a track is after `timeS` on a constant true course, by mid-latitude sailing. */
+export function advanceTrack({ lat, lon, speed_mps, course_deg }: Track, timeS: number): Position {
+  const [course, distanceM] = [course_deg * RADIANS_PER_DEGREE, speed_mps * timeS];
+  const [eastM, northM] = [distanceM * Math.sin(course), distanceM * Math.cos(course)];
+  const midLat = lat * RADIANS_PER_DEGREE + northM / EARTH_RADIUS_M / 2;
+  const { normalRadiusM, meridianShare } = computeCurvature(midLat);
+  const metresPerDegree = normalRadiusM * RADIANS_PER_DEGREE;
+  return {
+    lat: lat + northM / metresPerDegree / meridianShare,
+    lon: wrapLongitude(lon + eastM / metresPerDegree / Math.cos(midLat)),
+  };
+}
+
 /** Returns the range and the initial true bearing on WGS-84, by Gauss's mid-latitude formulas. */
 export function measureLine(from: Position, to: Position) {
   const midLat = ((from.lat + to.lat) / 2) * RADIANS_PER_DEGREE;
   const halfLatDelta = ((to.lat - from.lat) / 2) * RADIANS_PER_DEGREE;
   const halfLonDelta = (wrapLongitude(to.lon - from.lon) / 2) * RADIANS_PER_DEGREE;
-  const curvature = 1 - WGS84_ECCENTRICITY_SQUARED * Math.sin(midLat) ** 2;
-  const normalRadiusM = WGS84_RADIUS_M / Math.sqrt(curvature);
-  const meridianShare = (1 - WGS84_ECCENTRICITY_SQUARED) / curvature;
+  const { normalRadiusM, meridianShare } = computeCurvature(midLat);
   const east = Math.sin(halfLonDelta) * Math.cos(midLat);
   const north = Math.cos(halfLonDelta) * Math.sin(halfLatDelta) * meridianShare;
   const halfConvergence = Math.atan2(

@@ -3,7 +3,7 @@
 import { batch, computed, effect, signal, untracked } from "@preact/signals";
 
 import { appliesMasks } from "./marks/state";
-import { parseTime } from "./parse";
+import { parseFragment, parseTime } from "./parse";
 import { returnToLive, seekToTime } from "./replay";
 import { runSearch } from "./search";
 import { selectTrack, toggleFollowing } from "./selection";
@@ -61,12 +61,14 @@ function formatFragment(): string {
 
 /** A value that cannot be read counts as absent. */
 function applyFragment() {
-  const parameters = new URLSearchParams(location.hash.slice(1));
+  const parameters = parseFragment(location.hash);
   const getValue = (name: string) => parameters.get(name) ?? "";
   const [lat, lon] = getValue("at").split(",").map(parseFloat);
   const metresPerPixel = Number(getValue("scale"));
   const hasView = Math.abs(lat) <= 90 && Math.abs(lon) <= 180 && metresPerPixel > 0;
-  const time = parseTime(getValue("time"), Date.now() / 1000, Infinity);
+  // A form encoder writes the space between the date and the time as `+`.
+  const timeText = getValue("time").replace(/^([\d-]{10})\+/, "$1 ");
+  const time = parseTime(timeText, Date.now() / 1000, Infinity);
   const filter = { ...state.ALL_TRACKS, speedText: getValue("speed") };
   for (const kind of TRACK_KINDS) filter[kind] = !getValue("hide").split(",").includes(kind);
   batch(() => {

@@ -17,7 +17,7 @@ import {
   waitUntil,
 } from "./support/browser";
 import { openConsole } from "./support/mock-network";
-import { buildTrack } from "./support/pictures";
+import { buildTrack, encodePartialId } from "./support/pictures";
 
 /** Returns the view that the URL holds. */
 function readView(page: Page) {
@@ -127,10 +127,10 @@ void test("follow mode survives a merge, a zoom and a reload, and a drag ends it
 });
 
 void test("a partition's ID is shown short, and search takes it unless it is ambiguous", async (t) => {
-  // The binary form of p17-<sequence>.
-  const encodeId = (sequence: bigint) => String((1n << 63n) | (17n << 46n) | sequence);
   const sequences = [56_000_000_048_211n, 56_000_000_048_212n, 56_000_001_048_212n];
-  const { page } = await openConsole(t, { tracks: sequences.map((n) => buildTrack(encodeId(n))) });
+  const { page } = await openConsole(t, {
+    tracks: sequences.map((n) => buildTrack(encodePartialId(n))),
+  });
   await searchFor(page, "P17-048211");
   await page.getByRole("heading", { name: "Track p17-048211" }).waitFor();
   await page.getByText("p17-56000000048211").waitFor();

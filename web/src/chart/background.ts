@@ -1,11 +1,12 @@
 /** What lies beneath the tracks: radar coverage, land and the graticule. */
 
 import type { Domain, Radar } from "../api";
-import { isWatching } from "../diagnosis";
+import { isWatching } from "../radar-state";
 import { formatAngle, METRES_PER_NM, RADIANS_PER_DEGREE, wrapLongitude } from "../units";
 import type { LabelSpace } from "./label-space";
 import type { LandLayer } from "./land";
-import { addCircle, addLine, COLOR, type Context, drawLabel, strokeShape } from "./paint";
+import { addLine, COLOR, type Context, drawLabel, strokeShape } from "./paint";
+import { projectRangeRing } from "./range-ring";
 import type { Point, View } from "./view";
 
 const TILE_PIXELS = 9;
@@ -23,14 +24,15 @@ export function drawCoverage(context: Context, view: View, radars: Radar[], land
     Object.assign(context, { fillStyle: style, globalCompositeOperation: operation });
     context.fillRect(0, 0, view.width, view.height);
   };
+  const rings = radars
+    .filter(isWatching)
+    .map((radar) => ({ radar, ring: projectRangeRing(view, radar) }));
   const fillCircles = (domain: Domain, operation: GlobalCompositeOperation) => {
     Object.assign(context, { fillStyle: COLOR.watchedSea, globalCompositeOperation: operation });
-    for (const radar of radars) {
-      if (!isWatching(radar) || !radar.domains.includes(domain)) continue;
-      const [center, radius] = [view.project(radar), getRangePixels(view, radar)];
-      if (!view.contains(center, radius)) continue;
+    for (const { radar, ring } of rings) {
+      if (ring.length === 0 || !radar.domains.includes(domain)) continue;
       context.beginPath();
-      addCircle(context, center, radius);
+      addLine(context, ring);
       context.fill();
     }
   };
@@ -44,10 +46,6 @@ export function drawCoverage(context: Context, view: View, radars: Radar[], land
   fillView(createPattern(context, COLOR.hatch, diagonal), "destination-over");
   fillView(COLOR.unwatchedSea, "destination-over");
   context.restore();
-}
-
-export function getRangePixels(view: View, radar: Radar): number {
-  return radar.range_km * 1000 * view.getPixelsPerMetre(radar.lat);
 }
 
 /** Returns a transparent pattern in whose tile `pixels` have `color`. */

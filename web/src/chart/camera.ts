@@ -2,7 +2,7 @@
 
 import { computed, effect, untracked } from "@preact/signals";
 import { select } from "d3-selection";
-import { type D3ZoomEvent, zoom, zoomIdentity, zoomTransform } from "d3-zoom";
+import { zoom, zoomIdentity, zoomTransform } from "d3-zoom";
 
 import type { Position } from "../api";
 import { COLUMN, type Frame, ROW_LENGTH } from "../feed/frame";
@@ -23,6 +23,8 @@ const MIN_FOLLOW_STEP_PIXELS = 0.5;
 const CLEARANCE_PIXELS = 80;
 /** The chart does not move between the two clicks of a double click. */
 const REVEAL_DELAY_MS = 500;
+/** A hand moves the pointer by less than this during a click or a tap. */
+const MIN_DRAG_PIXELS = 10;
 
 export class Camera {
   /** Unset until a picture or a requested view says where the chart is. */
@@ -32,25 +34,31 @@ export class Camera {
   obstacles: Box[] = [];
   private fittedRadarCount = 0;
   private elapsedS = 0;
+  /** The centre of the element at the last move or resize. */
+  private centerPoint: Point = [0, 0];
   private revealTimer?: ReturnType<typeof setTimeout>;
 
   constructor(
     private readonly element: HTMLElement,
     onChange: () => void,
   ) {
-    this.zoomBehaviour.clickDistance(4).on("zoom", (event: D3ZoomEvent<HTMLElement, unknown>) => {
-      if (isDrag(event.sourceEvent as Event | null)) {
-        state.isFollowing.value = false;
-        clearTimeout(this.revealTimer);
-      }
+    addDragListener(element, () => {
+      state.isFollowing.value = false;
+      clearTimeout(this.revealTimer);
+    });
+    this.zoomBehaviour.clickDistance(4).on("zoom", () => {
       if (this.originLon === undefined) return;
       const view = this.getView();
-      const center = view.unproject([view.width / 2, view.height / 2]);
+      const center = view.unproject(this.updateCenterPoint());
       state.chosenView.value = { center, metresPerPixel: 1 / view.getPixelsPerMetre() };
       onChange();
     });
     select(element).call(this.zoomBehaviour);
     const observer = new ResizeObserver(() => {
+      const [oldCenter, center] = [this.centerPoint, this.updateCenterPoint()];
+      if (state.chosenView.value) this.shiftPoint(oldCenter, center);
+      // The next animation frame fits the picture again.
+      else if (String(center) !== String(oldCenter)) this.fittedRadarCount = 0;
       this.obstacles = measureObstacles(element);
       this.scheduleReveal();
       onChange();
@@ -84,6 +92,10 @@ export class Camera {
     const { clientWidth, clientHeight } = this.element;
     const point = state.isFollowing.value ? this.projectSelection() : undefined;
     if (point) this.shiftPoint(point, this.findClearPoint([clientWidth / 2, clientHeight / 2]));
+  }
+
+  private updateCenterPoint(): Point {
+    return (this.centerPoint = [this.element.clientWidth / 2, this.element.clientHeight / 2]);
   }
 
   /** Pans the selected track out from under a panel or an edge, if it is on the chart. */
@@ -171,8 +183,15 @@ export class Camera {
   }
 }
 
-/** A pinch is no drag: it only zooms while the chart follows a track. */
-function isDrag(event: Event | null): boolean {
-  const isOneFinger = event?.type === "touchmove" && (event as TouchEvent).touches.length === 1;
-  return event?.type === "mousemove" || isOneFinger;
+/** A pinch is no drag, even after one finger has left: it only zooms while the chart follows. */
+function addDragListener(element: HTMLElement, onDrag: () => void) {
+  let start: PointerEvent | undefined;
+  element.addEventListener("pointerdown", (event) => {
+    start = event.isPrimary && event.button === 0 ? event : undefined;
+  });
+  for (const type of ["pointerup", "pointercancel"])
+    addEventListener(type, () => (start = undefined));
+  addEventListener("pointermove", ({ x, y }) => {
+    if (start && Math.hypot(x - start.x, y - start.y) >= MIN_DRAG_PIXELS) onDrag();
+  });
 }

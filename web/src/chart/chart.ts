@@ -1,11 +1,12 @@
 /** The chart: three stacked canvases, the pointer and the drawing loop. */
 
+import { computed } from "@preact/signals";
 import { pointer, select } from "d3-selection";
 
 import { type Frame, packFrame, readTrack } from "../feed/frame";
 import { appliesMasks, draftZoneId, zoneDraft } from "../marks/state";
 import { addHandleListeners, handleDraftClick } from "../marks/zone-editor";
-import { addRulerEnd, savePicks, selectTrack } from "../selection";
+import { addRulerEnd, followPicks, savePicks, selectTrack } from "../selection";
 import * as state from "../state";
 import { drawAlarms, drawDraft, drawMarks, drawZoneLabels, drawZoneOutlines } from "./annotations";
 import { drawCoverage, drawGraticule, drawMargins } from "./background";
@@ -50,6 +51,8 @@ export class Chart {
   private drawnElapsedS = 0;
   /** Restores the selection and the ruler to their state before the last click. */
   private undoClick?: () => void;
+  /** The presses since the last click. A browser sends no click for a tap that ends a fling. */
+  private pressCount = 0;
 
   constructor(private readonly element: HTMLElement) {
     // Started before the loop of deck.gl, so that both draw the same state in each frame.
@@ -61,13 +64,17 @@ export class Chart {
     const target = select(element);
     const zoomIn = target.on("dblclick.zoom");
     target
+      .on("pointerdown", () => this.pressCount++, true)
       // d3-zoom also calls this listener for a double tap.
       .on("dblclick.zoom", (event: MouseEvent, datum) => {
-        this.undoClick?.();
+        if (this.pressCount === 1) this.undoClick?.();
         zoomIn?.call(element, event, datum);
       })
       .on("click", (event: MouseEvent) => {
         if (event.detail <= 1) this.handleClick(pointer(event));
+        // A click picks from the drawn picture, and a newer one may not have been drawn yet.
+        const frame = state.picture.value?.frame;
+        if (frame !== this.sprites?.frame) followPicks(frame);
       })
       .on("pointermove", (event) => this.handlePointer(pointer(event)))
       .on("pointerleave", () => this.handlePointer(undefined));
@@ -79,7 +86,14 @@ export class Chart {
     const inputs = [picture, filter, showsVectors, showsNetwork, network, replicas, coastline];
     for (const input of [...inputs, state.selectedRadarId, appliesMasks, draftZoneId])
       input.subscribe(() => this.invalidateAll());
-    for (const input of [state.selection, state.ruler, state.markedPosition, zoneDraft])
+    const pictureAgeS = computed(() => Math.floor(state.computePictureAgeS()));
+    for (const input of [
+      state.selection,
+      state.ruler,
+      state.markedPosition,
+      zoneDraft,
+      pictureAgeS,
+    ])
       input.subscribe(() => (this.isDirty.overlay = true));
   }
 
@@ -99,7 +113,7 @@ export class Chart {
 
   private handleClick(point: Point) {
     const [view, track] = [this.camera.getView(), this.findTrackAt(point)];
-    this.undoClick = savePicks();
+    [this.undoClick, this.pressCount] = [savePicks(), 0];
     if (state.ruler.value) {
       const time = this.sprites?.frame.time ?? 0;
       return addRulerEnd(track ? { track, time } : { position: view.unproject(point) });

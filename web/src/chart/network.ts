@@ -1,7 +1,8 @@
 /** The network layer: regions and links beneath the tracks, radars and replicas above them. */
 
 import type { HeadStatus, Radar } from "../api";
-import { computeMeanLoad, findProblem, isHeard, MAX_LOAD_RATIO } from "../diagnosis";
+import { computeMeanLoad, findProblem, MAX_LOAD_RATIO } from "../diagnosis";
+import { isHeard } from "../radar-state";
 import * as state from "../state";
 import type { LabelSpace } from "./label-space";
 import {

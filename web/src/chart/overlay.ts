@@ -4,7 +4,7 @@ import type { Track } from "../api";
 import { type Frame, readTrack } from "../feed/frame";
 import { marksByTrack } from "../marks/state";
 import { getIdentityLabel } from "../identity";
-import { findRulerProblem } from "../ruler";
+import { findRulerProblem, getEndPosition } from "../ruler";
 import * as state from "../state";
 import {
   formatAltitude,
@@ -17,7 +17,6 @@ import {
   formatTrackId,
   measureLine,
 } from "../units";
-import { getRangePixels } from "./background";
 import { type LabelSpace, TAG_HEIGHT_PIXELS } from "./label-space";
 import {
   addCircle,
@@ -28,6 +27,7 @@ import {
   PROBLEM_COLORS,
   strokeShape,
 } from "./paint";
+import { projectRangeRing } from "./range-ring";
 import type { Sprites } from "./sprites";
 import { SYMBOLS } from "./symbols";
 import type { Point, View } from "./view";
@@ -61,7 +61,7 @@ export function drawTrackLabels({ context, space }: Overlay, sprites: Sprites) {
       const track = readTrack(sprites.frame, batch.trackIndexes[index]);
       const text = [
         showsIds && (getIdentityLabel(track.identity) ?? formatTrackId(track.id)),
-        isStale && formatDuration(track.observation_age_s),
+        isStale && formatDuration(track.observation_age_s + state.computePictureAgeS()),
       ]
         .filter(Boolean)
         .join(" · ");
@@ -81,7 +81,7 @@ export function drawSelection(overlay: Overlay, frame: Frame) {
   if (radar) {
     const center = view.project(radar);
     strokeShape(context, { color: COLOR.network, width: 1.5, dash: [6, 4] }, (path) => {
-      addCircle(path, center, getRangePixels(view, radar));
+      addLine(path, projectRangeRing(view, radar));
     });
     drawBrackets(overlay, center, `R${radar.id}`, COLOR.text);
   }
@@ -137,7 +137,9 @@ export function drawRuler(overlay: Overlay) {
   strokeShape(context, { color: COLOR.watchedSea, width: 4 }, addRuler);
   strokeShape(context, { color, width: 1.5, dash: isVoid ? [4, 4] : [] }, addRuler);
   if (points.length < 2) return;
-  const { rangeM, bearingDeg } = measureLine(view.unproject(points[0]), view.unproject(points[1]));
+  // The reading is that of the picture's time, as in the panel, although the line moves on.
+  const [from, to = view.unproject(points[1])] = ends.map(getEndPosition);
+  const { rangeM, bearingDeg } = measureLine(from, to);
   const reading = `${formatBearing(bearingDeg)}T  ${formatRange(rangeM)}`;
   const text = [!isVoid && reading, problem?.text].filter(Boolean).join("  ");
   drawTag(overlay, text, points[1], color);
@@ -153,7 +155,7 @@ function describeTrack(track: Track): string {
   // The isolates keep a right-to-left name from reordering the numbers.
   if (name) parts.unshift(`\u2068${name}\u2069`);
   if (track.alt_m !== null) parts.push(formatAltitude(track.alt_m));
-  const age = formatDuration(track.observation_age_s);
+  const age = formatDuration(track.observation_age_s + state.computePictureAgeS());
   parts.push(track.age_cycles > 0 ? `stale ${age}` : `age ${age}`);
   return parts.join("  ");
 }

@@ -112,7 +112,8 @@ export class Sprites {
         (filter.transmitting || !isTransmitting) &&
         roundToKnots(frame.rows[row + COLUMN.speedMps]) >= (filter.minSpeedKn ?? 0);
       this.shownFlags[index] = Number(isShown);
-      if (isShown) members[getSymbolIndex(isStale, isAir, isSingle)].push(index);
+      const isHollow = frame.rows[row + COLUMN.hasOneWatchingSensor] > 0;
+      if (isShown) members[getSymbolIndex(isStale, isAir, isHollow)].push(index);
     }
     this.batches = members.map((indexes) => new SpriteBatch(frame, indexes, originLon));
     const unmaskedCount = frame.trackCount - (appliesMasks ? frame.maskedCount : 0);

@@ -4,6 +4,7 @@ import type { Identity, Picture, RadarState, Source, Track } from "../api";
 import { findWarning, hasOneSensor, isTransmitting } from "../identity";
 import { type Annotations, NO_ANNOTATIONS } from "../marks/api";
 import { type Survey, surveyTracks } from "../marks/survey";
+import { isWatching } from "../radar-state";
 
 /** The numbers of one track in `Frame.rows`. */
 export const COLUMN = {
@@ -26,14 +27,20 @@ export const COLUMN = {
   identityStart: 13,
   identityEnd: 14,
   isTransmitting: 15,
+  /** For the filter, which must not hide a vessel because its radars have fallen silent. */
   hasOneSensor: 16,
+  /** For the symbol. */
+  hasOneWatchingSensor: 17,
 } as const;
-export const ROW_LENGTH = 17;
+export const ROW_LENGTH = 18;
+/** Radars reuse track numbers, so sources identify a target only across a step up to this. */
+export const MAX_SOURCE_STEP_S = 15;
 
 export interface Frame extends Omit<Picture, "tracks" | "unlocated_radars">, Survey {
   annotations: Annotations;
   /** Every radar in order of ID, also those without a position. */
   roster: RadarState[];
+  watchingIds: Set<number>;
   trackCount: number;
   staleCount: number;
   rows: Float64Array<ArrayBuffer>;
@@ -55,6 +62,8 @@ export function packFrame({ tracks, unlocated_radars = [], ...summary }: Picture
   const sources = new Uint32Array(3 * tracks.reduce((sum, track) => sum + track.sources.length, 0));
   const replacements = new Map<string, string>();
   const warnedIndexes: number[] = [];
+  const roster = [...summary.radars, ...unlocated_radars].sort((a, b) => a.id - b.id);
+  const watchingIds = new Set(roster.filter(isWatching).map(({ id }) => id));
   let identityText = "";
   let [sourceEnd, staleCount] = [0, 0];
   tracks.forEach((track, index) => {
@@ -79,14 +88,24 @@ export function packFrame({ tracks, unlocated_radars = [], ...summary }: Picture
     rows[row + COLUMN.identityEnd] = identityText.length;
     rows[row + COLUMN.isTransmitting] = Number(isTransmitting(track.identity));
     rows[row + COLUMN.hasOneSensor] = Number(hasOneSensor(track));
+    rows[row + COLUMN.hasOneWatchingSensor] = Number(hasOneSensor(track, watchingIds));
     if (findWarning(track.identity)) warnedIndexes.push(index);
   });
-  const roster = [...summary.radars, ...unlocated_radars].sort((a, b) => a.id - b.id);
   const counts = { trackCount: tracks.length, staleCount };
   const annotations = summary.annotations ?? NO_ANNOTATIONS;
   const marks = { annotations, ...surveyTracks(tracks, annotations) };
   const identities = { identityText, warnedIndexes };
-  return { ...summary, ...counts, ...marks, ...identities, roster, rows, sources, replacements };
+  return {
+    ...summary,
+    ...counts,
+    ...marks,
+    ...identities,
+    roster,
+    watchingIds,
+    rows,
+    sources,
+    replacements,
+  };
 }
 
 function formatIdentity(identity: Identity): string {
@@ -123,6 +142,10 @@ export function readTrack(frame: Frame, index: number): Track {
     sources: Array.from({ length: row[COLUMN.sourceCount] }, readSource),
     ...(identity && { identity }),
   };
+}
+
+export function listTracks(frame: Frame): Track[] {
+  return Array.from({ length: frame.trackCount }, (_, index) => readTrack(frame, index));
 }
 
 export function findTrack(frame: Frame, id: string): Track | undefined {

@@ -7,11 +7,21 @@ import { type Frame, readTrack } from "../feed/frame";
 import * as state from "../state";
 import { formatTrackId } from "../units";
 import { isOpen, NO_ANNOTATIONS, type Sighting, type Zone } from "./api";
+import type { ZoneField } from "./compare";
+import { knownIdentities } from "./known-identities";
 
 /** A zone that is being drawn or changed. Its `revision` is 0 if it is new. */
 export interface ZoneDraft extends Zone {
   /** The corner that was last added or touched. */
   selectedIndex?: number;
+  /** The version from which the officer's changes are counted. */
+  base: Zone;
+  /** The versions that this draft has sent. Finding one of them saved is no conflict. */
+  sentVersions: Zone[];
+  /** A replica has reported a conflict, and no picture has shown the other version yet. */
+  awaitsRebase?: boolean;
+  /** The fields that another officer has changed, and those of them that a save would replace. */
+  conflict?: { changedFields: ZoneField[]; replacedFields: ZoneField[] };
 }
 
 export const showsWatch = signal(false);
@@ -21,7 +31,10 @@ export const appliesMasks = signal(true);
 export const selectedSighting = signal<{ id: string; sighting: Sighting }>();
 export const zoneDraft = signal<ZoneDraft>();
 
-export const draftZoneId = computed(() => zoneDraft.value?.id);
+/** The zone whose saved shape the chart omits. Another officer's conflicting shape is drawn. */
+export const draftZoneId = computed(() =>
+  zoneDraft.value?.conflict?.replacedFields.includes("vertices") ? undefined : zoneDraft.value?.id,
+);
 export const annotations = computed(() => state.picture.value?.frame.annotations ?? NO_ANNOTATIONS);
 export const marksByTrack = computed(
   () => new Map(annotations.value.marks.map((mark) => [mark.track, mark])),
@@ -41,7 +54,7 @@ export const writeObstacle = computed(() => {
   return isLive ? undefined : "Nothing can be saved without a live picture.";
 });
 
-/** Equals `findTrack` for a track with a mark or an open alarm, in constant time. */
+/** Equals `findTrack` for a track with a mark or an alarm, in constant time. */
 export function findNotableTrack(frame: Frame | undefined, id: string): Track | undefined {
   const index = frame?.notableIndexes.get(id);
   return frame && index !== undefined ? readTrack(frame, index) : undefined;
@@ -49,7 +62,8 @@ export function findNotableTrack(frame: Frame | undefined, id: string): Track | 
 
 /** Returns the officer's name for a track, or else the name that it states, or else its ID. */
 export function getTrackName(id: string): string {
-  const identity = findNotableTrack(state.picture.value?.frame, id)?.identity;
+  const identity =
+    findNotableTrack(state.picture.value?.frame, id)?.identity ?? knownIdentities.value.get(id);
   const name = marksByTrack.value.get(id)?.name || identity?.name || identity?.callsign;
   return name ?? `Track ${formatTrackId(id)}`;
 }

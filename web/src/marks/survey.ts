@@ -7,7 +7,7 @@ import { wrapLongitude } from "../units";
 import { type Annotations, isOpen, type Vertex, type Zone } from "./api";
 
 export interface Survey {
-  /** The index of each track that has a mark or an open alarm, by its ID. */
+  /** The index of each track that has a mark or an alarm, by its ID. */
   notableIndexes: Map<string, number>;
   /** For each track, 1 if a mask zone hides it. */
   maskFlags: Uint8Array;
@@ -20,7 +20,8 @@ export interface Survey {
 export function surveyTracks(tracks: Track[], { marks, zones, alarms }: Annotations): Survey {
   const notableIds = new Set([...marks, ...alarms.filter(isOpen)].map(({ track }) => track));
   const notableIndexes = new Map<string, number>();
-  tracks.forEach(({ id }, index) => notableIds.has(id) && notableIndexes.set(id, index));
+  const listedIds = new Set([...marks, ...alarms].map(({ track }) => track));
+  tracks.forEach(({ id }, index) => listedIds.has(id) && notableIndexes.set(id, index));
   const [maskFlags, zoneCounts] = [new Uint8Array(tracks.length), new Map<number, number>()];
   for (const zone of zones) {
     const isInside = buildContainmentTest(zone.vertices);

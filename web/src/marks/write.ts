@@ -2,10 +2,13 @@
 
 import { signal } from "@preact/signals";
 
+import { findTrack, type Frame } from "../feed/frame";
+import { parseFragment } from "../parse";
 import { requestAny } from "../request";
 import * as state from "../state";
-import type { Alarm, MarkFields, Zone } from "./api";
-import { writeObstacle } from "./state";
+import { type Alarm, isOpen, type MarkFields, NO_MARK, type Zone } from "./api";
+import { isSameZone, listMarkDifferences } from "./compare";
+import { getTrackName, marksByTrack, writeObstacle, type ZoneDraft } from "./state";
 
 const TOKEN_NAME = "write_token";
 /** A change takes up to a cycle, and a replica gives up after 8 s. */
@@ -21,6 +24,21 @@ const REFUSAL_STATUSES = [504, 401, 503, 429, 403, 404];
 export interface ChangeResult {
   error?: string;
   isConflict?: boolean;
+  /** No replica confirmed the change, but one may have saved it. */
+  isUncertain?: boolean;
+  /** The `writeObstacle` for which the change was not sent. */
+  obstacle?: string;
+}
+
+export interface Change {
+  /** A change supersedes the notices of earlier changes with the same key. */
+  key: string;
+  /** Names the change in its notice. */
+  subject: string;
+  send: () => Promise<ChangeResult>;
+  isInEffect: (frame: Frame) => boolean;
+  /** The drawing that the notice of a failure can reopen. */
+  draft?: ZoneDraft;
 }
 
 class Answer extends Error {
@@ -41,7 +59,7 @@ export const tokenPrompt = signal<{
 
 /** `trackmesh up` prints a link with the write token, which must not stay in the address. */
 export function takeTokenFromUrl() {
-  const token = new URLSearchParams(location.hash.slice(1)).get(TOKEN_NAME);
+  const token = parseFragment(location.hash).get(TOKEN_NAME);
   if (token === null) return;
   if (/^[!-~]+$/.test(token)) sessionStorage.setItem(TOKEN_NAME, token);
   const parts = location.hash.slice(1).split("&");
@@ -49,31 +67,82 @@ export function takeTokenFromUrl() {
   history.replaceState(null, "", Object.assign(new URL(location.href), { hash: fragment }));
 }
 
-/** Sends the fields of `next` that differ from `base`, on condition that nobody has changed them. */
-export function saveMark(track: string, base: MarkFields, next: Partial<MarkFields>) {
-  const names = (Object.keys(next) as (keyof MarkFields)[]).filter((n) => next[n] !== base[n]);
-  if (names.length === 0) return Promise.resolve<ChangeResult>({});
-  const pickFields = (fields: Partial<MarkFields>) =>
-    Object.fromEntries(names.map((name) => [name, fields[name]]));
-  return sendChange("PATCH", `/v1/marks/${track}`, {
-    ...pickFields(next),
-    expected: pickFields(base),
-  });
+/** Sets every field of `next`, on condition that it still has its value of `base`. */
+export function buildMarkChange(
+  track: string,
+  base: MarkFields,
+  next: Partial<MarkFields>,
+): Change {
+  const names = Object.keys(next) as (keyof MarkFields)[];
+  const expected = Object.fromEntries(names.map((name) => [name, base[name]]));
+  const hasEnded = marksByTrack.value.get(track)?.end !== undefined;
+  return {
+    key: `mark ${track}`,
+    subject: `Mark of ${getTrackName(track)}`,
+    send: () => sendChange("PATCH", `/v1/marks/${track}`, { ...next, expected }),
+    isInEffect: (frame) => {
+      const mark = frame.annotations.marks.find((candidate) => candidate.track === track);
+      // A mark that has disappeared together with its track may have moved in a merge.
+      const isKnown = mark !== undefined || hasEnded || findTrack(frame, track) !== undefined;
+      return isKnown && listMarkDifferences(mark ?? NO_MARK, next).length === 0;
+    },
+  };
 }
 
-export function deleteMark(track: string) {
-  return sendChange("DELETE", `/v1/marks/${track}`);
+export function buildWatchChange(track: string, watched: boolean): Change {
+  return {
+    ...buildMarkChange(track, { ...NO_MARK, watched: !watched }, { watched }),
+    key: `watch ${track}`,
+    subject: `${watched ? "Watch" : "Stop watching"} ${getTrackName(track)}`,
+  };
 }
 
-export function saveZone(zone: Zone) {
-  return sendChange("PUT", `/v1/zones/${zone.id}`, zone);
+/** Removes the mark on condition that all its fields still have their values of `base`. */
+export function buildMarkRemoval(track: string, base: MarkFields): Change {
+  const { name, classification, note, watched } = base;
+  const expected = { name, classification, note, watched };
+  return {
+    ...buildMarkChange(track, base, NO_MARK),
+    subject: `Removal of the mark of ${getTrackName(track)}`,
+    send: () => sendChange("DELETE", `/v1/marks/${track}`, { expected }),
+  };
 }
 
-export function deleteZone({ id, revision }: Zone) {
-  return sendChange("DELETE", `/v1/zones/${id}?revision=${revision}`);
+export function buildZoneChange(zone: Zone): Change {
+  return {
+    key: `zone ${zone.id}`,
+    subject: `Zone ${zone.name}`,
+    send: () => sendChange("PUT", `/v1/zones/${zone.id}`, zone),
+    isInEffect: ({ annotations }) =>
+      annotations.zones.some((saved) => saved.id === zone.id && isSameZone(saved, zone)),
+  };
 }
 
-export async function acknowledgeAlarms(alarms: Alarm[]): Promise<ChangeResult> {
+export function buildZoneRemoval({ id, name, revision }: Zone): Change {
+  return {
+    key: `zone ${id}`,
+    subject: `Deletion of the zone ${name}`,
+    send: () => sendChange("DELETE", `/v1/zones/${id}?revision=${revision}`),
+    isInEffect: ({ annotations }) => annotations.zones.every((saved) => saved.id !== id),
+  };
+}
+
+export function buildAcknowledgement(alarms: Alarm[]): Change {
+  const ids = new Set(alarms.map(({ id }) => id));
+  const description = ids.size > 1 ? `${ids.size} alarms` : getTrackName(alarms[0].track);
+  return {
+    key: `alarm ${alarms[0].id}`,
+    subject: `Acknowledgement of ${description}`,
+    send: () => acknowledgeAlarms(alarms),
+    isInEffect: ({ annotations }) => {
+      // An alarm that is no longer listed may have overflowed.
+      const listed = annotations.alarms.filter(({ id }) => ids.has(id));
+      return listed.length > 0 && !listed.some(isOpen);
+    },
+  };
+}
+
+async function acknowledgeAlarms(alarms: Alarm[]): Promise<ChangeResult> {
   for (let start = 0; start < alarms.length; start += MAX_ACKNOWLEDGEMENT_COUNT) {
     const ids = alarms.slice(start, start + MAX_ACKNOWLEDGEMENT_COUNT).map(({ id }) => id);
     const result = await sendChange("POST", "/v1/acknowledgements", { alarms: ids });
@@ -83,7 +152,7 @@ export async function acknowledgeAlarms(alarms: Alarm[]): Promise<ChangeResult> 
 }
 
 async function sendChange(method: string, path: string, body?: object): Promise<ChangeResult> {
-  if (writeObstacle.value) return { error: `Not saved. ${writeObstacle.value}` };
+  if (writeObstacle.value) return { error: "Not saved.", obstacle: writeObstacle.value };
   const token = sessionStorage.getItem(TOKEN_NAME) ?? "";
   const headers = { authorization: `Bearer ${token}`, "content-type": "application/json" };
   const request = async (url: string, signal: AbortSignal) => {
@@ -103,8 +172,10 @@ async function sendChange(method: string, path: string, body?: object): Promise<
   const { urls } = state.getReplicas();
   const answer = await requestAny(urls, TIMEOUT_MS, request, HEDGE_DELAY_MS).catch(selectRefusal);
   if (answer.status === 200) return {};
+  if (answer.status >= 500 && answer.status !== 503)
+    return { error: `Not confirmed. ${answer.message}.`, isUncertain: true };
   if (answer.status !== 401)
-    return { error: `${answer.message}.`, isConflict: answer.status === 409 };
+    return { error: `Not saved. ${answer.message}.`, isConflict: answer.status === 409 };
   const newToken = await askForToken(token !== "");
   if (newToken === undefined) return { error: "Not saved. A change needs the write token." };
   sessionStorage.setItem(TOKEN_NAME, newToken);

@@ -6,6 +6,7 @@ import type { Point, View } from "../chart/view";
 import * as state from "../state";
 import { RADIANS_PER_DEGREE, wrapLongitude } from "../units";
 import { MAX_VERTEX_COUNT, type Vertex, type Zone } from "./api";
+import { listZoneDifferences } from "./compare";
 import { showsZones, type ZoneDraft, zoneDraft } from "./state";
 import { measureBounds } from "./survey";
 
@@ -33,7 +34,26 @@ export function startZone(kind: Zone["kind"]) {
 export function editZone(zone: Zone) {
   state.ruler.value = undefined;
   showsZones.value = true;
-  zoneDraft.value = zone;
+  zoneDraft.value = { ...zone, base: zone, sentVersions: [] };
+}
+
+/** Bases `draft` on another officer's `saved` version, and adopts the fields that it left alone. */
+export function rebaseDraft(draft: ZoneDraft, saved: Zone | undefined) {
+  const base = saved ?? { ...draft.base, revision: 0 };
+  const ownFields = listZoneDifferences(draft.base, draft);
+  const changedFields = listZoneDifferences(draft.base, base);
+  const adoptedFields = changedFields.filter((name) => !ownFields.includes(name));
+  const replacedFields = listZoneDifferences(base, draft).filter(
+    (name) => ownFields.includes(name) && changedFields.includes(name),
+  );
+  updateDraft({
+    ...Object.fromEntries(adoptedFields.map((name) => [name, base[name]])),
+    base,
+    revision: base.revision,
+    selectedIndex: undefined,
+    awaitsRebase: false,
+    conflict: { changedFields, replacedFields },
+  });
 }
 
 export function updateDraft(changes: Partial<ZoneDraft>) {

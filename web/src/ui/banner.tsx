@@ -2,7 +2,8 @@
 
 import type { ComponentChildren } from "preact";
 
-import { isOnDuty, isWatching } from "../diagnosis";
+import { isOnDuty } from "../diagnosis";
+import { isWatching } from "../radar-state";
 import * as state from "../state";
 import { formatCount, formatDate, formatDateTime, formatDuration, formatTime } from "../units";
 

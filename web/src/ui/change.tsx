@@ -1,33 +1,37 @@
 /** What every control that saves a change shares. */
 
-import { useSignal } from "@preact/signals";
-
-import { type ChangeResult, tokenPrompt } from "../marks/write";
+import { type ChangeNotice, changeNotices, removeNotices } from "../marks/changes";
+import { writeObstacle, zoneDraft } from "../marks/state";
+import { tokenPrompt } from "../marks/write";
 import { TokenForm } from "./panel";
 
-/** Returns the state of the last change that `run` has sent. */
-export function useChange() {
-  const [pendingCount, error] = [useSignal(0), useSignal<string>()];
-  const run = (change: Promise<ChangeResult>, onResult?: (result: ChangeResult) => void) => {
-    pendingCount.value++;
-    error.value = undefined;
-    void change.then((result) => {
-      pendingCount.value--;
-      if (result.error) error.value = result.error;
-      onResult?.(result);
-    });
-  };
-  return { isPending: pendingCount.value > 0, error, run };
+export function ChangeNotices() {
+  if (changeNotices.value.length === 0) return null;
+  return (
+    <section class="panel change-notices" aria-label="Changes">
+      {changeNotices.value.toReversed().map((notice) => (
+        <NoticeRow key={notice} notice={notice} />
+      ))}
+    </section>
+  );
 }
 
-export type Change = ReturnType<typeof useChange>;
-
-export function ChangeNotice({ change: { error } }: { change: Change }) {
-  return error.value ? (
-    <p class="notice is-alarm" role="alert" onClick={() => (error.value = undefined)}>
-      {error.value}
+function NoticeRow({ notice }: { notice: ChangeNotice }) {
+  const [{ subject, draft }, { error, obstacle }] = [notice.change, notice.result];
+  return (
+    <p class={`notice ${error ? "is-alarm" : ""}`} role="alert">
+      <span>
+        <bdi>{subject}</bdi>: {error ?? "Saved. The confirmation was late."}{" "}
+        {obstacle && (writeObstacle.value ?? "It can be repeated now.")}
+      </span>
+      {error && draft && !zoneDraft.value && (
+        <button onClick={() => (zoneDraft.value = draft)}>Reopen</button>
+      )}
+      <button aria-label="Dismiss" onClick={() => removeNotices((other) => other === notice)}>
+        ×
+      </button>
     </p>
-  ) : null;
+  );
 }
 
 export function WriteTokenForm() {

@@ -1,33 +1,52 @@
 /** The part of the track panel that shows and changes the mark of the track. */
 
 import { signal } from "@preact/signals";
+import { useLayoutEffect } from "preact/hooks";
 
 import { CLASSIFICATION_COLORS } from "../chart/annotations";
 import { CLASSIFICATIONS, type Mark, type MarkFields, NO_MARK } from "../marks/api";
 import { MAX_NAME_LENGTH, MAX_NOTE_LENGTH } from "../marks/api";
+import { isChangePending, runChange } from "../marks/changes";
+import { listMarkDifferences, MARK_FIELD_LABELS } from "../marks/compare";
 import { annotations, marksByTrack } from "../marks/state";
-import { deleteMark, saveMark } from "../marks/write";
+import {
+  buildMarkChange,
+  buildMarkRemoval,
+  buildWatchChange,
+  type ChangeResult,
+} from "../marks/write";
+import * as state from "../state";
 import { formatDateTime } from "../units";
-import { type Change, ChangeNotice, useChange } from "./change";
 import { focusOnMount } from "./panel";
 
 interface MarkDraft {
   track: string;
   /** The mark as it was when the officer began. */
   base: MarkFields;
+  /** Every field that the officer has touched, even if it has its value of `base` again. */
   changes: Partial<MarkFields>;
+  /** A replica has reported a conflict, and no picture has shown the other version yet. */
+  awaitsRebase?: boolean;
+  /** The fields that another officer has changed. */
+  changedFields?: (keyof MarkFields)[];
 }
 
-/** It outlives the panel, so that a stray click on the chart loses no typing. */
-const markDraft = signal<MarkDraft>();
+/** They outlive the panel, so that selecting another track loses no typing. */
+const markDrafts = signal<MarkDraft[]>([]);
+
+function setDraft(track: string, draft?: MarkDraft) {
+  markDrafts.value = markDrafts.value.filter((other) => other.track !== track).concat(draft ?? []);
+}
 
 export function MarkSection({ id, formerIds }: { id: string; formerIds: string[] }) {
-  const change = useChange();
   const mark = marksByTrack.value.get(id);
-  const [fields, draft] = [mark ?? NO_MARK, markDraft.value];
+  const fields = mark ?? NO_MARK;
+  const ids = [id, ...formerIds];
+  const draft = markDrafts.value.find(({ track }) => ids.includes(track));
+  const isPending = (kind: string) => ids.some((track) => isChangePending(`${kind} ${track}`));
   const mergedMarks = annotations.value.marks.filter(({ end }) => end?.into === id);
-  const toggleWatch = () => change.run(saveMark(id, fields, { watched: !fields.watched }));
-  const startDraft = () => (markDraft.value = { track: id, base: fields, changes: {} });
+  const toggleWatch = () => runChange(buildWatchChange(id, !fields.watched));
+  const startDraft = () => setDraft(id, { track: id, base: fields, changes: {} });
   return (
     <div class="mark">
       {mark && <MarkText mark={mark} />}
@@ -35,20 +54,19 @@ export function MarkSection({ id, formerIds }: { id: string; formerIds: string[]
         <div key={merged.track} class="notice">
           Track {merged.track} merged into this one, and was marked as:
           <MarkText mark={merged} />
-          <button onClick={() => change.run(deleteMark(merged.track))}>Discard</button>
+          <button onClick={() => runChange(buildMarkRemoval(merged.track, merged))}>Discard</button>
         </div>
       ))}
-      {draft && [id, ...formerIds].includes(draft.track) ? (
-        <MarkForm {...{ id, draft, change }} />
+      {draft ? (
+        <MarkForm {...{ id, draft }} isPending={isPending("mark")} />
       ) : (
         <div class="actions">
-          <button aria-pressed={fields.watched} disabled={change.isPending} onClick={toggleWatch}>
+          <button aria-pressed={fields.watched} disabled={isPending("watch")} onClick={toggleWatch}>
             {fields.watched ? "Watched" : "Watch"}
           </button>
           <button onClick={startDraft}>{mark ? "Edit mark" : "Name or classify"}</button>
         </div>
       )}
-      <ChangeNotice change={change} />
     </div>
   );
 }
@@ -65,27 +83,45 @@ function MarkText({ mark: { name, classification, note, edit_time } }: { mark: M
   );
 }
 
-function MarkForm({ id, draft, change }: { id: string; draft: MarkDraft; change: Change }) {
+function MarkForm({ id, draft, isPending }: { id: string; draft: MarkDraft; isPending: boolean }) {
   const { name, classification, note } = { ...draft.base, ...draft.changes };
+  const saved = state.replay.value ? draft.base : (marksByTrack.value.get(id) ?? NO_MARK);
+  // The report of a conflict can arrive before the picture that holds the other version.
+  useLayoutEffect(() => {
+    const changedFields = listMarkDifferences(draft.base, saved);
+    if (draft.awaitsRebase && changedFields.length > 0)
+      setDraft(draft.track, { ...draft, base: saved, awaitsRebase: false, changedFields });
+  });
   const setFields = (changes: Partial<MarkFields>) =>
-    (markDraft.value = { ...draft, changes: { ...draft.changes, ...changes } });
-  const closeForm = () => (markDraft.value = change.error.value = undefined);
+    setDraft(draft.track, { ...draft, changes: { ...draft.changes, ...changes } });
+  const closeForm = () => setDraft(draft.track);
+  const handleResult = ({ error, isConflict }: ChangeResult, sent: Partial<MarkFields>) => {
+    const current = markDrafts.value.find(({ track }) => track === draft.track);
+    if (!current) return;
+    if (error) setDraft(draft.track, { ...current, awaitsRebase: isConflict });
+    else if (current.changes === draft.changes) closeForm();
+    else setDraft(draft.track, { ...current, base: { ...current.base, ...sent } });
+  };
   const submit = (event: SubmitEvent) => {
     event.preventDefault();
-    change.run(saveMark(id, draft.base, draft.changes), ({ error, isConflict }) => {
-      if (markDraft.value?.track !== draft.track) return;
-      const base = marksByTrack.value.get(id);
-      if (!error) closeForm();
-      else if (isConflict) {
-        markDraft.value = { ...markDraft.value, base: base ?? NO_MARK };
-        if (base) change.error.value = `${error} It is shown above. Save again to replace it.`;
-      }
-    });
+    if (Object.keys(draft.changes).length === 0) return closeForm();
+    const change = buildMarkChange(id, draft.base, draft.changes);
+    runChange(change, (result) => handleResult(result, draft.changes));
   };
-  const removeMark = () => change.run(deleteMark(id), ({ error }) => error ?? closeForm());
+  const removeMark = () =>
+    runChange(buildMarkRemoval(id, draft.base), (result) => handleResult(result, NO_MARK));
   return (
     <form class="editor" onSubmit={submit}>
-      <fieldset disabled={change.isPending}>
+      <fieldset disabled={isPending}>
+        {draft.changedFields && (
+          <p class="notice is-warning">
+            Changed meanwhile: {draft.changedFields.map((n) => MARK_FIELD_LABELS[n]).join(", ")}.{" "}
+            {saved === NO_MARK
+              ? "The mark was removed."
+              : `The saved mark is shown above, and is ${saved.watched ? "" : "not "}watched.`}{" "}
+            Saving again replaces the fields that you have edited.
+          </p>
+        )}
         <label>
           Name
           <input
@@ -117,7 +153,7 @@ function MarkForm({ id, draft, change }: { id: string; draft: MarkDraft; change:
           />
         </label>
         <div class="actions">
-          <button>{change.isPending ? "Saving…" : "Save"}</button>
+          <button>{isPending ? "Saving…" : "Save"}</button>
           <button type="button" onClick={closeForm}>
             Cancel
           </button>

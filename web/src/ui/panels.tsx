@@ -3,6 +3,7 @@
 import type { HeadStatus, Radar, RadarState, RadarStatus } from "../api";
 import { describeReplica, FULL_LOAD_RATIO, getHeadColor } from "../chart/network";
 import { computeMeanLoad, findProblem, MAX_LOAD_RATIO } from "../diagnosis";
+import { isHeard } from "../radar-state";
 import { selectedSighting, showsWatch, showsZones, zoneDraft } from "../marks/state";
 import { selectRadar, selectTrack } from "../selection";
 import * as state from "../state";
@@ -48,14 +49,15 @@ function RadarPanel({ radar }: { radar: Radar | RadarState }) {
   const status = network?.radars.find(({ id }) => id === radar.id);
   const head = network?.heads.find(({ id }) => id === radar.id);
   const problem = findProblem(radar, status);
-  const statusFacts = status && {
-    Tracks: units.formatCount(status.track_count),
-    Unconfirmed: `${(100 * status.unconfirmed_share).toFixed(0)}%`,
-    "Heading bias": `${status.bias.mean.heading_deg.toFixed(2)}° ± ${status.bias.sigma.heading_deg.toFixed(2)}°`,
-    "Position bias": `${Math.hypot(...status.bias.mean.position_m).toFixed(0)} m`,
-    Residual: `${status.residual_m.toFixed(0)} m`,
-    "Clock offset": `${status.health.clock_offset_ms} ms`,
-  };
+  const statusFacts = status &&
+    isHeard(radar) && {
+      Tracks: units.formatCount(status.track_count),
+      Unconfirmed: `${(100 * status.unconfirmed_share).toFixed(0)}%`,
+      "Heading bias": `${status.bias.mean.heading_deg.toFixed(2)}° ± ${status.bias.sigma.heading_deg.toFixed(2)}°`,
+      "Position bias": `${Math.hypot(...status.bias.mean.position_m).toFixed(0)} m`,
+      Residual: `${status.residual_m.toFixed(0)} m`,
+      "Clock offset": `${status.health.clock_offset_ms} ms`,
+    };
   return (
     <Panel name="Radar" title={`Radar ${radar.id}`} onClose={() => selectTrack(undefined)}>
       <ProblemNotice problem={problem} />
@@ -127,7 +129,13 @@ function NetworkPanel() {
           );
         })}
       </ul>
-      {network?.heads.length ? <HeadLoads heads={network.heads} /> : <h3>No heads are reported</h3>}
+      {network?.heads.length ? (
+        <HeadLoads heads={network.heads} />
+      ) : (
+        <h3>
+          {state.replicas.value.length > 0 ? "No heads are reported" : "Asking the replicas…"}
+        </h3>
+      )}
       <RadarProblems statuses={network?.radars} />
     </Panel>
   );

@@ -1,26 +1,28 @@
-/** The tracks to choose from when a search matches several. */
+/** The choice when a search has several matches. */
 
-import { getIdentityLabel } from "../identity";
-import { marksByTrack } from "../marks/state";
-import { showTrack } from "../search";
 import * as state from "../state";
-import { formatCount, formatPosition, formatTrackId } from "../units";
+import { formatCount } from "../units";
+
+const MAX_ROW_COUNT = 12;
 
 export function SearchMatches() {
-  if (!state.searchMatches.value) return null;
-  const { tracks, count } = state.searchMatches.value;
+  const matches = state.searchMatches.value;
+  if (!matches) return null;
+  const chooseMatch = (match: state.SearchMatch) => {
+    state.searchMatches.value = undefined;
+    match.show();
+  };
   return (
     <output class="panel matches">
-      {formatCount(count)} tracks match{count > tracks.length && "; type more to narrow them"}
+      {formatCount(matches.length)}{" "}
+      {matches.every(({ trackId }) => trackId) ? "tracks match" : "matches"}
+      {matches.length > MAX_ROW_COUNT && "; type more to narrow them"}
       <ul class="rows">
-        {tracks.map((track) => (
-          <li key={track.id}>
-            <button type="button" onClick={() => showTrack(track.id)}>
-              <span>
-                {marksByTrack.value.get(track.id)?.name ||
-                  (getIdentityLabel(track.identity) ?? formatTrackId(track.id))}
-              </span>
-              <small>{formatPosition(track)}</small>
+        {matches.slice(0, MAX_ROW_COUNT).map((match) => (
+          <li key={match}>
+            <button type="button" onClick={() => chooseMatch(match)}>
+              <span>{match.label}</span>
+              <small>{match.detail}</small>
             </button>
           </li>
         ))}

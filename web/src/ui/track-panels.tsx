@@ -1,7 +1,7 @@
 /** The panels of the selected track and of the ruler. */
 
 import type { Source, Track } from "../api";
-import { describeOutage, isWatching } from "../diagnosis";
+import { describeOutage } from "../diagnosis";
 import type { Frame } from "../feed/frame";
 import { getIdentityLabel, hasOneSensor, isSelfReported } from "../identity";
 import { marksByTrack } from "../marks/state";
@@ -22,7 +22,7 @@ export function TrackPanel({
   frame?: Frame;
 }) {
   const { track, cycle, time, absence, formerIds, trail } = selection;
-  const [isStale, isSingle] = [track.age_cycles > 0, hasOneSensor(track)];
+  const [isStale, isSingle] = [track.age_cycles > 0, hasOneSensor(track, frame?.watchingIds)];
   const title = [
     <SymbolIcon {...{ domain: track.domain, isStale, isSingle }} />,
     `Track ${units.formatTrackId(track.id)}`,
@@ -64,7 +64,11 @@ export function TrackPanel({
       {track.sources.length > 0 && <h3>Sources</h3>}
       <ul class="rows">
         {track.sources.map((source) => (
-          <SourceRow key={String(source)} {...{ source, track, frame }} />
+          <SourceRow
+            key={String(source)}
+            {...{ source, track }}
+            frame={absence ? undefined : frame}
+          />
         ))}
       </ul>
     </Panel>
@@ -75,15 +79,16 @@ export function TrackPanel({
 function describeSupport(track: Track, frame?: Frame): string {
   if (isSelfReported(track)) return "by its transponder only";
   const ids = new Set(track.sources.map(([id]) => id));
-  const count = frame?.roster.filter((radar) => ids.has(radar.id) && isWatching(radar)).length ?? 0;
+  const count = [...ids].filter((id) => frame?.watchingIds.has(id)).length;
   const text = ["no radar", "one radar only"].at(count) ?? `confirmed by ${count} radars`;
   return count < ids.size ? `${text}; ${ids.size - count} not watching` : text;
 }
 
+/** `frame` is the picture that holds `track`. Without it, the row only names the source. */
 function SourceRow(props: { source: Source; track: Track; frame?: Frame }) {
   const [id, , number] = props.source;
   const radar = props.frame?.radars.find((candidate) => candidate.id === id);
-  const outage = radar ? describeOutage(radar) : "not in this picture";
+  const outage = radar ? describeOutage(radar) : props.frame && "not in this picture";
   const line = radar && units.measureLine(radar, props.track);
   return (
     <li>

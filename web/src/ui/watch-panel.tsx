@@ -4,18 +4,18 @@
  */
 
 import { useSignal } from "@preact/signals";
-import { useRef } from "preact/hooks";
+import { useEffect, useRef } from "preact/hooks";
 
 import { CLASSIFICATION_COLORS } from "../chart/annotations";
 import type { Frame } from "../feed/frame";
 import { type Alarm, isOpen, type Mark } from "../marks/api";
+import { runChange } from "../marks/changes";
 import { playsSound, playTone } from "../marks/notification";
 import * as marks from "../marks/state";
-import { acknowledgeAlarms, saveMark } from "../marks/write";
+import { buildAcknowledgement, buildWatchChange } from "../marks/write";
 import { showTrack } from "../search";
 import * as state from "../state";
 import * as units from "../units";
-import { type Change, ChangeNotice, useChange } from "./change";
 import { Panel } from "./panel";
 
 /** An acknowledged alarm stays in its row for this long. */
@@ -23,9 +23,11 @@ const ACKNOWLEDGED_S = 30;
 /** A finger leaves no pointer on the list, so each touch holds the rows for this long. */
 const TOUCH_HOLD_MS = 5000;
 const MAX_ROW_COUNT = 200;
+/** An alarm counts as shown this long after its row has come into view. */
+const SHOWN_DELAY_MS = 1000;
 
 export function WatchPanel() {
-  const [frame, change] = [state.picture.value?.frame, useChange()];
+  const frame = state.picture.value?.frame;
   const watched = marks.annotations.value.marks.filter((mark) => mark.watched);
   const liveCount = marks.liveOpenAlarms.value.length;
   return (
@@ -44,16 +46,15 @@ export function WatchPanel() {
       {watched.length === 0 && <p>Select a track, and press Watch.</p>}
       <ul class="entries watched" aria-label="Watched tracks">
         {watched.map((mark) => (
-          <WatchedRow key={mark.track} {...{ mark, frame, change }} />
+          <WatchedRow key={mark.track} {...{ mark, frame }} />
         ))}
       </ul>
-      <AlarmList time={frame?.time ?? 0} change={change} />
-      <ChangeNotice change={change} />
+      <AlarmList time={frame?.time ?? 0} />
     </Panel>
   );
 }
 
-function WatchedRow({ mark, frame, change }: { mark: Mark; frame?: Frame; change: Change }) {
+function WatchedRow({ mark, frame }: { mark: Mark; frame?: Frame }) {
   const [track, name] = [marks.findNotableTrack(frame, mark.track), marks.getTrackName(mark.track)];
   let [text, severity] = ["not in this picture", "is-warning"];
   if (mark.sighting) {
@@ -78,7 +79,7 @@ function WatchedRow({ mark, frame, change }: { mark: Mark; frame?: Frame; change
       <button
         aria-label={`Stop watching ${name}`}
         title="Stop watching"
-        onClick={() => change.run(saveMark(mark.track, mark, { watched: false }))}
+        onClick={() => runChange(buildWatchChange(mark.track, false))}
       >
         ×
       </button>
@@ -86,7 +87,7 @@ function WatchedRow({ mark, frame, change }: { mark: Mark; frame?: Frame; change
   );
 }
 
-function AlarmList({ time, change }: { time: number; change: Change }) {
+function AlarmList({ time }: { time: number }) {
   const showsAll = useSignal(false);
   const hold = useRef({ time, until: 0 }).current;
   if (performance.now() > hold.until || time < hold.time) hold.time = time;
@@ -94,6 +95,19 @@ function AlarmList({ time, change }: { time: number; change: Change }) {
     (alarm.acknowledgement_time ?? Infinity) > hold.time - ACKNOWLEDGED_S;
   const alarms = marks.annotations.value.alarms.filter((a) => showsAll.value || isRecent(a));
   const open = marks.openAlarms.value;
+  const shownIds = useSignal(new Set<number>());
+  const shown = open.filter(({ id }) => shownIds.value.has(id));
+  const setShown = (id: number, isShown: boolean) => {
+    const ids = new Set(shownIds.peek());
+    if (isShown) ids.add(id);
+    else ids.delete(id);
+    shownIds.value = ids;
+  };
+  const shownAtPress = useRef(shown);
+  const acknowledgeShown = ({ detail: clickCount }: MouseEvent) => {
+    const selected = clickCount > 0 ? shownAtPress.current : shown;
+    if (selected.length > 0) runChange(buildAcknowledgement(selected));
+  };
   const releaseRows = ({ pointerType }: PointerEvent) =>
     (hold.until = pointerType === "mouse" ? 0 : performance.now() + TOUCH_HOLD_MS);
   return (
@@ -102,10 +116,12 @@ function AlarmList({ time, change }: { time: number; change: Change }) {
         <h3 class={open.length > 0 ? "is-alarm" : ""}>Open alarms: {open.length}</h3>
         <button
           aria-label="Acknowledge all"
-          disabled={open.length === 0}
-          onClick={() => change.run(acknowledgeAlarms(open))}
+          title="Acknowledges the alarms whose rows have been in view"
+          disabled={shown.length === 0}
+          onPointerDown={() => (shownAtPress.current = shown)}
+          onClick={acknowledgeShown}
         >
-          Ack all
+          {shown.length < open.length ? `Ack ${shown.length} shown` : "Ack all"}
         </button>
       </header>
       <div class="options">
@@ -133,7 +149,7 @@ function AlarmList({ time, change }: { time: number; change: Change }) {
         onPointerLeave={releaseRows}
       >
         {alarms.slice(0, MAX_ROW_COUNT).map((alarm) => (
-          <AlarmRow key={alarm.id} {...{ alarm, change }} />
+          <AlarmRow key={alarm.id} {...{ alarm, setShown }} />
         ))}
         {alarms.length > MAX_ROW_COUNT && (
           <li class="is-alarm">
@@ -145,7 +161,28 @@ function AlarmList({ time, change }: { time: number; change: Change }) {
   );
 }
 
-function AlarmRow({ alarm, change }: { alarm: Alarm; change: Change }) {
+function AlarmRow({
+  alarm,
+  setShown,
+}: {
+  alarm: Alarm;
+  setShown: (id: number, isShown: boolean) => void;
+}) {
+  const row = useRef<HTMLLIElement>(null);
+  useEffect(() => {
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    const handleEntries = (entries: IntersectionObserverEntry[]) => {
+      if (entries.some((entry) => entry.intersectionRatio >= 0.5))
+        timer ??= setTimeout(() => setShown(alarm.id, true), SHOWN_DELAY_MS);
+    };
+    const observer = new IntersectionObserver(handleEntries, { threshold: 0.5 });
+    if (row.current) observer.observe(row.current);
+    return () => {
+      observer.disconnect();
+      clearTimeout(timer);
+      setShown(alarm.id, false);
+    };
+  }, [alarm.id]);
   const { track, cause, time, sighting, overflow_count, acknowledgement_time } = alarm;
   const zone = marks.annotations.value.zones.find(({ id }) => id === alarm.zone);
   const events = {
@@ -153,25 +190,21 @@ function AlarmRow({ alarm, change }: { alarm: Alarm; change: Change }) {
     stale: "went stale",
     ended: "ended",
   };
-  const overflow = overflow_count > 0 ? `, after ${units.formatCount(overflow_count)} more` : "";
   const name = marks.getTrackName(track);
   const isSent = useSignal(false);
   const acknowledge = () => {
     isSent.value = true;
-    change.run(acknowledgeAlarms([alarm]), ({ error }) => (isSent.value = !error));
+    runChange(buildAcknowledgement([alarm]), ({ error }) => (isSent.value = !error));
   };
   return (
-    <li class={isOpen(alarm) ? "is-open" : "is-note"}>
-      <button
-        title={`${name} ${events[cause]}${overflow}`}
-        onClick={() => showTrack(track, sighting)}
-      >
+    <li ref={row} class={isOpen(alarm) ? "is-open" : "is-note"}>
+      <button title={`${name} ${events[cause]}`} onClick={() => showTrack(track, sighting)}>
         <span>
           <time>{units.formatTime(time)}</time> <bdi>{name}</bdi>
-          {overflow}
         </span>
         <bdi>{events[cause]}</bdi>
         <small>{units.formatPosition(sighting)}</small>
+        {overflow_count > 0 && <b>{units.formatCount(overflow_count)} older dropped</b>}
       </button>
       <button
         aria-label={isOpen(alarm) ? "Acknowledge" : "Acknowledged"}

@@ -1,16 +1,24 @@
 /** The list of zones, and the form of the one that is being drawn or changed. */
 
 import { useSignal } from "@preact/signals";
+import { useLayoutEffect } from "preact/hooks";
 
 import { MAX_NAME_LENGTH, MAX_VERTEX_COUNT, type Vertex, type Zone } from "../marks/api";
+import { isChangePending, runChange } from "../marks/changes";
+import { isSameZone, ZONE_FIELD_LABELS, type ZoneField } from "../marks/compare";
 import { annotations, showsZones, type ZoneDraft, zoneDraft } from "../marks/state";
-import { type ChangeResult, deleteZone, saveZone } from "../marks/write";
-import { editZone, removeSelectedVertex, startZone, updateDraft } from "../marks/zone-editor";
+import { buildZoneChange, buildZoneRemoval, type ChangeResult } from "../marks/write";
+import {
+  editZone,
+  rebaseDraft,
+  removeSelectedVertex,
+  startZone,
+  updateDraft,
+} from "../marks/zone-editor";
 import { parsePosition, parseSpeed } from "../parse";
 import { showZone } from "../search";
 import * as state from "../state";
 import { formatCount, formatPosition, formatSpeed, MPS_PER_KNOT, roundToKnots } from "../units";
-import { ChangeNotice, useChange } from "./change";
 import { Panel } from "./panel";
 
 const DOMAINS = [null, "surface", "air"] as const;
@@ -61,33 +69,71 @@ function describeFilter({ domain, min_speed_mps, max_speed_mps, not_transmitting
   return parts.filter(Boolean).join(", ") || "all tracks";
 }
 
-function ZoneForm({ draft: { selectedIndex, ...zone } }: { draft: ZoneDraft }) {
-  const [change, isDeleting] = [useChange(), useSignal(false)];
+function ConflictNotice({ draft: { conflict, base } }: { draft: ZoneDraft }) {
+  if (!conflict) return null;
+  if (base.revision === 0)
+    return <p class="notice is-warning">This zone was deleted. Saving creates it again.</p>;
+  const { changedFields, replacedFields } = conflict;
+  const formatFields = (names: ZoneField[]) => names.map((n) => ZONE_FIELD_LABELS[n]).join(", ");
+  return (
+    <p class="notice is-warning">
+      Changed meanwhile: {formatFields(changedFields) || "nothing"}. It is saved as “
+      <bdi>{base.name}</bdi>”, for {describeFilter(base)}.{" "}
+      {replacedFields.length > 0
+        ? `Saving again replaces its ${formatFields(replacedFields)}.`
+        : "This form now includes these changes."}
+    </p>
+  );
+}
+
+function ZoneForm({ draft }: { draft: ZoneDraft }) {
+  const { selectedIndex, base, sentVersions, awaitsRebase, conflict, ...zone } = draft;
+  const [hint, isDeleting] = [useSignal<string>(), useSignal(false)];
+  const isPending = isChangePending(`zone ${zone.id}`);
+  const live = state.livePicture.value?.frame.annotations;
+  const saved = live?.zones.find(({ id }) => id === zone.id);
+  // The answer to a change can arrive before the picture that holds the saved version.
+  useLayoutEffect(() => {
+    if ((saved?.revision ?? 0) === zone.revision) return;
+    if (saved && sentVersions.some((sent) => isSameZone(saved, sent))) {
+      const { revision } = saved;
+      updateDraft({ base: saved, revision, awaitsRebase: false, conflict: undefined });
+    } else if (awaitsRebase) rebaseDraft(draft, saved);
+  });
   const closeForm = () => (zoneDraft.value = undefined);
-  const handleResult = ({ error, isConflict }: ChangeResult) => {
+  const handleResult = ({ error, isConflict }: ChangeResult, sent?: Zone) => {
     if (zoneDraft.value?.id !== zone.id) return;
-    const revision = annotations.value.zones.find(({ id }) => id === zone.id)?.revision ?? 0;
-    if (!error) closeForm();
-    else if (isConflict && revision !== zone.revision) {
-      updateDraft({ revision });
-      change.error.value = `${error} Repeat to override that, or cancel to keep it.`;
-    }
+    isDeleting.value = false;
+    if (error) updateDraft({ awaitsRebase: isConflict });
+    else if (!sent || isSameZone(sent, zoneDraft.value)) closeForm();
+    else hint.value = "The changes that you made after pressing Save are not saved yet.";
   };
   const submit = (event: SubmitEvent) => {
     event.preventDefault();
-    if (zone.vertices.length < 3) change.error.value = "Set at least 3 corners on the chart.";
-    else change.run(saveZone(zone), handleResult);
+    hint.value = zone.vertices.length < 3 ? "Set at least 3 corners on the chart." : undefined;
+    if (hint.value) return;
+    updateDraft({ sentVersions: [...sentVersions, zone] });
+    const change = { ...buildZoneChange(zone), draft: zoneDraft.value };
+    runChange(change, (result) => handleResult(result, zone));
   };
   const requestDeletion = () =>
-    isDeleting.value ? change.run(deleteZone(zone), handleResult) : (isDeleting.value = true);
+    isDeleting.value
+      ? runChange(buildZoneRemoval({ ...zone, name: base.name }), handleResult)
+      : (isDeleting.value = true);
   return (
     <Panel name="Zone" title={zone.kind === "mask" ? "Mask" : "Alarm zone"} onClose={closeForm}>
       <p>
         {zone.revision === 0 && "Click or tap the chart at each corner. "}
         Drag a corner to move it, or the middle of an edge to add one.
       </p>
+      <ConflictNotice draft={draft} />
+      {hint.value && (
+        <p class="notice is-alarm" role="alert">
+          {hint.value}
+        </p>
+      )}
       <form class="editor" onSubmit={submit}>
-        <fieldset disabled={change.isPending}>
+        <fieldset disabled={isPending}>
           <label>
             Name
             <input
@@ -97,7 +143,7 @@ function ZoneForm({ draft: { selectedIndex, ...zone } }: { draft: ZoneDraft }) {
               onInput={({ currentTarget }) => updateDraft({ name: currentTarget.value })}
             />
           </label>
-          <FilterFields zone={zone} />
+          <FilterFields key={conflict} zone={zone} />
           <CornerField vertices={zone.vertices} />
           <button
             type="button"
@@ -107,7 +153,7 @@ function ZoneForm({ draft: { selectedIndex, ...zone } }: { draft: ZoneDraft }) {
             Remove {selectedIndex === undefined ? "last" : "filled"} corner
           </button>
           <div class="actions">
-            <button>{change.isPending ? "Saving…" : "Save"}</button>
+            <button>{isPending ? "Saving…" : "Save"}</button>
             <button type="button" onClick={closeForm}>
               Cancel
             </button>
@@ -119,7 +165,6 @@ function ZoneForm({ draft: { selectedIndex, ...zone } }: { draft: ZoneDraft }) {
           </div>
         </fieldset>
       </form>
-      <ChangeNotice change={change} />
     </Panel>
   );
 }

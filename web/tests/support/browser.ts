@@ -45,7 +45,7 @@ export async function waitUntil<T>(
 
 export async function openPage(
   url: string,
-  { hasWebGl = true, isTablet = false } = {},
+  { hasWebGl = true, isTablet = false, hasMockClock = false } = {},
 ): Promise<Page> {
   const viewport = isTablet ? { width: 768, height: 1024 } : { width: 1280, height: 640 };
   // The authority of a test's certificates is not installed in the browser.
@@ -64,6 +64,7 @@ export async function openPage(
       };
     }`);
   }
+  if (hasMockClock) await page.clock.install();
   await page.goto(url);
   return page;
 }
@@ -126,4 +127,20 @@ export function waitForRedraw(page: Page) {
   return page.evaluate(
     () => new Promise((resolve) => requestAnimationFrame(() => requestAnimationFrame(resolve))),
   );
+}
+
+export function getPanel(page: Page, name: string) {
+  return page.getByRole("region", { name, exact: true });
+}
+
+export function pressButton(page: Page, name: string | RegExp) {
+  return page.getByRole("button", { name, exact: true }).first().click();
+}
+
+export async function typeZone(page: Page, kind: string, name: string, corners: string) {
+  if (!(await getPanel(page, "Zones").count())) await pressButton(page, "Zones");
+  await pressButton(page, kind);
+  await page.getByLabel("Name").fill(name);
+  await page.getByText("Corners as text").click();
+  await page.getByLabel("Corners, one a line").fill(corners);
 }

@@ -2,6 +2,8 @@
 
 import type { Identity, Picture, Radar, RadarState, Track } from "../../src/api";
 import { TRANSPONDER_STATUSES } from "../../src/feed/identity";
+import { encodeAnnotations } from "./annotation-encoder";
+import { encodeVarint, encodeZigzag } from "./varint";
 
 /** Bits as the characters 0 and 1, in the order of the stream. */
 type Bits = string;
@@ -24,7 +26,9 @@ export function encodeFrame(picture: Picture): Buffer {
     ...(into ? [0, ...encodeVarint(Number(into))] : [reason === "lost" ? 1 : 2]),
   ]);
   const header = [1, 1, 0, 0, picture.ended.length, ...ends, 0];
-  const body = [2, ...sections.flatMap((bits) => prependLength(packBits(bits))), 0];
+  const { annotations } = picture;
+  const optional = annotations ? [1, 3, ...prependLength(encodeAnnotations(annotations))] : [0];
+  const body = [2, ...sections.flatMap((bits) => prependLength(packBits(bits))), ...optional];
   return Buffer.from(prependLength([...header, ...body]));
 }
 
@@ -96,15 +100,6 @@ function encodeIntegers(...values: (number | bigint)[]): Bits {
     return value ? `${"0".repeat(width)}1${encodeBits(value, width).slice(0, -1)}` : "1";
   };
   return values.map(encodeInteger).join("");
-}
-
-function encodeZigzag(value: number): number {
-  const integer = Math.round(value);
-  return integer < 0 ? -2 * integer - 1 : 2 * integer;
-}
-
-function encodeVarint(value: number): number[] {
-  return value < 128 ? [value] : [128 + (value % 128), ...encodeVarint(Math.floor(value / 128))];
 }
 
 function encodeBits(value: number | bigint, width: number): Bits {

@@ -5,14 +5,17 @@ import { readFileSync } from "node:fs";
 import { createServer, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
 import { extname } from "node:path";
+import { text } from "node:stream/consumers";
 import type { TestContext } from "node:test";
 
 import type { Picture, Timeline, TimeLookup, TimeRange, TrackHistory } from "../../src/api";
-import { openPage, waitForHeadline } from "./browser";
+import { type Annotations, NO_ANNOTATIONS } from "../../src/marks/api";
+import { openPage, waitForHeadline, waitUntil } from "./browser";
 import { encodeFrame, HEARTBEAT_FRAME } from "./encoder";
 import { buildPicture, CYCLE_OFFSET } from "./pictures";
 
 const HISTORY_S = 3600;
+const SKIPPED_S = 7;
 const STREAM_INTERVAL_MS = 100;
 const ASSET_TYPES: Record<string, string | undefined> = {
   ".html": "text/html",
@@ -31,22 +34,37 @@ interface Replica {
   historyToken?: string;
 }
 
+interface ChangeRequest {
+  /** The method and the path. */
+  target: string;
+  body: unknown;
+  /** Every replica that gets the request gives this answer. */
+  answer: (status: number) => void;
+}
+
 export class MockNetwork {
   private clockErrorS = 0;
   private cycleOffset = CYCLE_OFFSET;
   readonly replicas: Replica[] = [];
   readonly firstTime = this.getTime() - HISTORY_S;
   readonly gap: TimeRange = { first: this.firstTime + 900, last: this.firstTime + 1499 };
-  /** A time without a picture that the timeline does not list as a gap. */
+  /** The first of `SKIPPED_S` times without a picture, which the timeline does not list as a gap. */
   readonly skippedTime = this.firstTime + 2000;
   /** The saved history of each track ID. */
   readonly histories = new Map<number, TrackHistory>();
+  private readonly changeRequests: ChangeRequest[] = [];
+  private lastChange?: { text: string; replicas: Set<Replica>; status: Promise<number> };
 
   /** `content` overrides members of every picture, and tests change it. */
   constructor(readonly content: Partial<Picture>) {}
 
   getTime(): number {
     return Math.floor(Date.now() / 1000) + this.clockErrorS;
+  }
+
+  setAnnotations(changes: Partial<Annotations>) {
+    const old = this.content.annotations ?? NO_ANNOTATIONS;
+    this.content.annotations = { ...old, ...changes, revision: old.revision + 1 };
   }
 
   /** Cycles keep increasing when the clock goes back. */
@@ -59,11 +77,16 @@ export class MockNetwork {
     const server = createServer((request, response) => {
       if (replica.isHung) return;
       response.setHeader("access-control-allow-origin", "*");
-      response.setHeader("access-control-allow-headers", "authorization");
+      response.setHeader("access-control-allow-headers", "authorization, *");
+      response.setHeader("access-control-allow-methods", "*");
       const url = new URL(request.url ?? "", replica.url);
       const token = url.pathname.startsWith("/v1/timeline") ? replica.historyToken : undefined;
       if (request.method === "OPTIONS") response.end();
-      else if (token && request.headers.authorization !== `Bearer ${token}`) {
+      else if (request.method !== "GET") {
+        void text(request)
+          .then((body) => this.handleChange(replica, `${request.method} ${request.url}`, body))
+          .then((status) => response.writeHead(status).end("{}"));
+      } else if (token && request.headers.authorization !== `Bearer ${token}`) {
         response.writeHead(401).end();
       } else this.handleRequest(replica, url, response);
     });
@@ -72,6 +95,26 @@ export class MockNetwork {
     const replica: Replica = { url: `http://127.0.0.1:${port}`, isHung: false };
     this.replicas.push(replica);
     context.after(() => server.close().closeAllConnections());
+  }
+
+  /** Returns the next change that a console sends, for the test to answer. */
+  waitForChange(): Promise<ChangeRequest> {
+    return waitUntil(() => this.changeRequests.shift());
+  }
+
+  /** A console sends one change to each replica at most once. */
+  private handleChange(replica: Replica, target: string, bodyText: string): Promise<number> {
+    const last = this.lastChange;
+    if (last?.text === target + bodyText && !last.replicas.has(replica)) {
+      last.replicas.add(replica);
+      return last.status;
+    }
+    const body: unknown = JSON.parse(bodyText || "null");
+    const status = new Promise<number>((answer) =>
+      this.changeRequests.push({ target, body, answer }),
+    );
+    this.lastChange = { text: target + bodyText, replicas: new Set([replica]), status };
+    return status;
   }
 
   private buildPictureAt(time: number): Picture {
@@ -111,7 +154,8 @@ export class MockNetwork {
     const time = resource === "pictures" ? parameter - this.cycleOffset : parameter;
     if (cutTime !== undefined && time > cutTime) return 503;
     if (resource === "timeline") return this.lookUpTime(time, last);
-    const isSaved = this.lookUpTime(time, last).cycle !== null && time !== this.skippedTime;
+    const isSkipped = time >= this.skippedTime && time < this.skippedTime + SKIPPED_S;
+    const isSaved = this.lookUpTime(time, last).cycle !== null && !isSkipped;
     return resource === "pictures" && isSaved ? encodeFrame(this.buildPictureAt(time)) : 404;
   }
 

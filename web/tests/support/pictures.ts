@@ -1,6 +1,7 @@
 /** Builds the pictures of the tests. */
 
 import type { Picture, Radar, Track } from "../../src/api";
+import { type Alarm, type Mark, NO_MARK, type Zone } from "../../src/marks/api";
 
 /** As after clocks that were a year ahead, so that no cycle can pass for a time. */
 export const CYCLE_OFFSET = 365 * 86_400;
@@ -27,4 +28,34 @@ export function buildRadar(id: number, overrides: Partial<Radar> = {}): Radar {
 export function buildPicture(time: number, overrides: Partial<Picture> = {}): Picture {
   const content = { tracks: [buildTrack("63")], ended: [], radars: [buildRadar(17)] };
   return { cycle: time + CYCLE_OFFSET, time, scope: "global", ...content, ...overrides };
+}
+
+export function buildMark(track: string, overrides: Partial<Mark> = {}): Mark {
+  return { track, ...NO_MARK, edit_time: 1, ...overrides };
+}
+
+export function buildZone(overrides: Partial<Zone> = {}): Zone {
+  const vertices = [
+    { lat: 63, lon: 4 },
+    { lat: 63.05, lon: 4 },
+    { lat: 63, lon: 4.1 },
+  ];
+  const filter = {
+    domain: null,
+    min_speed_mps: null,
+    max_speed_mps: null,
+    not_transmitting: false,
+  };
+  return { id: 1, revision: 1, name: "Bay", kind: "alarm", vertices, ...filter, ...overrides };
+}
+
+export function buildAlarm(id: number, overrides: Partial<Alarm> = {}): Alarm {
+  const sighting = { time: 1, lat: 63, lon: 4, speed_mps: 0, course_deg: 0 };
+  const status = { overflow_count: 0, acknowledgement_time: null };
+  return { id, cause: "entry", zone: 1, track: "63", time: 1, sighting, ...status, ...overrides };
+}
+
+/** Returns the binary form of the ID p17-<sequence>. */
+export function encodePartialId(sequence: bigint): string {
+  return String((1n << 63n) | (17n << 46n) | sequence);
 }
