@@ -8,14 +8,13 @@ import { before, test } from "node:test";
 
 import type { Page } from "playwright-core";
 
-import type { NodeStatus, Picture } from "../src/api";
+import type { NodeStatus, Picture, Settings } from "../src/api";
 import { COLOR } from "../src/chart/paint";
 import { fetchJson } from "../src/request";
 import { formatDateTime } from "../src/units";
 import {
   countPixels,
   openPage,
-  readFigure,
   readShownTime,
   searchFor,
   TIMEOUT_MS,
@@ -24,6 +23,7 @@ import {
   waitUntil,
 } from "./support/browser";
 import { startLauncher } from "./support/launcher";
+import { recordPageStates, type StateFinder } from "./support/page-states";
 
 const PARTITION_ROOT_INDEX = 2;
 
@@ -36,44 +36,68 @@ function countTrackPixels(page: Page): Promise<number> {
 let rootUrls: string[];
 let leaderUrl: string;
 let page: Page;
+let pinnedPage: Page;
+let findState: StateFinder;
+let findPinnedState: StateFinder;
+
+function fetchPath<T>(urls: string[], path: string): Promise<T> {
+  return fetchJson<T>({ urls, token: "" }, path, TIMEOUT_MS);
+}
+
+async function findLeaderUrl(): Promise<string | undefined> {
+  const statuses = await Promise.all(
+    rootUrls.map((url) => fetchPath<NodeStatus>([url], "/v1/status")),
+  );
+  return rootUrls.find((_, index) => statuses[index].replica?.state === "leader");
+}
 
 before(async () => {
   rootUrls = (await launcher.waitForNodes("root")).map(({ api }) => api);
-  leaderUrl = await waitUntil(async () => {
-    const fetchStatus = (url: string) =>
-      fetchJson<NodeStatus>({ urls: [url], token: "" }, "/v1/status", TIMEOUT_MS);
-    const statuses = await Promise.all(rootUrls.map(fetchStatus));
-    return rootUrls.find((_, index) => statuses[index].replica?.state === "leader");
-  });
+  leaderUrl = await waitUntil(findLeaderUrl);
   page = await openPage(`${leaderUrl}/?webgl`);
+  findState = await recordPageStates(page);
+  pinnedPage = await openPage(`${rootUrls[PARTITION_ROOT_INDEX]}/?pinned`, { hasWebGl: false });
+  findPinnedState = await recordPageStates(pinnedPage);
+  // A loaded host can elect another leader before the first fault, and the page then moves to it.
+  await waitUntil(async () => {
+    const url = await findLeaderUrl().catch(() => undefined);
+    if ((await fetchPath<Settings>(rootUrls, "/v1/console")).narration) return true;
+    if (!url || url === leaderUrl) return false;
+    await page.goto(`${(leaderUrl = url)}/?webgl`);
+    findState = await recordPageStates(page);
+    return false;
+  });
 });
 
 void test("the page fails over when the leader that serves it dies", async () => {
-  await waitForHeadline(page, "GLOBAL");
-  await page.getByText(`From ${new URL(leaderUrl).host}`).waitFor();
-  await page.getByText(/Killed .*leader/).waitFor();
-  await page.getByText(`From ${new URL(leaderUrl).host}`).waitFor({ state: "detached" });
-  const time = await readShownTime(page);
-  await waitUntil(async () => (await readShownTime(page)) > time);
-  await waitForHeadline(page, "GLOBAL");
-  assert.equal(await readFigure(page, "radars"), "12 / 12");
+  const leaderSource = `From ${new URL(leaderUrl).host}`;
+  const served = await findState(
+    ({ headline, source }) => headline === "GLOBAL" && source === leaderSource,
+  );
+  const killed = await findState(({ narration }) => /Killed .*leader/.test(narration), served);
+  const moved = await findState(({ source }) => source !== leaderSource, killed);
+  const next = await findState(
+    ({ headline, time }) => headline === "GLOBAL" && time > moved.time,
+    moved,
+  );
+  assert.equal(next.radars, "12 / 12");
 });
 
 void test("a partition shows as PARTIAL on one side and as silent radars on the other", async () => {
-  const pinnedPage = await openPage(`${rootUrls[PARTITION_ROOT_INDEX]}/?pinned`, {
-    hasWebGl: false,
-  });
-  await waitForHeadline(pinnedPage, "PARTIAL");
-  await waitUntil(async () => (await readFigure(page, "radars")) === "8 / 12");
-  await waitForHeadline(page, "GLOBAL");
-  await page
-    .getByRole("region", { name: "Network" })
-    .getByText(/^R\d+silent/)
-    .first()
-    .waitFor();
-  assert.ok(Number(await readFigure(page, "stale")) >= 10);
-  await waitForHeadline(pinnedPage, "GLOBAL");
-  await waitUntil(async () => (await readFigure(page, "radars")) === "12 / 12");
+  const [cut, pinnedCut] = await Promise.all(
+    [findState, findPinnedState].map((find) =>
+      find(({ narration }) => narration.includes("Cut off")),
+    ),
+  );
+  const partial = await findPinnedState(({ headline }) => headline === "PARTIAL", pinnedCut);
+  const silent = await findState(
+    ({ headline, radars, problem }) =>
+      headline === "GLOBAL" && radars === "8 / 12" && /R\d+silent/.test(problem),
+    cut,
+  );
+  assert.ok(Number(silent.stale) >= 10, silent.stale);
+  await findPinnedState(({ headline }) => headline === "GLOBAL", partial);
+  await findState(({ radars }) => radars === "12 / 12", silent);
   assert.equal(await pinnedPage.locator("[data-renderer]").getAttribute("data-renderer"), "canvas");
   // The narration switched on the network layer, which dims the tracks.
   await pinnedPage.keyboard.press("n");
@@ -82,8 +106,13 @@ void test("a partition shows as PARTIAL on one side and as silent radars on the 
 });
 
 void test("a frozen feed is announced, and the page recovers", async () => {
-  await waitForHeadline(page, "FEED LOST");
-  await waitForHeadline(page, "GLOBAL");
+  const healed = await findState(({ narration }) => narration.includes("Reconnected"));
+  const frozen = await findState(({ headline }) => headline === "FEED LOST", healed);
+  // The later tests start only after the last fault has ended.
+  await findState(
+    ({ headline, narration }) => headline === "GLOBAL" && narration.includes("Resumed"),
+    frozen,
+  );
 });
 
 void test("tracks are drawn with WebGL, and the filter hides them", async () => {
@@ -98,11 +127,7 @@ void test("tracks are drawn with WebGL, and the filter hides them", async () => 
 });
 
 void test("a track is found by ID and by a click, with its sources and trail", async () => {
-  const { tracks } = await fetchJson<Picture>(
-    { urls: rootUrls, token: "" },
-    "/v1/picture",
-    TIMEOUT_MS,
-  );
+  const { tracks } = await fetchPath<Picture>(rootUrls, "/v1/picture");
   const track = tracks.find(({ domain, sources }) => domain === "surface" && sources.length > 2);
   assert.ok(track);
   await searchFor(page, "<b>1</b>");

@@ -11,12 +11,24 @@ import type { Annotations } from "../src/marks/api";
 import { fetchJson } from "../src/request";
 import { formatDateTime } from "../src/units";
 import * as browser from "./support/browser";
-import { locateInChart, searchFor, waitForHeadline, waitUntil } from "./support/browser";
+import {
+  getPanel,
+  locateInChart,
+  pressButton,
+  searchFor,
+  typeZone,
+  waitForHeadline,
+  waitUntil,
+} from "./support/browser";
 import { type NodeProcess, startLauncher } from "./support/launcher";
 
 const NAME = '<img src=x onerror="throw 1"> Måløy';
 const BAY_CORNERS = "19°58.5'S 179°58'E\n-19.975, -179.97\n19 56S 179 58W\n\n19°56′S 179°58′E";
 const SECTOR_CORNERS = "-20.1 179.8\n-20.1 -179.8\n-19.8 -179.8\n-19.8 179.8";
+const MAX_ATTEMPT_COUNT = 3;
+/** The notices of a change that has met a network without a majority. */
+const OUTAGE_PATTERN =
+  /Not confirmed|cut off from the majority|without a live picture|can be repeated now/;
 
 const launcher = startLauncher("tests/marks.toml");
 let roots: NodeProcess[];
@@ -34,29 +46,58 @@ function fetchAnnotations(): Promise<Annotations> {
   return fetchPath("/v1/annotations");
 }
 
-function getPanel(page: Page, name: string) {
-  return page.getByRole("region", { name, exact: true });
+/**
+ * Waits until `isDone` after a change has been sent. A loaded host can lose its majority for a
+ * moment, and `repeatChange` is then called. Any other refusal fails the test.
+ */
+async function waitForOutcome(
+  page: Page,
+  isDone: () => Promise<unknown>,
+  repeatChange: () => Promise<void>,
+) {
+  const notices = getPanel(page, "Changes").locator(".is-alarm");
+  for (let attemptCount = 1; ; attemptCount++) {
+    const { texts } = await waitUntil(async () => {
+      const texts = await notices.allTextContents();
+      return (await isDone()) ? { texts: [] } : texts.length > 0 ? { texts } : undefined;
+    });
+    await dismissNotices(page);
+    if (texts.length === 0) return;
+    assert.match(String(texts), OUTAGE_PATTERN);
+    assert.ok(attemptCount < MAX_ATTEMPT_COUNT, String(texts));
+    await waitForHeadline(page, "GLOBAL");
+    if (!(await isDone())) await repeatChange();
+  }
 }
 
-function pressButton(page: Page, name: string | RegExp) {
-  return page.getByRole("button", { name, exact: true }).first().click();
+function dismissNotices(page: Page) {
+  return page
+    .getByLabel("Dismiss")
+    .evaluateAll((buttons: HTMLElement[]) => buttons.forEach((button) => button.click()));
 }
 
-/** A loaded host can lose its majority for a moment, and the officer then repeats the change. */
-async function saveForm(page: Page) {
+async function sendChange(page: Page, buttonName: string, isDone: () => Promise<unknown>) {
+  await pressButton(page, buttonName);
+  await waitForOutcome(page, isDone, () => pressButton(page, buttonName));
+}
+
+async function isFormClosed(page: Page): Promise<boolean> {
+  return (await page.locator("form.editor").count()) === 0;
+}
+
+function saveForm(page: Page) {
+  return sendChange(page, "Save", () => isFormClosed(page));
+}
+
+/** Stops the clock of `page` during `action`, so that no load separates the halves of a gesture. */
+async function pauseClock(page: Page, action: () => Promise<unknown>) {
+  // The jump ends the timeouts of earlier gestures. It fails if its target has passed meanwhile.
   await waitUntil(async () => {
-    const button = page.getByRole("button", { name: "Save", exact: true });
-    if (await button.count()) await button.click({ timeout: 1000 });
-    return (await page.locator("form.editor").count()) === 0;
+    await page.clock.pauseAt((await page.evaluate(() => Date.now())) + 1000);
+    return true;
   });
-}
-
-async function typeZone(page: Page, kind: string, name: string, corners: string) {
-  if (!(await getPanel(page, "Zones").count())) await pressButton(page, "Zones");
-  await pressButton(page, kind);
-  await page.getByLabel("Name").fill(name);
-  await page.getByText("Corners as text").click();
-  await page.getByLabel("Corners, one a line").fill(corners);
+  await action();
+  await page.clock.resume();
 }
 
 /** Stops `nodes` with a signal for the time of `action`. */
@@ -107,7 +148,12 @@ void test("a change asks for the write token, and then goes through", async () =
   await tablet.getByText("The write token is wrong").waitFor();
   await tablet.getByLabel("Write token").fill(writeToken);
   await tablet.keyboard.press("Enter");
-  await desktop.getByRole("list", { name: "Watched tracks" }).getByText(NAME).waitFor();
+  const row = desktop.getByRole("list", { name: "Watched tracks" }).getByText(NAME);
+  await waitForOutcome(
+    tablet,
+    () => row.count(),
+    () => pressButton(tablet, "Watch"),
+  );
 });
 
 void test("of two officers who edit one note, the second is told and keeps the text", async () => {
@@ -116,21 +162,37 @@ void test("of two officers who edit one note, the second is told and keeps the t
   await desktop.getByLabel("Note").fill("first");
   await tablet.getByLabel("Note").fill("second");
   await saveForm(desktop);
-  await pressButton(tablet, "Save");
-  await tablet.getByText("another officer has changed the note").waitFor();
+  await sendChange(tablet, "Save", () =>
+    tablet.getByText("another officer has changed the note").count(),
+  );
   await tablet.locator("blockquote").getByText("first").waitFor();
   await saveForm(tablet);
   const [{ name, note }] = (await fetchAnnotations()).marks;
   assert.deepEqual([name, note], ["Trawler", "second"]);
+});
+
+void test("a removal is refused if another officer has changed the mark meanwhile", async () => {
+  await desktop.locator("blockquote").getByText("second").waitFor();
+  for (const page of [desktop, tablet]) await pressButton(page, "Edit mark");
+  await tablet.getByLabel("Class").selectOption("hostile");
+  await saveForm(tablet);
+  await sendChange(desktop, "Remove", () =>
+    desktop.getByText("has changed the classification").count(),
+  );
+  await desktop.getByText("Changed meanwhile: class").waitFor();
+  assert.equal((await fetchAnnotations()).marks[0].classification, "hostile");
+  await pressButton(desktop, "Cancel");
   for (const page of [desktop, tablet]) await page.keyboard.press("Escape");
 });
 
 void test("a zone is drawn and reshaped with the mouse, and with a finger", async () => {
-  for (const page of [desktop, tablet]) {
+  for (const isTablet of [false, true]) {
+    const url = `${roots[0].api}/#at=-30,180&scale=10&write_token=${writeToken}`;
+    const page = await browser.openPage(url, { isTablet, hasMockClock: true });
+    await waitForHeadline(page, "GLOBAL");
     const session = await page.context().newCDPSession(page);
     const sendTouch = (type: "touchStart" | "touchMove" | "touchEnd", x = 0, y = 0) =>
       session.send("Input.dispatchTouchEvent", { type, touchPoints: x ? [{ x, y }] : [] });
-    await page.evaluate(() => (location.hash = "at=-30,180&scale=10"));
     await pressButton(page, "Zones");
     await pressButton(page, "New alarm zone");
     const [x, y] = await locateInChart(page, 0, 150);
@@ -139,22 +201,26 @@ void test("a zone is drawn and reshaped with the mouse, and with a finger", asyn
       [60, 0],
       [60, -100],
     ]) {
-      await (page === tablet
+      await (isTablet
         ? page.touchscreen.tap(x + offsetX, y + offsetY)
         : page.mouse.click(x + offsetX, y + offsetY));
     }
     // The middle of the first edge becomes a corner, 50 pixels further south.
-    if (page === tablet) {
+    if (isTablet) {
       await sendTouch("touchStart", x - 10, y);
       for (const step of [25, 50]) await sendTouch("touchMove", x - 10, y + step);
+      // A finger that leaves in motion starts a fling, and the next tap would then be no click.
+      await page.waitForTimeout(200);
       await sendTouch("touchEnd");
-      await session.send("Input.synthesizeTapGesture", { x: x - 60, y: y - 200, tapCount: 2 });
+      await pauseClock(page, () =>
+        session.send("Input.synthesizeTapGesture", { x: x - 60, y: y - 200, tapCount: 2 }),
+      );
     } else {
       await page.mouse.move(x - 10, y);
       await page.mouse.down();
       await page.mouse.move(x - 10, y + 50, { steps: 2 });
       await page.mouse.up();
-      await page.mouse.dblclick(x - 100, y - 200);
+      await pauseClock(page, () => page.mouse.dblclick(x - 100, y - 200));
     }
     await page.getByLabel("Name").fill("Drawn");
     await saveForm(page);
@@ -170,16 +236,21 @@ void test("a zone is drawn and reshaped with the mouse, and with a finger", asyn
       [60, 50],
     ]);
     await pressButton(page, "Edit Drawn");
-    await pressButton(page, "Delete");
-    await pressButton(page, "Really delete");
-    await getPanel(page, "Zones").getByRole("button", { name: "Close" }).click();
+    const deleteZone = async () => {
+      await pressButton(page, "Delete");
+      await pressButton(page, "Really delete");
+    };
+    await deleteZone();
+    await waitForOutcome(page, () => isFormClosed(page), deleteZone);
+    await page.close();
   }
 });
 
 void test("a zone across the antimeridian raises alarms, whose rows stay in place", async () => {
   await typeZone(desktop, "New alarm zone", "Bay", "1N 1E\n2N 2E\n1N 2E\n2N 1E");
-  await pressButton(desktop, "Save");
-  await desktop.getByText("crosses another edge").waitFor();
+  await sendChange(desktop, "Save", () =>
+    desktop.getByText("crosses or touches another edge").count(),
+  );
   await desktop.getByLabel("Corners, one a line").fill(BAY_CORNERS);
   await desktop.getByLabel("Domain").selectOption("air");
   await desktop.getByLabel("Minimum speed").fill("100,5");
@@ -193,8 +264,9 @@ void test("a zone across the antimeridian raises alarms, whose rows stay in plac
     await getRows(tablet).nth(1).innerText(),
   ];
   const secondRow = await readRow();
-  await pressButton(desktop, "Acknowledge");
-  await getRows(tablet).first().getByRole("button", { name: "Acknowledged" }).waitFor();
+  await sendChange(desktop, "Acknowledge", () =>
+    getRows(tablet).first().getByRole("button", { name: "Acknowledged" }).count(),
+  );
   await getRows(tablet).nth(2).waitFor();
   assert.deepEqual(await readRow(), secondRow);
   await waitUntil(async () => {
@@ -233,6 +305,7 @@ void test("a replay shows the marks of its time, and cannot be changed", async (
   await getPanel(desktop, "Track").getByText("second").waitFor();
   await pressButton(desktop, "Acknowledge all");
   await desktop.getByText("A replay cannot be changed").waitFor();
+  await dismissNotices(desktop);
   await pressButton(desktop, "Live");
 });
 
@@ -246,6 +319,7 @@ void test("a change fails over from a hung replica, and a partition refuses it",
     await tablet.getByText("A partial picture raises no alarms").waitFor();
     await pressButton(tablet, "Stop watching Trawler");
     await tablet.getByText("This station is cut off from the majority").waitFor();
+    await dismissNotices(tablet);
     const headers = { authorization: `Bearer ${writeToken}` };
     const response = await fetch(`${roots[2].api}/v1/zones/1`, { method: "DELETE", headers });
     assert.match(`${response.status} ${await response.text()}`, /^503 .*cut off from the majority/);
@@ -289,7 +363,7 @@ void test("a watched track that ends raises an alarm, and its name still finds i
   await getPanel(desktop, "Track").getByText("Not in this picture: lost.").waitFor();
   await getPanel(desktop, "Track").getByText("faint").waitFor();
   await pressButton(desktop, "Edit mark");
-  await pressButton(desktop, "Remove");
+  await sendChange(desktop, "Remove", () => isFormClosed(desktop));
   await desktop
     .getByRole("button", { name: `Stop watching ${name}`, exact: true })
     .waitFor({ state: "detached" });
