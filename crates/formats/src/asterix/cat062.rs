@@ -182,12 +182,12 @@ fn decode_status(bytes: &[u8]) -> TrackStatus {
     }
 }
 
-/// Returns the smallest age of any kind of sensor. Senders saturate those of the kinds they lack.
+/// Returns the smallest age of any kind of sensor. `MAX_AGE_S` means that age or more.
 fn decode_observation_age_s(fields: &Fields<'_>) -> Option<f64> {
     let ages = Fields::take(&mut fields.get_slice(AGES_290)?, AGES).ok()?;
     (PRIMARY_RADAR_AGE..=AGES.len())
         .filter_map(|number| Some(read_unsigned(ages.get_slice(number)?) * AGE_UNIT_S))
-        .filter(|&age_s| age_s < MAX_AGE_S)
+        .map(|age_s| age_s.min(MAX_AGE_S))
         .min_by(f64::total_cmp)
 }
 

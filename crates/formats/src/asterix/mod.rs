@@ -8,7 +8,7 @@ mod identity;
 mod layout;
 mod output;
 
-pub use cat062::{Altitude, AltitudeKind, SystemTrack, TrackStatus};
+pub use cat062::{Altitude, AltitudeKind, MAX_AGE_S, SystemTrack, TrackStatus};
 pub use cat065::ServiceStatus;
 pub use common::{AsterixError, DataSource};
 pub use decoder::{Record, decode_datagram};

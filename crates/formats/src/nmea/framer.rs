@@ -24,8 +24,15 @@ pub struct Line {
 }
 
 impl Line {
+    /// AIS networks append fields to the checksum, such as the receiver and the time.
     fn has_checksum(&self) -> bool {
-        matches!(split_line(&self.bytes), Some((_, [.., b'*', _, _])))
+        let body = split_line(&self.bytes).unwrap_or_default().1;
+        let index = body.iter().rposition(|&byte| byte == b'*');
+        index.is_some_and(|index| match body[index + 1..] {
+            [_, _] => true,
+            [_, _, b',', ..] => matches!(body.get(2..5), Some(b"VDM" | b"VDO")),
+            _ => false,
+        })
     }
 
     /// Empties the last field if it could be the start of a longer number.

@@ -4,14 +4,17 @@ use trackmesh_types::{
     Domain, FeedFault, LocalPlane, LocalTrack, UnixTime, continuity::compute_speed_mps,
 };
 
-use super::{error::SensorError, senders::SenderKey, state::Sensor, tracks::SenderTrack};
-use crate::asterix::{self, Altitude, AltitudeKind, Record, ServiceStatus, SystemTrack};
+use super::{
+    domain::{MAX_SHIP_ALTITUDE_M, MAX_SHIP_SPEED_MPS},
+    error::SensorError,
+    senders::SenderKey,
+    state::Sensor,
+    tracks::SenderTrack,
+};
+use crate::asterix::{self, Altitude, AltitudeKind, MAX_AGE_S, Record, ServiceStatus, SystemTrack};
 
-/// The altitude that a tracker can state for a ship.
-const MAX_SHIP_ALTITUDE_M: f64 = 30.0;
-/// So it can if it states the height above the ellipsoid, from which the sea is up to 106 m away.
+/// The largest height of a ship above the ellipsoid, from which the sea is up to 106 m away.
 const MAX_SHIP_ELLIPSOID_HEIGHT_M: f64 = 110.0;
-const MAX_SHIP_SPEED_MPS: f64 = 40.0;
 
 impl Sensor {
     /// Applies each usable record of an ASTERIX datagram, and returns the first error.
@@ -78,9 +81,12 @@ impl Sensor {
         is_nogo: bool,
     ) -> Result<(), SensorError> {
         let status = record.status;
+        // A saturated age is only a lower bound, so it would make a known track ever younger.
+        let is_coasting = status.is_coasting
+            || (record.observation_age_s == Some(MAX_AGE_S) && self.tracks.has_track(key));
         // Only an observation may refresh a track. A prediction keeps it under its number.
         let is_observation =
-            !(status.is_coasting || status.is_from_flight_plan || status.is_tentative || is_nogo);
+            !(is_coasting || status.is_from_flight_plan || status.is_tentative || is_nogo);
         if status.is_last || (status.is_first && !is_observation) {
             self.tracks.end_track(key);
         } else if is_observation {

@@ -4,17 +4,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use trackmesh_types::{
-    LocalTrack, METRES_PER_DEGREE, TrackNumber,
+    Domain, LocalTrack, METRES_PER_DEGREE, TrackNumber, UnixTime,
     continuity::{Gate, compute_distance_m, compute_speed_mps},
 };
 
-use super::senders::SenderId;
+use super::{domain::MAX_SHIP_SPEED_MPS, senders::SenderId};
 
 const GATE: Gate = Gate { margin_m: 20.0, sigma_count: 2.5 };
 /// A duplicate stays one within gates that are wider by this factor, so that it does not flicker.
 const HYSTERESIS: f64 = 2.0;
-/// Bounds the work for one track, to the north and to the south.
-const MAX_NEIGHBOUR_COUNT: usize = 64;
+/// They bound the work for one track: to each side in one row of the index, and in total.
+const MAX_ROW_NEIGHBOUR_COUNT: usize = 48;
+const MAX_NEIGHBOUR_COUNT: usize = 6 * MAX_ROW_NEIGHBOUR_COUNT;
+const MAX_SEARCH_RADIUS_M: f64 = 16_000.0;
+const ROW_HEIGHT_M: f64 = 500.0;
 
 pub struct Candidate<'a> {
     pub sender: SenderId,
@@ -24,42 +27,103 @@ pub struct Candidate<'a> {
     pub original: &'a mut Option<TrackNumber>,
 }
 
-/// Of each pair, keeps the track that is not coasting, or else the one that is already listed.
+/// Tracks by their positions at `time`, in rows of latitude that are sorted by longitude.
+struct TrackIndex<'a> {
+    time: UnixTime,
+    /// Longitudes count from this one, so that no row is split at the antimeridian.
+    origin_lon_deg: f64,
+    tracks: BTreeMap<IndexKey, (SenderId, &'a LocalTrack)>,
+}
+
+/// The row, the longitude in metres at the equator, and the number of a track.
+type IndexKey = (i64, i64, TrackNumber);
+
+impl<'a> TrackIndex<'a> {
+    fn compute_key(&self, track: &LocalTrack) -> IndexKey {
+        let elapsed_s = self.time.seconds_since(track.time);
+        let [east_m, north_m] = track.velocity_mps.map(|speed_mps| speed_mps * elapsed_s);
+        let lon_deg = (track.position.lon_deg - self.origin_lon_deg + 180.0).rem_euclid(360.0);
+        let row = (track.position.lat_deg * METRES_PER_DEGREE + north_m) / ROW_HEIGHT_M;
+        let column = lon_deg * METRES_PER_DEGREE + east_m / compute_longitude_scale(track);
+        (row.floor() as i64, column as i64, track.number)
+    }
+
+    /// Returns the tracks in a square of at least `radius_m` around `track`, nearest rows first.
+    fn list_neighbours(
+        &self,
+        track: &LocalTrack,
+        radius_m: f64,
+    ) -> impl Iterator<Item = (SenderId, &'a LocalTrack)> {
+        let (own_row, column, _) = self.compute_key(track);
+        // The margin covers the difference between the velocities of two tracks.
+        let radius_m = radius_m.min(MAX_SEARCH_RADIUS_M) + ROW_HEIGHT_M;
+        let width = (radius_m / compute_longitude_scale(track)) as i64;
+        let offsets = (1..=(radius_m / ROW_HEIGHT_M).ceil() as i64).flat_map(|n| [-n, n]);
+        let list_row = move |row| {
+            let [west, centre, east] = [-width, 0, width].map(|offset| (row, column + offset, 0));
+            (self.tracks.range(centre..east).take(MAX_ROW_NEIGHBOUR_COUNT))
+                .chain(self.tracks.range(west..centre).rev().take(MAX_ROW_NEIGHBOUR_COUNT))
+        };
+        let rows = [0].into_iter().chain(offsets).map(move |offset| own_row + offset);
+        rows.flat_map(list_row).map(|(_, &entry)| entry).take(MAX_NEIGHBOUR_COUNT)
+    }
+}
+
+fn compute_longitude_scale(track: &LocalTrack) -> f64 {
+    track.position.lat_deg.to_radians().cos().max(1e-6)
+}
+
+/// Of each pair, keeps the track that is not coasting, or else the air track, or else the one that
+/// is already listed.
 pub fn mark_duplicates(mut candidates: Vec<Candidate<'_>>) {
     if candidates.windows(2).all(|pair| pair[0].sender == pair[1].sender) {
         candidates.into_iter().for_each(|candidate| *candidate.original = None);
         return;
     }
-    candidates.sort_by_key(|c| (c.is_coasting, c.original.is_some(), c.sender));
-    // The tracks that are kept, by northing in metres and by number.
-    let mut kept = BTreeMap::<_, (SenderId, &LocalTrack)>::new();
+    candidates.sort_by_key(|c| {
+        (c.is_coasting, c.track.domain != Domain::Air, c.original.is_some(), c.sender)
+    });
+    let first = candidates[0].track;
+    let compute_radius_m = |track| GATE.compute_radius_m(track, track);
+    let least_accurate = (candidates.iter().map(|c| c.track))
+        .max_by(|a, b| compute_radius_m(a).total_cmp(&compute_radius_m(b)))
+        .unwrap_or(first);
+    let mut kept = TrackIndex {
+        time: first.time,
+        origin_lon_deg: first.position.lon_deg,
+        tracks: BTreeMap::new(),
+    };
     // A sender has at most one duplicate of each kept track, and the last one has priority.
     let mut pairs: BTreeSet<_> =
         candidates.iter().filter_map(|c| Some((c.sender, (*c.original)?))).collect();
     for Candidate { sender, track, original, .. } in candidates {
-        let key = ((track.position.lat_deg * METRES_PER_DEGREE) as i64, track.number);
         let scale = if original.is_some() { HYSTERESIS } else { 1.0 };
         if let Some(number) = *original {
             pairs.remove(&(sender, number));
         }
-        let nearest = (kept.range(key..).take(MAX_NEIGHBOUR_COUNT))
-            .chain(kept.range(..key).rev().take(MAX_NEIGHBOUR_COUNT))
-            .map(|(_, &entry)| entry)
-            .filter(|(other_sender, other)| {
-                *other_sender != sender && !pairs.contains(&(sender, other.number))
-            })
-            .filter_map(|(_, other)| Some((measure_match_m(other, track, scale)?, other.number)))
-            .min_by(|a, b| a.0.total_cmp(&b.0));
+        let nearest = (kept
+            .list_neighbours(track, scale * GATE.compute_radius_m(track, least_accurate)))
+        .filter(|(other_sender, other)| {
+            *other_sender != sender && !pairs.contains(&(sender, other.number))
+        })
+        .filter_map(|(_, other)| Some((measure_match_m(other, track, scale)?, other.number)))
+        .min_by(|a, b| a.0.total_cmp(&b.0));
         *original = nearest.map(|(_, number)| number);
         if let Some(number) = *original {
             pairs.insert((sender, number));
         } else {
-            kept.insert(key, (sender, track));
+            kept.tracks.insert(kept.compute_key(track), (sender, track));
         }
     }
 }
 
 fn measure_match_m(first: &LocalTrack, second: &LocalTrack, scale: f64) -> Option<f64> {
+    // A sender without altitudes gives an aircraft a surface track, which only its speed reveals.
+    let is_ship =
+        |t: &LocalTrack| t.domain == Domain::Surface && compute_speed_mps(t) <= MAX_SHIP_SPEED_MPS;
+    if first.domain != second.domain && (is_ship(first) || is_ship(second)) {
+        return None;
+    }
     let [east_mps, north_mps] = [0, 1].map(|i| first.velocity_mps[i] - second.velocity_mps[i]);
     let sigma_mps = first.velocity_sigma_mps.hypot(second.velocity_sigma_mps);
     // Two trackers lag differently in a turn.

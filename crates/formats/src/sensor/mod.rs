@@ -2,8 +2,10 @@
 
 mod asterix_input;
 mod config;
+mod domain;
 mod duplicates;
 mod error;
+mod fix_clock;
 mod health;
 mod history;
 mod nmea_input;

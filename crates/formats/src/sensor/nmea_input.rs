@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use trackmesh_types::{FeedFault, LocalPlane, LocalTrack, UnixTime};
 
 use super::{
-    config::CourseReference,
+    config::{CourseReference, TrackClock},
     error::SensorError,
     history::Origin,
     senders::{NmeaSender, SenderKey},
@@ -81,13 +81,23 @@ impl Sensor {
 
     fn add_navigation(&mut self, origin: Origin<'_>, navigation: &Navigation) {
         self.own_ship.add_variation(navigation);
-        if origin.sender.matches_name(self.config.position_sender.as_deref()) {
-            let time = self.resolve_time(origin.arrival, navigation.time_of_day_s);
-            self.own_ship.add_fix(origin, time.unwrap_or(origin.arrival), navigation);
+        if origin.sender.matches_name(self.config.position_sender.as_deref())
+            && let Some(time) = self.resolve_fix_time(origin, navigation)
+        {
+            self.own_ship.add_fix(origin, time, navigation);
         }
         if origin.sender.matches_name(self.config.heading_sender.as_deref()) {
             self.own_ship.add_heading(origin, navigation);
         }
+    }
+
+    fn resolve_fix_time(&mut self, origin: Origin<'_>, fix: &Navigation) -> Option<UnixTime> {
+        let now = origin.arrival;
+        if fix.time_of_day_s.is_none() || self.config.clock == TrackClock::Arrival {
+            return Some(now);
+        }
+        let stated_time = self.resolve_time(now, fix.time_of_day_s);
+        self.fix_clock.resolve_fix_time(origin, fix, stated_time)
     }
 
     fn add_radar_sentence(
@@ -122,6 +132,11 @@ impl Sensor {
         match sentence {
             Sentence::Target(target) => {
                 sender.has_sent_targets = true;
+                if target.time_of_day_s.is_some()
+                    && self.resolve_time(now, target.time_of_day_s).is_ok()
+                {
+                    self.fix_clock.confirmation_time = Some(now);
+                }
                 let track = self.convert_target(now, &key, &target)?;
                 self.update_track(now, (sender_id, target.number), track)?;
             }

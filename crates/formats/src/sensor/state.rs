@@ -8,6 +8,7 @@ use trackmesh_types::{
 use super::{
     config::{SensorConfig, TrackClock},
     error::SensorError,
+    fix_clock::FixClock,
     health::Health,
     own_ship::OwnShip,
     senders::Senders,
@@ -31,6 +32,7 @@ const MAX_PAUSE_S: f64 = 600.0;
 pub struct Sensor {
     pub(super) config: SensorConfig,
     pub(super) own_ship: OwnShip,
+    pub(super) fix_clock: FixClock,
     pub(super) senders: Senders,
     pub(super) tracks: TrackTable,
     pub(super) health: Health,
@@ -51,6 +53,7 @@ impl Sensor {
             own_ship: OwnShip::new(&config),
             scan_period_s: config.scan_period_s,
             config,
+            fix_clock: FixClock::default(),
             senders: Senders::default(),
             tracks: TrackTable::default(),
             health: Health::default(),
@@ -133,11 +136,8 @@ impl Sensor {
         key: SenderTrack,
         track: LocalTrack,
     ) -> Result<(), SensorError> {
-        let previous_time = match self.tracks.update_track(now, key, track) {
-            Update::Started => None,
-            Update::Continued { previous_time } => Some(previous_time),
-            Update::NoSpareNumber => return Err(SensorError::Capacity),
-        };
+        let update = self.tracks.update_track(now, key, self.own_ship.get_last_position(), track);
+        let Update { previous_time, track } = update.ok_or(SensorError::Capacity)?;
         self.observer.add_update(now, previous_time, &track);
         self.health.record_target(now);
         Ok(())

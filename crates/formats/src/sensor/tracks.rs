@@ -6,20 +6,24 @@ use std::{
 };
 
 use trackmesh_types::{
-    Description, Domain, LocalTrack, TrackNumber, UnixTime,
-    continuity::{Gate, MAX_GAP_DISTANCE_M},
+    Description, GeoPoint, LocalTrack, TrackNumber, UnixTime,
+    continuity::{Gate, MAX_GAP_DISTANCE_M, compute_distance_m},
 };
 
 use super::{
+    domain::DomainFilter,
     duplicates::{Candidate, mark_duplicates},
     senders::SenderId,
 };
+use crate::profile::{MAX_LATENCY_S, MAX_SCAN_PERIOD_S};
 
 const GATE: Gate = Gate { margin_m: 100.0, sigma_count: 5.0 };
 /// The most targets that one number of one sender can name at a time.
 const MAX_TARGETS_PER_NUMBER: usize = 4;
 /// With more tracks than this, the search for a spare number would be slow.
 const MAX_TRACK_COUNT_FOR_SPARES: usize = 60_000;
+/// The longest interval between the updates of two successive scans, with their jitter.
+const MAX_SCAN_INTERVAL_S: f64 = MAX_SCAN_PERIOD_S + 1.0;
 
 /// A sender and its own track number.
 pub type SenderTrack = (SenderId, u16);
@@ -38,6 +42,35 @@ struct Entry {
     /// The track of another sender that is listed for the same target.
     original: Option<TrackNumber>,
     description: Description,
+    /// The time of the last observation that stated the squawk.
+    squawk_time: UnixTime,
+    domain_filter: DomainFilter,
+}
+
+impl Entry {
+    /// Returns the distance from `track` to the prediction, if both can be of one target.
+    fn measure_distance_m(&self, sensor: Option<GeoPoint>, track: &LocalTrack) -> Option<f64> {
+        let distance_m = GATE.measure_distance_m(&self.track, track).or_else(|| {
+            let is_next_scan = track.time.seconds_since(self.track.time) <= MAX_SCAN_INTERVAL_S;
+            (is_next_scan
+                && !self.is_displaced
+                && GATE.is_overhead_pass(sensor?, [&self.track, track]))
+            .then(|| compute_distance_m(&self.track, track))
+        });
+        distance_m.filter(|&distance_m| !self.has_lost_input || distance_m <= MAX_GAP_DISTANCE_M)
+    }
+
+    /// A listed track keeps its squawk while it coasts. That of a duplicate is shown on another
+    /// sender's track, so it expires without new observations too.
+    fn expire_squawk(&mut self, now: UnixTime, timeouts: &Timeouts) {
+        let time = match self.original {
+            Some(_) => self.track.time.max(now.add_seconds(-timeouts.coasting_s)),
+            None => self.track.time,
+        };
+        if time.seconds_since(self.squawk_time) > timeouts.track_s {
+            self.description.squawk = None;
+        }
+    }
 }
 
 /// How long a track can go unmentioned, and how old its observation can be, in seconds.
@@ -47,10 +80,11 @@ pub struct Timeouts {
     pub coasting_s: f64,
 }
 
-pub enum Update {
-    Started,
-    Continued { previous_time: UnixTime },
-    NoSpareNumber,
+pub struct Update {
+    /// The time of the previous observation of the target, also if its track has timed out since.
+    pub previous_time: Option<UnixTime>,
+    /// The observation, with the domain of its track.
+    pub track: LocalTrack,
 }
 
 /// Its size is bounded by the 16-bit track numbers.
@@ -62,6 +96,8 @@ pub struct TrackTable {
     /// use again, because only a missing number tells the node that a source has ended.
     ended_numbers: BTreeSet<TrackNumber>,
     last_spare_number: TrackNumber,
+    /// The tracks whose next update would show that the scan period exceeds their timeout.
+    timed_out_tracks: BTreeMap<SenderTrack, LocalTrack>,
 }
 
 fn get_key_range(key: SenderTrack) -> RangeInclusive<EntryKey> {
@@ -70,26 +106,28 @@ fn get_key_range(key: SenderTrack) -> RangeInclusive<EntryKey> {
 
 impl TrackTable {
     /// Applies an observation. One that cannot be of a target under `key` starts a new source.
-    pub fn update_track(&mut self, now: UnixTime, key: SenderTrack, track: LocalTrack) -> Update {
+    /// Returns `None` if there is no spare number for that.
+    pub fn update_track(
+        &mut self,
+        now: UnixTime,
+        key: SenderTrack,
+        sensor: Option<GeoPoint>,
+        mut track: LocalTrack,
+    ) -> Option<Update> {
         let nearest = (self.entries.range_mut(get_key_range(key)))
-            .filter_map(|(_, entry)| Some((GATE.measure_distance_m(&entry.track, &track)?, entry)))
-            .filter(|(distance_m, entry)| {
-                !entry.has_lost_input || *distance_m <= MAX_GAP_DISTANCE_M
-            })
+            .filter_map(|(_, entry)| Some((entry.measure_distance_m(sensor, &track)?, entry)))
             .min_by(|a, b| a.0.total_cmp(&b.0));
         if let Some((_, entry)) = nearest {
             let previous = entry.track;
             (entry.last_message_time, entry.is_displaced, entry.has_lost_input) =
                 (now, false, false);
+            entry.domain_filter.resolve_domain(&previous, &mut track);
             if previous.time <= track.time {
-                // An aircraft stays one when it descends, or when an update lacks its altitude.
-                let domain =
-                    if previous.domain == Domain::Air { Domain::Air } else { track.domain };
-                entry.track = LocalTrack { number: previous.number, domain, ..track };
+                entry.track = LocalTrack { number: previous.number, ..track };
             }
-            return Update::Continued { previous_time: previous.time };
+            return Some(Update { previous_time: Some(previous.time), track });
         }
-        let Some(number) = self.allocate_number(key.1) else { return Update::NoSpareNumber };
+        let number = self.allocate_number(key.1)?;
         let displaced = self.displace_tracks(key);
         if displaced.len() >= MAX_TARGETS_PER_NUMBER {
             let oldest =
@@ -104,9 +142,15 @@ impl TrackTable {
             has_lost_input: false,
             original: None,
             description: Description::default(),
+            squawk_time: track.time,
+            domain_filter: DomainFilter::new(track.domain),
         };
         self.entries.insert((key, number), entry);
-        Update::Started
+        let previous = self.timed_out_tracks.remove(&key).filter(|previous| {
+            track.time.seconds_since(previous.time) <= MAX_SCAN_INTERVAL_S
+                && GATE.measure_distance_m(previous, &track).is_some()
+        });
+        Some(Update { previous_time: previous.map(|previous| previous.time), track })
     }
 
     /// Postpones the timeout of every track by `duration_s`.
@@ -127,13 +171,22 @@ impl TrackTable {
     pub fn describe_track(&mut self, now: UnixTime, key: SenderTrack, description: &Description) {
         let entries = self.entries.range_mut(get_key_range(key)).map(|(_, entry)| entry);
         let updated = entries.filter(|entry| !entry.is_displaced && entry.last_message_time == now);
-        updated.for_each(|entry| entry.description.update_from(description));
+        for entry in updated {
+            entry.description.update_from(description);
+            if description.squawk.is_some() {
+                entry.squawk_time = entry.track.time;
+            }
+        }
     }
 
     /// Returns the descriptions that are known, by the numbers of the last list.
     pub fn list_descriptions(&self) -> Vec<(TrackNumber, Description)> {
         let described = self.entries.values().filter(|entry| !entry.description.is_empty());
         described.map(|e| (e.original.unwrap_or(e.track.number), e.description.clone())).collect()
+    }
+
+    pub fn has_track(&self, key: SenderTrack) -> bool {
+        self.entries.range(get_key_range(key)).any(|(_, entry)| !entry.is_displaced)
     }
 
     /// Returns whether every track under `key` was last observed before `time`.
@@ -154,11 +207,19 @@ impl TrackTable {
 
     /// Ends the tracks that have timed out, and returns the others, sorted by number.
     pub fn take_tracks(&mut self, now: UnixTime, timeouts: &Timeouts) -> Vec<LocalTrack> {
-        self.remove_entries(|_, entry| {
+        let mut timed_out_tracks = Vec::new();
+        self.remove_entries(|key, entry| {
             let timeout_s =
                 if entry.is_displaced { timeouts.displaced_track_s } else { timeouts.track_s };
-            now.seconds_since(entry.last_message_time).abs() > timeout_s
+            let is_timed_out = now.seconds_since(entry.last_message_time).abs() > timeout_s;
+            timed_out_tracks.extend(is_timed_out.then_some((key.0, entry.track)));
+            is_timed_out
         });
+        self.timed_out_tracks.extend(timed_out_tracks);
+        self.timed_out_tracks.retain(|_, track| {
+            now.seconds_since(track.time).abs() <= MAX_SCAN_INTERVAL_S + MAX_LATENCY_S
+        });
+        self.entries.values_mut().for_each(|entry| entry.expire_squawk(now, timeouts));
         let candidates = self.entries.iter_mut().map(|(key, entry)| Candidate {
             sender: key.0.0,
             is_coasting: now.seconds_since(entry.track.time) > timeouts.coasting_s,
@@ -198,7 +259,7 @@ impl TrackTable {
         Some(number)
     }
 
-    fn remove_entries(&mut self, predicate: impl Fn(&EntryKey, &Entry) -> bool) {
+    fn remove_entries(&mut self, mut predicate: impl FnMut(&EntryKey, &Entry) -> bool) {
         let entries = self.entries.iter().filter(|(key, entry)| predicate(key, entry));
         let keys: Vec<_> = entries.map(|(key, _)| *key).collect();
         keys.into_iter().for_each(|key| self.remove_entry(key));

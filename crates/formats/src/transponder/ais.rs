@@ -14,7 +14,7 @@ use ais::{
 use trackmesh_types::{Description, Domain, Fix, SelfReport, TransponderId, UnixTime};
 
 use super::{error::TransponderError, position::convert_position};
-use crate::nmea::{KNOT_MPS, Line, convert_polar, split_line};
+use crate::nmea::{KNOT_MPS, Line, convert_polar, read_sender_names, split_line};
 
 /// The first characters of the payloads that are used: messages 1 to 3, 5, 9, 18, 19, 21 and 24.
 const USED_PAYLOAD_TYPES: &[u8] = b"12359BCEH";
@@ -42,6 +42,8 @@ const CLASS_B_STILL_SPEED_KN: f32 = 2.0;
 struct Sequence {
     /// The host of the sender, and the identifier and the channel in the sentences.
     key: (Option<IpAddr>, Vec<u8>),
+    /// The source port and the tag block source, which tell the receivers of one host apart.
+    receiver: (Option<u16>, String),
     start_time: UnixTime,
     next_number: u8,
     parser: AisParser,
@@ -69,7 +71,16 @@ impl AisDecoder {
         let is_recent =
             |s: &Sequence| line.arrival.seconds_since(s.start_time).abs() <= SEQUENCE_TIMEOUT_S;
         self.sequences.retain(is_recent);
-        let index = self.sequences.iter().position(|s| s.key == key && *count > b'1');
+        let receiver = (line.address.map(|a| a.port()), read_sender_names(&line.bytes).source);
+        // Some senders use a new port for each datagram, or name the source only in the first sentence.
+        let is_continued = |s: &Sequence| {
+            s.key == key
+                && s.next_number == *number
+                && (receiver.1.is_empty() || receiver.1 == s.receiver.1)
+        };
+        let index = (self.sequences.iter().position(|s| s.key == key && s.receiver == receiver))
+            .or_else(|| self.sequences.iter().rposition(is_continued))
+            .filter(|_| *count > b'1');
         let sequence = index.map(|index| self.sequences.remove(index));
         let mut parser = match sequence.filter(|sequence| sequence.next_number == *number) {
             Some(sequence) => sequence.parser,
@@ -87,7 +98,7 @@ impl AisDecoder {
                     self.sequences.remove(0);
                 }
                 let (start_time, next_number) = (line.arrival, number + 1);
-                self.sequences.push(Sequence { key, start_time, next_number, parser });
+                self.sequences.push(Sequence { key, receiver, start_time, next_number, parser });
                 Ok(None)
             }
             Err(error) => Err(TransponderError::Ais(error.to_string())),

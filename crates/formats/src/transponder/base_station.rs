@@ -66,7 +66,8 @@ impl Fields<'_> {
 }
 
 impl BaseStationDecoder {
-    /// Returns `None` for a line without a position, a callsign or a squawk.
+    /// Returns `None` for a line without a position, a callsign or a squawk. `line` includes its line
+    /// end, if it has one.
     pub fn decode_line(
         &mut self,
         now: UnixTime,
@@ -80,6 +81,11 @@ impl BaseStationDecoder {
         }
         if kind != "MSG" {
             return Err(TransponderError::NotBaseStation);
+        }
+        let last_index = fields.0.len() - 1;
+        let has_open_field = !line.ends_with(['\r', '\n', ',']);
+        if has_open_field && last_index <= SQUAWK {
+            return Err(TransponderError::TruncatedLine { index: last_index });
         }
         let parse_address =
             |text: &str| u32::from_str_radix(text, 16).ok().filter(|&a| a <= MAX_ADDRESS);

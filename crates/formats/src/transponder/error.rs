@@ -13,6 +13,11 @@ pub enum TransponderError {
     NotBaseStation,
     #[error("field {index} of a BaseStation message holds {text:?}, which is invalid")]
     BaseStationField { index: usize, text: String },
+    #[error(
+        "a BaseStation line stops in field {index} without a line end; send whole lines in each \
+         datagram, or use tcp://"
+    )]
+    TruncatedLine { index: usize },
     #[error("over {MAX_LINES_PER_SECOND} lines arrive in a second, and the rest is dropped")]
     Flood,
 }

@@ -63,7 +63,8 @@ impl TransponderDecoder {
             }
             LineDecoder::BaseStation(decoder) => {
                 let text = String::from_utf8_lossy(bytes);
-                let lines = text.split(['\r', '\n']).filter(|line| !line.trim().is_empty());
+                let lines =
+                    text.split_inclusive(['\r', '\n']).filter(|line| !line.trim().is_empty());
                 lines.map(|line| decoder.decode_line(now, line)).collect()
             }
         };

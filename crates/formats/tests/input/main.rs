@@ -7,3 +7,4 @@ mod navigation;
 mod nmea;
 mod support;
 mod transponders;
+mod unreliable_values;

@@ -13,12 +13,12 @@ use trackmesh_types::*;
 
 use crate::support::*;
 
-const POSITION: &str = "!AIVDM,1,1,,A,15MrVH0000KH<:V:NtBLoqFP2H9:,0*2F";
-const STATIC_DATA: [&str; 2] = [
+pub const POSITION: &str = "!AIVDM,1,1,,A,15MrVH0000KH<:V:NtBLoqFP2H9:,0*2F";
+pub const STATIC_DATA: [&str; 2] = [
     "!AIVDM,2,1,1,A,55?MbV02;H;s<HtKR20EHE:0@T4@Dn2222222216L961O5Gf0NSQEp6ClRp8,0*1C",
     "!AIVDM,2,2,1,A,88888888880,2*25",
 ];
-const AIRCRAFT: &str = "MSG,3,1,1,4ca2d6,1,2027/01/16,00:00:00.000,2027/01/16,00:00:00.000,,\
+pub const AIRCRAFT: &str = "MSG,3,1,1,4ca2d6,1,2027/01/16,00:00:00.000,2027/01/16,00:00:00.000,,\
     37000,,,51.45735,-1.02826,,,0,0,0,0";
 
 fn decode_text(

@@ -1,0 +1,46 @@
+//! Decides the domain of a track from those of its observations, of which any one may be wrong.
+
+use trackmesh_types::{Domain, LocalTrack};
+
+/// The altitude that a tracker can state for a ship.
+pub const MAX_SHIP_ALTITUDE_M: f64 = 30.0;
+pub const MAX_SHIP_SPEED_MPS: f64 = 40.0;
+/// This many observations confirm a domain.
+const CONFIRMATION_COUNT: u8 = 3;
+
+pub struct DomainFilter {
+    /// The air observations that have been accepted as such.
+    air_count: u8,
+    /// The successive observations whose domain differs from that of the track.
+    mismatch_count: u8,
+}
+
+impl DomainFilter {
+    pub fn new(domain: Domain) -> Self {
+        Self { air_count: (domain == Domain::Air).into(), mismatch_count: 0 }
+    }
+
+    /// Gives `update` the domain of `previous`, unless the observations so far justify a change.
+    pub fn resolve_domain(&mut self, previous: &LocalTrack, update: &mut LocalTrack) {
+        let increment = u8::from(update.time > previous.time);
+        let is_air = update.domain == Domain::Air;
+        if update.domain == previous.domain {
+            self.mismatch_count = 0;
+            self.air_count = self.air_count.saturating_add(if is_air { increment } else { 0 });
+            return;
+        }
+        self.mismatch_count = self.mismatch_count.saturating_add(increment);
+        let is_persistent = self.mismatch_count >= CONFIRMATION_COUNT;
+        let is_justified = match is_air {
+            true => is_persistent || update.altitude_m > Some(MAX_SHIP_ALTITUDE_M),
+            // A confirmed aircraft stays one when it descends, or when updates lack its altitude.
+            false => is_persistent && self.air_count < CONFIRMATION_COUNT,
+        };
+        if is_justified && update.time >= previous.time {
+            let mismatch_count = std::mem::take(&mut self.mismatch_count);
+            self.air_count = self.air_count.saturating_add(if is_air { mismatch_count } else { 0 });
+        } else {
+            (update.domain, update.altitude_m) = (previous.domain, None);
+        }
+    }
+}

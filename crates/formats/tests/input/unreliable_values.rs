@@ -1,0 +1,216 @@
+//! Old, withdrawn, truncated and implausible values, and targets that two senders share.
+
+use serde_json::json;
+use trackmesh_formats::{
+    sensor::Sensor,
+    transponder::{TransponderDecoder, TransponderFormat},
+};
+use trackmesh_types::{Domain, FeedFault, SelfReport};
+
+use crate::{
+    support::*,
+    transponders::{AIRCRAFT, POSITION, STATIC_DATA},
+};
+
+/// A CAT062 record of a target that moves north.
+#[derive(Clone, Copy, Default)]
+struct Record {
+    sic: u8,
+    number: u16,
+    position_m: [i32; 2],
+    speed_mps: i16,
+    squawk: Option<u16>,
+    age_code: Option<u8>,
+    altitude_ft: Option<i16>,
+}
+
+impl Record {
+    fn add_to(self, sensor: &mut Sensor, seconds: u32) {
+        let position = self.position_m.map(|metres| (2 * metres).to_be_bytes()[1..].to_vec());
+        let items = [
+            (1, Some(vec![0, self.sic])),
+            (4, Some((seconds * 128).to_be_bytes()[1..].to_vec())),
+            (6, Some(position.concat())),
+            (7, Some([0, 4 * self.speed_mps].map(i16::to_be_bytes).concat())),
+            (9, self.squawk.map(|code| code.to_be_bytes().to_vec())),
+            (12, Some(self.number.to_be_bytes().to_vec())),
+            (13, Some(CONFIRMED.to_vec())),
+            (14, self.age_code.map(|code| vec![0x40, code])),
+            (18, self.altitude_ft.map(|feet| (feet / 25 * 4).to_be_bytes().to_vec())),
+        ];
+        let mut bytes = vec![62, 0, 0, 1, 1, 0];
+        for (number, item) in items {
+            bytes[3 + (number - 1) / 7] |= u8::from(item.is_some()) << (7 - (number - 1) % 7);
+            bytes.extend(item.unwrap_or_default());
+        }
+        bytes[2] = bytes.len() as u8;
+        sensor.add_asterix_datagram(get_time(seconds.into()), &bytes).unwrap();
+    }
+}
+
+#[test]
+fn a_squawk_ends_after_three_scans_without_it() {
+    let mut sensor = create_fixed_sensor();
+    let counts = [0, 2, 4, 6, 8].map(|seconds| {
+        let squawk = (seconds == 0).then_some(0o1234);
+        Record { squawk, ..Record::default() }.add_to(&mut sensor, seconds);
+        assert_eq!(count_tracks(&mut sensor, seconds.into()), Some(1));
+        sensor.list_descriptions().len()
+    });
+    assert_eq!(counts, [1, 1, 1, 1, 0]);
+}
+
+#[test]
+fn an_aircraft_is_not_the_duplicate_of_a_ship() {
+    for (speed_mps, expected) in [(8, &[Domain::Surface, Domain::Air][..]), (90, &[Domain::Air])] {
+        let mut sensor = create_fixed_sensor();
+        let record = Record { speed_mps, ..Record::default() };
+        record.add_to(&mut sensor, 0);
+        Record { sic: 1, number: 1, altitude_ft: Some(2000), ..record }.add_to(&mut sensor, 0);
+        let domains: Vec<_> = list_tracks(&mut sensor, 0.0).iter().map(|t| t.domain).collect();
+        assert_eq!(domains, expected);
+    }
+}
+
+#[test]
+fn the_shared_ships_of_a_lane_are_listed_once_in_any_direction() {
+    for axis in 0..2 {
+        let mut sensor = create_fixed_sensor();
+        for (sic, number) in (0..2).flat_map(|sic| (0..200).map(move |number| (sic, number))) {
+            let mut position_m = [60 * i32::from(sic); 2];
+            position_m[axis] = 150 * (i32::from(number) - 100);
+            Record { sic, number, position_m, ..Record::default() }.add_to(&mut sensor, 0);
+        }
+        assert_eq!(count_tracks(&mut sensor, 0.0), Some(200), "axis {axis}");
+    }
+}
+
+#[test]
+fn one_record_does_not_make_a_ship_an_aircraft() {
+    let cases = [
+        ([6, 45, 6, 6, 6, 6, 6], "SSSSSSS"),
+        ([45, 6, 6, 6, 6, 6, 6], "AAASSSS"),
+        ([6, 45, 45, 45, 6, 6, 6], "SSSAAAA"),
+    ];
+    for (speeds_mps, expected) in cases {
+        let mut sensor = create_fixed_sensor();
+        let run_scan = |(seconds, speed_mps): (u32, i16)| {
+            let record = Record { speed_mps, altitude_ft: Some(0), ..Record::default() };
+            record.add_to(&mut sensor, seconds);
+            let list = sensor.take_list(get_time(seconds.into())).unwrap();
+            assert!(expected.contains('A') || !list.profile.domains.air);
+            if list.tracks[0].domain == Domain::Air { 'A' } else { 'S' }
+        };
+        assert_eq!((0..).zip(speeds_mps).map(run_scan).collect::<String>(), expected);
+    }
+}
+
+#[test]
+fn a_saturated_age_does_not_refresh_a_track() {
+    let mut sensor = create_fixed_sensor();
+    for (seconds, age_code) in [(63, 252), (65, 255), (67, 255), (69, 255), (71, 255)] {
+        Record { age_code: Some(age_code), ..Record::default() }.add_to(&mut sensor, seconds);
+        assert_eq!(list_tracks(&mut sensor, seconds.into())[0].time, MIDNIGHT);
+    }
+    Record { number: 1, age_code: Some(255), ..Record::default() }.add_to(&mut sensor, 71);
+    assert_eq!(list_tracks(&mut sensor, 71.0)[1].time, get_time(71.0 - 63.75));
+}
+
+#[test]
+fn a_scan_period_beyond_the_track_timeout_is_observed() {
+    let mut sensor = create_fixed_sensor();
+    for seconds in 0..60 {
+        if seconds % 10 == 0 {
+            Record::default().add_to(&mut sensor, seconds);
+        }
+        let track_count = count_tracks(&mut sensor, seconds.into());
+        assert!(seconds < 30 || track_count == Some(1), "no track at {seconds} s");
+    }
+}
+
+#[test]
+fn a_slant_plot_that_changes_sides_above_the_radar_keeps_its_number() {
+    let mut sensor =
+        create_sensor(json!({"position": [SITE.lat_deg, SITE.lon_deg], "domain": "air"}));
+    for (seconds, north_m) in [(0, -5000), (2, 5010)] {
+        let record = Record { position_m: [0, north_m], speed_mps: 200, ..Record::default() };
+        record.add_to(&mut sensor, seconds);
+        assert_eq!(list_positions(&mut sensor, seconds.into()), [(0, [0, north_m.into()])]);
+    }
+}
+
+#[test]
+fn a_repeated_or_delayed_fix_is_not_current() {
+    let stale = Some(FeedFault::NoOwnPosition);
+    // In the last case nothing contradicts the fixes, so the clock of the node may be wrong.
+    for (is_repeated, has_target_time, expected) in
+        [(true, false, stale), (true, true, stale), (false, true, stale), (false, false, None)]
+    {
+        let mut sensor = create_sensor(json!({}));
+        for seconds in 0..20 {
+            let fix_time = format!("0000{:02}", if is_repeated { 0 } else { seconds });
+            let time = if has_target_time { format!("0001{seconds:02}") } else { String::new() };
+            let target = format!("{},,{time}", build_target(1, 5.0, 0.0));
+            let bodies = [&*FIX.replace("000000", &fix_time), &target];
+            let _ = add_sentences(&mut sensor, f64::from(60 + seconds), &bodies);
+        }
+        assert_eq!(find_fault(&sensor, 79.0), expected, "{is_repeated} {has_target_time}");
+    }
+}
+
+#[test]
+fn an_estimated_or_manual_position_is_not_a_fix() {
+    for (quality, mode, is_valid) in [(2, 'D', true), (6, 'E', false), (7, 'M', false)] {
+        for body in [
+            format!("GPGGA,000000,6300.0,N,00430.0,W,{quality},9,1,5,M,41,M,,"),
+            format!("GNGNS,000000,6300.0,N,00430.0,W,N{mode},9,1,5,41,,,S"),
+            format!("GPGLL,6300.0,N,00430.0,W,000000,A,{mode}"),
+        ] {
+            let mut sensor = create_sensor(json!({}));
+            add_sentences(&mut sensor, 0.0, &[&body]).unwrap();
+            assert_eq!(sensor.take_list(MIDNIGHT).is_some(), is_valid, "{body}");
+        }
+    }
+}
+
+/// Each of `datagrams` has its source port.
+fn decode_datagrams(format: TransponderFormat, datagrams: &[(u16, &str)]) -> Vec<SelfReport> {
+    let (mut decoder, mut reports) = (TransponderDecoder::new(format), Vec::new());
+    for &(port, text) in datagrams {
+        let sender = Some(([127, 0, 0, 1], port).into());
+        let _ = decoder.decode_bytes(MIDNIGHT, sender, text.as_bytes(), &mut reports);
+    }
+    reports
+}
+
+#[test]
+fn a_base_station_line_that_is_cut_gives_no_truncated_value() {
+    let format = TransponderFormat::BaseStation;
+    for line in [AIRCRAFT, "MSG,1,1,1,4CA2D6,1,,,,,SAS1042,,,,,,,,,,,"] {
+        let expected = decode_datagrams(format, &[(1, line)]);
+        assert_eq!(expected.len(), 1);
+        for (start, end) in (0..line.len()).map(|index| line.split_at(index)) {
+            let reports = decode_datagrams(format, &[(1, start), (1, &format!("{end}\r\n"))]);
+            assert!(reports.is_empty() || reports == expected, "{start}");
+        }
+    }
+}
+
+#[test]
+fn an_ais_sentence_may_have_fields_after_its_checksum() {
+    let expected = decode_datagrams(TransponderFormat::Ais, &[(1, POSITION)]);
+    for suffix in [",1696241893", ",r003669945,1696241893\r\n"] {
+        let text = format!("{POSITION}{suffix}");
+        assert_eq!(decode_datagrams(TransponderFormat::Ais, &[(1, &text)]), expected);
+    }
+}
+
+#[test]
+fn two_ais_receivers_may_interleave_one_sequence_identifier() {
+    let [first, second] = STATIC_DATA;
+    let by_port = [(1, first), (2, first), (1, second), (2, second)];
+    assert_eq!(decode_datagrams(TransponderFormat::Ais, &by_port).len(), 2);
+    let by_tag = by_port.map(|(source, text)| format!("\\s:{source}*00\\{text}\n")).concat();
+    assert_eq!(decode_datagrams(TransponderFormat::Ais, &[(1, &by_tag)]).len(), 2);
+    assert_eq!(decode_datagrams(TransponderFormat::Ais, &[(1, first), (2, second)]).len(), 1);
+}
