@@ -2,13 +2,13 @@
 
 use std::{
     io::IoSliceMut,
-    net::{SocketAddr, SocketAddrV4, UdpSocket},
+    net::{SocketAddr, UdpSocket},
     os::fd::{AsRawFd, BorrowedFd},
 };
 
 use anyhow::Context;
 use nix::sys::{
-    socket::{ControlMessageOwned, MsgFlags, MultiHeaders, SockaddrIn, recvmmsg},
+    socket::{ControlMessageOwned, MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg},
     time::TimeSpec,
 };
 use smallvec::SmallVec;
@@ -24,6 +24,9 @@ const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 const BATCH_SIZE: usize = 16;
 /// Bounds one call of [`BatchReceiver::receive`], so that a flood cannot starve the timers.
 const MAX_BATCH_COUNT: usize = 256;
+/// Exceeds what a full socket holds: the kernel doubles `SOCKET_BUFFER_BYTES`, and charges over 256
+/// bytes for each datagram.
+const MAX_BACKLOG_BATCH_COUNT: usize = 2 * SOCKET_BUFFER_BYTES / 256 / BATCH_SIZE;
 
 /// What ends one sleep of the event loop. It is listed before each, so it stays off the heap.
 pub type Descriptors<'a> = SmallVec<[BorrowedFd<'a>; 8]>;
@@ -50,8 +53,8 @@ pub fn bind_configured_socket(
 
 pub struct Datagram<'a> {
     pub bytes: &'a [u8],
-    /// `None` for an IPv6 source.
-    pub source: Option<SocketAddrV4>,
+    /// An IPv4 sender has its IPv4 address on a dual-stack socket too.
+    pub source: Option<SocketAddr>,
     /// When the kernel received the datagram, if the socket has `SO_TIMESTAMPNS`.
     pub receive_time: Option<UnixTime>,
 }
@@ -59,7 +62,7 @@ pub struct Datagram<'a> {
 /// The buffers for `recvmmsg`. Use one receiver only for sockets with equal options, because the
 /// kernel shrinks the header lengths to those of the last datagram.
 pub struct BatchReceiver {
-    headers: MultiHeaders<SockaddrIn>,
+    headers: MultiHeaders<SockaddrStorage>,
     buffer: Vec<u8>,
 }
 
@@ -72,9 +75,23 @@ impl BatchReceiver {
     }
 
     /// Passes the datagrams that wait on `socket` to `handle`. Longer ones than the buffer are cut.
-    pub fn receive(&mut self, socket: &UdpSocket, mut handle: impl FnMut(Datagram<'_>)) {
+    pub fn receive(&mut self, socket: &UdpSocket, handle: impl FnMut(Datagram<'_>)) {
+        self.receive_batches(socket, MAX_BATCH_COUNT, handle);
+    }
+
+    /// Like `receive`, but leaves none of the datagrams that waited at the time of the call.
+    pub fn receive_backlog(&mut self, socket: &UdpSocket, handle: impl FnMut(Datagram<'_>)) {
+        self.receive_batches(socket, MAX_BACKLOG_BATCH_COUNT, handle);
+    }
+
+    fn receive_batches(
+        &mut self,
+        socket: &UdpSocket,
+        max_batch_count: usize,
+        mut handle: impl FnMut(Datagram<'_>),
+    ) {
         let slot_bytes = self.buffer.len() / BATCH_SIZE;
-        for _ in 0..MAX_BATCH_COUNT {
+        for _ in 0..max_batch_count {
             let mut slots = self.buffer.chunks_exact_mut(slot_bytes);
             let mut slices: [_; BATCH_SIZE] =
                 std::array::from_fn(|_| [IoSliceMut::new(slots.next().unwrap_or_default())]);
@@ -89,13 +106,21 @@ impl BatchReceiver {
                 message_count += 1;
                 let receive_time = message.cmsgs().into_iter().flatten().find_map(to_receive_time);
                 let bytes = message.iovs().next().unwrap_or_default();
-                handle(Datagram { bytes, source: message.address.map(Into::into), receive_time });
+                let source = message.address.and_then(to_socket_address);
+                handle(Datagram { bytes, source, receive_time });
             }
             if message_count < BATCH_SIZE {
                 return;
             }
         }
     }
+}
+
+fn to_socket_address(address: SockaddrStorage) -> Option<SocketAddr> {
+    let ipv4_address = address.as_sockaddr_in().map(|&address| address.into());
+    ipv4_address.or_else(|| {
+        address.as_sockaddr_in6().map(|a| SocketAddr::new(a.ip().to_canonical(), a.port()))
+    })
 }
 
 fn to_receive_time(message: ControlMessageOwned) -> Option<UnixTime> {

@@ -1,5 +1,7 @@
 //! The inputs through which a sensor hands its tracks to a radar node.
 
+#[cfg(test)]
+mod input_tests;
 mod interface;
 mod native;
 mod port;

@@ -17,7 +17,7 @@ use trackmesh_types::{FeedFault, Instant, Now, UnixTime};
 use super::interface::Feed;
 use crate::{
     log_limit::LogLimit,
-    socket::{BatchReceiver, Descriptors, MAX_DATAGRAM_BYTES, bind_socket},
+    socket::{BatchReceiver, Datagram, Descriptors, MAX_DATAGRAM_BYTES, bind_socket},
 };
 
 /// The longest time between two polls while the feed has a fault, or is dated by arrival.
@@ -59,13 +59,17 @@ impl Feed for NativeFeed {
             }
         };
         let incomplete_list_count = self.lists.get_incomplete_list_count();
-        self.receiver.receive(&self.socket, |datagram| {
-            let host = datagram.source.map(|source| (*source.ip()).into());
+        let add_datagram = |datagram: Datagram<'_>| {
+            let host = datagram.source.map(|source| source.ip());
             match self.lists.add_datagram(now.wall, host, datagram.bytes) {
                 Ok(list) => inputs.extend(list.filter(|_| !is_backlog).map(Input::TrackList)),
                 Err(error) => log_error(&error),
             }
-        });
+        };
+        match is_backlog {
+            true => self.receiver.receive_backlog(&self.socket, add_datagram),
+            false => self.receiver.receive(&self.socket, add_datagram),
+        }
         if self.lists.get_incomplete_list_count() > incomplete_list_count {
             log_error(&"a list lacks a part; check net.core.rmem_max");
         }

@@ -20,6 +20,8 @@ use crate::{
 const RECONNECT_DELAY: Duration = Duration::from_secs(1);
 /// A server that has lost power closes nothing, so only silence reveals it.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
+/// A server with one queue for all connections sends its old lines on the new one, within this time.
+const BACKLOG_FLUSH_TIME: Duration = Duration::from_millis(300);
 /// NMEA allows 82 bytes. The rest is room for tag blocks and for senders that exceed the limit.
 const MAX_LINE_BYTES: usize = 1024;
 const READ_BYTES: usize = 16 << 10;
@@ -62,15 +64,26 @@ impl Port {
                 if let Some(membership) = membership {
                     membership.renew_membership(now);
                 }
-                receiver.receive(socket, |datagram| {
-                    handle(datagram.source.map(Into::into), datagram.bytes)
-                });
+                receiver.receive(socket, |datagram| handle(datagram.source, datagram.bytes));
                 Ok(())
             }
             Self::Tcp(stream) => {
                 let address = stream.address;
                 stream.receive(now, |bytes| handle(Some(address), bytes))
             }
+        }
+    }
+
+    /// Discards the input that has queued up during a pause of the process.
+    pub fn discard_backlog(&mut self, now: Instant) {
+        match self {
+            Self::Udp { socket, receiver, .. } => receiver.receive_backlog(socket, |_| {}),
+            // Part of the backlog is in the server's buffers, which only a new connection empties.
+            Self::Tcp(stream) if stream.socket.is_some() => {
+                let discard_until = now + BACKLOG_FLUSH_TIME;
+                *stream = LineStream { discard_until, ..LineStream::new(stream.address) };
+            }
+            Self::Tcp(_) => {}
         }
     }
 
@@ -92,11 +105,18 @@ pub struct LineStream {
     /// When to give up a silent connection, or to open the next one.
     deadline: Instant,
     incomplete_line: Vec<u8>,
+    discard_until: Instant,
 }
 
 impl LineStream {
     fn new(address: SocketAddr) -> Self {
-        Self { address, socket: None, deadline: Instant(0), incomplete_line: Vec::new() }
+        Self {
+            address,
+            socket: None,
+            deadline: Instant(0),
+            incomplete_line: Vec::new(),
+            discard_until: Instant(0),
+        }
     }
 
     fn receive(&mut self, now: Instant, handle: impl FnMut(&[u8])) -> io::Result<()> {
@@ -118,7 +138,10 @@ impl LineStream {
             self.deadline = now + SILENCE_TIMEOUT;
             self.incomplete_line.extend(&buffer[..length]);
             if let Some(end) = self.incomplete_line.iter().rposition(is_line_end) {
-                handle(self.incomplete_line.drain(..=end).as_slice());
+                let lines = self.incomplete_line.drain(..=end);
+                if now >= self.discard_until {
+                    handle(lines.as_slice());
+                }
             }
             if self.incomplete_line.len() > MAX_LINE_BYTES {
                 return Err(io::Error::other(format!("a line exceeds {MAX_LINE_BYTES} bytes")));

@@ -95,9 +95,11 @@ impl SensorFeed {
             }
         };
         for (protocol, port) in &mut self.ports {
+            if is_backlog {
+                port.discard_backlog(now.monotonic);
+            }
             let result = port.receive(now.monotonic, |address, bytes| {
                 let result = match *protocol {
-                    _ if is_backlog => Ok(()),
                     Protocol::Asterix => self.sensor.add_asterix_datagram(now.wall, bytes),
                     Protocol::Nmea(input) => {
                         self.sensor.add_nmea_bytes(now.wall, input, address, bytes)

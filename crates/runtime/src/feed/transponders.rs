@@ -49,7 +49,9 @@ pub fn open_transponder_feed(config: &TransponderConfig) -> anyhow::Result<Box<d
 
 impl Feed for TransponderFeed {
     fn poll_inputs(&mut self, now: Now, _: UnixTime) -> Vec<Input<'static>> {
-        let is_backlog = now.monotonic > self.deadline + MAX_POLL_DELAY;
+        if now.monotonic > self.deadline + MAX_POLL_DELAY {
+            self.port.discard_backlog(now.monotonic);
+        }
         // An empty list tells the node that it has an input.
         let is_first_poll = self.deadline == Instant(0);
         self.deadline = now.monotonic + POLL_INTERVAL;
@@ -61,10 +63,8 @@ impl Feed for TransponderFeed {
         };
         let mut reports = Vec::new();
         let result = self.port.receive(now.monotonic, |sender, bytes| {
-            if !is_backlog {
-                let result = self.decoder.decode_bytes(now.wall, sender, bytes, &mut reports);
-                result.unwrap_or_else(|error| log_error(&error));
-            }
+            let result = self.decoder.decode_bytes(now.wall, sender, bytes, &mut reports);
+            result.unwrap_or_else(|error| log_error(&error));
         });
         result.unwrap_or_else(|error| log_error(&error));
         Vec::from_iter(

@@ -126,7 +126,7 @@ impl Link for UdpLink {
         }
         self.send_due_frames(now);
         // The kernel loops the broadcasts of this node back to it.
-        let own_source = Some(SocketAddrV4::new(self.radio.own_address, self.radio.config.port));
+        let own_source = Some((self.radio.own_address, self.radio.config.port).into());
         let clocks = clock::read_clocks();
         let last_clocks = std::mem::replace(&mut self.last_clocks, clocks);
         let first_index = frames.len();
