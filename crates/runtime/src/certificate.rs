@@ -2,11 +2,12 @@
 
 use std::{fs, path::Path};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
 };
+use rustls_pki_types::{CertificateDer, pem::PemObject};
 use trackmesh_api::TlsConfig;
 
 use crate::keys::{create_private_file, read_text_file};
@@ -38,6 +39,25 @@ impl CertificateAuthority {
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         let certificate_pem = parameters.self_signed(&key)?.pem();
         Ok(Self { issuer: Issuer::new(parameters, key), certificate_pem })
+    }
+
+    /// Checks that the certificate in `path` verifies the certificates that this authority issues.
+    pub fn check_certificate(&self, path: &Path) -> anyhow::Result<()> {
+        let parse_identity = |pem: &str| {
+            let certificate = CertificateDer::from_pem_slice(pem.as_bytes())?;
+            let anchor = webpki::anchor_from_trusted_cert(&certificate)?;
+            anyhow::Ok((anchor.subject.to_vec(), anchor.subject_public_key_info.to_vec()))
+        };
+        let read = || parse_identity(&read_text_file(path)?);
+        let identity = read().with_context(|| format!("cannot read {}", path.display()))?;
+        ensure!(
+            identity == parse_identity(&self.certificate_pem)?,
+            "{} has another name or key than the authority of ca.key, so it would verify no new \
+             certificate. Issue those of another authority with its own tools, or name another \
+             --ca-directory",
+            path.display()
+        );
+        Ok(())
     }
 
     pub fn write_certificate(&self, path: &Path) -> anyhow::Result<()> {

@@ -107,9 +107,18 @@ pub(crate) fn infer_number_unit<'a>(
     steps.sort_by(f64::total_cmp);
     let is_rounded = |serial: &f64| (serial * 1e4 - (serial * 1e4).round()).abs() < 1e-5;
     let has_whole_seconds = !serials_by_id.values().flatten().all(is_rounded);
+    // As days all are whole seconds, which is no chance if as seconds they are finer than milliseconds.
+    let is_multiple = |serial: f64, scale: f64, tolerance: f64| {
+        (serial * scale - (serial * scale).round()).abs() < tolerance
+    };
+    let mut serials = serials_by_id.values().flatten();
+    let are_days = serials.clone().all(|&serial| is_multiple(serial, SECONDS_PER_DAY, 0.05))
+        && !serials.all(|&serial| is_multiple(serial, 1e3, 1e-5));
     match steps.get(steps.len() / 2) {
         Some(&step) if step < MAX_SERIAL_STEP && has_whole_seconds => Ok(NumberUnit::SerialDays),
-        Some(&step) if step >= MAX_SERIAL_STEP && max_span >= MIN_SPAN_S => Ok(NumberUnit::Seconds),
+        Some(&step) if step >= MAX_SERIAL_STEP && max_span >= MIN_SPAN_S && !are_days => {
+            Ok(NumberUnit::Seconds)
+        }
         _ => Err("may hold spreadsheet serial dates, too coarse to replay; format it as \
                   yyyy-mm-dd hh:mm:ss"),
     }

@@ -5,9 +5,10 @@ use std::{
     path::{self, Path, PathBuf},
 };
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 
 use super::Config;
+use crate::{endpoint::Endpoint, feed::FeedConfig};
 
 impl Config {
     /// If the addresses of both nodes put them on one host, checks that they can run side by side.
@@ -25,7 +26,26 @@ impl Config {
             "both are on one host and have port {} in api.listen; give each its own",
             self.api.listen.port()
         );
+        let is_shared =
+            |&own: &SocketAddr| other.list_unicast_inputs().any(|a| is_conflicting(own, a));
+        if let Some(address) = self.list_unicast_inputs().find(is_shared) {
+            bail!(
+                "both are on one host and have UDP port {} in [feed] or [[transponders]]; give \
+                 each its own",
+                address.port()
+            );
+        }
         Ok(())
+    }
+
+    /// Returns the UDP addresses of the inputs that no other socket can share.
+    fn list_unicast_inputs(&self) -> impl Iterator<Item = SocketAddr> {
+        let feed_inputs = self.feed.iter().flat_map(FeedConfig::list_endpoints);
+        let inputs = feed_inputs.chain(self.transponders.iter().map(|receiver| receiver.input));
+        inputs.filter_map(|input| match input {
+            Endpoint::Udp(address) if !address.ip().is_multicast() => Some(address),
+            _ => None,
+        })
     }
 
     /// An address that two nodes bind with one port proves nothing: every vessel may use it.
@@ -61,7 +81,7 @@ pub fn is_conflicting(first: SocketAddr, second: SocketAddr) -> bool {
 }
 
 /// Resolves the symbolic links and the `..` in that part of `path` which exists.
-fn resolve_path(path: &Path) -> PathBuf {
+pub fn resolve_path(path: &Path) -> PathBuf {
     let path = path::absolute(path).unwrap_or(path.to_owned());
     let resolve = |ancestor: &Path| {
         Some(ancestor.canonicalize().ok()?.join(path.strip_prefix(ancestor).ok()?))

@@ -20,7 +20,7 @@ use serde::Deserialize;
 use trackmesh_types::{ClusteringPolicy, GeoPoint, LinkConfig, NodeId, Role};
 use url::Url;
 
-pub use self::api::ApiConfig;
+pub use self::{api::ApiConfig, host::resolve_path};
 use crate::feed::{FeedConfig, TransponderConfig};
 
 pub const DEFAULT_STALE_LIMIT: Duration = Duration::from_secs(600);

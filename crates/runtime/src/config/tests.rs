@@ -129,3 +129,17 @@ fn two_nodes_on_one_host_need_their_own_directory_and_api_port() {
         assert_eq!(check(&[edit], "'other'", 7481), None);
     }
 }
+
+#[test]
+fn two_nodes_on_one_host_share_only_multicast_and_tcp_inputs() {
+    let check_inputs = |feed_port: &str, input: &str| {
+        let first = add_receivers(&RADAR.replace("198.18.", "127.77."), &[input]);
+        let second = first.replace("/var/lib", "/srv").replace("7410", feed_port);
+        let second = parse_config(&format!("{second}[api]\nlisten = '127.0.0.1:7481'")).unwrap();
+        parse_config(&first).unwrap().check_host_resources(&second).map_err(|e| e.to_string())
+    };
+    assert_eq!(check_inputs("7411", "udp://239.1.1.1:10110"), Ok(()));
+    assert_eq!(check_inputs("7411", "tcp://127.0.0.1:10110"), Ok(()));
+    assert!(check_inputs("7410", "tcp://127.0.0.1:10110").unwrap_err().contains("port 7410"));
+    assert!(check_inputs("7411", "udp://127.0.0.1:10110").unwrap_err().contains("port 10110"));
+}

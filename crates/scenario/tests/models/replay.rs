@@ -90,8 +90,8 @@ fn serial_dates_are_days_and_seconds_of_the_day_stay_seconds() {
     ] {
         assert!(replay_text(&variant) == replay_text(CLEAN_FILE), "{variant}");
     }
-    for decimal_count in [0, 2, 4] {
-        let csv = replace_times(|second| format!("{:.decimal_count$}", to_serial(second)));
+    for (decimal_count, scale) in [(0, 1.0), (2, 1.0), (4, 1.0), (6, 40_000.0), (10, 40_000.0)] {
+        let csv = replace_times(|second| format!("{:.decimal_count$}", to_serial(scale * second)));
         let message = load_replay(csv.as_bytes(), "").unwrap_err().to_string();
         assert!(message.contains("serial dates, too coarse"), "{message}");
     }

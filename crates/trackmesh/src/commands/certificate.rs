@@ -7,7 +7,10 @@ use std::{
 };
 
 use anyhow::ensure;
-use trackmesh_runtime::{certificate::CertificateAuthority, config::Config};
+use trackmesh_runtime::{
+    certificate::CertificateAuthority,
+    config::{Config, resolve_path},
+};
 
 use super::{outcome::Outcome, output::print_line};
 
@@ -37,9 +40,18 @@ fn parse_host(text: &str) -> Result<String, &'static str> {
 pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     // Nodes that name one certificate file get one certificate with the names of all.
     let mut requests = BTreeMap::new();
+    let mut earlier_paths = Vec::<[PathBuf; 2]>::new();
     for path in &arguments.files {
         let config = Config::load_any_role(path)?;
         let Some(files) = config.api.get_tls_files() else { continue };
+        let paths = [&files.certificate_file, &files.key_file].map(|path| resolve_path(path));
+        ensure!(
+            earlier_paths.iter().all(|other| (other[0] == paths[0]) == (other[1] == paths[1])),
+            "{} shares only one of api.tls_certificate_file and api.tls_key_file with an earlier \
+             FILE; share both or neither",
+            path.display()
+        );
+        earlier_paths.push(paths);
         let entry = requests.entry(files.certificate_file.clone());
         entry.or_insert((files, arguments.names.clone())).1.extend(config.list_api_names());
     }
@@ -84,7 +96,9 @@ fn open_authority(directory: &Path) -> anyhow::Result<CertificateAuthority> {
         CertificateAuthority::create_key_file(&key_file)?;
     }
     let authority = CertificateAuthority::read_key_file(&key_file)?;
-    if !certificate_file.exists() {
+    if certificate_file.exists() {
+        authority.check_certificate(&certificate_file)?;
+    } else {
         authority.write_certificate(&certificate_file)?;
         print_line(format!("wrote {certificate_name} for clients; keep {key_name} off the nodes"))?;
     }

@@ -103,7 +103,7 @@ impl KeyColumn {
         match self.kind {
             Kind::Text => Ok(text.into()),
             Kind::Keyword => Ok(text.to_lowercase().into()),
-            Kind::Number => parse_number(text).map(Value::from),
+            Kind::Number => parse_ungrouped_number(text).map(Value::from),
             Kind::Inferred => infer_value(text),
         }
     }

@@ -130,6 +130,7 @@ fn each_error_in_a_key_column_names_its_line_and_key() {
         ("radio.port", "high", "high", "expected u16 in `radio.port`"),
         ("radio.port", "7500", "", "line 5 against line 2: radio.port differs"),
         ("stale_limit_s", "\"1,200\"", "", "line 2: column `stale_limit_s` holds \"1,200\""),
+        ("velocity_sigma_mps", "", "\"1,200\"", "the comma may separate thousands"),
         ("feed.sensor.range_km", "", "9", "more than one column for the key"),
         ("feed.input", "", "udp://127.0.0.1:1", "line 5: both `input` and `feed.input`"),
         ("api.url", "http://192.0.2.1", "", "line 2: api.url http://192.0.2.1 is plain HTTP"),

@@ -1,0 +1,42 @@
+//! `trackmesh certificate` refuses what would give a node an unusable certificate.
+
+use std::{fs, path::Path, process::Command};
+
+fn write_config(directory: &Path, id: u16, key_file: &str) {
+    let text = format!(
+        "id = {id}\nkey_file = 'network.key'\ndata_directory = 'data'\nreplicas = [{id}]\n\
+         position = [63, 4]\n[radio]\nsubnet = '127.77.0.0/16'\nrate_mbit_s = 10\n\
+         [api]\ntls_certificate_file = '{id}.crt'\ntls_key_file = '{key_file}'"
+    );
+    fs::write(directory.join(format!("{id}.toml")), text).unwrap();
+}
+
+/// Returns the error output if the command fails.
+fn issue_certificates(directory: &Path, arguments: &[&str]) -> Result<(), String> {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_trackmesh"));
+    let output =
+        command.current_dir(directory).arg("certificate").args(arguments).output().unwrap();
+    output.status.success().then_some(()).ok_or(String::from_utf8(output.stderr).unwrap())
+}
+
+#[test]
+fn two_certificates_cannot_share_a_key_file() {
+    let directory = tempfile::tempdir().unwrap();
+    write_config(directory.path(), 1, "node.key");
+    write_config(directory.path(), 2, "./node.key");
+    let error = issue_certificates(directory.path(), &["1.toml", "2.toml"]).unwrap_err();
+    assert!(error.contains("share both or neither"), "{error}");
+    assert!(!directory.path().join("node.key").exists());
+}
+
+#[test]
+fn the_certificate_of_another_authority_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    write_config(path, 1, "node.key");
+    fs::create_dir(path.join("other")).unwrap();
+    let issue = |name| issue_certificates(path, &["1.toml", "--overwrite", "--ca-directory", name]);
+    assert_eq!([".", ".", "other"].map(issue), [Ok(()), Ok(()), Ok(())]);
+    fs::copy(path.join("other/ca.crt"), path.join("ca.crt")).unwrap();
+    assert!(issue(".").unwrap_err().contains("another name or key"));
+}
