@@ -8,6 +8,6 @@
 
 **Fix.** A missing leader is an alarm that says how to reach it. Each replica lists `member_faults`. A command reads the status before it changes anything. `replicas` takes 1 to 5 IDs, with a warning for an even number.
 
-**Test.** `a_dead_station_is_reported_and_replaced_without_a_restart_of_the_others`, `the_status_of_the_leader_names_each_faulty_member`.
+**Test.** `a_dead_station_is_reported_and_replaced_without_a_restart_of_the_others`, `the_status_of_the_leader_names_each_faulty_member`, `the_status_of_a_root_names_a_member_whose_id_two_nodes_use`.
 
 **Cost.** `status` on a follower alone, without `api.replica_urls`, always exits 1.

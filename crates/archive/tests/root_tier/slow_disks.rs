@@ -163,6 +163,22 @@ fn a_full_or_slow_minority_does_not_keep_a_restarted_replica_from_saving() {
     }
 }
 
+/// A leader that the stalled replica has elected cannot commit its first entry, so the restarted
+/// replica never hears of that term.
+#[test]
+fn an_election_that_needs_a_stalled_disk_makes_way_for_a_recovery() {
+    for (follower_rank, downtime_ms) in [(0, 0), (0, 1000), (1, 0), (1, 1000)] {
+        let mut cluster = Cluster::new(3, BACKBONE, 1);
+        let (leader, followers) = (cluster.find_leader().unwrap(), cluster.list_followers());
+        set_sync_delay(&mut cluster, &[followers[follower_rank]], 1_000_000);
+        cluster.run_for(millis(6500));
+        cluster.kill_station(leader);
+        cluster.run_for(millis(downtime_ms));
+        cluster.restart_station(leader);
+        (0..3).for_each(|_| cluster.expect_progress(seconds(2)));
+    }
+}
+
 /// No commit succeeds after the restart, so no later write shows that the disk is fast again.
 #[test]
 fn one_slow_write_of_a_restarted_replica_does_not_leave_the_commits_to_a_stalled_disk() {

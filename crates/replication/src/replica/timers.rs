@@ -112,12 +112,15 @@ impl Replica {
         let members = self.consensus.list_members();
         let is_member = |status: &&Status| members.contains(&status.standing.get_node());
         let statuses: Vec<&Status> = iterate_statuses().chain([&own]).filter(is_member).collect();
+        let is_same_history = |status: &Status| {
+            status.standing == own.standing || self.compute_relation(status).is_same_history()
+        };
         let is_blocked_at = |slow_speed: DiskSpeed| {
-            // A replica that has synced this term has followed its leader, and has measured its disk.
+            // A replica that has synced its term has measured its disk.
             let faster_standings: Vec<Standing> = (statuses.iter())
                 .filter(|status| status.disk_speed < slow_speed && status.is_term_synced)
+                .filter(|status| status.standing.can_write && is_same_history(status))
                 .map(|status| Standing { is_voter: true, ..status.standing })
-                .filter(|standing| standing.can_write && standing.term == self.get_term())
                 .collect();
             statuses.iter().any(|status| status.disk_speed >= slow_speed)
                 && faster_standings.len() > members.len() / 2
