@@ -4,7 +4,7 @@
 
 **Cause.** Without a confirmed time, cycles came from the wall clock alone.
 
-**Fix.** A radar stores its cycle every 5 s, and a replica has its archive. If the clock is unset, behind that cycle or over 10 minutes past it, the node counts on from the stored cycle. `time` still shows its clock.
+**Fix.** A radar stores its cycle every 5 s, and a replica has its archive. If the clock is unset, behind that cycle or over 10 minutes past it, the node counts on from the stored cycle. `time` still shows its clock, and follows it when it is set or steps to a time that fits the cycles. The first time fix therefore no longer expires every track.
 
 Always counting on was rejected. After every ordinary restart out of contact, the cycles would lag by the downtime, and a client that had later ones from another node would wait that long.
 

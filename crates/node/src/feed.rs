@@ -111,9 +111,11 @@ impl Feed {
             return None;
         }
         // Time stamps do not tell a gap from a step of the clock.
-        let has_gap = |held: &&HeldList| held.compute_age_s(now) - age_s > MAX_LIST_INTERVAL_S;
-        if let Some(held) = self.held.as_ref().filter(has_gap) {
-            self.ended_numbers.extend(list_reused_numbers(&held.list, &list));
+        if let Some(held) = &self.held
+            && let interval_s = held.compute_age_s(now) - age_s
+            && interval_s > MAX_LIST_INTERVAL_S
+        {
+            self.ended_numbers.extend(list_reused_numbers(&held.list, &list, interval_s));
         }
         let held =
             HeldList { list, arrival: now.monotonic, arrival_age_s: age_s, is_reported: false };
@@ -186,11 +188,17 @@ impl Feed {
 }
 
 /// Returns the numbers of `next` that have passed to another target while the lists since `previous`
-/// were lost, as in a pause.
-fn list_reused_numbers(previous: &TrackList, next: &TrackList) -> Vec<TrackNumber> {
+/// were lost, as in a pause. `interval_s` is the true time between the two.
+fn list_reused_numbers(
+    previous: &TrackList,
+    next: &TrackList,
+    interval_s: f64,
+) -> Vec<TrackNumber> {
+    let step_s = next.time.seconds_since(previous.time) - interval_s;
     let old_tracks: FxHashMap<_, _> = previous.tracks.iter().map(|t| (t.number, t)).collect();
     let is_reused = |track: &&LocalTrack| {
         old_tracks.get(&track.number).is_some_and(|old| {
+            let old = &LocalTrack { time: old.time.add_seconds(step_s), ..**old };
             let distance_m = GAP_GATE.measure_distance_m(old, track);
             // After a longer gap, this test would explain any two plots near the sensor.
             let is_overhead_pass = track.time.seconds_since(old.time)
@@ -382,6 +390,20 @@ mod tests {
         driver.feed.record_standstills(now, Duration::from_secs(3));
         let report = driver.feed.handle_timeout(now, now.wall).unwrap();
         assert_eq!(report.cycle_start.seconds_since(report.list.time).round(), 3.0);
+    }
+
+    #[test]
+    fn a_clock_step_during_lost_lists_ends_no_source() {
+        let mut driver = Driver::default();
+        driver.send_list(1000, 1000, &[1]);
+        let held = driver.feed.held.as_mut().unwrap();
+        held.list.tracks[0].velocity_mps = [5.0, 0.0];
+        let now = Now { monotonic: to_now(11_000).monotonic, wall: to_now(3_611_000).wall };
+        let mut list = TrackList { time: now.wall, ..held.list.clone() };
+        list.tracks[0].time = now.wall;
+        driver.feed.list_ages = ListAges::default();
+        let report = driver.feed.add_list(now, to_now(11_000).wall, list).unwrap();
+        assert_eq!(report.list.tracks.len(), 1);
     }
 
     #[test]

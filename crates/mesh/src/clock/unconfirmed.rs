@@ -62,7 +62,7 @@ impl NetworkClock {
         neighbours: &[PeerTime],
         parent: Option<PeerTime>,
     ) {
-        if !is_clock_set(now, self.get_unix_offset()) && is_clock_set(now, self.wall_offset) {
+        if self.is_wall_corrected(now) {
             let stored = self.get_stored_time(now);
             self.offset = self.wall_offset.saturating_add(self.cycle_offset);
             self.restore_time(now, stored);
@@ -89,6 +89,20 @@ impl NetworkClock {
             }
             _ => self.hold_offset(),
         }
+    }
+
+    /// Returns whether the wall clock has been set, or has stepped to a time that fits the stored
+    /// cycles from one that did not and that no other clock shows.
+    fn is_wall_corrected(&self, now: Micros) -> bool {
+        let min_downtime = -(STORAGE_PERIOD_CYCLES as Micros * SECOND) - MAX_REWIND;
+        let fits_cycles = |unix_offset: Micros| {
+            (min_downtime..=MAX_COUNTED_DOWNTIME).contains(&(unix_offset - self.offset))
+        };
+        let is_better = !self.is_shared
+            && fits_cycles(self.wall_offset)
+            && !fits_cycles(self.get_unix_offset());
+        is_clock_set(now, self.wall_offset)
+            && (is_better || !is_clock_set(now, self.get_unix_offset()))
     }
 
     /// Returns a neighbour whose time more clocks show than that of this node.

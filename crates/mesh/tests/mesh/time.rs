@@ -180,6 +180,9 @@ fn a_lone_radar_continues_its_stored_cycles_whatever_its_clock_shows() {
         start_station(&mut network, 0, error_s * SECOND as i64, Some(30));
         network.run_for(3 * SECOND);
         assert_eq!(get_errors_s(&network, 0), [error_s, -25]);
+        network.stations[0].wall_error = 0;
+        network.run_for(SECOND);
+        assert_eq!(get_errors_s(&network, 0), [0, 0]);
     }
     let mut network = create_stopped_network(0, 1);
     start_station(&mut network, 0, 0, Some(30));
