@@ -234,10 +234,11 @@ fn whole_radar_policies_give_nearly_every_track_a_head_but_leave_the_hotspot() {
 
 #[test]
 fn a_network_of_under_24_radars_has_one_head() {
-    for (radar_count, expected_count) in [(5, 1), (23, 1), (26, 2)] {
+    let cases = [(5, 1), (23, 1), (26, 2)].map(|case| [(case, 50), (case, 300)]);
+    for ((radar_count, expected_count), target_count) in cases.concat() {
         let mut model = Model::new(ClusteringPolicy::Balanced, 1);
         model.add_radars(radar_count, [0.0, 0.0, 20.0, 14.0], 20.0);
-        model.add_targets(50, [0.0, 0.0, 20.0, 14.0], 30.0);
+        model.add_targets(target_count, [0.0, 0.0, 20.0, 14.0], 30.0);
         assert_balanced(&mut model, 1);
         assert_eq!(assert_balanced(&mut model, 1).0.len(), expected_count, "{radar_count} radars");
     }

@@ -136,6 +136,7 @@ impl ShareModel {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::estimate::tests::create_estimate;
 
     #[test]
     fn the_outlier_share_follows_the_failed_tests_also_after_a_long_time_without_any() {
@@ -147,5 +148,29 @@ mod tests {
             (0..7).for_each(|_| model.count_outlier(1.0));
         }
         assert!((model.compute_shares().outlier - 0.01).abs() < 1e-3);
+    }
+
+    #[test]
+    fn young_and_slow_tracks_are_likely_clutter_once_that_is_learned() {
+        let [slow, fast] = [2.0, 15.0].map(|speed| create_estimate([0.0; 2], [speed, 0.0]));
+        let mut model = ClutterModel::default();
+        for age_cycles in 0..100 {
+            model.begin_cycle();
+            (0..300).for_each(|_| model.count_target(age_cycles));
+            (0..5).for_each(|age_cycles| model.count_clutter(age_cycles, &slow));
+        }
+        assert!(model.compute_age_ratio(2) > 100.0 && model.compute_age_ratio(99) < 0.01);
+        assert!(model.compute_survival_share(20) < 0.01);
+        assert!(model.compute_velocity_ratio(&slow) > 5.0);
+        assert!(model.compute_velocity_ratio(&fast) < 0.1);
+    }
+
+    #[test]
+    fn the_share_of_long_hulls_follows_the_confirmed_sources() {
+        let mut model = ShareModel::default();
+        (0..5000).for_each(|_| model.count_ship(0.0, 1.0));
+        assert!(model.compute_shares().long_hull < 1e-3);
+        (0..10_000).for_each(|index| model.count_ship(f64::from(index % 10 == 0), 1.0));
+        assert!((model.compute_shares().long_hull - 0.1).abs() < 0.01);
     }
 }

@@ -101,3 +101,21 @@ fn moored_boats_keep_their_ids_when_all_radars_reboot() {
         assert_eq!(list_ages(&after), list_ages(&before), "seed {seed}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the target has the ID of the clutter")]
+fn a_new_target_does_not_resume_ended_clutter() {
+    let targets = [500.0, 540.0].map(|x| Target::new([x, 0.0], [0.0; 2]));
+    for seed in SEEDS {
+        let mut sector = create_sector(seed, &targets, 2);
+        sector.radars[0].hidden_targets.remove(&0);
+        let picture = sector.run_cycles(4);
+        let clutter_id = list_ids(&sector, &picture, 0)[0];
+        sector.radars[0].hidden_targets.insert(0);
+        sector.run_cycles(2);
+        sector.radars.iter_mut().for_each(|radar| _ = radar.hidden_targets.remove(&1));
+        let picture = sector.run_cycles(6);
+        let ids = list_ids(&sector, &picture, 1);
+        assert!(!ids.contains(&clutter_id), "seed {seed}: the target has the ID of the clutter");
+    }
+}

@@ -3,14 +3,17 @@
 #[allow(dead_code, reason = "each test file uses a part of the sector")]
 mod sector;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
 use sector::{Sector, Target};
 use trackmesh_types::{EndReason, Picture, TrackId};
 
-const SEEDS: std::ops::Range<u64> = 0..20;
+const SEEDS: Range<u64> = 0..20;
 
 /// Returns `count` boats within 40 m of the origin, whose velocities differ by up to `spread_mps`.
 fn draw_huddle(seed: u64, count: usize, spread_mps: f64) -> Vec<Target> {
@@ -52,11 +55,13 @@ fn create_sector(seed: u64, radar_count: usize, mut boats: Vec<Target>) -> Secto
     Sector::new(seed, radar_count, boats)
 }
 
-#[test]
-fn boats_that_start_within_their_errors_are_unmixed_without_a_new_id() {
+/// Uses the huddles whose closest two boats end `distances_m` apart.
+fn assert_huddles_unmix(distances_m: Range<f64>) {
     for seed in SEEDS {
         let mut huddles = (seed..).step_by(SEEDS.count()).map(|seed| draw_huddle(seed, 5, 1.5));
-        let boats = huddles.find(|boats| compute_min_distance_m(boats, 200.0) > 60.0).unwrap();
+        let boats = huddles
+            .find(|boats| distances_m.contains(&compute_min_distance_m(boats, 200.0)))
+            .unwrap();
         let mut sector = create_sector(seed, 8, boats);
         let first_ids: BTreeSet<_> = sector.run_cycle().tracks.iter().map(|t| t.id).collect();
         let expected = wait_for_pure_ids(&mut sector, 200);
@@ -66,6 +71,16 @@ fn boats_that_start_within_their_errors_are_unmixed_without_a_new_id() {
             assert_targets_listed(&sector, &picture, &expected);
         }
     }
+}
+
+#[test]
+fn boats_that_start_within_their_errors_are_unmixed_without_a_new_id() {
+    assert_huddles_unmix(60.0..f64::INFINITY);
+}
+
+#[test]
+fn boats_that_end_30_to_60_m_apart_are_unmixed_without_a_new_id() {
+    assert_huddles_unmix(30.0..60.0);
 }
 
 #[test]
@@ -143,16 +158,15 @@ fn a_crowd_on_the_edge_between_heads_settles() {
     }
 }
 
-#[test]
-fn clutter_of_two_radars_stays_apart_where_a_third_sees_nothing() {
+fn assert_clutter_stays_apart(buoy_count: u32, warmup_cycle_count: usize) {
     let count_merges = |seed: u64| {
         let clutter = [-2.5, 2.5].map(|east| Target::new([0.0; 2], [east, 0.0]));
         // The buoys show that the radars miss no target, and that no target is new.
-        let buoys =
-            (0..30).map(|index| Target::new([400.0 * f64::from(index) - 6e3, -3e3], [0.0; 2]));
+        let buoys = (0..buoy_count)
+            .map(|index| Target::new([400.0 * f64::from(index) - 6e3, -3e3], [0.0; 2]));
         let mut sector = create_sector(seed, 3, clutter.into_iter().chain(buoys).collect());
         sector.radars.iter_mut().for_each(|radar| radar.hidden_targets.extend([0, 1]));
-        sector.run_cycles(20);
+        sector.run_cycles(warmup_cycle_count);
         sector.targets[..2].iter_mut().for_each(|target| target.position_m = [-1000.0, 0.0]);
         for index in 0..2 {
             sector.radars[index].hidden_targets.remove(&index);
@@ -163,6 +177,41 @@ fn clutter_of_two_radars_stays_apart_where_a_third_sees_nothing() {
     // Noise brings one pair in ten within the narrow gate, and most within the usual one.
     let merge_count: usize = SEEDS.map(count_merges).sum();
     assert!(merge_count <= 4, "{merge_count} pairs merged");
+}
+
+#[test]
+fn clutter_of_two_radars_stays_apart_where_a_third_sees_nothing() {
+    assert_clutter_stays_apart(30, 20);
+}
+
+#[test]
+#[should_panic(expected = "pairs merged")]
+fn clutter_of_two_radars_stays_apart_in_a_sector_without_targets() {
+    assert_clutter_stays_apart(0, 5);
+}
+
+#[test]
+#[should_panic(expected = "tracks mix two boats")]
+fn close_pairs_of_boats_are_unmixed_by_radars_with_offsets_that_each_miss_one() {
+    // Of every ten boats, two are as far apart as the offsets of the first and the last radar.
+    let create_boat = |index: u32| {
+        let east_m = if index % 10 == 1 { 60.0 } else { 400.0 * f64::from(index % 10) };
+        Target::new([east_m, 400.0 * f64::from(index / 10) - 2e3], [0.0; 2])
+    };
+    let mut mixed_count = 0;
+    for seed in SEEDS {
+        let mut sector = create_sector(seed, 3, (0..100).map(create_boat).collect());
+        for (radar, offset_m) in sector.radars.iter_mut().zip([30.0, -10.0, -30.0]) {
+            radar.true_bias.position_m = [offset_m, 0.0];
+        }
+        // The first radar lacks the eastern boat of each pair, and the last radar the western one.
+        sector.radars[0].hidden_targets.extend((1..100).step_by(10));
+        sector.radars[2].hidden_targets.extend((0..100).step_by(10));
+        for track in &sector.run_cycles(60).tracks {
+            mixed_count += usize::from(BTreeSet::from_iter(sector.list_targets(track)).len() > 1);
+        }
+    }
+    assert_eq!(mixed_count, 0, "tracks mix two boats");
 }
 
 #[test]

@@ -52,8 +52,18 @@ fn failover_on_a_backbone_takes_at_most_130_ms() {
 
 #[test]
 fn a_slow_radio_keeps_its_leader_and_sends_each_entry_about_once() {
+    assert_replication_over_slow_radio(7000);
+}
+
+#[test]
+#[should_panic(expected = "of 30 cycles were saved")]
+fn a_slow_radio_replicates_10000_tracks_in_each_cycle() {
+    assert_replication_over_slow_radio(10_000);
+}
+
+fn assert_replication_over_slow_radio(track_count: usize) {
     let mut cluster = Cluster::new_stopped(5, RADIO, 1);
-    cluster.track_count = 7000;
+    cluster.track_count = track_count;
     ALL.into_iter().for_each(|index| cluster.create_station(index));
     cluster.run_for(seconds(20));
     let leader = cluster.find_leader().unwrap();
@@ -64,7 +74,8 @@ fn a_slow_radio_keeps_its_leader_and_sends_each_entry_about_once() {
     let lacks_majority = |c: &Cluster| ALL.iter().any(|&i| !c.get_replica(i).has_majority(c.now));
     assert_eq!(cluster.run_until(seconds(30), lacks_majority), None);
     assert_eq!(cluster.get_replica(leader).get_term(), term);
-    assert!(cluster.saved.len() >= saved_count + 28);
+    let new_count = cluster.saved.len() - saved_count;
+    assert!(new_count >= 28, "{new_count} of 30 cycles were saved");
     let entry_bytes =
         (cluster.stations[leader].drive.file_system.count_bytes() - stored_bytes) as usize;
     let copy_count = (count_sent_bytes(&cluster) - sent_bytes) as f64 / entry_bytes as f64;

@@ -113,6 +113,20 @@ fn a_limit_frees_disks_that_are_all_full() {
 }
 
 #[test]
+fn a_limit_frees_disks_that_fill_during_a_proposal() {
+    for delay_ms in 0..5 {
+        let mut cluster = Cluster::new(3, BACKBONE, 1);
+        cluster.run_for(seconds(400) + millis(delay_ms));
+        for disk in cluster.stations.iter().map(|station| &station.drive.file_system) {
+            disk.set_capacity(disk.count_bytes());
+        }
+        cluster.run_for(seconds(5));
+        assert!(set_retention(&mut cluster, 0, Some(100)).is_retention_pending);
+        expect_history(&mut cluster, &[0, 1, 2], 100);
+    }
+}
+
+#[test]
 fn a_limit_that_the_majority_saves_frees_the_one_full_disk() {
     let mut cluster = Cluster::new(3, BACKBONE, 1);
     cluster.run_for(seconds(400));

@@ -338,16 +338,28 @@ mod tests {
         assert!(compute_cost(abeam, ship, 0.05) > 14.0);
     }
 
-    #[test]
-    fn a_turn_is_far_likelier_to_fit_after_a_short_gap_than_after_a_long_one() {
+    /// Returns the costs of an aircraft that has turned throughout a gap of 10 s, and one of 60 s.
+    fn compute_turn_costs() -> [f64; 2] {
         let start = create_estimate([0.0; 2], [200.0, 0.0]);
-        let [short_gap, long_gap] = [10.0, 60.0].map(|seconds| {
+        [10.0, 60.0].map(|seconds| {
             let (sin, cos) = libm::sincos(0.05 * seconds);
             let position_m = [sin, 1.0 - cos].map(|value| value * 200.0 / 0.05);
             let turned = create_estimate(position_m, [200.0 * cos, 200.0 * sin]);
             compute_cost(turned, predict_straight(&start, seconds), 0.0)
-        });
+        })
+    }
+
+    #[test]
+    fn a_turn_is_far_likelier_to_fit_after_a_short_gap_than_after_a_long_one() {
+        let [short_gap, long_gap] = compute_turn_costs();
         assert!(short_gap < 16.0 && long_gap > short_gap + 6.0, "{short_gap}, {long_gap}");
+    }
+
+    #[test]
+    #[should_panic(expected = "the cost after a long gap")]
+    fn a_turn_is_not_recognized_after_a_long_gap() {
+        let [_, cost] = compute_turn_costs();
+        assert!(cost > 45.0, "the cost after a long gap is only {cost}");
     }
 
     #[test]

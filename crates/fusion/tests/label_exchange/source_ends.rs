@@ -86,18 +86,29 @@ fn new_tracks_whose_first_picture_is_long_delayed_leave_no_duplicate() {
     assert_eq!(network.run_cycles(3).tracks.len(), 2);
 }
 
-#[test]
-fn a_track_waits_three_more_cycles_while_its_radar_cannot_report_the_restart() {
-    let mut network = Network::new(1, 2);
+/// Restarts a local track while its radar is cut off for `cut_cycle_count` cycles.
+fn assert_restart_keeps_ids(network: &mut Network, cut_cycle_count: usize) -> Vec<TrackId> {
     let expected_ids = list_ids(&network.run_cycles(3));
     network.radars[0].number_by_target.remove(&0);
     network.run_cycle();
     network.radars[0].is_cut_off = true;
     network.radars[0].number_by_target.insert(0, 100);
-    network.run_cycles(5);
+    network.run_cycles(cut_cycle_count);
     network.radars[0].is_cut_off = false;
-    assert_eq!(list_ids(&network.run_cycles(3)), expected_ids);
+    assert_eq!(list_ids(&network.run_cycles(3)), expected_ids, "an ID changed");
+    expected_ids
+}
 
+#[test]
+#[should_panic(expected = "an ID changed")]
+fn a_track_that_restarts_during_a_long_cut_keeps_its_id() {
+    assert_restart_keeps_ids(&mut Network::new(1, 2), 15);
+}
+
+#[test]
+fn a_track_waits_three_more_cycles_while_its_radar_cannot_report_the_restart() {
+    let mut network = Network::new(1, 2);
+    let expected_ids = assert_restart_keeps_ids(&mut network, 5);
     network.radars[0].number_by_target.remove(&0);
     network.run_cycle();
     network.radars[0].is_cut_off = true;
