@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rand_pcg::Pcg64Mcg;
-use trackmesh_types::{BoundingBox, Cycle, Ecef, GeoPoint, HeadStatus, Instant, NodeId};
+use trackmesh_types::{
+    BoundingBox, Cycle, Ecef, GeoPoint, HeadStatus, Instant, MAX_LINK_LENGTH_M, NodeId,
+};
 
 use crate::{
     Network,
@@ -52,6 +54,7 @@ impl LocalState {
     pub fn estimate_hop_length_m(&self) -> f64 {
         let origin = self.position.unwrap_or_default().to_ecef();
         let distances = self.peers.iter().map(|peer| peer.position.to_ecef().distance_m(origin));
+        let distances = distances.filter(|&distance_m| distance_m < MAX_LINK_LENGTH_M);
         distances.fold(self.sensor_range_m.max(1000.0), f64::max)
     }
 

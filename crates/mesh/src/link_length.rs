@@ -3,7 +3,7 @@
 //! Near the edge of the reach, the loss of a link changes with its length within seconds. Elsewhere,
 //! and between nodes that keep their distance, a long history gives the better estimate.
 
-use trackmesh_types::GeoPoint;
+use trackmesh_types::{GeoPoint, MAX_LINK_LENGTH_M};
 
 use crate::time::{MILLISECOND, Micros};
 
@@ -32,6 +32,14 @@ impl LinkLength {
             return None;
         }
         let length_m = ends[0].to_ecef().distance_m(ends[1].to_ecef());
+        if length_m > MAX_LINK_LENGTH_M {
+            return None;
+        }
+        // No motion halves the longest link between two samples. The other links restore the reach.
+        if self.last_sample.is_some_and(|(_, last_m)| last_m > (2.0 * length_m).max(0.9 * *reach_m))
+        {
+            *reach_m = 0.0;
+        }
         *reach_m = reach_m.max(length_m).max(1.0);
         let (_, last_m) = self.last_sample.replace((now, length_m))?;
         // The received power falls with the square of the length or faster.
@@ -56,6 +64,18 @@ mod tests {
             link.add_sample(time, [origin, peer], &mut 7000.0);
         }
         link.obsolete_share.unwrap()
+    }
+
+    #[test]
+    fn a_wrong_position_does_not_extend_the_reach_for_good() {
+        for lengths_m in [[7e3, 100e3, 7e3], [7e3, 5e6, 5e6]] {
+            let (mut link, origin, mut reach_m) = (LinkLength::default(), GeoPoint::default(), 0.0);
+            for (seconds, length_m) in (0..).zip(lengths_m) {
+                let peer = LocalPlane::new(origin).unproject([length_m, 0.0]).to_geo_point();
+                link.add_sample(seconds * SECOND, [origin, peer], &mut reach_m);
+            }
+            assert!((reach_m - 7e3).abs() < 1.0, "reach_m={reach_m}");
+        }
     }
 
     #[test]

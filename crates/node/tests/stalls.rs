@@ -1,4 +1,4 @@
-//! A single radar whose processor stalls. The simulator charges nothing for computing.
+//! A single radar whose processor stalls or whose feed fails. The simulator charges nothing for computing.
 
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ struct Driver {
     time: Instant,
     events: Vec<Event>,
     job_duration: Duration,
+    sensor_position: GeoPoint,
     /// With the time at which it finishes.
     running_job: Option<(Instant, Job)>,
 }
@@ -40,7 +41,14 @@ impl Driver {
         let mut node = Node::new_radar(config, to_now(Instant(0)));
         node.delegate_jobs();
         let (time, job_duration) = (Instant(0), Duration::ZERO);
-        let mut driver = Self { node, time, events: Vec::new(), job_duration, running_job: None };
+        let mut driver = Self {
+            node,
+            time,
+            events: Vec::new(),
+            job_duration,
+            sensor_position: GeoPoint::default(),
+            running_job: None,
+        };
         (0..START_STEP).for_each(|_| driver.run_cycle());
         driver.events.clear();
         driver
@@ -75,7 +83,7 @@ impl Driver {
             altitude_sigma_m: 60.0,
         };
         let tracks = (0..TRACK_COUNT).map(create_track).collect();
-        let (sensor_position, sensor_range_m) = (GeoPoint::default(), 3e4);
+        let (sensor_position, sensor_range_m) = (self.sensor_position, 3e4);
         self.send_input(Input::TrackList(TrackList {
             time,
             sensor_position,
@@ -136,4 +144,16 @@ fn a_root_merge_without_time_for_its_maintenance_finishes_each_cycle() {
     let finished_cycles: Vec<_> = finished_cycles.collect();
     assert!((5..=6).contains(&finished_cycles.len()), "{finished_cycles:?}");
     assert!(finished_cycles.windows(2).all(|pair| pair[0] + 1 == pair[1]), "{finished_cycles:?}");
+}
+
+#[test]
+fn tracks_that_are_too_far_from_the_sensor_are_counted_and_are_a_feed_fault() {
+    let mut driver = Driver::start_radar();
+    for (lat_deg, expected_fault) in [(60.0, Some(FeedFault::TargetsRejected)), (0.0, None)] {
+        driver.sensor_position.lat_deg = lat_deg;
+        driver.run_cycle();
+        let status = driver.node.get_status(to_now(driver.time));
+        assert_eq!(status.feed_fault, expected_fault);
+        assert_eq!(status.counters["tracks_rejected"], u64::from(TRACK_COUNT));
+    }
 }

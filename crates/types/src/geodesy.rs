@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 
 /// The length of one degree of latitude within 0.6%, which is enough for a gate or a tile size.
 pub const METRES_PER_DEGREE: f64 = 111_200.0;
+/// The radio horizon of an aircraft at 10 km. A longer link has a wrong position at one end.
+pub const MAX_LINK_LENGTH_M: f64 = 420e3;
 const SEMI_MAJOR_AXIS_M: f64 = 6_378_137.0;
 const ECCENTRICITY_SQUARED: f64 = 6.694_379_990_141_317e-3;
 const AXIS_RATIO_SQUARED: f64 = 1.0 - ECCENTRICITY_SQUARED;

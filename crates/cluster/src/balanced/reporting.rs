@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use trackmesh_types::{BoundingBox, Ecef, LocalPlane};
 
 use super::{
-    coverage::REQUEST_INTERVAL_CYCLES,
+    coverage::{BASE_SENSOR_RANGE_KM, REQUEST_INTERVAL_CYCLES},
     extent::bound_chunks,
     limits::{BASE_HOP_LIMIT, LEAD_CYCLES},
     messages::MessageBody,
@@ -133,7 +133,9 @@ pub(super) fn build_coverage_requests<'a>(
         let hop_limit = zone.hop_count.saturating_add(HOP_MARGIN);
         let is_member = track_sites.contains(&record.site) || record.table.has_head(local.id);
         let kept_hop_limit = if is_turn { BASE_HOP_LIMIT } else { record.hop_limit };
-        let is_short = hop_limit > kept_hop_limit || sensor_range_km > record.sensor_range_km;
+        let is_short = hop_limit > kept_hop_limit
+            || sensor_range_km > record.sensor_range_km
+            || (is_turn && sensor_range_km > BASE_SENSOR_RANGE_KM);
         let sensor_range_km = sensor_range_km.saturating_add(sensor_range_km / 8 + 1);
         let body = MessageBody::Coverage { hop_limit, sensor_range_km };
         (zone.is_live() && is_member && is_short).then_some((zone, body))

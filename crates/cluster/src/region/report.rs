@@ -52,13 +52,19 @@ pub(crate) fn list_candidates(local: &LocalState, plane: &LocalPlane) -> Vec<Can
         .collect()
 }
 
-/// Returns where `arrivals` will be after `lead_cycles`. `plane` is any plane near them.
+/// Farther from its origin, the axes of a plane are not east and north, and it may mirror a position.
+const MAX_PREDICTION_DISTANCE_M: f64 = 1000e3;
+
+/// Returns where `arrivals` will be after `lead_cycles`. One that is far from `plane` is not moved.
 pub(crate) fn predict_positions<'a>(
     arrivals: impl Iterator<Item = &'a Arrival>,
     plane: &LocalPlane,
     lead_cycles: u64,
 ) -> impl Iterator<Item = Ecef> {
     arrivals.map(move |arrival| {
+        if plane.measure_distance_m(arrival.position) > MAX_PREDICTION_DISTANCE_M {
+            return arrival.position;
+        }
         let position = plane.project(arrival.position);
         let get_offset = |axis: usize| f64::from(arrival.velocity_mps[axis]) * lead_cycles as f64;
         plane.unproject([0, 1].map(|axis| position[axis] + get_offset(axis)))
@@ -119,5 +125,21 @@ impl LoadReport {
             *steps = [0, 1].map(|axis| steps[axis].wrapping_add(offset[axis]));
             Some((steps.map(|steps| f64::from(steps) * SAMPLE_STEP_M), load))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_types::GeoPoint;
+
+    use super::*;
+
+    #[test]
+    fn a_head_with_a_wrong_position_does_not_mirror_its_load() {
+        let position = GeoPoint { lat_deg: 35.0, lon_deg: 129.0 }.to_ecef();
+        let arrivals = [Arrival { position, velocity_mps: [5.0, 0.0], is_late: false }];
+        let plane = LocalPlane::new(GeoPoint::default());
+        let predicted = predict_positions(arrivals.iter(), &plane, 2).next().unwrap();
+        assert!(predicted.distance_m(position) < 20.0);
     }
 }
