@@ -289,3 +289,72 @@ fn an_error_that_the_bias_solver_absorbs_raises_an_alarm_and_moves_no_other_rada
         assert_eq!(alarms, [true, false, false], "{error:?}");
     }
 }
+
+/// Returns a sector whose first radar has agreed with the second, and no longer shares a target.
+fn create_corroborated_sector(speed_mps: f64) -> Sector {
+    let mut sector = Sector::new(1, 2, create_ships(1, 16));
+    for cycle_index in 0..20 {
+        if cycle_index == 10 {
+            hide_targets(&mut sector, 1..2, 0..16);
+        }
+        sector.radars[0].position_m[0] += speed_mps;
+        sector.run_cycle();
+    }
+    sector
+}
+
+#[test]
+fn a_sudden_fault_without_shared_targets_is_corrected_also_if_its_sources_restart() {
+    for error in [HEADING_ERROR, POSITION_ERROR, BOTH_ERRORS] {
+        for restarts_sources in [false, true] {
+            let mut sector = create_corroborated_sector(0.0);
+            sector.radars[0].true_bias = error;
+            if restarts_sources {
+                hide_targets(&mut sector, 0..1, 0..16);
+                sector.run_cycle();
+                sector.radars[0].hidden_targets.clear();
+            }
+            assert_eq!(sector.run_cycles(15).tracks.len(), 16);
+            assert_only_first_radar_corrected(&sector);
+        }
+    }
+}
+
+#[test]
+fn the_recovery_of_a_frozen_position_gives_no_correction() {
+    let mut sector = create_corroborated_sector(15.0);
+    for _ in 0..100 {
+        sector.radars[0].position_m[0] += 15.0;
+        sector.radars[0].true_bias.position_m[0] -= 15.0;
+        sector.run_cycle();
+    }
+    sector.radars[0].true_bias = Bias::default();
+    run_without_correction(&mut sector, 10);
+    assert_eq!(list_alarms(&sector), [false, false]);
+}
+
+/// Without a shared target, the reset cannot be told from a sudden fault.
+#[test]
+#[should_panic(expected = "false correction")]
+fn the_reset_of_a_slowly_drifted_compass_gives_no_correction() {
+    let mut sector = create_corroborated_sector(0.0);
+    for _ in 0..2000 {
+        sector.radars[0].true_bias.heading_deg += 0.005;
+        sector.run_cycle();
+    }
+    sector.radars[0].true_bias = Bias::default();
+    run_without_correction(&mut sector, 10);
+}
+
+#[test]
+fn the_repair_of_an_error_that_the_bias_solver_has_forgotten_leaves_no_correction() {
+    let mut sector = Sector::new(1, 3, create_ships(1, 30));
+    sector.radars[0].true_bias.heading_deg = 3.0;
+    run_without_correction(&mut sector, 30);
+    hide_targets(&mut sector, 1..3, 0..30);
+    sector.run_cycles(80);
+    sector.radars[0].true_bias = Bias::default();
+    sector.run_cycles(3);
+    let picture = run_without_correction(&mut sector, 10);
+    assert!(picture.tracks.iter().all(|track| sector.compute_error_m(track) < 250.0));
+}

@@ -13,7 +13,7 @@ use super::{
         MIN_GROSS_HEADING_DEG, MIN_GROSS_OFFSET_M, MIN_TRACK_COUNT, is_gross_correction,
     },
     radar::RadarState,
-    repairs::is_refuted_by_witnesses,
+    repairs::{find_fault_from_own_tracks, is_refuted_by_witnesses},
     store::Store,
     survey::Survey,
     witnesses::{Attribution, Comparison},
@@ -99,7 +99,7 @@ pub fn correct_radars(store: &mut Store, survey: &Survey, solver: &mut BiasSolve
         let state = &mut radar.alignment;
         state.gross_bias = (solver.get_estimate(id).map(|estimate| estimate.mean))
             .map(|mean| Alignment { heading_deg: mean.heading_deg, offset_m: mean.position_m })
-            .or(state.gross_bias.filter(|_| state.commanded.is_none()))
+            .or(state.gross_bias)
             .filter(|&bias| is_gross_correction(bias, 1.0));
         // The position of the radar must be from after the jump too.
         let transform =
@@ -131,6 +131,11 @@ pub fn correct_radars(store: &mut Store, survey: &Survey, solver: &mut BiasSolve
         suspects.retain(|&suspect| suspect != id);
         store.radars.entry(id).and_modify(|radar| radar.alignment.remove_correction());
     }
+    let find_fault = |(&id, radar)| Some((id, find_fault_from_own_tracks(store, radar, cycle)?));
+    for (id, transform) in store.radars.iter().filter_map(find_fault).collect::<Vec<_>>() {
+        store.radars.entry(id).and_modify(|radar| radar.alignment.is_corroborated = false);
+        command_correction(store, solver, id, &transform);
+    }
     let removals = store.radars.iter().filter(|(_, radar)| radar.alignment.is_removing());
     removals.for_each(|(&id, _)| _ = solver.remove_radar(id));
     search_transforms((store, survey), solver, suspects, cycle);
@@ -146,7 +151,8 @@ fn expire_corroboration(radar: &mut RadarState, cycle: Cycle) {
             state.agreement.shared_count >= MIN_TRACK_COUNT && !state.agreement.is_doubtful();
         state.displaced_from.take_if(|_| state.is_corroborated);
     }
-    state.is_corroborated &= radar.bindings.len() >= MIN_TRACK_COUNT;
+    state.is_corroborated &=
+        radar.bindings.len() + state.list_recent_tracks(cycle).count() >= MIN_TRACK_COUNT;
 }
 
 /// Counts a cycle of `state.agreement`. Returns whether a search is due.
@@ -237,7 +243,15 @@ fn command_correction(
     id: NodeId,
     transform: &RigidTransform,
 ) {
-    let correction = compose_correction(store, id, transform, solver.remove_radar(id));
+    // The radar goes on applying an estimate that the solver has dropped for a lack of shared targets.
+    let kept_bias =
+        store.radars[&id].alignment.gross_bias.map(|Alignment { heading_deg, offset_m }| Bias {
+            heading_deg,
+            position_m: offset_m,
+            clock_s: 0.0,
+        });
+    let bias = kept_bias.unwrap_or(solver.remove_radar(id));
+    let correction = compose_correction(store, id, transform, bias);
     if let Some((radar, correction)) = store.radars.get_mut(&id).zip(correction) {
         radar.alignment.command_correction(correction);
     }

@@ -33,6 +33,7 @@ pub const MAX_PREDICTION_CYCLES: u64 = 8;
 /// The position of a radar has jumped if it has moved by this distance more than this speed explains.
 const MIN_POSITION_JUMP_M: f64 = 700.0;
 const MAX_RADAR_SPEED_MPS: f64 = 300.0;
+const MIN_UNDER_WAY_SPEED_MPS: f64 = 2.5;
 /// An uncorrected position is right if it is within this share of the offset from the corrected one.
 const MAX_REPAIR_ERROR_SHARE: f64 = 0.1;
 const MAX_EARLIER_TRACK_COUNT: usize = 4096;
@@ -43,7 +44,7 @@ pub fn is_gross_correction(correction: Alignment, share: f64) -> bool {
         || split_vector(correction.offset_m.map(f64::from)).0 > share * MIN_GROSS_OFFSET_M
 }
 
-/// The last state of a track before a source of a corrected radar has ended in it, or has jumped.
+/// The last state of a track before a source of the radar has ended in it, or has jumped.
 #[derive(Debug)]
 pub struct EarlierTrack {
     pub data: TrackData,
@@ -155,6 +156,8 @@ pub struct AlignmentState {
     pub undecided_until: Cycle,
     pub earlier_tracks: VecDeque<EarlierTrack>,
     last_position: Option<StatedPosition>,
+    /// The cycle of the last change of its position, if the radar was under way then.
+    under_way_cycle: Option<Cycle>,
     /// The last corroborated position and its cycle, while nothing has resolved a jump from there.
     pub displaced_from: Option<(Ecef, Cycle)>,
 }
@@ -205,26 +208,41 @@ impl AlignmentState {
 
     pub fn command_correction(&mut self, correction: Alignment) {
         // The radar and a restored root merge must have exactly the same value.
-        let correction = Alignment::from_codes(correction.to_codes());
-        self.commanded =
-            Some(Some(correction).filter(|&c| is_gross_correction(c, 0.5)).unwrap_or_default());
-        (self.displaced_from, self.undecided_until) = (None, Cycle(0));
+        let [heading_code, east_code, north_code] = correction.to_codes();
+        // The radar must reset its bias also for a small correction, and acknowledges only a change.
+        // An odd code is never that of no correction. `record_applied` then removes a small one.
+        let correction = Alignment::from_codes([heading_code | 1, east_code, north_code]);
+        let is_needed = is_gross_correction(correction, 0.5) || self.applied.is_none();
+        self.replace_command(if is_needed { correction } else { Alignment::default() });
+    }
+
+    fn replace_command(&mut self, correction: Alignment) {
+        self.commanded = Some(correction);
+        (self.displaced_from, self.gross_bias, self.undecided_until) = (None, None, Cycle(0));
         self.earlier_tracks.clear();
     }
 
     /// The tracks that the correction has displaced will jump back, which is no fault.
     pub fn remove_correction(&mut self) {
-        self.command_correction(Alignment::default());
+        self.replace_command(Alignment::default());
         self.is_corroborated = false;
     }
 
-    /// Keeps `data` for the test of a repair, if it is in the frame of the correction.
+    /// Keeps `data` if it is in the present frame of the radar, for the test of a repair, or of a fault
+    /// that no other radar would show.
     pub fn keep_earlier_track(&mut self, data: Option<TrackData>) {
-        let Some(data) = data.filter(|_| self.applied.is_some()) else { return };
+        let is_alone = self.is_corroborated && self.agreement.shared_count < MIN_TRACK_COUNT;
+        let Some(data) = data.filter(|_| self.applied.is_some() || is_alone) else { return };
         if data.cycle > self.applied_since + MERGE_CYCLES && self.commanded.is_none() {
             self.earlier_tracks.truncate(MAX_EARLIER_TRACK_COUNT - 1);
             self.earlier_tracks.push_front(EarlierTrack { data, tested_cycles: 0 });
         }
+    }
+
+    /// Returns the earlier tracks that are recent enough to show a sudden fault in `cycle`.
+    pub fn list_recent_tracks(&self, cycle: Cycle) -> impl Iterator<Item = &TrackData> {
+        let tracks = self.earlier_tracks.iter().map(|track| &track.data);
+        tracks.filter(move |data| data.cycle + MAX_PREDICTION_CYCLES >= cycle)
     }
 
     pub fn record_boot(&mut self, boot: Boot) {
@@ -246,6 +264,9 @@ impl AlignmentState {
             // Another root merge has commanded it, from newer data.
             (self.commanded, self.applied_since, self.is_corroborated) = (None, cycle, false);
             self.earlier_tracks.clear();
+        }
+        if applied.is_some_and(|applied| !is_gross_correction(applied, 0.5)) {
+            self.commanded.get_or_insert_default();
         }
     }
 
@@ -270,7 +291,18 @@ impl AlignmentState {
                 None => last.is_corroborated.then_some((last.position, last.cycle)),
             };
         }
-        self.is_corroborated &= cycle <= last.cycle + MAX_PREDICTION_CYCLES;
+        if position != last.position {
+            let min_step_m = MIN_UNDER_WAY_SPEED_MPS * cycle.cycles_since(last.cycle) as f64;
+            let is_under_way = last.applied == self.applied
+                && position.distance_m(last.position) > min_step_m
+                && is_reachable((last.position, last.cycle));
+            self.under_way_cycle = is_under_way.then_some(cycle);
+        }
+        // No vehicle stops at once. If its receiver has frozen, the next jump is a repair.
+        let frozen_cycle =
+            self.under_way_cycle.take_if(|last| *last + MAX_PREDICTION_CYCLES < cycle);
+        self.is_corroborated &=
+            frozen_cycle.is_none() && cycle <= last.cycle + MAX_PREDICTION_CYCLES;
     }
 }
 

@@ -1,8 +1,11 @@
-//! Tests each applied correction again, and removes it once the tracks fit better without it.
+//! Tests each applied correction again, and removes it once the tracks fit better without it. A
+//! radar's own earlier tracks show such a repair, and also a sudden fault.
 
 use trackmesh_types::{Cycle, EndReason, NodeId};
 
 use super::{
+    alignment::is_gross,
+    alignment_state::MIN_TRACK_COUNT,
     radar::RadarState,
     store::Store,
     survey::Survey,
@@ -11,7 +14,10 @@ use super::{
 use crate::{
     bias::{
         references::References,
-        registration::{MIN_EVIDENCE, RESIDUAL_VARIANCE_M2, RESIDUAL_VARIANCE_RAD2, Registration},
+        registration::{
+            MIN_EVIDENCE, RESIDUAL_VARIANCE_M2, RESIDUAL_VARIANCE_RAD2, Registration,
+            is_rotation_about,
+        },
         rigid::{Point, RigidTransform},
     },
     estimate::add_scaled,
@@ -22,6 +28,8 @@ const REACQUISITION_CYCLES: u64 = 30;
 const MAX_POINT_COUNT: usize = 256;
 /// That the target of a track is among the earlier tracks, and has kept its velocity.
 const MATCH_PROBABILITY: f64 = 0.3;
+/// The same within a few cycles.
+const RECENT_MATCH_PROBABILITY: f64 = 0.7;
 
 /// Returns the transform that undoes the correction which `radar` applies.
 fn invert_correction(store: &Store, radar: &RadarState) -> Option<RigidTransform> {
@@ -101,4 +109,38 @@ fn is_refuted_by_own_tracks(store: &Store, radar: &RadarState, cycle: Cycle) -> 
     let lasting_count = lasting.count() * points.len() / radar.bindings.len().max(1);
     uncorrected.evidence - corrected.evidence.max(0.0) >= MIN_EVIDENCE
         && uncorrected.matches.len() >= MIN_COMMON_TRACK_COUNT.max(lasting_count / 2 + 1)
+}
+
+/// Returns the transform of a sudden fault that has made the feed of `radar` restart its sources.
+pub fn find_fault_from_own_tracks(
+    store: &Store,
+    radar: &RadarState,
+    cycle: Cycle,
+) -> Option<RigidTransform> {
+    let (state, radar_position_m) = (&radar.alignment, radar.position_m?);
+    let min_count = MIN_TRACK_COUNT.max(radar.bindings.len() / 2 + 1);
+    if !state.is_corroborated
+        || state.is_suspended()
+        || state.list_recent_tracks(cycle).count() < min_count
+        || radar.bindings.values().all(|binding| binding.bound_cycle < cycle)
+    {
+        return None;
+    }
+    let points = radar.bindings.values().filter_map(|b| to_point(&store.tracks[b.track], cycle));
+    let points: Vec<_> = sample_points(points.collect(), MAX_POINT_COUNT).collect();
+    let references = state.list_recent_tracks(cycle).map(|d| Point::new(&d.predict_to(cycle)));
+    let registration = Registration {
+        points: &points,
+        references: &References::new(references.collect()),
+        radar_position_m,
+        get_match_probability: &|_| RECENT_MATCH_PROBABILITY,
+    };
+    let hypothesis = registration.find_transform(cycle.0 as usize)?;
+    // Targets neither turn about the radar nor move its position.
+    let is_fault = state.displaced_from.is_some()
+        || is_rotation_about(&hypothesis.transform, radar_position_m);
+    (is_fault
+        && 2 * hypothesis.matches.len() > points.len()
+        && is_gross(&hypothesis.transform, radar_position_m))
+    .then_some(hypothesis.transform)
 }
