@@ -358,3 +358,28 @@ fn the_repair_of_an_error_that_the_bias_solver_has_forgotten_leaves_no_correctio
     let picture = run_without_correction(&mut sector, 10);
     assert!(picture.tracks.iter().all(|track| sector.compute_error_m(track) < 250.0));
 }
+
+#[test]
+#[should_panic(expected = "has a duplicate track")]
+fn a_misaligned_radar_with_two_shared_targets_gives_no_duplicates() {
+    let mut sector = Sector::new(1, 3, create_ships(1, 2));
+    sector.radars[0].true_bias = BOTH_ERRORS;
+    let picture = sector.run_cycles(30);
+    sector.get_pure_ids(&picture);
+}
+
+/// Its sources move by less than a jump, so the heads go on fusing them.
+#[test]
+#[should_panic(expected = "tracks are beyond 3 accuracy_m")]
+fn a_small_sudden_misalignment_displaces_no_shared_track() {
+    let mut sector = Sector::new(1, 2, create_ships(1, 30));
+    sector.run_cycles(20);
+    sector.radars[0].true_bias.position_m = [220.0, 0.0];
+    for _ in 0..10 {
+        let picture = sector.run_cycle();
+        let tracks = picture.tracks.iter().filter(|track| track.sources.len() > 1);
+        let count =
+            tracks.filter(|t| sector.compute_error_m(t) > 3.0 * f64::from(t.accuracy_m)).count();
+        assert!(count == 0, "{count} tracks are beyond 3 accuracy_m");
+    }
+}
