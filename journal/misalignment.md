@@ -1,5 +1,8 @@
 # A radar that is degrees or kilometres off
 
+The search and its evidence have changed since: see `bug-dense-traffic-defeats-registration.md` and
+`bug-regular-pattern-moves-radar.md`.
+
 ## The problem
 
 The bias solver is linear, and learns from targets that are already associated. A radar that is 10°, 90° or
