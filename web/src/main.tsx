@@ -54,8 +54,8 @@ render(
       <ChartButtons />
       <WatchColumn />
       <Panels />
-      <AbsenceNotice />
       <ChangeNotices />
+      <AbsenceNotice />
       <ReadTokenForm />
       <WriteTokenForm />
     </main>
