@@ -1,19 +1,20 @@
 //! The `balance` promise of the balanced policy, on the real mesh and in several geographies.
 
+mod common;
+
 use std::path::Path;
 
 use trackmesh_scenario::Scenario;
-use trackmesh_sim::{Options, search::list_broken_promises, simulate};
+use trackmesh_sim::{Options, search::list_broken_promises};
 use trackmesh_types::ClusteringPolicy;
-use trackmesh_verify::{Report, VerifyOptions, verify_run};
+use trackmesh_verify::Report;
 
 /// Runs the first `duration_s` cycles of a shipped scenario.
 fn run_scenario(name: &str, duration_s: u32, clustering: ClusteringPolicy) -> Report {
     let scenario = Scenario { duration_s, ..Scenario::load(Path::new(name)).unwrap() };
     let directory = tempfile::tempdir().unwrap();
     let options = Options { clustering, ..Options::default() };
-    simulate(&scenario, options, directory.path(), |_| {}).unwrap();
-    verify_run(&[directory.path()], &VerifyOptions::default()).unwrap()
+    common::check_run(&scenario, options, directory.path()).0
 }
 
 #[track_caller]
@@ -23,6 +24,7 @@ fn assert_balanced(name: &str, duration_s: u32) -> Report {
     assert!(balance.checked >= 10, "{name}: {balance:#?}");
     assert_eq!(balance.violations, 0, "{name}: {balance:#?}");
     assert!(report.root_input_per_target.unwrap() <= 1.15, "{name}");
+    common::assert_only_open_kinds(&list_broken_promises(&report));
     report
 }
 
@@ -37,9 +39,7 @@ fn assert_fault_is_harmless(fault: &str) {
     );
     let scenario = Scenario::parse(&text, Path::new("fault.toml")).unwrap();
     let directory = tempfile::tempdir().unwrap();
-    simulate(&scenario, Options::default(), directory.path(), |_| {}).unwrap();
-    let report = verify_run(&[directory.path()], &VerifyOptions::default()).unwrap();
-    assert_eq!(list_broken_promises(&report), []);
+    assert_eq!(common::check_run(&scenario, Options::default(), directory.path()).1, []);
 }
 
 #[test]
@@ -109,7 +109,7 @@ fn a_fast_group_leaves_without_unbalancing_the_heads_ashore() {
     let scenario =
         Scenario { seed: 116, duration_s: 50, ..Scenario::load(Path::new("rejoin")).unwrap() };
     let directory = tempfile::tempdir().unwrap();
-    simulate(&scenario, Options::default(), directory.path(), |_| {}).unwrap();
-    let report = verify_run(&[directory.path()], &VerifyOptions::default()).unwrap();
+    let (report, failures) = common::check_run(&scenario, Options::default(), directory.path());
+    common::assert_only_open_kinds(&failures);
     assert_eq!(report.promises.balance.violations, 0, "{:#?}", report.promises.balance);
 }

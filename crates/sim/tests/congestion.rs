@@ -1,9 +1,11 @@
 //! A shared channel that is offered several times what it carries.
 
+mod common;
+
 use std::path::Path;
 
 use trackmesh_scenario::Scenario;
-use trackmesh_sim::{Options, simulate};
+use trackmesh_sim::{Options, search::list_broken_promises, simulate};
 use trackmesh_types::{FrameKind, Scope};
 use trackmesh_verify::{VerifyOptions, verify_run};
 
@@ -16,11 +18,14 @@ fn congestion_starts_no_election_and_leaves_the_airtime_to_messages() {
     let scenario = Scenario::parse(text, Path::new("congested.toml")).unwrap();
     let directory = tempfile::tempdir().unwrap();
     let outcome = simulate(&scenario, Options::default(), directory.path(), |_| {}).unwrap();
+    assert_eq!(outcome.problems, [""; 0]);
     assert_eq!(outcome.statuses.len(), 41);
     assert!(outcome.statuses.iter().all(|status| status.scope == Some(Scope::Global)));
     assert!(outcome.statuses.iter().any(|status| status.channel.busy_share > 0.5));
 
     let report = verify_run(&[directory.path()], &VerifyOptions::default()).unwrap();
+    // `known_issues` has the promises that a saturated channel breaks.
+    common::assert_safety(&list_broken_promises(&report));
     let on_air = report.resources.airtime.on_air_per_cycle;
     let count_bytes = |kind| on_air.get(&kind).map_or(0.0, |rate| rate.bytes);
     let data_bytes = count_bytes(FrameKind::Data);

@@ -1,9 +1,11 @@
 //! The pictures that clients get when the scope changes.
 
+mod common;
+
 use std::{collections::BTreeSet, path::Path, sync::Arc};
 
 use trackmesh_scenario::Scenario;
-use trackmesh_sim::{Options, simulate};
+use trackmesh_sim::Options;
 use trackmesh_types::{NodeId, Picture, Scope};
 use trackmesh_verify::recording::{Entry, PictureStore, read_records};
 
@@ -31,7 +33,7 @@ fn record_pictures(text: &str, seed: u64, server: NodeId) -> Vec<(Arc<Picture>, 
     let scenario = Scenario { seed, ..Scenario::parse(text, Path::new("test.toml")).unwrap() };
     let directory = tempfile::tempdir().unwrap();
     let options = Options { client_radar: Some(ISOLATED_RADAR), ..Options::default() };
-    simulate(&scenario, options, directory.path(), |_| {}).unwrap();
+    common::assert_only_open_kinds(&common::check_run(&scenario, options, directory.path()).1);
     let mut store = PictureStore::open(&[directory.path().to_owned()]).unwrap();
     let mut pictures = Vec::new();
     read_records(directory.path(), |record| match record.entry {

@@ -135,7 +135,7 @@ fn a_search_replaces_the_seed_and_keeps_only_failing_recordings() {
             Ok(())
         };
         search.run_seeds(7..10, record_failure).unwrap();
-        assert!(!must_fail || failed_seeds == [7, 8, 9]);
+        assert_eq!(failed_seeds, if must_fail { vec![7, 8, 9] } else { vec![] });
         failed_seeds.truncate(2);
         let entries = directory.path().read_dir().unwrap();
         let mut seeds: Vec<_> = entries

@@ -1,15 +1,21 @@
 //! Scenarios in which the fault search found a failure. Each file names the cause in its first line.
 
-use std::path::Path;
+#[path = "../common/mod.rs"]
+mod common;
+
+use std::{collections::BTreeSet, path::Path};
 
 use trackmesh_scenario::Scenario;
 use trackmesh_sim::{Options, search::check_generated_scenario};
 
+const SCENARIO_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/regressions");
+
 fn assert_failure_is_absent(name: &str, kind: &str) {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/regressions/{name}.toml"));
+    let path = Path::new(SCENARIO_DIRECTORY).join(format!("{name}.toml"));
     let (scenario, directory) = (Scenario::load(path).unwrap(), tempfile::tempdir().unwrap());
     let result = check_generated_scenario(scenario, Options::default(), directory.path()).unwrap();
     assert!(result.failures.iter().all(|failure| failure.kind != kind), "{:?}", result.failures);
+    common::assert_only_open_kinds(&result.failures);
 }
 
 /// Defines one test for each scenario file and the kind of failure that it once showed.
@@ -19,6 +25,14 @@ macro_rules! define_regression_tests {
         fn $name() {
             assert_failure_is_absent(stringify!($name), $kind);
         })*
+
+        #[test]
+        fn every_scenario_file_has_a_test() {
+            let expected = ["main.rs", $(concat!(stringify!($name), ".toml")),*].map(Into::into);
+            let entries = Path::new(SCENARIO_DIRECTORY).read_dir().unwrap();
+            let names: BTreeSet<_> = entries.map(|entry| entry.unwrap().file_name()).collect();
+            assert_eq!(names, expected.into());
+        }
     };
 }
 

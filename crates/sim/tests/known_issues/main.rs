@@ -1,0 +1,112 @@
+//! One expected failure for each kind of broken promise that is still open.
+//!
+//! Any change of timing changes which seeds fail, so each test tries seeds until its kind shows.
+//! A test that no longer panics has passed `SEED_COUNT` seeds: move its scenario to `regressions/`.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+use std::{
+    collections::BTreeMap,
+    path::Path,
+    sync::{Arc, Mutex, OnceLock},
+    thread,
+};
+
+use trackmesh_scenario::Scenario;
+use trackmesh_sim::{Options, search::Failure};
+
+const SEED_COUNT: u64 = 120;
+/// The number of seeds that run at once. It is fixed, so that every host judges the same seeds.
+const BATCH_SIZE: u64 = 3;
+
+type RunCache = BTreeMap<(&'static str, u64), Arc<OnceLock<Vec<Failure>>>>;
+
+/// Simulates each seed of a scenario once for all tests. `seed_offset` counts from the file's seed.
+fn list_failures(name: &'static str, seed_offset: u64) -> Vec<Failure> {
+    static RUNS: Mutex<RunCache> = Mutex::new(BTreeMap::new());
+    let run_seed = || {
+        let path = format!("{}/tests/known_issues/{name}.toml", env!("CARGO_MANIFEST_DIR"));
+        let mut scenario = Scenario::load(Path::new(&path)).unwrap();
+        scenario.seed += seed_offset;
+        let directory = tempfile::tempdir().unwrap();
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+        pool.install(|| common::check_run(&scenario, Options::default(), directory.path()).1)
+    };
+    let run = RUNS.lock().unwrap().entry((name, seed_offset)).or_default().clone();
+    run.get_or_init(run_seed).clone()
+}
+
+fn assert_kind_is_absent(name: &'static str, kind: &str) {
+    for first_offset in (0..SEED_COUNT).step_by(BATCH_SIZE as usize) {
+        let seed_offsets = first_offset..first_offset + BATCH_SIZE;
+        thread::scope(|scope| {
+            for seed_offset in seed_offsets.clone() {
+                scope.spawn(move || list_failures(name, seed_offset));
+            }
+        });
+        for failure in seed_offsets.flat_map(|seed_offset| list_failures(name, seed_offset)) {
+            assert!(failure.kind != kind, "{failure:?}");
+        }
+    }
+}
+
+/// Defines a module for each scenario file, with one test for each kind of failure that it shows.
+macro_rules! define_expected_failures {
+    ($($scenario:ident { $($test:ident: $kind:literal,)* })*) => {
+        $(mod $scenario {
+            $(#[test]
+            #[should_panic(expected = $kind)]
+            fn $test() {
+                super::assert_kind_is_absent(stringify!($scenario), $kind);
+            })*
+        })*
+    };
+}
+
+define_expected_failures! {
+    saturated_channel {
+        missing_target: "exactly_once/missing_target",
+        track_too_old: "exactly_once/track_too_old",
+        ended_source_listed: "no_silent_drop/ended_source_listed",
+    }
+    channel_surge {
+        ghost: "exactly_once/ghost",
+        not_watching: "true_picture/not_watching",
+    }
+    cold_start {
+        source_unlisted: "no_silent_drop/source_unlisted",
+    }
+    radio_roots {
+        headless_tracks: "balance/headless_tracks",
+    }
+    departing_group {
+        head_overloaded: "balance/head_overloaded",
+    }
+    long_partition {
+        double: "exactly_once/double",
+        id_changed: "stable_ids/id_changed",
+        id_moved: "stable_ids/id_moved",
+        source_unlisted: "no_silent_drop/source_unlisted",
+        source_listed_twice: "no_silent_drop/source_listed_twice",
+        untrue_end_reason: "no_silent_drop/untrue_end_reason",
+    }
+    radar_outages {
+        double: "exactly_once/double",
+        id_changed: "stable_ids/id_changed",
+        wrong_age: "no_silent_drop/wrong_age",
+        headless_tracks: "balance/headless_tracks",
+    }
+    harsh_sensors {
+        missing_target: "exactly_once/missing_target",
+        double: "exactly_once/double",
+        ambiguous_targets: "exactly_once/ambiguous",
+        ambiguous_ids: "stable_ids/ambiguous",
+    }
+    clock_step_in_pause {
+        false_coverage: "true_picture/false_coverage",
+    }
+    cut_off_during_track_break {
+        id_changed: "stable_ids/id_changed",
+    }
+}
