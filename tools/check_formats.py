@@ -110,8 +110,7 @@ def get_value(record: Any, path: str) -> float:
 
 
 def read_capture(path: Path | None) -> bytes | None:
-    if path is None or not path.exists():
-        print(f"notice: skipping the check of a real capture, because {path} is absent")
+    if path is None:
         return None
     with path.open("rb") as file:
         _, frame = next(iter(dpkt.pcap.Reader(file)))

@@ -29,12 +29,15 @@ from deployment import (
 ROOT_ADDRESS, RADAR_ADDRESS, PROXY_ADDRESS = "198.18.0.1", "198.18.0.2", "198.18.0.200"
 RADAR_PREFIX = "ip netns exec radar"
 FEED_GROUP, DISPLAY_GROUP = ("239.1.0.1", 8600), ("239.2.3.1", 6969)
+RADIO_GROUP = "239.77.0.1"
 ROOT_URL = f"https://{ROOT_ADDRESS}:7480"
 ROOT_ARGUMENTS = f"{ROOT_URL} --token-file api.token --ca-file ca.crt"
 TARGET = Vessel(63.03, 4.05, 1, 1)
 # Linux allows one socket 20 memberships, counting those of removed interfaces.
 REPLUG_COUNT = 22
-SCENARIO = """duration_s = 15
+# The only root of SCENARIO cannot recover if its launcher misses the start time.
+START_DELAY_S = 20
+SCENARIO = """duration_s = 30
 roots = [{ position_km = [0, 0] }]
 radars = [{ kind = "boat", count = 1, area_km = [0, 2, 3, 3], speed_mps = [5, 10] }]
 targets = [{ domain = "surface", count = 3, area_km = [0, 0, 3, 3], speed_mps = [1, 10] }]
@@ -48,6 +51,14 @@ def plug_radio(interface_index: int) -> None:
     run_tool("ip link set port0 master air up")
     run_tool(f"ip -n radar address add {RADAR_ADDRESS}/16 brd + dev radio0")
     run_tool("ip -n radar link set radio0 up")
+
+
+def wait_for_memberships() -> None:
+    """Waits until the radio and the feed of the radar have joined their groups on radio0."""
+    deadline, groups = time.monotonic() + HANG_TIMEOUT_S, {RADIO_GROUP, FEED_GROUP[0]}
+    while not groups <= set(run_tool("ip -n radar maddress show dev radio0").split()):
+        assert time.monotonic() < deadline, f"timed out waiting until radio0 has joined {groups}"
+        time.sleep(0.1)
 
 
 def build_network() -> None:
@@ -66,7 +77,7 @@ def start_fleet(deployment: Deployment) -> None:
     radar |= {"feed.multicast_interface": RADAR_ADDRESS, "range_km": 12, "scan_period_s": 1}
     radar |= {"api.tls_proxy": PROXY_ADDRESS}
     rows = [{"id": 1, "role": "root", **shared}, {"id": 2, "role": "radar", **shared, **radar}]
-    deployment.create_fleet(rows, "--subnet 198.18.0.0/16 --multicast-group 239.77.0.1")
+    deployment.create_fleet(rows, f"--subnet 198.18.0.0/16 --multicast-group {RADIO_GROUP}")
     deployment.run_command("keygen api.token")
     deployment.run_command("certificate root-1.toml radar-2.toml")
     deployment.start_command("root --config root-1.toml")
@@ -128,7 +139,7 @@ def check_access(directory: Path) -> None:
 def check_run_on_two_hosts(deployment: Deployment) -> None:
     (deployment.directory / "pair.toml").write_text(SCENARIO)
     arguments = f"up pair.toml --hosts {ROOT_ADDRESS},{RADAR_ADDRESS} --key-file network.key"
-    arguments += f" --start-time {int(time.time()) + 10}"
+    arguments += f" --start-time {int(time.time()) + START_DELAY_S}"
     launchers = [
         deployment.start_command(f"{arguments} --host-index {index} --out host{index}", prefix)
         for index, prefix in enumerate(["", RADAR_PREFIX])
@@ -158,7 +169,7 @@ def main() -> None:
             for index in indices:
                 run_tool("ip link delete port0")
                 plug_radio(index)
-                time.sleep(1)
+                wait_for_memberships()
             check_multicast(deployment, occasion)
         check_run_on_two_hosts(deployment)
 

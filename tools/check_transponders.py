@@ -222,7 +222,7 @@ def main() -> None:
         root.wait()
         deployment.start_command("root --config root-1.toml")
         deployment.wait_for_picture(get_url(ROOT), "so has a restarted root", has_identities)
-        if arguments.recording and arguments.recording.exists():
+        if arguments.recording:
             check_recording(deployment, arguments.recording)
 
 

@@ -5,7 +5,7 @@
 
 mod common;
 
-use std::{fs, net::TcpListener, path::Path, sync::Arc, time::Duration};
+use std::{fs, path::Path, sync::Arc, time::Duration};
 
 use common::{Program, run_command, wait_until};
 use nix::sys::signal::Signal;
@@ -52,13 +52,13 @@ fn read_pictures(name: &str) -> Vec<Arc<Picture>> {
 
 /// Restores the fixture `name` and starts a single root on it. Returns the root and its URL.
 fn start_restored_root(directory: &Path, name: &str) -> (Program, String) {
-    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-    // The port picks a loopback subnet, so that concurrent tests do not collide.
-    let [high, low] = address.port().to_be_bytes();
+    // The process ID and `name` keep concurrent tests apart.
+    let [_, _, high, low] = (std::process::id() * 2 + u32::from(name == "backup")).to_be_bytes();
+    let subnet_prefix = format!("127.{}.{low}", high | 0x80);
+    let address = format!("{subnet_prefix}.1:7480");
     let config = format!(
         "id = 1\nkey_file = 'key'\ndata_directory = 'data'\nposition = [63, 4]\nreplicas = [1]\n\
-         api.listen = '{address}'\n[radio]\nsubnet = '127.{}.{low}.0/24'\nrate_mbit_s = 10\n",
-        high / 2
+         api.listen = '{address}'\n[radio]\nsubnet = '{subnet_prefix}.0/24'\nrate_mbit_s = 10\n"
     );
     fs::write(directory.join("root.toml"), config).unwrap();
     run_command(directory, "keygen key").unwrap();

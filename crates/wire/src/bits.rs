@@ -285,11 +285,13 @@ impl<'a> BitReader<'a> {
 
 #[cfg(test)]
 mod tests {
-    use proptest::prelude::*;
+    use proptest::{prelude::*, test_runner::RngSeed};
 
     use super::*;
 
     proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
         #[test]
         fn every_code_round_trips(fields in prop::collection::vec((any::<u64>(), 0..64u32, 0..64u32), 0..40)) {
             let mut writer = BitWriter::default();
@@ -315,6 +317,8 @@ mod tests {
     }
 
     proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
         #[test]
         fn batches_of_rice_codes_equal_single_ones(
             fields in prop::collection::vec((any::<u64>(), 0..7u32), 0..100),

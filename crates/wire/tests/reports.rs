@@ -1,6 +1,6 @@
 //! Round trips, sizes and robustness of the report encodings.
 
-use proptest::prelude::*;
+use proptest::{prelude::*, test_runner::RngSeed};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
 use trackmesh_types::*;
@@ -331,6 +331,8 @@ fn decode_mutated<M: Report>(first: &M, second: &M, mutations: &[(usize, u8)]) -
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
     #[test]
     fn mutated_messages_decode_to_finite_values_or_fail(
         mutations in prop::collection::vec((1..1200usize, any::<u8>()), 1..12),

@@ -218,11 +218,13 @@ impl<const MANTISSA_BITS: u32> Scale<MANTISSA_BITS> {
 
 #[cfg(test)]
 mod tests {
-    use proptest::prelude::*;
+    use proptest::{prelude::*, test_runner::RngSeed};
 
     use super::*;
 
     proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
         #[test]
         fn mostly_equal_columns_round_trip(
             values in prop::collection::vec(
