@@ -13,6 +13,8 @@ from pathlib import Path
 import numpy as np
 from feeder.live import play_track_lists
 from feeder.radar import Conditions
+from feeder.replay import replay_track_lists
+from feeder.report import LIMITS, LIVENESS_LIMITS
 from feeder.scoring import score_pictures
 from feeder.simulation import simulate_fleet
 from feeder.track_lists import TrackList, read_json_lines, write_json_lines
@@ -47,6 +49,20 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument(
         "--undeclared-sensors", action="store_true", help="configure no sensor properties"
     )
+    run.add_argument(
+        "--liveness-only", action="store_true", help="apply only limits that a busy host meets"
+    )
+    replay = commands.add_parser("replay", parents=[world], help="feed simulated nodes instead")
+    replay.add_argument("--binary", type=Path, default=Path("target/debug/examples/replay_feed"))
+    replay.add_argument(
+        "--expected-failures",
+        nargs="+",
+        choices=LIMITS,
+        default=[],
+        metavar="FIGURE",
+        help="exit 0 only if exactly these figures are beyond their limits",
+    )
+    parser.set_defaults(liveness_only=False, expected_failures=[])
     write = commands.add_parser("write", parents=[world], help="only write the track lists")
     write.add_argument("--out", type=Path, required=True, help="the JSON Lines file")
     score = commands.add_parser("score", help="score recorded pictures")
@@ -79,11 +95,18 @@ def execute_command(arguments: argparse.Namespace) -> int:
         play_track_lists(track_lists, arguments.binary, arguments.out, declares_sensors)
         write_json_lines(arguments.out / "track-lists.jsonl", track_lists)
         pictures = read_json_lines(arguments.out / "pictures.jsonl")
+    elif arguments.command == "replay":
+        track_lists = generate_track_lists(arguments)
+        pictures = replay_track_lists(track_lists, arguments.binary)
     else:
         track_lists, pictures = map(read_json_lines, (arguments.track_lists, arguments.pictures))
     report = score_pictures(track_lists, pictures)
     print(report.format_summary())
-    return 1 if report.list_failures() else 0
+    failures = report.list_failures(LIVENESS_LIMITS if arguments.liveness_only else LIMITS)
+    if set(failures) == set(arguments.expected_failures):
+        return 0
+    print(f"feeder: {failures} failed, expected {arguments.expected_failures}", file=sys.stderr)
+    return 1
 
 
 def main() -> int:
@@ -93,7 +116,7 @@ def main() -> int:
         return execute_command(parse_arguments())
     except KeyError as error:
         print(f"feeder: a track list or picture lacks the member {error}", file=sys.stderr)
-    except (OSError, ValueError, subprocess.SubprocessError) as error:
+    except (AssertionError, OSError, ValueError, subprocess.SubprocessError) as error:
         print(f"feeder: {error}", file=sys.stderr)
     return 2
 

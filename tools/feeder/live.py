@@ -10,7 +10,7 @@ from pathlib import Path
 from deployment import Deployment, Json
 
 from .simulation import ROOT_IDS
-from .track_lists import TrackList, encode_datagrams
+from .track_lists import TrackList, describe_sensor, encode_datagrams
 
 FEED_PORT, BACKBONE_PORT, API_PORT = 7410, 7402, 7480
 START_DELAY_S = 3
@@ -38,18 +38,10 @@ def list_fleet_rows(track_lists: list[TrackList], declares_sensors: bool) -> lis
     for radar in radars:
         address, profile = f"{get_host(radar['radar'])}:{FEED_PORT}", radar["profile"]
         row = {"id": radar["radar"], "role": "radar", "format": "native", "input": address}
-        rows.append(row | (describe_sensor(profile) if declares_sensors else {}))
+        for key, value in describe_sensor(profile).items() if declares_sensors else ():
+            row[f"feed.sensor.{key}"] = str(value).lower()
+        rows.append(row)
     return [row | {"api_listen": f"{get_host(row['id'])}:{API_PORT}"} for row in rows]
-
-
-def describe_sensor(profile: Json) -> Json:
-    """Returns the fleet columns that an operator copies from the data sheet."""
-    return {
-        "feed.sensor.domains": f"['{profile['domain']}']",
-        "feed.sensor.scan_period_s": profile["scan_period_s"],
-        "feed.sensor.latency_s": profile["latency_s"],
-        "feed.sensor.measures_altitude": str(profile["altitude_sigma_m"] is not None).lower(),
-    }
 
 
 def play_track_lists(

@@ -5,7 +5,8 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 MAX_EXAMPLES_PER_KIND = 6
-LIMITS = {
+Limits = dict[str, tuple[float, float]]
+LIMITS: Limits = {
     "picture_share": (0.98, 1),
     "completeness": (0.999, 1),
     "completeness_with_ambiguous": (0.95, 1),
@@ -18,6 +19,7 @@ LIMITS = {
     "accuracy_honesty": (0.5, 1.5),
     "outlier_share": (0, 0.01),
 }
+LIVENESS_LIMITS: Limits = {"picture_share": (0.5, 1), "completeness": (0.5, 1)}
 
 
 @dataclass
@@ -70,11 +72,11 @@ class Report:
             "outlier_share": counts["outliers"] / fresh_count,
         }
 
-    def list_failures(self) -> list[str]:
+    def list_failures(self, limits: Limits = LIMITS) -> list[str]:
         return [
             name
             for name, value in self.compute_figures().items()
-            if not LIMITS[name][0] <= value <= LIMITS[name][1]
+            if name in limits and not limits[name][0] <= value <= limits[name][1]
         ]
 
     def format_summary(self) -> str:

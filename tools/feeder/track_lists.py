@@ -53,6 +53,16 @@ class TrackList(TypedDict):
     tracks: list[LocalTrack]
 
 
+def describe_sensor(profile: dict[str, Any]) -> dict[str, Any]:
+    """Returns the `[feed.sensor]` table that an operator copies from the data sheet."""
+    return {
+        "domains": [profile["domain"]],
+        "scan_period_s": profile["scan_period_s"],
+        "latency_s": profile["latency_s"],
+        "measures_altitude": profile["altitude_sigma_m"] is not None,
+    }
+
+
 def write_json_lines(path: Path, documents: Iterable[object]) -> None:
     with path.open("w") as file:
         file.writelines(json.dumps(item, separators=(",", ":")) + "\n" for item in documents)

@@ -21,4 +21,4 @@ mod simulation;
 
 pub use officer::Officer;
 pub use options::Options;
-pub use simulation::{Outcome, SlowEvent, simulate, simulate_with_officer};
+pub use simulation::{Outcome, SlowEvent, replay_track_lists, simulate, simulate_with_officer};

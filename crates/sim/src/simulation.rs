@@ -2,7 +2,7 @@
 
 use std::{
     cell::RefCell,
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     path::Path,
     rc::Rc,
     sync::{Arc, atomic::AtomicU64},
@@ -14,7 +14,7 @@ use trackmesh_scenario::{
     ChannelModel, DiskState, FaultAction, LinkFaults, Network, PartitionClients, Scenario,
     Selector, SharedChannel, TRANSMISSION_DELAY_S, Transceiver, World,
 };
-use trackmesh_types::{Instant, NodeId, NodeStatus, Picture, Role};
+use trackmesh_types::{Instant, NodeId, NodeStatus, Picture, Role, TrackList};
 use trackmesh_verify::recording::{
     Entry, EventLog, Manifest, Mode, NodeList, NodeListEntry, prepare_run_directory,
 };
@@ -117,24 +117,41 @@ pub fn simulate_with_officer(
     options: Options,
     run_directory: &Path,
     officer: Option<Rc<RefCell<dyn Officer>>>,
-    mut report_progress: impl FnMut(u32),
+    report_progress: impl FnMut(u32),
 ) -> anyhow::Result<Outcome> {
     let mut simulation = Simulation::create(scenario, options, run_directory)
         .with_context(|| format!("cannot write to {}", run_directory.display()))?;
     simulation.officer = officer;
-    for cycle_count in 1..=scenario.duration_s {
-        simulation.run_until(to_instant(cycle_count.into()))?;
-        report_progress(cycle_count);
-    }
-    let hosts = simulation.scheduler.get_hosts().iter();
-    simulation.outcome.statuses = hosts.filter_map(|h| h.get_status(simulation.now)).collect();
-    simulation.heal_and_settle()?;
-    simulation.event_log.flush()?;
-    simulation.outcome.slowest_events = find_slowest_events(simulation.scheduler.get_hosts());
-    Ok(simulation.outcome)
+    simulation.run_scenario(report_progress)
+}
+
+/// Equals [`simulate`], with `track_lists` in place of the lists of the scenario's sensors.
+///
+/// Each key is a radar and a step. The checker has no truth for the tracks of such a run.
+pub fn replay_track_lists(
+    scenario: &Scenario,
+    track_lists: BTreeMap<(NodeId, u32), TrackList>,
+    run_directory: &Path,
+) -> anyhow::Result<Outcome> {
+    let mut simulation = Simulation::create(scenario, Options::default(), run_directory)?;
+    simulation.environment.replayed_lists = track_lists;
+    simulation.run_scenario(drop)
 }
 
 impl Simulation {
+    fn run_scenario(mut self, mut report_progress: impl FnMut(u32)) -> anyhow::Result<Outcome> {
+        for cycle_count in 1..=self.environment.scenario.duration_s {
+            self.run_until(to_instant(cycle_count.into()))?;
+            report_progress(cycle_count);
+        }
+        let hosts = self.scheduler.get_hosts().iter();
+        self.outcome.statuses = hosts.filter_map(|h| h.get_status(self.now)).collect();
+        self.heal_and_settle()?;
+        self.event_log.flush()?;
+        self.outcome.slowest_events = find_slowest_events(self.scheduler.get_hosts());
+        Ok(self.outcome)
+    }
+
     fn create(scenario: &Scenario, options: Options, run_directory: &Path) -> anyhow::Result<Self> {
         let network = Network::new(scenario);
         prepare_run_directory(run_directory)?;
@@ -156,6 +173,7 @@ impl Simulation {
                 network,
                 link_faults: LinkFaults::default(),
                 world: World::new(scenario),
+                replayed_lists: BTreeMap::new(),
                 channel_table: (scenario.radio.channel == ChannelModel::Shared).then(|| {
                     (0..SharedChannel::count_table_words(scenario))
                         .map(|_| AtomicU64::new(0))

@@ -1,8 +1,9 @@
 //! The state that all hosts share.
 
-use std::{sync::atomic::AtomicU64, time::Duration};
+use std::{collections::BTreeMap, sync::atomic::AtomicU64, time::Duration};
 
 use trackmesh_scenario::{LinkFaults, Network, Scenario, World};
+use trackmesh_types::{NodeId, TrackList};
 
 use crate::Options;
 
@@ -13,6 +14,8 @@ pub(crate) struct Environment {
     pub network: Network,
     pub link_faults: LinkFaults,
     pub world: World,
+    /// By radar and step. Each replaces the list of the sensor in `world`.
+    pub replayed_lists: BTreeMap<(NodeId, u32), TrackList>,
     /// The reservations of a shared channel. Hosts write to it within a window.
     pub channel_table: Option<Box<[AtomicU64]>>,
     /// No frame arrives sooner than this after it was sent.

@@ -182,8 +182,10 @@ impl Host {
                 let Some(sensor) = environment.world.get_sensor(self.spec.id) else { return };
                 let cycle_start =
                     self.read_clocks(to_instant(environment.world.get_step().into())).wall;
-                let list = Box::new(sensor.build_track_list(self.boot, cycle_start));
-                self.deliver_input(now, HostInput::TrackList(list), environment);
+                let key = (self.spec.id, environment.world.get_step());
+                let list = environment.replayed_lists.get(&key).cloned();
+                let list = list.unwrap_or_else(|| sensor.build_track_list(self.boot, cycle_start));
+                self.deliver_input(now, HostInput::TrackList(Box::new(list)), environment);
             }
             Some(HostEvent::Reception) => {
                 let world = &environment.world;
