@@ -103,9 +103,6 @@ define_expected_failures! {
         ambiguous_targets: "exactly_once/ambiguous",
         ambiguous_ids: "stable_ids/ambiguous",
     }
-    clock_step_in_pause {
-        false_coverage: "true_picture/false_coverage",
-    }
     cut_off_during_track_break {
         id_changed: "stable_ids/id_changed",
     }
