@@ -12,6 +12,7 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
+use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
@@ -23,7 +24,9 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::error::ApiError;
 
-const MAX_CONNECTIONS: usize = 8192;
+const MAX_CONNECTIONS: u64 = 8192;
+/// The descriptors that connections leave for the archive, the links and the feeds.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 256;
 /// Limits the request line and headers, and the response bytes that wait in user space.
 const MAX_BUFFER_BYTES: usize = 16 << 10;
 /// Limits the TLS handshake, the request headers, and the idle time between requests.
@@ -55,7 +58,7 @@ pub async fn accept_connections(
     router: Router,
     low_priority_runtime: Handle,
 ) {
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    let permits = Arc::new(Semaphore::new(compute_connection_limit()));
     loop {
         let (socket, peer) = match listener.accept().await {
             Ok((socket, peer)) if is_peer_allowed(peer.ip(), tls_proxy) => (socket, peer.ip()),
@@ -81,6 +84,13 @@ pub async fn accept_connections(
             drop(permit);
         });
     }
+}
+
+fn compute_connection_limit() -> usize {
+    let (descriptor_limit, _) = getrlimit(RLIMIT_NOFILE).expect("the resource is valid");
+    let available_count =
+        descriptor_limit - RESERVED_DESCRIPTOR_COUNT.min(descriptor_limit / 8 * 7);
+    available_count.min(MAX_CONNECTIONS) as usize
 }
 
 /// A dual-stack listener sees an IPv4 peer under an IPv4-mapped address.

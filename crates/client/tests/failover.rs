@@ -210,3 +210,37 @@ fn a_partition_goes_on_after_the_clock_of_the_client_stood_still() {
     });
     assert_eq!(results, [true, true, true, false, true]);
 }
+
+#[test]
+#[should_panic(expected = "the radar was never asked")]
+fn a_client_with_partial_pictures_asks_a_radar_that_has_announced_none() {
+    let mut failover = Failover::new(Instant(0), 2);
+    let is_radar_asked = (0..30).any(|second| {
+        let (now, cycle) = (Instant(second * 1_000_000), Cycle(second));
+        failover.handle_heartbeat(now, 0, Some(Announcement { cycle, scope: PARTIAL, age_ms: 0 }));
+        failover.handle_heartbeat(now, 1, None);
+        failover.accept_picture(now, cycle, PARTIAL);
+        failover.update_route(now).unwrap().endpoint_index == 1
+    });
+    assert!(is_radar_asked, "the radar was never asked");
+}
+
+#[test]
+#[should_panic(expected = "the keyframe was abandoned")]
+fn a_keyframe_on_a_slow_link_is_not_abandoned_for_a_heartbeat_that_it_delays() {
+    let mut failover = Failover::new(Instant(0), 2);
+    for time_ms in (0..10_000).step_by(10) {
+        let (now, cycle) = (Instant(time_ms * 1000), Cycle(time_ms / 1000));
+        for (index, delay_ms) in [(0, if cycle.0 == 0 { 0 } else { 300 }), (1, 0)] {
+            if time_ms % 1000 == delay_ms {
+                let announcement = Announcement { cycle, scope: Scope::Global, age_ms: 0 };
+                failover.handle_heartbeat(now, index, Some(announcement));
+            }
+        }
+        failover.handle_progress(now);
+        assert!(
+            failover.update_route(now).unwrap().endpoint_index == 0,
+            "the keyframe was abandoned"
+        );
+    }
+}

@@ -356,3 +356,16 @@ fn the_front_page_is_the_console_or_says_what_that_needs() {
     let page = TestNode::start_radar().build_request("/").send().unwrap().text().unwrap();
     assert!(page.contains(trackmesh_api::get_console_requirement().unwrap_or("app.js")));
 }
+
+#[test]
+#[should_panic(expected = "the stream began with an unconfirmed picture")]
+fn a_stream_without_after_begins_with_a_confirmed_picture() {
+    let node = TestNode::start(Default::default(), Some(&[]));
+    let response = node.build_request("/v1/stream?format=json").send().unwrap();
+    let mut lines = BufReader::new(response).lines();
+    for picture in generate_pictures(10, 5) {
+        node.publish_pictures(&[picture]);
+        let line = lines.next().unwrap().unwrap();
+        assert!(line.is_empty(), "the stream began with an unconfirmed picture");
+    }
+}
