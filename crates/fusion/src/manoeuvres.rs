@@ -6,6 +6,7 @@ use trackmesh_types::{Domain, LocalPlane, LocalTrack, TrackList, TrackNumber};
 
 use crate::{
     estimate::{CovarianceExt, add_scaled, dot, split_vector, subtract, turn_clockwise},
+    model::motion::compute_max_acceleration_mps2,
     prefetch::prefetch_value,
 };
 
@@ -75,6 +76,8 @@ struct Step {
     /// The change of velocity stands out from the noise.
     is_manoeuvre: bool,
     is_jump: bool,
+    /// A real target can change its velocity by this much.
+    is_possible: bool,
 }
 
 impl ManoeuvreMonitor {
@@ -153,7 +156,7 @@ impl ManoeuvreMonitor {
     fn add_lag(&mut self, step: &Step) {
         let squared_change = dot(step.change_mps, step.change_mps);
         let lag_s = dot(step.lead_m, step.change_mps) / squared_change;
-        if lag_s.abs() < 3.0 * MAX_LAG_S {
+        if step.is_possible && lag_s.abs() < 3.0 * MAX_LAG_S {
             let weight = squared_change / step.seconds.powi(2);
             self.lag_numerator += weight * lag_s;
             self.lag_denominator += weight;
@@ -202,6 +205,8 @@ impl TrackMotion {
             let sigma_m = track.position_covariance.add(last.position_covariance).trace().sqrt();
             let max_lead_m = MAX_LAG_S * squared_change.sqrt() + JUMP_SIGMA_COUNT * sigma_m;
             let is_jump = dot(lead_m, lead_m) > max_lead_m * max_lead_m;
+            let speed_mps =
+                split_vector(last.velocity_mps).0.min(split_vector(track.velocity_mps).0);
             Step {
                 seconds,
                 change_mps,
@@ -209,6 +214,8 @@ impl TrackMotion {
                 lead_m,
                 is_manoeuvre: excess > 0.0,
                 is_jump,
+                is_possible: acceleration_mps2
+                    <= compute_max_acceleration_mps2(track.domain, speed_mps),
             }
         })
     }
@@ -299,6 +306,14 @@ mod tests {
         let position = LocalPlane::new(GeoPoint::default()).unproject([4e3, 2e3]).to_geo_point();
         monitor.observe_list(&create_list(19.001, position, [200.0, 200.0], Some(900.0)), 0.0);
         assert!(monitor.describe_track(1).acceleration_mps2 <= 20.0);
+    }
+
+    #[test]
+    fn an_impossible_speed_does_not_change_the_lag() {
+        let mut monitor = observe_aircraft(10.0, 3.0);
+        let position = LocalPlane::new(GeoPoint::default()).unproject([4e3, 2e3]).to_geo_point();
+        monitor.observe_list(&create_list(20.0, position, [2000.0, 170.0], Some(900.0)), 0.0);
+        assert!((monitor.get_tracker_lag_s() - 3.0).abs() < 0.1);
     }
 
     #[test]

@@ -228,3 +228,32 @@ fn mutated_statistics_never_give_an_estimate_that_is_not_finite() {
     }
     assert!(estimate_count > 3000);
 }
+
+#[test]
+fn one_impossible_speed_does_not_outweigh_radars_that_agree() {
+    assert_speeds_are_rejected(&[(55.0, 3), (510.0, 3), (510.0, 2)]);
+}
+
+/// The newest observation of a possible acceleration counts as the start of a manoeuvre.
+#[test]
+#[should_panic(expected = "one radar sets the speed")]
+fn one_possible_speed_does_not_outweigh_radars_that_agree() {
+    assert_speeds_are_rejected(&[(4.5, 3)]);
+}
+
+/// Each case has the speed that one radar gives a stationary boat, and the number of radars.
+fn assert_speeds_are_rejected(cases: &[(f64, u16)]) {
+    for &(speed_mps, radar_count) in cases {
+        let create_radar_report = |radar| {
+            let mut report = create_report(radar, &[(LABEL, 1e3)]);
+            let track = &mut report.tracks[0];
+            track.prediction_s = if radar == 0 { 0.1 } else { 0.9 };
+            if radar == 0 {
+                (track.velocity_mps[1], track.acceleration_mps2) = (speed_mps, speed_mps);
+            }
+            report
+        };
+        let tracks = combine_reports(&Vec::from_iter((0..radar_count).map(create_radar_report)));
+        assert!(tracks[0].estimate.velocity_mps[1] < 0.5, "one radar sets the speed: {tracks:?}");
+    }
+}

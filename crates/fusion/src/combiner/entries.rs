@@ -10,11 +10,11 @@ use super::headings::{HeadingError, SharedTargets, add_rate_error};
 use crate::{
     BiasStatistics,
     bias::{BiasAccumulator, are_statistics_due},
-    estimate::{Measurement, PlaneTransform},
+    estimate::{Measurement, PlaneTransform, split_vector},
     model::{
         fuse::{Fusion, Measurements, fuse_consistent_with_hulls},
         hull::HullShares,
-        motion::add_acceleration_error,
+        motion::{add_acceleration_error, compute_max_acceleration_mps2},
     },
     prefetch::prefetch_value,
     prepare::{BiasVariance, is_usable},
@@ -32,6 +32,8 @@ const STATISTICS_GATE: f64 = 150.0;
 /// They bound the time of a calibration, which delays the head's report.
 const MAX_CALIBRATION_ENTRY_COUNT: usize = 6000;
 const HULL_SAMPLE_COUNT: usize = 200;
+/// A wrong velocity is off by its acceleration times at least this interval, however new it is.
+const MIN_UPDATE_INTERVAL_S: f64 = 1.0;
 
 pub type Indexes = SmallVec<[u32; 12]>;
 /// A fusion, and the positions of the measurements that it leaves out.
@@ -225,15 +227,24 @@ impl Entries {
     }
 
     /// Returns the measurements of entries of one target. The acceleration that any of its radars
-    /// has seen widens those of all.
+    /// has seen widens those of all, unless it is impossible: then it widens only that radar's own.
     pub fn list_measurements(&self, indexes: &[u32]) -> Measurements {
         let entries = indexes.iter().map(|&index| self.get_entry(index));
-        let acceleration_mps2 =
-            entries.clone().map(|e| e.track.acceleration_mps2).fold(0.0, f64::max);
+        let limits_mps2 = entries.clone().map(|Entry { track, .. }| {
+            compute_max_acceleration_mps2(track.domain, split_vector(track.velocity_mps).0)
+        });
+        let limit_mps2 = limits_mps2.fold(f64::INFINITY, f64::min);
+        let shared_mps2 = (entries.clone().map(|entry| entry.track.acceleration_mps2))
+            .filter(|&acceleration_mps2| acceleration_mps2 <= limit_mps2)
+            .fold(0.0, f64::max);
         let widen = |&Entry { radar, ref track, mut measurement }| {
             let Radar { position_m, tracker_lag_s, .. } = self.radars[radar];
             self.heading_errors[radar].correct_estimate(&mut measurement.estimate, position_m);
             let delay_s = track.prediction_s + tracker_lag_s;
+            let (acceleration_mps2, delay_s) = match track.acceleration_mps2 {
+                own_mps2 if own_mps2 > limit_mps2 => (own_mps2, delay_s.max(MIN_UPDATE_INTERVAL_S)),
+                _ => (shared_mps2, delay_s),
+            };
             add_acceleration_error(&mut measurement.estimate, acceleration_mps2, delay_s);
             measurement
         };

@@ -1,6 +1,6 @@
 //! The motion model: a target keeps its velocity, except while it manoeuvres.
 
-use trackmesh_types::Estimate;
+use trackmesh_types::{Domain, Estimate};
 
 use crate::estimate::{CovarianceExt, add_scaled, split_vector};
 
@@ -63,6 +63,14 @@ pub fn add_acceleration_error(estimate: &mut Estimate, observed_mps2: f64, delay
     estimate.shared_sigma_m = (estimate.shared_sigma_m.powi(2) + position_variance).sqrt();
     estimate.position_covariance = estimate.position_covariance.add_isotropic(position_variance);
     estimate.velocity_variance += velocity_variance;
+}
+
+/// Returns the largest acceleration of a real target. A larger one comes from a wrong velocity.
+#[inline]
+pub fn compute_max_acceleration_mps2(domain: Domain, speed_mps: f64) -> f64 {
+    const MAX_TURN_RATE_RAD_S: f64 = 0.3;
+    let at_rest_mps2 = if domain == Domain::Air { 30.0 } else { 5.0 };
+    at_rest_mps2 + MAX_TURN_RATE_RAD_S * speed_mps
 }
 
 /// Returns the probability that a manoeuvre falls into a time of `seconds`.
