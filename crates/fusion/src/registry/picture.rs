@@ -93,7 +93,7 @@ pub fn build_picture(
                 store.tracks.set_awaited(handle, is_awaited);
                 store.tracks.published.push((id, handle));
             }
-            Some(Outcome::Ended(reason)) => end_track(store, handle, reason),
+            Some(Outcome::Ended(reason)) => end_track(store, handle, reason, expiry_cycle),
             None => {}
         }
     }
@@ -102,6 +102,7 @@ pub fn build_picture(
         Some(radar.bindings.get(&source.number)?.track)
     });
     picture.next_track_id = store.tracks.next_id;
+    store.radars.values_mut().for_each(|radar| radar.prune_expired_sources(cycle));
     picture.radars.extend(store.radars.iter().filter_map(|(&id, radar)| {
         radar.to_coverage(id, cycle, unpublished_counts.get(&id).copied().unwrap_or(0))
     }));
@@ -121,14 +122,18 @@ fn publish_new_tracks(store: &mut Store, expiry_cycle: Cycle) -> FxHashMap<NodeI
             && (track.has_ended && track.id.is_none()
                 || data_cycle + MAX_RESUMPTION_CYCLES < cycle);
         if is_abandoned || data_cycle < expiry_cycle {
-            end_track(store, handle, EndReason::Lost);
+            end_track(store, handle, EndReason::Lost, expiry_cycle);
         } else if is_publishable(store, track) {
             let id = store.tracks.publish_track(handle);
             store.label_sources(handle, id);
         } else {
-            for source in
-                track.get_live_sources().iter().filter(|&&s| !is_being_confirmed(store, s))
-            {
+            // An upload of labels binds an expired source again, before its data arrives.
+            let is_expired = |source: Source| {
+                let radar = store.radars.get(&source.radar).filter(|_| track.data.is_none());
+                radar.is_some_and(|radar| radar.expiry_cycles.contains_key(&source.number))
+            };
+            let is_missing = |&&s: &&Source| !is_being_confirmed(store, s) && !is_expired(s);
+            for source in track.get_live_sources().iter().filter(is_missing) {
                 *unpublished_counts.entry(source.radar).or_default() += 1;
             }
             let is_awaited = track.awaited_cycle > cycle;
@@ -205,9 +210,15 @@ fn find_end_reason(
     (data_cycle < expiry_cycle).then_some(EndReason::Expired)
 }
 
-fn end_track(store: &mut Store, handle: Handle, reason: EndReason) {
+fn end_track(store: &mut Store, handle: Handle, reason: EndReason, expiry_cycle: Cycle) {
+    let is_expired = store.tracks[handle].data.is_some_and(|data| data.cycle < expiry_cycle);
     for source in store.tracks[handle].get_live_sources().to_vec() {
-        store.remove_binding(source);
+        if store.remove_binding(source).is_some()
+            && is_expired
+            && let Some(radar) = store.radars.get_mut(&source.radar)
+        {
+            radar.expiry_cycles.insert(source.number, store.open_cycle);
+        }
     }
     store.tracks.end_track(handle, reason, store.open_cycle);
 }

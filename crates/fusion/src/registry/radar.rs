@@ -91,6 +91,8 @@ pub struct RadarState {
     pub detection: [DetectionModel; 2],
     /// The cycle of each end in the newest request, which voids reports that arrive late.
     pub recent_ends: FxHashMap<TrackNumber, Cycle>,
+    /// The cycle in which each source was last dropped for the age of its observation.
+    pub expiry_cycles: FxHashMap<TrackNumber, Cycle>,
     /// The sources whose tracks were stale in the last picture.
     pub stale_numbers: Vec<TrackNumber>,
     /// Its sources that no other radar confirms.
@@ -170,6 +172,13 @@ impl RadarState {
         }
     }
 
+    /// A radar reports an expired source again for as long as it lists it, which renews its entry.
+    pub fn prune_expired_sources(&mut self, cycle: Cycle) {
+        self.expiry_cycles.retain(|number, expiry_cycle| {
+            cycle <= *expiry_cycle + MAX_OMITTED_CYCLES && !self.recent_ends.contains_key(number)
+        });
+    }
+
     pub fn count_unbound(&self) -> usize {
         self.count_tracks() - self.bindings.len()
     }
@@ -201,7 +210,9 @@ impl RadarState {
         let track_count = track_count.saturating_add(withheld_count);
         // `bindings` can hold sources that began after the request which stated `track_count`.
         let unbound_count = (track_count as usize).saturating_sub(self.bindings.len());
-        let unlisted_count = unbound_count + unpublished_count;
+        let expired =
+            self.expiry_cycles.keys().filter(|number| !self.bindings.contains_key(number));
+        let unlisted_count = unbound_count.saturating_sub(expired.count()) + unpublished_count;
         let is_incomplete = unlisted_count > MAX_UNLISTED_COUNT
             && unlisted_count as f64 > MAX_UNLISTED_SHARE * f64::from(track_count);
         Some(RadarCoverage {
