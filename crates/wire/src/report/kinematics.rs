@@ -211,3 +211,15 @@ pub fn read_values(
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "steps[ALTITUDE_FIELD]")]
+    fn a_large_sigma_does_not_coarsen_an_altitude() {
+        let steps = select_steps(&Kinematics::create_zero(1), [4.0, 1.0, 64.0], [1.0, 4.0]);
+        assert!(steps[ALTITUDE_FIELD] <= 12.0);
+    }
+}
