@@ -1,5 +1,7 @@
 //! Marks, zones and alarms while replicas fail, lose their disks and are cut off.
 
+mod common;
+
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
@@ -205,6 +207,7 @@ fn run_officer(scenario: &Scenario, officer: BusyOfficer) -> BusyOfficer {
     let outcome =
         simulate_with_officer(scenario, options, directory.path(), Some(officer.clone()), drop);
     assert_eq!(outcome.unwrap().problems, [""; 0]);
+    common::assert_only_open_kinds(&common::check_recording(directory.path()));
     officer.take()
 }
 

@@ -22,7 +22,8 @@ const HOUR_S: f64 = 3600.0;
 const YEAR_S: f64 = 365.0 * 24.0 * HOUR_S;
 /// Within this time of a correction, the picture is live with its true time.
 const RECOVERY_TIMEOUT_S: f64 = 10.0;
-const CHECKED_PROMISES: [&str; 3] = ["saved_cycles", "exactly_once", "stable_ids"];
+/// `known_issues` shows these after a partition with a clock error. Suspends cause the second too.
+const OPEN_KINDS: [&str; 2] = ["balance/headless_tracks", "balance/loads_unaccounted"];
 const ALL_ROOTS: &str = "select = 'root'\ncount = 9";
 const FIRST_ROOT: &str = "area_km = [-0.01, -0.01, 0.01, 0.01]";
 const LAST_ROOT: &str = "area_km = [1.99, -0.01, 2.01, 0.01]";
@@ -56,7 +57,7 @@ fn create_scenario(root_count: usize, duration_s: f64, faults: &str) -> Scenario
     Scenario::parse(&text, Path::new("clocks.toml")).unwrap()
 }
 
-/// Returns what each client received. Asserts that `CHECKED_PROMISES` held.
+/// Returns what each client received. Asserts every promise, apart from `OPEN_KINDS`.
 fn run_network(root_count: usize, faults: &str) -> Vec<Receipts> {
     let scenario = create_scenario(root_count, DURATION_S, faults);
     let directory = tempfile::tempdir().unwrap();
@@ -64,7 +65,7 @@ fn run_network(root_count: usize, faults: &str) -> Vec<Receipts> {
     assert_eq!(outcome.problems, [""; 0]);
     let report = verify_run(&[directory.path()], &VerifyOptions::default()).unwrap();
     let mut failures = list_broken_promises(&report);
-    failures.retain(|failure| CHECKED_PROMISES.iter().any(|key| failure.kind.starts_with(key)));
+    failures.retain(|failure| !OPEN_KINDS.contains(&failure.kind.as_str()));
     assert_eq!(failures, [], "{faults}");
     let mut store = PictureStore::open(&[directory.path().to_owned()]).unwrap();
     let mut clients = BTreeMap::<_, Receipts>::new();

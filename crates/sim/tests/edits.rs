@@ -1,5 +1,7 @@
 //! Each request takes effect at most once, and its answer is true.
 
+mod common;
+
 use std::{cell::RefCell, collections::BTreeMap, path::Path, rc::Rc, sync::Arc};
 
 use trackmesh_scenario::Scenario;
@@ -77,6 +79,10 @@ fn run_officer(root_count: u16, creations_per_picture: usize, settings: &str) ->
     let outcome =
         simulate_with_officer(&scenario, options, directory.path(), Some(officer.clone()), drop);
     assert_eq!(outcome.unwrap().problems, [""; 0]);
+    let mut failures = common::check_recording(directory.path());
+    // Repeated faults may leave no ten stable cycles.
+    failures.retain(|failure| failure.kind != "balance/unchecked");
+    common::assert_only_open_kinds(&failures);
     officer.take()
 }
 

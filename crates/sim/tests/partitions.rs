@@ -33,7 +33,7 @@ fn record_pictures(text: &str, seed: u64, server: NodeId) -> Vec<(Arc<Picture>, 
     let scenario = Scenario { seed, ..Scenario::parse(text, Path::new("test.toml")).unwrap() };
     let directory = tempfile::tempdir().unwrap();
     let options = Options { client_radar: Some(ISOLATED_RADAR), ..Options::default() };
-    common::assert_only_open_kinds(&common::check_run(&scenario, options, directory.path()).1);
+    assert_eq!(common::check_run(&scenario, options, directory.path()).1, []);
     let mut store = PictureStore::open(&[directory.path().to_owned()]).unwrap();
     let mut pictures = Vec::new();
     read_records(directory.path(), |record| match record.entry {

@@ -7,9 +7,9 @@ use std::path::Path;
 use trackmesh_scenario::Scenario;
 use trackmesh_sim::{
     Options,
-    search::{Failure, check_scenario},
+    search::{Failure, check_scenario, list_broken_promises},
 };
-use trackmesh_verify::Report;
+use trackmesh_verify::{Report, VerifyOptions, verify_run};
 
 /// The kinds that open bugs cause on a few seeds of the fault search. Any change of timing selects
 /// other seeds, so a test of one seed cannot forbid them all. Remove a kind with its last bug.
@@ -58,6 +58,10 @@ pub fn assert_only_open_kinds(failures: &[Failure]) {
     for failure in failures {
         assert!(OPEN_KINDS.contains(&failure.kind.as_str()), "{failure:?}");
     }
+}
+
+pub fn check_recording(run_directory: &Path) -> Vec<Failure> {
+    list_broken_promises(&verify_run(&[run_directory], &VerifyOptions::default()).unwrap())
 }
 
 /// Simulates and checks `scenario`, and applies [`assert_safety`].

@@ -91,6 +91,20 @@ define_expected_failures! {
         source_listed_twice: "no_silent_drop/source_listed_twice",
         untrue_end_reason: "no_silent_drop/untrue_end_reason",
     }
+    partition_with_transponders {
+        transponder_id_changed: "true_picture/transponder_id_changed",
+        partial_id_changed: "partial_label/id_changed",
+    }
+    brief_restarts {
+        false_coverage: "true_picture/false_coverage",
+    }
+    long_pause {
+        false_coverage: "true_picture/false_coverage",
+        wrong_observation_age: "no_silent_drop/wrong_observation_age",
+    }
+    clock_error_during_partition {
+        loads_unaccounted: "balance/loads_unaccounted",
+    }
     radar_outages {
         double: "exactly_once/double",
         id_changed: "stable_ids/id_changed",
