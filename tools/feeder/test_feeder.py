@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 
 from .radar import PROFILES, Conditions, Radar
-from .report import Report
+from .report import LIVENESS_LIMITS, Report
 from .scoring import Json, compute_distance_m, compute_local_error_m, score_pictures
 from .simulation import FIRST_CYCLE, simulate_fleet, simulate_radar
 from .track_lists import TrackList, encode_datagrams
@@ -137,6 +137,11 @@ class ScoringTest(unittest.TestCase):
     def test_run_without_pictures_fails(self) -> None:
         self.pictures = []
         self.assertLessEqual({"picture_share", "completeness"}, {*self.score_run().list_failures()})
+
+    def test_empty_pictures_fail_the_liveness_limits(self) -> None:
+        self.assertEqual(self.score_run().list_failures(LIVENESS_LIMITS), [])
+        self.pictures = [picture | {"tracks": []} for picture in self.pictures]
+        self.assertEqual(self.score_run().list_failures(LIVENESS_LIMITS), ["completeness"])
 
     def test_displaced_track_leaves_its_target_missing(self) -> None:
         self.pictures[30]["tracks"][0]["lat"] += 0.1
