@@ -44,6 +44,8 @@ struct Entry {
     description: Description,
     /// The time of the last observation that stated the squawk.
     squawk_time: UnixTime,
+    /// The track has coasted for so long that another sender may have a newer description.
+    is_description_outdated: bool,
     domain_filter: DomainFilter,
 }
 
@@ -60,14 +62,10 @@ impl Entry {
         distance_m.filter(|&distance_m| !self.has_lost_input || distance_m <= MAX_GAP_DISTANCE_M)
     }
 
-    /// A listed track keeps its squawk while it coasts. That of a duplicate is shown on another
-    /// sender's track, so it expires without new observations too.
-    fn expire_squawk(&mut self, now: UnixTime, timeouts: &Timeouts) {
-        let time = match self.original {
-            Some(_) => self.track.time.max(now.add_seconds(-timeouts.coasting_s)),
-            None => self.track.time,
-        };
-        if time.seconds_since(self.squawk_time) > timeouts.track_s {
+    fn expire_description(&mut self, now: UnixTime, timeouts: &Timeouts) {
+        self.is_description_outdated =
+            now.seconds_since(self.track.time) > timeouts.coasting_s + timeouts.track_s;
+        if self.track.time.seconds_since(self.squawk_time) > timeouts.track_s {
             self.description.squawk = None;
         }
     }
@@ -142,6 +140,7 @@ impl TrackTable {
             has_lost_input: false,
             original: None,
             description: Description::default(),
+            is_description_outdated: false,
             squawk_time: track.time,
             domain_filter: DomainFilter::new(track.domain),
         };
@@ -181,7 +180,10 @@ impl TrackTable {
 
     /// Returns the descriptions that are known, by the numbers of the last list.
     pub fn list_descriptions(&self) -> Vec<(TrackNumber, Description)> {
-        let described = self.entries.values().filter(|entry| !entry.description.is_empty());
+        let described = self
+            .entries
+            .values()
+            .filter(|e| !e.description.is_empty() && !e.is_description_outdated);
         described.map(|e| (e.original.unwrap_or(e.track.number), e.description.clone())).collect()
     }
 
@@ -219,7 +221,7 @@ impl TrackTable {
         self.timed_out_tracks.retain(|_, track| {
             now.seconds_since(track.time).abs() <= MAX_SCAN_INTERVAL_S + MAX_LATENCY_S
         });
-        self.entries.values_mut().for_each(|entry| entry.expire_squawk(now, timeouts));
+        self.entries.values_mut().for_each(|entry| entry.expire_description(now, timeouts));
         let candidates = self.entries.iter_mut().map(|(key, entry)| Candidate {
             sender: key.0.0,
             is_coasting: now.seconds_since(entry.track.time) > timeouts.coasting_s,

@@ -214,3 +214,15 @@ fn two_ais_receivers_may_interleave_one_sequence_identifier() {
     assert_eq!(decode_datagrams(TransponderFormat::Ais, &[(1, &by_tag)]).len(), 2);
     assert_eq!(decode_datagrams(TransponderFormat::Ais, &[(1, first), (2, second)]).len(), 1);
 }
+
+#[test]
+fn a_track_that_has_coasted_for_three_scans_states_no_description() {
+    let mut sensor = create_fixed_sensor();
+    Record { squawk: Some(0o1234), sic: 1, number: 7, ..Record::default() }.add_to(&mut sensor, 0);
+    let counts = [2, 4, 6, 8, 10, 12].map(|seconds| {
+        add_record(&mut sensor, seconds.into(), COASTING);
+        assert_eq!(count_tracks(&mut sensor, seconds.into()), Some(1));
+        sensor.list_descriptions().len()
+    });
+    assert_eq!([counts[0], counts[5]], [1, 0]);
+}

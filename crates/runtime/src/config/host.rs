@@ -1,13 +1,10 @@
 //! What two nodes on one host must not share.
 
-use std::{
-    net::SocketAddr,
-    path::{self, Path, PathBuf},
-};
+use std::net::SocketAddr;
 
 use anyhow::{bail, ensure};
 
-use super::Config;
+use super::{Config, paths::resolve_path};
 use crate::{endpoint::Endpoint, feed::FeedConfig};
 
 impl Config {
@@ -78,13 +75,4 @@ pub fn is_conflicting(first: SocketAddr, second: SocketAddr) -> bool {
     first.port() == second.port()
         && first.port() != 0
         && (first.ip() == second.ip() || has_wildcard)
-}
-
-/// Resolves the symbolic links and the `..` in that part of `path` which exists.
-pub fn resolve_path(path: &Path) -> PathBuf {
-    let path = path::absolute(path).unwrap_or(path.to_owned());
-    let resolve = |ancestor: &Path| {
-        Some(ancestor.canonicalize().ok()?.join(path.strip_prefix(ancestor).ok()?))
-    };
-    path.ancestors().find_map(resolve).unwrap_or(path.clone())
 }

@@ -5,6 +5,7 @@ mod check;
 pub mod fleet;
 mod host;
 mod load;
+mod paths;
 #[cfg(test)]
 mod tests;
 
@@ -20,7 +21,7 @@ use serde::Deserialize;
 use trackmesh_types::{ClusteringPolicy, GeoPoint, LinkConfig, NodeId, Role};
 use url::Url;
 
-pub use self::{api::ApiConfig, host::resolve_path};
+pub use self::{api::ApiConfig, paths::resolve_path};
 use crate::feed::{FeedConfig, TransponderConfig};
 
 pub const DEFAULT_STALE_LIMIT: Duration = Duration::from_secs(600);
