@@ -24,7 +24,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::error::ApiError;
 
-const MAX_CONNECTIONS: u64 = 8192;
+const MAX_CONNECTIONS: usize = 8192;
 /// The descriptors that connections leave for the archive, the links and the feeds.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 256;
 /// Limits the request line and headers, and the response bytes that wait in user space.
@@ -58,7 +58,7 @@ pub async fn accept_connections(
     router: Router,
     low_priority_runtime: Handle,
 ) {
-    let permits = Arc::new(Semaphore::new(compute_connection_limit()));
+    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     loop {
         let (socket, peer) = match listener.accept().await {
             Ok((socket, peer)) if is_peer_allowed(peer.ip(), tls_proxy) => (socket, peer.ip()),
@@ -74,6 +74,9 @@ pub async fn accept_connections(
         };
         // A connection over the limit is closed at once.
         let Ok(permit) = permits.clone().try_acquire_owned() else { continue };
+        if (MAX_CONNECTIONS - permits.available_permits()) as u64 > count_available_descriptors() {
+            continue;
+        }
         let (tls, router) = (tls.clone(), router.clone());
         let low_priority_runtime = low_priority_runtime.clone();
         let connection = Connection { peer, demotion: Arc::default(), low_priority_runtime };
@@ -86,11 +89,10 @@ pub async fn accept_connections(
     }
 }
 
-fn compute_connection_limit() -> usize {
+/// The limit of a running process can be changed, so it is read each time.
+fn count_available_descriptors() -> u64 {
     let (descriptor_limit, _) = getrlimit(RLIMIT_NOFILE).expect("the resource is valid");
-    let available_count =
-        descriptor_limit - RESERVED_DESCRIPTOR_COUNT.min(descriptor_limit / 8 * 7);
-    available_count.min(MAX_CONNECTIONS) as usize
+    descriptor_limit - RESERVED_DESCRIPTOR_COUNT.min(descriptor_limit / 8 * 7)
 }
 
 /// A dual-stack listener sees an IPv4 peer under an IPv4-mapped address.

@@ -7,8 +7,9 @@ use trackmesh_api::{ApiConfig, ApiServer};
 
 #[test]
 fn connections_leave_descriptors_for_the_archive() {
-    setrlimit(RLIMIT_NOFILE, 300, 300).unwrap();
     let server = ApiServer::start(ApiConfig::default(), None, drop).unwrap();
+    reqwest::blocking::get(server.get_base_url()).unwrap();
+    setrlimit(RLIMIT_NOFILE, 300, 300).unwrap();
     // Each takes one descriptor here, and one in the server.
     let connect = |_| TcpStream::connect(server.get_base_url().trim_start_matches("http://")).ok();
     let mut connections: Vec<_> = (0..200).map_while(connect).collect();

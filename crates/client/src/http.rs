@@ -29,7 +29,7 @@ pub enum ClientError {
     Transport(reqwest::Error),
     #[error("the node answered {status}: {message}")]
     Refused { status: StatusCode, message: String },
-    #[error("the node is a radar; only a root replica keeps saved cycles")]
+    #[error("the server answered 404, and does not report the status of a root replica")]
     NotReplica,
     #[error("the node closed the stream")]
     Closed,

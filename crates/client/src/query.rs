@@ -116,8 +116,8 @@ async fn request_body(
 ) -> Result<Vec<u8>, ClientError> {
     let result = endpoint.send_request(path, parameters).await;
     if let Err(ClientError::Refused { status: StatusCode::NOT_FOUND, .. }) = result {
-        let response =
-            endpoint.send_request("/v1/status", &[("brief", Some("true".into()))]).await?;
+        let response = endpoint.send_request("/v1/status", &[("brief", Some("true".into()))]).await;
+        let response = response.map_err(|_| ClientError::NotReplica)?;
         let status: NodeStatus =
             serde_json::from_slice(&read_body(response, MAX_BODY_BYTES).await?)?;
         status.replica.ok_or(ClientError::NotReplica)?;

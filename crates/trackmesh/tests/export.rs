@@ -6,6 +6,7 @@ use std::{
     fs,
     io::{BufRead, BufReader, Write},
     net::TcpListener,
+    thread,
     time::Duration,
 };
 
@@ -15,7 +16,8 @@ use nix::{
     unistd::Pid,
 };
 use serde_json::Value;
-use trackmesh_client::{ClientConfig, NodeClient};
+use trackmesh_client::{ClientConfig, ClientError, NodeClient};
+use trackmesh_types::Cycle;
 
 const SCENARIO: &str = r#"
 roots = [{ position_km = [0, 0] }, { position_km = [5, 0] }, { position_km = [10, 0] }]
@@ -51,21 +53,44 @@ fn neither_a_radar_nor_a_replica_without_a_majority_passes_for_the_whole_history
     run_command(directory.path(), &format!("export {root} --to {cycle}")).unwrap();
 }
 
+/// Answers the next request to `server`.
+fn answer_request(server: &TcpListener, status: u16, body: &str) {
+    let mut connection = server.accept().unwrap().0;
+    BufReader::new(&connection).lines().find(|line| line.as_ref().unwrap().is_empty());
+    write!(connection, "HTTP/1.0 {status} \r\n\r\n{body}").unwrap();
+}
+
+#[test]
+fn a_404_of_a_server_that_is_no_node_is_no_gap() {
+    let server = TcpListener::bind("127.0.0.1:0").unwrap();
+    let base_urls = vec![format!("http://{}", server.local_addr().unwrap())];
+    thread::spawn(move || (0..2).for_each(|_| answer_request(&server, 404, "")));
+    let config = ClientConfig { base_urls, ..ClientConfig::default() };
+    let mut client = NodeClient::new(&config, Duration::from_secs(60)).unwrap();
+    assert!(matches!(client.fetch_picture(Cycle(1)), Err(ClientError::NotReplica)));
+}
+
+fn interrupt_export(signal: Signal) {
+    let (directory, server) =
+        (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let arguments = format!("export http://{} --out rows.csv", server.local_addr().unwrap());
+    let export = Program::start(directory.path(), &arguments);
+    let timeline = r#"{"spans": [{"first_cycle": 1, "last_cycle": 9, "first_time": 1}]}"#;
+    answer_request(&server, 200, timeline);
+    let _unanswered_request = server.accept().unwrap();
+    export.send_signal(signal);
+    assert_eq!(export.wait_for_exit_code(), None);
+    assert!(!directory.path().join("rows.csv").exists());
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 0, "a temporary file remains");
+}
+
 #[test]
 fn an_interrupted_export_leaves_no_file() {
-    for signal in [Signal::SIGINT, Signal::SIGTERM] {
-        let (directory, server) =
-            (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
-        let arguments = format!("export http://{} --out rows.csv", server.local_addr().unwrap());
-        let export = Program::start(directory.path(), &arguments);
-        let mut connection = server.accept().unwrap().0;
-        BufReader::new(&connection).lines().find(|line| line.as_ref().unwrap().is_empty());
-        let timeline = r#"{"spans": [{"first_cycle": 1, "last_cycle": 9, "first_time": 1}]}"#;
-        write!(connection, "HTTP/1.0 200 OK\r\n\r\n{timeline}").unwrap();
-        drop(connection);
-        let _unanswered_request = server.accept().unwrap();
-        export.send_signal(signal);
-        assert_eq!(export.wait_for_exit_code(), None);
-        assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
-    }
+    [Signal::SIGINT, Signal::SIGTERM].into_iter().for_each(interrupt_export);
+}
+
+#[test]
+#[should_panic(expected = "a temporary file remains")]
+fn a_killed_export_leaves_no_file() {
+    interrupt_export(Signal::SIGKILL);
 }

@@ -157,3 +157,30 @@ fn a_zone_of_a_saved_cycle_can_be_written_back_as_it_was_read() {
     let (fields, expected_revision) = (Some(zone.fields.clone()), Some(zone.revision));
     assert_eq!(edit, AnnotationEdit::Zone { id: zone.id, fields, expected_revision });
 }
+
+#[test]
+fn no_condition_is_ignored() {
+    let node = TestNode::start(build_config(), Some(&[]));
+    let vertices = json!([{"lat": 0, "lon": 0}, {"lat": 0, "lon": 1}, {"lat": 1, "lon": 1}]);
+    let zone = json!({"name": "Bay", "kind": "alarm", "vertices": vertices});
+    for (line, body) in
+        [("PUT /v1/zones/1?revision=5", zone), ("DELETE /v1/zones/1", json!({"revision": 5}))]
+    {
+        let (edit, _) = answer_change(&node, line, &body, Ok(Cycle(1)));
+        assert!(matches!(edit, AnnotationEdit::Zone { expected_revision: Some(5), .. }), "{line}");
+    }
+    let condition = json!({"expected": {"note": "nets out\n"}});
+    let (edit, _) = answer_change(&node, "DELETE /v1/marks/1", &condition, Ok(Cycle(1)));
+    let AnnotationEdit::RemoveMark { expected, .. } = edit else { panic!("{edit:?}") };
+    assert_eq!(expected.note.unwrap(), "nets out");
+    for (line, body, expected_status, expected_text) in [
+        ("DELETE /v1/zones/1?revision=4", json!({"revision": 5}), 400, "4 in the query"),
+        ("DELETE /v1/marks/1", json!({"revision": 5}), 400, "unknown field `revision`"),
+        ("PATCH /v1/marks/1?expected=x", json!({"name": "x"}), 400, "unknown field `expected`"),
+        ("GET /v1/status?bref=true", json!({}), 400, "unknown field `bref`"),
+        ("PUT /v1/marks/1", json!({}), 405, r#"{"error":"/v1/marks/1 does not take"#),
+    ] {
+        let (status, text) = send_change(&node, WRITE_TOKEN, line, &body);
+        assert!(status == expected_status && text.contains(expected_text), "{status} {text}");
+    }
+}

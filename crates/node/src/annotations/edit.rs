@@ -168,7 +168,9 @@ fn edit_zone(
     check_zone_counts(annotations, id, fields.kind)?;
     let is_only_renamed =
         |old: &Arc<Zone>| ZoneFields { name: fields.name.clone(), ..old.fields.clone() } == *fields;
-    let old = old.filter(|_| fields.kind == ZoneKind::Alarm);
+    // The occupants under another filter may not have passed this one yet.
+    let old =
+        old.filter(|old| fields.kind == ZoneKind::Alarm && old.fields.filter == fields.filter);
     let bit_index = old.as_ref().and_then(|old| old.bit_index);
     if let Some(index) = bit_index.filter(|_| !old.as_ref().is_some_and(is_only_renamed)) {
         picture.control_state.changed_zone_bits |= 1 << index;

@@ -69,3 +69,15 @@ fn a_change_of_the_shape_keeps_the_occupants_near_the_border() {
     log.append_tracks(vec![build_track(1, -990.0)]);
     assert_eq!(log.list_open_alarms(), [(ENTRY, 1)]);
 }
+
+#[test]
+fn a_track_inside_raises_an_alarm_when_it_first_passes_a_changed_filter() {
+    let slow = build_track(1, 0.0);
+    let mut log =
+        Log::create_with_zone(vec![slow.clone()], build_zone(1000.0, ZoneFilter::default()));
+    log.append_tracks(vec![slow.clone()]);
+    let filter = ZoneFilter { min_speed_cm_s: Some(1000), ..ZoneFilter::default() };
+    log.put_zone(1, Some(build_zone(1000.0, filter)), None).unwrap();
+    log.append_tracks(vec![Track { velocity_dm_s: [160, 0], ..slow }]);
+    assert_eq!(log.list_open_alarms(), [(ENTRY, 1)]);
+}
