@@ -150,7 +150,8 @@ impl BalancedPolicy {
         let record = if let Some(zone) = zones.find(|zone| zone.record.coordinator == local.id) {
             Some(zone.record.clone())
         } else if let Some((record, time)) = founding::find_takeover(local, &self.view) {
-            self.recheck_time = (local.now < time).then_some(time);
+            // An expired `founding_time` would stay the deadline until the takeover.
+            (self.founding_time, self.recheck_time) = (None, (local.now < time).then_some(time));
             predecessor = Some(record.coordinator);
             (local.now >= time).then(|| ZoneRecord {
                 coordinator: local.id,
@@ -376,3 +377,6 @@ impl Policy for BalancedPolicy {
         if self.disc.is_some() { self.region.clone() } else { Vec::new() }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,64 @@
+use std::collections::BTreeMap;
+
+use rand::SeedableRng;
+use trackmesh_types::GeoPoint;
+
+use super::*;
+use crate::{KnownAdvertisement, Neighbour, beacon::Beacon, region::LoadTarget};
+
+struct SilentNetwork;
+
+impl Network for SilentNetwork {
+    fn get_neighbours(&self) -> Vec<Neighbour<'_>> {
+        Vec::new()
+    }
+
+    fn get_advertisements(&self) -> Vec<KnownAdvertisement<'_>> {
+        Vec::new()
+    }
+
+    fn get_max_advertisement_bytes(&self) -> usize {
+        700
+    }
+
+    fn get_sink_hop_count(&self) -> Option<u8> {
+        Some(1)
+    }
+
+    fn set_beacon_payload(&mut self, _: Vec<u8>) {}
+
+    fn set_advertisement(&mut self, _: Option<Advertisement>) {}
+
+    fn send(&mut self, _: NodeId, _: Vec<u8>) {}
+}
+
+#[test]
+fn a_pending_takeover_leaves_no_expired_deadline() {
+    let mut local = LocalState {
+        id: NodeId(1),
+        now: Instant(10_000_000),
+        cycle: Cycle(100),
+        start_time: Some(Instant(0)),
+        position: Some(GeoPoint { lat_deg: 63.0, lon_deg: 4.0 }),
+        sensor_range_m: 1000.0,
+        beacon: Beacon { track_count: 10, is_established: true, ..Beacon::default() },
+        peers: Vec::new(),
+        target: LoadTarget::default(),
+        has_surged: false,
+        is_isolated: false,
+        partition_root: None,
+        suspects: BTreeMap::new(),
+        rng: SeedableRng::seed_from_u64(1),
+    };
+    let mut policy = BalancedPolicy::default();
+    let record = founding::found_zone(&local, &policy.view).unwrap();
+    let record = ZoneRecord { coordinator: NodeId(2), ..record };
+    policy.view.refresh(&local, &SilentNetwork, Some(&record));
+    // This head is far enough from the site to found a zone, when its coordinator falls silent.
+    local.position = Some(GeoPoint { lat_deg: 63.5, lon_deg: 4.0 });
+    policy.synchronize(&local, &mut SilentNetwork);
+    assert!(policy.get_deadline() > local.now);
+    local.now = policy.get_deadline();
+    policy.synchronize(&local, &mut SilentNetwork);
+    assert_eq!(policy.published.map(|record| record.phase), Some(Phase::TakenOver));
+}
