@@ -33,7 +33,7 @@ struct Entry {
     /// The last cycle whose list held the track.
     listed: Cycle,
     first_cycle: Cycle,
-    /// The lists that have held it. Unlike the cycles, these do not jump with the clocks.
+    /// The lists that have held it, missed ones included. They do not jump with the clocks.
     list_count: u32,
     /// The last report had no data of the track.
     was_coasting: bool,
@@ -117,6 +117,13 @@ impl LabelTable {
             // After a pause, the track may have ended long before this list.
             self.add_end(*number, entry.label, entry.first_cycle..entry.listed + 1);
         }
+    }
+
+    /// Counts lists that this node has not processed, as in a pause. Call it before `update_numbers`.
+    pub fn record_missed_lists(&mut self, list_count: u32) {
+        self.entries
+            .values_mut()
+            .for_each(|e| e.list_count = e.list_count.saturating_add(list_count));
     }
 
     /// Takes the last own picture of the tracks that `update_numbers` has just ended.

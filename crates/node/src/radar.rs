@@ -66,6 +66,7 @@ pub struct Radar {
     /// The network already had heads when this radar started.
     has_found_heads: bool,
     last_list: Option<(Cycle, TrackList)>,
+    last_list_time: Instant,
     /// The start of the cycle of `last_list`, on the clock of the sensor.
     cycle_start: UnixTime,
     pub feed: Feed,
@@ -100,6 +101,7 @@ impl Radar {
             list_count: 0,
             has_found_heads: false,
             last_list: None,
+            last_list_time: Instant(0),
             cycle_start: UnixTime(0),
             feed: Feed::default(),
             rate_control: RateControl::default(),
@@ -273,6 +275,13 @@ impl Radar {
         cycle: Cycle,
         list: &TrackList,
     ) -> Vec<(Absence, Ecef)> {
+        let now = context.now.monotonic;
+        let elapsed = now - std::mem::replace(&mut self.last_list_time, now);
+        let gap_cycles = self.last_list.as_ref().map_or(0, |last| cycle.cycles_since(last.0 + 1));
+        if gap_cycles > 0 {
+            // The cycles that a clock step passes over have no lists.
+            self.labels.record_missed_lists(gap_cycles.min(elapsed.as_secs()) as u32);
+        }
         self.labels.update_numbers(cycle, list.tracks.iter().map(|track| track.number));
         let Some((last_cycle, last_list)) = &self.last_list else { return Vec::new() };
         let has_ended = |track: &&LocalTrack| self.labels.get_first_cycle(track.number).is_none();

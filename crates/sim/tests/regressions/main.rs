@@ -65,5 +65,6 @@ define_regression_tests! {
     end_before_new_partition_root: "partial_label/id_changed",
     partition_root_restarts: "partial_label/id_changed",
     unsaved_proposal: "no_silent_drop/wrong_age",
+    source_age_after_pause: "no_silent_drop/untrue_end_reason",
     clock_step_in_pause: "true_picture/false_coverage",
 }
