@@ -3,6 +3,7 @@
 use std::io;
 
 use trackmesh_replication::StorageOrigin;
+use trackmesh_types::UnixTime;
 
 use crate::{
     ArchiveError, FileSystem,
@@ -15,11 +16,25 @@ pub const MARKER_PATH: &str = "initialized";
 /// Present from the start of a restore to its end.
 pub const RESTORING_PATH: &str = "restoring";
 const RESTORED_PREFIX: &str = "restored-";
+const INITIALIZATION_TIME_PREFIX: &str = "initialized-";
 const ABANDONED_DIRECTORY: &str = "abandoned";
 
 /// `last_index` is that of the last entry of the restored log, committed or not.
 pub fn format_restored_path(last_index: u64) -> String {
     format!("{RESTORED_PREFIX}{last_index}")
+}
+
+pub fn write_initialization_time(file_system: &dyn FileSystem, time: UnixTime) -> io::Result<()> {
+    file_system.write_file_atomically(&format!("{INITIALIZATION_TIME_PREFIX}{}", time.0), &[])
+}
+
+pub fn read_initialization_time(file_system: &dyn FileSystem) -> io::Result<Option<UnixTime>> {
+    let parse_time = |name: &str| name.strip_prefix(INITIALIZATION_TIME_PREFIX)?.parse().ok();
+    Ok(file_system
+        .list_directory("")?
+        .iter()
+        .find_map(|entry| parse_time(&entry.name))
+        .map(UnixTime))
 }
 
 pub fn has_marker(file_system: &dyn FileSystem, path: &str) -> io::Result<bool> {

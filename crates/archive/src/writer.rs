@@ -6,13 +6,16 @@ use trackmesh_replication::{
     Checkpoint, Entry, HistoryChunk, HistoryGap, HistoryProgress, LogPosition, PendingRetention,
     Storage, StorageOrigin, StoredLog,
 };
-use trackmesh_types::Cycle;
+use trackmesh_types::{Cycle, UnixTime};
 
 use crate::{
     ArchiveError, ArchiveReader, FileSystem,
     catalog::{SegmentFile, Store, contains_archive, format_log_path},
     history::History,
-    markers::{MARKER_PATH, move_archive_aside, read_origin, refuse_interrupted_restore},
+    markers::{
+        MARKER_PATH, move_archive_aside, read_initialization_time, read_origin,
+        refuse_interrupted_restore, write_initialization_time,
+    },
     recovery::recover_log,
     retention::{read_pending_retention, write_pending_retention},
     segment::{Record, Segment, append_entry_records, encode_commit_mark},
@@ -59,6 +62,11 @@ impl Archive {
         Ok(archive)
     }
 
+    /// Records that no picture was saved before `time`. Call it once, after `create`.
+    pub fn record_initialization_time(&self, time: UnixTime) -> Result<(), ArchiveError> {
+        Ok(write_initialization_time(self.store.file_system.as_ref(), time)?)
+    }
+
     /// Opens an archive in any state, or an empty directory. Reads one segment.
     ///
     /// Fails if the log cannot be read, because it may be the only copy and the error temporary.
@@ -83,6 +91,7 @@ impl Archive {
         }
         let found_log = StoredLog {
             origin: read_origin(store.file_system.as_ref(), segment.get_last_position().index)?,
+            initialization_time: read_initialization_time(store.file_system.as_ref())?,
             term: segment.term,
             checkpoint: segment.checkpoint.clone(),
             entries: segment.entries.clone(),

@@ -18,7 +18,7 @@ pub struct Continuity {
     /// The last clock step as of the start of the global merge.
     skipped_cycles: Range<Cycle>,
     /// The cycle of the picture that the global merge started from: as given to it, and as saved.
-    base_cycles: Option<(Cycle, Cycle)>,
+    base_cycles: Option<(Cycle, Option<Cycle>)>,
     /// The term and the cycle of the last proposal.
     proposal: Option<(u64, Cycle)>,
 }
@@ -39,7 +39,9 @@ impl Continuity {
             return replica.get_newest_saved().filter(counts_downtime);
         }
         *self = Self { skipped_cycles: context.mesh.get_skipped_cycles(), ..Self::default() };
-        let mut base = replica.get_newest_saved()?;
+        let Some(mut base) = replica.get_newest_saved() else {
+            return self.create_empty_base(context, replica);
+        };
         let saved_cycle = base.cycle;
         // The tracks have not aged in the cycles that a clock step passed over.
         let Range { start, end } = self.skipped_cycles;
@@ -57,9 +59,21 @@ impl Continuity {
             let Picture { cycle, ending, .. } = Arc::make_mut(&mut base);
             let cycles = ending.iter_mut().map(|(_, end_cycle)| end_cycle).chain([cycle]);
             cycles.for_each(|cycle| *cycle = *cycle + skipped_count);
-            self.base_cycles = Some((base.cycle, saved_cycle));
+            self.base_cycles = Some((base.cycle, Some(saved_cycle)));
         }
         Some(base)
+    }
+
+    /// A log without a picture can be the result of a rollback too. The IDs of every cycle since its
+    /// initialization stay reserved.
+    fn create_empty_base(&mut self, context: &Context, replica: &Replica) -> Option<Arc<Picture>> {
+        let now = context.mesh.to_unix_time(context.get_cycle().start_time());
+        let missing_count =
+            now.to_cycle().cycles_since(replica.get_earliest_save_time()?.to_cycle());
+        let mut base = Picture::create_empty(Cycle(0), Scope::Global);
+        base.next_track_id.0 += missing_count * RESERVED_IDS_PER_CYCLE;
+        self.base_cycles = Some((base.cycle, None));
+        Some(base.into())
     }
 
     /// Returns whether the global merge must start again, because the clocks have stepped.
@@ -84,7 +98,7 @@ impl Continuity {
             .base_cycles
             .take_if(|(given_cycle, _)| picture.previous_cycle == Some(*given_cycle))
         {
-            Arc::make_mut(picture).previous_cycle = Some(saved_cycle);
+            Arc::make_mut(picture).previous_cycle = saved_cycle;
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::{io, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use trackmesh_types::Cycle;
+use trackmesh_types::{Cycle, UnixTime};
 
 use crate::{Checkpoint, Entry};
 
@@ -74,6 +74,8 @@ pub enum StorageOrigin {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct StoredLog {
     pub origin: StorageOrigin,
+    /// When an operator initialized the storage, if it states that.
+    pub initialization_time: Option<UnixTime>,
     pub term: u64,
     pub checkpoint: Checkpoint,
     pub entries: Vec<Entry>,

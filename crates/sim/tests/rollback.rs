@@ -7,19 +7,30 @@ use trackmesh_sim::{Options, simulate};
 use trackmesh_types::{Cycle, Domain, Scope};
 use trackmesh_verify::recording::{Entry, PictureStore, read_records};
 
-const RESTART_CYCLE: Cycle = Cycle(1_800_000_042);
-
 #[test]
 fn the_ids_of_lost_cycles_are_not_issued_again() {
-    // The disk is from 20 s, so it knows nothing of the aircraft.
-    let text = "duration_s = 60\n[[roots]]\nposition_km = [0, 0]\n\
+    assert_ids_are_unique(20);
+}
+
+#[test]
+fn a_disk_from_before_the_first_picture_issues_no_id_again() {
+    assert_ids_are_unique(0);
+}
+
+/// The disk is from `copy_s`, so it knows nothing of the aircraft.
+fn assert_ids_are_unique(copy_s: u64) {
+    let [air_start_s, air_end_s, kill_s, restart_s, ship_start_s, duration_s] =
+        [2, 10, 20, 22, 30, 40].map(|delay_s| copy_s + delay_s);
+    let text = format!(
+        "duration_s = {duration_s}\n[[roots]]\nposition_km = [0, 0]\n\
         [[radars]]\nkind = 'boat'\ncount = 3\narea_km = [0, 0, 5, 5]\nspeed_mps = [5, 5]\n\
         [[targets]]\ndomain = 'air'\ncount = 20\narea_km = [0, 0, 5, 5]\nspeed_mps = [9, 9]\n\
-        start_s = 22\nend_s = 30\n\
+        start_s = {air_start_s}\nend_s = {air_end_s}\n\
         [[targets]]\ndomain = 'surface'\ncount = 20\narea_km = [0, 0, 5, 5]\nspeed_mps = [9, 9]\n\
-        start_s = 50\n\
-        [[faults]]\nat_s = 40\naction = 'kill'\nselect = 'root'\nduration_s = 2\ndisk = 'old'";
-    let scenario = Scenario::parse(text, Path::new("rollback.toml")).unwrap();
+        start_s = {ship_start_s}\n\
+        [[faults]]\nat_s = {kill_s}\naction = 'kill'\nselect = 'root'\nduration_s = 2\ndisk = 'old'"
+    );
+    let scenario = Scenario::parse(&text, Path::new("rollback.toml")).unwrap();
     let directory = tempfile::tempdir().unwrap();
     simulate(&scenario, Options::default(), directory.path(), |_| {}).unwrap();
     let mut store = PictureStore::open(&[directory.path().to_owned()]).unwrap();
@@ -29,7 +40,7 @@ fn the_ids_of_lost_cycles_are_not_issued_again() {
             return;
         };
         for track in &store.load(digest).unwrap().tracks {
-            match (track.domain, cycle < RESTART_CYCLE) {
+            match (track.domain, cycle < Cycle(1_800_000_000 + restart_s)) {
                 (Domain::Air, true) => aircraft_ids.insert(track.id),
                 (Domain::Surface, false) => ship_ids.insert(track.id),
                 _ => false,

@@ -32,7 +32,7 @@ pub struct Source {
     pub number: TrackNumber,
 }
 
-/// The ID of a fused track. Global IDs count up from 1, so a smaller ID is older.
+/// The ID of a fused track. Global IDs count up, so a smaller ID is older.
 ///
 /// An ID that a partition issues has the top bit set and prints as `p<node>-<sequence>`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -22,7 +22,7 @@ use std::{
 
 use bytes::Bytes;
 use raft::StateRole;
-use trackmesh_types::{Cycle, Instant, NodeId, Picture};
+use trackmesh_types::{Cycle, Instant, NodeId, Picture, UnixTime};
 
 pub use self::event::ReplicaEvent;
 use self::{
@@ -72,6 +72,7 @@ pub struct ReplicaConfig {
 pub struct Replica {
     disk: Disk,
     is_initialized: bool,
+    earliest_save_time: Option<UnixTime>,
     /// Set while writes fail. The replica then ignores Raft, as if it were paused.
     write_error: Option<String>,
     write_timer: WriteTimer,
@@ -131,6 +132,7 @@ impl Replica {
         let mut replica = Self {
             disk: Disk::new(storage),
             is_initialized: log.origin != StorageOrigin::Unmarked,
+            earliest_save_time: (!is_created).then(|| log.initialization_time.unwrap_or_default()),
             write_error: None,
             write_timer: WriteTimer::default(),
             is_restoring: false,
@@ -234,6 +236,11 @@ impl Replica {
 
     pub fn get_term(&self) -> u64 {
         self.consensus.node.raft.term
+    }
+
+    /// Returns the time from which an earlier process can have saved pictures, if there was one.
+    pub fn get_earliest_save_time(&self) -> Option<UnixTime> {
+        self.earliest_save_time
     }
 
     /// Returns the newest picture that this replica knows to be saved. Others may know newer ones.

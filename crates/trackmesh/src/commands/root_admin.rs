@@ -5,14 +5,14 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
     thread,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::{Context, bail, ensure};
 use trackmesh_archive::{Archive, CopySummary, DiskFileSystem, back_up_archive, restore_archive};
 use trackmesh_replication::{AdminRequest, AdminResponse, Command as GroupCommand, GroupStatus};
 use trackmesh_runtime::{admin::send_admin_request, config::Config};
-use trackmesh_types::{NodeId, ReplicaState};
+use trackmesh_types::{NodeId, ReplicaState, UnixTime};
 
 use super::outcome::Outcome;
 
@@ -90,7 +90,9 @@ fn open_directory(directory: &Path) -> Arc<DiskFileSystem> {
 }
 
 fn initialize_archive(directory: &Path) -> anyhow::Result<()> {
+    let now = UnixTime(SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as i64);
     Archive::create(open_directory(directory))
+        .and_then(|archive| archive.record_initialization_time(now))
         .with_context(|| format!("cannot initialize {}", directory.display()))?;
     println!("Initialized {}. The root tier starts once all replicas run.", directory.display());
     Ok(())
