@@ -7,6 +7,8 @@ mod sector;
 mod descriptions;
 #[path = "transponders/outages.rs"]
 mod outages;
+#[path = "transponders/partitions.rs"]
+mod partitions;
 
 use std::ops::Range;
 

@@ -25,6 +25,8 @@ pub struct Vacancy {
     pub radar: NodeId,
     pub first_cycle: Cycle,
     pub end_cycle: Cycle,
+    /// A reboot has ended it. `end_cycle` is then an estimate, and no later source has overlapped it.
+    pub is_reboot: bool,
 }
 
 impl Vacancy {
@@ -174,6 +176,7 @@ pub(crate) mod tests {
                 radar: NodeId(1),
                 first_cycle: Cycle(first),
                 end_cycle: Cycle(end),
+                is_reboot: false,
             }]
             .into(),
             ..create_element(1, 0.0)

@@ -57,7 +57,8 @@ impl<K> Lineage<K> {
         let first_cycle = element.first_cycle;
         match self.vacancies.iter().find(|vacancy| vacancy.radar == radar) {
             Some(vacancy)
-                if first_cycle + 1 < vacancy.end_cycle
+                if !vacancy.is_reboot
+                    && first_cycle + 1 < vacancy.end_cycle
                     && first_cycle > vacancy.first_cycle + MIN_SENIORITY_CYCLES =>
             {
                 detection_odds - OVERLAP_COST
@@ -160,7 +161,12 @@ mod tests {
 
     #[test]
     fn a_restart_is_likelier_than_an_acquisition_and_an_overlap_is_unlikely() {
-        let vacancy = Vacancy { radar: NodeId(1), first_cycle: Cycle(1), end_cycle: Cycle(97) };
+        let vacancy = Vacancy {
+            radar: NodeId(1),
+            first_cycle: Cycle(1),
+            end_cycle: Cycle(97),
+            is_reboot: false,
+        };
         let track = Lineage { key: (), fresh_since: Cycle(1), vacancies: [vacancy].into() };
         let [restart, acquisition, overlap] = [(1, 99), (2, 99), (1, 95)].map(|(radar, cycle)| {
             let element = Element { first_cycle: Cycle(cycle), ..create_element(radar, 0.0) };

@@ -82,8 +82,13 @@ fn adopt_label(
         store.end_reported_source(source, first_cycle, request.cycle);
     }
     let old_track = store.find_binding(source).map(|binding| binding.track);
-    let is_newer =
-        store.scope != Scope::Global && request.scope != Some(store.scope) && !label.is_partial();
+    // The labels that the radar has from the global scope arrive only after a digest has differed.
+    let is_from_base = store
+        .find_binding(source)
+        .is_some_and(|b| b.bound_cycle <= store.base_cycle && b.changed <= store.base_cycle);
+    let is_newer = store.scope != Scope::Global
+        && (request.scope != Some(store.scope) || is_from_base)
+        && !label.is_partial();
     if old_track.is_some() && (!is_newer || old_track == store.tracks.resolve_label(label)) {
         return;
     }

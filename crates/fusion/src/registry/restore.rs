@@ -69,6 +69,7 @@ struct TrackSummary {
 
 /// Fills an empty `store` from `saved`. `earlier` is the picture before it, which tells what is new.
 pub fn restore_picture(store: &mut Store, saved: &Picture, earlier: Option<&Picture>) {
+    store.base_cycle = saved.cycle;
     // A picture holds no scan periods, so each radar may have the slowest that its tracks show.
     let fresh_tracks =
         saved.tracks.iter().filter(|track| !track.is_stale() && !track.is_self_reported());

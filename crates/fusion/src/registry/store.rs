@@ -24,6 +24,8 @@ pub struct Store {
     pub scope: Scope,
     /// The earliest cycle that the next picture can have.
     pub open_cycle: Cycle,
+    /// Of the picture that the registry has started from.
+    pub base_cycle: Cycle,
     /// The coordinates of all estimates.
     pub atlas: Atlas,
     /// `atlas` has changed the coordinates of a track or a radar since the last survey.
@@ -41,6 +43,7 @@ impl Store {
         Self {
             scope,
             open_cycle,
+            base_cycle: Cycle(0),
             atlas: Atlas::default(),
             has_new_coordinates: false,
             tracks: TrackManager::new(scope, next_id),
@@ -154,9 +157,7 @@ impl Store {
 
     fn add_end(&mut self, ended: EndedSource, cycle: Cycle) {
         let EndedSource { source, end_cycle, .. } = ended;
-        // The root learns of a reboot only after it, so no source of the new boot has overlapped.
-        let binding = self.find_binding(source).filter(|_| ended.is_reusable);
-        let first_cycle = binding.map_or(end_cycle, Binding::get_earliest_cycle);
+        let first_cycle = self.find_binding(source).map_or(end_cycle, Binding::get_earliest_cycle);
         let Some(handle) = self.remove_binding(source) else { return };
         tracing::trace!(%cycle, scope = %self.scope, ?source, ?handle, %end_cycle, "ending");
         let data = self.tracks[handle].data;
@@ -173,7 +174,12 @@ impl Store {
         track.end_source(ended);
         let radar = source.radar;
         track.vacancies.retain(|v| v.radar != radar && v.end_cycle + MAX_BREAK_CYCLES > cycle);
-        track.vacancies.push(Vacancy { radar, first_cycle, end_cycle });
+        track.vacancies.push(Vacancy {
+            radar,
+            first_cycle,
+            end_cycle,
+            is_reboot: !ended.is_reusable,
+        });
         if track.has_ended {
             self.tracks.set_awaited(handle, false);
         } else if is_late {

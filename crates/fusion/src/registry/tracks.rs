@@ -129,6 +129,17 @@ impl TrackManager {
         handle
     }
 
+    /// Returns whether `id` is that of a published track, an alias of one, or has ended in this scope.
+    pub fn is_id_used(&self, id: TrackId) -> bool {
+        self.retired_ids.contains_key(&id)
+            || self.resolve_label(id).is_some_and(|handle| self.states[handle].is_published)
+    }
+
+    /// Records the end of the `id` of a transponder's track.
+    pub fn retire_id(&mut self, id: TrackId, cycle: Cycle) {
+        self.retired_ids.insert(id, cycle);
+    }
+
     pub fn add_alias(&mut self, handle: Handle, label: TrackId, cycle: Cycle) {
         self.states[handle].aliases.push((label, cycle));
         self.handles.insert(label, handle);
@@ -156,7 +167,8 @@ impl TrackManager {
     /// Its old ID stays as an alias.
     pub fn rename_track(&mut self, handle: Handle, id: TrackId, cycle: Cycle) -> bool {
         if let Some(holder) = self.resolve_label(id) {
-            if self.states[holder].id == Some(id) {
+            // An unpublished `holder` gets its data only through `id`.
+            if self.states[holder].id == Some(id) || !self.states[holder].is_published {
                 return false;
             }
             self.states[holder].aliases.retain(|&(label, _)| label != id);
@@ -265,6 +277,18 @@ mod tests {
     use trackmesh_types::NodeId;
 
     use super::*;
+
+    #[test]
+    fn a_rename_takes_no_label_from_a_track_that_is_not_published_yet() {
+        let (label, cycle) = (TrackId(1), Cycle(1));
+        let mut tracks = TrackManager::new(Scope::Global, TrackId(2));
+        let (adopted, other) = (tracks.adopt_label(label, cycle), tracks.create_track(cycle, None));
+        tracks.publish_track(other);
+        assert!(!tracks.rename_track(other, label, cycle));
+        assert_eq!(tracks.resolve_label(label), Some(adopted));
+        tracks.publish_track(adopted);
+        assert!(tracks.rename_track(other, label, cycle));
+    }
 
     #[test]
     fn a_merged_track_names_one_that_has_its_listed_sources_and_prefers_an_older_one() {

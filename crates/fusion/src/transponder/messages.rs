@@ -3,7 +3,9 @@
 use std::hash::BuildHasher;
 
 use serde::{Deserialize, Serialize};
-use trackmesh_types::{Boot, Cycle, Description, Fix, TrackNumber, TransponderId, UnixTime};
+use trackmesh_types::{
+    Boot, Cycle, Description, Fix, TrackId, TrackNumber, TransponderId, UnixTime,
+};
 
 use super::description::DatedDescription;
 
@@ -32,6 +34,8 @@ pub struct ReportedFix {
     /// From the fix to the end of the report's cycle, in units of 0.1 s.
     pub age_ds: u16,
     pub description_digest: u16,
+    /// As in the last `TransponderReply::labels` of any scope.
+    pub label: Option<TrackId>,
 }
 
 impl ReportedFix {
@@ -50,6 +54,8 @@ pub struct TransponderReply {
     pub resumed: Vec<TransponderId>,
     /// The root has a newer fix than the one of this address and time, so the node forgets that.
     pub superseded: Vec<(TransponderId, UnixTime)>,
+    /// Each address with the ID of its own track, if it has one. Only changes are sent.
+    pub labels: Vec<(TransponderId, Option<TrackId>)>,
     /// Each with the digest of its description.
     pub received_statements: Vec<(TrackNumber, u16)>,
 }

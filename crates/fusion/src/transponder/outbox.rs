@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
 use trackmesh_types::{
-    Boot, Cycle, Description, Fix, SelfReport, TrackNumber, TransponderId, UnixTime,
+    Boot, Cycle, Description, Fix, SelfReport, TrackId, TrackNumber, TransponderId, UnixTime,
 };
 
 use super::description::DatedDescription;
@@ -22,7 +22,7 @@ const DESCRIPTION_LIFETIME_S: f64 = 400.0;
 /// The resolution of `ReportedFix::age_ds`.
 const TIME_STEP_S: f64 = 0.1;
 /// The typical sizes in a report.
-const FIX_BYTES: usize = 26;
+const FIX_BYTES: usize = 30;
 const DESCRIPTION_BYTES: usize = 60;
 const STATEMENT_BYTES: usize = 40;
 /// A report of this size fits one frame of the default size.
@@ -44,6 +44,7 @@ struct Entry {
     description: DatedDescription,
     heard_time: UnixTime,
     paused_until: Cycle,
+    label: Option<TrackId>,
 }
 
 /// All times are network times.
@@ -113,6 +114,9 @@ impl TransponderOutbox {
                 entry.fixes.retain(|held| held.time.seconds_since(*time).abs() > TIME_STEP_S);
             }
         }
+        for &(id, label) in &reply.labels {
+            self.entries.entry(id).and_modify(|entry| entry.label = label);
+        }
         for (number, digest) in &reply.received_statements {
             if self.statements.get(number).map_or(0, compute_description_digest) == *digest {
                 self.unacknowledged.remove(number);
@@ -168,24 +172,26 @@ impl TransponderOutbox {
     fn pack_fixes(&mut self, cycle: Cycle, delay_s: u8, packer: &mut Packer) -> u64 {
         let mut due = Vec::new();
         for (&id, entry) in self.entries.iter_mut().filter(|(_, e)| e.paused_until <= cycle) {
+            let label = entry.label.filter(|_| entry.fixes.len() == 1);
             let fixes = entry.fixes.iter_mut().filter(|held| held.due_cycle <= cycle);
-            due.extend(fixes.map(|held| (id, held, &entry.description)));
+            due.extend(fixes.map(|held| (id, held, &entry.description, label)));
         }
         let measure_urgency = |held: &HeldFix| {
             (cycle + 1).cycles_since(held.due_cycle) as f64 / held.fix.compute_timeout_s()
         };
         due.sort_by(|a, b| measure_urgency(b.1).total_cmp(&measure_urgency(a.1)));
         let waiting = due.split_off(packer.budget_bytes.div_ceil(FIX_BYTES).min(due.len()));
-        for (id, held, description) in due {
+        for (id, held, description, label) in due {
             held.due_cycle = cycle + REPEAT_CYCLES;
             packer.reserve_bytes(FIX_BYTES).fixes.push(ReportedFix {
                 id,
                 fix: Fix { interval_s: held.fix.interval_s.saturating_add(delay_s), ..held.fix },
                 age_ds: ((cycle + 1).start_time().seconds_since(held.time) * 10.0).round() as u16,
                 description_digest: compute_description_digest(&description.fields),
+                label,
             });
         }
-        waiting.iter().map(|(_, held, _)| cycle.cycles_since(held.due_cycle)).max().unwrap_or(0)
+        waiting.iter().map(|(_, held, ..)| cycle.cycles_since(held.due_cycle)).max().unwrap_or(0)
     }
 
     fn remove_old_entries(&mut self, now: UnixTime) {
@@ -193,6 +199,7 @@ impl TransponderOutbox {
         let is_within = |time, limit_s| (-2.0..=limit_s).contains(&now.seconds_since(time));
         self.entries.retain(|_, entry| {
             entry.fixes.retain(|held| is_within(held.time, held.fix.compute_timeout_s()));
+            entry.label.take_if(|_| entry.fixes.is_empty());
             !entry.fixes.is_empty()
                 || (!entry.description.fields.is_empty()
                     && is_within(entry.heard_time, DESCRIPTION_LIFETIME_S))

@@ -91,3 +91,51 @@ fn a_radar_rejoins_without_the_ends_of_tracks_that_only_its_partition_knew() {
     let picture = network.run_cycles(4);
     network.assert_consistent(&picture);
 }
+
+#[test]
+fn a_second_partition_keeps_the_ids_that_replaced_those_of_the_first() {
+    let mut network = Network::new(2, 3);
+    let saved = network.run_cycles(3);
+    start_partition(&mut network, Some(&saved));
+    network.run_cycles(3);
+    network.radars.iter_mut().for_each(|radar| _ = radar.number_by_target.insert(7, 70));
+    let partial = network.run_cycles(6);
+    assert!(partial.tracks[3].id.is_partial());
+    network.registry = Registry::new(Scope::Global, Some((&saved, None)), STALE_LIMIT_CYCLES);
+    let expected_ids = list_ids(&network.run_cycles(15));
+    start_partition(&mut network, Some(&partial));
+    network.exchange_labels();
+    for _ in 0..10 {
+        let picture = network.run_cycle();
+        assert_eq!(list_ids(&picture), expected_ids);
+        network.assert_consistent(&picture);
+    }
+}
+
+/// Radar 1 gets its IDs before radar 0, each as the root of a partition. Then the partitions meet.
+fn assert_older_ids_survive(second_partition_age_cycles: u64) {
+    let mut network = Network::new(2, 3);
+    let [expected_ids, _] = [(1, 0), (0, second_partition_age_cycles)].map(|(root, age_cycles)| {
+        let scope = Scope::Partial { root: NodeId(root), since: network.cycle - age_cycles };
+        network.registry = Registry::new(scope, None, STALE_LIMIT_CYCLES);
+        (network.radars[0].is_cut_off, network.radars[1].is_cut_off) = (root != 0, root != 1);
+        list_ids(&network.run_cycles(10))
+    });
+    network.radars[1].is_cut_off = false;
+    network.exchange_labels();
+    assert_eq!(list_ids(&network.run_cycles(6)), expected_ids, "the newer IDs survived");
+}
+
+/// Known bug: the IDs of partitions are ordered by their node first.
+#[test]
+#[should_panic(expected = "the newer IDs survived")]
+fn the_ids_of_the_earlier_partition_survive_although_its_root_has_the_higher_node_id() {
+    assert_older_ids_survive(0);
+}
+
+/// Known bug: an ID holds the first cycle of its partition, and not the cycle of its issue.
+#[test]
+#[should_panic(expected = "the newer IDs survived")]
+fn the_older_id_survives_although_its_partition_began_later() {
+    assert_older_ids_survive(20);
+}

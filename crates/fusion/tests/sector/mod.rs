@@ -249,7 +249,8 @@ impl Sector {
                 health: RadarHealth { feed_ok: true, ..RadarHealth::default() },
                 has_barometric_altitude: false,
             });
-            let request = radar.labels.create_request(cycle, radar.boot, sensor, Scope::Global);
+            let request =
+                radar.labels.create_request(cycle, radar.boot, sensor, self.registry.get_scope());
             let update = self.registry.handle_sync(id, &request, cycle).unwrap();
             radar.labels.apply_update(&update);
             if let Some(alignment) = update.alignment {

@@ -62,6 +62,8 @@ pub struct Emitter {
     pub own_id: Option<TrackId>,
     /// A partition has inherited `own_id` from a picture of another scope, and has not listed it.
     pub is_inherited: bool,
+    /// The oldest ID that receivers have brought from other root merges, until the next picture.
+    pub foreign_id: Option<TrackId>,
     pub origin: Option<TrackOrigin>,
     pub history: History<TrackId>,
     /// The time of the fix that `history` ends with.
@@ -95,6 +97,7 @@ impl Emitter {
             label: None,
             own_id: None,
             is_inherited: false,
+            foreign_id: None,
             origin: None,
             history: History::default(),
             scored_time: time,
@@ -142,6 +145,11 @@ impl Emitter {
             identity: Some(identity.clone()),
             ..Self::new(transponder.id, fix, cycle.start_time().add_seconds(-age_s))
         })
+    }
+
+    /// Returns `own_id`, if a picture of this scope has listed it.
+    pub fn get_listed_id(&self) -> Option<TrackId> {
+        self.own_id.filter(|_| !self.is_inherited)
     }
 
     /// Takes over the fixes and the own track of `successor`, and keeps the binding.

@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use trackmesh_types::{Cycle, Fix, GeoPoint, NodeId, Source, TransponderId, UnixTime};
+use trackmesh_types::{Cycle, Fix, GeoPoint, NodeId, Source, TrackId, TransponderId, UnixTime};
 
 use super::{
     Transponders,
@@ -23,6 +23,8 @@ const MIN_FIX_INTERVAL_S: f64 = 0.45;
 const LATE_MARGIN_S: f64 = 1.5;
 /// A description is asked for again after this long.
 const REQUEST_CYCLES: u64 = 3;
+/// About one frame. The rest follow in the next cycles.
+const MAX_LABELS_PER_REPLY: usize = 100;
 
 impl Transponders {
     /// Takes in a report of `node`. Returns the reply, unless it would say nothing.
@@ -59,8 +61,47 @@ impl Transponders {
         reply.resumed.extend(paused.keys().filter(is_needed));
         paused.extend(reply.paused.iter().map(|&id| (id, cycle + compute_pause_cycles(id))));
         self.receivers.get_mut(&node)?.paused = paused;
+        reply.labels = self.take_label_changes(node, cycle).unwrap_or_default();
         let is_empty = reply == TransponderReply { epoch: report.epoch, ..Default::default() };
         (!is_empty).then_some(reply)
+    }
+
+    /// Returns the labels that `node` lacks, once in a cycle. Its next fix reveals a lost reply.
+    fn take_label_changes(
+        &mut self,
+        node: NodeId,
+        cycle: Cycle,
+    ) -> Option<Vec<(TransponderId, Option<TrackId>)>> {
+        let receiver = self.receivers.get_mut(&node).filter(|r| r.label_cycle < cycle)?;
+        receiver.label_cycle = cycle;
+        let mut changes = Vec::new();
+        receiver.labels.retain(|&id, label| {
+            let Some(keys) = self.keys.get(&id) else { return false };
+            let emitter = &self.emitters[keys[0]];
+            let has_track = emitter.get_listed_id().or(emitter.label).is_some();
+            let expected = emitter.get_listed_id().filter(|_| keys.len() == 1);
+            if has_track
+                && emitter.foreign_id.is_none()
+                && *label != expected
+                && changes.len() < MAX_LABELS_PER_REPLY
+            {
+                *label = expected;
+                changes.push((id, expected));
+            }
+            true
+        });
+        Some(changes)
+    }
+
+    /// Takes in the `label` that `node` holds. Only its first can be from another root merge.
+    fn record_label(&mut self, node: NodeId, key: EmitterKey, label: Option<TrackId>) {
+        let emitter = &mut self.emitters[key];
+        let receiver = self.receivers.get_mut(&node);
+        let is_first = receiver.is_some_and(|r| r.labels.insert(emitter.id, label).is_none());
+        if is_first && self.keys[&emitter.id].len() == 1 {
+            let ids = emitter.foreign_id.into_iter().chain(label);
+            emitter.foreign_id = ids.min();
+        }
     }
 
     /// Returns the epoch of `node`, unless a later report or boot has replaced this one.
@@ -88,6 +129,8 @@ impl Transponders {
             heard_cycle: cycle,
             contact_cycle: cycle,
             paused,
+            labels: FxHashMap::default(),
+            label_cycle: Cycle(0),
         };
         self.receivers.insert(node, receiver);
         self.statements.remove_radar(node);
@@ -110,6 +153,7 @@ impl Transponders {
             return reply.superseded.push((id, time));
         }
         let Some(key) = self.find_or_create_emitter(id, fix, time, cycle) else { return };
+        self.record_label(node, key, reported.label);
         let (emitter_count, needs_receiver) =
             (self.keys[&id].len(), self.needs_other_receiver(key, cycle));
         let emitter = &mut self.emitters[key];

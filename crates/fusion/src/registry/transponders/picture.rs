@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_types::{
-    Cycle, EndReason, EndedTrack, Identity, Picture, Track, TrackId, Transponder, TransponderStatus,
+    Cycle, EndReason, EndedTrack, Identity, Picture, Scope, Track, TrackId, TrackOrigin,
+    Transponder, TransponderStatus,
 };
 
 use super::{
@@ -51,6 +52,7 @@ impl Transponders {
         association::bind_new_tracks(&mut self.emitters, (store, survey), ids, picture.cycle);
         self.reconcile_ids(store, picture, |id| new_ids.contains(&id));
         self.statements.describe_tracks(store, &self.receivers, picture);
+        self.adopt_foreign_ids(store, picture);
         let keys: Vec<_> = self.emitters.keys().collect();
         let mut own_tracks = Vec::new();
         for key in keys {
@@ -64,6 +66,34 @@ impl Transponders {
         picture.tracks.sort_by_key(|track| track.id);
         picture.ended.sort_unstable_by_key(|ended| ended.id);
         picture.next_track_id = store.tracks.next_id;
+    }
+
+    /// As for radar tracks, a partition keeps the oldest ID, and the global scope replaces a partial one.
+    fn adopt_foreign_ids(&mut self, store: &mut Store, picture: &mut Picture) {
+        if self.emitters.values().all(|emitter| emitter.foreign_id.is_none()) {
+            return;
+        }
+        let mut own_ids: FxHashSet<_> = self.emitters.values().filter_map(|e| e.own_id).collect();
+        for emitter in self.emitters.values_mut() {
+            let Some(id) = emitter.foreign_id.take() else { continue };
+            if emitter.label.is_some() || emitter.is_silent() || store.tracks.is_id_used(id) {
+                continue;
+            }
+            let listed_id = emitter.get_listed_id();
+            if store.scope == Scope::Global {
+                if id.is_partial() && listed_id.is_none() {
+                    emitter.origin = Some(TrackOrigin::Replaces(id));
+                }
+            } else if emitter.own_id.is_none_or(|own_id| id < own_id)
+                && store.tracks.resolve_label(id).is_none()
+                && own_ids.insert(id)
+            {
+                (emitter.own_id, emitter.is_inherited) = (Some(id), listed_id.is_none());
+                if let Some(listed_id) = listed_id {
+                    end_own_id(store, picture, listed_id, EndReason::Merged { into: id });
+                }
+            }
+        }
     }
 
     /// Leaves no emitter with both a `label` and an `own_id`.
@@ -102,8 +132,9 @@ impl Transponders {
             (emitter.own_id, emitter.is_inherited) = (None, false);
         }
         picture.ended.retain(|ended| !inherited.contains(&ended.id));
-        let to_end = |(id, into)| EndedTrack { id, reason: EndReason::Merged { into } };
-        picture.ended.extend(survivors.into_iter().map(to_end));
+        for (id, into) in survivors {
+            end_own_id(store, picture, id, EndReason::Merged { into });
+        }
         if !renamed.is_empty() {
             rename_tracks(picture, &renamed);
             for label in self.emitters.values_mut().filter_map(|emitter| emitter.label.as_mut()) {
@@ -154,13 +185,13 @@ impl Transponders {
         picture: &mut Picture,
     ) -> Option<Track> {
         let (cycle, emitter) = (picture.cycle, &self.emitters[key]);
-        let listed_id = emitter.own_id.filter(|_| !emitter.is_inherited);
+        let listed_id = emitter.get_listed_id();
         if emitter.is_silent() {
             let reason = self.find_end_reason(emitter, cycle);
             if listed_id.is_none() || reason.is_some() {
-                picture
-                    .ended
-                    .extend(listed_id.zip(reason).map(|(id, reason)| EndedTrack { id, reason }));
+                if let Some((id, reason)) = listed_id.zip(reason) {
+                    end_own_id(store, picture, id, reason);
+                }
                 self.last_fix_times.extend(listed_id.map(|_| (emitter.id, emitter.time)));
                 self.remove_emitter(key);
                 return None;
@@ -215,6 +246,12 @@ impl Transponders {
             .map(|&other| &self.emitters[other])
             .any(|other| (other.label.is_some() || other.own_id.is_some()) && !other.is_silent())
     }
+}
+
+/// Ends `id`, so that no node which still holds it as a label brings it back.
+fn end_own_id(store: &mut Store, picture: &mut Picture, id: TrackId, reason: EndReason) {
+    store.tracks.retire_id(id, picture.cycle);
+    picture.ended.push(EndedTrack { id, reason });
 }
 
 /// Updates the label of `emitter` after merges. If its radar track has ended, the emitter inherits

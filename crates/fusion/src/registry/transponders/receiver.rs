@@ -1,7 +1,7 @@
 //! The state of one receiver at the root merge.
 
 use rustc_hash::FxHashMap;
-use trackmesh_types::{Boot, Cycle, TransponderId};
+use trackmesh_types::{Boot, Cycle, TrackId, TransponderId};
 
 use crate::transponder::HEARTBEAT_CYCLES;
 
@@ -21,6 +21,10 @@ pub struct Receiver {
     pub(super) contact_cycle: Cycle,
     /// Each address with the cycle in which its pause ends.
     pub(super) paused: FxHashMap<TransponderId, Cycle>,
+    /// The label that the node has last stated or been sent, for each address that it has reported.
+    pub(super) labels: FxHashMap<TransponderId, Option<TrackId>>,
+    /// When `labels` was last compared with the emitters.
+    pub(super) label_cycle: Cycle,
 }
 
 impl Receiver {

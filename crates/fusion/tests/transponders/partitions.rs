@@ -1,0 +1,72 @@
+//! The ID of a transponder that no radar holds, into a partition and out of it.
+
+use super::*;
+
+impl Harbour {
+    fn create_with_unseen_ship() -> Self {
+        let mut harbour = Self::create_with_ship(0);
+        harbour.set_visible(false);
+        harbour
+    }
+
+    fn change_scope(&mut self, scope: Scope, base: Option<&Picture>) {
+        self.sector.registry = Registry::new(scope, base.map(|base| (base, None)), 600);
+        self.picture = Picture::create_empty(self.sector.cycle, scope);
+    }
+
+    fn start_partition(&mut self, base: Option<&Picture>) {
+        self.change_scope(Scope::Partial { root: NodeId(0), since: self.sector.cycle }, base);
+    }
+}
+
+#[test]
+fn a_partition_without_a_picture_keeps_the_id_also_from_a_paused_receiver() {
+    for lost_index in 0..2 {
+        let mut harbour = Harbour::create_with_unseen_ship();
+        harbour.receivers.push(Some(TransponderOutbox::default()));
+        let expected_id = harbour.run_single_track(20).0;
+        harbour.receivers[lost_index] = None;
+        harbour.start_partition(None);
+        assert_eq!(harbour.run_single_track(8).0, expected_id);
+    }
+}
+
+#[test]
+fn the_global_id_replaces_that_of_a_partition_and_stays_in_the_next() {
+    let mut harbour = Harbour::create_with_unseen_ship();
+    harbour.run_cycles(1);
+    harbour.start_partition(None);
+    let partial_id = harbour.run_single_track(20).0;
+    let partial = harbour.picture.clone();
+    harbour.change_scope(Scope::Global, None);
+    let track = (0..8).find_map(|_| harbour.run_cycles(1).first().cloned()).unwrap();
+    assert_eq!(track.origin, Some(TrackOrigin::Replaces(partial_id)));
+    harbour.run_cycles(5);
+    harbour.start_partition(Some(&partial));
+    assert_eq!(harbour.run_single_track(8).0, track.id);
+}
+
+#[test]
+fn two_addresses_with_one_label_get_different_ids() {
+    let mut harbour = Harbour::create_with_unseen_ship();
+    let expected_id = harbour.run_single_track(30).0;
+    let mut report = harbour.reports.iter().rfind(|r| !r.fixes.is_empty()).unwrap().clone();
+    report.fixes.push(report.fixes[0]);
+    report.fixes[1].id = TransponderId::Mmsi(MMSI + 1);
+    harbour.start_partition(None);
+    harbour.sector.registry.handle_transponders(NodeId(5), &report);
+    let ids: Vec<_> = harbour.run_cycles(4).iter().map(|track| track.id).collect();
+    assert!(matches!(ids[..], [a, b] if a == expected_id && b.is_partial()), "{ids:?}");
+}
+
+#[test]
+fn the_older_id_survives_when_its_receiver_joins_a_partition() {
+    let mut harbour = Harbour::create_with_unseen_ship();
+    let expected_id = harbour.run_single_track(20).0;
+    let outbox = harbour.receivers[0].take();
+    harbour.receivers.push(Some(TransponderOutbox::default()));
+    harbour.start_partition(None);
+    assert!(harbour.run_single_track(15).0.is_partial());
+    harbour.receivers[0] = outbox;
+    assert_eq!(harbour.run_single_track(8).0, expected_id);
+}
