@@ -1,0 +1,9 @@
+# A transponder's track lost its ID at each end of a partition
+
+- **Found by** the independent console test (a partition without a replica renumbered a marked ship) and the independent connector test (no `replaces` after healing).
+- **Cause.** Radars hold the labels of their tracks, but receivers held none of their transponders.
+- **Fix.** The root merge tells each receiver, also a paused one, the ID of a transponder's own track, and each fix repeats it. A partition keeps the oldest such ID unless it is in use or has ended there. The global merge names a partial one in `replaces`.
+- **Rejected.** An upload after each new epoch is cheaper, but the first fixes reach a new root merge before its epoch reaches the node.
+- **Tests.** `crates/fusion/tests/transponders/partitions.rs`.
+- **Cost.** One byte in each fix, and 1 to 10 more if no radar holds the target. The report and its reply have a new format.
+- **Open.** A transponder whose radars are all outside the partition still gets a new ID there.
