@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::cluster::{BACKBONE, Cluster, millis, seconds};
+use crate::cluster::{BACKBONE, Cluster, RADIO, millis, seconds};
 
 /// An entry that arrives between the pre-vote and the vote leaves the candidate with the shorter
 /// log. Its term deposes the leader all the same.
@@ -22,4 +22,38 @@ fn a_candidate_that_cannot_win_costs_no_second_election_timeout() {
     };
     let longest_time = (80_000..140_000).step_by(500).map(measure_leaderless_time).max().unwrap();
     assert!((millis(1)..millis(70)).contains(&longest_time), "{longest_time:?}");
+}
+
+/// Known issue: the timers follow the round trip of the radio, and each lost message adds a retry
+/// interval. About two thirds of the seeds exceed the limit.
+#[test]
+#[should_panic(expected = "the gap between saved cycles exceeds 3 s")]
+fn a_failover_over_a_lossy_radio_leaves_no_gap_of_over_three_seconds() {
+    for seed in 0..50 {
+        let mut cluster = Cluster::new(3, RADIO, seed);
+        (0..10).for_each(|_| cluster.expect_progress(seconds(30)));
+        let Some(leader) = cluster.find_leader() else { continue };
+        let saved_at = cluster.now;
+        cluster.kill_station(leader);
+        cluster.expect_progress(seconds(30));
+        let gap = cluster.now - saved_at;
+        assert!(
+            gap <= seconds(3),
+            "seed {seed}: the gap between saved cycles exceeds 3 s: {gap:?}"
+        );
+    }
+}
+
+/// Known issue: after a failover each commit needs the one remaining follower, and successive losses
+/// add up.
+#[test]
+#[should_panic(expected = "nothing was saved in 3s")]
+fn a_bare_majority_on_a_lossy_radio_leaves_no_gap_of_over_three_seconds() {
+    for seed in 0..200 {
+        let mut cluster = Cluster::new(3, RADIO, seed);
+        cluster.expect_progress(seconds(30));
+        cluster.kill_station(cluster.find_leader().unwrap_or(0));
+        (0..3).for_each(|_| cluster.expect_progress(seconds(30)));
+        (0..200).for_each(|_| cluster.expect_progress(seconds(3)));
+    }
 }
