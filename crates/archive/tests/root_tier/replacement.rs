@@ -136,3 +136,23 @@ fn a_crash_at_any_moment_of_a_replacement_needs_no_forced_recovery() {
         }
     }
 }
+
+#[test]
+fn a_slow_disk_of_a_remaining_member_does_not_undo_a_replacement() {
+    for (delay_ms, new_delay_ms) in [(700, 0), (1_000_000, 0), (700, 700)] {
+        for old in [0, 1] {
+            let mut cluster = Cluster::new(3, BACKBONE, 1);
+            // Each step of the change then lasts for several ticks.
+            for (station, delay_ms) in cluster.stations.iter_mut().zip([30, 30, delay_ms]) {
+                station.drive.set_sync_delay(cluster.now, millis(delay_ms));
+            }
+            let new = start_new_station(&mut cluster, old);
+            cluster.stations[new].drive.set_sync_delay(cluster.now, millis(new_delay_ms));
+            cluster.run_for(seconds(3));
+            let term = cluster.get_replica(0).get_term();
+            assert!(run_replacement(&mut cluster, 1 - old, old, new), "{delay_ms} ms, old {old}");
+            (0..3).for_each(|_| cluster.expect_progress(seconds(2)));
+            assert!(cluster.get_replica(new).get_term() <= term + 1, "a recovery drew a term");
+        }
+    }
+}

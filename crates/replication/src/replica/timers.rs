@@ -111,19 +111,28 @@ impl Replica {
         let own = self.create_status(now, self.consensus.get_incarnation().get_node());
         let members = self.consensus.list_members();
         let is_member = |status: &&Status| members.contains(&status.standing.get_node());
-        let statuses: Vec<&Status> = iterate_statuses().chain([&own]).filter(is_member).collect();
+        let (statuses, nonmember_statuses): (Vec<&Status>, Vec<&Status>) =
+            iterate_statuses().chain([&own]).partition(is_member);
         let is_same_history = |status: &Status| {
             status.standing == own.standing || self.compute_relation(status).is_same_history()
         };
         let is_blocked_at = |slow_speed: DiskSpeed| {
             // A replica that has synced its term has measured its disk.
-            let faster_standings: Vec<Standing> = (statuses.iter())
+            let mut faster_standings: Vec<Standing> = (statuses.iter())
                 .filter(|status| status.disk_speed < slow_speed && status.is_term_synced)
                 .filter(|status| status.standing.can_write && is_same_history(status))
                 .map(|status| Standing { is_voter: true, ..status.standing })
                 .collect();
+            let has_faster_majority = faster_standings.len() > members.len() / 2;
+            // A joint membership has a voter that is no member. A recovery would undo the
+            // replacement, so it is left to finish unless the disk of that voter is stalled.
+            faster_standings.extend(
+                (nonmember_statuses.iter())
+                    .filter(|status| status.disk_speed != DiskSpeed::Stalled)
+                    .map(|status| Standing { is_voter: true, ..status.standing }),
+            );
             statuses.iter().any(|status| status.disk_speed >= slow_speed)
-                && faster_standings.len() > members.len() / 2
+                && has_faster_majority
                 && !can_elect_leader(&get_membership(&self.consensus.node.raft), &faster_standings)
         };
         statuses.len() == members.len()
