@@ -40,8 +40,8 @@ pub struct GroupStatus {
     pub retention_cycles: Option<u64>,
     /// Full disks have kept `retention_cycles` out of the log so far.
     pub is_retention_pending: bool,
-    /// The submitted command is committed, and a new member votes and can write. While there is no
-    /// leader: the retention limit is pending on every reachable member, and they are a majority.
+    /// The submitted command is committed, and a new member votes and can write. While a full disk
+    /// prevents commits: the limit is pending on every reachable member, and stored on a majority.
     pub is_command_complete: bool,
 }
 

@@ -59,6 +59,7 @@ pub enum TaskOutcome {
     CheckpointSaved { index: u64 },
     Maintained(Maintenance),
     ExpiryFound { retention_cycles: u64, expiry: Cycle },
+    PendingRetentionSaved(Option<PendingRetention>),
     HistoryRead { requester: NodeId, chunk: Option<Box<HistoryChunk>> },
     SampleRead { requester: NodeId, sample: CycleSample },
     HistoryWritten { is_stored: bool, byte_count: usize },
@@ -195,8 +196,9 @@ impl Task {
             Self::SavePendingRetention(pending) => {
                 if let Err(error) = storage.save_pending_retention(pending) {
                     tracing::warn!(%error, "the pending retention limit will not outlast a restart");
+                    return None;
                 }
-                return None;
+                TaskOutcome::PendingRetentionSaved(pending)
             }
             Self::ReadHistory { requester, gap, max_bytes } => TaskOutcome::HistoryRead {
                 requester,

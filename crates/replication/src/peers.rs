@@ -88,6 +88,15 @@ pub struct PendingLimit {
     pub applied_index: u64,
     /// An operator is asking the sender for this limit, so every receiver applies it.
     pub is_requested: bool,
+    /// `retention_cycles` and `applied_index` are on the sender's disk.
+    pub is_stored: bool,
+}
+
+impl PendingLimit {
+    /// The greater key supersedes. At equal indexes, that is the limit which deletes less.
+    pub fn get_order_key(&self) -> (u64, u64) {
+        (self.applied_index, self.retention_cycles.unwrap_or(u64::MAX))
+    }
 }
 
 /// Names the last status that the sender received from the receiver.

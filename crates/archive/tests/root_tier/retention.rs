@@ -271,3 +271,93 @@ fn a_limit_is_not_confirmed_while_an_earlier_one_waits_for_its_commit() {
     assert!((0..40).find(repeat_request) >= Some(4));
     expect_logged_retention(&mut cluster, None);
 }
+
+/// Repeats the request for up to 10 s, as the command does. Returns whether it was confirmed.
+fn run_retention_command(cluster: &mut Cluster, index: usize, cycle_count: Option<u64>) -> bool {
+    (0..40).any(|_| {
+        cluster.run_for(millis(250));
+        set_retention(cluster, index, cycle_count).is_command_complete
+    })
+}
+
+fn free_disks(cluster: &mut Cluster, indexes: &[usize]) {
+    for &index in indexes {
+        cluster.stations[index].drive.file_system.set_capacity(u64::MAX);
+    }
+    cluster.run_for(seconds(15));
+}
+
+#[test]
+fn a_pending_limit_on_an_absent_replica_does_not_undo_a_return_to_the_saved_limit() {
+    // Each pending limit has a higher index than the last, so many exceed the end of the log.
+    for (saved_cycle_count, command_count) in [(None, 1), (Some(9000), 1), (None, 12)] {
+        let mut cluster = Cluster::new(3, BACKBONE, 1);
+        set_retention(&mut cluster, 0, saved_cycle_count);
+        fill_disks(&mut cluster, &[0, 1, 2]);
+        for cycle_count in 5000..5000 + command_count {
+            assert!(run_retention_command(&mut cluster, 0, Some(cycle_count)));
+        }
+        cluster.kill_station(2);
+        assert!(run_retention_command(&mut cluster, 0, saved_cycle_count));
+        free_disks(&mut cluster, &[0, 1, 2]);
+        cluster.restart_station(2);
+        expect_logged_retention(&mut cluster, saved_cycle_count);
+    }
+}
+
+#[test]
+fn the_pending_limit_of_an_unconfirmed_command_does_not_undo_its_opposite() {
+    for is_opposite_pending in [false, true] {
+        let mut cluster = Cluster::new(3, BACKBONE, 1);
+        fill_disks(&mut cluster, &[0, 1, 2]);
+        cluster.isolate_station(0);
+        assert!(set_retention(&mut cluster, 0, Some(5000)).is_retention_pending);
+        free_disks(&mut cluster, if is_opposite_pending { &[] } else { &[1, 2] });
+        assert!(run_retention_command(&mut cluster, 1, None));
+        cluster.run_for(seconds(2));
+        cluster.cuts.clear();
+        expect_logged_retention(&mut cluster, None);
+    }
+}
+
+#[test]
+fn a_limit_frees_a_full_disk_while_another_is_stalled() {
+    for (stalled, index) in [0, 1].into_iter().flat_map(|i| [(i, 0), (i, 1), (i, 2)]) {
+        let mut cluster = Cluster::new(3, BACKBONE, 1);
+        cluster.run_for(seconds(400));
+        fill_disks(&mut cluster, &[2]);
+        cluster.stations[stalled].drive.set_sync_delay(cluster.now, seconds(40));
+        // This entry is committed only after the next limit has become pending.
+        set_retention(&mut cluster, 0, Some(5000));
+        cluster.run_for(seconds(4));
+        assert!(run_retention_command(&mut cluster, index, Some(100)));
+        expect_history(&mut cluster, &[1 - stalled, 2], 100);
+        cluster.stations[stalled].drive.set_sync_delay(cluster.now, seconds(0));
+        cluster.run_for(seconds(40));
+        expect_logged_retention(&mut cluster, Some(100));
+    }
+}
+
+#[test]
+fn a_replica_that_stays_full_drops_a_superseded_pending_limit() {
+    let mut cluster = Cluster::new(3, BACKBONE, 1);
+    fill_disks(&mut cluster, &[0, 1, 2]);
+    assert!(run_retention_command(&mut cluster, 0, Some(5000)));
+    free_disks(&mut cluster, &[0, 1]);
+    assert!(run_retention_command(&mut cluster, 2, Some(4000)));
+    let status = send_request(&mut cluster, 2, AdminRequest::GetStatus);
+    assert_eq!((status.retention_cycles, status.is_retention_pending), (Some(4000), false));
+}
+
+#[test]
+fn a_pending_limit_is_confirmed_only_if_a_majority_has_stored_it() {
+    for (station_count, read_only_count) in [(1, 1), (3, 1), (3, 2), (3, 3)] {
+        let mut cluster = Cluster::new(station_count, BACKBONE, 1);
+        fill_disks(&mut cluster, &[0, 1, 2][..station_count]);
+        for station in &cluster.stations[..read_only_count] {
+            station.drive.file_system.set_full(true);
+        }
+        let is_confirmed = run_retention_command(&mut cluster, 0, Some(5000));
+        assert_eq!(is_confirmed, read_only_count <= station_count / 2);
+    }
+}

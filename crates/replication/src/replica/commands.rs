@@ -9,7 +9,7 @@ use crate::{
     Command,
     admin::replace_member,
     message::Body,
-    peers::{LeaderSettings, Peer, PendingLimit, Status},
+    peers::{DiskSpeed, LeaderSettings, Peer, PendingLimit, Status},
 };
 
 /// A leader drops a change of members that is not repeated within this time.
@@ -24,6 +24,10 @@ pub(super) struct Submission {
     command: Command,
     started_at: Instant,
     expires_at: Instant,
+    /// The `retention_index` of the first leader that was found.
+    initial_retention_index: Option<u64>,
+    /// The command has created a pending limit.
+    has_pending_limit: bool,
 }
 
 pub(super) struct LeaderView {
@@ -65,13 +69,33 @@ impl Replica {
             replace_member(&members.unwrap_or_else(|| self.consensus.list_members()), old, new)?;
         }
         let is_repeated = |last: &Submission| last.command == command && now < last.expires_at;
-        let previous = self.submission.take().filter(is_repeated);
-        let started_at = previous.map_or(now, |previous| previous.started_at);
-        let expires_at = now + SUBMISSION_TIMEOUT;
-        self.submission = Some(Submission { command: command.clone(), started_at, expires_at });
-        let is_complete = match (view, command) {
-            (Some(view), command) => {
-                let is_committed = view.settings.is_command_committed(&command);
+        let mut submission = self.submission.take().filter(is_repeated).unwrap_or(Submission {
+            command: command.clone(),
+            started_at: now,
+            expires_at: now,
+            initial_retention_index: None,
+            has_pending_limit: false,
+        });
+        submission.expires_at = now + SUBMISSION_TIMEOUT;
+        let is_confirmed =
+            view.as_ref().is_some_and(|view| view.confirmed_at >= Some(submission.started_at));
+        let pending_result = match command {
+            Command::SetRetention(cycle_count) if !is_confirmed => {
+                self.request_pending_retention(now, cycle_count, submission.has_pending_limit)
+            }
+            _ => None,
+        };
+        let is_complete = match (pending_result, view) {
+            (Some(is_complete), _) => {
+                submission.has_pending_limit = true;
+                is_complete
+            }
+            (None, Some(view)) => {
+                // See `propose_retention` for why each command needs an entry.
+                let index = view.settings.retention_index;
+                let has_entry = !matches!(command, Command::SetRetention(_))
+                    || index > *submission.initial_retention_index.get_or_insert(index);
+                let is_committed = has_entry && view.settings.is_command_committed(&command);
                 match self.is_leader() {
                     // A last copy could arrive after the operator's next command.
                     _ if is_committed => {}
@@ -82,13 +106,11 @@ impl Replica {
                             .send_body(leader, Body::Command { command, term, status_sent_at })
                     }
                 }
-                is_committed && view.confirmed_at >= Some(started_at)
+                is_committed && is_confirmed
             }
-            (None, Command::SetRetention(cycle_count)) => {
-                self.request_pending_retention(now, cycle_count)
-            }
-            (None, Command::ReplaceMember { .. }) => false,
+            (None, None) => false,
         };
+        self.submission = Some(submission);
         Ok(is_complete)
     }
 
@@ -171,10 +193,16 @@ impl Replica {
         })
     }
 
-    /// Takes the request of an operator while there is no leader. If full disks are the cause, every
-    /// reachable member applies the limit at once, which frees the space for its log entry. They must
-    /// be a majority, so that the next leader hears of it. Returns whether all of them have it.
-    fn request_pending_retention(&mut self, now: Instant, retention_cycles: Option<u64>) -> bool {
+    /// Takes the request of an operator while a full disk prevents commits, and returns `None`
+    /// otherwise. Every reachable member applies the limit at once, which frees the space for its log
+    /// entry. Returns whether all of them have it and a majority has stored it, so that the next
+    /// leader hears of it.
+    fn request_pending_retention(
+        &mut self,
+        now: Instant,
+        retention_cycles: Option<u64>,
+        is_repeated: bool,
+    ) -> Option<bool> {
         let (own, members) = (self.get_standing(), self.consensus.list_members());
         let own_status = self.create_status(now, own.get_node());
         let others = self.peers.iterate_reachable(now).map(|peer| &peer.status);
@@ -183,27 +211,36 @@ impl Replica {
                 && self.compute_relation(status).is_same_history()
         };
         let statuses: Vec<&Status> = others.chain([&own_status]).filter(is_member).collect();
+        let can_save = |status: &&&Status| {
+            status.standing.can_write && status.disk_speed != DiskSpeed::Stalled
+        };
         if !members.contains(&own.get_node())
             || statuses.len() <= members.len() / 2
             || statuses.iter().all(|status| status.standing.can_write)
-            || statuses.iter().any(|status| status.standing.knows_leader)
+            || (statuses.iter().any(|status| status.standing.knows_leader)
+                && statuses.iter().filter(can_save).count() > members.len() / 2)
         {
-            return false;
+            return None;
         }
-        let has_limit = |status: &&Status| {
-            status.pending_limit.is_some_and(|limit| limit.retention_cycles == retention_cycles)
-        };
+        let iterate_limits = || statuses.iter().filter_map(|status| status.pending_limit);
         // Any two majorities share a member, so a later request gets a higher index.
-        let get_index = |status: &&Status| {
-            let index = status.pending_limit.map(|limit| limit.applied_index);
-            let index = index.map_or(0, |index| index.saturating_add((!has_limit(status)).into()));
-            index.max(status.standing.position.index)
+        let get_index = |limit: PendingLimit| {
+            let is_earlier = !is_repeated || limit.retention_cycles != retention_cycles;
+            limit.applied_index.saturating_add(is_earlier.into())
         };
-        let index = statuses.iter().map(get_index).fold(0, u64::max);
-        let is_complete = statuses.iter().all(has_limit);
+        let index = (statuses.iter().map(|status| status.standing.position.index))
+            .chain(iterate_limits().map(get_index))
+            .fold(self.consensus.node.raft.raft_log.last_index(), u64::max);
+        let limits: Vec<PendingLimit> = iterate_limits()
+            .filter(|limit| {
+                (limit.retention_cycles, limit.applied_index) == (retention_cycles, index)
+            })
+            .collect();
+        let is_complete = limits.len() == statuses.len()
+            && limits.iter().filter(|limit| limit.is_stored).count() > members.len() / 2;
         self.borrow_retention().accept_pending_retention(retention_cycles, index);
         self.deadlines.status = now;
-        is_complete
+        Some(is_complete)
     }
 
     pub(super) fn create_pending_limit(&self, now: Instant) -> Option<PendingLimit> {
@@ -216,41 +253,45 @@ impl Replica {
             retention_cycles: pending.retention_cycles,
             applied_index: pending.applied_index,
             is_requested,
+            is_stored: self.retention.stored_pending.is_some_and(|stored| {
+                (stored.retention_cycles, stored.applied_index)
+                    == (pending.retention_cycles, pending.applied_index)
+            }),
         })
     }
 
     /// Compares the pending limit with the status of `node`. A limit stays pending until a leader
     /// has logged it, or a later one.
-    pub(super) fn reconcile_pending_retention(&mut self, node: NodeId) {
+    pub(super) fn reconcile_pending_retention(&mut self, now: Instant, node: NodeId) {
         let Some(Peer { status, .. }) = self.peers.get_peer(node) else { return };
-        let own = self.retention.pending;
-        if self.get_leader() == Some(node) {
-            if let Some((own, settings)) = own.zip(status.settings.as_ref())
-                && !settings.is_retention_changing
-                && (settings.retention_cycles == own.retention_cycles
-                    || settings.retention_index > own.applied_index)
-            {
-                self.borrow_retention().set_pending_retention(None);
+        let (own, other) = (self.create_pending_limit(now), status.pending_limit);
+        // Only a leader sends `settings`. A replica that cannot write has no other way to know it.
+        if let Some((own, settings)) = own.zip(status.settings.as_ref()) {
+            if !settings.is_retention_changing && settings.retention_index > own.applied_index {
+                return self.borrow_retention().set_pending_retention(None);
             }
-            return;
+            if status.standing.term >= self.get_term() {
+                let leader_index = status.standing.position.index;
+                self.borrow_retention().clamp_pending_index(leader_index);
+            }
         }
-        let Some(other) = status.pending_limit else { return };
+        let Some(other) = other else { return };
         let is_newer = other.applied_index >= self.consensus.retention_index
-            && own.is_none_or(|own| own.applied_index < other.applied_index);
-        let saved = self.consensus.applied.group.retention_cycles;
+            && own.is_none_or(|own| own.get_order_key() < other.get_order_key());
         let is_accepted = match self.is_leader() {
-            true => {
-                status.standing.term == self.get_term()
-                    && self.consensus.find_unapplied_retention().is_none()
-                    && (own.is_some() || other.retention_cycles != saved)
-            }
+            _ if other.is_requested => true,
+            true => self.consensus.find_unapplied_retention().is_none(),
             // A leader may have superseded a limit that nobody is asking for, so that one only
             // replaces an older pending limit.
-            false => own.is_some() || (other.is_requested && self.get_leader().is_none()),
+            false => own.is_some(),
         };
         if is_newer && is_accepted && self.consensus.list_members().contains(&node) {
-            self.borrow_retention()
-                .accept_pending_retention(other.retention_cycles, other.applied_index);
+            // A present request also supersedes the entries that wait for a sync, which no status shows.
+            let index = match other.is_requested {
+                true => other.applied_index.max(self.consensus.node.raft.raft_log.last_index()),
+                false => other.applied_index,
+            };
+            self.borrow_retention().accept_pending_retention(other.retention_cycles, index);
         }
     }
 }

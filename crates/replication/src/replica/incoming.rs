@@ -202,7 +202,7 @@ impl Replica {
             let confirmed_at = self.peers.get_peer(node).and_then(|peer| peer.confirmed_at);
             self.majority_at = self.majority_at.max(leader_majority_at.min(confirmed_at));
         }
-        self.reconcile_pending_retention(node);
+        self.reconcile_pending_retention(now, node);
         if let Some(round) = promise {
             self.borrow_recovery().handle_promise(now, round, standing, is_term_synced);
         }

@@ -87,6 +87,7 @@ impl Replica {
             TaskOutcome::ExpiryFound { retention_cycles, expiry } => {
                 self.borrow_retention().extend_pending_expiry(retention_cycles, expiry)
             }
+            TaskOutcome::PendingRetentionSaved(pending) => self.retention.stored_pending = pending,
             TaskOutcome::HistoryRead { requester, chunk } => {
                 self.borrow_sender().send_body(requester, Body::HistoryResponse { chunk })
             }

@@ -13,9 +13,15 @@ use crate::{
     disk::{Disk, Maintenance, MaintenanceRequest, Task},
 };
 
+/// The `applied_index` of a pending limit exceeds the log of a leader by at most this many entries,
+/// unless a forced recovery has discarded committed ones.
+const MAX_PENDING_INDEX_LEAD: u64 = 32;
+
 #[derive(Default)]
 pub(super) struct RetentionState {
     pub pending: Option<PendingRetention>,
+    /// The last value of `pending` that this process has written to the disk.
+    pub stored_pending: Option<PendingRetention>,
     /// This replica deletes the earlier cycles.
     pub deletion_limit: Cycle,
     /// The `deletion_limit` of the leader, as heard while this replica could not write.
@@ -75,14 +81,21 @@ impl Retention<'_> {
         }
     }
 
-    /// On a leader: logs the limit, in place of a pending one.
+    /// Bounds the number of entries that a leader whose log ends at `leader_index` needs to
+    /// supersede the pending limit.
+    pub(super) fn clamp_pending_index(&mut self, leader_index: u64) {
+        let max_index = leader_index.saturating_add(MAX_PENDING_INDEX_LEAD);
+        self.set_pending_retention(self.state.pending.map(|pending| PendingRetention {
+            applied_index: pending.applied_index.min(max_index),
+            ..pending
+        }));
+    }
+
+    /// On a leader: logs the limit, in place of a pending one. A limit that equals the saved one
+    /// needs an entry too, because only that supersedes the pending limit of an absent replica.
     pub(super) fn propose_retention(&mut self, retention_cycles: Option<u64>) {
         let pending = self.state.pending;
-        let saved_cycles = self.consensus.applied.group.retention_cycles;
-        // The entry also tells the other holders of a pending limit that it is superseded.
-        if retention_cycles != self.consensus.find_unapplied_retention().unwrap_or(saved_cycles)
-            || pending.is_some_and(|pending| pending.retention_cycles != retention_cycles)
-        {
+        if self.consensus.find_unapplied_retention() != Some(retention_cycles) {
             self.consensus.propose_payload(Payload::Retention(retention_cycles));
         }
         self.set_pending_retention(
@@ -102,27 +115,33 @@ impl Retention<'_> {
         let &Maintenance { retention_cycles, own_expiry, .. } = maintenance;
         self.state.deletion_limit = maintenance.deletion_limit;
         self.state.time_until_full = maintenance.time_until_full;
-        let saved_cycles = self.consensus.applied.group.retention_cycles;
-        let is_superseded = |pending: PendingRetention| {
-            pending.retention_cycles != saved_cycles
-                && pending.applied_index < self.consensus.retention_index
+        // A follower learns from the status of its leader that its pending limit is superseded.
+        if !self.consensus.is_ready_leader() {
+            return;
+        }
+        let Consensus { applied, retention_index, node, .. } = &*self.consensus;
+        let (applied_index, saved_expiry) = (applied.position.index, applied.group.expired_before);
+        let is_log_applied = node.raft.raft_log.last_index() == applied_index;
+        let needs_entry =
+            self.state.pending.is_some_and(|pending| pending.applied_index >= *retention_index);
+        // A limit that was logged stays pending until its expiry is logged too.
+        let is_obsolete = |pending: PendingRetention| {
+            pending.retention_cycles != applied.group.retention_cycles
+                || pending.expired_before <= saved_expiry
         };
-        // A follower learns this from the status of its leader.
-        if self.consensus.is_ready_leader() && self.state.pending.is_some_and(is_superseded) {
+        if !needs_entry && self.state.pending.is_some_and(is_obsolete) {
             self.set_pending_retention(None);
         }
-        let applied = &self.consensus.applied;
-        let (applied_index, saved_expiry) = (applied.position.index, applied.group.expired_before);
         // The limit may have changed during the job, or an entry that is not applied may change it.
-        if self.consensus.is_ready_leader()
-            && retention_cycles == self.state.get_retention_cycles(self.consensus)
-            && self.consensus.node.raft.raft_log.last_index() == applied_index
+        if retention_cycles == self.state.get_retention_cycles(self.consensus)
+            && self.consensus.find_unapplied_retention().is_none()
+            && (is_log_applied || needs_entry)
         {
             let expiry = own_expiry.max(self.state.get_expired_before(self.consensus));
-            if retention_cycles == applied.group.retention_cycles && expiry == saved_expiry {
-                self.set_pending_retention(None);
+            if needs_entry {
+                self.clamp_pending_index(applied_index);
+                self.propose_retention(retention_cycles);
             }
-            self.propose_retention(retention_cycles);
             if expiry > saved_expiry {
                 self.consensus.propose_payload(Payload::Expiry(expiry));
             }
