@@ -224,3 +224,26 @@ fn a_single_replica_is_replaced_over_the_backbone_and_ignores_an_abandoned_comma
     wait_for_cycle_after(directory, 2, newest_cycle + 1);
     assert_eq!(read_picture(directory, 2, cycle), read_picture(directory, 1, cycle));
 }
+
+/// Only the status of a replica itself has its clock and the forecast of its disk.
+#[test]
+fn status_on_one_root_checks_every_root_of_replica_urls() {
+    let directory = tempfile::tempdir().unwrap();
+    let (directory, prefix) = (directory.path(), get_subnet_prefix(3));
+    let urls = [1, 2, 3].map(|id| format!("http://{prefix}.{id}:7501"));
+    expect_exit_code(directory, "keygen key", 0);
+    let _roots = [1, 2, 3].map(|id| {
+        write_config(directory, &prefix, id, &[1, 2, 3], 7400);
+        let path = directory.join(format!("{id}.toml"));
+        let config = fs::read_to_string(&path).unwrap();
+        fs::write(path, format!("api.replica_urls = {urls:?}\n{config}")).unwrap();
+        expect_exit_code(directory, &format!("root init --config {id}.toml"), 0);
+        start_root(directory, id)
+    });
+    for url in &urls {
+        let report = wait_until("status has no alarm", || {
+            run_command(directory, &format!("status {url}")).ok()
+        });
+        assert!(urls.iter().all(|url| report.matches(url).count() == 1), "{report}");
+    }
+}

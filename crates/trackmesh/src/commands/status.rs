@@ -49,20 +49,18 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
         eprintln!("ALARM {message}");
         return Ok(Outcome::CheckFailed);
     }
-    // Only the leader knows the whole fleet, so a replica is asked for the other replicas.
-    let mut leader_alarm = None;
-    if statuses().any(|status| status.replica.is_some()) && !statuses().any(has_fleet_view) {
-        match fetch_leader_status(&config) {
-            Ok(answer) => answers.push(answer),
-            Err(error) => {
-                leader_alarm = Some(format!(
-                    "the radars were not checked, because only the leader knows them: {error:#}"
-                ))
-            }
-        }
-    }
+    // Only the leader knows the whole fleet, and only each replica its own disk and clock.
+    let has_replica = statuses().any(|status| status.replica.is_some());
+    let discovery_error = add_replica_answers(&config, &mut answers).err();
     let mut alarms = list_alarms(&answers);
-    alarms.extend(leader_alarm);
+    alarms.extend(discovery_error.map(|error| format!("cannot read api.replica_urls: {error}")));
+    if has_replica && !answers.iter().any(|(_, status)| status.as_ref().is_ok_and(has_fleet_view)) {
+        alarms.push(
+            "the radars were not checked, because only the leader knows them: give the URLs of all \
+             roots, or list them in api.replica_urls"
+                .to_owned(),
+        );
+    }
     write_stdout(|output| match arguments.json {
         true => Ok(write_json(output, &answers)?),
         false => Ok(write_report(output, &answers, &alarms)?),
@@ -76,17 +74,28 @@ fn has_fleet_view(status: &NodeStatus) -> bool {
         || status.replica.as_ref().is_some_and(|replica| replica.state == ReplicaState::Leader)
 }
 
-fn fetch_leader_status(config: &ClientConfig) -> anyhow::Result<Answer> {
-    let replica_urls = NodeClient::new(config, REQUEST_TIMEOUT)?.fetch_replica_urls()?;
-    let mut errors = String::new();
-    for (url, status) in fetch_statuses(config, replica_urls) {
-        match status {
-            Ok(status) if has_fleet_view(&status) => return Ok((url, Ok(status))),
-            Ok(_) => {}
-            Err(error) => errors += &format!("{url}: {error}; "),
+/// If a member is missing from `answers`, adds those of the other roots in `api.replica_urls`.
+fn add_replica_answers(
+    config: &ClientConfig,
+    answers: &mut Vec<Answer>,
+) -> Result<(), ClientError> {
+    let get_id = |(_, status): &Answer| status.as_ref().ok().map(|status| status.id);
+    let is_missing = |answers: &[Answer], id| answers.iter().all(|known| get_id(known) != Some(id));
+    let names_missing_member = |(_, status): &&Answer| {
+        let replica = status.as_ref().ok().and_then(|status| status.replica.as_ref());
+        replica.is_some_and(|replica| replica.members.iter().any(|&id| is_missing(answers, id)))
+    };
+    let Some((url, _)) = answers.iter().find(names_missing_member) else { return Ok(()) };
+    let replica_config = ClientConfig { base_urls: vec![url.clone()], ..config.clone() };
+    let mut urls = NodeClient::new(&replica_config, REQUEST_TIMEOUT)?.fetch_replica_urls()?;
+    urls.retain(|url| answers.iter().all(|(known_url, _)| known_url != url));
+    for answer in fetch_statuses(config, urls) {
+        // One root can have several URLs.
+        if get_id(&answer).is_none_or(|id| is_missing(answers, id)) {
+            answers.push(answer);
         }
     }
-    anyhow::bail!("{errors}give the URLs of all roots, or list them in api.replica_urls")
+    Ok(())
 }
 
 fn fetch_statuses(config: &ClientConfig, urls: Vec<String>) -> Vec<Answer> {
