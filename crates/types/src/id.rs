@@ -58,6 +58,16 @@ impl TrackId {
     pub fn is_partial(self) -> bool {
         self.0 & Self::PARTIAL_FLAG != 0
     }
+
+    /// Returns a key that sorts global IDs first, and the others by the start of their partition.
+    /// `Ord` sorts those by their node.
+    pub fn get_issue_order(self) -> (Option<u64>, Self) {
+        (self.is_partial().then_some(self.0 & Self::SEQUENCE_MASK), self)
+    }
+
+    pub fn is_older_than(self, other: Self) -> bool {
+        self.get_issue_order() < other.get_issue_order()
+    }
 }
 
 impl fmt::Display for TrackId {

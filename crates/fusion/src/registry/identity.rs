@@ -3,7 +3,7 @@
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use trackmesh_types::Source;
+use trackmesh_types::{Source, TrackId};
 
 use super::{
     problem::{Origin, Problem},
@@ -56,7 +56,13 @@ pub fn assign_identities(store: &Store, problem: &Problem) -> Vec<SmallVec<[Hand
         tracks.sort_by_cached_key(|&handle| {
             let track = &store.tracks[handle];
             let is_known = track.is_published || (is_publishable && track.id.is_some());
-            (!is_known, track.id.is_none(), track.id, track.origin.is_none(), handle)
+            (
+                !is_known,
+                track.id.is_none(),
+                track.id.map(TrackId::get_issue_order),
+                track.origin.is_none(),
+                handle,
+            )
         });
     }
     owners

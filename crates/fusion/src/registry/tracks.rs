@@ -224,7 +224,9 @@ impl TrackManager {
                 .collect();
             let heir = self.resolve_label(track.id).and_then(|handle| self.states[handle].id);
             let count_sources = |id: &TrackId| holders.iter().filter(|other| *other == id).count();
-            let rank = |id: &TrackId| (holders.contains(id), *id < track.id, count_sources(id));
+            let rank = |id: &TrackId| {
+                (holders.contains(id), id.is_older_than(track.id), count_sources(id))
+            };
             let into = holders.iter().copied().chain(heir).max_by_key(rank);
             track.reason = into.map_or(EndReason::Lost, |into| EndReason::Merged { into });
         }

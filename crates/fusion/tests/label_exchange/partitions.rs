@@ -126,9 +126,7 @@ fn assert_older_ids_survive(second_partition_age_cycles: u64) {
     assert_eq!(list_ids(&network.run_cycles(6)), expected_ids, "the newer IDs survived");
 }
 
-/// Known bug: the IDs of partitions are ordered by their node first.
 #[test]
-#[should_panic(expected = "the newer IDs survived")]
 fn the_ids_of_the_earlier_partition_survive_although_its_root_has_the_higher_node_id() {
     assert_older_ids_survive(0);
 }

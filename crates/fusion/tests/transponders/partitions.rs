@@ -70,3 +70,14 @@ fn the_older_id_survives_when_its_receiver_joins_a_partition() {
     harbour.receivers[0] = outbox;
     assert_eq!(harbour.run_single_track(8).0, expected_id);
 }
+
+/// Known bug: a receiver holds the ID only of a track that no radar holds.
+#[test]
+#[should_panic(expected = "the partition issued a new ID")]
+fn a_ship_whose_radars_are_all_outside_the_partition_keeps_its_id() {
+    let mut harbour = Harbour::create_with_ship(0);
+    let expected_id = harbour.run_single_track(20).0;
+    harbour.sector.radars.iter_mut().for_each(|radar| radar.is_silent = true);
+    harbour.start_partition(None);
+    assert_eq!(harbour.run_single_track(8).0, expected_id, "the partition issued a new ID");
+}

@@ -134,7 +134,7 @@ impl StableIdChecker {
     }
 
     fn is_merged_into_newer(&self, id: TrackId) -> bool {
-        matches!(self.ends.get(&id), Some(&Some(EndReason::Merged { into })) if into > id)
+        matches!(self.ends.get(&id), Some(&Some(EndReason::Merged { into })) if id.is_older_than(into))
     }
 
     fn check_reuse(&mut self, matched: &MatchedPicture, tally: &mut Tally) {
@@ -198,8 +198,8 @@ impl StableIdChecker {
         let mut id = old.id;
         while id != new_id {
             match self.ends.get(&id) {
-                Some(&Some(EndReason::Merged { into })) if into < id => id = into,
-                Some(None) => return new_id < id || old.was_out_of_view,
+                Some(&Some(EndReason::Merged { into })) if into.is_older_than(id) => id = into,
+                Some(None) => return new_id.is_older_than(id) || old.was_out_of_view,
                 Some(Some(EndReason::Expired)) => return true,
                 // The rule against ghosts forces this end while only cut-off radars hold the
                 // target, and an ended ID cannot return. See journal/checker-definitions.md.

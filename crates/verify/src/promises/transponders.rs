@@ -214,7 +214,7 @@ impl Subject<'_> {
         let (new_id, is_alone) = current.filter(|_| matched.previous.is_some())?;
         let is_kept = || {
             ends::has_unobserved_ends(matched)
-                || matches!(ends::collect_ends(matched).get(&old_id), Some(&EndReason::Merged { into }) if into < old_id)
+                || matches!(ends::collect_ends(matched).get(&old_id), Some(&EndReason::Merged { into }) if into.is_older_than(old_id))
         };
         let is_changed = new_id != old_id && (was_alone || is_alone) && !is_kept();
         (is_changed && !self.spec.is_false_at(matched.scene.step))

@@ -228,3 +228,17 @@ fn a_track_of_a_reused_number_may_be_lost_but_not_one_of_a_live_local_track() {
         assert_eq!(kinds.contains_key(&UntrueEndReason), !is_true, "end_s = {end_s}");
     }
 }
+
+#[test]
+fn of_two_partition_ids_the_one_with_the_lower_sequence_must_survive() {
+    for (names, is_violation) in [(["p12-100", "p11-200"], true), (["p11-200", "p12-100"], false)] {
+        let [ended_id, into]: [TrackId; 2] = names.map(|name| name.parse().unwrap());
+        let mut run = Run::new(&describe_still_sector(
+            "{ domain = 'surface', count = 1, area_km = [2, 2, 3, 3], speed_mps = [0, 0] }",
+        ));
+        run.edit_track(TrackId(1), 0..15, |track| track.id = ended_id);
+        run.edit_track(TrackId(1), 15..20, |track| track.id = into);
+        add_end(&mut run.pictures[15], ended_id, EndReason::Merged { into });
+        assert_eq!(run.verify().promises.stable_ids.kinds.contains_key(&IdChanged), is_violation);
+    }
+}

@@ -100,7 +100,7 @@ impl Transponders {
         let is_first = receiver.is_some_and(|r| r.labels.insert(emitter.id, label).is_none());
         if is_first && self.keys[&emitter.id].len() == 1 {
             let ids = emitter.foreign_id.into_iter().chain(label);
-            emitter.foreign_id = ids.min();
+            emitter.foreign_id = ids.min_by_key(|id| id.get_issue_order());
         }
     }
 
