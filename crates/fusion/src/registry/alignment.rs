@@ -9,8 +9,8 @@ use trackmesh_types::{Alignment, Bias, Cycle, GeoPoint, NodeId, Source};
 
 use super::{
     alignment_state::{
-        Agreement, AlignmentState, Location, MAX_PREDICTION_CYCLES, MERGE_CYCLES,
-        MIN_GROSS_HEADING_DEG, MIN_GROSS_OFFSET_M, MIN_TRACK_COUNT, is_gross_correction,
+        Agreement, AlignmentState, Location, MAX_PREDICTION_CYCLES, MERGE_CYCLES, MIN_TRACK_COUNT,
+        is_gross, is_gross_correction,
     },
     radar::RadarState,
     repairs::{find_fault_from_own_tracks, is_refuted_by_witnesses},
@@ -35,11 +35,6 @@ enum Finding {
     Error(Attribution, RigidTransform),
     /// The inverse error of this witness explains it as well.
     Undecided(NodeId),
-}
-
-pub fn is_gross(transform: &RigidTransform, radar_position_m: [f64; 2]) -> bool {
-    transform.get_rotation_deg().abs() > MIN_GROSS_HEADING_DEG
-        || transform.measure_shift_m(radar_position_m) > MIN_GROSS_OFFSET_M
 }
 
 /// Marks the active radars that are too far from the others to be in one network with them.

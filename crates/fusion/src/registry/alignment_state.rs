@@ -38,6 +38,11 @@ const MIN_UNDER_WAY_SPEED_MPS: f64 = 2.5;
 const MAX_REPAIR_ERROR_SHARE: f64 = 0.1;
 const MAX_EARLIER_TRACK_COUNT: usize = 4096;
 
+pub fn is_gross(transform: &RigidTransform, radar_position_m: [f64; 2]) -> bool {
+    transform.get_rotation_deg().abs() > MIN_GROSS_HEADING_DEG
+        || transform.measure_shift_m(radar_position_m) > MIN_GROSS_OFFSET_M
+}
+
 /// Returns whether `correction` exceeds `share` of a limit of the bias solver.
 pub fn is_gross_correction(correction: Alignment, share: f64) -> bool {
     f64::from(correction.heading_deg).abs() > share * MIN_GROSS_HEADING_DEG

@@ -7,8 +7,8 @@
 use trackmesh_types::Cycle;
 
 use super::{
-    alignment::{is_gross, update_corroboration},
-    alignment_state::{Jump, MAX_PREDICTION_CYCLES, MIN_TRACK_COUNT},
+    alignment::update_corroboration,
+    alignment_state::{Jump, MAX_PREDICTION_CYCLES, MIN_TRACK_COUNT, is_gross},
     radar::{Binding, RadarState},
     store::Store,
     track::{Handle, Input},

@@ -6,6 +6,7 @@
 mod alignment;
 mod alignment_state;
 mod atlas;
+mod atlas_updates;
 mod backlog;
 mod decisions;
 mod detections;

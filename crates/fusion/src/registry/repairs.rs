@@ -4,8 +4,7 @@
 use trackmesh_types::{Cycle, EndReason, NodeId};
 
 use super::{
-    alignment::is_gross,
-    alignment_state::MIN_TRACK_COUNT,
+    alignment_state::{MIN_TRACK_COUNT, is_gross},
     radar::RadarState,
     store::Store,
     survey::Survey,
