@@ -330,6 +330,10 @@ impl Mesh {
         }
     }
 
+    pub fn get_position(&self) -> Option<GeoPoint> {
+        self.position
+    }
+
     pub fn set_position(&mut self, position: GeoPoint) {
         self.position = Some(position).filter(|position| position.is_valid());
     }
