@@ -11,3 +11,6 @@ ship's track. The track shows one of its two addresses.
 **Test.** `an_aircraft_with_ais_and_adsb_is_one_track`.
 
 **Open.** Emitters are not associated with each other, so beyond all radars the aircraft still stands twice.
+
+**Wrong at first.** The second emitter's description was dropped with its address, which hid a squawk. The
+independent test of the fix found that. Both descriptions are now combined.

@@ -8,3 +8,6 @@
 leaves 256 of the process's descriptors free.
 
 **Test.** `connections_leave_descriptors_for_the_archive`.
+
+**Wrong at first.** The limit was read once at the start, and the first case, which lowers it with `prlimit`,
+still failed.

@@ -17,3 +17,6 @@ and `export` does if it reaches `--to`. The client believes a 404 only from a no
 
 **Cost.** A round trip to the leader for each timeline, and a status request for each 404. Without a
 majority, `export` needs `--to`.
+
+**Wrong at first.** A 404 for the status was passed on as the picture's, so a URL with a wrong path still made
+gaps. The independent test of the fix found that (`a_404_of_a_server_that_is_no_node_is_no_gap`).

@@ -15,3 +15,7 @@ picture with a run without the failover.
 
 **Remains.** The ages of a radar track are the radars', so a failover restarts the timeout of its transponder if
 no receiver holds a fix.
+
+**Wrong at first.** A radar track's transponder got the shortest interval too, so a moored ship was `silent`
+after 66 s. The independent test of the fix found that. It now gets the longest for its speed
+(`a_moored_ship_is_not_silent_after_a_restart_of_the_root_and_its_receiver`).

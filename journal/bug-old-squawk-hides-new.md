@@ -21,3 +21,11 @@ that radars state from the restored description. A second transmitter needs two 
 
 **Open.** A track with a silent transponder does not count as transmitting while a radar states its squawk,
 because the picture does not say whose squawk it shows.
+
+**Wrong at first.** A radar's statement went before that of a silent transponder whatever its date, so a dead
+radar's 1234 replaced 7700. The independent test of the fix found that. That rule is gone, and the statements of
+a radar that is out of contact end.
+
+**Wrong at first.** A coasting track's old squawk was dated anew when its radar repeated it after a rejoin. Such
+a track now states nothing, and the root keeps the last description while the fused track is stale
+(`a_track_that_has_coasted_for_three_scans_states_no_description`).

@@ -7,9 +7,12 @@
 **Cause.** One turn through the waiting fixes took longer than the aircraft's timeout, and the root assumed that
 4 cycles of contact deliver every fix.
 
-**Fix.** A report states the longest wait of an unsent fix, and that time is no silence. Fixes are sent by their
-wait over their timeout. That order alone would only have moved the threshold.
+**Fix.** A report states the longest wait of an unsent fix, and that time is no silence.
 
 **Test.** `fixes_that_wait_for_the_radio_end_no_track`.
 
 **Cost.** One byte in each report.
+
+**Wrong at first.** Fixes were also ordered by their wait over their timeout. The independent test of the fix
+showed that a distress beacon then appeared after 37 s, so the longest wait goes first again
+(`a_fix_with_a_long_interval_waits_no_longer_than_one_turn`).

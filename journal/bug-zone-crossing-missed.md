@@ -28,3 +28,7 @@ new code against a false alarm.
 **Cost.** With alarm zones, the test lies on the way to the client. For 20,000 tracks that step took 0.1 ms
 with 10 zones and takes 6 ms; with 64 zones of 100 vertices, 0.6 and 14 ms; if each covers half the
 sector, 1.2 and 191 ms (`annotation_cost`, on a busy host).
+
+**Wrong at first.** A zone also kept its occupants when its filter changed, so a track inside raised nothing on
+first passing the new one. The independent test of the fix found that
+(`a_track_inside_raises_an_alarm_when_it_first_passes_a_changed_filter`).

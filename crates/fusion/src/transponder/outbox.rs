@@ -125,8 +125,7 @@ impl TransponderOutbox {
     }
 
     /// Returns the reports of the cycle of `now`, with about `budget_bytes` at most. The fixes that
-    /// have waited longest for their timeout go first. There are none until `period_cycles` after
-    /// the last ones.
+    /// have waited longest go first. There are none until `period_cycles` after the last ones.
     pub fn take_reports(
         &mut self,
         now: UnixTime,
@@ -176,10 +175,7 @@ impl TransponderOutbox {
             let fixes = entry.fixes.iter_mut().filter(|held| held.due_cycle <= cycle);
             due.extend(fixes.map(|held| (id, held, &entry.description, label)));
         }
-        let measure_urgency = |held: &HeldFix| {
-            (cycle + 1).cycles_since(held.due_cycle) as f64 / held.fix.compute_timeout_s()
-        };
-        due.sort_by(|a, b| measure_urgency(b.1).total_cmp(&measure_urgency(a.1)));
+        due.sort_by_key(|(_, held, ..)| held.due_cycle);
         let waiting = due.split_off(packer.budget_bytes.div_ceil(FIX_BYTES).min(due.len()));
         for (id, held, description, label) in due {
             held.due_cycle = cycle + REPEAT_CYCLES;

@@ -106,3 +106,29 @@ fn a_withdrawal_that_another_root_merge_acknowledged_reaches_the_global_one() {
     }
     assert_eq!(harbour.read_squawk_after(15), None);
 }
+
+#[test]
+fn the_squawk_of_a_dead_radar_ends_and_replaces_no_newer_one() {
+    for squawk in [EMERGENCY, None] {
+        let mut harbour = Harbour::create_with_two_receivers();
+        harbour.state_squawk(1, ORDINARY);
+        harbour.run_cycles(5);
+        (harbour.receivers[1], harbour.sector.radars[1].is_silent) = (None, true);
+        harbour.transmit_squawks(&[(0, squawk)]);
+        assert_eq!(harbour.read_squawk_after(80), squawk);
+    }
+}
+
+#[test]
+fn a_stated_squawk_outlasts_an_outage_of_the_root_merge() {
+    for is_restarted in [false, true] {
+        let mut harbour = Harbour::create_with_two_receivers();
+        harbour.state_squawk(0, ORDINARY);
+        harbour.run_cycles(5);
+        harbour.sector.cycle = harbour.sector.cycle + 15;
+        if is_restarted {
+            harbour.restart_root_merge();
+        }
+        (0..30).for_each(|_| assert_eq!(harbour.read_squawk_after(1), ORDINARY));
+    }
+}

@@ -172,10 +172,13 @@ fn count_tracks_of_rescue_aircraft(is_visible: bool) -> usize {
         for id in [TransponderId::Mmsi(MMSI), TransponderId::Icao(1)] {
             harbour.add_message(0, |report| {
                 let (domain, altitude_m) = (Domain::Air, Some(900));
+                report.description.squawk = (id != TransponderId::Mmsi(MMSI)).then_some(0o7700);
                 (report.id, report.fix) = (id, report.fix.map(|f| Fix { domain, altitude_m, ..f }));
             });
         }
     }
+    let mut identities = harbour.picture.tracks.iter().filter_map(|track| track.identity.as_ref());
+    assert!(identities.any(|identity| identity.description.squawk == Some(0o7700)));
     harbour.picture.tracks.len()
 }
 
@@ -188,4 +191,34 @@ fn an_aircraft_with_ais_and_adsb_is_one_track() {
 #[should_panic(expected = "the aircraft stands twice")]
 fn an_aircraft_with_ais_and_adsb_that_no_radar_holds_is_one_track() {
     assert!(count_tracks_of_rescue_aircraft(false) < 2, "the aircraft stands twice");
+}
+
+#[test]
+fn a_moored_ship_is_not_silent_after_a_restart_of_the_root_and_its_receiver() {
+    let mut harbour = create_moored_ship();
+    harbour.set_visible(true);
+    harbour.run_cycles(20);
+    let berth = harbour.picture.tracks[0].position;
+    add_moored_fix(&mut harbour, berth);
+    harbour.run_cycles(10);
+    harbour.restart_root_merge();
+    harbour.receivers.clear();
+    assert_eq!(harbour.run_single_track(400).1, Confirmed);
+}
+
+#[test]
+fn a_fix_with_a_long_interval_waits_no_longer_than_one_turn() {
+    let (mut harbour, mut outbox) = (Harbour::new(1, &[], 0), TransponderOutbox::default());
+    let is_sent = (0..12).any(|_| {
+        harbour.run_cycles(1);
+        for mmsi in 1..=10 {
+            let transmitter = Transmitter { mmsi, offset_m: [0.0; 2], is_on: true };
+            let mut report = harbour.build_report(transmitter, &Target::new([0.0; 2], [0.0; 2]));
+            report.fix.as_mut().unwrap().interval_s = if mmsi == 10 { 180 } else { 1 };
+            outbox.add_self_report(&report);
+        }
+        let reports = outbox.take_reports(harbour.sector.cycle.start_time(), 1, 1, 1);
+        reports[0].fixes[0].id == TransponderId::Mmsi(10)
+    });
+    assert!(is_sent);
 }

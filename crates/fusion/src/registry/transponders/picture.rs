@@ -6,8 +6,9 @@
 use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
 use trackmesh_types::{
-    Cycle, EndReason, EndedTrack, Identity, Picture, Scope, Track, TrackId, TrackOrigin,
+    Cycle, Domain, EndReason, EndedTrack, Identity, Picture, Scope, Track, TrackId, TrackOrigin,
     Transponder, TransponderStatus,
 };
 
@@ -24,6 +25,9 @@ use crate::{
 /// A position that another transmitter of its address cannot have reached may be a wild one. It
 /// gets a track of its own after this many fixes.
 const MIN_DUPLICATE_FIX_COUNT: u32 = 3;
+
+/// The emitters of aircraft that are bound to each radar track.
+type AircraftKeys = FxHashMap<TrackId, SmallVec<[EmitterKey; 2]>>;
 
 impl Transponders {
     /// `first_new_id` is `next_id` from before the registry built `picture`.
@@ -44,20 +48,31 @@ impl Transponders {
                 emitter.listening_cycle.max(self.listening_cycle - backlog_cycles);
         }
         if self.emitters.is_empty() {
-            return self.statements.describe_tracks(store, &self.receivers, picture);
+            return self.statements.describe_tracks(
+                store,
+                &self.receivers,
+                self.listening_cycle,
+                picture,
+            );
         }
         let ids = picture.tracks.iter().rev().map(|track| track.id);
         let new_ids = first_new_id..picture.next_track_id;
         let ids = ids.take_while(|&id| id >= first_new_id).filter(|id| new_ids.contains(id));
         association::bind_new_tracks(&mut self.emitters, (store, survey), ids, picture.cycle);
         self.reconcile_ids(store, picture, |id| new_ids.contains(&id));
-        self.statements.describe_tracks(store, &self.receivers, picture);
+        self.statements.describe_tracks(store, &self.receivers, self.listening_cycle, picture);
         self.adopt_foreign_ids(store, picture);
         let keys: Vec<_> = self.emitters.keys().collect();
+        let mut aircraft_keys = AircraftKeys::default();
+        for (key, emitter) in self.emitters.iter().filter(|(_, e)| e.fix.domain == Domain::Air) {
+            if let Some(label) = emitter.label {
+                aircraft_keys.entry(label).or_default().push(key);
+            }
+        }
         let mut own_tracks = Vec::new();
         for key in keys {
             match self.emitters[key].label {
-                Some(label) => self.describe_radar_track(key, label, picture),
+                Some(label) => self.describe_radar_track(key, label, &aircraft_keys, picture),
                 None => own_tracks.extend(self.update_own_track(key, store, picture)),
             }
         }
@@ -143,12 +158,23 @@ impl Transponders {
         }
     }
 
-    fn describe_radar_track(&mut self, key: EmitterKey, label: TrackId, picture: &mut Picture) {
+    fn describe_radar_track(
+        &mut self,
+        key: EmitterKey,
+        label: TrackId,
+        aircraft_keys: &AircraftKeys,
+        picture: &mut Picture,
+    ) {
         let Ok(index) = picture.tracks.binary_search_by_key(&label, |track| track.id) else {
             return;
         };
         let (cycle, track) = (picture.cycle, &mut picture.tracks[index]);
         let is_duplicate = self.has_duplicate(key);
+        let mut stated = self.statements.find_description(label).cloned();
+        for &other in aircraft_keys.get(&label).into_iter().flatten().filter(|&&other| other != key)
+        {
+            stated.get_or_insert_default().merge_from(&self.emitters[other].description);
+        }
         let emitter = &mut self.emitters[key];
         // An aircraft can have two emitters, and so can a track that has merged.
         let rival = track.identity.as_ref().and_then(|identity| identity.transponder);
@@ -174,7 +200,7 @@ impl Transponders {
             () if emitter.disagrees() => TransponderStatus::Disagrees,
             () => TransponderStatus::Confirmed,
         };
-        set_identity(track, emitter, self.statements.find_description(label), status, is_duplicate);
+        set_identity(track, emitter, stated.as_ref(), status, is_duplicate);
     }
 
     /// Returns the track of an emitter without a binding, or ends it.
@@ -303,7 +329,7 @@ fn rename_tracks(picture: &mut Picture, renamed: &FxHashMap<TrackId, TrackId>) {
     }
 }
 
-/// Of a field that radars have `stated` too, the newer value is shown, or theirs if `emitter` is silent.
+/// Of a field that others have `stated` too, the newer value is shown.
 fn set_identity(
     track: &mut Track,
     emitter: &mut Emitter,
@@ -321,9 +347,6 @@ fn set_identity(
         }
         let mut description = stated.clone();
         description.merge_from(&emitter.description);
-        if emitter.is_silent() {
-            description.fields.update_from(&stated.fields);
-        }
         description.fields
     });
     let description = combined.as_ref().unwrap_or(&emitter.description.fields);

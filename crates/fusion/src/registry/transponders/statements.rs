@@ -21,7 +21,7 @@ pub struct Statements {
 
 #[derive(Debug, Default)]
 struct TrackStatement {
-    /// The last cycle in which a source stated it.
+    /// The last cycle in which a source stated it, plus the later ones in which the track was stale.
     cycle: Cycle,
     description: DatedDescription,
     identity: Arc<Identity>,
@@ -57,12 +57,15 @@ impl Statements {
         &mut self,
         store: &Store,
         receivers: &FxHashMap<NodeId, Receiver>,
+        listening_cycle: Cycle,
         picture: &mut Picture,
     ) {
         let mut stated = FxHashMap::<TrackId, DatedDescription>::default();
         for (&source, description) in &self.by_source {
+            let receiver =
+                receivers.get(&source.radar).filter(|r| r.is_in_contact(listening_cycle));
             // Until the radar reports again, the statement can be of an earlier source with that number.
-            let heard_cycle = receivers.get(&source.radar).map(|receiver| receiver.heard_cycle + 1);
+            let heard_cycle = receiver.map(|receiver| receiver.heard_cycle + 1);
             let binding = store.find_binding(source).filter(|b| Some(b.first_cycle) <= heard_cycle);
             if let Some(id) = binding.and_then(|binding| store.tracks[binding.track].id) {
                 stated.entry(id).or_default().merge_from(description);
@@ -79,9 +82,10 @@ impl Statements {
         self.by_track.retain(|id, TrackStatement { cycle, identity, .. }| {
             let index = picture.tracks.binary_search_by_key(id, |track| track.id);
             // A partition lists a track only once its radars have reported it.
-            let Ok(index) = index else { return picture.cycle <= *cycle + HOLD_CYCLES };
+            let Ok(index) = index else { return listening_cycle <= *cycle + HOLD_CYCLES };
             let track = &mut picture.tracks[index];
-            let is_held = picture.cycle <= *cycle + HOLD_CYCLES + track.age_cycles.into();
+            *cycle = picture.cycle.min(*cycle + u64::from(track.is_stale()));
+            let is_held = listening_cycle <= *cycle + HOLD_CYCLES;
             track.identity = is_held.then(|| identity.clone());
             is_held
         });
