@@ -99,7 +99,7 @@ impl Transponders {
                 if id.is_partial() && listed_id.is_none() {
                     emitter.origin = Some(TrackOrigin::Replaces(id));
                 }
-            } else if emitter.own_id.is_none_or(|own_id| id < own_id)
+            } else if emitter.own_id.is_none_or(|own_id| id.is_older_than(own_id))
                 && store.tracks.resolve_label(id).is_none()
                 && own_ids.insert(id)
             {
@@ -132,7 +132,7 @@ impl Transponders {
                 continue;
             };
             let id = store.tracks[handle].id.unwrap_or(label);
-            if own_id < id && !renamed.contains_key(&label) {
+            if own_id.is_older_than(id) && !renamed.contains_key(&label) {
                 if !store.tracks.rename_track(handle, own_id, picture.cycle) {
                     emitter.label = None;
                     continue;
