@@ -252,3 +252,20 @@ fn the_status_of_the_leader_names_each_faulty_member() {
     use MemberFaultKind::{CannotWrite, SlowDisk, Unreachable};
     assert_eq!(list_faults(&cluster), [(2, SlowDisk), (3, CannotWrite), (4, Unreachable)]);
 }
+
+/// A picture that waits for two such syncs is too old to be served.
+#[test]
+fn a_change_of_voters_adds_no_sync_between_the_pictures_of_a_slow_majority() {
+    for slow in [&[0][..], &[1], &[0, 1]] {
+        let mut cluster = Cluster::new_stopped(3, BACKBONE, 1);
+        cluster.cycle_length = millis(1350);
+        (0..3).for_each(|index| cluster.create_station(index));
+        cluster.run_for(seconds(5));
+        set_sync_delay(&mut cluster, slow, 1300);
+        set_sync_delay(&mut cluster, &[2], 2500);
+        cluster.run_for(seconds(8));
+        cluster.power_cycle(&[2]);
+        (0..15).for_each(|_| cluster.expect_progress(millis(1400)));
+        assert_eq!(cluster.get_status(2).state, ReplicaState::Follower);
+    }
+}

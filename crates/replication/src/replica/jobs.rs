@@ -4,7 +4,7 @@ use trackmesh_types::Instant;
 
 use super::Replica;
 use crate::{
-    FinishedJob, ReplicaJob,
+    FinishedJob, Payload, ReplicaJob,
     codec::CodecOutcome,
     disk::{DiskOutcome, TaskOutcome},
     job::Outcome,
@@ -104,7 +104,15 @@ impl Replica {
     pub(super) fn finish_codec_job(&mut self, now: Instant, outcome: CodecOutcome) {
         match outcome {
             CodecOutcome::Encoded { term, picture, encoded } => {
-                self.consensus.finish_encoding(term, picture, encoded)
+                let membership =
+                    self.is_saving_slowly(now).then(|| self.plan_next_membership(now)).flatten();
+                // One message carries both entries, so that a follower syncs them together too.
+                self.consensus.node.set_batch_append(membership.is_some());
+                self.consensus.finish_encoding(term, picture, encoded);
+                if let Some(membership) = membership {
+                    self.consensus.propose_payload(Payload::Membership(membership));
+                }
+                self.consensus.node.set_batch_append(false);
             }
             CodecOutcome::Decoded { position, picture } => {
                 self.consensus.finish_decoding(position, picture)

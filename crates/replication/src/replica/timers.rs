@@ -7,7 +7,7 @@ use trackmesh_types::{Instant, NodeId};
 
 use super::Replica;
 use crate::{
-    HistoryProgress, Incarnation, Payload,
+    HistoryProgress, Incarnation, Membership, Payload,
     consensus::MAX_ROUND_TRIP_TICKS,
     disk::Task,
     membership::{get_membership, plan_membership},
@@ -19,6 +19,8 @@ use crate::{
 const MAX_STATUS_INTERVAL: Duration = Duration::from_millis(250);
 /// A replica without a leader sends its status to this many of the members that its peers name.
 const MAX_PEER_MEMBER_COUNT: usize = 32;
+/// Disks that are not stalled save a picture within this time.
+const MAX_SAVE_INTERVAL: Duration = Duration::from_secs(2);
 const HANDOVER_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Returns whether `deadline` has come, and if so clears it.
@@ -86,7 +88,11 @@ impl Replica {
             self.borrow_sender().send_body(leader.get_node(), Body::Receipt { term, index });
         }
         self.update_majority(now);
-        self.update_membership(now);
+        if let Some(membership) = self.plan_next_membership(now)
+            && !self.is_saving_slowly(now)
+        {
+            self.consensus.propose_payload(Payload::Membership(membership));
+        }
         self.borrow_recovery().update_recovery(now);
         self.request_log_copy(now);
         if needs_recovery
@@ -161,20 +167,31 @@ impl Replica {
         }
     }
 
-    fn update_membership(&mut self, now: Instant) {
+    /// Returns whether pictures are being saved, and each commit needs a slow disk. A change of voters
+    /// then shares the sync of the next picture, which would be too old to serve after two syncs.
+    pub(super) fn is_saving_slowly(&self, now: Instant) -> bool {
+        let statuses = self.peers.iterate_reachable(now).map(|peer| &peer.status);
+        let (fast, slow): (Vec<_>, Vec<_>) = statuses
+            .map(|status| (status.standing, status.disk_speed))
+            .chain([(self.get_standing(), self.write_timer.speed)])
+            .partition(|(_, speed)| *speed == DiskSpeed::Fast);
+        let fast_standings: Vec<Standing> =
+            fast.into_iter().map(|(standing, _)| Standing { is_voter: true, ..standing }).collect();
+        !slow.is_empty()
+            && self.last_saved_at.is_some_and(|saved_at| now - saved_at < MAX_SAVE_INTERVAL)
+            && !can_elect_leader(&get_membership(&self.consensus.node.raft), &fast_standings)
+    }
+
+    pub(super) fn plan_next_membership(&mut self, now: Instant) -> Option<Membership> {
         let is_leader = self.is_leader();
         self.requested_members.take_if(|(_, expires_at)| *expires_at <= now || !is_leader);
         if !is_leader || self.consensus.node.raft.has_pending_conf() {
-            return;
+            return None;
         }
         let running = self.peers.list_standings(now);
         let members = self.consensus.list_members();
         let members = self.requested_members.as_ref().map_or(&members, |(members, _)| members);
-        if let Some(membership) =
-            plan_membership(&mut self.consensus.node.raft, members, &running, &self.transfers)
-        {
-            self.consensus.propose_payload(Payload::Membership(membership));
-        }
+        plan_membership(&mut self.consensus.node.raft, members, &running, &self.transfers)
     }
 
     /// A central leader halves the paths of reports and entries on a radio. And a new station
