@@ -195,7 +195,7 @@ impl Task {
             },
             Self::SavePendingRetention(pending) => {
                 if let Err(error) = storage.save_pending_retention(pending) {
-                    tracing::warn!(%error, "the pending retention limit will not outlast a restart");
+                    tracing::debug!(%error, "cannot store the pending retention limit");
                     return None;
                 }
                 TaskOutcome::PendingRetentionSaved(pending)

@@ -104,6 +104,9 @@ impl Retention<'_> {
     }
 
     pub(super) fn request_maintenance(&mut self) {
+        if self.state.stored_pending != self.state.pending {
+            self.disk.push_task(Task::SavePendingRetention(self.state.pending));
+        }
         self.disk.push_task(Task::Maintain(MaintenanceRequest {
             retention_cycles: self.state.get_retention_cycles(self.consensus),
             saved_expiry: self.consensus.applied.group.expired_before,
