@@ -110,6 +110,11 @@ fn a_saved_cycle_survives_replace_recover_and_restore() {
     let fourth = start_root(directory, 4);
     expect_exit_code(directory, "root replace --old 9 --new 4 --config 1.toml", 2);
     expect_exit_code(directory, "root replace --old 3 --new 4 --config 1.toml", 0);
+    wait_until("a replacement without an effect says so", || {
+        let output =
+            run_command(directory, "root replace --old 9 --new 4 --config 1.toml").unwrap();
+        output.contains("Nothing was changed: replica 9 was no member").then_some(())
+    });
     let newest_cycle = wait_for_cycle_after(directory, 4, cycle);
 
     drop((first, second));

@@ -171,6 +171,7 @@ fn join_ids(ids: &[NodeId]) -> String {
 }
 
 fn replace_member(config: &Config, old: Option<NodeId>, new: NodeId) -> anyhow::Result<()> {
+    let previous = request_status(config, &AdminRequest::GetStatus)?;
     let status = submit_command(config, GroupCommand::ReplaceMember { old, new }, |_| true)
         .with_context(|| {
             format!(
@@ -178,6 +179,15 @@ fn replace_member(config: &Config, old: Option<NodeId>, new: NodeId) -> anyhow::
                  and repeat the command on a member"
             )
         })?;
+    // A repetition of a completed command must succeed, and looks the same as a mistyped `old`.
+    if let Some(old) = old
+        && previous.is_leader_reachable
+        && previous.replica.members == status.replica.members
+    {
+        println!(
+            "Nothing was changed: replica {old} was no member, and replica {new} already was."
+        );
+    }
     let members = join_ids(&status.replica.members);
     println!("The members are {members}. Set `replicas` to them in each root's configuration.");
     Ok(())
