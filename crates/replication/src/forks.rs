@@ -23,6 +23,8 @@ pub struct HistoryReport {
     pub is_configured_alone: bool,
     /// The sender's log is as `root restore` wrote it.
     pub is_restored: bool,
+    /// The last term of the backup on which the sender's process started, or 0.
+    pub restored_term: u64,
     /// At the committed index of the peer, if `find_sample_index` asks for it.
     pub sample: Option<CycleSample>,
 }
@@ -56,8 +58,8 @@ pub enum Precedence {
     Peer,
     /// Neither, until an operator decides.
     Disputed,
-    /// The histories share no entry. That of a majority of the members continues.
-    Unrelated,
+    /// That of a majority of the members: the histories share no entry, or the evidence conflicts.
+    Majority,
 }
 
 impl Relation {
@@ -80,13 +82,15 @@ impl HistoryReport {
     }
 
     /// Returns the committed index of `shorter`, if only the own archive can confirm it as a prefix:
-    /// earlier releases wrote consecutive terms, which other histories repeat.
+    /// earlier releases wrote consecutive terms, which other histories repeat, and a checkpoint
+    /// omits the earliest terms.
     pub fn find_sample_index(&self, shorter: &Self) -> Option<u64> {
         let (own, other) = (&self.lineage, &shorter.lineage);
-        let is_needed = !is_random(own.find_common_start(other)?.term)
-            && other.newest_cycle? < own.newest_cycle?
-            && !own.conflicts_with(other);
-        is_needed.then_some(other.committed_index)
+        let is_unproven = match own.find_common_start(other) {
+            Some(start) => !is_random(start.term) && !own.conflicts_with(other),
+            None => other.predates_terms_of(own),
+        };
+        (is_unproven && other.newest_cycle? < own.newest_cycle?).then_some(other.committed_index)
     }
 
     /// Returns `None` until `sample` is at the index that `shorter` needs.
@@ -101,9 +105,15 @@ impl HistoryReport {
 pub struct Side<'a> {
     pub standing: &'a Standing,
     pub report: &'a HistoryReport,
+    /// The newest cycle of its history, which a replica with a longer log may hold.
+    pub newest_cycle: Option<Cycle>,
 }
 
-impl Side<'_> {
+impl<'a> Side<'a> {
+    pub fn new(standing: &'a Standing, report: &'a HistoryReport) -> Self {
+        Self { standing, report, newest_cycle: report.lineage.newest_cycle }
+    }
+
     pub fn compute_relation(self, peer: Self) -> Relation {
         let (own, other) = (&self.report.lineage, &peer.report.lineage);
         let common_start = own.find_common_start(other);
@@ -116,6 +126,10 @@ impl Side<'_> {
             Relation::Unknown
         } else if samples.contains(&Some(true)) {
             Relation::Forked(self.decide_precedence(peer, None))
+        } else if own.predates_terms_of(other) {
+            Relation::Ahead
+        } else if other.predates_terms_of(own) {
+            Relation::Behind
         } else if own.conflicts_with(other) {
             Relation::Forked(self.decide_precedence(peer, common_start))
         } else if other.committed_index > common_index {
@@ -128,7 +142,7 @@ impl Side<'_> {
     }
 
     fn decide_precedence(self, peer: Self, common_start: Option<LogPosition>) -> Precedence {
-        use Precedence::{Disputed, Own, Peer, Unrelated};
+        use Precedence::{Disputed, Majority, Own, Peer};
         let is_related = common_start.is_some();
         let [own, peer] = [self, peer].map(|side| Fork::new(side, common_start));
         for (fork, other, wins, loses) in [(&own, &peer, Own, Peer), (&peer, &own, Peer, Own)] {
@@ -140,17 +154,12 @@ impl Side<'_> {
                     return Disputed;
                 }
             }
-            // The other side has not resumed since this one left it. If it has a leader even so, the
-            // recovery did not include its voters, which only an operator can decide.
-            if is_related && fork.has_recovered && !other.has_recovered {
-                return if fork.is_forced || other.activity < Activity::Led { wins } else { loses };
-            }
         }
-        match own.compute_rank().cmp(&peer.compute_rank()) {
-            _ if !is_related => Unrelated,
-            std::cmp::Ordering::Greater => Own,
-            std::cmp::Ordering::Less => Peer,
-            std::cmp::Ordering::Equal => Disputed,
+        match (is_related, own.has_precedence_over(&peer), peer.has_precedence_over(&own)) {
+            (true, true, false) => Own,
+            (true, false, true) => Peer,
+            (true, ..) if own.compute_rank() == peer.compute_rank() => Disputed,
+            _ => Majority,
         }
     }
 }
@@ -165,28 +174,34 @@ enum Activity {
 
 /// One side of a fork, after the last term that both share.
 struct Fork<'a> {
+    node: NodeId,
     report: &'a HistoryReport,
     activity: Activity,
     cycle: Option<Cycle>,
     has_recovered: bool,
     is_forced: bool,
+    /// `is_forced`, by a `root recover` that did not come with a restored backup.
+    is_chosen: bool,
 }
 
 impl<'a> Fork<'a> {
-    fn new(Side { standing, report }: Side<'a>, common_start: Option<LogPosition>) -> Self {
+    fn new(side: Side<'a>, common_start: Option<LogPosition>) -> Self {
+        let Side { standing, report, newest_cycle } = side;
         let generation = get_generation(common_start.unwrap_or_default().term);
         let terms = report.lineage.term_starts.iter().map(|start| start.term);
         let mut recovery_terms = terms.filter(|&term| get_generation(term) > generation).peekable();
         Self {
+            node: standing.get_node(),
             report,
             activity: match (standing.knows_leader, standing.is_voter) {
                 (true, _) => Activity::Led,
                 (false, true) => Activity::Voting,
                 (false, false) => Activity::Stopped,
             },
-            cycle: report.lineage.newest_cycle,
+            cycle: newest_cycle,
             has_recovered: recovery_terms.peek().is_some(),
-            is_forced: recovery_terms.any(is_forced),
+            is_forced: recovery_terms.clone().any(is_forced),
+            is_chosen: recovery_terms.any(|term| is_forced(term) && term > report.restored_term),
         }
     }
 
@@ -199,10 +214,49 @@ impl<'a> Fork<'a> {
             && members.iter().all(|node| other_members.contains(node))
     }
 
+    /// Returns false for both sides if the evidence conflicts.
+    fn has_precedence_over(&self, other: &Self) -> bool {
+        if self.is_overriding(other) || other.is_overriding(self) {
+            return self.has_recovered;
+        }
+        let is_member = other.report.members.contains(&self.node);
+        let (is_later, is_recovery_equal) =
+            (self.cycle > other.cycle, self.has_recovered == other.has_recovered);
+        match (self.activity, other.activity) {
+            // The recovery did not include the voters of the other side, and no operator forced it.
+            (Activity::Led, Activity::Led) if !is_recovery_equal => other.has_recovered,
+            (Activity::Led, _) | (_, Activity::Led) => self.compute_rank() > other.compute_rank(),
+            _ => match (self.has_evidence_against(other), other.has_evidence_against(self)) {
+                (false, false) => self.compute_rank() > other.compute_rank(),
+                (true, true) if self.report.is_restored => false,
+                (true, true) if other.report.is_restored => is_member || is_later,
+                // Replicas that do not need this voter must not resume during its failover.
+                (true, true) => is_later && self.activity > other.activity && !is_member,
+                (has_evidence, _) => has_evidence,
+            },
+        }
+    }
+
+    /// Returns whether `root recover` has abandoned `other`, even if that has a leader. A side that
+    /// has no leader, and that `other` has outlived, is a discarded attempt.
+    fn is_overriding(&self, other: &Self) -> bool {
+        let is_current = self.activity == Activity::Led
+            || (self.cycle > other.cycle && other.report.members.contains(&self.node));
+        self.is_chosen && !other.has_recovered && is_current
+    }
+
+    /// No criterion is proof: a restore can be a test, a voter can be isolated for any time, and a
+    /// clock can be ahead.
+    fn has_evidence_against(&self, other: &Self) -> bool {
+        (self.has_recovered && !other.has_recovered)
+            || self.activity > other.activity
+            || self.cycle > other.cycle
+    }
+
     /// The side that saved last ranks higher. While both save, only what stays constant counts.
     fn compute_rank(&self) -> impl Ord + use<> {
         let last_start = self.report.lineage.term_starts.last().copied();
-        let constant_rank = (self.is_forced, self.report.members.len(), last_start);
+        let constant_rank = (self.is_chosen, self.report.members.len(), last_start);
         let is_saving = self.activity == Activity::Led;
         (self.activity, is_saving.then_some(constant_rank), self.cycle, constant_rank)
     }

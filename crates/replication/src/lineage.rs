@@ -49,6 +49,18 @@ impl Lineage {
             || ![index_order, Ordering::Equal].contains(&cycle_order)
     }
 
+    /// Returns whether the committed entries end before the first term that `later` records. The
+    /// terms then show neither a prefix nor a fork.
+    pub(crate) fn predates_terms_of(&self, later: &Self) -> bool {
+        let Some(first) = later.term_starts.first() else { return false };
+        let last = self.term_starts.iter().rfind(|start| start.index <= self.committed_index);
+        self.find_common_start(later).is_none()
+            && last.is_some_and(|last| last.term < first.term)
+            && self.committed_index < first.index
+            && first.index <= later.committed_index
+            && self.newest_cycle <= later.newest_cycle
+    }
+
     /// Returns the last index at which both logs have the same entry, or 0.
     pub(crate) fn find_common_index(&self, other: &Self) -> u64 {
         let Some(start) = self.find_common_start(other) else { return 0 };

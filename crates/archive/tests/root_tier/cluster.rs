@@ -103,6 +103,8 @@ pub struct Cluster {
     pub pending_reads: BTreeMap<u64, Option<Cycle>>,
     /// Cleared by tests that leave the fault budget.
     pub checks_promises: bool,
+    /// The cycles up to this one were synced before this cluster existed.
+    pub last_fixture_cycle: Option<Cycle>,
     /// The time that a codec job takes.
     pub codec_duration: Duration,
     /// The stations that have synced each entry, by its cycle and term.
@@ -129,6 +131,7 @@ impl Cluster {
             saved: BTreeMap::new(),
             pending_reads: BTreeMap::new(),
             checks_promises: true,
+            last_fixture_cycle: None,
             codec_duration: Duration::ZERO,
             syncs: BTreeMap::new(),
             in_flight: BTreeMap::new(),
@@ -378,14 +381,13 @@ impl Cluster {
                 let previous = self.stations[index].announced_cycle.replace(picture.cycle);
                 assert!(previous < Some(picture.cycle));
                 let cycle = picture.cycle;
-                // An archive can hold cycles that were synced before this cluster existed.
-                let is_known = self.saved.contains_key(&cycle);
+                let is_fixture = Some(cycle) <= self.last_fixture_cycle;
                 let (_, first) = self.saved.entry(cycle).or_insert((self.now, picture.clone()));
                 let holders =
                     self.syncs.range((cycle, 0)..=(cycle, u64::MAX)).map(|(_, set)| set.len());
                 if self.checks_promises {
                     assert!(*first == picture, "two pictures were saved for cycle {cycle}");
-                    let is_synced = is_known || holders.max() > Some(self.members.len() / 2);
+                    let is_synced = is_fixture || holders.max() > Some(self.members.len() / 2);
                     assert!(is_synced, "{cycle} is not synced");
                 }
             }

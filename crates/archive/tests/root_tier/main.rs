@@ -15,3 +15,4 @@ mod released_tier;
 mod replacement;
 mod retention;
 mod slow_disks;
+mod stale_archives;

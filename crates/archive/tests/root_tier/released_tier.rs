@@ -41,6 +41,7 @@ fn load_stopped_tier() -> Cluster {
         cluster.stations[index].drive.file_system = load_fixture(&format!("replica-{index}"));
     }
     cluster.reset_saved(&open_fixture("replica-1"));
+    cluster.last_fixture_cycle = cluster.saved.keys().next_back().copied();
     cluster
 }
 

@@ -44,6 +44,7 @@ impl HistoryState {
             members: consensus.list_members(),
             is_configured_alone: self.configured.len() == 1,
             is_restored: self.is_restored(consensus),
+            restored_term: self.restored_position.map_or(0, |position| position.term),
             sample: self.samples.get(&peer).copied(),
         }
     }
@@ -52,15 +53,22 @@ impl HistoryState {
         self.restored_position == Some(consensus.get_recovery_position())
     }
 
+    /// An old copy of a history precedes a fork as its `continuations` do.
     pub fn compute_relation(
         &self,
         consensus: &Consensus,
         own: &Standing,
+        continuations: &[&Status],
         peer: &Status,
     ) -> Relation {
         let report = &self.create_report(consensus, peer.standing.get_node());
-        Side { standing: own, report }
-            .compute_relation(Side { standing: &peer.standing, report: &peer.history })
+        let (mut standing, mut newest_cycle) = (*own, report.lineage.newest_cycle);
+        for status in continuations {
+            standing.knows_leader |= status.standing.knows_leader;
+            newest_cycle = newest_cycle.max(status.history.lineage.newest_cycle);
+        }
+        Side { standing: &standing, report, newest_cycle }
+            .compute_relation(Side::new(&peer.standing, &peer.history))
     }
 }
 
@@ -71,7 +79,7 @@ impl Replica {
     }
 
     pub(super) fn compute_relation(&self, peer: &Status) -> Relation {
-        self.recovery.history.compute_relation(&self.consensus, &self.get_standing(), peer)
+        self.recovery.history.compute_relation(&self.consensus, &self.get_standing(), &[], peer)
     }
 
     pub(super) fn find_relation(&self, sender: Incarnation) -> Relation {
@@ -115,7 +123,7 @@ impl Replica {
                 self.recovery.history.verified_term = term;
                 return true;
             }
-            Relation::Forked(Precedence::Peer | Precedence::Unrelated) => self.set_aside(now, term),
+            Relation::Forked(Precedence::Peer | Precedence::Majority) => self.set_aside(now, term),
             _ => {}
         }
         false

@@ -8,7 +8,7 @@ use crate::{
     Incarnation,
     consensus::Consensus,
     forks::Relation,
-    peers::{Peer, Peers},
+    peers::{Peers, Status},
     recovery::{
         Candidate, Obstacle, Proposal, RecoveryMode, Round, RoundId, Standing, Survey,
         can_elect_leader,
@@ -65,18 +65,14 @@ impl Recovery<'_> {
 
     fn create_survey<'a>(&'a self, now: Instant, members: &'a [NodeId]) -> Survey<'a> {
         let (standing, history) = (self.get_standing(), &self.state.history);
-        let is_led_continuation = |peer: &Peer| {
-            peer.status.standing.knows_leader
-                && history.compute_relation(self.consensus, &standing, &peer.status)
-                    == Relation::Ahead
+        let is_continuation = |status: &&Status| {
+            history.compute_relation(self.consensus, &standing, &[], status) == Relation::Ahead
         };
-        // An old copy of a history that has a leader precedes a fork as that history does.
-        let knows_leader =
-            standing.knows_leader || self.peers.iterate_reachable(now).any(is_led_continuation);
-        let compared = Standing { knows_leader, ..standing };
+        let statuses = self.peers.iterate_reachable(now).map(|peer| &peer.status);
+        let continuations: Vec<&Status> = statuses.filter(is_continuation).collect();
         let others = self.peers.iterate_reachable(now).map(|peer| Candidate {
             standing: peer.status.standing,
-            relation: history.compute_relation(self.consensus, &compared, &peer.status),
+            relation: history.compute_relation(self.consensus, &standing, &continuations, &peer.status),
             members: &peer.status.history.members,
             is_restored: peer.status.history.is_restored,
         });
