@@ -19,6 +19,10 @@ impl History for ArchiveReader {
         }
     }
 
+    fn get_generation(&self) -> u64 {
+        ArchiveReader::get_generation(self)
+    }
+
     fn read_timeline(&self, spans_gaps: bool) -> io::Result<Timeline> {
         ArchiveReader::read_timeline(self, spans_gaps).map_err(convert_error)
     }

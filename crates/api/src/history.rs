@@ -23,6 +23,11 @@ use crate::encodings::Format;
 pub trait History: Send + Sync {
     fn read_summary(&self) -> HistorySummary;
 
+    /// Increases when the pictures are replaced by those of another history.
+    fn get_generation(&self) -> u64 {
+        0
+    }
+
     /// With `spans_gaps`, missing cycles count as saved. Otherwise they are an error.
     fn read_timeline(&self, spans_gaps: bool) -> io::Result<Timeline>;
 

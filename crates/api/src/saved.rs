@@ -9,7 +9,7 @@ use axum::{
 };
 use serde::Deserialize;
 use tokio::time::Instant;
-use trackmesh_types::{Cycle, PartialHistory, Picture, Scope, Timeline, TrackId};
+use trackmesh_types::{Cycle, PartialHistory, Picture, ReplicaStatus, Scope, Timeline, TrackId};
 
 use crate::{
     History, HistorySummary,
@@ -60,10 +60,20 @@ fn create_refill_error() -> ApiError {
     ApiError::from_unavailable("this replica is still filling in its history")
 }
 
+/// Fails if the archive holds an abandoned history.
+async fn fetch_replica_status(hub: &Hub) -> Result<Option<ReplicaStatus>, ApiError> {
+    match hub.fetch_status().await?.replica {
+        Some(ReplicaStatus { partial_history: Some(PartialHistory::Abandoned), .. }) => {
+            Err(ApiError::from_unavailable("the history of this replica was abandoned"))
+        }
+        replica => Ok(replica),
+    }
+}
+
 /// Fails unless the archive knows its gaps, because absent data otherwise proves nothing.
 async fn read_saved_range(hub: &Hub) -> Result<SavedRange, ApiError> {
     let history = get_history(hub)?;
-    let replica = (hub.fetch_status().await?.replica)
+    let replica = (fetch_replica_status(hub).await?)
         .filter(|replica| replica.history_complete || replica.partial_history.is_some())
         .ok_or_else(create_refill_error)?;
     let is_unrecoverable = replica.partial_history == Some(PartialHistory::Unrecoverable);
@@ -183,6 +193,7 @@ async fn require_cycle<T, F: Future<Output = Result<Option<T>, ApiError>>>(
     cycle: Cycle,
     read: impl Fn() -> F,
 ) -> Result<T, ApiError> {
+    fetch_replica_status(hub).await?;
     let mut result = read().await?;
     if result.is_none() {
         // The archive may have gained the cycle since the first attempt.

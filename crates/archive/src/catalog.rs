@@ -74,8 +74,25 @@ pub fn list_history_files(file_system: &dyn FileSystem) -> io::Result<Vec<Segmen
 
 /// Returns the segments of the log, oldest first. There are two only after an interrupted rotation.
 pub fn list_log_paths(file_system: &dyn FileSystem) -> io::Result<Vec<String>> {
+    list_log_files(file_system, SEGMENT_SUFFIX)
+}
+
+/// `last_index` is that of the last entry of the archive without the unreadable file.
+pub fn format_unreadable_suffix(last_index: u64) -> String {
+    format!(".{last_index}.unreadable")
+}
+
+/// Returns the logs that were unreadable when the rest of the archive ended at `last_index`.
+pub fn list_unreadable_logs(
+    file_system: &dyn FileSystem,
+    last_index: u64,
+) -> io::Result<Vec<String>> {
+    list_log_files(file_system, &format_unreadable_suffix(last_index))
+}
+
+fn list_log_files(file_system: &dyn FileSystem, suffix: &str) -> io::Result<Vec<String>> {
     let entries = file_system.list_directory(LOG_DIRECTORY)?;
-    let segments = entries.iter().filter(|entry| entry.name.ends_with(SEGMENT_SUFFIX));
+    let segments = entries.iter().filter(|entry| entry.name.ends_with(suffix));
     Ok(segments.map(|entry| format!("{LOG_DIRECTORY}/{}", entry.name)).collect())
 }
 
@@ -133,6 +150,8 @@ pub struct Catalog {
     pub max_entry_count: u64,
     /// Oldest first.
     unlisted_shards: Vec<String>,
+    /// The shards whose listing failed. Their segments count as gaps.
+    unreadable_shards: Vec<String>,
 }
 
 impl Catalog {
@@ -172,9 +191,22 @@ impl Store {
     /// Lists the newest unlisted shard. Returns whether there was one.
     pub fn list_next_shard(&self) -> io::Result<bool> {
         let mut catalog = self.lock_catalog();
-        let Some(directory) = catalog.unlisted_shards.last().cloned() else { return Ok(false) };
+        let Some(directory) = catalog.unlisted_shards.pop() else { return Ok(false) };
+        self.list_shard(&mut catalog, directory).map(|()| true)
+    }
+
+    /// Lists the shard again whose listing failed the longest ago.
+    pub fn retry_unreadable_shard(&self) -> io::Result<()> {
+        let mut catalog = self.lock_catalog();
+        let Some(directory) = catalog.unreadable_shards.pop() else { return Ok(()) };
+        self.list_shard(&mut catalog, directory)
+    }
+
+    fn list_shard(&self, catalog: &mut Catalog, directory: String) -> io::Result<()> {
+        let entries = (self.file_system.list_directory(&directory))
+            .inspect_err(|_| catalog.unreadable_shards.insert(0, directory.clone()))?;
         // Of two files with one first index, which a backup can hold, the longer sorts last.
-        for entry in self.file_system.list_directory(&directory)?.into_iter().rev() {
+        for entry in entries.into_iter().rev() {
             if let Some(file) = SegmentFile::from_entry(&directory, &entry)
                 && !catalog.segments.contains_key(&file.span.first_index)
             {
@@ -185,13 +217,22 @@ impl Store {
                 catalog.tail_paths.insert((span.first_index, offset), (path, span));
             }
         }
-        catalog.unlisted_shards.pop();
-        Ok(true)
+        Ok(())
     }
 
+    /// Fails only if no later segment shows an unreadable shard as a gap.
     pub fn list_all_shards(&self) -> io::Result<()> {
-        while self.list_next_shard()? {}
-        Ok(())
+        loop {
+            match self.list_next_shard() {
+                Ok(true) => {}
+                Ok(false) if self.lock_catalog().segments.is_empty() => {
+                    return self.retry_unreadable_shard();
+                }
+                Ok(false) => return Ok(()),
+                Err(error) if self.lock_catalog().segments.is_empty() => return Err(error),
+                Err(error) => tracing::warn!(%error, "cannot list a directory of the history"),
+            }
+        }
     }
 
     /// Queues for the check each segment whose file has vanished or shrunk, in the shard of the

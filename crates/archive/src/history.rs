@@ -17,6 +17,7 @@ const MAX_DELETIONS_PER_STEP: usize = 16;
 const ENTRY_OVERHEAD_BYTES: usize = 32;
 /// A failing read can block the disk for seconds, so the pause between two doubles up to this.
 const MAX_RETRY_STEP_COUNT: u64 = 1200;
+const SHARD_RETRY_STEP_COUNT: u64 = 30;
 
 pub struct History {
     store: Store,
@@ -149,6 +150,11 @@ impl History {
             return self.check_segment(first_index);
         }
         self.retry_unreadable_segment();
+        if self.step_count.is_multiple_of(SHARD_RETRY_STEP_COUNT)
+            && let Err(error) = self.store.retry_unreadable_shard()
+        {
+            warn!(%error, "a directory of the history is still unreadable");
+        }
         let end_index = if self.compared_index == 0 { log_index } else { self.compared_index };
         match self.store.compare_shard(end_index) {
             Ok(start_index) => self.compared_index = start_index,

@@ -7,7 +7,7 @@ use trackmesh_types::UnixTime;
 
 use crate::{
     ArchiveError, FileSystem,
-    catalog::{HISTORY_DIRECTORY, LOG_DIRECTORY},
+    catalog::{HISTORY_DIRECTORY, LOG_DIRECTORY, list_unreadable_logs},
     retention::PENDING_PREFIX,
 };
 
@@ -50,7 +50,9 @@ pub fn refuse_interrupted_restore(file_system: &dyn FileSystem) -> Result<(), Ar
 
 /// Returns the origin of an archive whose log ends at `last_index`.
 pub fn read_origin(file_system: &dyn FileSystem, last_index: u64) -> io::Result<StorageOrigin> {
-    Ok(if has_marker(file_system, &format_restored_path(last_index))? {
+    Ok(if !list_unreadable_logs(file_system, last_index)?.is_empty() {
+        StorageOrigin::Truncated
+    } else if has_marker(file_system, &format_restored_path(last_index))? {
         StorageOrigin::Restored
     } else if has_marker(file_system, MARKER_PATH)? {
         StorageOrigin::Initialized

@@ -89,6 +89,11 @@ impl ArchiveReader {
         Ok(Self::new(store))
     }
 
+    /// Increases when the archive is set aside.
+    pub fn get_generation(&self) -> u64 {
+        self.store.lock_catalog().generation
+    }
+
     pub fn read_picture(&self, cycle: Cycle) -> Result<Option<Arc<Picture>>, ArchiveError> {
         Ok(self.read_first_picture_from(cycle, cycle)?.filter(|picture| picture.cycle == cycle))
     }
@@ -117,7 +122,7 @@ impl ArchiveReader {
         cycle: Cycle,
         to: Cycle,
     ) -> Result<Option<Arc<Picture>>, ArchiveError> {
-        let generation = self.store.lock_catalog().generation;
+        let generation = self.get_generation();
         let cached = (self.lock_replay())
             .take_if(|replay| replay.generation == generation && replay.can_reach(cycle));
         let mut replay = match cached {

@@ -4,7 +4,10 @@ use std::io::ErrorKind;
 
 use crate::{
     ArchiveError,
-    catalog::{SegmentFile, Store, list_log_paths},
+    catalog::{
+        SegmentFile, Store, format_log_path, format_unreadable_suffix, list_log_paths,
+        list_unreadable_logs,
+    },
     history::History,
     segment::Segment,
 };
@@ -28,7 +31,23 @@ pub fn recover_log(
     }
     logs.sort_by_key(|(_, segment)| segment.compute_recency_key());
     logs.extend(take_later_segment(store, history, logs.last().map(|(_, segment)| segment))?);
-    unreadable_paths.iter().for_each(|path| history.quarantine_file(path));
+    let last_index = logs.last().map_or(0, |(_, segment)| segment.get_last_position().index);
+    let file_system = store.file_system.as_ref();
+    for path in unreadable_paths {
+        tracing::warn!(path, "the log of the archive is unreadable, and counts as a lost disk");
+        file_system
+            .rename_file(&path, &format!("{path}{}", format_unreadable_suffix(last_index)))?;
+    }
+    // Until a leader has extended the archive, these files can hold the only copy of a saved cycle.
+    for path in list_unreadable_logs(file_system, last_index)? {
+        if let Ok(mut segment) = store.read_segment(&path) {
+            let log_path = format_log_path(segment.checkpoint.position.index);
+            segment.term = logs.iter().map(|(_, log)| log.term).fold(segment.term, u64::max);
+            logs.retain(|(path, log)| *path != log_path || !log.entries.is_empty());
+            logs.push((path, segment));
+            logs.sort_by_key(|(_, segment)| segment.compute_recency_key());
+        }
+    }
     let newest = logs.pop();
     for (path, segment) in logs {
         let span = segment.compute_span();

@@ -145,7 +145,7 @@ impl<'a> Side<'a> {
         use Precedence::{Disputed, Majority, Own, Peer};
         let is_related = common_start.is_some();
         let [own, peer] = [self, peer].map(|side| Fork::new(side, common_start));
-        for (fork, other, wins, loses) in [(&own, &peer, Own, Peer), (&peer, &own, Peer, Own)] {
+        for (fork, other, loses) in [(&own, &peer, Peer), (&peer, &own, Own)] {
             if fork.has_bypassed(other) {
                 // Among stopped replicas, one rolled-back disk looks like a restore after a total loss.
                 if other.activity > Activity::Stopped || (is_related && other.cycle >= fork.cycle) {

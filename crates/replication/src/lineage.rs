@@ -8,12 +8,7 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 use trackmesh_types::Cycle;
 
-use crate::{Checkpoint, Entry, LogPosition, term::is_same_generation};
-
-/// The number of latest terms whose first entries a checkpoint records without omission.
-const TERM_HISTORY_LENGTH: usize = 64;
-/// Of earlier terms it records this many, and only the first and the last of each generation.
-const EARLIER_TERM_COUNT: usize = 256;
+use crate::{Checkpoint, Entry, LogPosition, log::count_earlier_starts, term::is_same_generation};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
@@ -98,27 +93,15 @@ pub(crate) fn list_term_starts(
     starts
 }
 
-/// Returns the number of leading `term_starts` after which terms can be omitted.
-pub(crate) fn count_earlier_starts(term_starts: &[LogPosition]) -> usize {
-    term_starts.len().saturating_sub(TERM_HISTORY_LENGTH)
-}
-
-/// Appends `start`, and keeps `term_starts` within its bounds.
-pub(crate) fn push_term_start(term_starts: &mut Vec<LogPosition>, start: LogPosition) {
-    term_starts.push(start);
-    let earlier_count = count_earlier_starts(term_starts);
-    if let [.., previous, _, next] = term_starts[..=earlier_count]
-        && is_same_generation(previous.term, next.term)
-    {
-        term_starts.remove(earlier_count - 1);
-    }
-    term_starts.drain(..count_earlier_starts(term_starts).saturating_sub(EARLIER_TERM_COUNT));
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Payload, recovery::RecoveryMode, term::draw_recovery_term};
+    use crate::{
+        Payload,
+        log::{EARLIER_TERM_COUNT, TERM_HISTORY_LENGTH},
+        recovery::RecoveryMode,
+        term::draw_recovery_term,
+    };
 
     /// `terms` has the term of each entry.
     fn create_lineage(terms: &[u64]) -> Lineage {

@@ -6,7 +6,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{Cycle, NodeId};
 
-use crate::lineage::{count_earlier_starts, push_term_start};
+use crate::term::is_same_generation;
+
+/// The number of latest terms whose first entries a checkpoint records without omission.
+pub(crate) const TERM_HISTORY_LENGTH: usize = 64;
+/// Of earlier terms it records this many, and only the first and the last of each generation.
+pub(crate) const EARLIER_TERM_COUNT: usize = 256;
 
 pub const MAX_MEMBER_COUNT: usize = 5;
 
@@ -142,6 +147,23 @@ impl GroupState {
         let latest = &self.term_starts[count_earlier_starts(&self.term_starts)..];
         latest.iter().rfind(|start| start.index <= index).map(|start| start.term)
     }
+}
+
+/// Returns the number of leading `term_starts` after which terms can be omitted.
+pub(crate) fn count_earlier_starts(term_starts: &[LogPosition]) -> usize {
+    term_starts.len().saturating_sub(TERM_HISTORY_LENGTH)
+}
+
+/// Appends `start`, and keeps `term_starts` within its bounds.
+fn push_term_start(term_starts: &mut Vec<LogPosition>, start: LogPosition) {
+    term_starts.push(start);
+    let earlier_count = count_earlier_starts(term_starts);
+    if let [.., previous, _, next] = term_starts[..=earlier_count]
+        && is_same_generation(previous.term, next.term)
+    {
+        term_starts.remove(earlier_count - 1);
+    }
+    term_starts.drain(..count_earlier_starts(term_starts).saturating_sub(EARLIER_TERM_COUNT));
 }
 
 /// The state after the committed entry at `position`. The default precedes the first entry.

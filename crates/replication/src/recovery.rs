@@ -24,6 +24,7 @@ mod model;
 mod plan;
 
 pub use self::plan::{Candidate, Survey};
+pub use crate::term::RecoveryMode;
 
 /// A replica votes in terms up to this far above the one on its disk, so an election waits for no
 /// sync. A recovery skips at least as many, because one of them may have had a leader.
@@ -90,7 +91,7 @@ pub enum Obstacle {
     DiskFull(Vec<NodeId>),
     #[error(
         "`root init` (first start) or `root recover` (lost disks), because the archives of \
-         replicas {} are empty",
+         replicas {} are empty. If their logs are only unreadable, repair the disks and restart them",
         join_nodes(.0)
     )]
     Blank(Vec<NodeId>),
@@ -127,14 +128,6 @@ pub enum Obstacle {
 
 fn join_nodes(nodes: &[NodeId]) -> String {
     nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ")
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RecoveryMode {
-    /// Needs every member, and loses nothing.
-    Unanimous,
-    /// On an operator's command: continues with the reachable members.
-    Forced,
 }
 
 /// One attempt, as its coordinator holds it.

@@ -66,6 +66,8 @@ pub enum StorageOrigin {
     Initialized,
     /// An operator restored it from a backup, and its log has not grown since.
     Restored,
+    /// Its log was unreadable, and what precedes that has not grown since. Counts as a lost disk.
+    Truncated,
     /// It has no mark of initialization, as after the loss of a disk.
     #[default]
     Unmarked,

@@ -10,7 +10,13 @@
 //! | 30 | The term is random. Earlier releases numbered their terms consecutively |
 //! | below 30 | 29 random bits, plus the number of elections since the recovery |
 
-use crate::recovery::RecoveryMode;
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RecoveryMode {
+    /// Needs every member, and loses nothing.
+    Unanimous,
+    /// On an operator's command: continues with the reachable members.
+    Forced,
+}
 
 const GENERATION_SHIFT: u32 = 32;
 const UNANIMOUS_FLAG: u64 = 1 << 31;

@@ -7,12 +7,13 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
     thread,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, bail};
 use signal_hook::{consts::SIGHUP, iterator::Signals};
 use trackmesh_api::ApiConfig;
-use trackmesh_archive::{Archive, DiskFileSystem};
+use trackmesh_archive::{Archive, ArchiveError, DiskFileSystem};
 use trackmesh_node::NodeConfig;
 use trackmesh_types::Role;
 
@@ -24,7 +25,25 @@ use crate::{
     link::UdpLink,
 };
 
+/// A read error that ends within this time costs no log.
+const ARCHIVE_OPEN_TIMEOUT: Duration = Duration::from_secs(5);
+const ARCHIVE_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
 impl Platform for UdpLink {}
+
+fn open_archive(directory: &Path, has_peers: bool) -> Result<Archive, ArchiveError> {
+    let create_file_system = || Arc::new(DiskFileSystem::new(directory));
+    let deadline = Instant::now() + ARCHIVE_OPEN_TIMEOUT;
+    while Instant::now() < deadline {
+        match Archive::open(create_file_system()) {
+            Err(ArchiveError::Io(error)) if error.raw_os_error().is_some() => {
+                thread::sleep(ARCHIVE_RETRY_INTERVAL);
+            }
+            result => return result,
+        }
+    }
+    Archive::open_replica(create_file_system(), has_peers)
+}
 
 /// Runs the node of `config`, which was read from `config_path`, until SIGINT or SIGTERM.
 pub fn run_node(config: &Config, config_path: &Path) -> anyhow::Result<()> {
@@ -44,8 +63,7 @@ pub fn run_node(config: &Config, config_path: &Path) -> anyhow::Result<()> {
         Some(feed) => RoleSetup::Radar { feed: feed::open_feed(feed)? },
         None => {
             let directory = config.get_archive_directory();
-            let file_system = Arc::new(DiskFileSystem::new(&directory));
-            let archive = Archive::open_replica(file_system, config.replicas.len() > 1)
+            let archive = open_archive(&directory, config.replicas.len() > 1)
                 .with_context(|| format!("cannot open the archive {}", directory.display()))?;
             if let Err(error) = deny_other_users(&directory) {
                 tracing::warn!(%error, "cannot close the archive to other local users");

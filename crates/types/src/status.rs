@@ -187,6 +187,8 @@ pub enum PartialHistory {
     Temporary,
     /// No member can supply the missing cycles.
     Unrecoverable,
+    /// The archive holds an abandoned history, so none of its cycles counts as saved.
+    Abandoned,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -24,6 +24,7 @@ struct Disk {
     /// Selects the syncs that fail, and their effects.
     sync_fault_rng: Option<Pcg64Mcg>,
     unreadable_prefix: Option<String>,
+    unreadable_directory: Option<String>,
     is_full: bool,
     capacity_bytes: Option<u64>,
     sync_delay: Duration,
@@ -160,6 +161,11 @@ impl MemoryFileSystem {
         self.lock_disk().unreadable_prefix = prefix.map(str::to_owned);
     }
 
+    /// Makes each listing of `directory` fail.
+    pub fn set_unreadable_directory(&self, directory: Option<&str>) {
+        self.lock_disk().unreadable_directory = directory.map(str::to_owned);
+    }
+
     /// Makes a write fail if it has more bytes than are free.
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.lock_disk().capacity_bytes = Some(capacity_bytes);
@@ -196,6 +202,9 @@ impl FileSystem for MemoryFileSystem {
     }
 
     fn list_directory(&self, path: &str) -> io::Result<Vec<DirectoryEntry>> {
+        if self.lock_disk().unreadable_directory.as_deref() == Some(path) {
+            return Err(io::Error::other("the listing failed"));
+        }
         let prefix = if path.is_empty() { String::new() } else { format!("{path}/") };
         let describe = |(path, file): (&String, &File)| {
             let name = path.strip_prefix(&prefix)?.split('/').next()?.to_owned();

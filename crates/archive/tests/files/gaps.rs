@@ -76,3 +76,18 @@ fn a_tail_that_was_cut_at_a_zeroed_commit_mark_is_reattached() {
     assert_eq!(check_history(&mut archive), []);
     assert_eq!(read_all_pictures(&archive.create_reader()), pictures);
 }
+
+#[test]
+fn an_unreadable_directory_is_a_gap_until_it_can_be_listed() {
+    let pictures = generate_pictures(35, 2);
+    let disk = write_disk(&pictures, 10);
+    disk.set_unreadable_directory(Some(SHARD_PATH));
+    let mut archive = Archive::open(disk.clone()).unwrap();
+    let reader = archive.create_reader();
+    assert!(reader.read_picture(get_cycle(33)).unwrap().is_some());
+    assert!(reader.read_picture(get_cycle(13)).is_err());
+    assert_eq!(check_history(&mut archive), [HistoryGap { after_index: 0, last_index: 30 }]);
+    disk.set_unreadable_directory(None);
+    assert!((0..50).any(|_| check_history(&mut archive).is_empty()));
+    assert_eq!(read_all_pictures(&reader), pictures);
+}

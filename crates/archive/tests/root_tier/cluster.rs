@@ -162,7 +162,7 @@ impl Cluster {
         );
     }
 
-    fn start_replica(&mut self, index: usize, mut archive: Archive) {
+    pub fn start_replica(&mut self, index: usize, mut archive: Archive) {
         let station = &mut self.stations[index];
         *station = Station { drive: std::mem::take(&mut station.drive), ..Station::default() };
         let syncs = Arc::clone(&station.pending_syncs);
@@ -177,6 +177,13 @@ impl Cluster {
         };
         station.reader = Some(archive.create_reader());
         station.replica = Some(Replica::new(config, Box::new(archive), self.now));
+    }
+
+    /// Counts a station as a holder of `cycle`, which `root restore` has synced there.
+    pub fn record_restored_cycle(&mut self, index: usize, cycle: Cycle) {
+        for (_, holders) in self.syncs.range_mut((cycle, 0)..=(cycle, u64::MAX)) {
+            holders.insert(index);
+        }
     }
 
     pub fn kill_station(&mut self, index: usize) {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use trackmesh_archive::{ArchiveReader, FileSystem, MemoryFileSystem};
 use trackmesh_replication::{AdminRequest, AdminResponse};
+use trackmesh_types::PartialHistory;
 
 use crate::{
     cluster::{BACKBONE, Cluster, millis, seconds},
@@ -84,6 +85,7 @@ fn an_abandoned_archive_refills_no_replica() {
     cluster.restart_station(2);
     cluster.expect_one_history(&[1, 2, 3]);
     cluster.expect_wait(0, "have abandoned its history");
+    assert_eq!(cluster.get_status(0).partial_history, Some(PartialHistory::Abandoned));
     assert_eq!(cluster.count_abandoned_archives(0), 0);
 }
 

@@ -63,6 +63,8 @@ impl Cluster {
         self.erase_disk(index);
         let destination = self.stations[index].drive.file_system.clone();
         restore_archive(Arc::new(backup.clone()), Arc::new(destination)).unwrap();
+        let statistics = ArchiveReader::open(Arc::new(backup.clone())).unwrap().get_statistics();
+        self.record_restored_cycle(index, statistics.newest_cycle.unwrap_or_default());
     }
 
     /// Erases every disk, restores `backup` on a majority of `indexes`, and starts all of those.

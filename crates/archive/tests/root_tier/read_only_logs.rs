@@ -1,4 +1,8 @@
-//! Recoveries in which the replica with the best log cannot write.
+//! Recoveries in which the replica with the best log cannot write or read it.
+
+use std::sync::Arc;
+
+use trackmesh_archive::{Archive, FileSystem};
 
 use crate::cluster::{BACKBONE, Cluster, millis, seconds};
 
@@ -30,4 +34,28 @@ fn a_forced_recovery_continues_from_the_best_log() {
     cluster.run_for(seconds(2));
     cluster.force_recovery(1);
     cluster.expect_one_history(&[1, 2, 3]);
+}
+
+#[test]
+fn unreadable_logs_are_replaced_on_a_minority_and_awaited_on_a_majority() {
+    for (unreadable_count, duration_s) in [(1, 10), (1, 80), (2, 80), (3, 10), (3, 80)] {
+        let mut cluster = Cluster::initialize_tier(&[0, 1, 2], BACKBONE, 1);
+        cluster.run_for(seconds(duration_s));
+        for _ in 0..2 {
+            for index in 0..3 {
+                cluster.kill_station(index);
+                let disk = Arc::new(cluster.stations[index].drive.file_system.clone());
+                let log = disk.list_directory("log").unwrap().pop().unwrap().name;
+                disk.set_unreadable_prefix(
+                    (index < unreadable_count).then_some(&*format!("log/{log}")),
+                );
+                cluster.start_replica(index, Archive::open_replica(disk.clone(), true).unwrap());
+                disk.set_unreadable_prefix(None);
+            }
+            cluster.run_for(seconds(3));
+            assert_eq!(cluster.find_leader().is_some(), unreadable_count == 1);
+        }
+        cluster.power_cycle(&[0, 1, 2]);
+        cluster.expect_one_history(&[0, 1, 2]);
+    }
 }

@@ -19,7 +19,7 @@ use trackmesh_wire::DecodeError;
 pub use self::{election::MAX_ROUND_TRIP_TICKS, pending_pictures::NotReady};
 use self::{election::create_node, pending_pictures::PendingPictures, shortcut::SyncAnnouncements};
 use crate::{
-    Checkpoint, Entry, Incarnation, LogPosition, Membership, Payload, StoredLog,
+    Checkpoint, Entry, Incarnation, LogPosition, Membership, Payload, StorageOrigin, StoredLog,
     applied::AppliedState,
     codec::CodecTask,
     membership::{create_conf_state, list_recovery_members, set_membership},
@@ -57,6 +57,8 @@ pub struct Consensus {
     pub retention_index: u64,
     /// Set for good if a committed picture cannot be decoded.
     pub decode_error: Option<DecodeError>,
+    /// The end of the stored log at the start, if later entries were unreadable.
+    pub truncated_position: Option<LogPosition>,
     pictures: PendingPictures,
     held_acknowledgement: Option<HeldAcknowledgement>,
     announcements: SyncAnnouncements,
@@ -96,6 +98,7 @@ impl Consensus {
             checkpoint_index: position.index,
             retention_index: position.index,
             decode_error,
+            truncated_position: (log.origin == StorageOrigin::Truncated).then_some(stored_position),
             pictures: PendingPictures::default(),
             held_acknowledgement: None,
             announcements: SyncAnnouncements::default(),

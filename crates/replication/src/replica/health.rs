@@ -23,8 +23,9 @@ impl StorageHealth {
             is_voter: consensus.is_voter(),
             knows_leader: is_running && consensus.get_leader().is_some(),
             can_write: is_running,
-            is_blank: !self.is_initialized
-                && (position.index == 0 || consensus.is_alone_by_default()),
+            is_blank: consensus.truncated_position == Some(position)
+                || (!self.is_initialized
+                    && (position.index == 0 || consensus.is_alone_by_default())),
         }
     }
 }

@@ -9,20 +9,12 @@ use std::time::Duration;
 use raft::eraftpb::{Message, MessageType};
 use trackmesh_types::Instant;
 
-use super::Replica;
+use super::{Replica, rounds::CopyRequest};
 use crate::{
     Checkpoint, Incarnation, LogPosition, applied::AppliedState, message::Body, recovery::Obstacle,
 };
 
 const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(30);
-
-#[derive(Clone, Copy)]
-pub(super) struct CopyRequest {
-    /// The last own entry, to which the log of the source was compared.
-    position: LogPosition,
-    first_sent_at: Instant,
-    retry_at: Instant,
-}
 
 pub(super) fn is_log_copy(message: &Message) -> bool {
     matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgSnapshot)

@@ -4,6 +4,7 @@ mod commands;
 mod event;
 mod health;
 mod history;
+mod history_state;
 mod incoming;
 mod jobs;
 mod log_copy;
@@ -28,7 +29,7 @@ pub use self::event::ReplicaEvent;
 use self::{
     commands::Submission,
     health::StorageHealth,
-    history::HistoryState,
+    history_state::HistoryState,
     outgoing::{Sender, SenderState},
     retention::{Retention, RetentionState},
     rounds::{Recovery, RecoveryState, advance_nonce},

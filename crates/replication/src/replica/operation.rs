@@ -26,6 +26,7 @@ impl Replica {
         let is_synced = self.count_unsynced_entries() == 0;
         let history_complete = knows_log && is_synced && self.refill.is_complete();
         let is_partial = (knows_log || is_tier_full) && is_synced && !history_complete;
+        let is_abandoned = matches!(self.recovery.obstacle, Some(Obstacle::Abandoned(_)));
         ReplicaStatus {
             state: match self.consensus.node.raft.state {
                 _ if !is_voter => ReplicaState::Recovering,
@@ -43,9 +44,12 @@ impl Replica {
                 .as_ref()
                 .map(|picture| picture.cycle),
             history_complete,
-            partial_history: is_partial.then(|| match self.is_refill_exhausted() {
-                true => PartialHistory::Unrecoverable,
-                false => PartialHistory::Temporary,
+            partial_history: (is_partial || is_abandoned).then(|| {
+                match self.is_refill_exhausted() {
+                    _ if is_abandoned => PartialHistory::Abandoned,
+                    true => PartialHistory::Unrecoverable,
+                    false => PartialHistory::Temporary,
+                }
             }),
             waiting_for: self.describe_wait(),
             disk_full_in_days: (self.retention.time_until_full)

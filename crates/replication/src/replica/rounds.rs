@@ -3,9 +3,9 @@
 use raft::StateRole;
 use trackmesh_types::{Instant, NodeId};
 
-use super::{health::StorageHealth, history::HistoryState, log_copy::CopyRequest};
+use super::{health::StorageHealth, history_state::HistoryState};
 use crate::{
-    Incarnation,
+    Incarnation, LogPosition,
     consensus::Consensus,
     forks::Relation,
     peers::{Peers, Status},
@@ -19,6 +19,14 @@ use crate::{
 /// While a majority of the voters are left, elections get this many retry intervals first.
 const ELECTION_PRIORITY_RETRIES: u32 = 10;
 const ROUND_TIMEOUT_RETRIES: u32 = 5;
+
+#[derive(Clone, Copy)]
+pub(super) struct CopyRequest {
+    /// The last own entry, to which the log of the source was compared.
+    pub position: LogPosition,
+    pub first_sent_at: Instant,
+    pub retry_at: Instant,
+}
 
 #[derive(Default)]
 pub(super) struct RecoveryState {
@@ -72,7 +80,12 @@ impl Recovery<'_> {
         let continuations: Vec<&Status> = statuses.filter(is_continuation).collect();
         let others = self.peers.iterate_reachable(now).map(|peer| Candidate {
             standing: peer.status.standing,
-            relation: history.compute_relation(self.consensus, &standing, &continuations, &peer.status),
+            relation: history.compute_relation(
+                self.consensus,
+                &standing,
+                &continuations,
+                &peer.status,
+            ),
             members: &peer.status.history.members,
             is_restored: peer.status.history.is_restored,
         });

@@ -16,7 +16,7 @@ use trackmesh_types::{BoundingBox, Cycle, EndReason, Picture, TrackId};
 
 use super::{
     connection::ConnectionArguments,
-    export_range::{Bound, fetch_timeline_up_to, parse_bound, select_cycles},
+    export_range::{Bound, check_history_start, fetch_timeline_up_to, parse_bound, select_cycles},
     outcome::Outcome,
     output::{write_new_file, write_stdout},
 };
@@ -75,8 +75,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     let timeline =
         fetch_timeline_up_to(&mut client, arguments.to).context("cannot list the saved cycles")?;
     let ranges = select_cycles(&timeline, arguments.from, arguments.to)?;
-    let write =
-        |output: &mut dyn Write| write_export(output, format, &arguments, &mut client, &ranges);
+    let write = |output: &mut dyn Write| {
+        check_history_start(&mut client, &timeline, arguments.from)?;
+        write_export(output, format, &arguments, &mut client, &ranges)
+    };
     match &arguments.out {
         Some(path) => write_new_file(path, write)?,
         None => write_stdout(write)?,

@@ -39,6 +39,26 @@ pub fn fetch_timeline_up_to(
     if is_complete { Ok(timeline) } else { client.fetch_timeline() }
 }
 
+/// Fails if `from` precedes `timeline` and the replica lacks saved cycles there. The times of those
+/// are unknown, so no timeline lists them.
+pub fn check_history_start(
+    client: &mut NodeClient,
+    timeline: &Timeline,
+    from: Option<Bound>,
+) -> anyhow::Result<()> {
+    let is_preceded = |oldest: &&SavedSpan| match from {
+        None => true,
+        Some(Bound::Cycle(cycle)) => cycle < oldest.first_cycle,
+        Some(Bound::Time(time)) => time < oldest.first_time,
+    };
+    if let Some(&SavedSpan { first_cycle, .. }) = timeline.spans.first().filter(is_preceded) {
+        client.fetch_picture(first_cycle - 1).with_context(|| {
+            format!("cannot read the cycles before {first_cycle}; --from {first_cycle} omits them")
+        })?;
+    }
+    Ok(())
+}
+
 /// Returns the cycles within both bounds: in order of time if a bound is a time, else of cycle.
 pub fn select_cycles(
     timeline: &Timeline,
