@@ -8,12 +8,10 @@ use trackmesh_types::Cycle;
 use crate::{
     ArchiveError, FileSystem,
     catalog::{
-        Catalog, DAMAGED_SUFFIX, LOG_DIRECTORY, SegmentFile, contains_archive, format_history_path,
-        format_log_path, list_history_files, list_log_paths,
+        Catalog, DAMAGED_SUFFIX, LOG_DIRECTORY, MARKER_PATH, SegmentFile, contains_archive,
+        format_history_path, format_log_path, list_history_files, list_log_paths,
     },
-    markers::{
-        MARKER_PATH, RESTORING_PATH, format_restored_path, has_marker, refuse_interrupted_restore,
-    },
+    markers::{RESTORING_PATH, format_restored_path, has_marker, refuse_interrupted_restore},
     retention::read_pending_retention,
     segment::{Segment, Span, is_unfinished_record},
 };

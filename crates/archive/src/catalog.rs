@@ -15,10 +15,11 @@ use trackmesh_types::Cycle;
 
 use crate::{
     ArchiveError, DirectoryEntry, FileSystem,
-    markers::MARKER_PATH,
     segment::{Segment, Span},
 };
 
+/// Its presence tells an initialized archive from a lost disk.
+pub const MARKER_PATH: &str = "initialized";
 pub const LOG_DIRECTORY: &str = "log";
 pub const HISTORY_DIRECTORY: &str = "history";
 const SEGMENT_SUFFIX: &str = ".seg";

@@ -7,12 +7,10 @@ use trackmesh_types::UnixTime;
 
 use crate::{
     ArchiveError, FileSystem,
-    catalog::{HISTORY_DIRECTORY, LOG_DIRECTORY, list_unreadable_logs},
+    catalog::{HISTORY_DIRECTORY, LOG_DIRECTORY, MARKER_PATH, list_unreadable_logs},
     retention::PENDING_PREFIX,
 };
 
-/// Its presence tells an initialized archive from a lost disk.
-pub const MARKER_PATH: &str = "initialized";
 /// Present from the start of a restore to its end.
 pub const RESTORING_PATH: &str = "restoring";
 const RESTORED_PREFIX: &str = "restored-";

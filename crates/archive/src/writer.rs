@@ -10,11 +10,11 @@ use trackmesh_types::{Cycle, UnixTime};
 
 use crate::{
     ArchiveError, ArchiveReader, FileSystem,
-    catalog::{SegmentFile, Store, contains_archive, format_log_path},
+    catalog::{MARKER_PATH, SegmentFile, Store, contains_archive, format_log_path},
     history::History,
     markers::{
-        MARKER_PATH, move_archive_aside, read_initialization_time, read_origin,
-        refuse_interrupted_restore, write_initialization_time,
+        move_archive_aside, read_initialization_time, read_origin, refuse_interrupted_restore,
+        write_initialization_time,
     },
     recovery::recover_log,
     retention::{read_pending_retention, write_pending_retention},

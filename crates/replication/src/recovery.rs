@@ -21,9 +21,8 @@ use crate::{Incarnation, LogPosition, Membership, limits::MAX_COUNTER};
 
 #[cfg(test)]
 mod model;
-mod plan;
+pub mod plan;
 
-pub use self::plan::{Candidate, Survey};
 pub use crate::term::RecoveryMode;
 
 /// A replica votes in terms up to this far above the one on its disk, so an election waits for no

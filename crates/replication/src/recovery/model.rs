@@ -6,7 +6,10 @@
 
 use stateright::{Checker, Model, Property};
 
-use super::*;
+use super::{
+    plan::{Candidate, Survey},
+    *,
+};
 use crate::forks::Relation;
 
 const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use trackmesh_types::{Instant, NodeId};
 
-use super::Replica;
+use super::{Replica, submission::Submission};
 use crate::{
     Command,
     admin::replace_member,
@@ -18,17 +18,6 @@ const MEMBER_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const NEW_MEMBER_CONTACT_TIMEOUT: Duration = Duration::from_secs(2);
 /// An equal command after this time is a new one, and no repetition.
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// The command that an operator is repeating on this replica.
-pub(super) struct Submission {
-    command: Command,
-    started_at: Instant,
-    expires_at: Instant,
-    /// The `retention_index` of the first leader that was found.
-    initial_retention_index: Option<u64>,
-    /// The command has created a pending limit.
-    has_pending_limit: bool,
-}
 
 pub(super) struct LeaderView {
     leader: NodeId,

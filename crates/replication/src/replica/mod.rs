@@ -12,6 +12,7 @@ mod operation;
 mod outgoing;
 mod retention;
 mod rounds;
+mod submission;
 mod timers;
 mod write_timer;
 
@@ -27,12 +28,12 @@ use trackmesh_types::{Cycle, Instant, NodeId, Picture, UnixTime};
 
 pub use self::event::ReplicaEvent;
 use self::{
-    commands::Submission,
     health::StorageHealth,
     history_state::HistoryState,
     outgoing::{Sender, SenderState},
     retention::{Retention, RetentionState},
     rounds::{Recovery, RecoveryState, advance_nonce},
+    submission::Submission,
     write_timer::WriteTimer,
 };
 use crate::{
@@ -137,7 +138,11 @@ impl Replica {
             write_error: None,
             write_timer: WriteTimer::default(),
             is_restoring: false,
-            retention: RetentionState { pending: log.pending_retention, ..Default::default() },
+            retention: RetentionState {
+                pending: log.pending_retention,
+                stored_pending: log.pending_retention,
+                ..Default::default()
+            },
             recovery: RecoveryState::new(HistoryState::new(&members, &log)),
             consensus: Consensus::new(incarnation, log, &members),
             nonce,

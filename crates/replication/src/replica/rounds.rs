@@ -10,8 +10,8 @@ use crate::{
     forks::Relation,
     peers::{Peers, Status},
     recovery::{
-        Candidate, Obstacle, Proposal, RecoveryMode, Round, RoundId, Standing, Survey,
-        can_elect_leader,
+        Obstacle, Proposal, RecoveryMode, Round, RoundId, Standing, can_elect_leader,
+        plan::{Candidate, Survey},
     },
     term::draw_recovery_term,
 };
