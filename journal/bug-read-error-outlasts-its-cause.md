@@ -8,7 +8,7 @@
 
 **Fix.** An unreadable segment counts as a gap, and is read again with a doubling pause until it works or has been refilled. Each idle step of maintenance compares one directory with the catalog.
 
-An unreadable log counts as damaged if the configuration names other replicas and the newest history can be read. A single replica still refuses to start: its log is the only copy and the error may pass, so starting would turn lost time into lost cycles.
+An unreadable log counts as a [lost disk](bug-read-error-drops-log.md) if the configuration names other replicas and the newest history can be read. A single replica still refuses to start: its log is the only copy and the error may pass, so starting would turn lost time into lost cycles.
 
 **Tests.** `crates/archive/tests/files/gaps.rs`, and `an_archive_that_is_emptied_under_a_running_replica_is_refilled`.
 

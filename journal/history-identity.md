@@ -21,7 +21,7 @@ No single criterion works:
 - The majority fails if the abandoned backup is restored on two of three.
 - The later cycle fails for a former only member that leads beside the running tier.
 
-So `forks.rs` asks in turn: did a minority resume without an operator, did only one side resume at all, which side has a leader, and which saved last. A recovery also needs a majority of the members on the winning side. Otherwise an operator decides.
+So `forks.rs` asks in turn: did a minority resume without an operator, does a current `root recover` override the other side, and which side has a leader. Without a leader it weighs which side resumed, which votes and which saved last ([why](bug-stale-fork-stops-majority.md)). A recovery also needs a majority of the members on the winning side. Otherwise an operator decides.
 
 Two stopped sides that both resumed have no order but their cycles. If the abandoned one ran on clocks that were ahead, it looks later. As a minority it then cannot win, but it blocks a restart of all until its archive is moved away. Letting the majority decide would cure that, and would let the abandoned side win on two of three. `an_abandoned_backup_with_future_cycles_does_not_block_a_restart_of_all` is the expected failure.
 
