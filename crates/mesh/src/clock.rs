@@ -9,8 +9,6 @@ use std::ops::Range;
 
 use trackmesh_types::Cycle;
 
-use self::unconfirmed::MAX_COUNTED_DOWNTIME;
-pub use self::unconfirmed::StoredTime;
 use crate::{
     session::OffsetBounds,
     time::{LONG_AGO, MILLISECOND, Micros, NEVER, SECOND},
@@ -38,14 +36,47 @@ pub fn convert_cycle_offset(cycle_offset_s: i64) -> Micros {
     cycle_offset_s.clamp(-limit_s, limit_s) * SECOND
 }
 
+/// What a radar keeps across its restarts, so that it continues the cycles of its clients.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StoredTime {
+    /// The last confirmed one.
+    pub cycle_offset_s: i64,
+    pub cycle: Option<Cycle>,
+}
+
+/// What supports the time of a node.
+#[derive(Clone, Copy, Default)]
+pub struct TimeEvidence {
+    /// Its own wall clock shows that time.
+    pub is_corroborated: bool,
+    /// Without a confirmed time: at least two wall clocks show it, or did when the node adopted it.
+    pub is_shared: bool,
+    pub is_replica: bool,
+}
+
+impl TimeEvidence {
+    pub fn encode_flags(self) -> u8 {
+        u8::from(self.is_corroborated)
+            | u8::from(self.is_shared) << 1
+            | u8::from(self.is_replica) << 2
+    }
+
+    pub fn decode_flags(flags: u8) -> Self {
+        Self {
+            is_corroborated: flags & 1 != 0,
+            is_shared: flags & 2 != 0,
+            is_replica: flags & 4 != 0,
+        }
+    }
+}
+
 /// The network time of a peer.
 #[derive(Clone, Copy)]
 pub struct PeerTime {
     pub bounds: OffsetBounds,
     pub cycle_offset: Micros,
     pub is_confirmed: bool,
-    /// See `NetworkClock::is_corroborated`.
-    pub is_corroborated: bool,
+    pub evidence: TimeEvidence,
 }
 
 impl PeerTime {
@@ -64,8 +95,12 @@ pub struct NetworkClock {
     pub wall_offset: Micros,
     /// The offset derives from a majority of the replicas.
     pub is_confirmed: bool,
-    /// Without a confirmed time: at least two clocks show it.
+    /// See `TimeEvidence::is_shared`.
     is_shared: bool,
+    /// The unconfirmed time was shared when this node adopted it.
+    has_adopted_shared_time: bool,
+    /// On a radar: the cycle offset of `StoredTime` at its start.
+    restored_cycle_offset: Micros,
     /// The cycles that the last step of the majority's wall clocks passed over.
     pub skipped_cycles: Range<Cycle>,
     /// The sum of the standstills of the local clock that peers have shown.
@@ -86,6 +121,8 @@ impl NetworkClock {
             wall_offset,
             is_confirmed: false,
             is_shared: false,
+            has_adopted_shared_time: false,
+            restored_cycle_offset: 0,
             skipped_cycles: Cycle(0)..Cycle(0),
             standstill_duration: 0,
             saved_time: LONG_AGO,
@@ -215,9 +252,13 @@ impl NetworkClock {
         }
     }
 
-    /// Returns whether the wall clock shows the confirmed time, or two clocks an unconfirmed one.
-    pub fn is_corroborated(&self) -> bool {
-        if self.is_confirmed { self.has_unix_offset(self.wall_offset) } else { self.is_shared }
+    pub fn get_evidence(&self, is_replica: bool) -> TimeEvidence {
+        let is_corroborated = if self.is_confirmed {
+            self.has_unix_offset(self.wall_offset)
+        } else {
+            self.to_peer_time().is_near_unix_offset(self.wall_offset)
+        };
+        TimeEvidence { is_corroborated, is_shared: self.is_shared, is_replica }
     }
 
     pub fn has_unix_offset(&self, unix_offset: Micros) -> bool {
@@ -260,8 +301,7 @@ impl NetworkClock {
             self.raise_cycle_offset(self.saved_cycle_offset);
         }
         let age = self.to_network_time(now) - self.saved_time;
-        let omits_downtime = self.cycle_offset < self.saved_cycle_offset && age < -MAX_REWIND;
-        if omits_downtime || (is_first && !self.is_confirmed && age > MAX_COUNTED_DOWNTIME) {
+        if self.cycle_offset < self.saved_cycle_offset && age < -MAX_REWIND {
             self.continue_cycles(now, self.saved_time);
         }
         self.pass_saved_time(now);

@@ -446,7 +446,7 @@ impl Mesh {
     fn borrow_locator(&self) -> SinkLocator<'_> {
         let Self { id, now, ref sink, ref election, ref routes, ref peers, ref replicas, .. } =
             *self;
-        let is_time_confirmed = self.clock.is_confirmed;
+        let is_time_confirmed = self.clock.is_confirmed && !self.awaits_replica_clocks();
         SinkLocator { id, now, is_time_confirmed, sink, election, routes, peers, replicas }
     }
 

@@ -110,7 +110,8 @@ pub struct Peer {
     /// The peer's network time minus its Unix time.
     pub cycle_offset: Micros,
     pub is_time_confirmed: bool,
-    pub is_time_corroborated: bool,
+    /// The flags of `TimeEvidence`.
+    pub time_evidence: u8,
     /// The candidacy that the peer is a sink of.
     pub served_candidacy: Option<Candidacy>,
     /// The nodes that the peer hears well.
@@ -152,7 +153,7 @@ impl Default for Peer {
             time_offset: None,
             cycle_offset: 0,
             is_time_confirmed: false,
-            is_time_corroborated: false,
+            time_evidence: 0,
             served_candidacy: None,
             neighbour_ids: Vec::new(),
             hub_at: LONG_AGO,

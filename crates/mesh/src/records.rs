@@ -144,8 +144,8 @@ pub struct NodeState<'a> {
     /// The network time minus the Unix time.
     pub cycle_offset_s: i64,
     pub is_time_confirmed: bool,
-    /// The sender's wall clock shows the confirmed time, or two clocks show the unconfirmed one.
-    pub is_time_corroborated: bool,
+    /// The flags of `TimeEvidence`.
+    pub time_evidence: u8,
     pub position: Option<FixedPoint>,
     /// How long frames usually queue for the sender's radio, in each slot of the cycle.
     pub queue_profile: SmallVec<[u8; 24]>,

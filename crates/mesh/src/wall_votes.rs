@@ -28,6 +28,8 @@ pub struct ReplicaSample {
 
 pub struct WallVotes {
     waiting_since: Micros,
+    /// Since when the global picture has needed one of several clocks that disagree.
+    selection_needed_since: Option<Micros>,
     /// A probe that was sent earlier spans a standstill of the local clock.
     valid_since: Micros,
     samples: BTreeMap<NodeId, ReplicaSample>,
@@ -35,7 +37,12 @@ pub struct WallVotes {
 
 impl WallVotes {
     pub fn new(now: Micros) -> Self {
-        Self { waiting_since: now, valid_since: now, samples: BTreeMap::new() }
+        Self {
+            waiting_since: now,
+            selection_needed_since: None,
+            valid_since: now,
+            samples: BTreeMap::new(),
+        }
     }
 
     pub fn add_sample(&mut self, replica: NodeId, sample: ReplicaSample) {
@@ -55,9 +62,11 @@ impl WallVotes {
         self.valid_since = now;
     }
 
-    /// Starts `AGREEMENT_TIMEOUT` again.
-    pub fn reset_timeout(&mut self, now: Micros) {
-        self.waiting_since = now;
+    /// Returns whether `needs_selection` has been true in every call for `AGREEMENT_TIMEOUT`.
+    pub fn poll_selection_timeout(&mut self, now: Micros, needs_selection: bool) -> bool {
+        self.selection_needed_since =
+            needs_selection.then_some(self.selection_needed_since.unwrap_or(now));
+        self.selection_needed_since.is_some_and(|since| now - since > AGREEMENT_TIMEOUT)
     }
 
     /// Returns the recent wall clocks of the other replicas, and the local one.
@@ -65,6 +74,10 @@ impl WallVotes {
         self.samples.retain(|_, sample| now - sample.taken_at < SAMPLE_LIFETIME);
         let own = OffsetBounds { lower: own_offset, upper: own_offset };
         self.samples.values().map(|sample| sample.wall).chain([own]).collect()
+    }
+
+    pub fn count_samples(&self) -> usize {
+        self.samples.len()
     }
 
     pub fn find_confirmed_time(&self) -> Option<OffsetBounds> {

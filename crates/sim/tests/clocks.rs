@@ -320,7 +320,7 @@ fn a_suspend_of_every_node_moves_no_time() {
 }
 
 #[test]
-fn every_promise_holds_when_nodes_count_on_after_a_long_outage() {
+fn every_promise_holds_when_nodes_start_after_a_long_outage() {
     let faults = [
         format_fault("kill", LAST_ROOT, 30.0, 680.0),
         format_fault("kill", ALL_ROOTS, 30.1, 660.0),

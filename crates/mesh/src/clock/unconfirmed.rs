@@ -1,11 +1,14 @@
 //! The time of a node that has not had that of the replicas since its start.
 //!
-//! Its Unix time is that of its wall clock, unless more clocks show another. Its cycles continue
-//! from the stored one, so the cycle offset can be negative.
+//! Its Unix time is that of its wall clock, unless more clocks show another. Its cycles follow that
+//! time, unless they would then precede the stored cycle.
 
 use trackmesh_types::Cycle;
 
-use super::{MAX_REWIND, NetworkClock, PeerTime, convert_cycle_offset, is_clock_set};
+use super::{
+    MAX_REWIND, NetworkClock, PeerTime, StoredTime, TimeEvidence, convert_cycle_offset,
+    is_clock_set,
+};
 use crate::{
     session::OffsetBounds,
     time::{Micros, NEVER, SECOND},
@@ -14,45 +17,55 @@ use crate::{
 
 /// The stored cycle is a multiple of this.
 const STORAGE_PERIOD_CYCLES: u64 = 5;
-/// A wall clock that shows a longer downtime may be ahead. Cycles that followed it would make
-/// clients refuse the global pictures for as long as its error.
-pub(super) const MAX_COUNTED_DOWNTIME: Micros = 600 * SECOND;
+/// A cycle offset that differs by more may be that of another network.
+const MAX_CYCLE_OFFSET_DIFFERENCE: Micros = 600 * SECOND;
+/// Two times with equal support are joined if they differ by at most this. It bounds the error that
+/// one wrong clock can cause on another node, and how long its clients then wait for global pictures.
+const MAX_TIE_BREAK_STEP: Micros = 10 * SECOND;
 
-/// What a radar keeps across its restarts, so that it continues the cycles of its clients.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct StoredTime {
-    pub cycle_offset_s: i64,
-    pub cycle: Option<Cycle>,
+/// The support for an unconfirmed time. The greater value prevails.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Support {
+    is_shared: bool,
+    /// The wall clocks of this node and its neighbours that show the time.
+    clock_count: usize,
 }
 
 impl NetworkClock {
     pub fn get_stored_time(&self, now: Micros) -> StoredTime {
         let cycle = (self.to_network_time(now).max(0) / SECOND) as u64;
         let cycle = Some(Cycle(cycle - cycle % STORAGE_PERIOD_CYCLES));
-        StoredTime { cycle_offset_s: self.cycle_offset / SECOND, cycle }
+        StoredTime { cycle_offset_s: self.get_confirmed_cycle_offset() / SECOND, cycle }
+    }
+
+    fn get_confirmed_cycle_offset(&self) -> Micros {
+        if self.is_confirmed {
+            self.cycle_offset
+        } else {
+            self.restored_cycle_offset.max(self.saved_cycle_offset)
+        }
     }
 
     pub fn restore_time(&mut self, now: Micros, stored: StoredTime) {
         let stored_time =
             stored.cycle.map(|cycle| cycle.0.min((NEVER / SECOND) as u64) as Micros * SECOND);
-        // A set clock replaces the cycles of an unset one.
-        if stored_time.is_some_and(|time| !is_clock_set(0, time))
-            && is_clock_set(now, self.wall_offset)
-        {
-            return self.set_cycle_offset(0);
-        }
-        self.set_cycle_offset(convert_cycle_offset(stored.cycle_offset_s));
+        self.restored_cycle_offset = convert_cycle_offset(stored.cycle_offset_s.max(0));
+        self.set_cycle_offset(self.restored_cycle_offset);
         stored_time.into_iter().for_each(|time| self.continue_cycles(now, time));
     }
 
-    /// Changes the cycle offset, unless the network time is shortly after `stored_time`.
+    /// Sets the last confirmed cycle offset, or a larger one if the cycles would precede `stored_time`.
     pub(super) fn continue_cycles(&mut self, now: Micros, stored_time: Micros) {
         let min_offset = stored_time - now - self.get_unix_offset();
-        let offsets = min_offset - MAX_REWIND..=min_offset + MAX_COUNTED_DOWNTIME;
-        let known = [self.cycle_offset, 0].into_iter().find(|offset| offsets.contains(offset));
-        let known = known.filter(|_| is_clock_set(now, self.get_unix_offset()));
+        let confirmed = self.get_confirmed_cycle_offset();
+        let is_usable =
+            is_clock_set(now, self.get_unix_offset()) && confirmed >= min_offset - MAX_REWIND;
         let continued_s = min_offset.div_euclid(SECOND) + STORAGE_PERIOD_CYCLES as i64;
-        self.set_cycle_offset(known.unwrap_or(convert_cycle_offset(continued_s)));
+        self.set_cycle_offset(if is_usable {
+            confirmed
+        } else {
+            convert_cycle_offset(continued_s).max(confirmed)
+        });
     }
 
     /// Follows the time that the most clocks show. `parent` is the next hop to the partition root.
@@ -61,23 +74,28 @@ impl NetworkClock {
         now: Micros,
         neighbours: &[PeerTime],
         parent: Option<PeerTime>,
+        is_replica: bool,
     ) {
         if self.is_wall_corrected(now) {
             let stored = self.get_stored_time(now);
             self.offset = self.wall_offset.saturating_add(self.cycle_offset);
             self.restore_time(now, stored);
         }
-        if let Some(peer) = self.find_better_time(now, neighbours) {
+        if let Some(peer) = self.find_better_time(now, neighbours, is_replica) {
+            self.has_adopted_shared_time = self.count_support(now, neighbours, peer).is_shared;
             let lead = (self.offset - peer.bounds.lower) / SECOND * SECOND;
             (self.offset, self.cycle_offset) = (peer.bounds.lower, peer.cycle_offset);
             // The cycles go on, unless they would then be ahead of a set clock.
-            let max_offset = if is_clock_set(now, peer.get_unix_offset()) { 0 } else { NEVER };
-            self.raise_cycle_offset((peer.cycle_offset + lead).min(max_offset));
+            if !is_clock_set(now, peer.get_unix_offset()) {
+                self.raise_cycle_offset(peer.cycle_offset + lead);
+            }
         }
         let own = self.to_peer_time();
         let group = neighbours.iter().filter(|peer| peer.agrees_with(own));
         group.clone().for_each(|peer| self.raise_cycle_offset(peer.cycle_offset));
-        self.is_shared = self.count_own_clocks(now, neighbours) > 1;
+        self.has_adopted_shared_time &= group.clone().next().is_some();
+        self.is_shared = self.has_adopted_shared_time
+            || self.count_support(now, neighbours, own).clock_count > 1;
         if let Some(parent) = parent.filter(|parent| parent.agrees_with(own)) {
             return self.follow_bounds(self.convert_bounds(parent));
         }
@@ -96,7 +114,7 @@ impl NetworkClock {
     fn is_wall_corrected(&self, now: Micros) -> bool {
         let min_downtime = -(STORAGE_PERIOD_CYCLES as Micros * SECOND) - MAX_REWIND;
         let fits_cycles = |unix_offset: Micros| {
-            (min_downtime..=MAX_COUNTED_DOWNTIME).contains(&(unix_offset - self.offset))
+            unix_offset + self.get_confirmed_cycle_offset() - self.offset >= min_downtime
         };
         let is_better = !self.is_shared
             && fits_cycles(self.wall_offset)
@@ -105,51 +123,74 @@ impl NetworkClock {
             && (is_better || !is_clock_set(now, self.get_unix_offset()))
     }
 
-    /// Returns a neighbour whose time more clocks show than that of this node.
-    fn find_better_time(&self, now: Micros, neighbours: &[PeerTime]) -> Option<PeerTime> {
+    /// Returns a neighbour whose time has more support than that of this node, or wins a tie.
+    fn find_better_time(
+        &self,
+        now: Micros,
+        neighbours: &[PeerTime],
+        is_replica: bool,
+    ) -> Option<PeerTime> {
         let own = self.to_peer_time();
-        let count_clocks = |peer: &PeerTime| {
-            let count = count_set_clocks(now, neighbours, *peer);
-            if count == 1 && peer.is_corroborated { 2 } else { count }
-        };
+        let count_support = |time: PeerTime| self.count_support(now, neighbours, time);
         let others = neighbours.iter().filter(|peer| !peer.agrees_with(own));
-        let best = *others.max_by_key(|peer| (count_clocks(peer), peer.bounds.lower))?;
-        let own_count = self.count_own_clocks(now, neighbours);
+        let best = *others.max_by_key(|&&peer| (count_support(peer), peer.bounds.lower))?;
         // Nodes without any set clock need a common time too.
         let lead = best.get_unix_offset() - self.get_unix_offset();
         let is_later =
             lead >= MAX_REWIND || (lead > -MAX_REWIND && best.cycle_offset > self.cycle_offset);
         let is_set = is_clock_set(now, self.get_unix_offset());
-        (count_clocks(&best) > own_count || (is_later && !is_set)).then_some(best)
+        // A replica without a majority imposes its time on nobody. Of two radars the later prevails,
+        // so that no cycles are repeated.
+        let (support, own_support) = (count_support(best), count_support(own));
+        let wins_tie = support == own_support
+            && !best.evidence.is_replica
+            && (best.evidence.is_corroborated || support.clock_count != 1)
+            && (MAX_REWIND..=MAX_TIE_BREAK_STEP).contains(&lead.abs())
+            && best.has_similar_cycle_offset(own)
+            && (lead > 0 || (is_replica && is_set && own.is_near_unix_offset(self.wall_offset)));
+        (support > own_support || wins_tie || (is_later && !is_set)).then_some(best)
     }
 
-    fn count_own_clocks(&self, now: Micros, neighbours: &[PeerTime]) -> usize {
-        let wall = OffsetBounds { lower: self.wall_offset, upper: self.wall_offset };
-        count_set_clocks(now, neighbours, self.to_peer_time())
-            + usize::from(self.is_plausible(now, wall))
+    /// A node that has only adopted `time`, or whose wall clock has since stepped, counts as no clock.
+    fn count_support(&self, now: Micros, neighbours: &[PeerTime], time: PeerTime) -> Support {
+        if !is_clock_set(now, time.get_unix_offset()) {
+            return Support::default();
+        }
+        let (own, wall) = (self.to_peer_time(), self.wall_offset);
+        // The wall clock counts once, also if two times differ only in their cycle offsets.
+        let has_own_clock = time.is_near_unix_offset(wall)
+            && (time.agrees_with(own) || !own.is_near_unix_offset(wall))
+            && self.is_plausible(now, OffsetBounds { lower: wall, upper: wall });
+        let mut group = neighbours.iter().filter(|peer| peer.agrees_with(time));
+        let clock_count = group.clone().filter(|peer| peer.evidence.is_corroborated).count()
+            + usize::from(has_own_clock);
+        Support {
+            is_shared: clock_count > 1 || group.any(|peer| peer.evidence.is_shared),
+            clock_count,
+        }
     }
 
-    fn to_peer_time(&self) -> PeerTime {
+    pub(super) fn to_peer_time(&self) -> PeerTime {
         PeerTime {
             bounds: OffsetBounds { lower: self.offset, upper: self.offset },
             cycle_offset: self.cycle_offset,
             is_confirmed: self.is_confirmed,
-            is_corroborated: self.is_corroborated(),
+            evidence: TimeEvidence::default(),
         }
     }
 }
 
 impl PeerTime {
     /// Returns whether both have the same Unix time, and either may take the larger cycle offset.
-    /// A much larger positive one may be that of another network.
     fn agrees_with(self, other: Self) -> bool {
-        (self.get_unix_offset() - other.get_unix_offset()).abs() < MAX_REWIND
-            && (self.cycle_offset.max(0) - other.cycle_offset.max(0)).abs() <= MAX_COUNTED_DOWNTIME
+        self.is_near_unix_offset(other.get_unix_offset()) && self.has_similar_cycle_offset(other)
     }
-}
 
-/// Returns how many of `neighbours` have the time of `peer`, or 0 if no set clock shows that time.
-fn count_set_clocks(now: Micros, neighbours: &[PeerTime], peer: PeerTime) -> usize {
-    let is_set = is_clock_set(now, peer.get_unix_offset());
-    neighbours.iter().filter(|other| is_set && other.agrees_with(peer)).count()
+    pub(super) fn is_near_unix_offset(self, unix_offset: Micros) -> bool {
+        self.get_unix_offset().abs_diff(unix_offset) < MAX_REWIND as u64
+    }
+
+    fn has_similar_cycle_offset(self, other: Self) -> bool {
+        (self.cycle_offset - other.cycle_offset).abs() <= MAX_CYCLE_OFFSET_DIFFERENCE
+    }
 }

@@ -99,7 +99,7 @@ impl Mesh {
                 session.allow_standstill(self.now, arrival.stamp, step);
             }
             peer.cycle_offset = convert_cycle_offset(state.cycle_offset_s);
-            peer.is_time_corroborated = state.is_time_corroborated;
+            peer.time_evidence = state.time_evidence;
             peer.is_time_confirmed = state.is_time_confirmed;
             peer.served_candidacy =
                 state.candidacies.first().filter(|_| state.is_sink).map(|record| record.candidacy);

@@ -7,7 +7,7 @@ use trackmesh_types::{Cycle, NodeId, Now, Picture, UnixTime};
 use super::{Mesh, replica_contact::ReplicaContact};
 use crate::{
     Destination, Priority, SinkOffer,
-    clock::{MAX_REWIND, PeerTime, StoredTime},
+    clock::{MAX_REWIND, PeerTime, StoredTime, TimeEvidence},
     peer::Peer,
     peer_key::PeerKey,
     records::{HelloKind, PayloadKind, TimeProbe, encode_into},
@@ -25,7 +25,7 @@ pub(super) fn get_peer_time(peer: &Peer) -> Option<PeerTime> {
         bounds,
         cycle_offset: peer.cycle_offset,
         is_confirmed: peer.is_time_confirmed,
-        is_corroborated: peer.is_time_corroborated,
+        evidence: TimeEvidence::decode_flags(peer.time_evidence),
     })
 }
 
@@ -89,6 +89,15 @@ impl Mesh {
         let mut times: Vec<_> = self.replicas.iter().map(get_contact_time).chain([NEVER]).collect();
         times.sort_unstable();
         times[(times.len() - 1) / 2]
+    }
+
+    /// Returns whether the global picture would start on the time of a peer, which the own wall clock
+    /// does not show, before the clocks of a majority can be compared with it.
+    pub(super) fn awaits_replica_clocks(&self) -> bool {
+        self.sink.offer == SinkOffer::Global
+            && !self.clock.has_heard_majority()
+            && !self.clock.has_unix_offset(self.clock.wall_offset)
+            && 2 * self.wall_votes.count_samples() < self.replicas.len()
     }
 
     pub(super) fn get_probe_deadline(&self) -> Micros {
@@ -234,12 +243,15 @@ impl Mesh {
         if let Some(time) = replica_time.filter(|_| !self.clock.is_confirmed) {
             self.clock.confirm_wall_clock(now, time);
         }
-        let Some(wall) = find_agreeing_median(&walls, majority_count) else {
-            if walls.len() >= majority_count && !self.clock.is_confirmed {
-                self.select_wall_clock(walls);
-            }
-            return false;
-        };
+        let median = find_agreeing_median(&walls, majority_count);
+        let needs_selection = median.is_none()
+            && walls.len() >= majority_count
+            && !self.clock.is_confirmed
+            && self.sink.offer == SinkOffer::Global;
+        if self.wall_votes.poll_selection_timeout(now, needs_selection) {
+            self.select_wall_clock(walls);
+        }
+        let Some(wall) = median else { return false };
         // Running radars can tell whether these clocks have just stepped, and whether the saved
         // cycles were ahead or these clocks are behind.
         let awaits_radars = !self.clock.is_confirmed
@@ -251,39 +263,60 @@ impl Mesh {
             return false;
         }
         // A new replica cannot know how long the clocks have differed from the confirmed time. If no
-        // other was running, it takes a backward step for the end of an error.
+        // other was running, it takes a backward step for the end of an error. A confirmed time that
+        // is behind, and that no running replica or wall clock shows, has only stood still.
         if self.clock.is_confirmed
             && !self.clock.has_heard_majority()
             && !self.clock.has_unix_offset(wall.get_middle())
-            && (replica_time.is_some() || !self.clock.is_backward_step(wall))
         {
-            self.clock.record_majority_step(now);
+            let is_backward = self.clock.is_backward_step(wall);
+            let is_wall_step = match replica_time {
+                Some(time) => {
+                    is_backward || !do_offsets_agree(time.get_middle(), wall.get_middle())
+                }
+                None => !is_backward && self.is_time_corroborated(),
+            };
+            if is_wall_step {
+                self.clock.record_majority_step(now);
+            }
         }
         let support = self.wall_votes.sum_radar_support() + i32::from(self.count_radar_support());
         self.clock.follow_majority(now, wall, support);
         true
     }
 
-    /// Confirms one of `walls`, on which no majority agrees, if the global picture needs a time.
+    /// Confirms one of `walls`, on which no majority agrees.
     fn select_wall_clock(&mut self, walls: Vec<OffsetBounds>) {
         let now = self.now;
-        if self.sink.offer != SinkOffer::Global {
-            self.wall_votes.reset_timeout(now);
-        }
         // Of equal clocks the earliest is the safest, because a later one would skip cycles for good.
         let rank = |wall: &OffsetBounds| {
-            let radar_count = self.count_radars_with_time(*wall);
-            (!self.clock.is_plausible(now, *wall), Reverse(radar_count), wall.get_middle())
+            // A radar that has adopted this time against its own wall clock is a vote against it.
+            let times = self.list_radar_times().filter(|&time| shows_time(*wall, time));
+            let vote_sum: i32 =
+                times.map(|time| if time.evidence.is_corroborated { 1 } else { -1 }).sum();
+            (!self.clock.is_plausible(now, *wall), Reverse(vote_sum.max(0)), wall.get_middle())
         };
-        let best = walls.into_iter().min_by_key(rank);
-        if let Some(wall) = best.filter(|_| self.wall_votes.is_agreement_overdue(now)) {
+        if let Some(wall) = walls.into_iter().min_by_key(rank) {
             self.clock.confirm_wall_clock(now, wall);
         }
     }
 
+    /// Returns whether the wall clock of a radar shows the time of this replica or of another.
+    fn is_time_corroborated(&self) -> bool {
+        self.wall_votes.sum_radar_support() > 0
+            || self
+                .list_radar_times()
+                .any(|time| time.evidence.is_corroborated && self.clock.has_time_of(time))
+    }
+
     fn count_radars_with_time(&self, wall: OffsetBounds) -> usize {
-        let radars = self.list_peer_times().filter(|(id, _)| !self.replicas.contains_key(id));
-        radars.filter(|&(_, time)| shows_time(wall, time)).count()
+        self.list_radar_times().filter(|&time| shows_time(wall, time)).count()
+    }
+
+    fn list_radar_times(&self) -> impl Iterator<Item = PeerTime> {
+        self.list_peer_times()
+            .filter(|(id, _)| !self.replicas.contains_key(id))
+            .map(|(_, time)| time)
     }
 
     fn list_peer_times(&self) -> impl Iterator<Item = (NodeId, PeerTime)> {
@@ -299,9 +332,9 @@ impl Mesh {
                 && peer.is_usable(self.now)
         });
         let votes = radars.map(|(_, peer)| {
-            let has_same_time =
-                get_peer_time(peer).is_some_and(|time| self.clock.has_time_of(time));
-            if peer.is_time_corroborated && has_same_time { 1 } else { -1 }
+            let is_support =
+                |time: PeerTime| time.evidence.is_corroborated && self.clock.has_time_of(time);
+            if get_peer_time(peer).is_some_and(is_support) { 1 } else { -1 }
         });
         votes.fold(0, i16::saturating_add)
     }
@@ -322,7 +355,12 @@ impl Mesh {
             // A replica can be a peer on two interfaces.
             let neighbours =
                 Vec::from_iter(BTreeMap::from_iter(self.list_peer_times()).into_values());
-            self.clock.follow_neighbours(self.now, &neighbours, parent.and_then(get_peer_time));
+            self.clock.follow_neighbours(
+                self.now,
+                &neighbours,
+                parent.and_then(get_peer_time),
+                self.is_replica,
+            );
         }
     }
 }

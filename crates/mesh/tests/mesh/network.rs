@@ -169,6 +169,14 @@ impl Network {
 
     /// Starts or restarts a station.
     pub fn start(&mut self, index: usize) {
+        let candidate = SinkOffer::Candidate { rank: index as u32 };
+        self.start_with_offer(
+            index,
+            if index < self.replica_count { SinkOffer::Global } else { candidate },
+        );
+    }
+
+    pub fn start_with_offer(&mut self, index: usize, offer: SinkOffer) {
         let is_replica = index < self.replica_count;
         let has_backbone = is_replica && self.conditions.backbone_loss.is_some();
         let config = MeshConfig {
@@ -186,10 +194,8 @@ impl Network {
         mesh.set_position(to_geo_point(self.stations[index].position_km));
         if is_replica {
             mesh.set_replicas(&(0..self.replica_count as u16).map(NodeId).collect::<Vec<_>>());
-            mesh.set_sink_offer(SinkOffer::Global);
-        } else {
-            mesh.set_sink_offer(SinkOffer::Candidate { rank: index as u32 });
         }
+        mesh.set_sink_offer(offer);
         self.stations[index].mesh = Some(Box::new(mesh));
         self.call(index, |_, _| {});
     }

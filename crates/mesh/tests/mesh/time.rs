@@ -173,31 +173,122 @@ fn a_scope_does_not_start_in_the_future_after_a_boot_with_a_clock_ahead() {
     assert!(matches!(network.get_scope(1), Some(Scope::Partial { since, .. }) if since <= cycle));
 }
 
-#[test]
-fn a_lone_radar_continues_its_stored_cycles_whatever_its_clock_shows() {
-    for error_s in [3600, -3600, -1_700_000_000] {
-        let mut network = create_stopped_network(0, 1);
-        start_station(&mut network, 0, error_s * SECOND as i64, Some(30));
-        network.run_for(3 * SECOND);
-        assert_eq!(get_errors_s(&network, 0), [error_s, -25]);
-        network.stations[0].wall_error = 0;
-        network.run_for(SECOND);
-        assert_eq!(get_errors_s(&network, 0), [0, 0]);
-    }
+fn assert_stored_cycles_continue(error_s: i64, downtime_s: u64) {
     let mut network = create_stopped_network(0, 1);
-    start_station(&mut network, 0, 0, Some(30));
+    start_station(&mut network, 0, error_s * SECOND as i64, Some(downtime_s));
+    network.run_for(3 * SECOND);
+    assert!(get_errors_s(&network, 0)[1] <= 0, "the cycles are ahead");
+    assert_eq!(get_errors_s(&network, 0), [error_s, 5 - downtime_s as i64]);
+    network.stations[0].wall_error = 0;
+    network.run_for(SECOND);
     assert_eq!(get_errors_s(&network, 0), [0, 0]);
 }
 
 #[test]
-fn radars_with_different_downtimes_share_the_latest_cycles_until_a_replica_starts() {
+fn a_lone_radar_continues_its_stored_cycles_if_its_clock_is_behind_or_unset() {
+    for (error_s, downtime_s) in [(-3600, 30), (-1_700_000_000, 30), (-90_000, 28_800)] {
+        assert_stored_cycles_continue(error_s, downtime_s);
+    }
+}
+
+/// A downtime of an hour looks the same to that radar.
+#[test]
+#[should_panic(expected = "the cycles are ahead")]
+fn a_lone_radar_whose_clock_is_an_hour_ahead_continues_its_stored_cycles() {
+    assert_stored_cycles_continue(3600, 30);
+}
+
+#[test]
+fn a_lone_radar_with_a_right_clock_has_the_cycles_of_the_network_after_any_downtime() {
+    for cycle_offset_s in [0, 3600] {
+        for downtime_s in [30, 900, 3700, 28_800] {
+            let mut network = create_stopped_network(0, 1);
+            network.start(0);
+            let cycle = Some(Cycle(EPOCH as u64 / SECOND + cycle_offset_s as u64 - downtime_s));
+            network.call(0, |mesh, _| mesh.restore_time(StoredTime { cycle_offset_s, cycle }));
+            network.run_for(SECOND);
+            assert_eq!(get_errors_s(&network, 0), [0, cycle_offset_s]);
+        }
+    }
+}
+
+#[test]
+fn radars_whose_clocks_were_corrected_join_a_radar_with_a_right_clock() {
+    for (early_count, error_s) in [(1, -5), (1, 5), (1, 3600), (2, -28_790), (2, 3600)] {
+        let mut network = create_stopped_network(0, early_count as u32 + 1);
+        for index in 0..early_count {
+            start_station(&mut network, index, error_s * SECOND as i64, Some(28_800));
+        }
+        network.run_for(3 * SECOND);
+        network.stations.iter_mut().for_each(|station| station.wall_error = 0);
+        network.run_for(7 * SECOND);
+        start_station(&mut network, early_count, 0, Some(28_810));
+        network.run_for(5 * SECOND);
+        assert_error_below(&mut network, SECOND, 10 * MILLISECOND);
+        assert_one_partition(&network);
+    }
+}
+
+#[test]
+fn two_nodes_whose_clocks_are_seconds_apart_form_one_partition() {
+    for (replica_count, error_s) in [(0, -3), (0, 9), (1, -3), (1, 9)] {
+        let mut network = create_stopped_network(replica_count, 2);
+        network.stations[0].wall_error = error_s * SECOND as i64;
+        network.start_with_offer(0, SinkOffer::Candidate { rank: 0 });
+        network.run_for(4 * SECOND);
+        network.start(1);
+        network.run_for(5 * SECOND);
+        assert_one_partition(&network);
+        let expected_s = if replica_count == 0 { error_s.max(0) } else { 0 };
+        assert_eq!([0, 1].map(|index| get_errors_s(&network, index)), [[expected_s; 2]; 2]);
+    }
+}
+
+#[test]
+fn starting_replicas_do_not_hold_a_confirmed_time_that_no_clock_shows() {
+    let mut network = create_stopped_network(3, 4);
+    (0..4).for_each(|index| start_station(&mut network, index, -30 * SECOND as i64, None));
+    network.run_for(3 * SECOND);
+    (0..3).for_each(|index| network.kill(index));
+    network.stations.iter_mut().for_each(|station| station.wall_error = 0);
+    network.run_for(5 * SECOND);
+    assert_eq!(get_errors_s(&network, 3), [-30, -30]);
+    (0..3).for_each(|index| network.start(index));
+    for _ in 0..600 {
+        network.run_for(10 * MILLISECOND);
+        for index in (0..3).filter(|&index| network.get_scope(index) == Some(Scope::Global)) {
+            assert_eq!(get_errors_s(&network, index), [0, 0]);
+            assert!(network.get_mesh(index).get_skipped_cycles().is_empty());
+        }
+    }
+    assert_eq!(network.get_scope(3), Some(Scope::Global));
+}
+
+#[test]
+fn one_replica_and_one_radar_that_start_first_do_not_set_the_time() {
+    for (error_s, gap) in [(30, 0), (-20, 0), (-20, 300 * MILLISECOND), (30, 5 * SECOND)] {
+        let mut network = create_stopped_network(3, 5);
+        for (index, error_s) in [(0, error_s), (3, error_s), (4, 0)] {
+            start_station(&mut network, index, error_s * SECOND as i64, None);
+        }
+        network.run_for(2500 * MILLISECOND);
+        network.start(2);
+        network.run_for(gap);
+        network.start(1);
+        network.run_for(1500 * MILLISECOND);
+        assert_error_below(&mut network, 6 * SECOND, 10 * MILLISECOND);
+    }
+}
+
+#[test]
+fn radars_with_different_downtimes_share_the_true_cycles() {
     let mut network = create_stopped_network(1, 4);
     for (index, wall_error, downtime_s) in [(1, 0, 1005), (2, HOUR, 2000), (3, 0, 90_000)] {
         start_station(&mut network, index, wall_error, Some(downtime_s));
     }
     network.run_for(4 * SECOND);
     for index in 1..4 {
-        assert_eq!(get_errors_s(&network, index), [0, -1000]);
+        assert_eq!(get_errors_s(&network, index), [0, 0]);
         assert_eq!(network.get_scope(index).unwrap(), network.get_scope(1).unwrap());
     }
     network.start(0);
