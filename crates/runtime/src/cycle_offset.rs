@@ -1,4 +1,4 @@
-//! The cycle offset and a recent cycle of a radar, kept across its restarts.
+//! The cycle offset, a recent cycle and the observed scan period of a radar, kept across its restarts.
 
 use std::{fs, path::Path, sync::Arc};
 
@@ -7,11 +7,14 @@ use trackmesh_types::Cycle;
 
 use crate::boot::replace_file;
 
-/// The file has one line with the offset in seconds, and may have a second with the cycle.
+/// The file has one line with the offset in seconds, and may have a second with the cycle and a
+/// third with the scan period in seconds.
 pub struct CycleOffsetFile {
     /// A pending write holds a second reference.
     path: Arc<Path>,
     pub time: StoredTime,
+    /// It is written with the next `time`.
+    pub scan_period_s: Option<u8>,
 }
 
 impl CycleOffsetFile {
@@ -24,7 +27,8 @@ impl CycleOffsetFile {
             cycle_offset_s: lines.next().and_then(|line| line.parse().ok()).unwrap_or(0),
             cycle: lines.next().and_then(|line| line.parse().ok()).map(Cycle),
         };
-        Self { path: path.into(), time }
+        let scan_period_s = lines.next().and_then(|line| line.parse().ok());
+        Self { path: path.into(), time, scan_period_s }
     }
 
     /// Returns the blocking write of `time`, unless that is stored or another write is pending.
@@ -33,10 +37,12 @@ impl CycleOffsetFile {
             return None;
         }
         self.time = time;
-        let path = self.path.clone();
+        let (path, scan_period_s) = (self.path.clone(), self.scan_period_s);
         Some(move || {
-            let cycle_line = time.cycle.map(|cycle| format!("{cycle}\n")).unwrap_or_default();
-            let text = format!("{}\n{cycle_line}", time.cycle_offset_s);
+            let [cycle, scan_period] =
+                [time.cycle.map(|cycle| cycle.0), scan_period_s.map(u64::from)]
+                    .map(|value| value.map(|value| value.to_string()).unwrap_or_default());
+            let text = format!("{}\n{cycle}\n{scan_period}\n", time.cycle_offset_s);
             if let Err(error) = replace_file(&path, text.as_bytes()) {
                 tracing::warn!(%error, path = %path.display(), "cannot store the cycle offset");
             }
@@ -60,6 +66,15 @@ mod tests {
             write_file();
             assert_eq!(CycleOffsetFile::open(directory.path()).time, time);
         }
+    }
+
+    #[test]
+    fn a_stored_scan_period_is_read_back() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut file = CycleOffsetFile::open(directory.path());
+        file.scan_period_s = Some(10);
+        file.prepare_write(StoredTime { cycle_offset_s: 0, cycle: Some(Cycle(5)) }).unwrap()();
+        assert_eq!(CycleOffsetFile::open(directory.path()).scan_period_s, Some(10));
     }
 
     #[test]

@@ -14,6 +14,7 @@ mod senders;
 mod state;
 mod tracks;
 
+pub use crate::profile::MAX_SCAN_PERIOD_S;
 pub use config::{
     ConfigError, CourseReference, ErrorModel, NativeConfig, SensorConfig, TrackClock,
 };

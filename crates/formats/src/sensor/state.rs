@@ -89,8 +89,12 @@ impl Sensor {
     /// Records that the input of the last `duration_s` was not read, which is no silence of the sensor.
     pub fn record_pause(&mut self, duration_s: f64) {
         if duration_s <= MAX_PAUSE_S {
-            self.tracks.record_pause(duration_s);
+            self.tracks.record_pause(duration_s, self.convert_scans_to_s(MISSED_SCAN_LIMIT));
         }
+    }
+
+    pub fn estimate_scan_period_s(&self) -> Option<f64> {
+        self.observer.estimate_scan_period_s()
     }
 
     /// Returns the callsigns and squawks of the tracks in the last list.

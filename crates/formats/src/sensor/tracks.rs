@@ -25,6 +25,9 @@ const MAX_TRACK_COUNT_FOR_SPARES: usize = 60_000;
 /// The longest interval between the updates of two successive scans, with their jitter.
 const MAX_SCAN_INTERVAL_S: f64 = MAX_SCAN_PERIOD_S + 1.0;
 
+/// Past its `continuation_deadline`, a track is not continued by an update with a larger change.
+const MAX_ALTITUDE_CHANGE_M: f64 = 300.0;
+
 /// A sender and its own track number.
 pub type SenderTrack = (SenderId, u16);
 /// The last part is the number in the list. It is the sender's own, unless that is in use.
@@ -39,6 +42,9 @@ struct Entry {
     is_displaced: bool,
     /// Input has been lost since its last update, and its end may have been in that.
     has_lost_input: bool,
+    /// After a pause: when the track would have timed out. Its number may name another target from
+    /// then on, so only an update at its predicted position continues it.
+    continuation_deadline: Option<UnixTime>,
     /// The track of another sender that is listed for the same target.
     original: Option<TrackNumber>,
     description: Description,
@@ -50,6 +56,13 @@ struct Entry {
 }
 
 impl Entry {
+    /// Returns whether `track` is at the prediction, with no allowance for a manoeuvre.
+    fn matches_prediction(&self, track: &LocalTrack) -> bool {
+        let altitudes_m = self.track.altitude_m.zip(track.altitude_m);
+        compute_distance_m(&self.track, track) <= GATE.compute_radius_m(&self.track, track)
+            && altitudes_m.is_none_or(|(old, new)| (new - old).abs() <= MAX_ALTITUDE_CHANGE_M)
+    }
+
     /// Returns the distance from `track` to the prediction, if both can be of one target.
     fn measure_distance_m(&self, sensor: Option<GeoPoint>, track: &LocalTrack) -> Option<f64> {
         let distance_m = GATE.measure_distance_m(&self.track, track).or_else(|| {
@@ -112,6 +125,7 @@ impl TrackTable {
         sensor: Option<GeoPoint>,
         mut track: LocalTrack,
     ) -> Option<Update> {
+        self.resolve_paused_tracks(now, key, Some(&track));
         let nearest = (self.entries.range_mut(get_key_range(key)))
             .filter_map(|(_, entry)| Some((entry.measure_distance_m(sensor, &track)?, entry)))
             .min_by(|a, b| a.0.total_cmp(&b.0));
@@ -138,6 +152,7 @@ impl TrackTable {
             last_message_time: now,
             is_displaced: false,
             has_lost_input: false,
+            continuation_deadline: None,
             original: None,
             description: Description::default(),
             is_description_outdated: false,
@@ -152,9 +167,28 @@ impl TrackTable {
         Some(Update { previous_time: previous.map(|previous| previous.time), track })
     }
 
-    /// Postpones the timeout of every track by `duration_s`.
-    pub fn record_pause(&mut self, duration_s: f64) {
+    /// Ends each track under `key` that is past its `continuation_deadline`, unless `update` is at
+    /// its prediction. Its description ends in either case.
+    fn resolve_paused_tracks(
+        &mut self,
+        now: UnixTime,
+        key: SenderTrack,
+        update: Option<&LocalTrack>,
+    ) {
+        let overdue = self.entries.range_mut(get_key_range(key)).filter_map(|(key, entry)| {
+            entry.continuation_deadline.take().filter(|&deadline| now > deadline)?;
+            entry.description = Description::default();
+            (!update.is_some_and(|track| entry.matches_prediction(track))).then_some(*key)
+        });
+        Vec::from_iter(overdue).into_iter().for_each(|key| self.remove_entry(key));
+    }
+
+    /// Postpones the timeout of every track, which is `timeout_s`, by `duration_s`.
+    pub fn record_pause(&mut self, duration_s: f64, timeout_s: f64) {
         for entry in self.entries.values_mut() {
+            entry
+                .continuation_deadline
+                .get_or_insert(entry.last_message_time.add_seconds(timeout_s));
             entry.last_message_time = entry.last_message_time.add_seconds(duration_s);
             entry.has_lost_input = true;
         }
@@ -162,6 +196,7 @@ impl TrackTable {
 
     /// Keeps the tracks under `key` in the list, with the time of their last observation.
     pub fn coast_track(&mut self, now: UnixTime, key: SenderTrack) {
+        self.resolve_paused_tracks(now, key, None);
         let entries = self.entries.range_mut(get_key_range(key)).map(|(_, entry)| entry);
         entries.filter(|entry| !entry.is_displaced).for_each(|entry| entry.last_message_time = now);
     }

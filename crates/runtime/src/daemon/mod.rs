@@ -107,7 +107,7 @@ impl Daemon {
     pub fn run(self, mut platform: impl Platform) -> anyhow::Result<()> {
         let Self { node: config, role, services, inputs } = self;
         let now = platform.read_clocks();
-        let (mut node, feed) = match role {
+        let (mut node, mut feed) = match role {
             RoleSetup::Radar { feed } => (Node::new_radar(config, now), Some(feed)),
             RoleSetup::Root { archive, replicas, .. } => {
                 let replica_config = ReplicaConfig {
@@ -122,6 +122,9 @@ impl Daemon {
         };
         if let Some(file) = &services.cycle_offset_file {
             node.restore_time(file.time);
+            if let Some((feed, scan_period_s)) = feed.as_mut().zip(file.scan_period_s) {
+                feed.restore_scan_period(scan_period_s);
+            }
         }
         let feeds: Vec<_> = feed.into_iter().chain(inputs).collect();
         let feed = (!feeds.is_empty()).then(|| Box::new(feeds) as Box<dyn Feed>);

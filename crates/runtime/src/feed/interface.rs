@@ -16,4 +16,12 @@ pub trait Feed {
 
     /// Returns when to poll although no input has arrived.
     fn next_deadline(&self) -> Instant;
+
+    /// Returns the observed scan period, if the feed needs it after a restart.
+    fn get_scan_period_s(&self) -> Option<u8> {
+        None
+    }
+
+    /// Takes the last result of `get_scan_period_s` before a restart. Call it before the first poll.
+    fn restore_scan_period(&mut self, _scan_period_s: u8) {}
 }

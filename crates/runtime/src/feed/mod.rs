@@ -85,6 +85,10 @@ impl Feed for Vec<Box<dyn Feed>> {
     fn next_deadline(&self) -> Instant {
         self.iter().map(|feed| feed.next_deadline()).fold(Instant::NEVER, Instant::min)
     }
+
+    fn get_scan_period_s(&self) -> Option<u8> {
+        self.iter().find_map(|feed| feed.get_scan_period_s())
+    }
 }
 
 pub fn open_feed(config: &FeedConfig) -> anyhow::Result<Box<dyn Feed>> {

@@ -7,7 +7,7 @@ use std::{net::Ipv4Addr, time::Duration};
 
 use anyhow::Context;
 use serde::Deserialize;
-use trackmesh_formats::sensor::{NmeaInput, Sensor, SensorConfig};
+use trackmesh_formats::sensor::{MAX_SCAN_PERIOD_S, NmeaInput, Sensor, SensorConfig};
 use trackmesh_node::Input;
 use trackmesh_types::{Cycle, Instant, Now, UnixTime};
 
@@ -48,7 +48,13 @@ pub struct SensorFeed {
     poll_times: Option<(Now, Instant)>,
     /// The time from the first poll to the first list.
     warmup_time: Duration,
+    /// The observed scan period as of the last list, rounded.
+    scan_period_s: Option<u8>,
     log_limit: LogLimit,
+}
+
+fn compute_warmup_time(scan_period_s: f64) -> Duration {
+    Duration::from_secs_f64((scan_period_s - REBOOT_TOLERANCE_S).max(0.0))
 }
 
 impl SensorFeed {
@@ -67,9 +73,8 @@ impl SensorFeed {
             last_list_cycle: None,
             deadline: Instant(0),
             poll_times: None,
-            warmup_time: Duration::from_secs_f64(
-                (config.sensor.scan_period_s - REBOOT_TOLERANCE_S).max(0.0),
-            ),
+            warmup_time: compute_warmup_time(config.sensor.scan_period_s),
+            scan_period_s: None,
             log_limit: LogLimit::default(),
         })
     }
@@ -129,6 +134,8 @@ impl Feed for SensorFeed {
             return Vec::from_iter(is_first_poll.then_some(Input::FeedWarmup { until }));
         }
         let list = self.sensor.take_list(now.wall).map(Input::TrackList);
+        self.scan_period_s =
+            self.sensor.estimate_scan_period_s().map(|period_s| period_s.round() as u8);
         let fault = Input::FeedFault(self.sensor.find_fault(now.wall));
         let descriptions = Input::TrackDescriptions(self.sensor.list_descriptions());
         [fault].into_iter().chain(list).chain([descriptions]).collect()
@@ -141,6 +148,15 @@ impl Feed for SensorFeed {
     fn next_deadline(&self) -> Instant {
         self.deadline
     }
+
+    fn get_scan_period_s(&self) -> Option<u8> {
+        self.scan_period_s
+    }
+
+    fn restore_scan_period(&mut self, scan_period_s: u8) {
+        let scan_period_s = f64::from(scan_period_s).min(MAX_SCAN_PERIOD_S);
+        self.warmup_time = self.warmup_time.max(compute_warmup_time(scan_period_s));
+    }
 }
 
 #[cfg(test)]
@@ -152,15 +168,16 @@ mod tests {
 
     use super::*;
 
-    /// Counts the tracks of the last 8 s. The wall clock is 300 ms ahead of the network time.
-    fn poll_track_count(feed: &mut SensorFeed, time_ms: u64) -> Option<(usize, Option<FeedFault>)> {
+    /// Returns the time of each track in ms. The wall clock is 300 ms ahead of the network time.
+    fn poll_track_times(
+        feed: &mut SensorFeed,
+        time_ms: u64,
+    ) -> Option<(Vec<i64>, Option<FeedFault>)> {
         let network_time = UnixTime(time_ms as i64 * 1000);
         let now = Now { monotonic: Instant(time_ms * 1000), wall: network_time.add_seconds(0.3) };
         match &feed.poll_inputs(now, network_time)[..] {
             [Input::FeedFault(fault), Input::TrackList(list), _] => {
-                let tracks = list.tracks.iter();
-                let recent = tracks.filter(|track| list.time.seconds_since(track.time) < 8.0);
-                Some((recent.count(), *fault))
+                Some((list.tracks.iter().map(|track| track.time.0 / 1000).collect(), *fault))
             }
             _ => None,
         }
@@ -182,10 +199,20 @@ mod tests {
             poll(&mut [entry], PollTimeout::from(60_000u16)).unwrap();
         };
         send_target(&feed);
-        assert_eq!(poll_track_count(&mut feed, 300), None);
+        assert_eq!(poll_track_times(&mut feed, 300), None);
         assert_eq!(feed.next_deadline(), Instant(1_000_000));
-        assert_eq!([1000, 1500].map(|ms| poll_track_count(&mut feed, ms)), [Some((1, None)), None]);
+        assert_eq!(
+            [1000, 1500].map(|ms| poll_track_times(&mut feed, ms)),
+            [Some((vec![600], None)), None]
+        );
         send_target(&feed);
-        assert_eq!(poll_track_count(&mut feed, 9000), Some((0, Some(FeedFault::NoData))));
+        // The track from before the pause keeps its time, and ends after 6 s of reading.
+        for time_s in 9..16 {
+            let expected = Vec::from_iter((time_s < 14).then_some(600));
+            assert_eq!(
+                poll_track_times(&mut feed, time_s * 1000),
+                Some((expected, Some(FeedFault::NoData)))
+            );
+        }
     }
 }

@@ -67,18 +67,40 @@ fn a_step_of_the_wall_clock_changes_no_track() {
 
 #[test]
 fn a_pause_of_the_node_ends_no_track_and_hides_no_reuse_of_a_number() {
-    for (range_nm, expected) in
-        [(1.02, vec![[1, 0, 102]]), (2.64, vec![[1, 591, 100], [u16::MAX.into(), 0, 264]])]
-    {
+    for (pause_s, range_nm) in [(30, 1.22), (590, 2.3), (590, 2.64)] {
         let mut driver = Driver::new(2);
         driver.send_target(1.0);
         driver.poll_tracks(0);
-        assert_eq!(driver.poll_tracks(590).unwrap(), [[1, 590, 100]]);
+        assert_eq!(driver.poll_tracks(pause_s).unwrap(), [[1, pause_s as i64, 100]]);
         driver.send_target(range_nm);
-        assert_eq!(driver.poll_tracks(591).unwrap(), expected);
-        (592..598).for_each(|time_s| drop(driver.poll_tracks(time_s)));
-        assert!(driver.poll_tracks(598).unwrap().is_empty());
+        // A number that is absent from one list names a new source in the next.
+        assert!(driver.poll_tracks(pause_s + 1).unwrap().is_empty());
+        let expected = [1, 1, (range_nm * 100.0).round() as i64];
+        assert_eq!(driver.poll_tracks(pause_s + 2).unwrap(), [expected]);
     }
+}
+
+#[test]
+fn a_source_continues_across_a_short_pause_or_at_its_prediction() {
+    for (pause_s, range_nm) in [(4, 1.17), (590, 1.02)] {
+        let mut driver = Driver::new(2);
+        driver.send_target(1.0);
+        driver.poll_tracks(0);
+        driver.poll_tracks(pause_s);
+        driver.send_target(range_nm);
+        let expected = [1, 0, (range_nm * 100.0).round() as i64];
+        assert_eq!(driver.poll_tracks(pause_s + 1).unwrap(), [expected]);
+        let is_empty = |delay_s: &u64| driver.poll_tracks(pause_s + delay_s).unwrap().is_empty();
+        assert_eq!((2..20).find(is_empty), Some(8));
+    }
+}
+
+#[test]
+fn a_track_without_an_update_ends_three_scans_after_a_pause() {
+    let mut driver = Driver::new(2);
+    driver.send_target(1.0);
+    driver.poll_tracks(0);
+    assert_eq!((30..40).find(|&time_s| driver.poll_tracks(time_s).unwrap().is_empty()), Some(37));
 }
 
 #[test]
@@ -89,4 +111,18 @@ fn the_first_list_waits_for_most_of_a_slow_scan() {
     assert!(matches!(inputs[..], [Input::FeedWarmup { until: Instant(8_000_000) }]));
     driver.send_target(1.0);
     assert_eq!((0..20).find(|&time_s| driver.poll_tracks(time_s).is_some()), Some(8));
+}
+
+#[test]
+fn the_first_list_after_a_restart_waits_for_most_of_the_observed_scan() {
+    let mut driver = Driver::new(4);
+    for time_s in 0..=30 {
+        if time_s % 10 == 0 {
+            driver.send_target(1.0);
+        }
+        driver.poll_tracks(time_s);
+    }
+    let mut restarted = Driver::new(4);
+    restarted.feed.restore_scan_period(driver.feed.get_scan_period_s().unwrap());
+    assert_eq!((0..20).find(|&time_s| restarted.poll_tracks(time_s).is_some()), Some(8));
 }
