@@ -4,12 +4,14 @@
 
 **Cause.** Without a confirmed time, cycles came from the wall clock alone.
 
-**Fix.** A radar stores its cycle every 5 s, and a replica has its archive. If the clock is unset, behind that cycle or over 10 minutes past it, the node counts on from the stored cycle. `time` still shows its clock, and follows it when it is set or steps to a time that fits the cycles. The first time fix therefore no longer expires every track.
+**Fix.** A radar stores its cycle every 5 s, and a replica has its archive. If the clock is unset or behind that cycle, the node counts on from the stored cycle. `time` still shows its clock, and follows it when it is set or steps to a time that fits the cycles. The first time fix therefore no longer expires every track.
 
 Always counting on was rejected. After every ordinary restart out of contact, the cycles would lag by the downtime, and a client that had later ones from another node would wait that long.
 
-**Test.** `a_lone_radar_continues_its_stored_cycles_whatever_its_clock_shows`; `radars_with_different_downtimes_share_the_latest_cycles_until_a_replica_starts`; `a_radar_whose_clock_restarts_in_1970_repeats_no_scope`.
+Counting on after an apparent downtime of over 10 minutes was tried, and [undone](bug-right-clock-distrusted-after-downtime.md).
 
-**Open.** A clock that is ahead by under 10 minutes looks like a downtime, and a new unit has no stored cycle. `a_lone_radar_whose_clock_is_minutes_ahead_serves_no_future_cycles` is the expected failure.
+**Test.** `a_lone_radar_continues_its_stored_cycles_if_its_clock_is_behind_or_unset`; `a_radar_whose_clock_restarts_in_1970_repeats_no_scope`.
 
-**Cost.** One small synced write every 5 s on a radar. The cycle offset in a hello is signed (frame version 5). After a downtime of over 10 minutes, `cycle` is less than `time` until the node has the replicas' time, and a client that had later cycles elsewhere refuses those pictures.
+**Open.** A clock that is ahead looks like a downtime. The expected failures are `a_lone_radar_whose_clock_is_minutes_ahead_serves_no_future_cycles` and `a_lone_radar_whose_clock_is_an_hour_ahead_continues_its_stored_cycles`.
+
+**Cost.** One small synced write every 5 s on a radar.

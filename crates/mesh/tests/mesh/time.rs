@@ -246,18 +246,35 @@ fn two_nodes_whose_clocks_are_seconds_apart_form_one_partition() {
 
 #[test]
 fn starting_replicas_do_not_hold_a_confirmed_time_that_no_clock_shows() {
+    assert_replicas_start_with_true_time(0);
+}
+
+/// The replicas see the same as in a restart during a brief forward error of their own clocks.
+#[test]
+#[should_panic(expected = "the replica has the time of the radar")]
+fn starting_replicas_do_not_hold_the_time_of_a_radar_whose_clock_is_behind() {
+    assert_replicas_start_with_true_time(-30 * SECOND as i64);
+}
+
+/// Starts three replicas beside a radar whose confirmed time is 30 s behind.
+fn assert_replicas_start_with_true_time(radar_wall_error: i64) {
     let mut network = create_stopped_network(3, 4);
     (0..4).for_each(|index| start_station(&mut network, index, -30 * SECOND as i64, None));
     network.run_for(3 * SECOND);
     (0..3).for_each(|index| network.kill(index));
     network.stations.iter_mut().for_each(|station| station.wall_error = 0);
+    network.stations[3].wall_error = radar_wall_error;
     network.run_for(5 * SECOND);
     assert_eq!(get_errors_s(&network, 3), [-30, -30]);
     (0..3).for_each(|index| network.start(index));
     for _ in 0..600 {
         network.run_for(10 * MILLISECOND);
         for index in (0..3).filter(|&index| network.get_scope(index) == Some(Scope::Global)) {
-            assert_eq!(get_errors_s(&network, index), [0, 0]);
+            assert_eq!(
+                get_errors_s(&network, index),
+                [0, 0],
+                "the replica has the time of the radar"
+            );
             assert!(network.get_mesh(index).get_skipped_cycles().is_empty());
         }
     }
