@@ -11,6 +11,7 @@ import {
   typeZone,
   waitForHeadline,
   waitForRedraw,
+  waitUntil,
 } from "./support/browser";
 import { openConsole } from "./support/mock-network";
 import { buildAlarm, buildMark, buildTrack, buildZone } from "./support/pictures";
@@ -217,4 +218,18 @@ void test("a notice stops naming a lost feed once the feed is back", async (t) =
   await page.getByText("without a live picture").waitFor();
   network.replicas[0].isHung = false;
   await page.getByText("Not saved. It can be repeated now.").waitFor();
+});
+
+void test("the copies of a change share an ID, and the next change has another", async (t) => {
+  const { page, network } = await openZoneForm(t);
+  await pressButton(page, "Save");
+  await waitUntil(() => network.changeIds.length === 3);
+  (await network.waitForChange()).answer(409);
+  await page.getByRole("alert").waitFor();
+  await pressButton(page, "Save");
+  await network.waitForChange();
+  const [first, second, third, next] = network.changeIds;
+  assert.match(first, /^[1-9]\d*-\d+$/);
+  assert.deepEqual([second, third], [first, first]);
+  assert.notEqual(next.split("-")[1], first.split("-")[1]);
 });

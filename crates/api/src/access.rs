@@ -24,7 +24,7 @@ pub async fn check_access(State(hub): State<Arc<Hub>>, request: Request, next: N
     }
     let mut response = if request.method() == Method::OPTIONS {
         let headers = [
-            (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type"),
+            (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type, change-id"),
             (header::ACCESS_CONTROL_ALLOW_METHODS, "GET, PATCH, PUT, POST, DELETE"),
             (header::ACCESS_CONTROL_MAX_AGE, "7200"),
         ];

@@ -9,7 +9,7 @@ use axum::{
         DefaultBodyLimit, Path, Request, State,
         rejection::{BytesRejection, JsonRejection, PathRejection},
     },
-    http::StatusCode,
+    http::{HeaderMap, HeaderValue, StatusCode},
     middleware::{self, Next},
     response::Response,
     routing::{get, patch, post, put},
@@ -21,7 +21,8 @@ use tokio::{
 };
 use trackmesh_formats::annotations_json::{AnnotationsJson, ZoneJson};
 use trackmesh_types::{
-    AnnotationEdit, BoundingBox, Classification, Cycle, Edit, EditError, MarkPatch, TrackId,
+    AnnotationEdit, BoundingBox, ChangeId, Classification, Cycle, Edit, EditError, MarkPatch,
+    TrackId,
 };
 
 use crate::{
@@ -110,6 +111,7 @@ struct MarkRequest {
 
 async fn patch_mark(
     State(hub): State<Arc<Hub>>,
+    headers: HeaderMap,
     track: Result<Path<String>, PathRejection>,
     _: NoParameters,
     body: Body<MarkRequest>,
@@ -117,7 +119,12 @@ async fn patch_mark(
     let MarkRequest { name, classification, note, watched, expected } = body?.0;
     let [changes, expected] =
         [MarkPatch { name, classification, note, watched }, expected].map(trim_text_fields);
-    submit_edit(&hub, AnnotationEdit::Mark { track: parse_track(track)?, changes, expected }).await
+    submit_edit(
+        &hub,
+        &headers,
+        AnnotationEdit::Mark { track: parse_track(track)?, changes, expected },
+    )
+    .await
 }
 
 fn trim_text_fields(patch: MarkPatch) -> MarkPatch {
@@ -133,12 +140,14 @@ struct MarkCondition {
 
 async fn delete_mark(
     State(hub): State<Arc<Hub>>,
+    headers: HeaderMap,
     track: Result<Path<String>, PathRejection>,
     _: NoParameters,
     body: Result<Bytes, BytesRejection>,
 ) -> ChangeResult {
     let expected = trim_text_fields(parse_optional_body::<MarkCondition>(body)?.expected);
-    submit_edit(&hub, AnnotationEdit::RemoveMark { track: parse_track(track)?, expected }).await
+    submit_edit(&hub, &headers, AnnotationEdit::RemoveMark { track: parse_track(track)?, expected })
+        .await
 }
 
 fn parse_optional_body<T: Default + DeserializeOwned>(
@@ -154,6 +163,7 @@ fn parse_track(path: Result<Path<String>, PathRejection>) -> Result<TrackId, Api
 
 async fn put_zone(
     State(hub): State<Arc<Hub>>,
+    headers: HeaderMap,
     id: Result<Path<u64>, PathRejection>,
     query: Parameters<ZoneCondition>,
     body: Body<ZoneJson>,
@@ -164,7 +174,7 @@ async fn put_zone(
     }
     let fields = Some(zone.to_fields().map_err(|text| convert_error(EditError::Invalid(text)))?);
     let expected_revision = combine_revisions(query, zone.revision)?;
-    submit_edit(&hub, AnnotationEdit::Zone { id, fields, expected_revision }).await
+    submit_edit(&hub, &headers, AnnotationEdit::Zone { id, fields, expected_revision }).await
 }
 
 #[derive(Default, Deserialize)]
@@ -188,13 +198,14 @@ fn combine_revisions(
 
 async fn delete_zone(
     State(hub): State<Arc<Hub>>,
+    headers: HeaderMap,
     id: Result<Path<u64>, PathRejection>,
     query: Parameters<ZoneCondition>,
     body: Result<Bytes, BytesRejection>,
 ) -> ChangeResult {
     let body_revision = parse_optional_body::<ZoneCondition>(body)?.revision;
     let (id, expected_revision) = (id?.0, combine_revisions(query, body_revision)?);
-    submit_edit(&hub, AnnotationEdit::Zone { id, fields: None, expected_revision }).await
+    submit_edit(&hub, &headers, AnnotationEdit::Zone { id, fields: None, expected_revision }).await
 }
 
 #[derive(Deserialize)]
@@ -205,16 +216,31 @@ struct AcknowledgementRequest {
 
 async fn post_acknowledgement(
     State(hub): State<Arc<Hub>>,
+    headers: HeaderMap,
     _: NoParameters,
     body: Body<AcknowledgementRequest>,
 ) -> ChangeResult {
-    submit_edit(&hub, AnnotationEdit::Acknowledge { alarms: body?.0.alarms }).await
+    submit_edit(&hub, &headers, AnnotationEdit::Acknowledge { alarms: body?.0.alarms }).await
 }
 
-async fn submit_edit(hub: &Hub, edit: AnnotationEdit) -> ChangeResult {
+fn parse_change_id(value: &HeaderValue) -> Result<ChangeId, ApiError> {
+    let parts = value.to_str().ok().and_then(|text| text.split_once('-'));
+    match parts.map(|(cycle, nonce)| (cycle.parse(), nonce.parse())) {
+        Some((Ok(cycle), Ok(nonce))) => Ok(ChangeId { saved_cycle: Cycle(cycle), nonce }),
+        _ => Err(ApiError::from_bad_request(format!(
+            "Change-Id is {value:?}; expected CYCLE-NONCE, two unsigned 64-bit decimal numbers"
+        ))),
+    }
+}
+
+async fn submit_edit(hub: &Hub, headers: &HeaderMap, edit: AnnotationEdit) -> ChangeResult {
     edit.validate().map_err(|text| convert_error(EditError::Invalid(text)))?;
+    let edit = match headers.get("change-id") {
+        Some(value) => Edit::IdentifiedAnnotation(parse_change_id(value)?, edit),
+        None => Edit::Annotation(edit),
+    };
     let (sender, receiver) = oneshot::channel();
-    hub.send_request(NodeRequest::Edit(Edit::Annotation(edit), EditReply(sender)));
+    hub.send_request(NodeRequest::Edit(edit, EditReply(sender)));
     let result = receiver.await.unwrap_or(Err(EditError::Unconfirmed));
     result.map(|cycle| Json(Confirmation { cycle })).map_err(convert_error)
 }

@@ -2,7 +2,8 @@
 //! and answers once a majority has saved that picture.
 //!
 //! The requester repeats its request until it has the answer. Each picture records the outcomes of
-//! the recent requests, so that no leader applies one a second time.
+//! the recent requests, so that no leader applies one a second time. Copies of one change that a client
+//! sends to several replicas share an outcome through their `ChangeId`.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -30,6 +31,9 @@ const MAX_RECEIVED_COUNT: usize = 1024;
 /// Exceeds the changes that all replicas together have in progress. Further edits wait for the next
 /// picture, so that a burst of them does not delay this one.
 const MAX_EDITS_PER_PICTURE: usize = 128;
+/// The origin in the outcome of a `ChangeId`. Nonces and the request IDs of nodes are random 64-bit
+/// numbers, so it need not differ from every node ID.
+const CLIENT_ORIGIN: NodeId = NodeId(u16::MAX);
 
 struct Submitted {
     request: EditRequest,
@@ -103,10 +107,13 @@ impl Edits {
         let is_new = |received: &&Received| received.is_new(&picture.control_state);
         let new_requests: Vec<_> =
             self.received.iter().filter(is_new).take(MAX_EDITS_PER_PICTURE).collect();
-        for &Received { origin, request: EditRequest { request_id, ref edit, .. }, .. } in
-            new_requests
-        {
-            let error = apply_edit(picture, edit).err();
+        for received in new_requests {
+            // Another copy of the change may precede it in this picture.
+            if !received.is_new(&picture.control_state) {
+                continue;
+            }
+            let (origin, request_id) = get_outcome_key(received.origin, &received.request);
+            let error = apply_edit(picture, &received.request.edit).err();
             let (outcomes, cycle) = (&mut picture.control_state.outcomes, picture.cycle);
             let sequence = outcomes.last().map_or(0, |last| last.sequence + 1);
             outcomes.insert_record(EditOutcome { sequence, cycle, origin, request_id, error });
@@ -116,22 +123,22 @@ impl Edits {
     /// Call it after each change of the state of `replica`.
     pub fn advance(&mut self, context: &mut Context, replica: &Replica) {
         let (now, saved) = (context.now.monotonic, replica.get_newest_saved());
-        let find_saved_result =
-            |origin, request_id| find_result(&saved.as_ref()?.control_state, origin, request_id);
-        self.received.retain(
-            |&Received { origin, request: EditRequest { request_id, .. }, expiry }| {
-                let Some(result) = find_saved_result(origin, request_id) else {
-                    return replica.is_leader() && expiry > now;
-                };
-                let answer = EditMessage::Answer { request_id, result };
-                context.send_message(Destination::Node(origin), &Message::Edit(answer));
-                false
-            },
-        );
+        let find_saved_result = |origin, request: &EditRequest| {
+            let (origin, request_id) = get_outcome_key(origin, request);
+            find_result(&saved.as_ref()?.control_state, origin, request_id)
+        };
+        self.received.retain(|&Received { origin, ref request, expiry }| {
+            let Some(result) = find_saved_result(origin, request) else {
+                return replica.is_leader() && expiry > now;
+            };
+            let answer = EditMessage::Answer { request_id: request.request_id, result };
+            context.send_message(Destination::Node(origin), &Message::Edit(answer));
+            false
+        });
         let saved_cycle = get_saved_cycle(replica);
         self.submitted.retain(|&request_id, submitted| {
             if submitted.answer.is_none() {
-                submitted.answer = find_saved_result(context.id, request_id);
+                submitted.answer = find_saved_result(context.id, &submitted.request);
             }
             // Waiting until this replica has the picture lets the operator read the edit back here.
             let is_final = |result: &EditResult| result.clone().ok() <= saved_cycle;
@@ -156,8 +163,13 @@ impl Received {
     /// Returns whether the request has certainly had no outcome. One that is older than an expired
     /// outcome, as after a suspend of its replica, may have had that one.
     fn is_new(&self, state: &ControlState) -> bool {
-        self.request.saved_cycle >= state.expired_outcome_cycle
-            && find_result(state, self.origin, self.request.request_id).is_none()
+        let saved_cycle = match self.request.edit {
+            Edit::IdentifiedAnnotation(id, _) => self.request.saved_cycle.min(Some(id.saved_cycle)),
+            _ => self.request.saved_cycle,
+        };
+        let (origin, request_id) = get_outcome_key(self.origin, &self.request);
+        saved_cycle >= state.expired_outcome_cycle
+            && find_result(state, origin, request_id).is_none()
     }
 }
 
@@ -166,7 +178,9 @@ fn apply_edit(picture: &mut Picture, edit: &Edit) -> Result<(), EditError> {
         Edit::Roster { action, radars } => {
             apply_action(picture, *action, radars).map_err(EditError::Invalid)
         }
-        Edit::Annotation(edit) => apply_annotation_edit(picture, edit),
+        Edit::Annotation(edit) | Edit::IdentifiedAnnotation(_, edit) => {
+            apply_annotation_edit(picture, edit)
+        }
     }
 }
 
@@ -182,10 +196,17 @@ fn continue_outcomes(state: &mut ControlState, base: &Picture) {
     });
 }
 
+/// Returns the `origin` and `request_id` under which the outcome of `request` is saved.
+fn get_outcome_key(origin: NodeId, request: &EditRequest) -> (NodeId, u64) {
+    match request.edit {
+        Edit::IdentifiedAnnotation(id, _) => (CLIENT_ORIGIN, id.nonce),
+        _ => (origin, request.request_id),
+    }
+}
+
 fn find_result(state: &ControlState, origin: NodeId, request_id: u64) -> Option<EditResult> {
-    let mut outcomes = state.outcomes.iter();
-    let outcome =
-        outcomes.rfind(|known| (known.origin, known.request_id) == (origin, request_id))?;
+    let key = (origin, request_id);
+    let outcome = state.outcomes.iter().rfind(|known| (known.origin, known.request_id) == key)?;
     Some(outcome.error.clone().map_or(Ok(outcome.cycle), Err))
 }
 

@@ -70,10 +70,17 @@ impl Officer for ZoneOfficer {
 }
 
 fn run_officer(root_count: u16, creations_per_picture: usize, settings: &str) -> ZoneOfficer {
+    run_scenario(
+        root_count,
+        ZoneOfficer { root_count, creations_per_picture, ..ZoneOfficer::default() },
+        settings,
+    )
+}
+
+fn run_scenario<T: Officer + Default + 'static>(root_count: u16, officer: T, settings: &str) -> T {
     let roots: Vec<_> = (0..root_count).map(|x| format!("{{ position_km = [{x}, 0] }}")).collect();
     let text = format!("{SECTOR}\nroots = [{}]\n{settings}", roots.join(", "));
     let scenario = Scenario::parse(&text, Path::new("test.toml")).unwrap();
-    let officer = ZoneOfficer { root_count, creations_per_picture, ..ZoneOfficer::default() };
     let (officer, directory) = (Rc::new(RefCell::new(officer)), tempfile::tempdir().unwrap());
     let options = Options::default();
     let outcome =
@@ -123,4 +130,52 @@ fn sixteen_requests_in_each_cycle_on_each_of_five_replicas_take_one_cycle() {
     for request in officer.requests.iter().filter(|request| request.start_cycle + 2 < last_cycle) {
         assert_eq!(request.result, Some(Ok(request.start_cycle + 1)));
     }
+}
+
+/// Sends one creation of a zone to every replica in each cycle, and deletes the zone when it sees it.
+#[derive(Default)]
+struct HedgingOfficer {
+    change_id: Option<ChangeId>,
+    zones: ZoneOfficer,
+}
+
+impl Officer for HedgingOfficer {
+    fn handle_picture(&mut self, node: NodeId, picture: &Arc<Picture>) -> Vec<(u64, Edit)> {
+        let mut requests = self.zones.handle_picture(node, picture);
+        if node.0 <= self.zones.root_count
+            && self.zones.seen_cycles.len() > 9
+            && picture.scope == Scope::Global
+        {
+            let change_id =
+                *self.change_id.get_or_insert(ChangeId { saved_cycle: picture.cycle, nonce: 7 });
+            let (
+                request_id,
+                Edit::Annotation(AnnotationEdit::Zone { fields, expected_revision, .. }),
+            ) = self.zones.create_request(picture.cycle, None)
+            else {
+                unreachable!()
+            };
+            let edit = AnnotationEdit::Zone { id: 0, fields, expected_revision };
+            requests.push((request_id, Edit::IdentifiedAnnotation(change_id, edit)));
+        }
+        requests
+    }
+
+    fn handle_result(&mut self, request_id: u64, result: EditResult) {
+        self.zones.handle_result(request_id, result);
+    }
+}
+
+#[test]
+fn copies_of_one_change_take_effect_once_also_after_its_outcome_has_expired() {
+    let mut officer = HedgingOfficer::default();
+    officer.zones.root_count = 3;
+    let zones = run_scenario(3, officer, "duration_s = 50").zones;
+    let cycles: Vec<_> = zones.creations[&0].values().copied().collect();
+    assert_eq!(cycles.len(), 1, "the zone was created again after its deletion");
+    let mut results: Vec<_> =
+        zones.requests.into_iter().filter_map(|r| r.created_zone.and(r.result)).collect();
+    results.sort_by_key(Result::is_err);
+    results.dedup();
+    assert_eq!(results, [Ok(cycles[0]), Err(EditError::Unconfirmed)]);
 }

@@ -7,8 +7,21 @@ use crate::{AnnotationEdit, Cycle, Duty, NodeId};
 /// An edit applies wholly or not at all, and applying it twice equals applying it once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Edit {
-    Roster { action: RosterAction, radars: Vec<NodeId> },
+    Roster {
+        action: RosterAction,
+        radars: Vec<NodeId>,
+    },
     Annotation(AnnotationEdit),
+    /// An edit that a client may send to several replicas. All copies have one outcome.
+    IdentifiedAnnotation(ChangeId, AnnotationEdit),
+}
+
+/// Chosen by a client, and equal in all copies of one change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeId {
+    /// A cycle that was saved before the first copy was sent. The outcome is in a later one.
+    pub saved_cycle: Cycle,
+    pub nonce: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

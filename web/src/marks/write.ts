@@ -154,7 +154,13 @@ async function acknowledgeAlarms(alarms: Alarm[]): Promise<ChangeResult> {
 async function sendChange(method: string, path: string, body?: object): Promise<ChangeResult> {
   if (writeObstacle.value) return { error: "Not saved.", obstacle: writeObstacle.value };
   const token = sessionStorage.getItem(TOKEN_NAME) ?? "";
-  const headers = { authorization: `Bearer ${token}`, "content-type": "application/json" };
+  const [nonce] = crypto.getRandomValues(new BigUint64Array(1));
+  const headers = {
+    authorization: `Bearer ${token}`,
+    "content-type": "application/json",
+    // An aborted copy can still reach its replica, even after a later change.
+    "change-id": `${state.picture.value?.frame.cycle ?? 0}-${String(nonce)}`,
+  };
   const request = async (url: string, signal: AbortSignal) => {
     const response = await fetch(url + path, {
       method,

@@ -52,6 +52,8 @@ export class MockNetwork {
   readonly skippedTime = this.firstTime + 2000;
   /** The saved history of each track ID. */
   readonly histories = new Map<number, TrackHistory>();
+  /** The `Change-Id` header of each copy of each change. */
+  readonly changeIds: string[] = [];
   private readonly changeRequests: ChangeRequest[] = [];
   private lastChange?: { text: string; replicas: Set<Replica>; status: Promise<number> };
 
@@ -83,6 +85,7 @@ export class MockNetwork {
       const token = url.pathname.startsWith("/v1/timeline") ? replica.historyToken : undefined;
       if (request.method === "OPTIONS") response.end();
       else if (request.method !== "GET") {
+        this.changeIds.push(String(request.headers["change-id"]));
         void text(request)
           .then((body) => this.handleChange(replica, `${request.method} ${request.url}`, body))
           .then((status) => response.writeHead(status).end("{}"));

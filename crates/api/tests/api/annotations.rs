@@ -184,3 +184,24 @@ fn no_condition_is_ignored() {
         assert!(status == expected_status && text.contains(expected_text), "{status} {text}");
     }
 }
+
+#[test]
+fn a_change_id_reaches_the_node_unless_it_is_malformed() {
+    let node = TestNode::start(build_config(), Some(&[]));
+    let send_deletion = |change_id| {
+        let builder = node.build_request("/v1/zones/1").bearer_auth(WRITE_TOKEN);
+        let (http, request) = builder.header("change-id", change_id).build_split();
+        let mut request = request.unwrap();
+        *request.method_mut() = Method::DELETE;
+        http.execute(request).unwrap().status().as_u16()
+    };
+    assert_eq!(["", "12", "12-x", "-1-2"].map(send_deletion), [400; 4]);
+    thread::scope(|scope| {
+        scope.spawn(|| send_deletion("12-34"));
+        let id = node.wait_for_request(|request| match request {
+            NodeRequest::Edit(Edit::IdentifiedAnnotation(id, _), _) => Some(id),
+            _ => None,
+        });
+        assert_eq!((id.saved_cycle, id.nonce), (Cycle(12), 34));
+    });
+}

@@ -9,9 +9,6 @@ use super::{
 };
 
 pub(crate) const KNOT_MPS: f64 = NAUTICAL_MILE_M / 3600.0;
-/// The mode indicators without a fix: not valid, estimated, manual and simulated. In GGA they are the
-/// qualities 0, 6, 7 and 8.
-const INVALID_MODES: [char; 4] = ['N', 'E', 'M', 'S'];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Sentence {
@@ -138,8 +135,8 @@ fn check_framing(line: &[u8]) -> Result<&[u8], NmeaError> {
 }
 
 fn parse_navigation(formatter: &str, fields: &Fields<'_>) -> Result<Option<Navigation>, NmeaError> {
-    // The mode indicator is absent before NMEA 2.3.
-    let is_mode_valid = |index| !fields.get_text(index).starts_with(INVALID_MODES);
+    // The mode indicator is absent before NMEA 2.3. N is not valid, and S is simulated.
+    let is_mode_valid = |index| !matches!(fields.get_text(index), "N" | "S");
     let parse_fix = |position_index, time_index| {
         let position = Some(fields.parse_position(position_index)?);
         let time_of_day_s = fields.parse_time_of_day(time_index);
@@ -153,11 +150,9 @@ fn parse_navigation(formatter: &str, fields: &Fields<'_>) -> Result<Option<Navig
             // Receivers without a magnetic model write such things as `0.0,`.
             navigation.variation_deg = fields.parse_correction(10).unwrap_or_default();
         }
-        "GGA" if !matches!(fields.get_text(6), "" | "0" | "6" | "7" | "8") => {
-            navigation = parse_fix(2, 1)?
-        }
+        "GGA" if !matches!(fields.get_text(6), "" | "0" | "8") => navigation = parse_fix(2, 1)?,
         // GNS has one mode indicator for each satellite system.
-        "GNS" if fields.get_text(6).contains(|mode| !INVALID_MODES.contains(&mode)) => {
+        "GNS" if fields.get_text(6).contains(|mode| !matches!(mode, 'N' | 'S')) => {
             navigation = parse_fix(2, 1)?;
         }
         "GLL" if fields.get_text(6) == "A" && is_mode_valid(7) => navigation = parse_fix(1, 5)?,
