@@ -26,8 +26,15 @@ const MIN_IDENTITY_LENGTH = 4;
 
 let searchCount = 0;
 
-/** Selects or marks what `text` names, or sets `searchError`. Returns whether it exists. */
-export async function runSearch(text: string, movesChart = true): Promise<boolean> {
+/**
+ * Selects or marks what `text` names, or sets `searchError`. Returns whether it exists.
+ * With `isIdOnly`, names and identities do not match.
+ */
+export async function runSearch(
+  text: string,
+  movesChart = true,
+  isIdOnly = false,
+): Promise<boolean> {
   const [query, position] = [parseQuery(text), parsePosition(text)];
   const frame = state.picture.value?.frame;
   searchCount++;
@@ -44,7 +51,8 @@ export async function runSearch(text: string, movesChart = true): Promise<boolea
   const id = fullIds.at(0) ?? query?.id ?? "";
   const findIdMatch = query?.kind === "radar" ? findRadarMatch : findTrackMatch;
   const idMatch = query && findIdMatch(frame, id, movesChart);
-  const matches = removeDuplicates([idMatch ?? [], listTextMatches(frame, text, !query)].flat());
+  const textMatches = isIdOnly ? [] : listTextMatches(frame, text, !query);
+  const matches = removeDuplicates([idMatch ?? [], textMatches].flat());
   // The matches in the picture do not wait for the archive.
   const isShown = showMatches(matches);
   if (query?.kind === "track" && !idMatch) {

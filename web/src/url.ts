@@ -89,6 +89,7 @@ async function restoreSelection(parameters: URLSearchParams) {
   pendingParameters.value = undefined;
   const kind = ["track", "radar"].find((name) => parameters.has(name));
   if (!kind) return;
-  const isFound = await runSearch(`${kind} ${parameters.get(kind) ?? ""}`, !parameters.has("at"));
+  const query = `${kind} ${parameters.get(kind) ?? ""}`;
+  const isFound = await runSearch(query, !parameters.has("at"), true);
   if (isFound && parameters.get("follow") === "on") toggleFollowing();
 }

@@ -305,3 +305,26 @@ void test("rotating a tablet fits the picture again, or keeps a chosen centre", 
   await page.setViewportSize({ width: 768, height: 1024 });
   await waitUntil(() => countPixels(page, COLOR.surface, 20));
 });
+
+void test("a link selects its radar or track although a zone has that name", async (t) => {
+  const { page, network } = await openConsole(t, {
+    radars: [buildRadar(17)],
+    tracks: [buildTrack("58")],
+  });
+  network.setAnnotations({
+    zones: [buildZone({ id: 1, name: "Radar 17" }), buildZone({ id: 2, name: "Track 58" })],
+  });
+  await pressButton(page, "Zones");
+  await page.getByRole("button", { name: "Edit Track 58" }).waitFor();
+  await getPanel(page, "Zones").getByRole("button", { name: "Close" }).click();
+  for (const [fragment, panel] of [
+    ["radar=17", "Radar"],
+    ["track=58", "Track"],
+  ]) {
+    await page.evaluate((hash) => {
+      history.replaceState(null, "", `#${hash}`);
+      dispatchEvent(new Event("hashchange"));
+    }, fragment);
+    await getPanel(page, panel).waitFor();
+  }
+});
