@@ -46,28 +46,15 @@ function fetchAnnotations(): Promise<Annotations> {
   return fetchPath("/v1/annotations");
 }
 
-/**
- * Waits until `isDone` after a change has been sent. A loaded host can lose its majority for a
- * moment, and `repeatChange` is then called. Any other refusal fails the test.
- */
-async function waitForOutcome(
-  page: Page,
-  isDone: () => Promise<unknown>,
-  repeatChange: () => Promise<void>,
-) {
+/** Returns the notices of a failed change, or an empty text once `isDone`. */
+async function waitForOutcome(page: Page, isDone: () => Promise<unknown>): Promise<string> {
   const notices = getPanel(page, "Changes").locator(".is-alarm");
-  for (let attemptCount = 1; ; attemptCount++) {
-    const { texts } = await waitUntil(async () => {
-      const texts = await notices.allTextContents();
-      return (await isDone()) ? { texts: [] } : texts.length > 0 ? { texts } : undefined;
-    });
-    await dismissNotices(page);
-    if (texts.length === 0) return;
-    assert.match(String(texts), OUTAGE_PATTERN);
-    assert.ok(attemptCount < MAX_ATTEMPT_COUNT, String(texts));
-    await waitForHeadline(page, "GLOBAL");
-    if (!(await isDone())) await repeatChange();
-  }
+  const { texts } = await waitUntil(async () => {
+    const texts = await notices.allTextContents();
+    return (await isDone()) ? { texts: [] } : texts.length > 0 ? { texts } : undefined;
+  });
+  await dismissNotices(page);
+  return String(texts);
 }
 
 function dismissNotices(page: Page) {
@@ -76,17 +63,26 @@ function dismissNotices(page: Page) {
     .evaluateAll((buttons: HTMLElement[]) => buttons.forEach((button) => button.click()));
 }
 
-async function sendChange(page: Page, buttonName: string, isDone: () => Promise<unknown>) {
+/** Presses `buttonName` once, while the picture is global. */
+async function sendChange(page: Page, buttonName: string) {
+  await waitForHeadline(page, "GLOBAL");
   await pressButton(page, buttonName);
-  await waitForOutcome(page, isDone, () => pressButton(page, buttonName));
 }
 
 async function isFormClosed(page: Page): Promise<boolean> {
   return (await page.locator("form.editor").count()) === 0;
 }
 
-function saveForm(page: Page) {
-  return sendChange(page, "Save", () => isFormClosed(page));
+/** A loaded host can lose its majority for a moment, and the officer then repeats the change. */
+async function saveForm(page: Page) {
+  for (let attemptCount = 1; !(await isFormClosed(page)) || attemptCount === 1; attemptCount++) {
+    await pressButton(page, "Save");
+    const notice = await waitForOutcome(page, () => isFormClosed(page));
+    if (!notice) return;
+    assert.match(notice, OUTAGE_PATTERN);
+    assert.ok(attemptCount < MAX_ATTEMPT_COUNT, notice);
+    await waitForHeadline(page, "GLOBAL");
+  }
 }
 
 /** Stops the clock of `page` during `action`, so that no load separates the halves of a gesture. */
@@ -142,18 +138,14 @@ void test("a mark shows as text on the other console, where its name finds the t
 });
 
 void test("a change asks for the write token, and then goes through", async () => {
-  await pressButton(tablet, "Watch");
+  await sendChange(tablet, "Watch");
   await tablet.getByLabel("Write token").fill("not-the-token-of-this-run");
   await tablet.keyboard.press("Enter");
   await tablet.getByText("The write token is wrong").waitFor();
   await tablet.getByLabel("Write token").fill(writeToken);
+  await waitForHeadline(tablet, "GLOBAL");
   await tablet.keyboard.press("Enter");
-  const row = desktop.getByRole("list", { name: "Watched tracks" }).getByText(NAME);
-  await waitForOutcome(
-    tablet,
-    () => row.count(),
-    () => pressButton(tablet, "Watch"),
-  );
+  await desktop.getByRole("list", { name: "Watched tracks" }).getByText(NAME).waitFor();
 });
 
 void test("of two officers who edit one note, the second is told and keeps the text", async () => {
@@ -162,9 +154,9 @@ void test("of two officers who edit one note, the second is told and keeps the t
   await desktop.getByLabel("Note").fill("first");
   await tablet.getByLabel("Note").fill("second");
   await saveForm(desktop);
-  await sendChange(tablet, "Save", () =>
-    tablet.getByText("another officer has changed the note").count(),
-  );
+  await sendChange(tablet, "Save");
+  await tablet.getByText("another officer has changed the note").waitFor();
+  await dismissNotices(tablet);
   await tablet.locator("blockquote").getByText("first").waitFor();
   await saveForm(tablet);
   const [{ name, note }] = (await fetchAnnotations()).marks;
@@ -176,9 +168,9 @@ void test("a removal is refused if another officer has changed the mark meanwhil
   for (const page of [desktop, tablet]) await pressButton(page, "Edit mark");
   await tablet.getByLabel("Class").selectOption("hostile");
   await saveForm(tablet);
-  await sendChange(desktop, "Remove", () =>
-    desktop.getByText("has changed the classification").count(),
-  );
+  await sendChange(desktop, "Remove");
+  await desktop.getByText("has changed the classification").waitFor();
+  await dismissNotices(desktop);
   await desktop.getByText("Changed meanwhile: class").waitFor();
   assert.equal((await fetchAnnotations()).marks[0].classification, "hostile");
   await pressButton(desktop, "Cancel");
@@ -236,21 +228,18 @@ void test("a zone is drawn and reshaped with the mouse, and with a finger", asyn
       [60, 50],
     ]);
     await pressButton(page, "Edit Drawn");
-    const deleteZone = async () => {
-      await pressButton(page, "Delete");
-      await pressButton(page, "Really delete");
-    };
-    await deleteZone();
-    await waitForOutcome(page, () => isFormClosed(page), deleteZone);
+    await pressButton(page, "Delete");
+    await sendChange(page, "Really delete");
+    await page.locator("form.editor").waitFor({ state: "detached" });
     await page.close();
   }
 });
 
 void test("a zone across the antimeridian raises alarms, whose rows stay in place", async () => {
   await typeZone(desktop, "New alarm zone", "Bay", "1N 1E\n2N 2E\n1N 2E\n2N 1E");
-  await sendChange(desktop, "Save", () =>
-    desktop.getByText("crosses or touches another edge").count(),
-  );
+  await sendChange(desktop, "Save");
+  await desktop.getByText("crosses or touches another edge").waitFor();
+  await dismissNotices(desktop);
   await desktop.getByLabel("Corners, one a line").fill(BAY_CORNERS);
   await desktop.getByLabel("Domain").selectOption("air");
   await desktop.getByLabel("Minimum speed").fill("100,5");
@@ -264,9 +253,8 @@ void test("a zone across the antimeridian raises alarms, whose rows stay in plac
     await getRows(tablet).nth(1).innerText(),
   ];
   const secondRow = await readRow();
-  await sendChange(desktop, "Acknowledge", () =>
-    getRows(tablet).first().getByRole("button", { name: "Acknowledged" }).count(),
-  );
+  await sendChange(desktop, "Acknowledge");
+  await getRows(tablet).first().getByRole("button", { name: "Acknowledged" }).waitFor();
   await getRows(tablet).nth(2).waitFor();
   assert.deepEqual(await readRow(), secondRow);
   await waitUntil(async () => {
@@ -363,7 +351,7 @@ void test("a watched track that ends raises an alarm, and its name still finds i
   await getPanel(desktop, "Track").getByText("Not in this picture: lost.").waitFor();
   await getPanel(desktop, "Track").getByText("faint").waitFor();
   await pressButton(desktop, "Edit mark");
-  await sendChange(desktop, "Remove", () => isFormClosed(desktop));
+  await sendChange(desktop, "Remove");
   await desktop
     .getByRole("button", { name: `Stop watching ${name}`, exact: true })
     .waitFor({ state: "detached" });
