@@ -40,3 +40,21 @@ fn the_certificate_of_another_authority_is_refused() {
     fs::copy(path.join("other/ca.crt"), path.join("ca.crt")).unwrap();
     assert!(issue(".").unwrap_err().contains("another name or key"));
 }
+
+#[test]
+fn two_paths_of_one_certificate_give_it_the_names_of_both_nodes() {
+    let directory = tempfile::tempdir().unwrap();
+    for id in [1, 2] {
+        let path = directory.path().join(id.to_string());
+        fs::create_dir(&path).unwrap();
+        write_config(&path, id, "../shared.key");
+        let path = path.join(format!("{id}.toml"));
+        let text =
+            fs::read_to_string(&path).unwrap().replace(&format!("{id}.crt"), "../shared.crt");
+        fs::write(path, format!("{text}\nlisten = '127.0.1.{id}:7480'")).unwrap();
+    }
+    let mut command = Command::new(env!("CARGO_BIN_EXE_trackmesh"));
+    command.current_dir(&directory).args(["certificate", "1/1.toml", "2/2.toml"]);
+    let output = String::from_utf8(command.output().unwrap().stdout).unwrap();
+    assert!(output.contains("127.0.1.1, 127.0.1.2"), "{output}");
+}

@@ -51,8 +51,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
              FILE; share both or neither",
             path.display()
         );
+        let entry = requests.entry(paths[0].clone());
         earlier_paths.push(paths);
-        let entry = requests.entry(files.certificate_file.clone());
         entry.or_insert((files, arguments.names.clone())).1.extend(config.list_api_names());
     }
     ensure!(
@@ -60,7 +60,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
         "no FILE serves TLS: each has api.listen on loopback or an api.tls_proxy, and no \
          api.tls_certificate_file"
     );
-    for (path, (files, _)) in &requests {
+    for (files, _) in requests.values() {
+        let path = &files.certificate_file;
         ensure!(
             arguments.overwrite || path.exists() == files.key_file.exists(),
             "only one of {} and {} exists; --overwrite replaces it",
@@ -70,7 +71,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Outcome> {
     }
     let default_directory = arguments.files[0].with_file_name("");
     let directory = arguments.ca_directory.unwrap_or(default_directory);
-    for (path, (files, mut names)) in requests {
+    for (files, mut names) in requests.into_values() {
+        let path = &files.certificate_file;
         if path.exists() && !arguments.overwrite {
             print_line(format!("kept {}; --overwrite replaces it", path.display()))?;
             continue;
