@@ -12,3 +12,6 @@ them would double every aircraft that a sender without altitudes also holds.
 **Test.** `an_aircraft_is_not_the_duplicate_of_a_ship`.
 
 **Cost and limits.** A slow helicopter that such a sender also holds is listed twice.
+
+**Wrong at first.** This rule was too broad, and was narrowed:
+[bug-shared-feed-doubles-helicopter.md](bug-shared-feed-doubles-helicopter.md).

@@ -8,3 +8,6 @@
 has no fix.
 
 **Test.** `the_position_of_an_inoperative_positioning_system_is_no_fix`.
+
+**Wrong at first.** This rule was too broad, and was narrowed:
+[bug-distress-beacon-loses-last-position.md](bug-distress-beacon-loses-last-position.md).

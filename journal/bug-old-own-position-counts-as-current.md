@@ -11,7 +11,11 @@ also counted as fixes.
 Refusing every old stamp would stop a TTM radar without time stamps on a node with a wrong clock. Modes E and
 M, and GGA qualities 6 and 7, are no fix.
 
-**Test.** `a_repeated_or_delayed_fix_is_not_current`, `an_estimated_or_manual_position_is_not_a_fix`.
+**Test.** `a_repeated_or_delayed_fix_is_not_current`.
 
 **Cost and limits.** A site with a manual position needs `sensor.position`. Delayed fixes are not detected if
 the targets have no time stamps.
+
+**Wrong at first.** This rule was too broad, and was narrowed:
+[bug-fast-clock-refuses-own-position.md](bug-fast-clock-refuses-own-position.md),
+[bug-fixed-site-loses-own-position.md](bug-fixed-site-loses-own-position.md).

@@ -11,3 +11,6 @@
 **Test.** `a_saturated_age_does_not_refresh_a_track`.
 
 **Cost and limits.** A tracker that always saturates every sensor age gets stale tracks.
+
+**Wrong at first.** This rule was too broad, and was narrowed:
+[bug-saturated-secondary-age-freezes-track.md](bug-saturated-secondary-age-freezes-track.md).

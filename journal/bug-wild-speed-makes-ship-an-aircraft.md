@@ -12,3 +12,6 @@ air observations returns to the surface after three surface ones.
 **Test.** `one_record_does_not_make_a_ship_an_aircraft`.
 
 **Cost and limits.** An aircraft that accelerates without a measured height is classified two scans later.
+
+**Wrong at first.** This rule was too broad, and was narrowed:
+[bug-aircraft-becomes-surface-track.md](bug-aircraft-becomes-surface-track.md).

@@ -118,6 +118,8 @@ pub struct SystemTrack {
     /// The time from the newest plot to `time_of_day_s`. It is encoded as that of a primary radar,
     /// or as that of ADS-B for a self-reported position.
     pub observation_age_s: Option<f64>,
+    /// Every stated age is saturated, but none is that of a primary radar. It is not encoded.
+    pub has_only_expired_secondary_ages: bool,
     /// Only the diagonal is encoded.
     pub position_covariance: Option<Covariance>,
     /// Only decoded.
@@ -156,6 +158,8 @@ pub(super) fn decode_record(fields: &Fields<'_>) -> Result<SystemTrack, AsterixE
         altitude,
         track_age_s: None,
         observation_age_s: decode_observation_age_s(fields),
+        has_only_expired_secondary_ages: decode_observation_age_s(fields) == Some(MAX_AGE_S)
+            && decode_ages(fields).is_some_and(|ages| ages.get_slice(PRIMARY_RADAR_AGE).is_none()),
         position_covariance: accuracies.as_ref().and_then(|a| decode_covariance(a, position)),
         velocity_sigma_mps: get_accuracy(VELOCITY_SIGMAS)
             .map(|bytes| split_pair(bytes, read_unsigned, SPEED_UNIT_MPS))
@@ -182,9 +186,13 @@ fn decode_status(bytes: &[u8]) -> TrackStatus {
     }
 }
 
+fn decode_ages<'a>(fields: &Fields<'a>) -> Option<Fields<'a>> {
+    Fields::take(&mut fields.get_slice(AGES_290)?, AGES).ok()
+}
+
 /// Returns the smallest age of any kind of sensor. `MAX_AGE_S` means that age or more.
 fn decode_observation_age_s(fields: &Fields<'_>) -> Option<f64> {
-    let ages = Fields::take(&mut fields.get_slice(AGES_290)?, AGES).ok()?;
+    let ages = decode_ages(fields)?;
     (PRIMARY_RADAR_AGE..=AGES.len())
         .filter_map(|number| Some(read_unsigned(ages.get_slice(number)?) * AGE_UNIT_S))
         .map(|age_s| age_s.min(MAX_AGE_S))

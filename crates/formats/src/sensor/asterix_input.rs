@@ -68,6 +68,19 @@ impl Sensor {
             Record::Track(ref track) => {
                 sender.has_sent_targets = true;
                 let (key, is_nogo) = ((sender.id, track.number), sender.is_nogo(now));
+                if track.observation_age_s.is_some_and(|age_s| age_s < MAX_AGE_S) {
+                    sender.numbers_with_age.insert(track.number);
+                } else if track.status.is_first || !self.tracks.has_track(key) {
+                    sender.numbers_with_age.remove(&track.number);
+                }
+                // A sensor that has never seen the target says nothing about the age of its track.
+                if track.has_only_expired_secondary_ages
+                    && !sender.numbers_with_age.contains(&track.number)
+                {
+                    let track =
+                        SystemTrack { observation_age_s: None, ..SystemTrack::clone(track) };
+                    return self.add_track(now, key, &track, is_nogo);
+                }
                 self.add_track(now, key, track, is_nogo)
             }
         }

@@ -1,28 +1,42 @@
 //! Decides the domain of a track from those of its observations, of which any one may be wrong.
 
-use trackmesh_types::{Domain, LocalTrack};
+use trackmesh_types::{Domain, LocalTrack, continuity::compute_speed_mps};
 
 /// The altitude that a tracker can state for a ship.
 pub const MAX_SHIP_ALTITUDE_M: f64 = 30.0;
 pub const MAX_SHIP_SPEED_MPS: f64 = 40.0;
 /// This many observations confirm a domain.
 const CONFIRMATION_COUNT: u8 = 3;
+/// This many measured heights above `MAX_SHIP_ALTITUDE_M` confirm an aircraft.
+const ALTITUDE_CONFIRMATION_COUNT: u8 = 2;
 
 pub struct DomainFilter {
     /// The air observations that have been accepted as such.
     air_count: u8,
+    /// Those before the newest observation that have a height above `MAX_SHIP_ALTITUDE_M`.
+    altitude_count: u8,
     /// The successive observations whose domain differs from that of the track.
     mismatch_count: u8,
 }
 
 impl DomainFilter {
     pub fn new(domain: Domain) -> Self {
-        Self { air_count: (domain == Domain::Air).into(), mismatch_count: 0 }
+        Self { air_count: (domain == Domain::Air).into(), altitude_count: 0, mismatch_count: 0 }
     }
 
     /// Gives `update` the domain of `previous`, unless the observations so far justify a change.
     pub fn resolve_domain(&mut self, previous: &LocalTrack, update: &mut LocalTrack) {
         let increment = u8::from(update.time > previous.time);
+        if previous.altitude_m > Some(MAX_SHIP_ALTITUDE_M) {
+            self.altitude_count = self.altitude_count.saturating_add(increment);
+        }
+        // A record without an altitude has the default domain, which is no evidence of a ship.
+        if previous.domain == Domain::Air
+            && (self.altitude_count >= ALTITUDE_CONFIRMATION_COUNT
+                || compute_speed_mps(update) > MAX_SHIP_SPEED_MPS)
+        {
+            update.domain = Domain::Air;
+        }
         let is_air = update.domain == Domain::Air;
         if update.domain == previous.domain {
             self.mismatch_count = 0;

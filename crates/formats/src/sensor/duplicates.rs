@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use trackmesh_types::{
-    Domain, LocalTrack, METRES_PER_DEGREE, TrackNumber, UnixTime,
+    Domain, LocalPlane, LocalTrack, METRES_PER_DEGREE, TrackNumber, UnixTime,
     continuity::{Gate, compute_distance_m, compute_speed_mps},
 };
 
@@ -18,6 +18,10 @@ const MAX_ROW_NEIGHBOUR_COUNT: usize = 48;
 const MAX_NEIGHBOUR_COUNT: usize = 6 * MAX_ROW_NEIGHBOUR_COUNT;
 const MAX_SEARCH_RADIUS_M: f64 = 16_000.0;
 const ROW_HEIGHT_M: f64 = 500.0;
+/// Few ships are faster than this, about 30 kn.
+const USUAL_MAX_SHIP_SPEED_MPS: f64 = 15.0;
+/// Allows for the slant range of a sender without altitudes.
+const SLANT_MARGIN_M: f64 = 50.0;
 
 pub struct Candidate<'a> {
     pub sender: SenderId,
@@ -96,6 +100,10 @@ pub fn mark_duplicates(mut candidates: Vec<Candidate<'_>>) {
     // A sender has at most one duplicate of each kept track, and the last one has priority.
     let mut pairs: BTreeSet<_> =
         candidates.iter().filter_map(|c| Some((c.sender, (*c.original)?))).collect();
+    let last_matches: BTreeSet<_> = (candidates.iter())
+        .filter_map(|c| Some((c.track.number, (*c.original)?)))
+        .flat_map(|(first, second)| [(first, second), (second, first)])
+        .collect();
     for Candidate { sender, track, original, .. } in candidates {
         let scale = if original.is_some() { HYSTERESIS } else { 1.0 };
         if let Some(number) = *original {
@@ -104,7 +112,14 @@ pub fn mark_duplicates(mut candidates: Vec<Candidate<'_>>) {
         let nearest = (kept
             .list_neighbours(track, scale * GATE.compute_radius_m(track, least_accurate)))
         .filter(|(other_sender, other)| {
-            *other_sender != sender && !pairs.contains(&(sender, other.number))
+            *other_sender != sender
+                && !pairs.contains(&(sender, other.number))
+                && (other.domain == track.domain
+                    || is_same_aircraft(
+                        other,
+                        track,
+                        last_matches.contains(&(other.number, track.number)),
+                    ))
         })
         .filter_map(|(_, other)| Some((measure_match_m(other, track, scale)?, other.number)))
         .min_by(|a, b| a.0.total_cmp(&b.0));
@@ -117,13 +132,28 @@ pub fn mark_duplicates(mut candidates: Vec<Candidate<'_>>) {
     }
 }
 
+/// A sender without altitudes gives an aircraft a surface track. Returns whether a surface track and
+/// an air track, in either order, can be such a pair and not a ship with an aircraft above it.
+fn is_same_aircraft(first: &LocalTrack, second: &LocalTrack, was_matched: bool) -> bool {
+    let speed_mps = compute_speed_mps(if first.domain == Domain::Surface { first } else { second });
+    speed_mps > MAX_SHIP_SPEED_MPS
+        || ((was_matched || speed_mps > USUAL_MAX_SHIP_SPEED_MPS)
+            && measure_normalized_distance(first, second)
+                <= if was_matched { HYSTERESIS } else { 1.0 })
+}
+
+/// Returns the distance in units of an elliptical gate, which is narrower in range than `GATE`.
+fn measure_normalized_distance(first: &LocalTrack, second: &LocalTrack) -> f64 {
+    let offset_m = LocalPlane::new(first.position).project(second.position.to_ecef());
+    let elapsed_s = second.time.seconds_since(first.time);
+    let [x, y] = [0, 1].map(|i| offset_m[i] - first.velocity_mps[i] * elapsed_s);
+    let (a, b) = (first.position_covariance, second.position_covariance);
+    let margin = (SLANT_MARGIN_M / GATE.sigma_count).powi(2);
+    let [xx, xy, yy] = [a.xx + b.xx + margin, a.xy + b.xy, a.yy + b.yy + margin];
+    ((yy * x * x - 2.0 * xy * x * y + xx * y * y) / (xx * yy - xy * xy)).sqrt() / GATE.sigma_count
+}
+
 fn measure_match_m(first: &LocalTrack, second: &LocalTrack, scale: f64) -> Option<f64> {
-    // A sender without altitudes gives an aircraft a surface track, which only its speed reveals.
-    let is_ship =
-        |t: &LocalTrack| t.domain == Domain::Surface && compute_speed_mps(t) <= MAX_SHIP_SPEED_MPS;
-    if first.domain != second.domain && (is_ship(first) || is_ship(second)) {
-        return None;
-    }
     let [east_mps, north_mps] = [0, 1].map(|i| first.velocity_mps[i] - second.velocity_mps[i]);
     let sigma_mps = first.velocity_sigma_mps.hypot(second.velocity_sigma_mps);
     // Two trackers lag differently in a turn.

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use trackmesh_types::{FeedFault, LocalPlane, LocalTrack, UnixTime};
 
 use super::{
-    config::{CourseReference, TrackClock},
+    config::CourseReference,
     error::SensorError,
     history::Origin,
     senders::{NmeaSender, SenderKey},
@@ -93,11 +93,11 @@ impl Sensor {
 
     fn resolve_fix_time(&mut self, origin: Origin<'_>, fix: &Navigation) -> Option<UnixTime> {
         let now = origin.arrival;
-        if fix.time_of_day_s.is_none() || self.config.clock == TrackClock::Arrival {
+        if fix.time_of_day_s.is_none() {
             return Some(now);
         }
         let stated_time = self.resolve_time(now, fix.time_of_day_s);
-        self.fix_clock.resolve_fix_time(origin, fix, stated_time)
+        self.fix_clock.resolve_fix_time(origin, fix, stated_time, self.wall_offset_s)
     }
 
     fn add_radar_sentence(

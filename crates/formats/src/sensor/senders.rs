@@ -1,6 +1,6 @@
 //! The radars or trackers that send to one feed.
 
-use std::net::IpAddr;
+use std::{collections::BTreeSet, net::IpAddr};
 
 use trackmesh_types::UnixTime;
 
@@ -64,6 +64,8 @@ pub struct Sender {
     pub nogo_time: Option<UnixTime>,
     /// The last STTN bit of I065/040.
     pub renumbering_bit: Option<bool>,
+    /// The CAT062 tracks that have stated an unsaturated age in I062/290.
+    pub numbers_with_age: BTreeSet<u16>,
     /// The last OSD, with its arrival time. It has no `WaterMotion` under ground stabilization.
     pub stabilization: Option<(UnixTime, Option<WaterMotion>)>,
 }
@@ -105,6 +107,7 @@ impl Senders {
             has_sent_targets: false,
             nogo_time: None,
             renumbering_bit: None,
+            numbers_with_age: BTreeSet::new(),
             stabilization: None,
         });
         Some(self.senders.len() - 1)

@@ -23,6 +23,8 @@ const MAX_MMSI: u32 = 999_999_999;
 const AUXILIARY_MMSIS: std::ops::Range<u32> = 980_000_000..990_000_000;
 /// With this time stamp, the positioning system is inoperative and the position is an old one.
 const INOPERATIVE_TIME_STAMP: u8 = 63;
+/// SART, MOB and EPIRB devices. Even their old position is used, as nothing else shows the casualty.
+const BEACON_MMSIS: std::ops::Range<u32> = 970_000_000..975_000_000;
 const MAX_SEQUENCE_COUNT: usize = 64;
 /// The sentences of one message follow each other at once.
 const SEQUENCE_TIMEOUT_S: f64 = 2.0;
@@ -111,8 +113,9 @@ fn convert_message(message: AisMessage, time: UnixTime) -> Option<SelfReport> {
     macro_rules! read_fix {
         ($report:expr, $interval_s:expr) => {{
             let velocity = convert_velocity($report.speed_over_ground, $report.course_over_ground);
-            create_fix($report.latitude, $report.longitude, velocity, $interval_s)
-                .filter(|_| $report.timestamp != INOPERATIVE_TIME_STAMP)
+            create_fix($report.latitude, $report.longitude, velocity, $interval_s).filter(|_| {
+                $report.timestamp != INOPERATIVE_TIME_STAMP || BEACON_MMSIS.contains(&$report.mmsi)
+            })
         }};
     }
     let none = Description::default();

@@ -151,12 +151,16 @@ proptest! {
     }
 }
 
-/// Returns the fix of `POSITION` with the characters from `index` of its payload replaced.
-fn decode_edited_fix(index: usize, characters: &str) -> Option<Fix> {
-    let mut body = POSITION[1..POSITION.len() - 3].to_owned();
+/// Returns `sentence` with the characters from `index` of its payload replaced.
+fn edit_payload(sentence: &str, index: usize, characters: &str) -> String {
+    let mut body = sentence[1..sentence.len() - 3].to_owned();
     body.replace_range(13 + index..13 + index + characters.len(), characters);
     let checksum = body.bytes().fold(0, |sum, byte| sum ^ byte);
-    let (reports, error) = decode_text(Ais, &format!("!{body}*{checksum:02X}"));
+    format!("!{body}*{checksum:02X}")
+}
+
+fn decode_edited_fix(index: usize, characters: &str) -> Option<Fix> {
+    let (reports, error) = decode_text(Ais, &edit_payload(POSITION, index, characters));
     assert_eq!(error, None);
     reports.first()?.fix
 }
@@ -171,4 +175,28 @@ fn a_distress_beacon_reports_once_a_minute() {
 fn the_position_of_an_inoperative_positioning_system_is_no_fix() {
     // Bits 137 to 142 are the time stamp.
     assert_eq!(decode_edited_fix(22, "Gv"), None);
+}
+
+/// Returns the report of a SART whose position has time stamp 63, and that of a fresh `POSITION`.
+fn decode_inoperative_beacon() -> [trackmesh_types::SelfReport; 2] {
+    // Characters 1 to 6 hold the MMSI and the navigation status 14.
+    let bits = (970_010_001_u64 << 4) | 14;
+    let codes = [30, 24, 18, 12, 6, 0].map(|shift| ((bits >> shift) & 63) as u8);
+    let text: String =
+        codes.iter().map(|&c| char::from(c + if c < 40 { 48 } else { 56 })).collect();
+    let sentence = edit_payload(&edit_payload(POSITION, 1, &text), 22, "Gv");
+    [&*sentence, POSITION].map(|line| decode_text(Ais, line).0.pop().expect("no report"))
+}
+
+#[test]
+fn a_distress_beacon_keeps_its_last_position() {
+    let [beacon, ship] = decode_inoperative_beacon().map(|report| report.fix.unwrap().position);
+    assert_eq!(beacon, ship);
+}
+
+#[test]
+#[should_panic(expected = "dated by its arrival")]
+fn the_last_position_of_a_distress_beacon_is_not_fresh() {
+    let [beacon, ship] = decode_inoperative_beacon();
+    assert!(beacon.time < ship.time, "the old position is dated by its arrival");
 }

@@ -21,6 +21,7 @@ struct Record {
     speed_mps: i16,
     squawk: Option<u16>,
     age_code: Option<u8>,
+    is_secondary_age: bool,
     altitude_ft: Option<i16>,
 }
 
@@ -35,7 +36,11 @@ impl Record {
             (9, self.squawk.map(|code| code.to_be_bytes().to_vec())),
             (12, Some(self.number.to_be_bytes().to_vec())),
             (13, Some(CONFIRMED.to_vec())),
-            (14, self.age_code.map(|code| vec![0x40, code])),
+            (
+                14,
+                self.age_code
+                    .map(|code| vec![if self.is_secondary_age { 0x20 } else { 0x40 }, code]),
+            ),
             (18, self.altitude_ft.map(|feet| (feet / 25 * 4).to_be_bytes().to_vec())),
         ];
         let mut bytes = vec![62, 0, 0, 1, 1, 0];
@@ -139,28 +144,129 @@ fn a_slant_plot_that_changes_sides_above_the_radar_keeps_its_number() {
     }
 }
 
+/// Sends `fix` and a target in each second from 60 to 119. `get_stamp_s` maps it to the fix's stamp.
+fn find_fault_after_fixes(
+    config: serde_json::Value,
+    fix: &str,
+    has_target_time: bool,
+    get_stamp_s: fn(u32) -> u32,
+) -> Option<FeedFault> {
+    let format_time = |seconds: u32| format!("00{:02}{:02}", seconds / 60, seconds % 60);
+    let mut sensor = create_sensor(config);
+    for seconds in 60..120 {
+        let time = if has_target_time { format_time(seconds) } else { String::new() };
+        let target = format!("{},,{time}", build_target(1, 5.0, 0.0));
+        let bodies = [&*fix.replace("000000", &format_time(get_stamp_s(seconds))), &target];
+        let _ = add_sentences(&mut sensor, seconds.into(), &bodies);
+    }
+    find_fault(&sensor, 119.0)
+}
+
 #[test]
 fn a_repeated_or_delayed_fix_is_not_current() {
-    let stale = Some(FeedFault::NoOwnPosition);
-    // In the last case nothing contradicts the fixes, so the clock of the node may be wrong.
-    for (is_repeated, has_target_time, expected) in
-        [(true, false, stale), (true, true, stale), (false, true, stale), (false, false, None)]
-    {
-        let mut sensor = create_sensor(json!({}));
-        for seconds in 0..20 {
-            let fix_time = format!("0000{:02}", if is_repeated { 0 } else { seconds });
-            let time = if has_target_time { format!("0001{seconds:02}") } else { String::new() };
-            let target = format!("{},,{time}", build_target(1, 5.0, 0.0));
-            let bodies = [&*FIX.replace("000000", &fix_time), &target];
-            let _ = add_sentences(&mut sensor, f64::from(60 + seconds), &bodies);
-        }
-        assert_eq!(find_fault(&sensor, 79.0), expected, "{is_repeated} {has_target_time}");
+    let faults = [
+        find_fault_after_fixes(json!({}), FIX, false, |_| 0),
+        find_fault_after_fixes(json!({}), FIX, true, |_| 0),
+        find_fault_after_fixes(json!({}), FIX, true, |seconds| 30 + seconds / 2),
+    ];
+    assert_eq!(faults, [Some(FeedFault::NoOwnPosition); 3]);
+}
+
+#[test]
+fn a_repeated_fix_is_not_current_on_the_arrival_clock() {
+    let fault = find_fault_after_fixes(json!({"clock": "arrival"}), FIX, true, |_| 60);
+    assert_eq!(fault, Some(FeedFault::NoOwnPosition));
+}
+
+#[test]
+fn a_fast_clock_of_the_node_and_the_radar_refuses_no_fix() {
+    for has_target_time in [false, true] {
+        assert_eq!(find_fault_after_fixes(json!({}), FIX, has_target_time, |s| s - 20), None);
     }
 }
 
 #[test]
-fn an_estimated_or_manual_position_is_not_a_fix() {
-    for (quality, mode, is_valid) in [(2, 'D', true), (6, 'E', false), (7, 'M', false)] {
+fn a_forward_step_of_the_clock_of_the_node_and_the_radar_refuses_no_fix() {
+    let mut sensor = create_sensor(json!({}));
+    for seconds in 0..30 {
+        let step_s = if seconds < 10 { 0 } else { 20 };
+        sensor.wall_offset_s = step_s.into();
+        let target = format!("{},,0000{:02}", build_target(1, 5.0, 0.0), seconds + step_s);
+        let bodies = [&*FIX.replace("000000", &format!("0000{seconds:02}")), &target];
+        add_sentences(&mut sensor, f64::from(seconds), &bodies).unwrap();
+    }
+    assert_eq!(find_fault(&sensor, 29.0), None);
+}
+
+#[test]
+fn a_sentence_that_has_always_been_constant_is_the_position_of_a_fixed_site() {
+    let fix = FIX.replace("10.0", "0.0");
+    assert_eq!(find_fault_after_fixes(json!({}), &fix, true, |_| 0), None);
+    let fault = find_fault_after_fixes(json!({}), &fix, false, |seconds| seconds.min(65));
+    assert_eq!(fault, Some(FeedFault::NoOwnPosition));
+}
+
+#[test]
+fn an_aircraft_whose_altitude_is_lost_stays_an_air_track() {
+    for (speed_mps, altitude_count, expected) in
+        [(200, 1, Domain::Air), (30, 2, Domain::Air), (6, 1, Domain::Surface)]
+    {
+        let mut sensor = create_fixed_sensor();
+        for seconds in 0..8 {
+            let altitude_ft = (seconds < altitude_count).then_some(2000);
+            let position_m = [0, i32::from(speed_mps) * seconds as i32];
+            Record { position_m, speed_mps, altitude_ft, ..Record::default() }
+                .add_to(&mut sensor, seconds);
+        }
+        assert_eq!(list_tracks(&mut sensor, 7.0)[0].domain, expected, "{speed_mps} m/s");
+    }
+}
+
+/// Returns the track count after a surface track and an air track have had each of `speeds_mps`.
+fn count_tracks_of_pair(range_offset_m: i32, speeds_mps: &[i16]) -> Option<usize> {
+    let (mut sensor, mut track_count) = (create_fixed_sensor(), None);
+    for (seconds, &speed_mps) in (0..).zip(speeds_mps) {
+        let record = Record { position_m: [15_000, 0], speed_mps, ..Record::default() };
+        record.add_to(&mut sensor, seconds);
+        let position_m = [15_000 + range_offset_m, 0];
+        Record { sic: 1, number: 1, position_m, altitude_ft: Some(500), ..record }
+            .add_to(&mut sensor, seconds);
+        track_count = count_tracks(&mut sensor, seconds.into());
+    }
+    track_count
+}
+
+#[test]
+fn a_helicopter_that_one_sender_holds_without_an_altitude_is_listed_once() {
+    assert_eq!(count_tracks_of_pair(20, &[30]), Some(1));
+    assert_eq!(count_tracks_of_pair(20, &[30, 20, 10, 0]), Some(1));
+    assert_eq!(count_tracks_of_pair(200, &[30]), Some(2));
+}
+
+#[test]
+#[should_panic(expected = "listed twice")]
+fn a_helicopter_that_has_always_been_as_slow_as_a_ship_is_listed_once() {
+    assert_ne!(count_tracks_of_pair(0, &[8; 5]), Some(2), "the helicopter is listed twice");
+}
+
+#[test]
+fn a_saturated_secondary_age_coasts_only_a_track_that_has_had_a_smaller_one() {
+    let mut sensor = create_fixed_sensor();
+    let record = Record { age_code: Some(255), is_secondary_age: true, ..Record::default() };
+    Record { age_code: Some(252), ..record }.add_to(&mut sensor, 63);
+    for seconds in [65, 67, 69] {
+        record.add_to(&mut sensor, seconds);
+        Record { number: 1, ..record }.add_to(&mut sensor, seconds);
+        let tracks = list_tracks(&mut sensor, seconds.into());
+        assert_eq!([tracks[0].time, tracks[1].time], [MIDNIGHT, get_time(seconds.into())]);
+    }
+}
+
+#[test]
+fn an_estimated_or_manual_position_is_a_fix() {
+    for (quality, mode, is_valid) in
+        [(0, 'N', false), (2, 'D', true), (6, 'E', true), (7, 'M', true), (8, 'S', false)]
+    {
         for body in [
             format!("GPGGA,000000,6300.0,N,00430.0,W,{quality},9,1,5,M,41,M,,"),
             format!("GNGNS,000000,6300.0,N,00430.0,W,N{mode},9,1,5,41,,,S"),

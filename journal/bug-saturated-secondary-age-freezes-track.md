@@ -1,0 +1,14 @@
+# A saturated SSR age froze a live track
+
+**Found by** the independent test of the fixes of inputs and the console.
+
+**Symptom.** A primary-only target whose I062/290 had only a saturated SSR age was never refreshed.
+
+**Cause.** [Saturated ages](bug-saturated-age-refreshes-track.md) meant coasting, although an age that is not stated can be small.
+
+**Fix.** Without a PSR age, saturated ages count only for a track that has stated a smaller one. Keeping that state for
+each sender would freeze the primary-only targets in mixed traffic.
+
+**Test.** `a_saturated_secondary_age_coasts_only_a_track_that_has_had_a_smaller_one`.
+
+**Cost and limits.** If such a tracker goes on with primary plots after a transponder falls silent, the track stays stale.
