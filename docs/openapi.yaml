@@ -180,6 +180,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
   /v1/marks/{track}:
     parameters:
+      - $ref: "#/components/parameters/change_id"
       - { name: track, in: path, required: true, schema: { $ref: "#/components/schemas/TrackId" } }
     patch:
       operationId: editMark
@@ -216,6 +217,7 @@ paths:
         default: { $ref: "#/components/responses/ChangeError" }
   /v1/zones/{id}:
     parameters:
+      - $ref: "#/components/parameters/change_id"
       - name: id
         in: path
         required: true
@@ -244,6 +246,8 @@ paths:
         "200": { $ref: "#/components/responses/Confirmation" }
         default: { $ref: "#/components/responses/ChangeError" }
   /v1/acknowledgements:
+    parameters:
+      - $ref: "#/components/parameters/change_id"
     post:
       operationId: acknowledgeAlarms
       summary: Acknowledges alarms. Roots only
@@ -314,6 +318,13 @@ components:
     token: { type: http, scheme: bearer }
     writeToken: { type: http, scheme: bearer }
   parameters:
+    change_id:
+      name: Change-Id
+      in: header
+      description: >-
+        The cycle of the client's newest global picture, a hyphen, and a random 64-bit number.
+        Requests with one value take effect at most once together, on whichever roots they arrive.
+      schema: { type: string, pattern: "^[0-9]+-[0-9]+$" }
     after:
       name: after
       in: query
