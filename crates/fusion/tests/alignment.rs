@@ -1,5 +1,9 @@
 //! Gross errors of heading and position are corrected, and a healthy radar is never moved.
 
+#[path = "alignment/attribution.rs"]
+mod attribution;
+#[path = "alignment/persistence.rs"]
+mod persistence;
 #[allow(dead_code, reason = "each test file uses a part of the sector")]
 mod sector;
 
@@ -268,7 +272,8 @@ fn a_position_beyond_any_correction_raises_an_alarm_while_it_lasts() {
             sector.radars[0].filter = offset_numbers(offset);
             let picture = run_without_correction(&mut sector, 20);
             let is_watching = picture.radars[0].age_cycles == 0;
-            assert!(is_watching == (error_m == 0.0), "error_m={error_m}");
+            // Without a jump, the data is that of a healthy radar far from the others.
+            assert!(is_watching == (error_m == 0.0 || healthy_cycles == 0), "error_m={error_m}");
             assert_eq!(list_alarms(&sector), [error_m > 0.0, false, false], "error_m={error_m}");
         }
     }

@@ -35,8 +35,12 @@ pub struct SavedCorrection {
     pub boot: Boot,
     /// The cycle since which `boot` applies it, or `None` if `boot` has yet to.
     pub applied_since: Option<Cycle>,
-    /// From `Alignment::to_codes`.
-    pub codes: [i32; 3],
+    /// From `Alignment::to_codes`, or `None` without a gross correction.
+    pub codes: Option<[i32; 3]>,
+    /// The same for a gross error that the bias estimate of the radar corrects.
+    pub bias_codes: Option<[i32; 3]>,
+    /// The position from which the radar has jumped and its cycle, while that is unresolved.
+    pub displaced_from: Option<(FixedPoint, Cycle)>,
 }
 
 impl Alignment {

@@ -6,6 +6,7 @@
 
 mod alignment;
 mod parameters;
+pub(crate) mod polar_error;
 pub(crate) mod references;
 pub(crate) mod registration;
 pub(crate) mod rigid;

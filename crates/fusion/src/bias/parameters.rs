@@ -4,7 +4,7 @@ use nalgebra::{Matrix2x4, Vector2, Vector4};
 use trackmesh_types::{Bias, BiasEstimate, Estimate};
 
 /// The errors of an uncalibrated radar: a gyro compass, a satellite receiver and a feed's latency.
-const PRIOR_HEADING_SIGMA_DEG: f64 = 0.5;
+pub(super) const PRIOR_HEADING_SIGMA_DEG: f64 = 0.5;
 pub(super) const PRIOR_POSITION_SIGMA_M: f64 = 20.0;
 const PRIOR_CLOCK_SIGMA_S: f64 = 0.1;
 /// A factor of 1.5. Bindings that are made with sigmas that are too small take long to undo.

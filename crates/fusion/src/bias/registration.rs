@@ -9,6 +9,7 @@ use std::f64::consts::{PI, TAU};
 use trackmesh_types::Estimate;
 
 use super::{
+    parameters::PRIOR_HEADING_SIGMA_DEG,
     references::References,
     rigid::{PairFit, Point, RigidTransform, measure_squared_m2},
 };
@@ -22,6 +23,8 @@ pub const RESIDUAL_VARIANCE_M2: f64 = 50.0 * 50.0;
 pub const RESIDUAL_VARIANCE_RAD2: f64 = 1.5e-4;
 /// A transform counts as a wrong heading alone if that is this many times likelier than all else.
 const MIN_ROTATION_ODDS: f64 = 50.0;
+/// Most heading errors are deviations of a compass, up to this angle.
+const MAX_DEVIATION_DEG: f64 = 20.0;
 /// Tracks that a second transform matches with this share of the evidence form a regular pattern.
 const MIN_RIVAL_SHARE: f64 = 0.4;
 /// Any two matches fit some transform.
@@ -138,6 +141,22 @@ impl Registration<'_> {
     fn compute_score(&self, hypothesis: &Hypothesis) -> f64 {
         let priors = compute_priors(&hypothesis.transform, self.radar_position_m);
         hypothesis.evidence + libm::log(priors.iter().sum::<f64>() / priors.len() as f64)
+    }
+
+    /// Returns the score of `transform` as a compass deviation. The variances of a radar without shared
+    /// tracks include the prior of its heading, which is common to them and which `transform` removes.
+    fn compute_deviation_score(&self, transform: RigidTransform) -> f64 {
+        if transform.get_rotation_deg().abs() > MAX_DEVIATION_DEG {
+            return f64::NEG_INFINITY;
+        }
+        let mut points = self.points.to_vec();
+        for point in &mut points {
+            let heading_variance_m2 = PRIOR_HEADING_SIGMA_DEG.to_radians().powi(2)
+                * measure_squared_m2(point.estimate.position_m, self.radar_position_m);
+            point.variance_m2 = (point.variance_m2 - heading_variance_m2).max(0.0);
+        }
+        self.compute_score(&Registration { points: &points, ..*self }.test_transform(transform))
+            + libm::log(180.0 / MAX_DEVIATION_DEG)
     }
 
     /// Returns the indexes of all points, in the order of their distance from the one at `seed`.
@@ -270,10 +289,15 @@ impl Search<'_> {
             |m: &&Match| rivals.clone().any(|(_, h)| h.find_reference(m.point_index).is_some());
         let pattern_evidence: f64 =
             best.matches.iter().filter(is_in_pattern).map(|m| m.evidence.max(0.0)).sum();
+        let rival_score = others.first().map_or(0.0, |other| other.0.max(0.0));
+        let is_clear_deviation = || {
+            rival_score <= 0.0
+                && self.registration.compute_deviation_score(best.transform) >= MIN_EVIDENCE
+        };
         // No pattern explains that the centre of the rotation is the radar.
         let is_clear_rotation =
             is_rotation_about(&best.transform, self.registration.radar_position_m)
-                && score - others.first().map_or(0.0, |other| other.0.max(0.0)) >= MIN_EVIDENCE;
+                && (score - rival_score >= MIN_EVIDENCE || is_clear_deviation());
         (score - pattern_evidence >= MIN_EVIDENCE || is_clear_rotation).then_some(best)
     }
 }

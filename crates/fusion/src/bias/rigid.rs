@@ -111,6 +111,11 @@ impl RigidTransform {
         add_scaled(to_m, 1.0, self.rotation.apply(subtract(position_m, from_m)))
     }
 
+    pub fn invert(&self) -> Self {
+        let [from_m, to_m] = self.centres_m;
+        Self { rotation: self.rotation.invert(), centres_m: [to_m, from_m], ..*self }
+    }
+
     /// Returns `point` in the new frame. Its variance includes the errors of the transform.
     pub fn transform_point(&self, point: &Point) -> Point {
         let Estimate { position_m, velocity_mps, .. } = point.estimate;

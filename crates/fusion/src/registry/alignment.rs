@@ -5,24 +5,27 @@
 
 use std::cmp::Reverse;
 
-use trackmesh_types::{Alignment, Bias, Cycle, GeoPoint, NodeId, Source};
+use trackmesh_types::{Alignment, Bias, Cycle, Ecef, GeoPoint, NodeId, Picture, Source};
 
 use super::{
     alignment_state::{
-        Agreement, AlignmentState, Location, MAX_PREDICTION_CYCLES, MERGE_CYCLES, MIN_TRACK_COUNT,
-        is_gross, is_gross_correction,
+        Agreement, AlignmentState, MAX_PREDICTION_CYCLES, MERGE_CYCLES, MIN_TRACK_COUNT, is_gross,
+        is_gross_correction,
     },
     radar::RadarState,
     repairs::{find_fault_from_own_tracks, is_refuted_by_witnesses},
     store::Store,
     survey::Survey,
-    witnesses::{Attribution, Comparison},
+    track::TrackData,
+    witnesses::{Attribution, Comparison, MIN_COMMON_TRACK_COUNT},
 };
 use crate::{BiasSolver, bias::rigid::RigidTransform, estimate::subtract};
 
 /// A radar is remote beyond this distance from the central one, and this multiple of the median distance.
 const MIN_REMOTE_DISTANCE_M: f64 = 1000e3;
 const REMOTE_DISTANCE_FACTOR: f64 = 4.0;
+/// Beyond this distance it is remote in a network of any size.
+const MAX_REMOTE_DISTANCE_M: f64 = 2000e3;
 const MAX_SEARCHES_PER_CYCLE: usize = 4;
 /// A search that has failed in the first cycles of a contradiction is repeated with this period. So
 /// is the test of a correction.
@@ -32,27 +35,35 @@ const MAX_RETRY_CYCLES: u32 = 32;
 
 /// The result of a search that has found a gross transform.
 enum Finding {
-    Error(Attribution, RigidTransform),
+    /// The transform corrects these radars.
+    Error(Attribution, RigidTransform, Vec<NodeId>),
     /// The inverse error of this witness explains it as well.
     Undecided(NodeId),
 }
 
-/// Marks the active radars that are too far from the others to be in one network with them.
-fn mark_remote_radars(store: &mut Store) {
-    let Some(centre) = store.find_central_position() else { return };
+/// Marks the active radars that are far from the others and from the root, and agree with no other.
+/// A healthy radar can be one, so this only raises an alarm.
+pub fn mark_remote_radars(store: &mut Store, root_position: Option<Ecef>) {
+    let Some(median) = store.find_central_position() else { return };
+    let is_near_root =
+        |p: Ecef| root_position.is_some_and(|root| root.distance_m(p) < MIN_REMOTE_DISTANCE_M);
+    // A majority of the radars can have one wrong position, such as 0° N 0° E.
+    let centre = (root_position.filter(|root| root.distance_m(median) > MAX_REMOTE_DISTANCE_M))
+        .filter(|_| store.list_active_positions().any(is_near_root))
+        .unwrap_or(median);
     let mut distances_m: Vec<_> =
         store.list_active_positions().map(|p| p.distance_m(centre)).collect();
     distances_m.sort_unstable_by(f64::total_cmp);
     let max_distance_m = (REMOTE_DISTANCE_FACTOR * distances_m[(distances_m.len() - 1) / 2])
-        .clamp(MIN_REMOTE_DISTANCE_M, 2.0 * MIN_REMOTE_DISTANCE_M);
-    let has_majority = distances_m[distances_m.len() / 2] <= max_distance_m;
+        .clamp(MIN_REMOTE_DISTANCE_M, MAX_REMOTE_DISTANCE_M);
+    let has_centre = centre != median || distances_m[distances_m.len() / 2] <= max_distance_m;
     for radar in store.radars.values_mut() {
         let position = radar.get_position().filter(|_| radar.is_active(store.open_cycle));
-        radar.alignment.location = match position {
-            Some(_) if !has_majority => Location::Undecided,
-            Some(position) if position.distance_m(centre) > max_distance_m => Location::Remote,
-            _ => Location::Plausible,
-        };
+        radar.alignment.is_remote = radar.alignment.agreement.shared_count < MIN_COMMON_TRACK_COUNT
+            && position.is_some_and(|position| {
+                !is_near_root(position)
+                    && (!has_centre || position.distance_m(centre) > max_distance_m)
+            });
     }
 }
 
@@ -72,8 +83,8 @@ pub fn update_corroboration(store: &mut Store, is_selected: fn(&AlignmentState) 
             Agreement { shared_count: 0, .. } => radar.bindings.len() / 4,
             Agreement { disputed_count, missed_count, .. } => disputed_count.min(missed_count),
         };
-        let AlignmentState { applied, applied_since, .. } = radar.alignment;
-        (count >= min_count.max(MIN_TRACK_COUNT) || applied.is_some())
+        let AlignmentState { applied, applied_since, gross_bias, .. } = radar.alignment;
+        (count >= min_count.max(MIN_TRACK_COUNT) || applied.or(gross_bias).is_some())
             && applied_since + MERGE_CYCLES < store.open_cycle
     };
     let radars = store.radars.iter().filter(|(_, RadarState { alignment, .. })| {
@@ -84,14 +95,33 @@ pub fn update_corroboration(store: &mut Store, is_selected: fn(&AlignmentState) 
     }
 }
 
+/// Restores the corrections of the radars that `saved` no longer lists. Records the positions of the
+/// others, so that a jump during the failover is noticed.
+pub fn restore_alignments(store: &mut Store, saved: &Picture) {
+    const SAMPLE_COUNT: usize = 64;
+    for correction in saved.control_state.corrections.iter() {
+        store.radars.entry(correction.radar).or_default().alignment =
+            AlignmentState::restore(correction);
+    }
+    for radar in store.radars.values_mut() {
+        let is_working = radar.sensor.is_some_and(|sensor| sensor.health.feed_ok)
+            && !radar.alignment.is_suspended();
+        let Some(position) = radar.get_position().filter(|_| is_working) else { continue };
+        let sample = radar.bindings.values().take(SAMPLE_COUNT);
+        let min_count = MIN_TRACK_COUNT.max(sample.len() / 4);
+        let shared = sample.filter(|binding| store.tracks[binding.track].sources.len() > 1);
+        radar.alignment.restore_position(position, radar.sync_cycle, shared.count() >= min_count);
+    }
+}
+
 /// Call it once after each picture, when `survey` has examined the tracks of `cycle`.
 pub fn correct_radars(store: &mut Store, survey: &Survey, solver: &mut BiasSolver, cycle: Cycle) {
     update_corroboration(store, |_| true);
-    mark_remote_radars(store);
     let (mut corrections, mut suspects, mut retests) = (Vec::new(), Vec::new(), Vec::new());
     for (&id, radar) in &mut store.radars {
         expire_corroboration(radar, cycle);
         let state = &mut radar.alignment;
+        state.has_bias_estimate = solver.get_estimate(id).is_some();
         state.gross_bias = (solver.get_estimate(id).map(|estimate| estimate.mean))
             .map(|mean| Alignment { heading_deg: mean.heading_deg, offset_m: mean.position_m })
             .or(state.gross_bias)
@@ -119,7 +149,10 @@ pub fn correct_radars(store: &mut Store, survey: &Survey, solver: &mut BiasSolve
         (state.contradiction_cycles, state.doubt_cycles, state.searched_doubt_cycles) = (0, 0, 0);
     }
     for (id, transform) in corrections {
-        command_correction(store, solver, id, &transform);
+        let bindings = store.radars[&id].bindings.values();
+        // The jumps were dropped, so the tracks still have their states from before the fault.
+        let states = bindings.filter_map(|binding| store.tracks[binding.track].data).collect();
+        correct_sudden_fault(store, solver, id, &transform, states);
     }
     retests.retain(|&id| is_refuted_by_witnesses(store, survey, id, cycle));
     for id in retests {
@@ -129,7 +162,8 @@ pub fn correct_radars(store: &mut Store, survey: &Survey, solver: &mut BiasSolve
     let find_fault = |(&id, radar)| Some((id, find_fault_from_own_tracks(store, radar, cycle)?));
     for (id, transform) in store.radars.iter().filter_map(find_fault).collect::<Vec<_>>() {
         store.radars.entry(id).and_modify(|radar| radar.alignment.is_corroborated = false);
-        command_correction(store, solver, id, &transform);
+        let states = store.radars[&id].alignment.list_recent_tracks(cycle).copied().collect();
+        correct_sudden_fault(store, solver, id, &transform, states);
     }
     let removals = store.radars.iter().filter(|(_, radar)| radar.alignment.is_removing());
     removals.for_each(|(&id, _)| _ = solver.remove_radar(id));
@@ -189,16 +223,20 @@ fn search_transforms(
     loop {
         let register = |&id: &NodeId| Some((id, register_radar(store, survey, id, cycle)?));
         let findings: Vec<_> = suspects.iter().filter_map(register).collect();
-        let errors = findings.iter().filter_map(|(id, finding)| match finding {
-            Finding::Error(attribution, transform) => Some((attribution, *id, transform)),
+        let errors = findings.iter().filter_map(|(_, finding)| match finding {
+            Finding::Error(attribution, transform, ids) => Some((attribution, ids, transform)),
             Finding::Undecided(_) => None,
         });
-        let Some((_, faulty_id, transform)) = errors.min_by_key(|error| error.0) else {
+        let Some((_, faulty_ids, transform)) = errors.min_by_key(|error| error.0) else {
             return findings.iter().for_each(|(id, finding)| mark_undecided(store, *id, finding));
         };
-        store.radars.entry(faulty_id).and_modify(|radar| radar.alignment.is_corroborated = false);
-        command_correction(store, solver, faulty_id, transform);
-        suspects = findings.iter().map(|&(id, _)| id).filter(|&id| id != faulty_id).collect();
+        for &id in faulty_ids {
+            store.radars.entry(id).and_modify(|radar| radar.alignment.is_corroborated = false);
+            command_correction(store, solver, id, transform);
+        }
+        // A corrected radar is suspended, and so is no witness in the next round.
+        suspects =
+            findings.iter().map(|&(id, _)| id).filter(|id| !faulty_ids.contains(id)).collect();
     }
 }
 
@@ -222,13 +260,30 @@ fn register_radar(store: &Store, survey: &Survey, id: NodeId, cycle: Cycle) -> O
     let hypothesis = comparison.find_transform().filter(|h| is_gross(&h.transform, position_m))?;
     let correction = compose_correction(store, id, &hypothesis.transform, Bias::default())?;
     if radar.alignment.applied.is_some() && !is_gross_correction(correction, 1.0) {
-        return Some(Finding::Error(Attribution::Removal, hypothesis.transform));
+        return Some(Finding::Error(Attribution::Removal, hypothesis.transform, vec![id]));
     }
     let witness_id = comparison.find_main_witness(&hypothesis)?;
-    Some(match comparison.attribute_error(&hypothesis, witness_id) {
-        Some(attribution) => Finding::Error(attribution, hypothesis.transform),
-        None => Finding::Undecided(witness_id),
+    if let Some(attribution) = comparison.attribute_error(&hypothesis, witness_id) {
+        return Some(Finding::Error(attribution, hypothesis.transform, vec![id]));
+    }
+    Some(match comparison.list_faulty_witnesses(&hypothesis, witness_id) {
+        ids if ids.is_empty() => Finding::Undecided(witness_id),
+        ids => Finding::Error(Attribution::WitnessRotation, hypothesis.transform.invert(), ids),
     })
+}
+
+/// The correction restores the frame of `earlier_states`, so they show a repair that follows at once.
+fn correct_sudden_fault(
+    store: &mut Store,
+    solver: &mut BiasSolver,
+    id: NodeId,
+    transform: &RigidTransform,
+    earlier_states: Vec<TrackData>,
+) {
+    command_correction(store, solver, id, transform);
+    store.radars.entry(id).and_modify(|radar| {
+        earlier_states.into_iter().for_each(|data| radar.alignment.add_earlier_track(data));
+    });
 }
 
 /// The correction takes over the bias estimate of the radar, which starts afresh.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use trackmesh_types::{
-    Alignment, Boot, Cycle, Ecef, LocalPlane, NodeId, SavedCorrection, TrackNumber,
+    Alignment, Boot, Cycle, Ecef, GeoPoint, LocalPlane, NodeId, SavedCorrection, TrackNumber,
 };
 
 use super::track::{Handle, Input, TrackData};
@@ -66,7 +66,19 @@ struct StatedPosition {
     is_corroborated: bool,
 }
 
+fn add_bias(applied: Option<Alignment>, bias: Alignment) -> Alignment {
+    let [codes, bias_codes] = [applied.unwrap_or_default(), bias].map(Alignment::to_codes);
+    Alignment::from_codes([0, 1, 2].map(|index| codes[index].saturating_add(bias_codes[index])))
+}
+
 impl StatedPosition {
+    /// Returns the position that the radar would have stated with `bias` as part of its correction.
+    fn include_bias(self, bias: Alignment) -> Self {
+        let plane = LocalPlane::new(self.position.to_geo_point());
+        let position = plane.unproject(bias.offset_m.map(|value| -f64::from(value)));
+        Self { position, applied: Some(add_bias(self.applied, bias)), ..self }
+    }
+
     /// Returns whether `last` was corrected in position only, and is now stated without a correction.
     fn is_repair_of(self, last: Self) -> bool {
         let Some(correction) = last.applied else { return false };
@@ -117,19 +129,10 @@ impl Agreement {
     }
 }
 
-/// The position of a radar, compared with those of all others.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Location {
-    #[default]
-    Plausible,
-    /// The radars are far apart, and no majority of them is together.
-    Undecided,
-    Remote,
-}
-
 #[derive(Debug, Default)]
 pub struct AlignmentState {
-    pub location: Location,
+    /// It is far from the rest of the network, and nothing confirms its position.
+    pub is_remote: bool,
     /// The correction of the radar's newest list, and the boot that has stated it.
     pub applied: Option<Alignment>,
     boot: Boot,
@@ -137,6 +140,8 @@ pub struct AlignmentState {
     pub commanded: Option<Alignment>,
     /// A gross error that the bias solver corrects.
     pub gross_bias: Option<Alignment>,
+    /// The solver has an estimate, which a new boot gets. Otherwise only the radar has `gross_bias`.
+    pub has_bias_estimate: bool,
     /// Data before this cycle was made with another correction.
     pub applied_since: Cycle,
     pub jumps: FxHashMap<TrackNumber, Jump>,
@@ -169,20 +174,37 @@ pub struct AlignmentState {
 
 impl AlignmentState {
     pub fn restore(saved: &SavedCorrection) -> Self {
-        let applied = Some(Alignment::from_codes(saved.codes));
+        let applied = saved.codes.map(Alignment::from_codes);
         Self {
             applied,
             boot: saved.boot,
             commanded: applied.filter(|_| saved.applied_since.is_none()),
             applied_since: saved.applied_since.unwrap_or_default(),
+            gross_bias: saved.bias_codes.map(Alignment::from_codes),
+            displaced_from: (saved.displaced_from)
+                .map(|(position, cycle)| (GeoPoint::from(position).to_ecef(), cycle)),
             ..Self::default()
         }
     }
 
+    pub fn restore_position(&mut self, position: Ecef, cycle: Cycle, is_corroborated: bool) {
+        self.last_position =
+            Some(StatedPosition { position, applied: self.applied, cycle, is_corroborated });
+    }
+
+    /// Returns `None` for a radar without a known error.
     pub fn to_saved_correction(&self, radar: NodeId) -> Option<SavedCorrection> {
-        let codes = self.commanded.or(self.applied).filter(|_| !self.is_removing())?.to_codes();
-        let applied_since = self.commanded.is_none().then_some(self.applied_since);
-        Some(SavedCorrection { radar, boot: self.boot, applied_since, codes })
+        let correction = self.commanded.or(self.applied).filter(|_| !self.is_removing());
+        let has_error = correction.or(self.gross_bias).is_some() || self.displaced_from.is_some();
+        has_error.then(|| SavedCorrection {
+            radar,
+            boot: self.boot,
+            applied_since: self.commanded.is_none().then_some(self.applied_since),
+            codes: correction.map(Alignment::to_codes),
+            bias_codes: self.gross_bias.map(Alignment::to_codes),
+            displaced_from: (self.displaced_from)
+                .map(|(position, cycle)| (position.to_geo_point().into(), cycle)),
+        })
     }
 
     /// Returns whether the radar counts as not watching, and may bind no new source.
@@ -194,13 +216,12 @@ impl AlignmentState {
     pub fn has_wrong_coverage(&self) -> bool {
         let jump = self.displaced_from.zip(self.last_position);
         self.is_suspended()
-            || self.location == Location::Remote
             || jump.is_some_and(|((start, _), last)| start.distance_m(last.position) > MAX_OFFSET_M)
     }
 
     pub fn is_contradicted(&self, cycle: Cycle) -> bool {
         cycle < self.undecided_until
-            || self.location != Location::Plausible
+            || self.is_remote
             || self.jumping_since.is_some()
             || self.displaced_from.is_some()
             || self.contradiction_cycles >= ALARM_DELAY_CYCLES
@@ -237,11 +258,16 @@ impl AlignmentState {
     /// that no other radar would show.
     pub fn keep_earlier_track(&mut self, data: Option<TrackData>) {
         let is_alone = self.is_corroborated && self.agreement.shared_count < MIN_TRACK_COUNT;
-        let Some(data) = data.filter(|_| self.applied.is_some() || is_alone) else { return };
+        let is_corrected = self.applied.or(self.gross_bias).is_some();
+        let Some(data) = data.filter(|_| is_corrected || is_alone) else { return };
         if data.cycle > self.applied_since + MERGE_CYCLES && self.commanded.is_none() {
-            self.earlier_tracks.truncate(MAX_EARLIER_TRACK_COUNT - 1);
-            self.earlier_tracks.push_front(EarlierTrack { data, tested_cycles: 0 });
+            self.add_earlier_track(data);
         }
+    }
+
+    pub fn add_earlier_track(&mut self, data: TrackData) {
+        self.earlier_tracks.truncate(MAX_EARLIER_TRACK_COUNT - 1);
+        self.earlier_tracks.push_front(EarlierTrack { data, tested_cycles: 0 });
     }
 
     /// Returns the earlier tracks that are recent enough to show a sudden fault in `cycle`.
@@ -254,8 +280,17 @@ impl AlignmentState {
         if std::mem::replace(&mut self.boot, boot) != boot {
             // A radar keeps no correction across a restart.
             (self.commanded, self.is_corroborated) = (self.commanded.or(self.applied), false);
-            self.gross_bias = None;
+            if let Some(bias) = self.gross_bias.take().filter(|_| !self.has_bias_estimate) {
+                self.command_lost_bias(bias);
+            }
         }
+    }
+
+    /// Adds the `bias` that the last boot has applied to the correction. The frame stays the same, so
+    /// the earlier tracks and the last position still show a repair.
+    fn command_lost_bias(&mut self, bias: Alignment) {
+        self.commanded = Some(add_bias(self.applied, bias));
+        self.last_position = self.last_position.map(|last| last.include_bias(bias));
     }
 
     /// Records that `boot` has corrected its list of `cycle` by `applied`.
@@ -288,8 +323,12 @@ impl AlignmentState {
             let travel_m = MAX_RADAR_SPEED_MPS * cycle.cycles_since(start_cycle) as f64;
             position.distance_m(start) < MIN_POSITION_JUMP_M + travel_m
         };
+        let stationary_bias = self.gross_bias.filter(|_| self.under_way_cycle.is_none());
         if stated.is_repair_of(last) {
             self.remove_correction();
+        } else if stationary_bias.is_some_and(|bias| stated.is_repair_of(last.include_bias(bias))) {
+            self.command_correction(Alignment::default());
+            self.is_corroborated = false;
         } else if last.applied == self.applied && !is_reachable((last.position, last.cycle)) {
             self.displaced_from = match self.displaced_from {
                 Some(start) => (!is_reachable(start)).then_some(start),

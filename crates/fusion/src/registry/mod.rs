@@ -35,8 +35,8 @@ mod witnesses;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use trackmesh_types::{
-    Absence, BiasEstimate, ClusterReport, Cycle, Duty, LoadLevel, NetworkTotals, NodeId, Picture,
-    RadarStatus, Scope, Source, TrackId,
+    Absence, BiasEstimate, ClusterReport, Cycle, Duty, Ecef, GeoPoint, LoadLevel, NetworkTotals,
+    NodeId, Picture, RadarStatus, Scope, Source, TrackId,
 };
 
 pub use self::tracks::Progress;
@@ -74,6 +74,7 @@ pub struct Registry {
     transponders: Transponders,
     expiry_clock: ExpiryClock,
     max_tentative_count: usize,
+    root_position: Option<Ecef>,
     /// The last picture after which the tentative sources were requested.
     requested_cycle: Cycle,
     last_picture_cycle: Option<Cycle>,
@@ -103,6 +104,7 @@ impl Registry {
         let mut store = Store::new(scope, open_cycle, next_id);
         if let Some((picture, earlier)) = saved {
             restore::restore_picture(&mut store, picture, earlier);
+            alignment::restore_alignments(&mut store, picture);
         }
         let mut registry = Self {
             expected_count: store.tracks.count_awaited(),
@@ -114,6 +116,7 @@ impl Registry {
             transponders: Transponders::new(scope, saved.map(|s| s.0), stale_limit_cycles),
             expiry_clock: ExpiryClock::new(stale_limit_cycles),
             max_tentative_count: usize::MAX,
+            root_position: None,
             requested_cycle: Cycle(0),
             last_picture_cycle,
             new_source_count: 0,
@@ -127,6 +130,11 @@ impl Registry {
     /// Limits the tentative sources that the radars are asked to send with their own estimates.
     pub fn set_radio_rate(&mut self, rate_bit_s: f64) {
         self.max_tentative_count = (TENTATIVE_SOURCES_PER_BIT_S * rate_bit_s) as usize;
+    }
+
+    /// Sets the configured position of the root, near which the position of a radar is plausible.
+    pub fn set_root_position(&mut self, position: Option<GeoPoint>) {
+        self.root_position = position.map(|position| position.to_ecef());
     }
 
     /// Confirms no source, for a caller that can send every source singly in every cycle.
@@ -243,6 +251,7 @@ impl Registry {
 
     /// Corrects misaligned radars. Call it after `reassociate`, and before `solver` solves.
     pub fn correct_radars(&mut self, solver: &mut BiasSolver, cycle: Cycle) {
+        alignment::mark_remote_radars(&mut self.store, self.root_position);
         alignment::correct_radars(&mut self.store, &self.survey, solver, cycle);
     }
 
@@ -366,7 +375,8 @@ impl Registry {
         backlog::request_tentative_sources(&mut self.store, &self.survey.coverage, count, cycle);
     }
 
-    /// Forgets a radar that has been silent for the stale limit, except as a track's last source.
+    /// Forgets a radar that has been silent for the stale limit, except its correction, and except as a
+    /// track's last source.
     fn remove_obsolete_state(&mut self) {
         let Some(expiry_cycle) = self.expiry_clock.get_expiry_cycle() else { return };
         let store = &mut self.store;
@@ -390,9 +400,18 @@ impl Registry {
                 store.end_source(source, oldest_cycle, oldest_cycle);
             }
         }
-        store
-            .radars
-            .retain(|_, state| state.heard_cycle >= oldest_cycle || !state.bindings.is_empty());
+        store.radars.retain(|&id, state| {
+            if state.heard_cycle >= oldest_cycle || !state.bindings.is_empty() {
+                return true;
+            }
+            // A radar returns with its error, however long it was off.
+            *state = RadarState {
+                alignment: std::mem::take(&mut state.alignment),
+                ..RadarState::default()
+            };
+            state.alignment.displaced_from = None;
+            state.alignment.to_saved_correction(id).is_some()
+        });
     }
 
     fn update_sources_per_track(&mut self) {

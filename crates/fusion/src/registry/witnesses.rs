@@ -13,6 +13,7 @@ use super::{
     track::TrackState,
 };
 use crate::bias::{
+    polar_error::PolarError,
     references::References,
     registration::{Hypothesis, MAX_OFFSET_M, MIN_EVIDENCE, Registration, is_rotation_about},
     rigid::{Point, RigidTransform, measure_squared_m2},
@@ -27,6 +28,8 @@ const UNCOVERED_MATCH_PROBABILITY: f64 = 0.01;
 const CHANCE_VARIANCE_FACTOR: f64 = 2.0;
 /// Fewer common tracks do not show that two radars have one frame.
 pub const MIN_COMMON_TRACK_COUNT: usize = 2;
+/// Radars within this distance may be on one ship, and share its compass.
+const MAX_PLATFORM_LENGTH_M: f64 = 400.0;
 
 /// Why the error is that of the radar and not of its witnesses, the strongest reason first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,6 +42,8 @@ pub enum Attribution {
     Majority,
     /// A third radar agrees with the witness on other targets.
     SupportedWitness,
+    /// Like `Rotation`, found in the search of another radar.
+    WitnessRotation,
 }
 
 pub struct Comparison<'a> {
@@ -69,6 +74,10 @@ pub fn sample_points(points: Vec<Point>, max_count: usize) -> impl Iterator<Item
 fn is_witness(store: &Store, radar: NodeId, excluded: &[NodeId]) -> bool {
     !excluded.contains(&radar)
         && store.radars.get(&radar).is_some_and(|radar| !radar.alignment.is_suspended())
+}
+
+fn is_centre(radar: &RadarState, transform: &RigidTransform) -> bool {
+    radar.position_m.is_some_and(|position_m| is_rotation_about(transform, position_m))
 }
 
 fn is_covered(survey: &Survey, estimate: &Estimate, excluded: &[NodeId]) -> bool {
@@ -165,8 +174,9 @@ impl<'a> Comparison<'a> {
     /// Returns the radar that holds the most matches of `hypothesis`.
     pub fn find_main_witness(&self, hypothesis: &Hypothesis) -> Option<NodeId> {
         let mut match_counts = BTreeMap::<_, usize>::new();
-        for source in hypothesis.matches.iter().flat_map(|m| self.sources[m.reference_index]) {
-            *match_counts.entry(source.radar).or_default() += usize::from(source.radar != self.id);
+        let sources = hypothesis.matches.iter().flat_map(|m| self.sources[m.reference_index]);
+        for source in sources.filter(|source| is_witness(self.store, source.radar, &[self.id])) {
+            *match_counts.entry(source.radar).or_default() += 1;
         }
         Some(match_counts.into_iter().max_by_key(|&(_, count)| count)?.0)
     }
@@ -182,40 +192,91 @@ impl<'a> Comparison<'a> {
         // What the radar shares with its witness now is chance, which a majority must clearly exceed.
         let Agreement { shared_count, disputed_count, .. } = self.radar.alignment.agreement;
         let own_share = (shared_count as f64 / (shared_count + disputed_count).max(1) as f64)
-            .max(self.compute_third_radar_share(self.list_tracks(self.radar), pair));
+            .max(self.compute_third_radar_share(self.list_tracks(self.radar), &pair));
         let min_share = own_share + (1.0 - own_share) / 3.0;
         let corrected_tracks = self.points.iter().enumerate().map(|(index, point)| {
             let sources = hypothesis.find_reference(index).map_or(&[][..], |i| self.sources[i]);
             (transform.transform_point(point), sources)
         });
         let has_jumped = |radar: &RadarState| radar.alignment.displaced_from.is_some();
-        let is_centre = |radar: &RadarState| {
-            radar.position_m.is_some_and(|position_m| is_rotation_about(transform, position_m))
-        };
-        if is_centre(self.radar) && !is_centre(witness) {
-            Some(Attribution::Rotation)
+        if is_centre(self.radar, transform) && !is_centre(witness, transform) {
+            return Some(Attribution::Rotation);
         } else if has_jumped(self.radar) && !has_jumped(witness) {
-            Some(Attribution::PositionJump)
-        } else if self.compute_third_radar_share(corrected_tracks, pair) > min_share {
-            Some(Attribution::Majority)
-        } else {
-            (self.compute_third_radar_share(self.list_tracks(witness), pair) > min_share)
-                .then_some(Attribution::SupportedWitness)
+            return Some(Attribution::PositionJump);
         }
+        // A third radar supports the witness only where an error of the witness would have shown.
+        let excluded = [&pair[..], &self.list_turned_witnesses(transform, witness_id)].concat();
+        if self.compute_third_radar_share(corrected_tracks, &excluded) > min_share {
+            return Some(Attribution::Majority);
+        }
+        let pairs: Vec<_> = (hypothesis.matches.iter())
+            .map(|m| [self.references.points[m.reference_index], self.points[m.point_index]])
+            .collect();
+        let witness_error = PolarError::fit_pairs(&pairs, witness.position_m?);
+        let tracks = self.list_tracks(witness).filter(|(point, _)| {
+            witness_error.iter().all(|error| error.correct_position(point).is_far_from(point))
+        });
+        (self.compute_third_radar_share(tracks, &excluded) > min_share)
+            .then_some(Attribution::SupportedWitness)
     }
 
-    /// Of the `tracks` that a radar outside `pair` covers, returns the share that one holds.
+    /// Returns the radars that the inverse of `hypothesis` corrects, if it is a rotation about
+    /// `witness_id` that no radar elsewhere refutes. Their own searches can miss it, because they
+    /// agree with others near the centre, or with each other.
+    pub fn list_faulty_witnesses(
+        &self,
+        hypothesis: &Hypothesis,
+        witness_id: NodeId,
+    ) -> Vec<NodeId> {
+        let transform = &hypothesis.transform;
+        let ids = self.list_turned_witnesses(transform, witness_id);
+        let tracks = self.list_tracks(&self.store.radars[&witness_id]);
+        let refuting_tracks = tracks.filter(|(point, sources)| {
+            sources.iter().any(|source| is_witness(self.store, source.radar, &ids))
+                && transform.invert().transform_point(point).is_far_from(point)
+        });
+        let is_faulty = !is_centre(self.radar, transform)
+            && 2 * refuting_tracks.count() < hypothesis.matches.len();
+        if is_faulty { ids } else { Vec::new() }
+    }
+
+    /// If `transform` is a rotation about `witness_id`, returns that radar and those on its platform
+    /// that agree with it.
+    fn list_turned_witnesses(&self, transform: &RigidTransform, witness_id: NodeId) -> Vec<NodeId> {
+        let witness = &self.store.radars[&witness_id];
+        let Some(centre_m) = witness.position_m.filter(|_| is_centre(witness, transform)) else {
+            return Vec::new();
+        };
+        let is_on_platform = |source: &&Source| {
+            let position_m = self.store.radars.get(&source.radar).and_then(|r| r.position_m);
+            position_m
+                .is_some_and(|p| measure_squared_m2(p, centre_m).sqrt() < MAX_PLATFORM_LENGTH_M)
+        };
+        let displaced_tracks = (self.list_tracks(witness))
+            .filter(|(point, _)| transform.invert().transform_point(point).is_far_from(point));
+        let mut track_counts = BTreeMap::<_, usize>::new();
+        for source in displaced_tracks.flat_map(|track| track.1).filter(is_on_platform) {
+            *track_counts.entry(source.radar).or_default() += 1;
+        }
+        track_counts.retain(|&id, count| {
+            is_witness(self.store, id, &[self.id]) && *count >= MIN_COMMON_TRACK_COUNT
+        });
+        track_counts.entry(witness_id).or_default();
+        track_counts.into_keys().collect()
+    }
+
+    /// Of the `tracks` that a radar outside `excluded` covers, returns the share that one holds.
     fn compute_third_radar_share<'s>(
         &self,
         tracks: impl Iterator<Item = (Point, &'s [Source])>,
-        pair: [NodeId; 2],
+        excluded: &[NodeId],
     ) -> f64 {
         let (mut shared_count, mut covered_count) = (0, 0);
         for (point, sources) in tracks {
-            let is_shared = sources.iter().any(|s| is_witness(self.store, s.radar, &pair));
+            let is_shared = sources.iter().any(|s| is_witness(self.store, s.radar, excluded));
             shared_count += usize::from(is_shared);
             covered_count +=
-                usize::from(is_shared || is_covered(self.survey, &point.estimate, &pair));
+                usize::from(is_shared || is_covered(self.survey, &point.estimate, excluded));
         }
         if shared_count < MIN_COMMON_TRACK_COUNT {
             0.0

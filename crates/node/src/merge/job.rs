@@ -10,7 +10,7 @@ use trackmesh_fusion::{
     TransponderReport,
 };
 use trackmesh_types::{
-    Cycle, Instant, LoadLevel, NetworkTotals, NodeId, Picture, RadarStatus, Scope,
+    Cycle, GeoPoint, Instant, LoadLevel, NetworkTotals, NodeId, Picture, RadarStatus, Scope,
 };
 use trackmesh_wire::ClusterMessage;
 
@@ -23,6 +23,7 @@ pub struct Fuser {
     scope: Scope,
     stale_limit: Duration,
     radio_rate_bit_s: f64,
+    root_position: Option<GeoPoint>,
 }
 
 /// The radar that made a request, and the node at which it reached the root tier.
@@ -89,10 +90,23 @@ impl Job {
 }
 
 impl Fuser {
-    pub fn new(scope: Scope, stale_limit: Duration, radio_rate_bit_s: f64) -> Self {
+    pub fn new(
+        scope: Scope,
+        stale_limit: Duration,
+        radio_rate_bit_s: f64,
+        root_position: Option<GeoPoint>,
+    ) -> Self {
         let mut registry = Registry::new(scope, None, stale_limit.as_secs());
         registry.set_radio_rate(radio_rate_bit_s);
-        Self { registry, solver: BiasSolver::new(), scope, stale_limit, radio_rate_bit_s }
+        registry.set_root_position(root_position);
+        Self {
+            registry,
+            solver: BiasSolver::new(),
+            scope,
+            stale_limit,
+            radio_rate_bit_s,
+            root_position,
+        }
     }
 
     pub fn get_progress(&self) -> Progress {
@@ -158,6 +172,7 @@ impl Fuser {
         self.registry =
             Registry::new(self.scope, Some((saved, earlier)), self.stale_limit.as_secs());
         self.registry.set_radio_rate(self.radio_rate_bit_s);
+        self.registry.set_root_position(self.root_position);
     }
 
     fn add_report(&mut self, message: &ClusterMessage, arrival_cycle: Cycle) {

@@ -107,7 +107,10 @@ impl Merge {
         stale_limit: Duration,
     ) -> Self {
         let saved_cycle = saved.as_ref().map_or(Cycle(0), |picture| picture.cycle);
-        let fuser = Fuser::new(scope, stale_limit, context.mesh.get_radio_rate_bit_s());
+        // A partition root can be a radar, whose own position may be the wrong one.
+        let root_position = context.mesh.get_position().filter(|_| scope == Scope::Global);
+        let fuser =
+            Fuser::new(scope, stale_limit, context.mesh.get_radio_rate_bit_s(), root_position);
         // A partition root that takes over from the global scope has clients without a picture.
         let cycle = context.get_cycle();
         let is_urgent = scope != Scope::Global

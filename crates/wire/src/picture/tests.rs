@@ -123,7 +123,7 @@ prop_compose! {
             state.mark_removals.insert_record(TrackEvent { track, cycle, value: () });
             state.zone_crossings.insert_record(TrackEvent { track, cycle, value });
             (state.expired_outcome_cycle, state.changed_zone_bits) = (Some(Cycle(key)), value);
-            state.corrections.insert_record(trackmesh_types::SavedCorrection { radar: origin, boot: value as u32, applied_since: (lat_e5 < 0).then_some(cycle), codes: [lat_e5, !lat_e5, 0] });
+            state.corrections.insert_record(trackmesh_types::SavedCorrection { radar: origin, boot: value as u32, applied_since: (lat_e5 < 0).then_some(cycle), codes: Some([lat_e5, !lat_e5, 0]), bias_codes: (lat_e5 > 0).then_some([0, lat_e5, 1]), displaced_from: (lat_e5 % 2 == 0).then_some((Default::default(), cycle)) });
             let value = FixedPoint { lat_e5, lon_e5: !lat_e5 };
             state.fresh_positions.insert_record(TrackEvent { track, cycle, value });
         }

@@ -1,0 +1,138 @@
+//! The error of one radar is never attributed to a healthy one.
+
+use trackmesh_types::GeoPoint;
+
+use super::*;
+
+/// Returns ships in a square of 2 × `half_width_m` around `east_m`.
+fn create_group(seed: u64, count: usize, east_m: f64, half_width_m: f64) -> Vec<Target> {
+    let convert_ship = |Target { position_m, velocity_mps, .. }| {
+        let [x, y] = position_m.map(|value| value * half_width_m / 10e3);
+        Target::new([x + east_m, y], velocity_mps.map(|value| value / 6.0))
+    };
+    create_ships(seed, count).into_iter().map(convert_ship).collect()
+}
+
+/// Radar 0 shares 30 boats near itself with radar 2, and `ships` with radar 1.
+fn create_harbour_sector(seed: u64, ships: Vec<Target>) -> Sector {
+    let boats = create_grid([6, 5], [-830.0, -700.0], [330.0, 0.0]);
+    let mut sector = Sector::new(seed, 3, [boats, ships].concat());
+    let sites = [(0.0, 30e3), (32e3, 20e3), (-1e3, 5e3)];
+    for (radar, (east_m, range_m)) in sector.radars.iter_mut().zip(sites) {
+        radar.position_m = [east_m, 0.0];
+        radar.filter = Box::new(move |list| list.sensor_range_m = range_m);
+    }
+    let target_count = sector.targets.len();
+    hide_targets(&mut sector, 1..2, 0..30);
+    hide_targets(&mut sector, 2..3, 30..target_count);
+    sector
+}
+
+#[test]
+fn agreement_near_a_radar_does_not_confirm_its_heading() {
+    for seed in 0..5 {
+        let mut sector = create_harbour_sector(seed, create_group(seed, 6, 20e3, 5e3));
+        sector.radars[0].true_bias.heading_deg = 5.0;
+        let picture = sector.run_cycles(40);
+        let statuses = sector.registry.list_radar_statuses(sector.cycle);
+        let alarms: Vec<_> = statuses.iter().map(|status| status.misalignment.is_some()).collect();
+        assert_eq!(alarms, [true, false, false], "seed={seed}");
+        assert!(picture.tracks.iter().all(|track| sector.compute_error_m(track) < 250.0));
+    }
+}
+
+#[test]
+fn agreement_near_a_radar_does_not_confirm_its_range_scale() {
+    for seed in 0..5 {
+        let mut sector = create_harbour_sector(seed, create_group(seed, 10, 25e3, 2500.0));
+        sector.radars[0].filter = Box::new(|list| {
+            for position in list.tracks.iter_mut().map(|track| &mut track.position) {
+                position.lat_deg *= 1.03;
+                position.lon_deg *= 1.03;
+            }
+        });
+        run_without_correction(&mut sector, 30);
+        assert_eq!(list_alarms(&sector), [true, true, false], "seed={seed}");
+    }
+}
+
+#[test]
+fn two_radars_with_one_wrong_compass_do_not_outvote_a_healthy_one() {
+    let mut sector = Sector::new(1, 3, create_ships(1, 30));
+    sector.radars[1].position_m = sector.radars[0].position_m.map(|value| value + 20.0);
+    sector.radars[..2].iter_mut().for_each(|radar| radar.true_bias = HEADING_ERROR);
+    let picture = sector.run_cycles(20);
+    let corrected: Vec<_> = sector.radars.iter().map(|radar| radar.alignment.is_some()).collect();
+    assert_eq!(corrected, [true, true, false]);
+    sector.get_pure_ids(&picture);
+    assert!(picture.tracks.iter().all(|track| sector.compute_error_m(track) < 250.0));
+}
+
+#[test]
+fn a_heading_error_is_corrected_from_a_compact_group() {
+    for seed in 0..5 {
+        let mut sector = Sector::new(seed, 2, create_group(seed, 5, 5e3, 800.0));
+        (sector.radars[0].position_m, sector.radars[1].position_m) = ([-8e3, 0.0], [8e3, 0.0]);
+        sector.radars[0].true_bias = HEADING_ERROR;
+        sector.run_cycles(20);
+        assert_only_first_radar_corrected(&sector);
+    }
+}
+
+/// Moves the radars from `first_index` on to the east, with their tracks.
+fn shift_radars(sector: &mut Sector, first_index: usize, shift_deg: f64) {
+    for radar in &mut sector.radars[first_index..] {
+        radar.filter = Box::new(move |list| {
+            list.sensor_position.lon_deg += shift_deg;
+            list.tracks.iter_mut().for_each(|track| track.position.lon_deg += shift_deg);
+        });
+    }
+}
+
+#[test]
+fn distant_radars_that_agree_are_watching_without_an_alarm() {
+    let mut sector = Sector::new(1, 5, create_ships(1, 20));
+    shift_radars(&mut sector, 3, 10.0);
+    assert!(sector.run_cycles(15).radars.iter().all(|radar| radar.age_cycles == 0));
+    assert_eq!(list_alarms(&sector), [false; 5]);
+}
+
+#[test]
+fn a_majority_with_a_wrong_position_raises_no_alarm_for_the_radar_near_the_root() {
+    let mut sector = Sector::new(1, 3, Vec::new());
+    sector.registry.set_root_position(Some(GeoPoint::default()));
+    shift_radars(&mut sector, 1, 40.0);
+    assert_eq!(sector.run_cycles(15).radars[0].age_cycles, 0);
+    assert_eq!(list_alarms(&sector), [false, true, true]);
+}
+
+/// The error moves two of the ships onto others, and three disputed tracks are too little evidence.
+#[test]
+#[should_panic(expected = "5 targets: None")]
+fn a_heading_error_is_corrected_although_two_of_five_sources_are_bound_by_chance() {
+    let positions_m = [[5e3, 340.0], [5e3, -340.0], [5.5e3, 450.0], [5.5e3, -250.0], [4.5e3, 0.0]];
+    let mut sector = Sector::new(1, 3, positions_m.map(|p| Target::new(p, [0.0; 2])).to_vec());
+    sector.radars[0].position_m = [-8e3, 0.0];
+    sector.radars[0].true_bias.heading_deg = 3.0;
+    sector.run_cycles(40);
+    let misalignment = sector.registry.list_radar_statuses(sector.cycle)[0].misalignment;
+    assert!(misalignment.is_some(), "5 targets: {misalignment:?}");
+}
+
+/// Radar 5 gets a second plane, whose border runs through the targets of radars 3 and 4.
+#[test]
+#[should_panic(expected = "has a duplicate track")]
+fn a_target_on_the_border_of_two_planes_has_one_track() {
+    let mut sector = Sector::new(1, 6, create_grid([8, 1], [0.0, -3500.0], [0.0, 1e3]));
+    for (radar, east_m) in sector.radars.iter_mut().zip([-1e3, -1e3, -1e3, -6e3, 6e3, 1e3]) {
+        radar.position_m = [east_m, 0.0];
+    }
+    sector.radars[3].true_bias.position_m = [-20.0, 0.0];
+    sector.radars[4].true_bias.position_m = [20.0, 0.0];
+    hide_targets(&mut sector, 0..3, 0..8);
+    hide_targets(&mut sector, 5..6, 0..8);
+    shift_radars(&mut sector, 3, 7.0);
+    shift_radars(&mut sector, 5, 14.0);
+    let picture = sector.run_cycles(10);
+    sector.get_pure_ids(&picture);
+}

@@ -1,0 +1,132 @@
+//! A correction and its alarm last exactly as long as the fault.
+
+use super::*;
+
+fn run_failover(sector: &mut Sector, stale_limit_cycles: u64) {
+    let picture = sector.run_cycle();
+    sector.registry = Registry::new(Scope::Global, Some((&picture, None)), stale_limit_cycles);
+    sector.solver = Default::default();
+}
+
+#[track_caller]
+fn assert_accurate_tracks(sector: &mut Sector, expects_alarm: bool) {
+    let picture = sector.run_cycles(30);
+    let tracks = picture.tracks.iter().filter(|track| !track.is_stale());
+    let mean_error_m = tracks.clone().map(|track| sector.compute_error_m(track)).sum::<f64>()
+        / tracks.count() as f64;
+    assert!(mean_error_m < 100.0, "mean_error_m={mean_error_m}");
+    let misalignment = sector.registry.list_radar_statuses(sector.cycle)[0].misalignment;
+    assert_eq!(misalignment.is_some(), expects_alarm, "{misalignment:?}");
+}
+
+/// Returns a sector whose first radar has a position error in its bias estimate, and shares no target.
+fn create_biased_sector() -> Sector {
+    let mut sector = Sector::new(1, 3, create_ships(1, 30));
+    sector.radars[0].true_bias.position_m = [260.0, 0.0];
+    run_without_correction(&mut sector, 30);
+    hide_targets(&mut sector, 1..3, 0..30);
+    sector.run_cycles(10);
+    run_failover(&mut sector, 600);
+    assert_accurate_tracks(&mut sector, true);
+    sector
+}
+
+#[test]
+fn a_short_fault_without_shared_targets_leaves_no_correction() {
+    for fault_cycles in 2..10 {
+        for restarts_at_fault in [false, true] {
+            let mut sector = create_corroborated_sector(0.0);
+            for (heading_deg, restarts_sources) in [(20.0, restarts_at_fault), (0.0, true)] {
+                sector.radars[0].true_bias.heading_deg = heading_deg;
+                if restarts_sources {
+                    hide_targets(&mut sector, 0..1, 0..16);
+                    sector.run_cycle();
+                    sector.radars[0].hidden_targets.clear();
+                }
+                sector.run_cycles(fault_cycles);
+            }
+            assert_accurate_tracks(&mut sector, false);
+        }
+    }
+}
+
+#[test]
+fn the_alarm_of_a_position_jump_outlasts_a_failover() {
+    let mut sector = Sector::new(1, 3, create_ships(1, 30));
+    sector.run_cycles(10);
+    for (error_m, offset) in [(200e3, 1000), (0.0, 2000)] {
+        sector.radars[0].true_bias.position_m = [error_m, 0.0];
+        sector.radars[0].filter = offset_numbers(offset);
+        sector.run_cycles(20);
+        run_failover(&mut sector, 600);
+        assert_eq!(sector.run_cycles(20).radars[0].age_cycles > 0, error_m > 0.0);
+        assert_eq!(list_alarms(&sector), [error_m > 0.0, false, false]);
+    }
+}
+
+#[test]
+fn a_position_jump_during_a_failover_is_corrected() {
+    let mut sector = Sector::new(1, 2, create_ships(1, 30));
+    sector.run_cycles(10);
+    run_failover(&mut sector, 600);
+    (sector.radars[0].true_bias, sector.radars[0].filter) = (POSITION_ERROR, offset_numbers(1000));
+    sector.run_cycles(15);
+    assert_only_first_radar_corrected(&sector);
+}
+
+#[test]
+fn an_error_in_the_bias_estimate_outlasts_a_failover_and_a_restart_unless_it_is_repaired() {
+    for is_repaired in [false, true] {
+        let mut sector = create_biased_sector();
+        if is_repaired {
+            sector.radars[0].true_bias = Bias::default();
+        }
+        restart_first_radar(&mut sector);
+        assert_accurate_tracks(&mut sector, !is_repaired);
+    }
+}
+
+#[test]
+fn an_error_in_the_bias_estimate_goes_with_a_repair_after_a_failover() {
+    let mut sector = create_biased_sector();
+    sector.radars[0].true_bias = Bias::default();
+    assert_accurate_tracks(&mut sector, false);
+}
+
+#[test]
+fn a_correction_outlasts_an_outage_beyond_the_stale_limit() {
+    let mut sector = create_corrected_sector(HEADING_ERROR);
+    sector.radars[0].is_silent = true;
+    for _ in 0..2 {
+        run_failover(&mut sector, 30);
+        assert_eq!(sector.run_cycles(60).radars.len(), 2);
+    }
+    restart_first_radar(&mut sector);
+    assert_accurate_tracks(&mut sector, true);
+}
+
+/// A fault can begin unnoticed while a radar has no tracks, so a later jump could be its repair.
+#[test]
+#[should_panic(expected = "16 targets: None")]
+fn a_sudden_fault_is_corrected_after_a_period_without_tracks() {
+    let mut sector = create_corroborated_sector(0.0);
+    hide_targets(&mut sector, 0..1, 0..16);
+    sector.run_cycles(30);
+    sector.radars[0].hidden_targets.clear();
+    sector.run_cycles(20);
+    sector.radars[0].true_bias = HEADING_ERROR;
+    sector.run_cycles(15);
+    assert_only_first_radar_corrected(&sector);
+}
+
+/// The data is that of a radar which returns with its error.
+#[test]
+#[should_panic(expected = "mean_error_m")]
+fn a_correction_goes_after_a_repair_during_an_outage_in_which_all_targets_change() {
+    let mut sector = create_corrected_sector(HEADING_ERROR);
+    sector.radars[0].is_silent = true;
+    sector.run_cycles(700);
+    (sector.targets, sector.radars[0].true_bias) = (create_ships(2, 16), Bias::default());
+    restart_first_radar(&mut sector);
+    assert_accurate_tracks(&mut sector, false);
+}
