@@ -10,6 +10,8 @@ mod health;
 mod history;
 mod nmea_input;
 mod own_ship;
+#[cfg(test)]
+mod pause_tests;
 mod senders;
 mod state;
 mod tracks;
