@@ -8,6 +8,6 @@
 
 **Fix.** A start retries for 5 s. After that the replica counts as a lost disk until its log grows, so a majority of them waits. The name of the file records where the rest of the archive ended, and each start reads it again while that holds.
 
-**Tests.** `unreadable_logs_are_replaced_on_a_minority_and_awaited_on_a_majority`.
+**Tests.** `unreadable_logs_are_replaced_on_a_minority_and_awaited_on_a_majority`, and a test in `deployment.rs`: the first version of the retry looked for an OS error code, which the archive's errors do not carry, so a bad sector prevented the start again.
 
 **Cost.** A start on a failing archive takes 5 s longer. After a longer error on a majority, the replicas need a restart.

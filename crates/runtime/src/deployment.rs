@@ -36,7 +36,8 @@ fn open_archive(directory: &Path, has_peers: bool) -> Result<Archive, ArchiveErr
     let deadline = Instant::now() + ARCHIVE_OPEN_TIMEOUT;
     while Instant::now() < deadline {
         match Archive::open(create_file_system()) {
-            Err(ArchiveError::Io(error)) if error.raw_os_error().is_some() => {
+            // The operating system reports no error as `Other`, which is the kind of a held lock.
+            Err(ArchiveError::Io(error)) if error.kind() != io::ErrorKind::Other => {
                 thread::sleep(ARCHIVE_RETRY_INTERVAL);
             }
             result => return result,
@@ -178,4 +179,18 @@ fn load_api_config(config: &Config) -> anyhow::Result<ApiConfig> {
     };
     api_config.validate()?;
     Ok(api_config)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replica_with_peers_starts_on_an_unreadable_log_after_the_timeout() {
+        let directory = tempfile::tempdir().unwrap();
+        fs::create_dir_all(directory.path().join("log/000000000000.seg")).unwrap();
+        let started_at = Instant::now();
+        open_archive(directory.path(), true).unwrap();
+        assert!(started_at.elapsed() >= ARCHIVE_OPEN_TIMEOUT);
+    }
 }
