@@ -9,6 +9,8 @@ lost its alarm, and at its next restart its correction.
 saved picture. If a radar restarts when the solver has no estimate for it, the saved one becomes a correction.
 
 **What failed.** The jumps of the tracks did not show the repair of 260 m, which is within their gates. The step of the stated position does.
+Restoring only the last position passed the test of a jump during a failover, but not its run on real processes. That passed once the
+restore also marked the radar as corroborated.
 
 **Tests.** `crates/fusion/tests/alignment/persistence.rs`.
 

@@ -12,3 +12,5 @@
 
 **Still open.** After a period without tracks, a jump could be the repair of a fault that began unnoticed, so it is not corrected:
 `a_sudden_fault_is_corrected_after_a_period_without_tracks`.
+If a fault changes during a restart, its repair is taken for another fault:
+`a_correction_goes_after_the_repair_of_a_fault_that_changed_during_a_restart`.

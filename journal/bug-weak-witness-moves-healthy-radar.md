@@ -18,3 +18,6 @@ a fitted offset of 490 m across the line of sight at 25 km. The limit is now 2.1
 
 **Cost.** A position error stays uncorrected, with an alarm for both radars, if it looks like the range scale of a witness
 that is confirmed only near itself.
+
+**Still open.** The bias solver has no range scale, and spreads such an error over the positions of the radars. A scale of 1.05 moved a
+healthy radar by 130 m: `a_range_scale_error_within_the_gates_moves_no_healthy_radar`.

@@ -103,14 +103,20 @@ pub fn restore_alignments(store: &mut Store, saved: &Picture) {
         store.radars.entry(correction.radar).or_default().alignment =
             AlignmentState::restore(correction);
     }
-    for radar in store.radars.values_mut() {
+    for (&id, radar) in &mut store.radars {
         let is_working = radar.sensor.is_some_and(|sensor| sensor.health.feed_ok)
             && !radar.alignment.is_suspended();
         let Some(position) = radar.get_position().filter(|_| is_working) else { continue };
         let sample = radar.bindings.values().take(SAMPLE_COUNT);
         let min_count = MIN_TRACK_COUNT.max(sample.len() / 4);
-        let shared = sample.filter(|binding| store.tracks[binding.track].sources.len() > 1);
-        radar.alignment.restore_position(position, radar.sync_cycle, shared.count() >= min_count);
+        let is_independent = |source: &Source| {
+            let correction = saved.control_state.corrections.find_record(source.radar.0.into());
+            source.radar != id && correction.is_none_or(|correction| correction.codes.is_none())
+        };
+        let shared = sample.filter(|b| store.tracks[b.track].sources.iter().any(is_independent));
+        let is_corroborated = shared.count() >= min_count
+            && radar.alignment.applied_since + MERGE_CYCLES < saved.cycle;
+        radar.alignment.restore_position(radar.boot, position, radar.sync_cycle, is_corroborated);
     }
 }
 

@@ -187,7 +187,15 @@ impl AlignmentState {
         }
     }
 
-    pub fn restore_position(&mut self, position: Ecef, cycle: Cycle, is_corroborated: bool) {
+    pub fn restore_position(
+        &mut self,
+        boot: Boot,
+        position: Ecef,
+        cycle: Cycle,
+        is_corroborated: bool,
+    ) {
+        self.boot = if self.boot == 0 { boot } else { self.boot };
+        self.is_corroborated = is_corroborated;
         self.last_position =
             Some(StatedPosition { position, applied: self.applied, cycle, is_corroborated });
     }

@@ -28,6 +28,16 @@ fn create_harbour_sector(seed: u64, ships: Vec<Target>) -> Sector {
     sector
 }
 
+/// The radar must be at the origin.
+fn scale_ranges(factor: f64) -> ListFilter {
+    Box::new(move |list| {
+        for position in list.tracks.iter_mut().map(|track| &mut track.position) {
+            position.lat_deg *= factor;
+            position.lon_deg *= factor;
+        }
+    })
+}
+
 #[test]
 fn agreement_near_a_radar_does_not_confirm_its_heading() {
     for seed in 0..5 {
@@ -45,12 +55,7 @@ fn agreement_near_a_radar_does_not_confirm_its_heading() {
 fn agreement_near_a_radar_does_not_confirm_its_range_scale() {
     for seed in 0..5 {
         let mut sector = create_harbour_sector(seed, create_group(seed, 10, 25e3, 2500.0));
-        sector.radars[0].filter = Box::new(|list| {
-            for position in list.tracks.iter_mut().map(|track| &mut track.position) {
-                position.lat_deg *= 1.03;
-                position.lon_deg *= 1.03;
-            }
-        });
+        sector.radars[0].filter = scale_ranges(1.03);
         run_without_correction(&mut sector, 30);
         assert_eq!(list_alarms(&sector), [true, true, false], "seed={seed}");
     }
@@ -135,4 +140,16 @@ fn a_target_on_the_border_of_two_planes_has_one_track() {
     shift_radars(&mut sector, 5, 14.0);
     let picture = sector.run_cycles(10);
     sector.get_pure_ids(&picture);
+}
+
+/// The bias solver has no range scale, so it spreads the error over the positions of both radars.
+#[test]
+#[should_panic(expected = "the healthy radar is moved")]
+fn a_range_scale_error_within_the_gates_moves_no_healthy_radar() {
+    let mut sector = Sector::new(1, 2, create_group(1, 20, 5e3, 2500.0));
+    (sector.radars[0].position_m, sector.radars[1].position_m) = ([0.0; 2], [12e3, 0.0]);
+    sector.radars[0].filter = scale_ranges(1.03);
+    sector.run_cycles(60);
+    let shift_m = sector.radars[1].bias.mean.position_m[0].abs();
+    assert!(shift_m < 40.0, "the healthy radar is moved by {shift_m} m");
 }
