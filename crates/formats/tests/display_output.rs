@@ -191,3 +191,12 @@ fn a_display_that_may_have_missed_a_batch_is_reset_and_keeps_the_numbers() {
     assert_eq!(describe_batch(&mut encoder, &picture), ["1/2+"]);
     assert_eq!(describe_batch(&mut encoder, &picture), ["1/2"]);
 }
+
+#[test]
+#[should_panic(expected = "the source of partial pictures is not reset")]
+fn a_new_process_resets_both_sources() {
+    let datagrams = create_encoder().encode_picture(&build_picture(Scope::Global, [10]));
+    let is_reset = decode_records(&datagrams)
+        .any(|record| matches!(record, Record::Service(status) if status.source.sic == 2));
+    assert!(is_reset, "the source of partial pictures is not reset");
+}
