@@ -29,7 +29,8 @@ The deleted test had no noise, and its mechanism is gone.
 
 **Test.** With a lost disk added to its scenario, an expected failure fails. `every_scenario_file_has_a_test` and `test_empty_pictures_fail_the_liveness_limits`.
 
-**Still open.** The tests on real processes judge only `saved_cycles`. They have wider margins, but still depend on the wall clock.
+**Still open.** The tests on real processes judge only `saved_cycles`. They depend on the wall clock. Longer runs in `up.rs` were
+undone, because an independent review found that they loosened a fault test.
 Most shipped scenarios do not run in CI.
 
-**Cost.** About 200 s of CPU for the expected failures, 37 s for the replay, and 55 s for the wider margins.
+**Cost.** About 200 s of CPU for the expected failures, 37 s for the replay, and 25 s for the check of interfaces.

@@ -17,5 +17,9 @@ picture with a run without the failover.
 no receiver holds a fix.
 
 **Wrong at first.** A radar track's transponder got the shortest interval too, so a moored ship was `silent`
-after 66 s. The independent test of the fix found that. It now gets the longest for its speed
+after 66 s. The independent test of the fix found that. It then got the longest for its speed
 (`a_moored_ship_is_not_silent_after_a_restart_of_the_root_and_its_receiver`).
+
+**Wrong again.** With that, a slow ship that had switched its AIS off stayed `confirmed` for 18 minutes. It is
+30 s again, as in the previous release. No guess suits both ships: the interval and the deadline have to be
+saved with the picture (`a_new_root_merge_keeps_the_timeout_of_a_transponder` is open).

@@ -29,3 +29,7 @@ a radar that is out of contact end.
 **Wrong at first.** A coasting track's old squawk was dated anew when its radar repeated it after a rejoin. Such
 a track now states nothing, and the root keeps the last description while the fused track is stale
 (`a_track_that_has_coasted_for_three_scans_states_no_description`).
+
+**Found later.** Without that rule, a silent transponder's last, wrong squawk hid one that a radar stated in
+each scan. Against a silent transponder, a statement is now dated by its last repeat. Still open: a new leader
+dates all statements alike (`a_new_root_merge_shows_the_newer_of_two_stated_squawks`).

@@ -8,3 +8,7 @@
 while the merge listens, as [for transponders](bug-outage-ends-transponder-tracks.md).
 
 **Test.** `a_stated_squawk_outlasts_an_outage_of_the_root_merge`.
+
+**Wrong at first.** That clock catches up with the outage after 10 pictures, so a stale track then lost its
+squawk. A second independent test found that. The hold now counts the pictures in which the track is fresh
+(`a_stale_track_keeps_its_squawk_through_an_outage_of_the_root_merge`).

@@ -14,6 +14,7 @@ use trackmesh_types::UnixTime;
 use trackmesh_verify::recording::{Entry, read_records};
 
 const SCENARIO: &str = r#"
+duration_s = 12
 warmup_s = 6
 clients = 2
 roots = [{ position_km = [0, 0] }, { position_km = [5, 0] }, { position_km = [10, 0] }]
@@ -27,11 +28,6 @@ faults = [
   { at_s = 7, action = "pause", select = "radar", duration_s = 1 },
 ]
 "#;
-
-/// The time that docs/harness.md allows for starting the processes of a run on several hosts.
-const START_DELAY_S: u64 = 10;
-/// Several times what the faults of a test need, so that a slow host still saves a picture.
-const DURATION_S: u32 = 40;
 
 fn create_directory(scenario: &str) -> TempDir {
     let directory = tempfile::tempdir().unwrap();
@@ -92,10 +88,8 @@ fn assert_read_back(entries: &[Entry]) {
 fn a_run_applies_its_faults_reads_back_and_stops_every_process() {
     let directory = create_directory(&format!("{SCENARIO}{FAULTS}"));
     let run_directory = directory.path().join("run");
-    let arguments = format!(
-        "up tiny.toml --duration-s {DURATION_S} --out run --log-filter trackmesh_replication=debug"
-    );
-    let launcher = Program::start(directory.path(), &arguments);
+    let arguments = "up tiny.toml --out run --log-filter trackmesh_replication=debug";
+    let launcher = Program::start(directory.path(), arguments);
     let pids = list_pids(&run_directory);
     assert_eq!(BTreeSet::from_iter(&pids).len(), 8);
     let second_launcher = Program::start(directory.path(), "up tiny.toml --out run");
@@ -132,11 +126,11 @@ fn three_launchers_share_a_run_and_one_resumes_after_its_death() {
     // The process ID keeps these loopback addresses apart from those of other test runs.
     let [_, _, high, low] = std::process::id().to_be_bytes();
     let hosts = [1, 2, 3].map(|index| format!("127.{high}.{low}.{}:9000", 200 + index)).join(",");
-    let start_time = clock::read_wall_clock().to_cycle() + START_DELAY_S;
+    let start_time = clock::read_wall_clock().to_cycle() + 3;
     let start_launcher = |index: usize| {
         let share = format!("--hosts {hosts} --host-index {index} --start-time {start_time}");
         let paths = format!("--key-file run.key --out host{index} --data data{index}");
-        Program::start(path, &format!("up tiny.toml --duration-s {DURATION_S} {share} {paths}"))
+        Program::start(path, &format!("up tiny.toml --duration-s 20 {share} {paths}"))
     };
     let [first, second, third] = [0, 1, 2].map(start_launcher);
     let is_sync = |entry: &Entry| matches!(entry, Entry::Synced { .. });

@@ -132,3 +132,36 @@ fn a_stated_squawk_outlasts_an_outage_of_the_root_merge() {
         (0..30).for_each(|_| assert_eq!(harbour.read_squawk_after(1), ORDINARY));
     }
 }
+
+#[test]
+fn a_stale_track_keeps_its_squawk_through_an_outage_of_the_root_merge() {
+    let mut harbour = Harbour::create_with_two_receivers();
+    harbour.state_squawk(0, EMERGENCY);
+    harbour.run_cycles(5);
+    harbour.receivers.clear();
+    harbour.sector.radars.iter_mut().for_each(|radar| radar.is_silent = true);
+    harbour.run_cycles(10);
+    harbour.sector.cycle = harbour.sector.cycle + 15;
+    assert_eq!(harbour.read_squawk_after(30), EMERGENCY);
+}
+
+#[test]
+fn the_squawk_that_a_radar_still_states_replaces_that_of_a_silent_transponder() {
+    let mut harbour = Harbour::create_with_two_receivers();
+    harbour.state_squawk(0, EMERGENCY);
+    harbour.run_cycles(5);
+    harbour.transmit_squawks(&[(0, ORDINARY)]);
+    assert_eq!(harbour.read_squawk_after(80), EMERGENCY);
+}
+
+#[test]
+#[should_panic(expected = "the older squawk is shown")]
+fn a_new_root_merge_shows_the_newer_of_two_stated_squawks() {
+    let mut harbour = Harbour::create_with_two_receivers();
+    for (radar_index, squawk) in [(1, ORDINARY), (0, EMERGENCY)] {
+        harbour.state_squawk(radar_index, squawk);
+        assert_eq!(harbour.read_squawk_after(6), squawk);
+    }
+    harbour.restart_root_merge();
+    assert!(harbour.read_squawk_after(15) == EMERGENCY, "the older squawk is shown");
+}

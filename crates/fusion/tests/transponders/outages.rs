@@ -193,8 +193,7 @@ fn an_aircraft_with_ais_and_adsb_that_no_radar_holds_is_one_track() {
     assert!(count_tracks_of_rescue_aircraft(false) < 2, "the aircraft stands twice");
 }
 
-#[test]
-fn a_moored_ship_is_not_silent_after_a_restart_of_the_root_and_its_receiver() {
+fn read_moored_status_after_restart(cycle_count: usize) -> TransponderStatus {
     let mut harbour = create_moored_ship();
     harbour.set_visible(true);
     harbour.run_cycles(20);
@@ -203,7 +202,42 @@ fn a_moored_ship_is_not_silent_after_a_restart_of_the_root_and_its_receiver() {
     harbour.run_cycles(10);
     harbour.restart_root_merge();
     harbour.receivers.clear();
-    assert_eq!(harbour.run_single_track(400).1, Confirmed);
+    harbour.run_single_track(cycle_count).1
+}
+
+#[test]
+fn a_moored_ship_is_not_silent_after_a_restart_of_the_root_and_its_receiver() {
+    assert_eq!(read_moored_status_after_restart(170), Confirmed);
+}
+
+#[test]
+#[should_panic(expected = "the ship is silent before six intervals")]
+fn a_new_root_merge_keeps_the_timeout_of_a_transponder() {
+    assert!(
+        read_moored_status_after_restart(400) != Silent,
+        "the ship is silent before six intervals"
+    );
+}
+
+#[test]
+fn a_slow_ship_that_no_receiver_hears_is_silent_three_minutes_after_a_failover() {
+    let mut harbour = Harbour::new(1, &[Target::new([1000.0, 0.0], [1.0, 0.0])], 1);
+    harbour.run_single_track(30);
+    harbour.receivers.clear();
+    harbour.restart_root_merge();
+    assert_eq!(harbour.run_single_track(185).1, Silent);
+}
+
+#[test]
+#[should_panic(expected = "the ship has a new ID")]
+fn a_ship_keeps_its_id_if_its_radar_track_ends_just_before_an_outage() {
+    let mut harbour = Harbour::new(1, &[Target::new([1000.0, 0.0], [0.0; 2])], 1);
+    let expected_id = harbour.run_single_track(30).0;
+    harbour.set_visible(false);
+    harbour.run_cycles(2);
+    harbour.sector.cycle = harbour.sector.cycle + 20;
+    harbour.restart_root_merge();
+    assert!(harbour.run_single_track(20).0 == expected_id, "the ship has a new ID");
 }
 
 #[test]

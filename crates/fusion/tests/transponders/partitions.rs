@@ -81,3 +81,38 @@ fn a_ship_whose_radars_are_all_outside_the_partition_keeps_its_id() {
     harbour.start_partition(None);
     assert_eq!(harbour.run_single_track(8).0, expected_id, "the partition issued a new ID");
 }
+
+#[test]
+fn a_partition_from_an_old_picture_revives_no_ended_id() {
+    let mut harbour = Harbour::create_with_unseen_ship();
+    harbour.run_single_track(20);
+    let old_picture = harbour.picture.clone();
+    harbour.transmitters[0].is_on = false;
+    assert_eq!(harbour.run_cycles(80), []);
+    harbour.transmitters[0].is_on = true;
+    let expected_id = harbour.run_single_track(25).0;
+    harbour.start_partition(Some(&old_picture));
+    assert_eq!(harbour.run_single_track(8).0, expected_id);
+}
+
+#[test]
+#[should_panic(expected = "the ship has a new ID")]
+fn a_partition_keeps_the_id_of_a_ship_whose_radar_track_has_just_ended() {
+    let mut harbour = Harbour::create_with_ship(0);
+    let expected_id = harbour.run_single_track(30).0;
+    harbour.set_visible(false);
+    harbour.run_cycles(5);
+    harbour.start_partition(None);
+    assert!(harbour.run_single_track(15).0 == expected_id, "the ship has a new ID");
+}
+
+#[test]
+#[should_panic(expected = "the ship has a new ID")]
+fn a_partition_keeps_the_id_of_a_ship_after_one_wild_position() {
+    let mut harbour = Harbour::create_with_unseen_ship();
+    let expected_id = harbour.run_single_track(30).0;
+    harbour.add_message(0, |report| report.fix.as_mut().unwrap().position.lat_e5 += 50_000);
+    harbour.run_cycles(5);
+    harbour.start_partition(None);
+    assert!(harbour.run_single_track(15).0 == expected_id, "the ship has a new ID");
+}

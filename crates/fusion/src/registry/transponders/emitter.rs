@@ -28,9 +28,8 @@ const ALTITUDE_SIGMA_SHARE: f64 = 0.03;
 const ANTENNA_SIGMA_SHARE: f64 = 0.25;
 /// The reporting intervals of ADS-B, and then of AIS. A picture does not hold the interval.
 const STANDARD_INTERVALS_S: [u8; 5] = [1, 10, 30, 60, 180];
-/// Of a ship under way, and of one whose radar track is no faster than `MAX_STILL_SPEED_MPS`.
-const LONGEST_AIS_INTERVALS_S: [u8; 2] = [30, 180];
-const MAX_STILL_SPEED_MPS: f64 = 3.0;
+/// The longest interval of a ship under way.
+const RESTORED_AIS_INTERVAL_S: u8 = 30;
 /// A radar takes a few scans to start a track, so a position is unseen only after this long.
 const MIN_UNSEEN_CYCLES: u32 = 10;
 /// One fix can be an outlier, so it takes this many in succession to disagree.
@@ -266,8 +265,7 @@ fn infer_interval_s(track: &Track, transponder: Transponder, fix: Fix) -> u8 {
     let fresh_age_s = f64::from(track.observation_age_s.saturating_sub(track.age_cycles));
     let interval_s = if !track.sources.is_empty() && !track.is_self_reported() {
         // The ages are those of the radars, so the interval only decides when it falls silent.
-        let is_still = track.speed_mps() <= MAX_STILL_SPEED_MPS;
-        is_ais.then_some(LONGEST_AIS_INTERVALS_S[usize::from(is_still)])
+        is_ais.then_some(RESTORED_AIS_INTERVAL_S)
     } else if track.is_stale() {
         (1..=u8::MAX).rfind(|interval_s| compute_coasting_age_s(interval_s) <= fresh_age_s)
     } else {

@@ -95,11 +95,12 @@ impl Transponders {
                 continue;
             }
             let listed_id = emitter.get_listed_id();
+            let is_newer_than_base = emitter.is_inherited && !id.is_partial();
             if store.scope == Scope::Global {
                 if id.is_partial() && listed_id.is_none() {
                     emitter.origin = Some(TrackOrigin::Replaces(id));
                 }
-            } else if emitter.own_id.is_none_or(|own_id| id.is_older_than(own_id))
+            } else if (is_newer_than_base || emitter.own_id.is_none_or(|own| id.is_older_than(own)))
                 && store.tracks.resolve_label(id).is_none()
                 && own_ids.insert(id)
             {
@@ -170,7 +171,7 @@ impl Transponders {
         };
         let (cycle, track) = (picture.cycle, &mut picture.tracks[index]);
         let is_duplicate = self.has_duplicate(key);
-        let mut stated = self.statements.find_description(label).cloned();
+        let mut stated = self.statements.find_description(label, self.emitters[key].is_silent());
         for &other in aircraft_keys.get(&label).into_iter().flatten().filter(|&&other| other != key)
         {
             stated.get_or_insert_default().merge_from(&self.emitters[other].description);

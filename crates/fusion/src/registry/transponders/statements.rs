@@ -21,8 +21,9 @@ pub struct Statements {
 
 #[derive(Debug, Default)]
 struct TrackStatement {
-    /// The last cycle in which a source stated it, plus the later ones in which the track was stale.
+    /// The last cycle in which a source stated it, and the later pictures in which the track was fresh.
     cycle: Cycle,
+    unstated_count: u64,
     description: DatedDescription,
     identity: Arc<Identity>,
 }
@@ -31,7 +32,8 @@ impl Statements {
     pub fn restore_track(&mut self, track: &Track, cycle: Cycle) {
         let Some(identity) = track.identity.clone() else { return };
         let description = DatedDescription::new(identity.description.clone(), Cycle(0));
-        self.by_track.insert(track.id, TrackStatement { cycle, description, identity });
+        self.by_track
+            .insert(track.id, TrackStatement { cycle, unstated_count: 0, description, identity });
     }
 
     /// Each field keeps the cycle in which its value was first stated.
@@ -44,8 +46,17 @@ impl Statements {
         self.by_source.extend((!description.is_empty()).then_some((source, statement)));
     }
 
-    pub fn find_description(&self, id: TrackId) -> Option<&DatedDescription> {
-        self.by_track.get(&id).map(|statement| &statement.description)
+    /// The fields are dated by their last change, or with `is_dated_by_repeat` by their last repeat.
+    pub fn find_description(
+        &self,
+        id: TrackId,
+        is_dated_by_repeat: bool,
+    ) -> Option<DatedDescription> {
+        let TrackStatement { cycle, description, .. } = self.by_track.get(&id)?;
+        Some(match is_dated_by_repeat {
+            true => DatedDescription::new(description.fields.clone(), *cycle),
+            false => description.clone(),
+        })
     }
 
     pub fn remove_radar(&mut self, radar: NodeId) {
@@ -78,14 +89,15 @@ impl Statements {
                 statement.identity = Arc::new(Identity { transponder: None, description });
             }
             (statement.cycle, statement.description) = (picture.cycle, description);
+            statement.unstated_count = 0;
         }
-        self.by_track.retain(|id, TrackStatement { cycle, identity, .. }| {
+        self.by_track.retain(|id, TrackStatement { cycle, unstated_count, identity, .. }| {
             let index = picture.tracks.binary_search_by_key(id, |track| track.id);
             // A partition lists a track only once its radars have reported it.
             let Ok(index) = index else { return listening_cycle <= *cycle + HOLD_CYCLES };
             let track = &mut picture.tracks[index];
-            *cycle = picture.cycle.min(*cycle + u64::from(track.is_stale()));
-            let is_held = listening_cycle <= *cycle + HOLD_CYCLES;
+            *unstated_count += u64::from(*cycle < picture.cycle && !track.is_stale());
+            let is_held = *unstated_count <= HOLD_CYCLES;
             track.identity = is_held.then(|| identity.clone());
             is_held
         });

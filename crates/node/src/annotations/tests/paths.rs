@@ -81,3 +81,16 @@ fn a_track_inside_raises_an_alarm_when_it_first_passes_a_changed_filter() {
     log.append_tracks(vec![Track { velocity_dm_s: [160, 0], ..slow }]);
     assert_eq!(log.list_open_alarms(), [(ENTRY, 1)]);
 }
+
+#[test]
+#[should_panic(expected = "a second entry without an exit")]
+fn a_change_of_the_filter_keeps_the_occupants_near_the_border() {
+    let zone = build_zone(1000.0, ZoneFilter::default());
+    let mut log = Log::create_with_zone(vec![build_track(1, -1200.0)], zone);
+    log.append_tracks(vec![build_track(1, -990.0)]);
+    log.append_tracks(vec![build_track(1, -1040.0)]);
+    let filter = ZoneFilter { min_speed_cm_s: Some(100), ..ZoneFilter::default() };
+    log.put_zone(1, Some(build_zone(1000.0, filter)), None).unwrap();
+    log.append_tracks(vec![build_track(1, -990.0)]);
+    assert!(log.list_open_alarms().len() == 1, "a second entry without an exit");
+}
