@@ -230,8 +230,11 @@ impl TrackState {
                 self.absent_since = last_cycle.unwrap_or_default();
             }
             self.inputs.clear();
-            (self.has_unlisted_data, self.has_forgotten_sources) = (false, false);
             self.ended_sources.retain(|ended| cycle < ended.end_cycle);
+            // The last data of a source can arrive after its end.
+            self.has_unlisted_data =
+                self.ended_sources.iter().any(|ended| !self.sources.contains(&ended.source));
+            self.has_forgotten_sources = false;
             self.data = Some(TrackData { cycle, fused: input.measurement });
         }
         self.inputs.retain(|other| other.source.is_none() || other.source != input.source);

@@ -273,3 +273,25 @@ fn a_track_that_breaks_while_its_radar_joins_a_partition_root_keeps_its_id() {
     network.radars[0].number_by_target.insert(0, 100);
     assert_eq!(list_ids(&network.run_cycles(3)), expected_ids);
 }
+
+#[test]
+fn data_that_arrives_after_its_end_does_not_lower_the_observation_age_of_another_source() {
+    let mut network = Network::new(2, 1);
+    network.run_cycles(5);
+    network.radars[1].is_cut_off = true;
+    network.run_cycles(3);
+    let end_cycle = network.cycle + 2;
+    network.registry.add_absences(&[Absence::Ended { radar: NodeId(0), number: 0 }], end_cycle);
+    let label = network.radars[0].labels.get_label(0);
+    let mut combiner = Combiner::default();
+    combiner.add_report(&mut create_report(NodeId(0), &network.radars[0], end_cycle - 1));
+    for mut report in combiner.flush(end_cycle - 1) {
+        // A fused row names no source.
+        report.tracks[0].members.clear();
+        report.tracks[0].label = label;
+        network.registry.add_report(&report);
+    }
+    let track = &network.registry.build_picture(end_cycle).tracks[0];
+    assert_eq!(track.sources[..], [Source { radar: NodeId(1), boot: 0, number: 0 }]);
+    assert_eq!((track.age_cycles, track.observation_age_s), (1, 5));
+}
