@@ -234,8 +234,13 @@ impl<K: Copy + PartialEq> Associator<K> {
 
 #[cfg(test)]
 mod tests {
+    use trackmesh_types::NodeId;
+
     use super::*;
-    use crate::association::{element::tests::create_element, evidence::tests::create_prior};
+    use crate::association::{
+        element::{ClutterPrior, Vacancy, tests::create_element},
+        evidence::tests::create_prior,
+    };
 
     /// Associates sources, each a radar, a position and a first group. Returns their rows.
     fn associate(sources: &[(u16, f64, Option<usize>)], radar_count: u16) -> Vec<Row<()>> {
@@ -285,6 +290,42 @@ mod tests {
             assert_eq!(associator.rows[0].group, group);
             history = associator.rows.swap_remove(0).history;
         }
+    }
+
+    #[test]
+    fn rebooted_radars_join_a_track_that_one_has_resumed_and_not_its_ended_neighbour() {
+        let mut associator = Associator::new(Cycle(100), Shares::default());
+        let create_restart = |radar| Element {
+            first_cycle: Cycle(97),
+            fresh_since: Cycle(99),
+            clutter: ClutterPrior { density: 1e-6, track_density: 1e-6, first_cycle: Cycle(97) },
+            ..create_element(radar, 0.0)
+        };
+        let create_vacancy = |radar| Vacancy {
+            radar: NodeId(radar),
+            first_cycle: Cycle(1),
+            end_cycle: Cycle(95),
+            is_reboot: true,
+        };
+        let ended = Element {
+            data_cycle: Cycle(94),
+            is_coasting: true,
+            has_ended: true,
+            ..create_element(1, 80.0)
+        };
+        for element in [create_restart(1), ended] {
+            let vacancies = (1..=6).map(create_vacancy).collect();
+            let lineage = Lineage { key: (), fresh_since: element.fresh_since, vacancies };
+            let group = associator.add_group(Some(lineage));
+            associator.add_element(element, Some(group), None);
+        }
+        for radar in 2..=6 {
+            let evidence = Some((create_prior(6), History::default()));
+            associator.add_element(create_restart(radar), None, evidence);
+        }
+        associator.assign_rows();
+        let groups: Vec<_> = associator.rows.iter().map(|row| row.group).collect();
+        assert_eq!(groups, [Some(0); 5]);
     }
 
     #[test]

@@ -95,7 +95,12 @@ impl<K: Copy + PartialEq> Context<'_, K> {
             let domain_cost = compute_domain_cost(element, &summary.fused, members)?;
             let is_coasting = element.is_coasting || summary.is_coasting;
             let is_new = |track: &Lineage<K>| self.cycle <= track.fresh_since + MAX_DOUBT_CYCLES;
-            let is_forming = has_fragments || (self.is_first_round && track.is_none());
+            // After a reboot, a track regains its sources radar by radar, like a new target.
+            let is_resuming = |track: &Lineage<K>| {
+                fit.cost < MAX_FRAGMENT_COST && is_new(track) && track.has_reboot_vacancy(element)
+            };
+            let is_forming =
+                has_fragments || (self.is_first_round && track.as_ref().is_none_or(is_resuming));
             let prior_score = if is_coasting {
                 self.score_resumption(&scorer, element, group, summary)
             } else {

@@ -35,6 +35,11 @@ pub struct Lineage<K> {
 }
 
 impl<K> Lineage<K> {
+    /// Returns whether the only radar of `element` held this track until it rebooted.
+    pub fn has_reboot_vacancy(&self, element: &Element) -> bool {
+        self.vacancies.iter().any(|v| v.is_reboot && element.radars[..] == [v.radar])
+    }
+
     /// Returns the evidence against `element` being a duplicate of this track, if it is a whole track.
     pub fn compute_coexistence_cost(&self, element: &Element, cycle: Cycle) -> f64 {
         if !element.is_whole_track {
