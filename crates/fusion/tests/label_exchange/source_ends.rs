@@ -285,12 +285,11 @@ fn data_that_arrives_after_its_end_does_not_lower_the_observation_age_of_another
     let label = network.radars[0].labels.get_label(0);
     let mut combiner = Combiner::default();
     combiner.add_report(&mut create_report(NodeId(0), &network.radars[0], end_cycle - 1));
-    for mut report in combiner.flush(end_cycle - 1) {
-        // A fused row names no source.
-        report.tracks[0].members.clear();
-        report.tracks[0].label = label;
-        network.registry.add_report(&report);
-    }
+    let mut report = combiner.flush(end_cycle - 1).unwrap();
+    // A fused row names no source.
+    report.tracks[0].members.clear();
+    report.tracks[0].label = label;
+    network.registry.add_report(&report);
     let track = &network.registry.build_picture(end_cycle).tracks[0];
     assert_eq!(track.sources[..], [Source { radar: NodeId(1), boot: 0, number: 0 }]);
     assert_eq!((track.age_cycles, track.observation_age_s), (1, 5));
