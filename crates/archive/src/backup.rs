@@ -10,6 +10,7 @@ use crate::{
     catalog::{
         Catalog, DAMAGED_SUFFIX, LOG_DIRECTORY, MARKER_PATH, SegmentFile, contains_archive,
         format_history_path, format_log_path, list_history_files, list_log_paths,
+        list_unreadable_logs,
     },
     markers::{RESTORING_PATH, format_restored_path, has_marker, refuse_interrupted_restore},
     retention::read_pending_retention,
@@ -146,7 +147,8 @@ struct Source<'a> {
 impl<'a> Source<'a> {
     /// Reads the log before it lists the history, so that no segment is sealed unseen.
     fn read_files(file_system: &'a dyn FileSystem, is_live: bool) -> Result<Self, ArchiveError> {
-        let (mut logs, mut damaged_paths) = read_logs(file_system, is_live)?;
+        let (mut logs, mut damaged_paths) =
+            read_logs(file_system, list_log_paths(file_system)?, is_live)?;
         let mut history = list_history_files(file_system)?;
         history.sort_by_key(|file| (file.span.first_index, Reverse(file.span.last_index)));
         if let Some(last) = history.iter().max_by_key(|file| file.span.last_index)
@@ -156,6 +158,12 @@ impl<'a> Source<'a> {
             logs.extend(LoadedFile::read_file(file_system, &last.path)?);
             logs.sort_by_key(LoadedFile::compute_progress);
         }
+        let last_index = logs.last().map_or(0, |log| log.segment.get_last_position().index);
+        let (kept_logs, damaged_kept_paths) =
+            read_logs(file_system, list_unreadable_logs(file_system, last_index)?, is_live)?;
+        damaged_paths.extend(damaged_kept_paths);
+        logs.extend(kept_logs);
+        logs.sort_by_key(LoadedFile::compute_progress);
         Ok(Self { file_system, logs, history, damaged_paths })
     }
 
@@ -199,7 +207,7 @@ impl<'a> Source<'a> {
 
     /// Reads the log again, because the replica may have logged an expiry and deleted since.
     fn read_expiry(&self) -> Result<Cycle, ArchiveError> {
-        let (logs, _) = read_logs(self.file_system, true)?;
+        let (logs, _) = read_logs(self.file_system, list_log_paths(self.file_system)?, true)?;
         let logged = self.logs.iter().chain(&logs).map(|log| log.segment.compute_expiry());
         let pending = read_pending_retention(self.file_system)?;
         Ok(logged.chain(pending.map(|pending| pending.expired_before)).max().unwrap_or_default())
@@ -209,10 +217,11 @@ impl<'a> Source<'a> {
 /// Returns the log segments, the one that reaches furthest last, and the paths of the damaged ones.
 fn read_logs(
     file_system: &dyn FileSystem,
+    paths: Vec<String>,
     is_live: bool,
 ) -> Result<(Vec<LoadedFile>, BTreeSet<String>), ArchiveError> {
     let (mut logs, mut damaged_paths) = (Vec::new(), BTreeSet::new());
-    for path in list_log_paths(file_system)? {
+    for path in paths {
         let log = LoadedFile::read_file(file_system, &path)?;
         let tail = log.as_ref().map(|log| log.split_bytes().1);
         if !tail.is_some_and(|tail| tail.is_empty() || (is_live && is_unfinished_record(tail))) {

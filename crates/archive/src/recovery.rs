@@ -35,18 +35,28 @@ pub fn recover_log(
     let file_system = store.file_system.as_ref();
     for path in unreadable_paths {
         tracing::warn!(path, "the log of the archive is unreadable, and counts as a lost disk");
-        file_system
-            .rename_file(&path, &format!("{path}{}", format_unreadable_suffix(last_index)))?;
+        // An earlier start can have kept a log of the same name, which a rename would replace.
+        let kept_paths = list_unreadable_logs(file_system, last_index)?;
+        let suffix = format_unreadable_suffix(last_index);
+        let (mut new_path, mut copy_number) = (format!("{path}{suffix}"), 0);
+        while kept_paths.contains(&new_path) {
+            copy_number += 1;
+            new_path = format!("{path}.{copy_number}{suffix}");
+        }
+        file_system.rename_file(&path, &new_path)?;
     }
     // Until a leader has extended the archive, these files can hold the only copy of a saved cycle.
-    for path in list_unreadable_logs(file_system, last_index)? {
-        if let Ok(mut segment) = store.read_segment(&path) {
-            let log_path = format_log_path(segment.checkpoint.position.index);
-            segment.term = logs.iter().map(|(_, log)| log.term).fold(segment.term, u64::max);
-            logs.retain(|(path, log)| *path != log_path || !log.entries.is_empty());
-            logs.push((path, segment));
-            logs.sort_by_key(|(_, segment)| segment.compute_recency_key());
-        }
+    let kept_logs: Vec<(Segment, String)> = list_unreadable_logs(file_system, last_index)?
+        .into_iter()
+        .filter_map(|path| Some((store.read_segment(&path).ok()?, path)))
+        .collect();
+    let kept_term = kept_logs.iter().map(|(segment, _)| segment.term).fold(0, u64::max);
+    for (mut segment, path) in kept_logs {
+        let log_path = format_log_path(segment.checkpoint.position.index);
+        segment.term = logs.iter().map(|(_, log)| log.term).fold(kept_term, u64::max);
+        logs.retain(|(path, log)| *path != log_path || !log.entries.is_empty());
+        logs.push((path, segment));
+        logs.sort_by_key(|(_, segment)| segment.compute_recency_key());
     }
     let newest = logs.pop();
     for (path, segment) in logs {

@@ -9,8 +9,8 @@ use trackmesh_replication::{Storage, StorageOrigin};
 use trackmesh_types::Picture;
 
 use crate::{
-    LOG_PATH, SHARD_PATH, generate_pictures, get_cycle, invert_middle_byte, list_paths,
-    read_all_pictures, write_disk,
+    LOG_PATH, SHARD_PATH, create_checkpoint, generate_pictures, get_cycle, invert_middle_byte,
+    list_paths, read_all_pictures, write_disk,
 };
 
 fn create_disk() -> Arc<MemoryFileSystem> {
@@ -137,4 +137,38 @@ fn a_backup_without_its_log_restores_its_history_and_is_reported() {
     let backup = create_backup(write_disk(&pictures, 10));
     backup.remove_file(&list_paths(&backup, "log")[0]).unwrap();
     expect_restore(&backup, &pictures[..20], false);
+}
+
+/// Returns a disk on which `start_count` starts could not read the log, which begins at index 20.
+fn create_disk_with_unreadable_log(
+    pictures: &[Picture],
+    start_count: u32,
+) -> Arc<MemoryFileSystem> {
+    let disk = write_disk(pictures, 10);
+    disk.set_unreadable_prefix(Some("log"));
+    for _ in 0..start_count {
+        let mut archive = Archive::open_replica(disk.clone(), true).unwrap();
+        archive.save_checkpoint(&create_checkpoint(pictures, 20)).unwrap();
+    }
+    disk.set_unreadable_prefix(None);
+    disk
+}
+
+#[test]
+fn a_log_survives_repeated_starts_that_cannot_read_it() {
+    let pictures = generate_pictures(25, 2);
+    let disk = create_disk_with_unreadable_log(&pictures, 3);
+    for _ in 0..2 {
+        let archive = Archive::open_replica(disk.clone(), true).unwrap();
+        assert!(read_all_pictures(&archive.create_reader()) == pictures);
+    }
+}
+
+#[test]
+fn a_backup_copies_or_reports_a_log_that_a_start_could_not_read() {
+    let pictures = generate_pictures(25, 2);
+    let disk = create_disk_with_unreadable_log(&pictures, 1);
+    expect_restore(&create_backup(disk.clone()), &pictures, true);
+    disk.set_unreadable_prefix(Some("log/000000000020.seg."));
+    assert!(!back_up_archive(disk, create_disk()).unwrap().is_complete());
 }
