@@ -19,14 +19,26 @@ pub struct HistoryReport {
     pub is_truncated: bool,
     /// The members by the sender's log.
     pub members: Vec<NodeId>,
-    /// The sender's configuration names no other replica.
-    pub is_configured_alone: bool,
+    pub configured: ConfiguredReplicas,
     /// The sender's log is as `root restore` wrote it.
     pub is_restored: bool,
-    /// The last term of the backup on which the sender's process started, or 0.
+    /// The last term of the backup on which the sender's process started. It is 0 without a backup,
+    /// and once the sender's history has continued from it.
     pub restored_term: u64,
     /// At the committed index of the peer, if `find_sample_index` asks for it.
     pub sample: Option<CycleSample>,
+}
+
+/// The replicas that the configuration of a sender names.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ConfiguredReplicas {
+    /// Several, which differ from the members by its log.
+    #[default]
+    Different,
+    /// Only the sender.
+    Alone,
+    /// Several, which are the members by its log.
+    Members,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,7 +162,7 @@ impl<'a> Side<'a> {
                 // Among stopped replicas, one rolled-back disk looks like a restore after a total loss.
                 if other.activity > Activity::Stopped || (is_related && other.cycle >= fork.cycle) {
                     return loses;
-                } else if is_related || fork.report.is_configured_alone {
+                } else if is_related || fork.report.configured == ConfiguredReplicas::Alone {
                     return Disputed;
                 }
             }
@@ -238,11 +250,16 @@ impl<'a> Fork<'a> {
     }
 
     /// Returns whether `root recover` has abandoned `other`, even if that has a leader. A side that
-    /// has no leader, and that `other` has outlived, is a discarded attempt.
+    /// has no leader, that `other` has outlived, and that its configuration does not name, is a
+    /// discarded attempt. So is a restored backup with no more entries than `other`.
     fn is_overriding(&self, other: &Self) -> bool {
+        let is_member = other.report.members.contains(&self.node);
+        let is_configured = self.report.configured != ConfiguredReplicas::Different;
         let is_current = self.activity == Activity::Led
-            || (self.cycle > other.cycle && other.report.members.contains(&self.node));
-        self.is_chosen && !other.has_recovered && is_current
+            || (is_member && (is_configured || self.cycle > other.cycle));
+        let is_longer = self.report.lineage.committed_index > other.report.lineage.committed_index;
+        !other.has_recovered
+            && ((self.is_chosen && is_current) || (self.is_forced && is_member && is_longer))
     }
 
     /// No criterion is proof: a restore can be a test, a voter can be isolated for any time, and a

@@ -1,8 +1,13 @@
 //! Old prefixes and discarded forks, which must neither stop nor replace the tier's history.
 
-use trackmesh_archive::MemoryFileSystem;
+use std::sync::Arc;
 
-use crate::cluster::{BACKBONE, Cluster, millis, seconds};
+use trackmesh_archive::{ArchiveReader, MemoryFileSystem};
+
+use crate::{
+    cluster::{BACKBONE, Cluster, millis, seconds},
+    operator::{list_node_ids, read_all_pictures},
+};
 
 const ALL: [usize; 3] = [0, 1, 2];
 
@@ -94,4 +99,89 @@ fn an_isolated_voter_of_the_abandoned_history_yields_to_the_restarted_majority()
     cluster.cuts.clear();
     cluster.expect_one_history(&ALL);
     assert_eq!(ALL.map(|index| cluster.count_abandoned_archives(index)), [0, 0, 1]);
+}
+
+/// Returns a tier that `root recover` created on station 0, and to which `added` were admitted.
+/// Stations 1 and 2 are paused.
+fn create_recovered_tier(added: &[usize]) -> Cluster {
+    let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
+    (1..3).for_each(|index| cluster.stations[index].is_paused = true);
+    (1..3).for_each(|index| cluster.isolate_station(index));
+    cluster.run_for(seconds(4));
+    cluster.members = list_node_ids(&[0]);
+    cluster.force_recovery(0);
+    added.iter().for_each(|&index| cluster.replace_member(None, index));
+    cluster.run_for(millis(15_500));
+    cluster
+}
+
+/// Resumes stations 1 and 2, which save for `duration_s` before they reach `members`. The stations
+/// in `stopped` are off for that time.
+fn expect_recovered_history(
+    mut cluster: Cluster,
+    members: &[usize],
+    stopped: &[usize],
+    duration_s: u64,
+) {
+    let expected = read_all_pictures(cluster.stations[0].reader.as_ref().unwrap());
+    stopped.iter().for_each(|&index| cluster.kill_station(index));
+    cluster.checks_promises = false;
+    cluster.cuts.retain(|cut| ![(1, 2), (2, 1)].contains(cut));
+    (1..3).for_each(|index| cluster.stations[index].is_paused = false);
+    cluster.run_for(seconds(duration_s));
+    cluster.cuts.clear();
+    cluster.power_cycle(stopped);
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.count_abandoned_archives(0), 0, "the recovered history was set aside");
+    assert!((1..3).all(|index| cluster.get_status(index).leader.is_none()));
+    for &index in members {
+        let reader = cluster.stations[index].reader.as_ref().unwrap();
+        assert!(read_all_pictures(reader).starts_with(&expected[..expected.len() - 1]));
+    }
+}
+
+#[test]
+fn a_restored_recovered_tier_precedes_the_abandoned_majority() {
+    for (stopped, duration_s) in [(&[][..], 60), (&[0], 3)] {
+        let mut cluster = create_recovered_tier(&[]);
+        cluster.restore_backup(0, &cluster.create_backup(0));
+        if stopped.is_empty() {
+            cluster.restart_station(0);
+            cluster.run_for(seconds(8));
+        } else {
+            let disk = Arc::new(get_disk(&cluster, 0));
+            cluster.stations[0].reader = Some(ArchiveReader::open(disk).unwrap());
+        }
+        expect_recovered_history(cluster, &[0], stopped, duration_s);
+    }
+}
+
+#[test]
+fn a_restarted_recovered_tier_precedes_the_abandoned_majority() {
+    for duration_s in [8, 60] {
+        let members = [0, 3, 4];
+        expect_recovered_history(create_recovered_tier(&[3, 4]), &members, &members, duration_s);
+    }
+}
+
+/// Its status equals that of a spare which tested a backup, and which `root replace` has admitted.
+#[test]
+#[should_panic(expected = "the recovered history was set aside")]
+fn a_recovered_replica_with_its_old_configuration_precedes_a_longer_history() {
+    let mut cluster = create_recovered_tier(&[]);
+    cluster.members = list_node_ids(&ALL);
+    expect_recovered_history(cluster, &[0], &[0], 60);
+}
+
+#[test]
+fn an_empty_member_does_not_join_a_recovery_of_the_abandoned_replicas() {
+    let mut cluster = create_recovered_tier(&[3, 4]);
+    cluster.erase_disk(0);
+    cluster.cuts.retain(|&(from, to)| from.max(to) > 2);
+    cluster.cuts.extend([(3, 4), (4, 3)]);
+    cluster.power_cycle(&[0, 3, 4]);
+    (1..3).for_each(|index| cluster.start_with_configuration(index, &ALL));
+    assert_eq!(cluster.run_until(seconds(5), |cluster| cluster.find_leader().is_some()), None);
+    cluster.cuts.retain(|&(from, to)| from.min(to) < 3);
+    cluster.expect_one_history(&[0, 3, 4]);
 }

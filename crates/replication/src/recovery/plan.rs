@@ -112,7 +112,21 @@ impl Survey<'_> {
         };
         proposal.is_superseding(&self.own.standing)
             || is_forced(proposal.round.term)
-            || (!self.others.iter().any(is_obstacle) && self.check_configuration(&nodes).is_ok())
+            || (!self.others.iter().any(is_obstacle)
+                && !self.is_member_of_other_majority(&nodes)
+                && self.check_configuration(&nodes).is_ok())
+    }
+
+    /// Returns whether `own` has no log, and a majority of its configuration, outside of
+    /// `participants`, lists it as a member. An empty log is a prefix of both sides of a fork.
+    fn is_member_of_other_majority(&self, participants: &[NodeId]) -> bool {
+        let omitted = list_nodes(&self.others, |other| {
+            self.configured.contains(&other.get_node())
+                && !participants.contains(&other.get_node())
+                && other.standing.position.index > 0
+                && other.members.contains(&self.own.get_node())
+        });
+        self.own.standing.position.index == 0 && omitted.len() > self.configured.len() / 2
     }
 
     fn iterate_all(&self) -> impl Iterator<Item = &Candidate<'_>> + Clone {

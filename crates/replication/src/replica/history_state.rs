@@ -7,10 +7,14 @@ use trackmesh_types::NodeId;
 use crate::{
     LogPosition, StorageOrigin, StoredLog,
     consensus::Consensus,
-    forks::{CycleSample, HistoryReport, Relation, Side},
+    forks::{ConfiguredReplicas, CycleSample, HistoryReport, Relation, Side},
     peers::Status,
     recovery::Standing,
 };
+
+/// A history has continued from a backup after this many further committed entries. An only member
+/// commits fewer between its start and the first status of a reachable replica.
+const CONTINUATION_ENTRY_COUNT: u64 = 5;
 
 #[derive(Default)]
 pub(super) struct HistoryState {
@@ -35,13 +39,22 @@ impl HistoryState {
     }
 
     pub fn create_report(&self, consensus: &Consensus, peer: NodeId) -> HistoryReport {
+        let (lineage, members) = (consensus.compute_lineage(), consensus.list_members());
+        let restored_position = self
+            .restored_position
+            .filter(|position| lineage.committed_index < position.index + CONTINUATION_ENTRY_COUNT);
+        let configured = match &self.configured[..] {
+            [_] => ConfiguredReplicas::Alone,
+            nodes if nodes == members => ConfiguredReplicas::Members,
+            _ => ConfiguredReplicas::Different,
+        };
         HistoryReport {
-            lineage: consensus.compute_lineage(),
+            lineage,
             is_truncated: false,
-            members: consensus.list_members(),
-            is_configured_alone: self.configured.len() == 1,
+            members,
+            configured,
             is_restored: self.is_restored(consensus),
-            restored_term: self.restored_position.map_or(0, |position| position.term),
+            restored_term: restored_position.map_or(0, |position| position.term),
             sample: self.samples.get(&peer).copied(),
         }
     }
