@@ -1,0 +1,14 @@
+# What the bug fixes cost on `reference`
+
+`trackmesh up reference --seed 9100 --duration-s 60`, release builds, on an otherwise idle AMD EPYC of 32 cores.
+The two commits ran alternately, three times each. Every run kept every promise.
+
+| figure | aedcfb8 | cc073a6 |
+|---|---|---|
+| p99 track age, ms | 127, 123, 124 | 199, 205, 207 |
+| CPU, cores | 3.71, 3.48, 3.58 | 3.94, 4.11, 4.03 |
+| radio, MB a cycle | 4.43, 4.42, 4.25 | 4.43, 4.42, 4.47 |
+| archive, bytes a track | 4.20, 4.26, 4.26 | 4.18, 4.19, 4.20 |
+
+The cause of the 80 ms is not traced. In a run this short, one slow cycle sets the p99. The searches for a
+misalignment after a picture are the first suspect: on `field` they raised the slowest root input from 96 to 142 ms.
