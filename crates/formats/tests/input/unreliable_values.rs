@@ -332,3 +332,44 @@ fn a_track_that_has_coasted_for_three_scans_states_no_description() {
     });
     assert_eq!([counts[0], counts[5]], [1, 0]);
 }
+
+/// The input equals that of `a_fast_clock_of_the_node_and_the_radar_refuses_no_fix`.
+#[test]
+#[should_panic(expected = "the delayed fix is current")]
+fn a_fix_that_is_delayed_from_the_start_is_not_current() {
+    let fault = find_fault_after_fixes(json!({}), FIX, true, |seconds| seconds - 60);
+    assert_eq!(fault, Some(FeedFault::NoOwnPosition), "the delayed fix is current");
+}
+
+#[test]
+#[should_panic(expected = "the manual position is current")]
+fn a_manual_position_of_a_moving_vessel_is_not_current() {
+    let mut sensor = create_sensor(json!({}));
+    for seconds in 0..30 {
+        let fix = (FIX.replace("000000", &format!("0000{seconds:02}")))
+            .replace("6300.000", &format!("6300.{:03}", 3 * seconds.min(10)))
+            .replace(",,,A", if seconds < 10 { ",,,A" } else { ",,,M" });
+        let _ = add_sentences(&mut sensor, f64::from(seconds), &[&fix, &build_target(1, 5.0, 0.0)]);
+    }
+    let fault = find_fault(&sensor, 29.0);
+    assert_eq!(fault, Some(FeedFault::NoOwnPosition), "the manual position is current");
+}
+
+#[test]
+#[should_panic(expected = "the boat is missing")]
+fn a_helicopter_that_follows_a_fast_boat_does_not_hide_it() {
+    assert_eq!(count_tracks_of_pair(20, &[14, 14, 10, 5, 5]), Some(2));
+    assert_eq!(count_tracks_of_pair(20, &[18, 18, 10, 5, 5]), Some(2), "the boat is missing");
+}
+
+#[test]
+#[should_panic(expected = "the track is stale")]
+fn a_track_that_is_not_coasted_stays_fresh_after_its_secondary_age_saturates() {
+    let mut sensor = create_fixed_sensor();
+    let record = Record { is_secondary_age: true, speed_mps: 100, ..Record::default() };
+    for (seconds, age_code) in [(63, 252), (65, 255), (67, 255), (69, 255)] {
+        let position_m = [0, 100 * seconds as i32];
+        Record { age_code: Some(age_code), position_m, ..record }.add_to(&mut sensor, seconds);
+    }
+    assert_eq!(list_tracks(&mut sensor, 69.0)[0].time, get_time(69.0), "the track is stale");
+}

@@ -153,3 +153,15 @@ fn a_range_scale_error_within_the_gates_moves_no_healthy_radar() {
     let shift_m = sector.radars[1].bias.mean.position_m[0].abs();
     assert!(shift_m < 40.0, "the healthy radar is moved by {shift_m} m");
 }
+
+/// Over a compact group, a shift resembles a rotation about the distant radar.
+#[test]
+#[should_panic(expected = "false correction")]
+fn a_position_error_near_a_compact_group_rotates_no_healthy_radar() {
+    for seed in 0..8 {
+        let mut sector = Sector::new(seed, 2, create_group(seed, 8, -5e3, 700.0));
+        (sector.radars[0].position_m, sector.radars[1].position_m) = ([-8e3, 0.0], [8e3, 0.0]);
+        sector.radars[0].true_bias.position_m = [0.0, 1200.0];
+        run_without_correction(&mut sector, 60);
+    }
+}

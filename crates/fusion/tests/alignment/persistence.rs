@@ -142,3 +142,36 @@ fn a_correction_goes_after_the_repair_of_a_fault_that_changed_during_a_restart()
     sector.radars[0].true_bias = Bias::default();
     assert_accurate_tracks(&mut sector, false);
 }
+
+#[test]
+#[should_panic(expected = "mean_error_m")]
+fn a_correction_goes_after_a_repair_during_an_outage_beyond_the_stale_limit() {
+    for is_repaired in [false, true] {
+        let mut sector = create_corrected_sector(HEADING_ERROR);
+        run_failover(&mut sector, 30);
+        sector.run_cycles(20);
+        sector.radars[0].is_silent = true;
+        assert!(sector.run_cycles(45).tracks.is_empty());
+        if is_repaired {
+            sector.radars[0].true_bias = Bias::default();
+        }
+        restart_first_radar(&mut sector);
+        assert_accurate_tracks(&mut sector, !is_repaired);
+    }
+}
+
+#[test]
+#[should_panic(expected = "mean_error_m")]
+fn a_repair_removes_the_alarm_of_an_error_that_the_solver_still_estimates() {
+    let mut sector = Sector::new(1, 3, create_ships(1, 30));
+    sector.radars[0].true_bias.position_m = [260.0, 0.0];
+    run_without_correction(&mut sector, 30);
+    hide_targets(&mut sector, 1..3, 0..30);
+    for outage_cycles in [5, 700] {
+        sector.radars[0].is_silent = true;
+        sector.run_cycles(outage_cycles);
+        sector.radars[0].true_bias = Bias::default();
+        restart_first_radar(&mut sector);
+        assert_accurate_tracks(&mut sector, false);
+    }
+}
