@@ -413,3 +413,106 @@ fn a_radar_whose_clock_restarts_in_1970_repeats_no_scope() {
     network.call(0, |mesh, _| mesh.restore_time(stored));
     assert_eq!(get_errors_s(&network, 0), [0, 0]);
 }
+
+/// Runs station `index` alone with its clock `error_s` ahead, starts the others, and restarts it
+/// with a right clock.
+fn restart_after_clock_error(network: &mut Network, index: usize, error_s: i64) {
+    start_station(network, index, error_s * SECOND as i64, Some(30));
+    network.run_for(3 * SECOND);
+    let stored = network.get_mesh(index).get_stored_time();
+    network.kill(index);
+    for other_index in 0..index {
+        network.start_with_offer(other_index, SinkOffer::Candidate { rank: 0 });
+    }
+    network.run_for(10 * SECOND);
+    network.stations[index].wall_error = 0;
+    network.start(index);
+    network.call(index, |mesh, _| mesh.restore_time(stored));
+    network.run_for(10 * SECOND);
+}
+
+#[track_caller]
+fn assert_same_scope(network: &Network) {
+    assert_eq!(network.get_scope(0), network.get_scope(1), "the nodes form two partitions");
+    assert_one_partition(network);
+}
+
+#[test]
+#[should_panic(expected = "the cycles are ahead")]
+fn a_past_clock_error_of_a_radar_moves_no_cycles_of_other_nodes() {
+    let mut network = create_stopped_network(1, 3);
+    restart_after_clock_error(&mut network, 2, 500);
+    assert!(get_errors_s(&network, 0)[1] <= 0, "the cycles are ahead");
+}
+
+#[test]
+#[should_panic(expected = "the nodes form two partitions")]
+fn a_radar_that_stored_future_cycles_joins_a_radar_with_its_time() {
+    let mut network = create_stopped_network(0, 2);
+    restart_after_clock_error(&mut network, 1, 3600);
+    assert_same_scope(&network);
+    assert_error_below(&mut network, 5 * SECOND, 10 * MILLISECOND);
+}
+
+#[test]
+#[should_panic(expected = "the nodes form two partitions")]
+fn a_radar_with_an_empty_disk_joins_a_radar_with_a_large_cycle_offset() {
+    let mut network = create_stopped_network(0, 2);
+    (0..2).for_each(|index| network.start(index));
+    network.call(0, |mesh, _| mesh.restore_time(StoredTime { cycle_offset_s: 3600, cycle: None }));
+    network.run_for(25 * SECOND);
+    assert_same_scope(&network);
+}
+
+#[test]
+#[should_panic(expected = "the replica repeats cycles")]
+fn a_radar_whose_clock_is_behind_rewinds_no_replica() {
+    let mut network = create_stopped_network(1, 2);
+    network.start_with_offer(0, SinkOffer::Candidate { rank: 0 });
+    network.run_for(10 * SECOND);
+    start_station(&mut network, 1, -9 * SECOND as i64, Some(28_800));
+    network.run_for(5 * SECOND);
+    assert!(get_errors_s(&network, 0)[1] >= 0, "the replica repeats cycles");
+}
+
+#[test]
+#[should_panic(expected = "the nodes form two partitions")]
+fn radars_whose_clocks_were_corrected_before_contact_share_the_true_time() {
+    let mut network = create_stopped_network(0, 2);
+    network.stations[0].group = 1;
+    for (index, error_s) in [(0, -28_790), (1, -28_730)] {
+        start_station(&mut network, index, error_s * SECOND as i64, Some(28_800));
+    }
+    network.run_for(3 * SECOND);
+    network.stations.iter_mut().for_each(|station| station.wall_error = 0);
+    network.run_for(3 * SECOND);
+    network.stations[0].group = 0;
+    network.run_for(6 * SECOND);
+    assert_same_scope(&network);
+    assert_error_below(&mut network, 5 * SECOND, 10 * MILLISECOND);
+}
+
+#[test]
+#[should_panic(expected = "the nodes form two partitions")]
+fn two_radars_whose_clocks_are_thirty_seconds_apart_form_one_partition() {
+    let mut network = create_stopped_network(0, 2);
+    start_station(&mut network, 0, 0, Some(28_800));
+    start_station(&mut network, 1, 30 * SECOND as i64, Some(28_800));
+    network.run_for(25 * SECOND);
+    assert_same_scope(&network);
+}
+
+#[test]
+#[should_panic(expected = "the global time is wrong")]
+fn a_radar_with_an_unset_clock_does_not_affect_the_global_time() {
+    let mut network = create_stopped_network(3, 5);
+    start_station(&mut network, 3, 0, Some(28_800));
+    start_station(&mut network, 4, 1000 * SECOND as i64 - EPOCH, Some(28_800));
+    network.run_for(4 * SECOND);
+    for (index, wall_error) in [(0, 0), (1, -HOUR), (2, 300 * MILLISECOND as i64)] {
+        start_station(&mut network, index, wall_error, None);
+    }
+    network.run_for(20 * SECOND);
+    assert_eq!(network.get_scope(0), Some(Scope::Global));
+    assert_eq!(get_errors_s(&network, 0)[0], 0, "the global time is wrong");
+}

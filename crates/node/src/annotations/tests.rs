@@ -372,3 +372,19 @@ fn a_stale_alarm_needs_four_pictures_without_data() {
         }
     }
 }
+
+/// The merge's `age_cycles` and `previous_cycle` omit the cycles that a forward clock step passed over.
+#[test]
+#[should_panic(expected = "the stale alarm is late")]
+fn a_forward_clock_step_delays_no_stale_alarm() {
+    let mut log = Log::new(vec![build_track(1, 0.0)]);
+    log.watch_track(1);
+    for (age_cycles, gap) in (1..).zip([1, 1, 31, 1, 1]) {
+        let mut picture = Picture::create_empty(log.picture.cycle + gap, Scope::Global);
+        picture.previous_cycle = Some(picture.cycle - 1);
+        picture.tracks = vec![Track { age_cycles, ..build_track(1, 0.0) }];
+        Evaluation::new(log.picture.into()).continue_annotations(&mut picture);
+        log.picture = picture;
+    }
+    assert_eq!(log.list_open_alarms(), [(AlarmCause::Stale, 1)], "the stale alarm is late");
+}

@@ -126,3 +126,17 @@ fn the_first_list_after_a_restart_waits_for_most_of_the_observed_scan() {
     restarted.feed.restore_scan_period(driver.feed.get_scan_period_s().unwrap());
     assert_eq!((0..20).find(|&time_s| restarted.poll_tracks(time_s).is_some()), Some(8));
 }
+
+/// The input of the pause, which is discarded, held the end of the first target.
+#[test]
+#[should_panic(expected = "the source continues with another target")]
+fn a_number_reused_in_a_short_pause_names_a_new_source() {
+    let mut driver = Driver::new(10);
+    driver.send_target(1.0);
+    (0..10).for_each(|time_s| drop(driver.poll_tracks(time_s)));
+    driver.send_target(1.0);
+    assert_eq!(driver.poll_tracks(10).unwrap(), [[1, 0, 100]]);
+    driver.poll_tracks(25);
+    driver.send_target(1.22);
+    assert!(driver.poll_tracks(26).unwrap().is_empty(), "the source continues with another target");
+}
