@@ -76,10 +76,13 @@ impl NetworkClock {
         parent: Option<PeerTime>,
         is_replica: bool,
     ) {
-        if self.is_wall_corrected(now) {
+        if self.is_wall_corrected(now) || self.is_wall_only_candidate(now, neighbours) {
             let stored = self.get_stored_time(now);
             self.offset = self.wall_offset.saturating_add(self.cycle_offset);
             self.restore_time(now, stored);
+        }
+        if !is_replica && self.is_stored_cycle_refuted(now, neighbours) {
+            self.set_cycle_offset(self.get_confirmed_cycle_offset());
         }
         if let Some(peer) = self.find_better_time(now, neighbours, is_replica) {
             self.has_adopted_shared_time = self.count_support(now, neighbours, peer).is_shared;
@@ -121,6 +124,36 @@ impl NetworkClock {
             && !fits_cycles(self.get_unix_offset());
         is_clock_set(now, self.wall_offset)
             && (is_better || !is_clock_set(now, self.get_unix_offset()))
+    }
+
+    /// Returns whether this node and a neighbour have different times, no clock shows any of the
+    /// times, and the wall clock has stepped forward.
+    fn is_wall_only_candidate(&self, now: Micros, neighbours: &[PeerTime]) -> bool {
+        let own = self.to_peer_time();
+        let has_other_time = |peer: &PeerTime| {
+            is_clock_set(now, peer.get_unix_offset())
+                && !own.is_near_unix_offset(peer.get_unix_offset())
+        };
+        let lacks_support =
+            |&time: &PeerTime| self.count_support(now, neighbours, time) == Support::default();
+        self.wall_offset > self.get_unix_offset() + MAX_REWIND
+            && is_clock_set(now, self.wall_offset)
+            && neighbours.iter().any(has_other_time)
+            && neighbours.iter().chain([&own]).all(lacks_support)
+    }
+
+    /// Returns whether only the stored cycle separates this node from a neighbour whose wall clock
+    /// shows the same time, and which has the confirmed cycle offset.
+    fn is_stored_cycle_refuted(&self, now: Micros, neighbours: &[PeerTime]) -> bool {
+        let own = self.to_peer_time();
+        !self.is_shared
+            && is_clock_set(now, self.get_unix_offset())
+            && neighbours.iter().any(|peer| {
+                peer.evidence.is_corroborated
+                    && peer.is_near_unix_offset(self.get_unix_offset())
+                    && peer.cycle_offset == self.get_confirmed_cycle_offset()
+                    && !peer.has_similar_cycle_offset(own)
+            })
     }
 
     /// Returns a neighbour whose time has more support than that of this node, or wins a tie.

@@ -446,7 +446,6 @@ fn a_past_clock_error_of_a_radar_moves_no_cycles_of_other_nodes() {
 }
 
 #[test]
-#[should_panic(expected = "the nodes form two partitions")]
 fn a_radar_that_stored_future_cycles_joins_a_radar_with_its_time() {
     let mut network = create_stopped_network(0, 2);
     restart_after_clock_error(&mut network, 1, 3600);
@@ -476,7 +475,6 @@ fn a_radar_whose_clock_is_behind_rewinds_no_replica() {
 }
 
 #[test]
-#[should_panic(expected = "the nodes form two partitions")]
 fn radars_whose_clocks_were_corrected_before_contact_share_the_true_time() {
     let mut network = create_stopped_network(0, 2);
     network.stations[0].group = 1;

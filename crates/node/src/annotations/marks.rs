@@ -14,7 +14,9 @@ pub const MAX_TOLERATED_AGE_CYCLES: u32 = 3;
 pub fn record_skipped_cycles(previous: &Picture, picture: &mut Picture) {
     let mut counts = previous.control_state.skipped_cycle_counts;
     counts.rotate_right(1);
-    counts[0] = picture.cycle.cycles_since(previous.cycle + 1).try_into().unwrap_or(u32::MAX);
+    // Until `link_picture`, `previous_cycle` is past the cycles of a clock step, which age no track.
+    let previous_cycle = picture.previous_cycle.unwrap_or(previous.cycle).max(previous.cycle);
+    counts[0] = picture.cycle.cycles_since(previous_cycle + 1).try_into().unwrap_or(u32::MAX);
     picture.control_state.skipped_cycle_counts = counts;
 }
 

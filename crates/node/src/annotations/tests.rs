@@ -375,7 +375,6 @@ fn a_stale_alarm_needs_four_pictures_without_data() {
 
 /// The merge's `age_cycles` and `previous_cycle` omit the cycles that a forward clock step passed over.
 #[test]
-#[should_panic(expected = "the stale alarm is late")]
 fn a_forward_clock_step_delays_no_stale_alarm() {
     let mut log = Log::new(vec![build_track(1, 0.0)]);
     log.watch_track(1);
