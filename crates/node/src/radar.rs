@@ -404,7 +404,9 @@ impl Radar {
             }
             self.bias = reset_alignment_bias(self.bias);
         }
-        self.bias = reply.bias.unwrap_or(self.bias);
+        // An estimate that accompanies a removal is from before the repair.
+        let is_removal = labels.alignment == Some(Alignment::default());
+        self.bias = reply.bias.filter(|_| !is_removal).unwrap_or(self.bias);
         self.reply_deadline = Instant(0);
         if let Some((totals, sink_load)) = reply.totals {
             self.rate_control.sink_load = Some(sink_load);

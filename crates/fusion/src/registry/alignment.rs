@@ -32,13 +32,15 @@ const MAX_SEARCHES_PER_CYCLE: usize = 4;
 const RETRY_CYCLES: u32 = 4;
 /// Without a contradiction, the period doubles up to this value.
 const MAX_RETRY_CYCLES: u32 = 32;
+/// Noise does not outweigh this log-likelihood ratio, but a rotation of well-spread targets does.
+const MAX_TRANSLATION_EVIDENCE: f64 = 15.0;
 
 /// The result of a search that has found a gross transform.
 enum Finding {
     /// The transform corrects these radars.
     Error(Attribution, RigidTransform, Vec<NodeId>),
-    /// The inverse error of this witness explains it as well.
-    Undecided(NodeId),
+    /// The inverse error of this witness explains it as well. The number is the rotation evidence.
+    Undecided(NodeId, f64),
 }
 
 /// Marks the active radars that are far from the others and from the root, and agree with no other.
@@ -127,6 +129,9 @@ pub fn correct_radars(store: &mut Store, survey: &Survey, solver: &mut BiasSolve
     for (&id, radar) in &mut store.radars {
         expire_corroboration(radar, cycle);
         let state = &mut radar.alignment;
+        if state.doubt_cycles == 0 {
+            state.translation_evidence = 0.0;
+        }
         state.has_bias_estimate = solver.get_estimate(id).is_some();
         state.gross_bias = (solver.get_estimate(id).map(|estimate| estimate.mean))
             .map(|mean| Alignment { heading_deg: mean.heading_deg, offset_m: mean.position_m })
@@ -171,8 +176,10 @@ pub fn correct_radars(store: &mut Store, survey: &Survey, solver: &mut BiasSolve
         let states = store.radars[&id].alignment.list_recent_tracks(cycle).copied().collect();
         correct_sudden_fault(store, solver, id, &transform, states);
     }
-    let removals = store.radars.iter().filter(|(_, radar)| radar.alignment.is_removing());
-    removals.for_each(|(&id, _)| _ = solver.remove_radar(id));
+    for (&id, radar) in store.radars.iter_mut().filter(|(_, radar)| radar.alignment.is_removing()) {
+        solver.remove_radar(id);
+        radar.alignment.gross_bias = None;
+    }
     search_transforms((store, survey), solver, suspects, cycle);
 }
 
@@ -231,7 +238,7 @@ fn search_transforms(
         let findings: Vec<_> = suspects.iter().filter_map(register).collect();
         let errors = findings.iter().filter_map(|(_, finding)| match finding {
             Finding::Error(attribution, transform, ids) => Some((attribution, ids, transform)),
-            Finding::Undecided(_) => None,
+            Finding::Undecided(..) => None,
         });
         let Some((_, faulty_ids, transform)) = errors.min_by_key(|error| error.0) else {
             return findings.iter().for_each(|(id, finding)| mark_undecided(store, *id, finding));
@@ -248,7 +255,11 @@ fn search_transforms(
 
 /// Raises the alarm for `id` and its witness, once other radars have had time to decide between them.
 fn mark_undecided(store: &mut Store, id: NodeId, finding: &Finding) {
-    if let Finding::Undecided(witness_id) = *finding
+    if let (&Finding::Undecided(_, evidence), Some(radar)) = (finding, store.radars.get_mut(&id)) {
+        let sum = &mut radar.alignment.translation_evidence;
+        *sum = (*sum - evidence.min(0.0)).min(MAX_TRANSLATION_EVIDENCE);
+    }
+    if let Finding::Undecided(witness_id, _) = *finding
         && store.radars[&id].alignment.doubt_cycles >= 2 * RETRY_CYCLES
     {
         let end_cycle = store.open_cycle + u64::from(2 * MAX_RETRY_CYCLES);
@@ -273,7 +284,9 @@ fn register_radar(store: &Store, survey: &Survey, id: NodeId, cycle: Cycle) -> O
         return Some(Finding::Error(attribution, hypothesis.transform, vec![id]));
     }
     Some(match comparison.list_faulty_witnesses(&hypothesis, witness_id) {
-        ids if ids.is_empty() => Finding::Undecided(witness_id),
+        ids if ids.is_empty() => {
+            Finding::Undecided(witness_id, comparison.compute_rotation_evidence(&hypothesis))
+        }
         ids => Finding::Error(Attribution::WitnessRotation, hypothesis.transform.invert(), ids),
     })
 }

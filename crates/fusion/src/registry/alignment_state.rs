@@ -142,6 +142,8 @@ pub struct AlignmentState {
     pub gross_bias: Option<Alignment>,
     /// The solver has an estimate, which a new boot gets. Otherwise only the radar has `gross_bias`.
     pub has_bias_estimate: bool,
+    /// The sum of the log-likelihood ratios of its undecided searches that favoured a translation.
+    pub translation_evidence: f64,
     /// Data before this cycle was made with another correction.
     pub applied_since: Cycle,
     pub jumps: FxHashMap<TrackNumber, Jump>,
@@ -288,7 +290,7 @@ impl AlignmentState {
         if std::mem::replace(&mut self.boot, boot) != boot {
             // A radar keeps no correction across a restart.
             (self.commanded, self.is_corroborated) = (self.commanded.or(self.applied), false);
-            if let Some(bias) = self.gross_bias.take().filter(|_| !self.has_bias_estimate) {
+            if let Some(bias) = self.gross_bias.take_if(|_| !self.has_bias_estimate) {
                 self.command_lost_bias(bias);
             }
         }

@@ -211,13 +211,15 @@ fn find_end_reason(
 }
 
 fn end_track(store: &mut Store, handle: Handle, reason: EndReason, expiry_cycle: Cycle) {
-    let is_expired = store.tracks[handle].data.is_some_and(|data| data.cycle < expiry_cycle);
+    let data = store.tracks[handle].data;
+    let is_expired = data.is_some_and(|data| data.cycle < expiry_cycle);
     for source in store.tracks[handle].get_live_sources().to_vec() {
         if store.remove_binding(source).is_some()
             && is_expired
             && let Some(radar) = store.radars.get_mut(&source.radar)
         {
             radar.expiry_cycles.insert(source.number, store.open_cycle);
+            radar.alignment.keep_earlier_track(data);
         }
     }
     store.tracks.end_track(handle, reason, store.open_cycle);

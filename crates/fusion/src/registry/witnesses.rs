@@ -12,11 +12,14 @@ use super::{
     survey::Survey,
     track::TrackState,
 };
-use crate::bias::{
-    polar_error::PolarError,
-    references::References,
-    registration::{Hypothesis, MAX_OFFSET_M, MIN_EVIDENCE, Registration, is_rotation_about},
-    rigid::{Point, RigidTransform, measure_squared_m2},
+use crate::{
+    bias::{
+        polar_error::PolarError,
+        references::References,
+        registration::{Hypothesis, MAX_OFFSET_M, MIN_EVIDENCE, Registration, is_rotation_about},
+        rigid::{Point, RigidTransform, measure_squared_m2},
+    },
+    estimate::{add_scaled, subtract},
 };
 
 /// Of the tracks that a witness covers, and of the others.
@@ -30,6 +33,8 @@ const CHANCE_VARIANCE_FACTOR: f64 = 2.0;
 pub const MIN_COMMON_TRACK_COUNT: usize = 2;
 /// Radars within this distance may be on one ship, and share its compass.
 const MAX_PLATFORM_LENGTH_M: f64 = 400.0;
+/// The matches must be this many times likelier with a rotation than with a translation alone.
+const MIN_ROTATION_LIKELIHOOD_RATIO: f64 = 50.0;
 
 /// Why the error is that of the radar and not of its witnesses, the strongest reason first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -181,6 +186,31 @@ impl<'a> Comparison<'a> {
         Some(match_counts.into_iter().max_by_key(|&(_, count)| count)?.0)
     }
 
+    /// Returns whether the matches fit `hypothesis` clearly better than any translation. Over a compact
+    /// group, a position error of one radar resembles a rotation about another.
+    fn excludes_translation(&self, hypothesis: &Hypothesis) -> bool {
+        // Searches repeat without limit, so one of them must also outweigh the earlier ones.
+        self.compute_rotation_evidence(hypothesis) - self.radar.alignment.translation_evidence
+            > libm::log(MIN_ROTATION_LIKELIHOOD_RATIO)
+    }
+
+    /// Returns the log-likelihood ratio of `hypothesis` and the best translation of its matches.
+    pub fn compute_rotation_evidence(&self, hypothesis: &Hypothesis) -> f64 {
+        let match_count = hypothesis.matches.len() as f64;
+        let compute_scatter_m2 = |transform: &RigidTransform| {
+            let residuals_m = hypothesis.matches.iter().map(|m| {
+                let position_m = transform.apply(self.points[m.point_index].estimate.position_m);
+                subtract(self.references.points[m.reference_index].estimate.position_m, position_m)
+            });
+            let mean_m =
+                residuals_m.clone().fold([0.0; 2], |sum, r| add_scaled(sum, 1.0 / match_count, r));
+            residuals_m.map(|residual_m| measure_squared_m2(residual_m, mean_m)).sum::<f64>()
+        };
+        // The stated variances include errors common to all tracks, so the scatter estimates the noise.
+        let translation_m2 = compute_scatter_m2(&RigidTransform::new([[0.0; 2]; 2], 0.0));
+        (match_count - 1.0) * libm::log(translation_m2 / compute_scatter_m2(&hypothesis.transform))
+    }
+
     /// Returns `None` if the inverse error of `witness_id` explains `hypothesis` as well.
     pub fn attribute_error(
         &self,
@@ -199,7 +229,10 @@ impl<'a> Comparison<'a> {
             (transform.transform_point(point), sources)
         });
         let has_jumped = |radar: &RadarState| radar.alignment.displaced_from.is_some();
-        if is_centre(self.radar, transform) && !is_centre(witness, transform) {
+        if is_centre(self.radar, transform)
+            && !is_centre(witness, transform)
+            && self.excludes_translation(hypothesis)
+        {
             return Some(Attribution::Rotation);
         } else if has_jumped(self.radar) && !has_jumped(witness) {
             return Some(Attribution::PositionJump);
@@ -236,6 +269,7 @@ impl<'a> Comparison<'a> {
                 && transform.invert().transform_point(point).is_far_from(point)
         });
         let is_faulty = !is_centre(self.radar, transform)
+            && self.excludes_translation(hypothesis)
             && 2 * refuting_tracks.count() < hypothesis.matches.len();
         if is_faulty { ids } else { Vec::new() }
     }

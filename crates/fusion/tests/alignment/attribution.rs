@@ -155,13 +155,23 @@ fn a_range_scale_error_within_the_gates_moves_no_healthy_radar() {
 }
 
 /// Over a compact group, a shift resembles a rotation about the distant radar.
-#[test]
-#[should_panic(expected = "false correction")]
-fn a_position_error_near_a_compact_group_rotates_no_healthy_radar() {
-    for seed in 0..8 {
+fn assert_no_rotation_for_position_error(seeds: Range<u64>) {
+    for seed in seeds {
         let mut sector = Sector::new(seed, 2, create_group(seed, 8, -5e3, 700.0));
         (sector.radars[0].position_m, sector.radars[1].position_m) = ([-8e3, 0.0], [8e3, 0.0]);
         sector.radars[0].true_bias.position_m = [0.0, 1200.0];
-        run_without_correction(&mut sector, 60);
+        run_without_correction(&mut sector, 120);
     }
+}
+
+#[test]
+fn a_position_error_near_a_compact_group_rotates_no_healthy_radar() {
+    assert_no_rotation_for_position_error(0..8);
+}
+
+/// In 2 of 100 seeds, the noise of the tracks resembles the rotation.
+#[test]
+#[should_panic(expected = "false correction")]
+fn noise_does_not_turn_a_position_error_into_a_rotation() {
+    assert_no_rotation_for_position_error(8..100);
 }

@@ -144,7 +144,6 @@ fn a_correction_goes_after_the_repair_of_a_fault_that_changed_during_a_restart()
 }
 
 #[test]
-#[should_panic(expected = "mean_error_m")]
 fn a_correction_goes_after_a_repair_during_an_outage_beyond_the_stale_limit() {
     for is_repaired in [false, true] {
         let mut sector = create_corrected_sector(HEADING_ERROR);
@@ -161,7 +160,6 @@ fn a_correction_goes_after_a_repair_during_an_outage_beyond_the_stale_limit() {
 }
 
 #[test]
-#[should_panic(expected = "mean_error_m")]
 fn a_repair_removes_the_alarm_of_an_error_that_the_solver_still_estimates() {
     let mut sector = Sector::new(1, 3, create_ships(1, 30));
     sector.radars[0].true_bias.position_m = [260.0, 0.0];

@@ -257,7 +257,8 @@ impl Sector {
                 radar.alignment = (alignment != Alignment::default()).then_some(alignment);
                 (radar.bias, radar.alignment_cycle) = (reset_alignment_bias(radar.bias), cycle);
             }
-            radar.bias = self.solver.get_estimate(id).unwrap_or(radar.bias);
+            let is_removal = update.alignment == Some(Alignment::default());
+            radar.bias = self.solver.get_estimate(id).filter(|_| !is_removal).unwrap_or(radar.bias);
         }
         picture
     }
