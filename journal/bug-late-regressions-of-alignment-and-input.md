@@ -12,3 +12,9 @@ The independent test of the last changes found them on real processes.
 | A track with only an SSR age stays stale once its transponder is silent | A saturated age outweighs CST = 0 | `after_its_secondary_age_saturates` |
 
 The last three are open, and no fix was tried. Each is the cost of accepting a similar, valid input. Possible evidence to tell them apart: earlier motion of the sender, an explicit SFC flag, and CST = 0.
+
+## Fixes
+
+- **Rotation.** It is attributed only if the matches are 50 times likelier with it than with a translation. That alone failed: searches repeat, and noise once reached a log-likelihood ratio of 9.4. So a search must also outweigh the earlier ones that favoured a translation. Over 100 seeds of 120 cycles, the healthy radar is rotated in 2 (before: 77), which `noise_does_not_turn_a_position_error` shows. A heading error of 10° with 5 compact ships is corrected in 79, as before. Cost: a rotation that the shape of the group does not show stays uncorrected, with an alarm for both radars.
+- **Long outage.** A track that expires leaves its state as an earlier track.
+- **Repaired position.** A removal clears `gross_bias` with the estimate. That alone failed: `record_boot` dropped `gross_bias`, so a repair in the first request of a boot went unnoticed. It now stays while the solver has an estimate. A radar also ignores an estimate in the reply that removes its correction.
