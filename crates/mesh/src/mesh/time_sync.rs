@@ -294,9 +294,13 @@ impl Mesh {
             let times = self.list_radar_times().filter(|&time| shows_time(*wall, time));
             let vote_sum: i32 =
                 times.map(|time| if time.evidence.is_corroborated { 1 } else { -1 }).sum();
-            (!self.clock.is_plausible(now, *wall), Reverse(vote_sum.max(0)), wall.get_middle())
+            let is_near = |other: &&OffsetBounds| {
+                other.get_middle().abs_diff(wall.get_middle()) < MAX_REWIND as u64
+            };
+            let support = (vote_sum.max(0), walls.iter().filter(is_near).count());
+            (!self.clock.is_plausible(now, *wall), Reverse(support), wall.get_middle())
         };
-        if let Some(wall) = walls.into_iter().min_by_key(rank) {
+        if let Some(wall) = walls.iter().copied().min_by_key(rank) {
             self.clock.confirm_wall_clock(now, wall);
         }
     }

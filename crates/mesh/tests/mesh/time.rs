@@ -503,11 +503,21 @@ fn two_radars_whose_clocks_are_thirty_seconds_apart_form_one_partition() {
 #[test]
 #[should_panic(expected = "the global time is wrong")]
 fn a_radar_with_an_unset_clock_does_not_affect_the_global_time() {
+    assert_true_global_time_with_unset_radar(HOUR);
+}
+
+#[test]
+fn two_replica_clocks_within_two_seconds_outvote_an_earlier_one() {
+    assert_true_global_time_with_unset_radar(300 * MILLISECOND as i64);
+}
+
+/// One replica's clock is right, one is an hour behind, and one has `third_wall_error`.
+fn assert_true_global_time_with_unset_radar(third_wall_error: i64) {
     let mut network = create_stopped_network(3, 5);
     start_station(&mut network, 3, 0, Some(28_800));
     start_station(&mut network, 4, 1000 * SECOND as i64 - EPOCH, Some(28_800));
     network.run_for(4 * SECOND);
-    for (index, wall_error) in [(0, 0), (1, -HOUR), (2, 300 * MILLISECOND as i64)] {
+    for (index, wall_error) in [(0, 0), (1, -HOUR), (2, third_wall_error)] {
         start_station(&mut network, index, wall_error, None);
     }
     network.run_for(20 * SECOND);
