@@ -33,3 +33,7 @@ a track now states nothing, and the root keeps the last description while the fu
 **Found later.** Without that rule, a silent transponder's last, wrong squawk hid one that a radar stated in
 each scan. Against a silent transponder, a statement is now dated by its last repeat. Still open: a new leader
 dates all statements alike (`a_new_root_merge_shows_the_newer_of_two_stated_squawks`).
+
+**Undone.** Dating by the last repeat made 7700 revert to a coasting radar's older squawk, without any fault,
+which is worse than the wrong last message that it repaired. A third independent test found that. Both cases
+need the time of the radar's observation in the statement.

@@ -172,3 +172,21 @@ fn a_backup_copies_or_reports_a_log_that_a_start_could_not_read() {
     disk.set_unreadable_prefix(Some("log/000000000020.seg."));
     assert!(!back_up_archive(disk, create_disk()).unwrap().is_complete());
 }
+
+#[test]
+fn of_two_logs_that_starts_could_not_read_the_one_of_the_later_term_continues() {
+    let pictures = generate_pictures(25, 2);
+    let disk = create_disk_with_unreadable_log(&pictures, 0);
+    disk.set_unreadable_prefix(Some("log"));
+    let mut archive = Archive::open_replica(disk.clone(), true).unwrap();
+    archive.save_checkpoint(&create_checkpoint(&pictures, 20)).unwrap();
+    let mut entry = crate::create_entry(&pictures, 21);
+    entry.position.term = 2;
+    archive.append_entries(2, &[entry]).unwrap();
+    archive.mark_committed(21);
+    drop(archive);
+    drop(Archive::open_replica(disk.clone(), true).unwrap());
+    disk.set_unreadable_prefix(None);
+    let archive = Archive::open_replica(disk, true).unwrap();
+    assert_eq!(read_all_pictures(&archive.create_reader()).len(), 21);
+}

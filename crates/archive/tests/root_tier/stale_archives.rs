@@ -104,7 +104,10 @@ fn an_isolated_voter_of_the_abandoned_history_yields_to_the_restarted_majority()
 /// Returns a tier that `root recover` created on station 0, and to which `added` were admitted.
 /// Stations 1 and 2 are paused.
 fn create_recovered_tier(added: &[usize]) -> Cluster {
-    let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
+    recover_tier(Cluster::initialize_tier(&ALL, BACKBONE, 1), added)
+}
+
+fn recover_tier(mut cluster: Cluster, added: &[usize]) -> Cluster {
     (1..3).for_each(|index| cluster.stations[index].is_paused = true);
     (1..3).for_each(|index| cluster.isolate_station(index));
     cluster.run_for(seconds(4));
@@ -184,4 +187,55 @@ fn an_empty_member_does_not_join_a_recovery_of_the_abandoned_replicas() {
     assert_eq!(cluster.run_until(seconds(5), |cluster| cluster.find_leader().is_some()), None);
     cluster.cuts.retain(|&(from, to)| from.min(to) < 3);
     cluster.expect_one_history(&[0, 3, 4]);
+}
+
+#[test]
+#[should_panic(expected = "the abandoned replicas have a leader")]
+fn a_member_with_a_backup_from_before_the_recovery_does_not_join_the_abandoned_replicas() {
+    let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
+    let backup = cluster.create_backup(0);
+    cluster.run_for(seconds(3));
+    let mut cluster = recover_tier(cluster, &[3, 4]);
+    cluster.checks_promises = false;
+    cluster.restore_backup(0, &backup);
+    cluster.cuts.retain(|&(from, to)| from.max(to) > 2);
+    cluster.cuts.extend([(3, 4), (4, 3)]);
+    cluster.power_cycle(&[0, 3, 4]);
+    (1..3).for_each(|index| cluster.start_with_configuration(index, &ALL));
+    cluster.run_for(seconds(5));
+    assert!(cluster.get_status(1).leader.is_none(), "the abandoned replicas have a leader");
+}
+
+#[test]
+#[should_panic(expected = "the member follows the abandoned leader")]
+fn an_empty_member_does_not_follow_the_leader_of_the_abandoned_replicas() {
+    let mut cluster = create_recovered_tier(&[3, 4]);
+    cluster.checks_promises = false;
+    cluster.erase_disk(0);
+    [0, 3, 4].into_iter().for_each(|index| cluster.kill_station(index));
+    cluster.cuts.clear();
+    (1..3).for_each(|index| cluster.stations[index].is_paused = false);
+    cluster.run_for(seconds(8));
+    cluster.power_cycle(&[0]);
+    cluster.run_for(seconds(3));
+    assert!(cluster.get_status(0).leader.is_none(), "the member follows the abandoned leader");
+}
+
+#[test]
+#[should_panic(expected = "the tier has stopped")]
+fn a_long_backup_of_a_discarded_recovery_does_not_stop_the_tier() {
+    let mut cluster = create_recovered_tier(&[]);
+    cluster.run_for(seconds(40));
+    let backup = cluster.create_backup(0);
+    (cluster.checks_promises, cluster.members) = (false, list_node_ids(&ALL));
+    cluster.erase_disk(0);
+    cluster.power_cycle(&[0]);
+    cluster.cuts.clear();
+    (1..3).for_each(|index| cluster.stations[index].is_paused = false);
+    cluster.run_for(seconds(15));
+    assert!(cluster.get_status(1).leader.is_some());
+    cluster.restore_backup(0, &backup);
+    cluster.restart_station(0);
+    cluster.run_for(seconds(10));
+    assert!(cluster.get_status(1).leader.is_some(), "the tier has stopped");
 }

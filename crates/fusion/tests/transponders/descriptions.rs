@@ -145,13 +145,26 @@ fn a_stale_track_keeps_its_squawk_through_an_outage_of_the_root_merge() {
     assert_eq!(harbour.read_squawk_after(30), EMERGENCY);
 }
 
-#[test]
-fn the_squawk_that_a_radar_still_states_replaces_that_of_a_silent_transponder() {
+/// A radar states the first of `squawks`, and a transponder then sends the second and falls silent.
+fn read_squawk_after_silence(squawks: [Option<u16>; 2], is_tracked: bool) -> Option<u16> {
     let mut harbour = Harbour::create_with_two_receivers();
-    harbour.state_squawk(0, EMERGENCY);
+    harbour.state_squawk(0, squawks[0]);
     harbour.run_cycles(5);
-    harbour.transmit_squawks(&[(0, ORDINARY)]);
-    assert_eq!(harbour.read_squawk_after(80), EMERGENCY);
+    harbour.transmit_squawks(&[(0, squawks[1])]);
+    harbour.sector.radars.iter_mut().for_each(|radar| radar.is_silent = !is_tracked);
+    harbour.read_squawk_after(80)
+}
+
+#[test]
+fn the_last_squawk_of_a_transponder_does_not_revert_to_an_older_statement() {
+    assert_eq!(read_squawk_after_silence([ORDINARY, EMERGENCY], false), EMERGENCY);
+}
+
+#[test]
+#[should_panic(expected = "the squawk of the silent transponder is shown")]
+fn the_squawk_that_a_radar_still_states_replaces_that_of_a_silent_transponder() {
+    let squawk = read_squawk_after_silence([EMERGENCY, ORDINARY], true);
+    assert!(squawk == EMERGENCY, "the squawk of the silent transponder is shown");
 }
 
 #[test]

@@ -171,7 +171,7 @@ impl Transponders {
         };
         let (cycle, track) = (picture.cycle, &mut picture.tracks[index]);
         let is_duplicate = self.has_duplicate(key);
-        let mut stated = self.statements.find_description(label, self.emitters[key].is_silent());
+        let mut stated = self.statements.find_description(label).cloned();
         for &other in aircraft_keys.get(&label).into_iter().flatten().filter(|&&other| other != key)
         {
             stated.get_or_insert_default().merge_from(&self.emitters[other].description);

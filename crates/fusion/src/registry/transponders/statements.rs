@@ -46,17 +46,8 @@ impl Statements {
         self.by_source.extend((!description.is_empty()).then_some((source, statement)));
     }
 
-    /// The fields are dated by their last change, or with `is_dated_by_repeat` by their last repeat.
-    pub fn find_description(
-        &self,
-        id: TrackId,
-        is_dated_by_repeat: bool,
-    ) -> Option<DatedDescription> {
-        let TrackStatement { cycle, description, .. } = self.by_track.get(&id)?;
-        Some(match is_dated_by_repeat {
-            true => DatedDescription::new(description.fields.clone(), *cycle),
-            false => description.clone(),
-        })
+    pub fn find_description(&self, id: TrackId) -> Option<&DatedDescription> {
+        self.by_track.get(&id).map(|statement| &statement.description)
     }
 
     pub fn remove_radar(&mut self, radar: NodeId) {
