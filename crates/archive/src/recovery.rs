@@ -46,14 +46,11 @@ pub fn recover_log(
         file_system.rename_file(&path, &new_path)?;
     }
     // Until a leader has extended the archive, these files can hold the only copy of a saved cycle.
-    let mut kept_logs: Vec<(Segment, String)> = list_unreadable_logs(file_system, last_index)?
+    let kept_logs: Vec<(Segment, String)> = list_unreadable_logs(file_system, last_index)?
         .into_iter()
         .filter_map(|path| Some((store.read_segment(&path).ok()?, path)))
         .collect();
     let kept_term = kept_logs.iter().map(|(segment, _)| segment.term).fold(0, u64::max);
-    // A recovery between two such starts has abandoned the log of the earlier term, however long.
-    let last_term = kept_logs.iter().map(|(segment, _)| segment.get_last_position().term).max();
-    kept_logs.retain(|(segment, _)| Some(segment.get_last_position().term) == last_term);
     for (mut segment, path) in kept_logs {
         let log_path = format_log_path(segment.checkpoint.position.index);
         segment.term = logs.iter().map(|(_, log)| log.term).fold(kept_term, u64::max);
