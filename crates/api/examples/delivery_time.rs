@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use trackmesh_api::{ApiConfig, ApiServer};
+use trackmesh_api::{ApiConfig, ApiServer, NodeRequest};
 use trackmesh_client::{Client, ClientConfig};
 use trackmesh_types::{ChangeLog, Cycle, Picture, Publication};
 use trackmesh_wire::{encode_picture, generate_sample_picture};
@@ -25,7 +25,13 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 
 fn main() -> Result<(), Box<dyn Error>> {
     let track_count = std::env::args().nth(1).ok_or("expected the argument TRACKS")?.parse()?;
-    let server = ApiServer::start(ApiConfig { thread_count: 4, ..Default::default() }, None, drop)?;
+    let (sender, reads) = std::sync::mpsc::channel();
+    let config = ApiConfig { thread_count: 4, ..Default::default() };
+    let server = ApiServer::start(config, None, move |request| {
+        if let NodeRequest::Read { request_id, .. } = request {
+            let _ = sender.send(request_id);
+        }
+    })?;
     let base_urls = vec![server.get_base_url().into()];
     let client = Client::connect(ClientConfig { base_urls, ..Default::default() })?;
     let (mut previous, mut change_log) = (None::<Arc<Picture>>, ChangeLog::default());
@@ -40,6 +46,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         let published_at = Instant::now();
         let publication = Publication { picture, area: None, change_log, pulled_after: None };
         server.publish_picture(publication, Some(encoding));
+        if cycle == Cycle(1) {
+            server.confirm_read(reads.recv_timeout(TIMEOUT)?);
+        }
         let update = client.receive_update(TIMEOUT).ok_or("the client got no picture")?;
         assert_eq!(Some(&update.picture), previous.as_ref());
         delays.push(update.decoded_at - published_at);

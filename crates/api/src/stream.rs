@@ -4,7 +4,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use axum::body::Body;
 use bytes::Bytes;
-use futures_util::stream;
+use futures_util::{future::BoxFuture, stream};
 use tokio::{
     sync::watch,
     time::{Instant, timeout, timeout_at},
@@ -55,6 +55,8 @@ pub struct Cursor {
     pictures: watch::Receiver<()>,
     slot: Slot<Arc<TiledPicture>>,
     max_age: Duration,
+    /// Without `after`, this read has to complete before the first global picture is sent.
+    confirmation: Option<BoxFuture<'static, ()>>,
 }
 
 impl Cursor {
@@ -68,6 +70,8 @@ impl Cursor {
         let slot = hub.backlog.create_slot();
         slot.start_answer(None, base.and_then(|cycle| hub.find_recent_picture(cycle)));
         Self {
+            confirmation: (selection.after.is_none())
+                .then(|| Box::pin(confirm_newest_picture(hub.clone(), selection.area)) as _),
             connection,
             selection,
             subscription: Subscription::new(hub.clone(), selection.area),
@@ -92,11 +96,26 @@ impl Cursor {
         loop {
             self.pictures.mark_unchanged();
             let newest = self.hub.get_newest();
-            if let Some(snapshot) = newest.filter(|snapshot| self.is_selected(snapshot)) {
-                let answer = self.advance_to(&snapshot).await?;
-                return Ok(Some((answer, snapshot.encodings.tiled.clone())));
-            }
-            if !matches!(timeout_at(deadline, self.pictures.changed()).await, Ok(Ok(()))) {
+            let selected = newest.filter(|snapshot| self.is_selected(snapshot));
+            let changed = timeout_at(deadline, self.pictures.changed());
+            let result = match (selected, &mut self.confirmation) {
+                (Some(snapshot), Some(confirmation)) if snapshot.picture.scope == Scope::Global => {
+                    tokio::select! {
+                        () = confirmation => {
+                            self.confirmation = None;
+                            continue;
+                        }
+                        result = changed => result,
+                    }
+                }
+                (Some(snapshot), _) => {
+                    drop(changed);
+                    let answer = self.advance_to(&snapshot).await?;
+                    return Ok(Some((answer, snapshot.encodings.tiled.clone())));
+                }
+                (None, _) => changed.await,
+            };
+            if !matches!(result, Ok(Ok(()))) {
                 return Ok(None);
             }
         }
@@ -140,7 +159,7 @@ impl Cursor {
             scopes.record_delivery(client, picture.cycle);
         }
         let base = self.slot.take_base().filter(|base| base.picture.scope == picture.scope);
-        self.selection.after = Some(picture.cycle);
+        (self.selection.after, self.confirmation) = (Some(picture.cycle), None);
         self.selection.after_scope = Some(picture.scope);
         // From now on, every picture that is selected was published while the client was waiting.
         self.accept_any_age();
@@ -169,6 +188,24 @@ impl Cursor {
         Body::from_stream(stream::unfold(self, |mut cursor| async {
             Some((cursor.wait_for_chunk().await?, cursor))
         }))
+    }
+}
+
+/// Completes once the newest picture is no older than any that a client had at the first poll.
+async fn confirm_newest_picture(hub: Arc<Hub>, area: Area) {
+    let read = async { while hub.read_newest(area).await.is_err() {} };
+    // On a slow radio every read times out. A radar requests each picture after it got the previous
+    // one, so the second from now is as new.
+    let pulls = async {
+        let (mut pictures, mut pull_count) = (hub.watch_pictures(Priority::High), 0);
+        while pull_count < 2 && pictures.changed().await.is_ok() {
+            let scope = hub.get_newest().map(|newest| newest.picture.scope);
+            pull_count += u32::from(scope == Some(Scope::Global));
+        }
+    };
+    tokio::select! {
+        () = read => {}
+        () = pulls, if hub.history.is_none() => {}
     }
 }
 

@@ -18,6 +18,7 @@ use crate::{
 };
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(250);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const EVENT_QUEUE_LENGTH: usize = 32;
 /// Puts the origin of the clock far enough back that the ages of announcements never saturate.
 const CLOCK_OFFSET: Duration = Duration::from_secs(1 << 23);
@@ -90,6 +91,7 @@ pub async fn follow_pictures(
             driver.handle_event(event);
         }
         driver.apply_route();
+        driver.send_probes();
     }
 }
 
@@ -162,6 +164,18 @@ impl Driver {
         let route = self.failover.update_route(self.read_clock());
         if route != self.stream.as_ref().map(|stream| stream.route) {
             self.stream = route.map(|route| self.open_stream(route));
+        }
+    }
+
+    /// The answers are not needed, because the heartbeats announce the same pictures.
+    fn send_probes(&mut self) {
+        while let Some(index) = self.failover.take_probe(self.read_clock()) {
+            let endpoint = self.endpoints[index].clone();
+            let parameters =
+                [("bbox", Some(BoundingBox::EMPTY.to_string())), ("format", Some("binary".into()))];
+            let request =
+                async move { drop(endpoint.send_request("/v1/picture", &parameters).await) };
+            tokio::spawn(tokio::time::timeout(PROBE_TIMEOUT, request));
         }
     }
 

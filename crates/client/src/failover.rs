@@ -23,6 +23,8 @@ const GLOBAL_TIMEOUT: Duration = Duration::from_secs(2);
 const PICTURE_TIMEOUT: Duration = Duration::from_secs(4);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Between two probes of an idle node. A radar pulls pictures for 3 s after each.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The client returns to a preferred node after it announced this many pictures on time in a row.
 const RETURN_CYCLE_COUNT: u32 = 5;
 /// A partial picture further ahead than this comes from a wrong clock. Accepting it would block
@@ -50,6 +52,7 @@ struct Endpoint {
     has_answered: bool,
     heard_at: Option<Instant>,
     retry_at: Instant,
+    probe_at: Instant,
     newest: Option<KnownPicture>,
     on_time_count: u32,
 }
@@ -69,6 +72,8 @@ pub struct Failover {
     progress_at: Instant,
     /// The routes that were abandoned since the last accepted picture.
     failure_count: u32,
+    /// Likewise, the routes that were abandoned because another node had a newer picture.
+    late_route_count: usize,
 }
 
 impl Failover {
@@ -83,6 +88,7 @@ impl Failover {
             accepted_at: now,
             progress_at: now,
             failure_count: 0,
+            late_route_count: 0,
         }
     }
 
@@ -134,7 +140,7 @@ impl Failover {
         if is_accepted {
             (self.last_cycle, self.last_scope) = (Some(cycle), Some(scope));
             self.accepted_at = now;
-            self.failure_count = 0;
+            (self.failure_count, self.late_route_count) = (0, 0);
         }
         is_accepted
     }
@@ -148,7 +154,13 @@ impl Failover {
             self.endpoints[route.endpoint_index].retry_at = now + STALL_TIMEOUT;
         }
         let accepts_partial = self.accepts_partial(now);
-        self.route = self.select_endpoint(now).map(|endpoint_index| {
+        let selected = self.select_endpoint(now);
+        if self.route.is_some_and(|route| {
+            selected != Some(route.endpoint_index) && self.is_late(now, route.endpoint_index)
+        }) {
+            self.late_route_count += 1;
+        }
+        self.route = selected.map(|endpoint_index| {
             // A stream of any scope is narrowed only after the global picture that it is delivering.
             let is_delivering = self.find_awaited_picture(now, endpoint_index).is_some();
             let is_usable = |old: &Route| {
@@ -160,6 +172,20 @@ impl Failover {
             self.route.filter(is_usable).unwrap_or(route)
         });
         self.route
+    }
+
+    /// Returns the next node to ask for a picture without tracks. A radar announces pictures only
+    /// while it is asked, so its heartbeats alone do not tell whether it has a global one.
+    pub fn take_probe(&mut self, now: Instant) -> Option<usize> {
+        let current = self.route.filter(|_| self.accepts_partial(now))?.endpoint_index;
+        let index = (0..self.endpoints.len()).find(|&index| {
+            index != current
+                && now >= self.endpoints[index].probe_at
+                && self.is_reachable(now, index)
+                && self.is_idle(now, index)
+        })?;
+        self.endpoints[index].probe_at = now + PROBE_INTERVAL;
+        Some(index)
     }
 
     pub fn next_deadline(&self, now: Instant) -> Instant {
@@ -210,6 +236,21 @@ impl Failover {
             && endpoint.heard_at.is_some_and(|heard_at| now - heard_at < SILENCE_TIMEOUT)
     }
 
+    fn is_idle(&self, now: Instant, index: usize) -> bool {
+        self.endpoints[index].newest.is_none_or(|own| now - own.time >= MAX_LIVE_AGE)
+    }
+
+    fn has_newest_global(&self, index: usize) -> bool {
+        let pictures = self.endpoints[index].newest.zip(self.newest_global);
+        pictures
+            .is_some_and(|(own, global)| own.scope == Scope::Global && own.cycle == global.cycle)
+    }
+
+    fn is_late(&self, now: Instant, index: usize) -> bool {
+        self.newest_global.is_some_and(|global| now - global.time >= LAG_TOLERANCE)
+            && !self.has_newest_global(index)
+    }
+
     /// Returns the picture of the node, if it is live and the client would accept it.
     fn find_awaited_picture(&self, now: Instant, index: usize) -> Option<KnownPicture> {
         self.endpoints[index].newest.filter(|picture| {
@@ -234,13 +275,8 @@ impl Failover {
 
     fn select_endpoint(&self, now: Instant) -> Option<usize> {
         let reachable = || (0..self.endpoints.len()).filter(|&index| self.is_reachable(now, index));
-        let has_newest_global = |index: usize| {
-            self.endpoints[index].newest.zip(self.newest_global).is_some_and(|(own, global)| {
-                own.scope == Scope::Global && own.cycle == global.cycle
-            })
-        };
         let is_live = self.newest_global.is_some_and(|global| now - global.time < MAX_LIVE_AGE);
-        let freshest = reachable().find(|&index| is_live && has_newest_global(index));
+        let freshest = reachable().find(|&index| is_live && self.has_newest_global(index));
         let current = (self.route.map(|route| route.endpoint_index))
             .filter(|&index| self.is_reachable(now, index));
         let Some(current) = current else {
@@ -249,14 +285,14 @@ impl Failover {
         };
         let replacement = match self.newest_global {
             _ if self.accepts_partial(now) => {
-                let is_idle =
-                    self.endpoints[current].newest.is_none_or(|own| now - own.time >= MAX_LIVE_AGE);
+                let is_idle = self.is_idle(now, current);
                 reachable()
                     .find(|&index| is_idle && self.find_awaited_picture(now, index).is_some())
             }
             Some(global) if Some(global.cycle) > self.last_cycle => {
-                let is_late = now - global.time >= LAG_TOLERANCE && !has_newest_global(current);
-                freshest.filter(|_| is_late)
+                // If each node has been late in turn, the transfer itself delays the heartbeats.
+                let has_untried_node = self.late_route_count < self.endpoints.len();
+                freshest.filter(|_| has_untried_node && self.is_late(now, current))
             }
             // A cut-off node can serve each partial picture just before the global one exists.
             _ if self.endpoints[current].newest.is_some_and(|own| own.scope != Scope::Global) => {

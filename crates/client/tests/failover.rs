@@ -1,5 +1,7 @@
 //! Drives the failover logic on virtual time, against three scripted replicas.
 
+use std::time::Duration;
+
 use trackmesh_client::{Announcement, Failover};
 use trackmesh_types::{Cycle, Instant, NodeId, Scope};
 
@@ -212,35 +214,37 @@ fn a_partition_goes_on_after_the_clock_of_the_client_stood_still() {
 }
 
 #[test]
-#[should_panic(expected = "the radar was never asked")]
-fn a_client_with_partial_pictures_asks_a_radar_that_has_announced_none() {
-    let mut failover = Failover::new(Instant(0), 2);
-    let is_radar_asked = (0..30).any(|second| {
-        let (now, cycle) = (Instant(second * 1_000_000), Cycle(second));
-        failover.handle_heartbeat(now, 0, Some(Announcement { cycle, scope: PARTIAL, age_ms: 0 }));
-        failover.handle_heartbeat(now, 1, None);
-        failover.accept_picture(now, cycle, PARTIAL);
-        failover.update_route(now).unwrap().endpoint_index == 1
-    });
-    assert!(is_radar_asked, "the radar was never asked");
+fn only_a_client_without_global_pictures_asks_a_radar_that_has_announced_none() {
+    for (scope, expected) in [(PARTIAL, Some(1)), (Scope::Global, None)] {
+        let mut failover = Failover::new(Instant(0), 2);
+        for second in 0..30 {
+            let (now, cycle) = (Instant(second * 1_000_000), Cycle(second));
+            failover.handle_heartbeat(now, 0, Some(Announcement { cycle, scope, age_ms: 0 }));
+            failover.handle_heartbeat(now, 1, None);
+            assert_eq!(failover.update_route(now).unwrap().endpoint_index, 0);
+            assert!(failover.accept_picture(now, cycle, scope));
+            assert_eq!([failover.take_probe(now), failover.take_probe(now)], [expected, None]);
+        }
+    }
 }
 
 #[test]
-#[should_panic(expected = "the keyframe was abandoned")]
-fn a_keyframe_on_a_slow_link_is_not_abandoned_for_a_heartbeat_that_it_delays() {
+fn a_keyframe_on_a_slow_link_completes_although_it_delays_the_heartbeats() {
+    const KEYFRAME_DURATION: Duration = Duration::from_secs(10);
     let mut failover = Failover::new(Instant(0), 2);
-    for time_ms in (0..10_000).step_by(10) {
+    let mut current_index = None;
+    let is_complete = (0..13_000).step_by(10).any(|time_ms| {
         let (now, cycle) = (Instant(time_ms * 1000), Cycle(time_ms / 1000));
-        for (index, delay_ms) in [(0, if cycle.0 == 0 { 0 } else { 300 }), (1, 0)] {
-            if time_ms % 1000 == delay_ms {
+        for index in 0..2 {
+            if time_ms % 1000 == if current_index == Some(index) { 300 } else { 0 } {
                 let announcement = Announcement { cycle, scope: Scope::Global, age_ms: 0 };
                 failover.handle_heartbeat(now, index, Some(announcement));
             }
         }
         failover.handle_progress(now);
-        assert!(
-            failover.update_route(now).unwrap().endpoint_index == 0,
-            "the keyframe was abandoned"
-        );
-    }
+        let route = failover.update_route(now).unwrap();
+        current_index = Some(route.endpoint_index);
+        now - route.opened_at >= KEYFRAME_DURATION
+    });
+    assert!(is_complete, "each keyframe was abandoned");
 }

@@ -28,6 +28,7 @@ fn publish_until_update(
 fn the_client_leaves_a_silent_or_dead_replica_and_misses_no_end() {
     let pictures = generate_pictures(40, 500);
     let mut nodes: Vec<_> = (0..3).map(|_| Some(TestNode::start_root(&pictures))).collect();
+    nodes.iter().flatten().for_each(TestNode::start_confirming_reads);
     let list_nodes = |nodes: &'_ [Option<TestNode>]| -> Vec<String> {
         nodes.iter().flatten().map(|node| node.build_url("")).collect()
     };
@@ -57,6 +58,7 @@ fn the_client_leaves_a_silent_or_dead_replica_and_misses_no_end() {
 fn each_change_of_scope_reaches_the_application_as_a_reset() {
     let pictures = generate_pictures(60, 50);
     let node = TestNode::start_root(&pictures);
+    node.start_confirming_reads();
     let client = Client::connect(build_config(&[&node])).unwrap();
     let mut remaining = pictures.iter().cloned();
     for (is_global, expected_reset) in [(true, false), (false, true), (true, true)] {
@@ -75,6 +77,7 @@ fn each_change_of_scope_reaches_the_application_as_a_reset() {
 fn a_partial_picture_that_the_client_refuses_costs_no_end() {
     let pictures = generate_pictures(60, 50);
     let node = TestNode::start_radar();
+    node.start_confirming_reads();
     let client = Client::connect(build_config(&[&node])).unwrap();
     let first = publish_until_update(&client, &[&node], &mut pictures.iter().cloned());
     let later = &pictures[(first.picture.cycle.0 - FIRST_CYCLE) as usize + 1..];
@@ -95,6 +98,7 @@ fn deltas_of_an_area_decode_to_the_cropped_pictures() {
     let position = trackmesh_types::GeoPoint::from(pictures[0].tracks[0].position);
     let area = format!("-180,-90,{},90", position.lon_deg).parse().unwrap();
     let node = TestNode::start_root(&[]);
+    node.start_confirming_reads();
     let client =
         Client::connect(ClientConfig { area: Some(area), ..build_config(&[&node]) }).unwrap();
     let mut remaining = pictures.iter().cloned();
@@ -108,6 +112,7 @@ fn deltas_of_an_area_decode_to_the_cropped_pictures() {
 fn the_encoding_of_the_log_is_used_only_where_it_fits() {
     let pictures = generate_pictures(30, 50);
     let node = TestNode::start_root(&[]);
+    node.start_confirming_reads();
     let client = Client::connect(build_config(&[&node])).unwrap();
     for (index, picture) in pictures.iter().enumerate().skip(2) {
         // A fitting delta, a delta against another base, and one of another cycle.

@@ -216,6 +216,7 @@ fn a_radar_pulls_the_area_and_skips_pictures_that_do_not_cover_it() {
 #[test]
 fn a_slow_client_skips_cycles_and_misses_no_end() {
     let (node, pictures) = (TestNode::start_root(&[]), generate_pictures(30, 10_000));
+    node.start_confirming_reads();
     let open_stream = || {
         let response = node.build_request("/v1/stream?format=json").send().unwrap();
         let lines = BufReader::new(response).lines().map(Result::unwrap);
@@ -358,7 +359,6 @@ fn the_front_page_is_the_console_or_says_what_that_needs() {
 }
 
 #[test]
-#[should_panic(expected = "the stream began with an unconfirmed picture")]
 fn a_stream_without_after_begins_with_a_confirmed_picture() {
     let node = TestNode::start(Default::default(), Some(&[]));
     let response = node.build_request("/v1/stream?format=json").send().unwrap();
@@ -368,4 +368,20 @@ fn a_stream_without_after_begins_with_a_confirmed_picture() {
         let line = lines.next().unwrap().unwrap();
         assert!(line.is_empty(), "the stream began with an unconfirmed picture");
     }
+    node.publish_picture(&generate_pictures(11, 5)[10]);
+    node.start_confirming_reads();
+    let line = lines.map(Result::unwrap).find(|line| !line.is_empty()).unwrap();
+    assert_eq!(serde_json::from_str::<Value>(&line).unwrap()["cycle"], 110);
+}
+
+#[test]
+fn the_stream_of_a_radar_that_pulls_pictures_begins_although_no_read_completes() {
+    let node = TestNode::start_radar();
+    let response = node.build_request("/v1/stream?format=json").send().unwrap();
+    let mut lines = BufReader::new(response).lines();
+    let first_index = generate_pictures(10, 5).iter().position(|picture| {
+        node.publish_picture(picture);
+        !lines.next().unwrap().unwrap().is_empty()
+    });
+    assert!(first_index >= Some(2), "first_index is {first_index:?}");
 }

@@ -96,7 +96,7 @@ impl History for MemoryHistory {
 
 /// A server whose node the test plays.
 pub struct TestNode {
-    pub server: ApiServer,
+    pub server: Arc<ApiServer>,
     pub status: Arc<Mutex<NodeStatus>>,
     change_log: Mutex<ChangeLog>,
     requests: Mutex<mpsc::Receiver<NodeRequest>>,
@@ -117,7 +117,7 @@ impl TestNode {
             request => drop(sender.send(request)),
         });
         Self {
-            server: server.unwrap(),
+            server: server.unwrap().into(),
             status,
             change_log: Mutex::default(),
             requests: receiver.into(),
@@ -167,6 +167,21 @@ impl TestNode {
             NodeRequest::Read { request_id, .. } => Some(request_id),
             _ => None,
         }));
+    }
+
+    /// Confirms every read from now on, and discards the other requests.
+    pub fn start_confirming_reads(&self) {
+        let requests = std::mem::replace(&mut *self.requests.lock().unwrap(), mpsc::channel().1);
+        let server = Arc::downgrade(&self.server);
+        std::thread::spawn(move || {
+            for request in requests {
+                if let NodeRequest::Read { request_id, .. } = request
+                    && let Some(server) = server.upgrade()
+                {
+                    server.confirm_read(request_id);
+                }
+            }
+        });
     }
 
     pub fn build_request(&self, path: &str) -> reqwest::blocking::RequestBuilder {
