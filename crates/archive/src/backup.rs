@@ -10,7 +10,7 @@ use crate::{
     catalog::{
         Catalog, DAMAGED_SUFFIX, LOG_DIRECTORY, MARKER_PATH, SegmentFile, contains_archive,
         format_history_path, format_log_path, list_history_files, list_log_paths,
-        list_unreadable_logs,
+        read_unreadable_logs,
     },
     markers::{RESTORING_PATH, format_restored_path, has_marker, refuse_interrupted_restore},
     retention::read_pending_retention,
@@ -159,10 +159,14 @@ impl<'a> Source<'a> {
             logs.sort_by_key(LoadedFile::compute_progress);
         }
         let last_index = logs.last().map_or(0, |log| log.segment.get_last_position().index);
-        let (kept_logs, damaged_kept_paths) =
-            read_logs(file_system, list_unreadable_logs(file_system, last_index)?, is_live)?;
-        damaged_paths.extend(damaged_kept_paths);
-        logs.extend(kept_logs);
+        read_unreadable_logs(file_system, last_index, |path| {
+            let (kept_logs, damaged_kept_paths) =
+                read_logs(file_system, vec![path.to_owned()], is_live)?;
+            let last_index = kept_logs.last().map(|log| log.segment.get_last_position().index);
+            damaged_paths.extend(damaged_kept_paths);
+            logs.extend(kept_logs);
+            Ok(last_index)
+        })?;
         logs.sort_by_key(LoadedFile::compute_progress);
         Ok(Self { file_system, logs, history, damaged_paths })
     }

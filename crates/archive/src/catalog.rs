@@ -24,6 +24,7 @@ pub const LOG_DIRECTORY: &str = "log";
 pub const HISTORY_DIRECTORY: &str = "history";
 const SEGMENT_SUFFIX: &str = ".seg";
 pub const DAMAGED_SUFFIX: &str = ".damaged";
+const UNREADABLE_SUFFIX: &str = ".unreadable";
 /// One subdirectory of the history holds about 18 hours.
 const INDEXES_PER_SHARD: u64 = 1 << 16;
 /// A lookup is repeated if the writer renames its segment before it is read.
@@ -78,17 +79,55 @@ pub fn list_log_paths(file_system: &dyn FileSystem) -> io::Result<Vec<String>> {
     list_log_files(file_system, SEGMENT_SUFFIX)
 }
 
-/// `last_index` is that of the last entry of the archive without the unreadable file.
-pub fn format_unreadable_suffix(last_index: u64) -> String {
-    format!(".{last_index}.unreadable")
+/// A log that a start could not read, and has renamed.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub struct UnreadableLog {
+    /// Greater for each later start that renamed a log.
+    pub sequence: u64,
+    /// The last index of the archive without the logs of that start.
+    pub archive_end_index: u64,
+    pub path: String,
 }
 
-/// Returns the logs that were unreadable when the rest of the archive ended at `last_index`.
-pub fn list_unreadable_logs(
+impl UnreadableLog {
+    pub fn format_path(log_path: &str, sequence: u64, archive_end_index: u64) -> String {
+        format!("{log_path}.{sequence}.{archive_end_index}{UNREADABLE_SUFFIX}")
+    }
+
+    fn parse_path(path: String) -> Option<Self> {
+        let mut fields = path.strip_suffix(UNREADABLE_SUFFIX)?.rsplit('.');
+        let archive_end_index = fields.next()?.parse().ok()?;
+        Some(Self { sequence: fields.next()?.parse().unwrap_or(0), archive_end_index, path })
+    }
+}
+
+/// Returns the renamed logs, oldest first.
+pub fn list_unreadable_logs(file_system: &dyn FileSystem) -> io::Result<Vec<UnreadableLog>> {
+    let paths = list_log_files(file_system, UNREADABLE_SUFFIX)?;
+    let mut logs: Vec<_> = paths.into_iter().filter_map(UnreadableLog::parse_path).collect();
+    logs.sort_unstable();
+    Ok(logs)
+}
+
+/// Calls `read_log` for each renamed log that continues an archive which ends at `last_index`.
+/// `read_log` returns the last index of the file, or `None` if it is still unreadable.
+///
+/// A log supersedes those that were renamed before it as soon as it extends the archive, whatever
+/// their terms and lengths. So the newest is read first, and an unreadable one hides the earlier.
+pub fn read_unreadable_logs(
     file_system: &dyn FileSystem,
-    last_index: u64,
-) -> io::Result<Vec<String>> {
-    list_log_files(file_system, &format_unreadable_suffix(last_index))
+    mut last_index: u64,
+    mut read_log: impl FnMut(&str) -> Result<Option<u64>, ArchiveError>,
+) -> Result<(), ArchiveError> {
+    for logs in list_unreadable_logs(file_system)?.chunk_by(|a, b| a.sequence == b.sequence).rev() {
+        let current = logs.iter().filter(|log| log.archive_end_index == last_index);
+        let indexes = current.map(|log| read_log(&log.path)).collect::<Result<Vec<_>, _>>()?;
+        if indexes.contains(&None) {
+            break;
+        }
+        last_index = indexes.into_iter().flatten().fold(last_index, u64::max);
+    }
+    Ok(())
 }
 
 fn list_log_files(file_system: &dyn FileSystem, suffix: &str) -> io::Result<Vec<String>> {

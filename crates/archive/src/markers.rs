@@ -48,7 +48,8 @@ pub fn refuse_interrupted_restore(file_system: &dyn FileSystem) -> Result<(), Ar
 
 /// Returns the origin of an archive whose log ends at `last_index`.
 pub fn read_origin(file_system: &dyn FileSystem, last_index: u64) -> io::Result<StorageOrigin> {
-    Ok(if !list_unreadable_logs(file_system, last_index)?.is_empty() {
+    let unreadable_logs = list_unreadable_logs(file_system)?;
+    Ok(if unreadable_logs.iter().any(|log| log.archive_end_index == last_index) {
         StorageOrigin::Truncated
     } else if has_marker(file_system, &format_restored_path(last_index))? {
         StorageOrigin::Restored

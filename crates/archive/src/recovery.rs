@@ -5,8 +5,8 @@ use std::io::ErrorKind;
 use crate::{
     ArchiveError,
     catalog::{
-        SegmentFile, Store, format_log_path, format_unreadable_suffix, list_log_paths,
-        list_unreadable_logs,
+        SegmentFile, Store, UnreadableLog, format_log_path, list_log_paths, list_unreadable_logs,
+        read_unreadable_logs,
     },
     history::History,
     segment::Segment,
@@ -33,23 +33,20 @@ pub fn recover_log(
     logs.extend(take_later_segment(store, history, logs.last().map(|(_, segment)| segment))?);
     let last_index = logs.last().map_or(0, |(_, segment)| segment.get_last_position().index);
     let file_system = store.file_system.as_ref();
+    let sequence = list_unreadable_logs(file_system)?.last().map_or(0, |log| log.sequence);
     for path in unreadable_paths {
         tracing::warn!(path, "the log of the archive is unreadable, and counts as a lost disk");
-        // An earlier start can have kept a log of the same name, which a rename would replace.
-        let kept_paths = list_unreadable_logs(file_system, last_index)?;
-        let suffix = format_unreadable_suffix(last_index);
-        let (mut new_path, mut copy_number) = (format!("{path}{suffix}"), 0);
-        while kept_paths.contains(&new_path) {
-            copy_number += 1;
-            new_path = format!("{path}.{copy_number}{suffix}");
-        }
+        let new_path = UnreadableLog::format_path(&path, sequence.saturating_add(1), last_index);
         file_system.rename_file(&path, &new_path)?;
     }
     // Until a leader has extended the archive, these files can hold the only copy of a saved cycle.
-    let kept_logs: Vec<(Segment, String)> = list_unreadable_logs(file_system, last_index)?
-        .into_iter()
-        .filter_map(|path| Some((store.read_segment(&path).ok()?, path)))
-        .collect();
+    let mut kept_logs: Vec<(Segment, String)> = Vec::new();
+    read_unreadable_logs(file_system, last_index, |path| {
+        let Ok(segment) = store.read_segment(path) else { return Ok(None) };
+        let last_index = segment.get_last_position().index;
+        kept_logs.push((segment, path.to_owned()));
+        Ok(Some(last_index))
+    })?;
     let kept_term = kept_logs.iter().map(|(segment, _)| segment.term).fold(0, u64::max);
     for (mut segment, path) in kept_logs {
         let log_path = format_log_path(segment.checkpoint.position.index);

@@ -19,7 +19,8 @@ fn create_disk() -> Arc<MemoryFileSystem> {
 
 fn create_backup(source: Arc<MemoryFileSystem>) -> Arc<MemoryFileSystem> {
     let backup = create_disk();
-    assert!(back_up_archive(source, backup.clone()).unwrap().is_complete());
+    let summary = back_up_archive(source, backup.clone()).unwrap();
+    assert!(summary.is_complete(), "{summary:?}");
     backup
 }
 
@@ -173,22 +174,66 @@ fn a_backup_copies_or_reports_a_log_that_a_start_could_not_read() {
     assert!(!back_up_archive(disk, create_disk()).unwrap().is_complete());
 }
 
-#[test]
-#[should_panic(expected = "the abandoned log continues")]
-fn of_two_logs_that_starts_could_not_read_the_later_one_continues() {
-    let pictures = generate_pictures(25, 2);
-    let disk = create_disk_with_unreadable_log(&pictures, 0);
+/// Returns a disk with two renamed logs. The first has the entries 21 to 25, and term 5. The second
+/// has only entry 21, in `term`.
+fn create_disk_with_superseded_log(pictures: &[Picture], term: u64) -> Arc<MemoryFileSystem> {
+    let disk = write_disk(pictures, 10);
+    Archive::open(disk.clone()).unwrap().append_entries(5, &[]).unwrap();
     disk.set_unreadable_prefix(Some("log"));
     let mut archive = Archive::open_replica(disk.clone(), true).unwrap();
-    archive.save_checkpoint(&create_checkpoint(&pictures, 20)).unwrap();
-    let mut entry = crate::create_entry(&pictures, 21);
-    entry.position.term = 2;
-    archive.append_entries(2, &[entry]).unwrap();
+    archive.save_checkpoint(&create_checkpoint(pictures, 20)).unwrap();
+    let mut entry = crate::create_entry(pictures, 21);
+    entry.position.term = term;
+    archive.append_entries(term, &[entry]).unwrap();
     archive.mark_committed(21);
     drop(archive);
-    drop(Archive::open_replica(disk.clone(), true).unwrap());
+    Archive::open_replica(disk.clone(), true).unwrap().sync_log().unwrap();
     disk.set_unreadable_prefix(None);
+    disk
+}
+
+#[test]
+fn of_two_logs_that_starts_could_not_read_the_later_one_continues() {
+    let pictures = generate_pictures(25, 2);
+    for term in [2, 9] {
+        let disk = create_disk_with_superseded_log(&pictures, term);
+        for _ in 0..3 {
+            expect_restore(&create_backup(disk.clone()), &pictures[..21], true);
+            let mut archive = Archive::open_replica(disk.clone(), true).unwrap();
+            archive.sync_log().unwrap();
+            let cycle_count = read_all_pictures(&archive.create_reader()).len();
+            assert!(cycle_count == 21, "the abandoned log continues");
+            drop(archive);
+            disk.set_unreadable_prefix(Some("log"));
+            Archive::open_replica(disk.clone(), true).unwrap().sync_log().unwrap();
+            disk.set_unreadable_prefix(None);
+        }
+        assert!(disk.read_file("log/000000000020.seg.1.20.unreadable").is_ok());
+    }
+}
+
+#[test]
+fn a_superseded_log_does_not_continue_while_its_successor_is_unreadable() {
+    let pictures = generate_pictures(25, 2);
+    let disk = create_disk_with_superseded_log(&pictures, 2);
+    disk.set_unreadable_prefix(Some("log/000000000020.seg.2."));
+    assert!(!back_up_archive(disk.clone(), create_disk()).unwrap().is_complete());
+    let mut archive = Archive::open_replica(disk, true).unwrap();
+    assert_eq!(archive.take_log().origin, StorageOrigin::Truncated);
+    assert!(read_all_pictures(&archive.create_reader()) == pictures[..20]);
+}
+
+/// Each start continues the last sealed segment as its log, so the next one has a shorter archive.
+#[test]
+fn logs_that_were_renamed_at_different_indexes_return_in_one_start() {
+    let pictures = generate_pictures(35, 2);
+    let disk = write_disk(&pictures, 10);
+    disk.set_unreadable_prefix(Some("log"));
+    for _ in 0..3 {
+        Archive::open_replica(disk.clone(), true).unwrap().sync_log().unwrap();
+    }
+    disk.set_unreadable_prefix(None);
+    expect_restore(&create_backup(disk.clone()), &pictures, true);
     let archive = Archive::open_replica(disk, true).unwrap();
-    let cycle_count = read_all_pictures(&archive.create_reader()).len();
-    assert!(cycle_count == 21, "the abandoned log continues");
+    assert!(read_all_pictures(&archive.create_reader()) == pictures);
 }
