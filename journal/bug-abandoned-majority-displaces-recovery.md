@@ -12,6 +12,8 @@
 
 **Cost.** A member that still has the archive and the configuration of a discarded recovery stops the tier until its archive is moved away. One flag of the status has a third value, at the same size.
 
-**Open.** A recovered replica with the shorter log still yields if it restarts with its old configuration, or has just been restored. Its status then equals that of an admitted spare which tested a backup, or of a backup of a discarded recovery.
+**Second fix.** The rule of the longer log let a long backup of a discarded recovery stop a healthy majority, and a shorter recovered log still yielded after a restore or with its old configuration. The third independent test of the root tier found both. Length is no evidence. The replicas now compare the recovered log's last cycle with the last one at which its station was seen on the other side, and ask the operator where they cannot know ([all cases](history-identity.md)). The tests are in `forced_recoveries.rs`.
+
+**Its cost.** A recovered member that restarts with its old configuration stops the other side until an operator chooses. A status is up to 25 bytes longer during the first 5 entries after a start on a recovered log. If an old backup was recovered on clocks behind the other side's cycles, and that side returns during a restart of the station, the recovery is taken for discarded.
 
 **Rejected.** Only comparing the lengths: the abandoned side wins after a long enough outage.

@@ -22,11 +22,26 @@ pub struct HistoryReport {
     pub configured: ConfiguredReplicas,
     /// The sender's log is as `root restore` wrote it.
     pub is_restored: bool,
+    /// `None` in place of the default, which keeps the usual status short.
+    pub evidence: Option<RecoveryEvidence>,
+    /// At the committed index of the peer, if `find_sample_index` asks for it.
+    pub sample: Option<CycleSample>,
+}
+
+/// Tells a current `root recover` from a discarded one that has returned with an old disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryEvidence {
     /// The last term of the backup on which the sender's process started. It is 0 without a backup,
     /// and once the sender's history has continued from it.
     pub restored_term: u64,
-    /// At the committed index of the peer, if `find_sample_index` asks for it.
-    pub sample: Option<CycleSample>,
+    /// The newest cycle of the log on which the sender's process started, if that log holds the last
+    /// `root recover`. `None` once the sender's history has continued from it.
+    pub start_cycle: Option<Cycle>,
+    /// The answer to `start_cycle`: the newest cycle of the sender's history that the receiver has
+    /// reported to the sender's process.
+    pub shared_cycle: Option<Cycle>,
+    /// The `shared_cycle` from a replica of another history is later than `start_cycle`.
+    pub is_discarded: bool,
 }
 
 /// The replicas that the configuration of a sender names.
@@ -81,6 +96,10 @@ impl Relation {
 }
 
 impl HistoryReport {
+    pub fn get_evidence(&self) -> RecoveryEvidence {
+        self.evidence.unwrap_or_default()
+    }
+
     /// Drops the terms that the sender of `peer` does not need for a comparison.
     pub fn truncate_for(mut self, peer: Option<&Self>) -> Self {
         let first_start = match peer.filter(|peer| peer.lineage.last_index > 0) {
@@ -117,13 +136,24 @@ impl HistoryReport {
 pub struct Side<'a> {
     pub standing: &'a Standing,
     pub report: &'a HistoryReport,
-    /// The newest cycle of its history, which a replica with a longer log may hold.
-    pub newest_cycle: Option<Cycle>,
+    /// The newest cycle that a replica with a longer log of its history holds.
+    pub continuation_cycle: Option<Cycle>,
+    /// Its other members that are reachable, and hold its history or a prefix.
+    pub present_members: &'a [NodeId],
 }
 
 impl<'a> Side<'a> {
     pub fn new(standing: &'a Standing, report: &'a HistoryReport) -> Self {
-        Self { standing, report, newest_cycle: report.lineage.newest_cycle }
+        Self { standing, report, continuation_cycle: None, present_members: &[] }
+    }
+
+    /// Returns whether this station held the history of `other` after the last cycle of its own.
+    /// A station holds one history at a time, so an operator had then discarded the own.
+    pub fn has_rejoined(self, other: Self) -> bool {
+        self.report.get_evidence().start_cycle.is_some_and(|start_cycle| {
+            other.report.get_evidence().shared_cycle
+                > self.continuation_cycle.max(Some(start_cycle))
+        })
     }
 
     pub fn compute_relation(self, peer: Self) -> Relation {
@@ -156,7 +186,8 @@ impl<'a> Side<'a> {
     fn decide_precedence(self, peer: Self, common_start: Option<LogPosition>) -> Precedence {
         use Precedence::{Disputed, Majority, Own, Peer};
         let is_related = common_start.is_some();
-        let [own, peer] = [self, peer].map(|side| Fork::new(side, common_start));
+        let (own, peer) =
+            (Fork::new(self, peer, common_start), Fork::new(peer, self, common_start));
         for (fork, other, loses) in [(&own, &peer, Peer), (&peer, &own, Own)] {
             if fork.has_bypassed(other) {
                 // Among stopped replicas, one rolled-back disk looks like a restore after a total loss.
@@ -165,6 +196,14 @@ impl<'a> Side<'a> {
                 } else if is_related || fork.report.configured == ConfiguredReplicas::Alone {
                     return Disputed;
                 }
+            }
+        }
+        for (fork, other, wins, loses) in [(&own, &peer, Own, Peer), (&peer, &own, Peer, Own)] {
+            match fork.classify_forced_recovery(other).filter(|_| is_related) {
+                Some(ForcedRecovery::Current) => return wins,
+                Some(ForcedRecovery::Discarded) => return loses,
+                Some(ForcedRecovery::Ambiguous) => return Disputed,
+                None => {}
             }
         }
         match (is_related, own.has_precedence_over(&peer), peer.has_precedence_over(&own)) {
@@ -184,6 +223,15 @@ enum Activity {
     Led,
 }
 
+/// The state of a `root recover` on one side of a fork. `journal/history-identity.md` has the cases.
+enum ForcedRecovery {
+    /// It has abandoned the other side, even if that has a leader.
+    Current,
+    Discarded,
+    /// A current and a discarded one can both lead to these reports.
+    Ambiguous,
+}
+
 /// One side of a fork, after the last term that both share.
 struct Fork<'a> {
     node: NodeId,
@@ -194,14 +242,19 @@ struct Fork<'a> {
     is_forced: bool,
     /// `is_forced`, by a `root recover` that did not come with a restored backup.
     is_chosen: bool,
+    /// `is_forced`, and this station has held another history since.
+    is_discarded: bool,
+    present_members: &'a [NodeId],
 }
 
 impl<'a> Fork<'a> {
-    fn new(side: Side<'a>, common_start: Option<LogPosition>) -> Self {
-        let Side { standing, report, newest_cycle } = side;
+    fn new(side: Side<'a>, other: Side<'a>, common_start: Option<LogPosition>) -> Self {
+        let Side { standing, report, continuation_cycle, present_members } = side;
+        let evidence = report.get_evidence();
         let generation = get_generation(common_start.unwrap_or_default().term);
         let terms = report.lineage.term_starts.iter().map(|start| start.term);
         let mut recovery_terms = terms.filter(|&term| get_generation(term) > generation).peekable();
+        let has_forced_term = recovery_terms.clone().any(is_forced);
         Self {
             node: standing.get_node(),
             report,
@@ -210,10 +263,12 @@ impl<'a> Fork<'a> {
                 (false, true) => Activity::Voting,
                 (false, false) => Activity::Stopped,
             },
-            cycle: newest_cycle,
+            cycle: report.lineage.newest_cycle.max(continuation_cycle),
             has_recovered: recovery_terms.peek().is_some(),
-            is_forced: recovery_terms.clone().any(is_forced),
-            is_chosen: recovery_terms.any(|term| is_forced(term) && term > report.restored_term),
+            is_forced: has_forced_term,
+            is_chosen: recovery_terms.any(|term| is_forced(term) && term > evidence.restored_term),
+            is_discarded: has_forced_term && (evidence.is_discarded || side.has_rejoined(other)),
+            present_members,
         }
     }
 
@@ -228,9 +283,6 @@ impl<'a> Fork<'a> {
 
     /// Returns false for both sides if the evidence conflicts.
     fn has_precedence_over(&self, other: &Self) -> bool {
-        if self.is_overriding(other) || other.is_overriding(self) {
-            return self.has_recovered;
-        }
         let is_member = other.report.members.contains(&self.node);
         let (is_later, is_recovery_equal) =
             (self.cycle > other.cycle, self.has_recovered == other.has_recovered);
@@ -249,17 +301,30 @@ impl<'a> Fork<'a> {
         }
     }
 
-    /// Returns whether `root recover` has abandoned `other`, even if that has a leader. A side that
-    /// has no leader, that `other` has outlived, and that its configuration does not name, is a
-    /// discarded attempt. So is a restored backup with no more entries than `other`.
-    fn is_overriding(&self, other: &Self) -> bool {
-        let is_member = other.report.members.contains(&self.node);
+    /// Returns `None` if this side has no `root recover` that decides against or for `other`.
+    fn classify_forced_recovery(&self, other: &Self) -> Option<ForcedRecovery> {
+        if self.is_discarded && !other.is_discarded {
+            return Some(ForcedRecovery::Discarded);
+        } else if !self.is_forced || other.has_recovered {
+            return None;
+        }
+        let is_member = |node: &NodeId| other.report.members.contains(node);
         let is_configured = self.report.configured != ConfiguredReplicas::Different;
-        let is_current = self.activity == Activity::Led
-            || (is_member && (is_configured || self.cycle > other.cycle));
+        let has_common_member = is_member(&self.node) || self.present_members.iter().any(is_member);
         let is_longer = self.report.lineage.committed_index > other.report.lineage.committed_index;
-        !other.has_recovered
-            && ((self.is_chosen && is_current) || (self.is_forced && is_member && is_longer))
+        // The process of `other` has run since this station left, so it would have seen a return.
+        let has_stayed_away = other.report.get_evidence().shared_cycle.is_some();
+        if self.is_chosen
+            && (self.activity == Activity::Led || (is_configured && has_common_member))
+        {
+            Some(ForcedRecovery::Current)
+        } else if !is_member(&self.node) || !(self.is_chosen || is_configured || is_longer) {
+            None
+        } else if self.cycle > other.cycle || (is_configured && has_stayed_away) {
+            Some(ForcedRecovery::Current)
+        } else {
+            Some(ForcedRecovery::Ambiguous)
+        }
     }
 
     /// No criterion is proof: a restore can be a test, a voter can be isolated for any time, and a

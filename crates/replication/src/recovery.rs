@@ -95,7 +95,8 @@ pub enum Obstacle {
     )]
     Blank(Vec<NodeId>),
     #[error(
-        "a leader to admit this replica, because replicas {} have abandoned its history",
+        "a leader to admit this replica, because replicas {} have abandoned its history. If \
+         this history is the one to keep, stop them and move their archives away",
         join_nodes(.0)
     )]
     Abandoned(Vec<NodeId>),
@@ -117,6 +118,13 @@ pub enum Obstacle {
         join_nodes(.members)
     )]
     Configuration { absent: Vec<NodeId>, members: Vec<NodeId> },
+    #[error(
+        "replicas {}, which its configuration names, because `root recover` may have abandoned the \
+         leader that it hears. If `root replace` has removed them, set `replicas = [{}]`",
+        join_nodes(.absent),
+        join_nodes(.members)
+    )]
+    OtherTier { absent: Vec<NodeId>, members: Vec<NodeId> },
     #[error("a copy of the best log from replica {0}, which cannot lead")]
     LogCopy(NodeId),
     #[error("replica {0}, which has the best log, to coordinate the recovery")]

@@ -173,9 +173,7 @@ fn an_old_backup_joins_its_leader_beside_an_abandoned_replica_with_later_cycles(
     assert_eq!(cluster.count_abandoned_archives(0), 0);
 }
 
-/// Only their cycles order two stopped sides that have both resumed since the fork.
 #[test]
-#[should_panic(expected = "replicas 0 have abandoned its history")]
 fn an_abandoned_backup_with_future_cycles_does_not_block_a_restart_of_all() {
     let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
     let (older, first_cycle) = (cluster.create_backup(0), cluster.first_cycle);

@@ -4,6 +4,7 @@ mod administration;
 mod cluster;
 mod elections;
 mod faults;
+mod forced_recoveries;
 mod forks;
 mod history_gaps;
 mod old_memberships;

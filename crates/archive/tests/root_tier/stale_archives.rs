@@ -103,11 +103,11 @@ fn an_isolated_voter_of_the_abandoned_history_yields_to_the_restarted_majority()
 
 /// Returns a tier that `root recover` created on station 0, and to which `added` were admitted.
 /// Stations 1 and 2 are paused.
-fn create_recovered_tier(added: &[usize]) -> Cluster {
+pub fn create_recovered_tier(added: &[usize]) -> Cluster {
     recover_tier(Cluster::initialize_tier(&ALL, BACKBONE, 1), added)
 }
 
-fn recover_tier(mut cluster: Cluster, added: &[usize]) -> Cluster {
+pub fn recover_tier(mut cluster: Cluster, added: &[usize]) -> Cluster {
     (1..3).for_each(|index| cluster.stations[index].is_paused = true);
     (1..3).for_each(|index| cluster.isolate_station(index));
     cluster.run_for(seconds(4));
@@ -167,9 +167,7 @@ fn a_restarted_recovered_tier_precedes_the_abandoned_majority() {
     }
 }
 
-/// Its status equals that of a spare which tested a backup, and which `root replace` has admitted.
 #[test]
-#[should_panic(expected = "the recovered history was set aside")]
 fn a_recovered_replica_with_its_old_configuration_precedes_a_longer_history() {
     let mut cluster = create_recovered_tier(&[]);
     cluster.members = list_node_ids(&ALL);
@@ -190,7 +188,6 @@ fn an_empty_member_does_not_join_a_recovery_of_the_abandoned_replicas() {
 }
 
 #[test]
-#[should_panic(expected = "the abandoned replicas have a leader")]
 fn a_member_with_a_backup_from_before_the_recovery_does_not_join_the_abandoned_replicas() {
     let mut cluster = Cluster::initialize_tier(&ALL, BACKBONE, 1);
     let backup = cluster.create_backup(0);
@@ -207,7 +204,6 @@ fn a_member_with_a_backup_from_before_the_recovery_does_not_join_the_abandoned_r
 }
 
 #[test]
-#[should_panic(expected = "the member follows the abandoned leader")]
 fn an_empty_member_does_not_follow_the_leader_of_the_abandoned_replicas() {
     let mut cluster = create_recovered_tier(&[3, 4]);
     cluster.checks_promises = false;
@@ -222,7 +218,6 @@ fn an_empty_member_does_not_follow_the_leader_of_the_abandoned_replicas() {
 }
 
 #[test]
-#[should_panic(expected = "the tier has stopped")]
 fn a_long_backup_of_a_discarded_recovery_does_not_stop_the_tier() {
     let mut cluster = create_recovered_tier(&[]);
     cluster.run_for(seconds(40));

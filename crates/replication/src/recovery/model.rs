@@ -210,7 +210,12 @@ impl RecoveryModel {
             is_restored: false,
         };
         let others = (0..3).filter(|&other| other != index).map(create_candidate).collect();
-        let survey = Survey { own: create_candidate(index), others, configured: members };
+        let survey = Survey {
+            own: create_candidate(index),
+            others,
+            configured: members,
+            is_discarded: false,
+        };
         let draw_term = |last_term| last_term + MAX_UNSYNCED_TERM_COUNT + 1;
         let round = survey.plan_round(RecoveryMode::Unanimous, draw_term).ok()?;
         matches!(nodes[index].role, Role::Follower).then_some(())?;

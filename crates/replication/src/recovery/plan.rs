@@ -36,6 +36,8 @@ pub struct Survey<'a> {
     pub others: Vec<Candidate<'a>>,
     /// The `replicas` of its configuration, sorted.
     pub configured: &'a [NodeId],
+    /// See `RecoveryEvidence::is_discarded`.
+    pub is_discarded: bool,
 }
 
 impl Survey<'_> {
@@ -90,8 +92,11 @@ impl Survey<'_> {
 
     /// Fails if the own history must not continue.
     pub fn check_forks(&self, mode: RecoveryMode) -> Result<(), Obstacle> {
-        let [preceding, disputed] = [Precedence::Peer, Precedence::Disputed].map(|precedence| {
-            list_nodes(&self.others, |other| other.relation == Relation::Forked(precedence))
+        let preceding = list_nodes(&self.others, |other| {
+            other.relation == Relation::Forked(Precedence::Peer) && !self.is_outvoted_backup(other)
+        });
+        let disputed = list_nodes(&self.others, |other| {
+            other.relation == Relation::Forked(Precedence::Disputed)
         });
         if !preceding.is_empty() {
             Err(Obstacle::Abandoned(preceding))
@@ -102,31 +107,61 @@ impl Survey<'_> {
         }
     }
 
+    /// Returns whether `other` is a stopped member with a restored backup, while all members are
+    /// present and a majority has the own history on disks that were not restored. If the history of
+    /// `other` were the current one, more than a minority would have lost it.
+    fn is_outvoted_backup(&self, other: &Candidate) -> bool {
+        let members = self.own.members;
+        let is_intact = |c: &&Candidate| {
+            members.contains(&c.get_node())
+                && c.relation.is_same_history()
+                && !(c.is_restored || c.standing.is_blank || c.standing.position.index == 0)
+        };
+        other.is_restored
+            && !other.standing.knows_leader
+            && other.members == members
+            && self.list_unreachable(members).is_empty()
+            && self.iterate_all().filter(is_intact).count() > members.len() / 2
+    }
+
     /// Returns false if `own` knows of an obstacle that the coordinator of `proposal` may not.
     pub fn is_compatible_with(&self, proposal: &Proposal) -> bool {
         let nodes: Vec<NodeId> = proposal.participants.iter().map(|id| id.get_node()).collect();
         let is_obstacle = |other: &Candidate| {
             !nodes.contains(&other.get_node())
                 && (other.relation == Relation::Forked(Precedence::Peer)
-                    || (other.standing.knows_leader && !other.is_forked()))
+                    || (other.standing.knows_leader
+                        && !other.is_forked()
+                        && self.check_other_tier(other.members).is_ok()))
         };
         proposal.is_superseding(&self.own.standing)
             || is_forced(proposal.round.term)
             || (!self.others.iter().any(is_obstacle)
-                && !self.is_member_of_other_majority(&nodes)
+                && self.check_other_tier(&nodes).is_ok()
                 && self.check_configuration(&nodes).is_ok())
     }
 
-    /// Returns whether `own` has no log, and a majority of its configuration, outside of
-    /// `participants`, lists it as a member. An empty log is a prefix of both sides of a fork.
-    fn is_member_of_other_majority(&self, participants: &[NodeId]) -> bool {
-        let omitted = list_nodes(&self.others, |other| {
-            self.configured.contains(&other.get_node())
-                && !participants.contains(&other.get_node())
-                && other.standing.position.index > 0
-                && other.members.contains(&self.own.get_node())
-        });
-        self.own.standing.position.index == 0 && omitted.len() > self.configured.len() / 2
+    /// Fails if `members` count on `own`, but omit half of its configuration, and one of the omitted
+    /// replicas can hold a later history in which `own` is a member. An empty or old log is a prefix
+    /// of both sides of a fork, so only the configuration tells to which side `own` belongs.
+    pub fn check_other_tier(&self, members: &[NodeId]) -> Result<(), Obstacle> {
+        let own = self.own.get_node();
+        let mut absent = self.configured.to_vec();
+        absent.retain(|node| !members.contains(node));
+        let has_later_history = |other: &Candidate| {
+            absent.contains(&other.get_node())
+                && matches!(other.relation, Relation::Ahead | Relation::Unknown)
+                && [own, other.get_node()].iter().all(|node| other.members.contains(node))
+        };
+        if self.own.standing.is_voter
+            || !members.contains(&own)
+            || 2 * absent.len() < self.configured.len()
+            || (self.list_unreachable(&absent).is_empty()
+                && !self.others.iter().any(has_later_history))
+        {
+            return Ok(());
+        }
+        Err(Obstacle::OtherTier { absent, members: members.to_vec() })
     }
 
     fn iterate_all(&self) -> impl Iterator<Item = &Candidate<'_>> + Clone {
@@ -144,7 +179,9 @@ impl Survey<'_> {
         match self.iterate_all().filter(is_relevant).find(|c| c.standing.knows_leader) {
             None => Ok(()),
             Some(led) if led.is_forked() => Err(Obstacle::Forked(vec![led.get_node()])),
-            Some(led) if led.members.contains(&self.own.get_node()) => Err(Obstacle::LeaderExists),
+            Some(led) if led.members.contains(&self.own.get_node()) => {
+                self.check_other_tier(led.members).and(Err(Obstacle::LeaderExists))
+            }
             Some(_) => Err(Obstacle::NotMember),
         }
     }

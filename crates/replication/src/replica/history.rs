@@ -15,12 +15,13 @@ use crate::{
 
 impl Replica {
     pub(super) fn create_history_report(&self, to: NodeId) -> HistoryReport {
-        let report = self.recovery.history.create_report(&self.consensus, to);
-        report.truncate_for(self.peers.get_peer(to).map(|peer| &*peer.status.history))
+        let peer = self.peers.get_peer(to).map(|peer| &peer.status);
+        let report = self.recovery.history.create_report(&self.consensus, peer);
+        report.truncate_for(peer.map(|status| &*status.history))
     }
 
     pub(super) fn compute_relation(&self, peer: &Status) -> Relation {
-        self.recovery.history.compute_relation(&self.consensus, &self.get_standing(), &[], peer)
+        self.recovery.history.compute_relation(&self.consensus, &self.get_standing(), peer)
     }
 
     pub(super) fn find_relation(&self, sender: Incarnation) -> Relation {
@@ -33,7 +34,7 @@ impl Replica {
     pub(super) fn request_sample(&mut self, peer: &Status) {
         let (history, requester) = (&mut self.recovery.history, peer.standing.get_node());
         history.samples.retain(|&node, _| self.peers.get_peer(node).is_some());
-        let report = history.create_report(&self.consensus, requester);
+        let report = history.create_report(&self.consensus, Some(peer));
         if let Some(index) = report.find_sample_index(&peer.history)
             && report.sample.is_none_or(|sample| sample.index != index)
         {
@@ -53,10 +54,13 @@ impl Replica {
         use MessageType::{MsgAppend, MsgHeartbeat, MsgSnapshot};
         let is_stopped = matches!(self.recovery.obstacle, Some(Obstacle::Abandoned(_)));
         // Other messages go to voters only, or answer the own.
-        let is_verified = !matches!(kind, MsgAppend | MsgHeartbeat | MsgSnapshot)
+        if !matches!(kind, MsgAppend | MsgHeartbeat | MsgSnapshot)
             || term == self.recovery.history.verified_term
-            || self.consensus.applied.group.membership.voters.contains(&sender);
-        if is_verified {
+        {
+            return !is_stopped;
+        } else if !self.consensus.is_voter() && !self.borrow_recovery().may_follow(now, sender) {
+            return false;
+        } else if self.consensus.applied.group.membership.voters.contains(&sender) {
             return !is_stopped;
         }
         match self.find_relation(sender) {

@@ -2,26 +2,34 @@
 
 use std::collections::BTreeMap;
 
-use trackmesh_types::NodeId;
+use trackmesh_types::{Cycle, NodeId};
 
 use crate::{
-    LogPosition, StorageOrigin, StoredLog,
+    Entry, LogPosition, StorageOrigin, StoredLog,
     consensus::Consensus,
-    forks::{ConfiguredReplicas, CycleSample, HistoryReport, Relation, Side},
+    forks::{ConfiguredReplicas, CycleSample, HistoryReport, RecoveryEvidence, Relation, Side},
     peers::Status,
     recovery::Standing,
+    term::{get_generation, is_forced},
 };
 
-/// A history has continued from a backup after this many further committed entries. An only member
-/// commits fewer between its start and the first status of a reachable replica.
+/// A history has continued from a stored log after this many further committed entries. An only
+/// member commits fewer between its start and the first status of a reachable replica.
 const CONTINUATION_ENTRY_COUNT: u64 = 5;
 
 #[derive(Default)]
 pub(super) struct HistoryState {
     /// The replicas of the configuration, sorted.
     pub configured: Vec<NodeId>,
-    /// The last entry that `root restore` wrote.
-    restored_position: Option<LogPosition>,
+    /// The last entry of the log on which this process started.
+    start_position: LogPosition,
+    /// The newest cycle of that log.
+    start_cycle: Option<Cycle>,
+    origin: StorageOrigin,
+    /// The newest cycle of the own history that each member has reported to this process.
+    shared_cycles: BTreeMap<NodeId, Cycle>,
+    /// See `RecoveryEvidence::is_discarded`.
+    pub is_discarded: bool,
     /// By the peer whose committed index they have.
     pub samples: BTreeMap<NodeId, CycleSample>,
     /// The leader of this term is known to continue the own history.
@@ -33,16 +41,42 @@ impl HistoryState {
         let mut configured = configured.to_vec();
         configured.sort_unstable();
         configured.dedup();
-        let position = log.entries.last().map_or(log.checkpoint.position, |entry| entry.position);
-        let restored_position = (log.origin == StorageOrigin::Restored).then_some(position);
-        Self { configured, restored_position, ..Self::default() }
+        let start_position =
+            log.entries.last().map_or(log.checkpoint.position, |entry| entry.position);
+        let picture = log.entries.iter().rev().find_map(Entry::get_picture);
+        let start_cycle = picture.or(log.checkpoint.picture.as_ref()).map(|picture| picture.cycle);
+        Self { configured, start_position, start_cycle, origin: log.origin, ..Self::default() }
     }
 
-    pub fn create_report(&self, consensus: &Consensus, peer: NodeId) -> HistoryReport {
+    /// `peer` holds the own history.
+    pub fn record_shared_cycle(&mut self, consensus: &Consensus, peer: &Status) {
+        let (node, members) = (peer.standing.get_node(), consensus.list_members());
+        let own_cycle = consensus.applied.picture.as_ref().map(|picture| picture.cycle);
+        if let Some(cycle) = own_cycle.min(peer.history.lineage.newest_cycle) {
+            let shared_cycle = self.shared_cycles.entry(node).or_default();
+            *shared_cycle = cycle.max(*shared_cycle);
+        }
+        self.shared_cycles.retain(|node, _| members.contains(node));
+    }
+
+    /// `peer` is the last status of the receiver.
+    pub fn create_report(&self, consensus: &Consensus, peer: Option<&Status>) -> HistoryReport {
         let (lineage, members) = (consensus.compute_lineage(), consensus.list_members());
-        let restored_position = self
-            .restored_position
-            .filter(|position| lineage.committed_index < position.index + CONTINUATION_ENTRY_COUNT);
+        let LogPosition { term: start_term, index: start_index } = self.start_position;
+        let is_starting = lineage.committed_index < start_index + CONTINUATION_ENTRY_COUNT;
+        let is_recovery_stored = (lineage.term_starts.iter().rfind(|start| is_forced(start.term)))
+            .is_some_and(|start| get_generation(start.term) <= get_generation(start_term));
+        let evidence = RecoveryEvidence {
+            restored_term: match self.origin {
+                StorageOrigin::Restored if is_starting => start_term,
+                _ => 0,
+            },
+            start_cycle: self.start_cycle.filter(|_| is_starting && is_recovery_stored),
+            shared_cycle: peer
+                .filter(|peer| peer.history.get_evidence().start_cycle.is_some())
+                .and_then(|peer| self.shared_cycles.get(&peer.standing.get_node()).copied()),
+            is_discarded: self.is_discarded,
+        };
         let configured = match &self.configured[..] {
             [_] => ConfiguredReplicas::Alone,
             nodes if nodes == members => ConfiguredReplicas::Members,
@@ -54,30 +88,52 @@ impl HistoryState {
             members,
             configured,
             is_restored: self.is_restored(consensus),
-            restored_term: restored_position.map_or(0, |position| position.term),
-            sample: self.samples.get(&peer).copied(),
+            evidence: (evidence != RecoveryEvidence::default()).then_some(evidence),
+            sample: peer.and_then(|peer| self.samples.get(&peer.standing.get_node()).copied()),
         }
     }
 
     pub fn is_restored(&self, consensus: &Consensus) -> bool {
-        self.restored_position == Some(consensus.get_recovery_position())
+        self.origin == StorageOrigin::Restored
+            && self.start_position == consensus.get_recovery_position()
     }
 
-    /// An old copy of a history precedes a fork as its `continuations` do.
+    /// Returns the relation to `peer`, and whether `peer` shows that the own history was discarded.
+    pub fn compare_with(
+        &self,
+        consensus: &Consensus,
+        own: &Standing,
+        group: &HistoryGroup,
+        peer: &Status,
+    ) -> (Relation, bool) {
+        let own = Side {
+            standing: &Standing { knows_leader: own.knows_leader || group.knows_leader, ..*own },
+            report: &self.create_report(consensus, Some(peer)),
+            continuation_cycle: group.continuation_cycle,
+            present_members: &group.members,
+        };
+        let peer = Side::new(&peer.standing, &peer.history);
+        let relation = own.compute_relation(peer);
+        (relation, matches!(relation, Relation::Forked(_)) && own.has_rejoined(peer))
+    }
+
     pub fn compute_relation(
         &self,
         consensus: &Consensus,
         own: &Standing,
-        continuations: &[&Status],
         peer: &Status,
     ) -> Relation {
-        let report = &self.create_report(consensus, peer.standing.get_node());
-        let (mut standing, mut newest_cycle) = (*own, report.lineage.newest_cycle);
-        for status in continuations {
-            standing.knows_leader |= status.standing.knows_leader;
-            newest_cycle = newest_cycle.max(status.history.lineage.newest_cycle);
-        }
-        Side { standing: &standing, report, newest_cycle }
-            .compute_relation(Side::new(&peer.standing, &peer.history))
+        self.compare_with(consensus, own, &HistoryGroup::default(), peer).0
     }
+}
+
+/// The reachable replicas of the own history. An old copy precedes a fork as the longer logs do.
+#[derive(Default)]
+pub(super) struct HistoryGroup {
+    /// One with a longer log knows a leader.
+    pub knows_leader: bool,
+    /// The newest cycle of the longer logs.
+    pub continuation_cycle: Option<Cycle>,
+    /// Those that are members by the own log.
+    pub members: Vec<NodeId>,
 }

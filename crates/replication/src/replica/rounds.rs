@@ -3,12 +3,15 @@
 use raft::StateRole;
 use trackmesh_types::{Instant, NodeId};
 
-use super::{health::StorageHealth, history_state::HistoryState};
+use super::{
+    health::StorageHealth,
+    history_state::{HistoryGroup, HistoryState},
+};
 use crate::{
     Incarnation, LogPosition,
     consensus::Consensus,
     forks::Relation,
-    peers::{Peers, Status},
+    peers::{Peer, Peers},
     recovery::{
         Obstacle, Proposal, RecoveryMode, Round, RoundId, Standing, can_elect_leader,
         plan::{Candidate, Survey},
@@ -67,34 +70,59 @@ pub(super) struct Recovery<'a> {
 
 impl Recovery<'_> {
     pub(super) fn plan_round(&self, now: Instant, mode: RecoveryMode) -> Result<Round, Obstacle> {
+        self.plan_surveyed_round(&self.create_survey(now, &self.consensus.list_members()), mode)
+    }
+
+    fn plan_surveyed_round(&self, survey: &Survey, mode: RecoveryMode) -> Result<Round, Obstacle> {
         let draw_term = |last_term| draw_recovery_term(mode, last_term, advance_nonce(*self.nonce));
-        self.create_survey(now, &self.consensus.list_members()).plan_round(mode, draw_term)
+        survey.plan_round(mode, draw_term)
     }
 
     fn create_survey<'a>(&'a self, now: Instant, members: &'a [NodeId]) -> Survey<'a> {
         let (standing, history) = (self.get_standing(), &self.state.history);
-        let is_continuation = |status: &&Status| {
-            history.compute_relation(self.consensus, &standing, &[], status) == Relation::Ahead
-        };
-        let statuses = self.peers.iterate_reachable(now).map(|peer| &peer.status);
-        let continuations: Vec<&Status> = statuses.filter(is_continuation).collect();
-        let others = self.peers.iterate_reachable(now).map(|peer| Candidate {
-            standing: peer.status.standing,
-            relation: history.compute_relation(
-                self.consensus,
-                &standing,
-                &continuations,
-                &peer.status,
-            ),
-            members: &peer.status.history.members,
-            is_restored: peer.status.history.is_restored,
+        let mut group = HistoryGroup::default();
+        for Peer { status, .. } in self.peers.iterate_reachable(now) {
+            let relation = history.compute_relation(self.consensus, &standing, status);
+            if relation == Relation::Ahead {
+                group.knows_leader |= status.standing.knows_leader;
+                group.continuation_cycle =
+                    group.continuation_cycle.max(status.history.lineage.newest_cycle);
+            }
+            if relation.is_same_history() && members.contains(&status.standing.get_node()) {
+                group.members.push(status.standing.get_node());
+            }
+        }
+        let mut is_discarded = false;
+        let others = self.peers.iterate_reachable(now).map(|Peer { status, .. }| {
+            let (relation, has_rejoined) =
+                history.compare_with(self.consensus, &standing, &group, status);
+            is_discarded |= has_rejoined;
+            Candidate {
+                standing: status.standing,
+                relation,
+                members: &status.history.members,
+                is_restored: status.history.is_restored,
+            }
         });
         let is_restored = history.is_restored(self.consensus);
         Survey {
             own: Candidate { standing, relation: Relation::Level, members, is_restored },
             others: others.collect(),
             configured: &history.configured,
+            is_discarded,
         }
+    }
+
+    /// Returns false if the configuration keeps this replica from taking entries from `leader`.
+    pub(super) fn may_follow(&self, now: Instant, leader: Incarnation) -> bool {
+        let Some(Peer { status, .. }) = self.peers.get_peer(leader.get_node()) else {
+            return false;
+        };
+        let relation =
+            self.state.history.compute_relation(self.consensus, &self.get_standing(), status);
+        let members = self.consensus.list_members();
+        matches!(relation, Relation::Forked(_))
+            || self.create_survey(now, &members).check_other_tier(&status.history.members).is_ok()
     }
 
     pub(super) fn update_recovery(&mut self, now: Instant) {
@@ -103,7 +131,10 @@ impl Recovery<'_> {
         {
             return;
         }
-        let plan = self.plan_round(now, RecoveryMode::Unanimous);
+        let members = self.consensus.list_members();
+        let survey = self.create_survey(now, &members);
+        let plan = self.plan_surveyed_round(&survey, RecoveryMode::Unanimous);
+        self.state.history.is_discarded = survey.is_discarded;
         self.state.obstacle = plan.as_ref().err().cloned();
         match plan {
             Ok(round) => {
