@@ -11,7 +11,7 @@ Raft assumes that a term and an index name one entry. A restore, a rollback of a
 
 A checkpoint keeps the last 64 term starts, and 256 earlier ones, two for each recovery: at least 128 recoveries in about 3 kB. With the last 64 alone, a day of elections would have made every backup unprovable. A status carries the starts from the latest that its receiver shares, which is normally one.
 
-Released archives have consecutive terms, and every tier began with term 2 at index 1. If the latest common term is such a one, the replica with the longer log reads the cycle at the other's last index. If it has deleted or lost that entry, the terms decide alone.
+Released archives have consecutive terms, and every tier began with term 2 at index 1. If the latest common term is such a one, the replica with the longer log reads the cycle at the other's last index. If it has deleted or lost that entry, its followers compare. If all have, the terms decide alone.
 
 ## Which side continues
 

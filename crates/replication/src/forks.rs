@@ -124,6 +124,13 @@ impl HistoryReport {
         (is_unproven && other.newest_cycle? < own.newest_cycle?).then_some(other.committed_index)
     }
 
+    /// Returns whether the archive lacks the entry that would confirm `shorter` as a prefix.
+    pub fn lacks_sample_for(&self, shorter: &Self) -> bool {
+        self.sample.is_some_and(|sample| {
+            sample.cycle.is_none() && self.find_sample_index(shorter) == Some(sample.index)
+        })
+    }
+
     /// Returns `None` until `sample` is at the index that `shorter` needs.
     fn is_sample_conflicting(&self, shorter: &Self) -> Option<bool> {
         let Some(index) = self.find_sample_index(shorter) else { return Some(false) };

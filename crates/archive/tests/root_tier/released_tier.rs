@@ -96,3 +96,26 @@ fn an_archive_that_a_restore_of_the_backup_abandoned_is_set_aside() {
     cluster.expect_one_history(&MEMBERS);
     assert_eq!(cluster.count_abandoned_archives(1), 1);
 }
+
+#[test]
+fn a_leader_that_lacks_the_compared_entry_admits_only_a_prefix() {
+    for (name, abandoned_count) in [("other-tier", 1), ("backup", 0)] {
+        for (restored, seed) in [2, 3].into_iter().cycle().zip(0..8) {
+            let mut cluster = load_stopped_tier();
+            cluster.rng = rand::SeedableRng::seed_from_u64(seed);
+            cluster.power_cycle(&MEMBERS);
+            cluster.expect_one_history(&MEMBERS);
+            cluster.run_for(millis(500));
+            cluster.kill_station(1);
+            let disk = &cluster.stations[1].drive.file_system;
+            let first = &disk.list_directory("history/00000000").unwrap()[0].name;
+            disk.remove_file(&format!("history/00000000/{first}")).unwrap();
+            cluster.restore_backup(restored, &load_fixture(name));
+            cluster.power_cycle(&[2, 3]);
+            cluster.restart_station(1);
+            cluster.expect_one_history(&MEMBERS);
+            assert_eq!(cluster.find_leader(), Some(1));
+            assert_eq!(cluster.count_abandoned_archives(restored), abandoned_count, "{name}");
+        }
+    }
+}

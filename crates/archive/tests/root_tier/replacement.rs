@@ -156,3 +156,28 @@ fn a_slow_disk_of_a_remaining_member_does_not_undo_a_replacement() {
         }
     }
 }
+
+#[test]
+fn a_station_whose_replacement_was_undone_does_not_report_a_complete_history() {
+    let mut undone_count = 0;
+    for crash_ms in (0..400).step_by(8) {
+        let mut cluster = Cluster::new(3, BACKBONE, 1);
+        let new = start_new_station(&mut cluster, 2);
+        for station in &mut cluster.stations {
+            station.drive.set_sync_delay(cluster.now, millis(40));
+        }
+        cluster.run_for(millis(800));
+        request_replacement(&mut cluster, 0, 2, new);
+        cluster.run_for(millis(crash_ms));
+        let has_voted = cluster.get_status(new).state != ReplicaState::Recovering;
+        cluster.isolate_station(new);
+        cluster.power_cycle(&[0, 1, 2]);
+        cluster.run_for(seconds(1));
+        cluster.cuts.clear();
+        cluster.run_for(seconds(3));
+        let is_member = cluster.get_status(0).members != cluster.members;
+        assert_eq!(cluster.get_status(new).history_complete, is_member, "{crash_ms} ms");
+        undone_count += usize::from(has_voted && !is_member);
+    }
+    assert!(undone_count > 0);
+}

@@ -9,7 +9,7 @@ use crate::{
     consensus::Consensus,
     disk::Task,
     forks::{HistoryReport, Precedence, Relation},
-    peers::Status,
+    peers::{Peer, Status},
     recovery::Obstacle,
 };
 
@@ -28,6 +28,53 @@ impl Replica {
         let status = self.peers.get_peer(sender.get_node()).map(|peer| &peer.status);
         let status = status.filter(|status| status.standing.incarnation == sender);
         status.map_or(Relation::Unknown, |status| self.compute_relation(status))
+    }
+
+    /// Returns whether `peer` is known to hold the own history, so that it may fill a gap.
+    pub(super) fn is_refill_source(&self, peer: &Status) -> bool {
+        let report = self.recovery.history.create_report(&self.consensus, Some(peer));
+        self.compute_relation(peer).is_same_history() && !report.lacks_sample_for(&peer.history)
+    }
+
+    /// Like `find_relation`. If `leader` lacks the entry to compare, its followers answer for it.
+    fn find_leader_relation(&self, now: Instant, leader: Incarnation) -> Relation {
+        let mut relation = self.find_relation(leader);
+        let Some(Peer { status: leader, .. }) =
+            self.peers.get_peer(leader.get_node()).filter(|peer| {
+                relation == Relation::Ahead
+                    && self.recovery.history.is_unconfirmed_by(&self.consensus, &peer.status)
+            })
+        else {
+            return relation;
+        };
+        let own = self.consensus.get_incarnation().get_node();
+        for node in leader.history.members.iter().filter(|&&node| node != own) {
+            let mut statuses = self.peers.iterate_reachable(now).map(|peer| &peer.status);
+            let status = statuses.find(|status| status.standing.get_node() == *node);
+            let is_answer_pending =
+                match status.map(|status| (status, self.compute_relation(status))) {
+                    None => leader
+                        .settings
+                        .as_ref()
+                        .is_none_or(|settings| !settings.inactive_members.contains(node)),
+                    Some((status, fork @ Relation::Forked(_)))
+                        if status.standing.position.term == leader.standing.term =>
+                    {
+                        return fork;
+                    }
+                    // The leader has yet to extend that log, or to have it set aside.
+                    Some((status, Relation::Forked(_))) => {
+                        status.standing.can_write
+                            && status.history.lineage.committed_index
+                                > self.consensus.applied.position.index
+                    }
+                    Some((_, relation)) => relation == Relation::Unknown,
+                };
+            if is_answer_pending {
+                relation = Relation::Unknown;
+            }
+        }
+        relation
     }
 
     /// Has the disk read the sample that the comparison with `peer` needs, if any.
@@ -63,7 +110,7 @@ impl Replica {
         } else if self.consensus.applied.group.membership.voters.contains(&sender) {
             return !is_stopped;
         }
-        match self.find_relation(sender) {
+        match self.find_leader_relation(now, sender) {
             Relation::Level | Relation::Ahead if !is_stopped => {
                 self.recovery.history.verified_term = term;
                 return true;

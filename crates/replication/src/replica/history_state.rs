@@ -98,6 +98,11 @@ impl HistoryState {
             && self.start_position == consensus.get_recovery_position()
     }
 
+    /// Returns whether `peer` has a longer log, and cannot confirm the own as its prefix.
+    pub fn is_unconfirmed_by(&self, consensus: &Consensus, peer: &Status) -> bool {
+        peer.history.lacks_sample_for(&self.create_report(consensus, Some(peer)))
+    }
+
     /// Returns the relation to `peer`, and whether `peer` shows that the own history was discarded.
     pub fn compare_with(
         &self,

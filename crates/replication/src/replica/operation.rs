@@ -7,7 +7,10 @@ use trackmesh_types::{
 };
 
 use super::Replica;
-use crate::{AdminRequest, AdminResponse, GroupStatus, peers::DiskSpeed, recovery::Obstacle};
+use crate::{
+    AdminRequest, AdminResponse, GroupStatus, membership::list_recovery_members, peers::DiskSpeed,
+    recovery::Obstacle,
+};
 
 impl Replica {
     pub fn get_status(&self) -> ReplicaStatus {
@@ -24,7 +27,10 @@ impl Replica {
             && (self.peers.iterate_nodes().filter_map(|node| self.peers.get_peer(node)))
                 .all(|peer| !peer.status.standing.knows_leader);
         let is_synced = self.count_unsynced_entries() == 0;
-        let history_complete = knows_log && is_synced && self.refill.is_complete();
+        // A new station votes in a joint membership, which a recovery can still undo.
+        let is_member = list_recovery_members(&self.consensus.applied.group.membership)
+            .contains(&self.consensus.get_incarnation().get_node());
+        let history_complete = knows_log && is_member && is_synced && self.refill.is_complete();
         let is_partial = (knows_log || is_tier_full) && is_synced && !history_complete;
         let is_abandoned = matches!(self.recovery.obstacle, Some(Obstacle::Abandoned(_)));
         ReplicaStatus {

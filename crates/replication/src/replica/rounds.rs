@@ -236,7 +236,13 @@ impl Recovery<'_> {
     }
 
     fn make_promise(&mut self, proposal: &Proposal) {
-        if !proposal.is_superseding(&self.get_standing()) {
+        let coordinator = self.peers.get_peer(proposal.round.coordinator.get_node());
+        let (standing, history) = (self.get_standing(), &self.state.history);
+        let is_confirmed = coordinator.is_some_and(|Peer { status, .. }| {
+            history.compute_relation(self.consensus, &standing, status).is_same_history()
+                && !history.is_unconfirmed_by(self.consensus, status)
+        });
+        if is_confirmed && !proposal.is_superseding(&standing) {
             self.state.history.verified_term = proposal.round.term;
         }
         self.renew_incarnation(proposal.round.term);

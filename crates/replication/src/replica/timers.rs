@@ -275,8 +275,7 @@ impl Replica {
     /// Asks near replicas first, and the leader last among equally near ones.
     pub(super) fn refill_history(&mut self, now: Instant, progress: HistoryProgress) {
         let can_refill = self.is_running() && self.consensus.is_voter();
-        let is_source =
-            |peer: &&Peer| can_refill && self.compute_relation(&peer.status).is_same_history();
+        let is_source = |peer: &&Peer| can_refill && self.is_refill_source(&peer.status);
         let get_cost = |peer: &Peer| {
             let node = peer.status.standing.get_node();
             (
