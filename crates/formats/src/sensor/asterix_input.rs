@@ -8,7 +8,7 @@ use super::{
     domain::{MAX_SHIP_ALTITUDE_M, MAX_SHIP_SPEED_MPS},
     error::SensorError,
     senders::SenderKey,
-    state::Sensor,
+    state::{MAX_LEAD_S, Sensor},
     tracks::SenderTrack,
 };
 use crate::asterix::{self, Altitude, AltitudeKind, MAX_AGE_S, Record, ServiceStatus, SystemTrack};
@@ -103,7 +103,11 @@ impl Sensor {
         if status.is_last || (status.is_first && !is_observation) {
             self.tracks.end_track(key);
         } else if is_observation {
-            let track = self.convert_record(now, record)?;
+            let track =
+                self.convert_record(now, record).inspect_err(|_| match status.is_first {
+                    true => self.tracks.end_track(key),
+                    false => self.tracks.coast_track(now, key),
+                })?;
             if status.is_first && self.tracks.is_older(key, track.time) {
                 self.tracks.end_track(key);
             }
@@ -114,10 +118,22 @@ impl Sensor {
             if let Some(identity) = &record.identity {
                 self.tracks.describe_track(now, key, &identity.description);
             }
-        } else {
+        } else if self.tracks.has_track(key) {
             self.tracks.coast_track(now, key);
+        } else if !(status.is_from_flight_plan || status.is_tentative || is_nogo) {
+            self.add_coasting_track(now, key, record);
         }
         Ok(())
+    }
+
+    /// Lists a track that already coasts when it is first heard, as after a restart of the node.
+    fn add_coasting_track(&mut self, now: UnixTime, key: SenderTrack, record: &SystemTrack) {
+        let min_age_s = self.build_profile().compute_coasting_age_s() + MAX_LEAD_S;
+        let observation_age_s = Some(record.observation_age_s.unwrap_or(0.0).max(min_age_s));
+        let record = SystemTrack { observation_age_s, ..record.clone() };
+        if let Ok(track) = self.convert_record(now, &record) {
+            self.tracks.update_track(now, key, None, track);
+        }
     }
 
     fn convert_record(

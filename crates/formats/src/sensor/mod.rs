@@ -2,6 +2,7 @@
 
 mod asterix_input;
 mod config;
+mod description;
 mod domain;
 mod duplicates;
 mod error;

@@ -137,7 +137,8 @@ impl Sensor {
                 {
                     self.fix_clock.confirmation_time = Some(now);
                 }
-                let track = self.convert_target(now, &key, &target)?;
+                let track = (self.convert_target(now, &key, &target))
+                    .inspect_err(|_| self.tracks.coast_track(now, (sender_id, target.number)))?;
                 self.update_track(now, (sender_id, target.number), track)?;
             }
             Sentence::TargetLost { number } => self.tracks.end_track((sender_id, number)),

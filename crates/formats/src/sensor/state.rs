@@ -24,7 +24,7 @@ const MIN_TIMEOUT_S: f64 = 1.5;
 /// A feed is silent this long after its last track has timed out.
 const FEED_TIMEOUT_MARGIN_S: f64 = 1.5;
 /// A time stamp further in the future than this is not a prediction, but a clock that is ahead.
-const MAX_LEAD_S: f64 = 1.0;
+pub(super) const MAX_LEAD_S: f64 = 1.0;
 /// After a longer pause, no prediction can tell whether a number still names the same target.
 const MAX_PAUSE_S: f64 = 600.0;
 
@@ -110,7 +110,7 @@ impl Sensor {
         })
     }
 
-    fn build_profile(&self) -> SensorProfile {
+    pub(super) fn build_profile(&self) -> SensorProfile {
         let config = &self.config;
         let observed = self.observer.get_domains();
         // `domain` says what the sensor is for, and counts although no such track has been seen.

@@ -11,6 +11,7 @@ use trackmesh_types::{
 };
 
 use super::{
+    description::StatedDescription,
     domain::DomainFilter,
     duplicates::{Candidate, mark_duplicates},
     senders::SenderId,
@@ -47,9 +48,7 @@ struct Entry {
     continuation_deadline: Option<UnixTime>,
     /// The track of another sender that is listed for the same target.
     original: Option<TrackNumber>,
-    description: Description,
-    /// The time of the last observation that stated the squawk.
-    squawk_time: UnixTime,
+    description: StatedDescription,
     /// The track has coasted for so long that another sender may have a newer description.
     is_description_outdated: bool,
     domain_filter: DomainFilter,
@@ -78,9 +77,7 @@ impl Entry {
     fn expire_description(&mut self, now: UnixTime, timeouts: &Timeouts) {
         self.is_description_outdated =
             now.seconds_since(self.track.time) > timeouts.coasting_s + timeouts.track_s;
-        if self.track.time.seconds_since(self.squawk_time) > timeouts.track_s {
-            self.description.squawk = None;
-        }
+        self.description.expire_fields(self.track.time, timeouts.track_s);
     }
 }
 
@@ -154,9 +151,8 @@ impl TrackTable {
             has_lost_input: false,
             continuation_deadline: None,
             original: None,
-            description: Description::default(),
+            description: StatedDescription::default(),
             is_description_outdated: false,
-            squawk_time: track.time,
             domain_filter: DomainFilter::new(track.domain),
         };
         self.entries.insert((key, number), entry);
@@ -177,7 +173,7 @@ impl TrackTable {
     ) {
         let overdue = self.entries.range_mut(get_key_range(key)).filter_map(|(key, entry)| {
             entry.continuation_deadline.take().filter(|&deadline| now > deadline)?;
-            entry.description = Description::default();
+            entry.description = StatedDescription::default();
             (!update.is_some_and(|track| entry.matches_prediction(track))).then_some(*key)
         });
         Vec::from_iter(overdue).into_iter().for_each(|key| self.remove_entry(key));
@@ -205,21 +201,22 @@ impl TrackTable {
     pub fn describe_track(&mut self, now: UnixTime, key: SenderTrack, description: &Description) {
         let entries = self.entries.range_mut(get_key_range(key)).map(|(_, entry)| entry);
         let updated = entries.filter(|entry| !entry.is_displaced && entry.last_message_time == now);
-        for entry in updated {
-            entry.description.update_from(description);
-            if description.squawk.is_some() {
-                entry.squawk_time = entry.track.time;
-            }
-        }
+        updated.for_each(|entry| entry.description.add_statement(entry.track.time, description));
     }
 
-    /// Returns the descriptions that are known, by the numbers of the last list.
+    /// Returns the descriptions that are known, by the numbers of the last list. Of several senders'
+    /// values for one field, that of the last sender to change its description counts.
     pub fn list_descriptions(&self) -> Vec<(TrackNumber, Description)> {
-        let described = self
-            .entries
-            .values()
-            .filter(|e| !e.description.is_empty() && !e.is_description_outdated);
-        described.map(|e| (e.original.unwrap_or(e.track.number), e.description.clone())).collect()
+        let mut described: Vec<_> = (self.entries.values())
+            .filter(|e| !e.description.value.is_empty() && !e.is_description_outdated)
+            .collect();
+        described.sort_by_key(|entry| entry.description.change_time);
+        let mut descriptions = BTreeMap::<_, Description>::new();
+        for entry in described {
+            let number = entry.original.unwrap_or(entry.track.number);
+            descriptions.entry(number).or_default().update_from(&entry.description.value);
+        }
+        descriptions.into_iter().collect()
     }
 
     pub fn has_track(&self, key: SenderTrack) -> bool {
@@ -272,6 +269,17 @@ impl TrackTable {
             .map(|entry| entry.track)
             .collect();
         tracks.sort_by_key(|track| track.number);
+        for Entry { track: duplicate, original, .. } in self.entries.values() {
+            if let Some(original) = original
+                && duplicate.altitude_m.is_some()
+                && now.seconds_since(duplicate.time) <= timeouts.coasting_s
+                && let Ok(index) = tracks.binary_search_by_key(original, |track| track.number)
+                && tracks[index].altitude_m.is_none()
+            {
+                tracks[index].altitude_m = duplicate.altitude_m;
+                tracks[index].altitude_sigma_m = duplicate.altitude_sigma_m;
+            }
+        }
         tracks
     }
 

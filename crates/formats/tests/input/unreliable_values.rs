@@ -20,6 +20,7 @@ struct Record {
     position_m: [i32; 2],
     speed_mps: i16,
     squawk: Option<u16>,
+    has_callsign: bool,
     age_code: Option<u8>,
     is_secondary_age: bool,
     altitude_ft: Option<i16>,
@@ -34,6 +35,7 @@ impl Record {
             (6, Some(position.concat())),
             (7, Some([0, 4 * self.speed_mps].map(i16::to_be_bytes).concat())),
             (9, self.squawk.map(|code| code.to_be_bytes().to_vec())),
+            (10, self.has_callsign.then(|| vec![0, 0x04, 0x10, 0x41, 0x04, 0x10, 0x41])),
             (12, Some(self.number.to_be_bytes().to_vec())),
             (13, Some(CONFIRMED.to_vec())),
             (
@@ -63,6 +65,65 @@ fn a_squawk_ends_after_three_scans_without_it() {
         sensor.list_descriptions().len()
     });
     assert_eq!(counts, [1, 1, 1, 1, 0]);
+}
+
+#[test]
+fn a_callsign_ends_after_three_of_its_intervals_unless_it_was_never_repeated_regularly() {
+    for (interval_s, last_s, expected) in [(2, 10, Some(18)), (20, 100, Some(162)), (2, 4, None)] {
+        let mut sensor = create_fixed_sensor();
+        let end_s = (0..300).step_by(2).find(|&seconds| {
+            let has_callsign = seconds <= last_s && seconds % interval_s == 0;
+            Record { has_callsign, ..Record::default() }.add_to(&mut sensor, seconds);
+            assert_eq!(count_tracks(&mut sensor, seconds.into()), Some(1));
+            sensor.list_descriptions().is_empty()
+        });
+        assert_eq!(end_s, expected);
+    }
+}
+
+#[test]
+fn a_target_of_two_senders_has_the_squawk_the_callsign_and_the_altitude_of_either() {
+    let mut sensor = create_fixed_sensor();
+    let record = Record { speed_mps: 90, ..Record::default() };
+    Record { squawk: Some(0o7700), ..record }.add_to(&mut sensor, 0);
+    Record { sic: 1, has_callsign: true, altitude_ft: Some(2000), ..record }.add_to(&mut sensor, 0);
+    let [track] = list_tracks(&mut sensor, 0.0)[..] else { panic!("expected one track") };
+    assert_eq!(track.altitude_m.map(f64::round), Some(610.0));
+    let [(_, description)] = &sensor.list_descriptions()[..] else { panic!("expected one entry") };
+    assert_eq!((description.squawk.is_some(), &*description.callsign), (true, "AAAAAAAA"));
+}
+
+#[test]
+fn targets_that_are_rejected_for_a_missing_own_position_coast() {
+    let (mut sensor, target) = (create_sensor(json!({})), build_target(7, 2.0, 90.0));
+    add_sentences(&mut sensor, 0.0, &[FIX, &target]).unwrap();
+    for seconds in (2..60).step_by(2).map(f64::from) {
+        assert!(add_sentences(&mut sensor, seconds, &[&target]).is_err() || seconds < 30.0);
+        assert_eq!(count_tracks(&mut sensor, seconds), Some(1));
+    }
+    assert_eq!(find_fault(&sensor, 58.0), Some(FeedFault::NoOwnPosition));
+    assert_eq!(count_tracks(&mut sensor, 65.0), Some(0));
+}
+
+#[test]
+fn a_track_whose_records_are_rejected_for_their_time_coasts_until_it_restarts() {
+    let mut sensor = create_fixed_sensor();
+    add_record(&mut sensor, 0.0, CONFIRMED);
+    for (seconds, status, expected) in [(5.0, CONFIRMED, 1), (10.0, CONFIRMED, 1), (12.0, FIRST, 0)]
+    {
+        let datagram = build_datagram(1, seconds + 600.0, status);
+        sensor.add_asterix_datagram(get_time(seconds), &datagram).unwrap_err();
+        assert_eq!(count_tracks(&mut sensor, seconds), Some(expected));
+    }
+}
+
+#[test]
+fn a_track_that_coasts_when_it_is_first_heard_is_listed_as_coasting() {
+    let mut sensor = create_fixed_sensor();
+    add_record(&mut sensor, 0.0, COASTING);
+    let list = sensor.take_list(get_time(0.0)).unwrap();
+    assert_eq!(list.tracks.len(), 1);
+    assert!(list.time.seconds_since(list.tracks[0].time) > list.profile.compute_coasting_age_s());
 }
 
 #[test]

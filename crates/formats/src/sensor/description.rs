@@ -1,0 +1,55 @@
+//! The callsign and the squawk that one sender states for a track, until it withdraws them.
+
+use trackmesh_types::{Description, UnixTime};
+
+/// Some trackers send a callsign only in the first records after it has changed.
+const MIN_REPEAT_COUNT: u32 = 4;
+const MISSED_INTERVAL_LIMIT: f64 = 3.0;
+
+#[derive(Default)]
+pub struct StatedDescription {
+    pub value: Description,
+    /// When a statement last changed `value`.
+    pub change_time: UnixTime,
+    /// The times of the last observations that stated them.
+    squawk_time: UnixTime,
+    callsign_time: UnixTime,
+    callsign_repeat_count: u32,
+    max_callsign_interval_s: f64,
+}
+
+impl StatedDescription {
+    pub fn add_statement(&mut self, time: UnixTime, stated: &Description) {
+        let previous = self.value.clone();
+        self.value.update_from(stated);
+        if self.value != previous {
+            self.change_time = time;
+        }
+        if stated.squawk.is_some() {
+            self.squawk_time = time;
+        }
+        if !stated.callsign.is_empty() {
+            if self.callsign_time != UnixTime::default() {
+                let interval_s = time.seconds_since(self.callsign_time);
+                self.max_callsign_interval_s = self.max_callsign_interval_s.max(interval_s);
+            }
+            let is_repeat = self.value.callsign == previous.callsign;
+            self.callsign_repeat_count =
+                if is_repeat { self.callsign_repeat_count.saturating_add(1) } else { 0 };
+            self.callsign_time = time;
+        }
+    }
+
+    /// Removes each field that the observations up to `time` have lacked for at least `timeout_s`.
+    pub fn expire_fields(&mut self, time: UnixTime, timeout_s: f64) {
+        if time.seconds_since(self.squawk_time) > timeout_s {
+            self.value.squawk = None;
+        }
+        let timeout_s = timeout_s.max(MISSED_INTERVAL_LIMIT * self.max_callsign_interval_s);
+        if self.callsign_repeat_count >= MIN_REPEAT_COUNT
+            && time.seconds_since(self.callsign_time) > timeout_s
+        {
+            self.value.callsign = Default::default();
+        }
+    }
+}
