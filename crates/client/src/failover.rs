@@ -161,6 +161,10 @@ impl Failover {
             self.late_route_count += 1;
         }
         self.route = selected.map(|endpoint_index| {
+            // After a picture that is too far ahead, the node would send no earlier one on that stream.
+            let newest = self.endpoints[endpoint_index].newest;
+            let accepts_partial = accepts_partial
+                && newest.is_none_or(|own| self.is_plausible(now, own.cycle, own.scope));
             // A stream of any scope is narrowed only after the global picture that it is delivering.
             let is_delivering = self.find_awaited_picture(now, endpoint_index).is_some();
             let is_usable = |old: &Route| {
@@ -219,15 +223,19 @@ impl Failover {
     }
 
     fn is_acceptable(&self, now: Instant, cycle: Cycle, scope: Scope) -> bool {
+        Some(cycle) > self.last_cycle
+            && (scope == Scope::Global
+                || (self.is_plausible(now, cycle, scope) && self.accepts_partial(now)))
+    }
+
+    fn is_plausible(&self, now: Instant, cycle: Cycle, scope: Scope) -> bool {
         let can_follow = |known_cycle: Cycle, time: Instant| {
             cycle <= known_cycle + (now - time).as_secs() + MAX_PARTIAL_LEAD_CYCLES
         };
         // One scope has one clock. If that leaps ahead, the clock of this client has stood still.
-        let is_plausible = self.last_scope == Some(scope)
+        self.last_scope == Some(scope)
             || self.last_cycle.is_some_and(|last_cycle| can_follow(last_cycle, self.accepted_at))
-            || self.newest_global.is_none_or(|global| can_follow(global.cycle, global.time));
-        Some(cycle) > self.last_cycle
-            && (scope == Scope::Global || (is_plausible && self.accepts_partial(now)))
+            || self.newest_global.is_none_or(|global| can_follow(global.cycle, global.time))
     }
 
     fn is_reachable(&self, now: Instant, index: usize) -> bool {

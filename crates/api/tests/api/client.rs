@@ -93,6 +93,21 @@ fn a_partial_picture_that_the_client_refuses_costs_no_end() {
 }
 
 #[test]
+fn a_partial_picture_that_the_client_refuses_hides_no_earlier_global_one() {
+    let pictures = generate_pictures(60, 50);
+    let node = TestNode::start_radar();
+    node.start_confirming_reads();
+    let client = Client::connect(build_config(&[&node])).unwrap();
+    let mut remaining = pictures.iter().cloned();
+    publish_until_update(&client, &[&node], &mut remaining);
+    assert!(client.receive_update(Duration::from_millis(2500)).is_none());
+    node.publish_picture(&convert_to_partial(&pictures[58]));
+    assert!(client.receive_update(Duration::from_millis(500)).is_none());
+    let update = publish_until_update(&client, &[&node], &mut remaining.take(10));
+    assert_eq!(update.picture.scope, Scope::Global);
+}
+
+#[test]
 fn deltas_of_an_area_decode_to_the_cropped_pictures() {
     let pictures = generate_pictures(30, 2000);
     let position = trackmesh_types::GeoPoint::from(pictures[0].tracks[0].position);
