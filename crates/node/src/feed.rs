@@ -144,11 +144,16 @@ impl Feed {
     }
 
     pub fn next_deadline(&self, now: Now, network_time: UnixTime) -> Instant {
-        if self.get_usable_list(now).is_none() {
-            return Instant::NEVER;
-        }
+        let Some(held) = self.get_usable_list(now) else { return Instant::NEVER };
         let cycle = get_current_cycle(network_time);
-        let cycle = if self.reported_cycle == Some(cycle) { cycle + 1 } else { cycle };
+        // A step of the network time gives the reported second a new cycle, but no new list.
+        let is_reported = self.reported_cycle.is_some_and(|reported| {
+            let phase_s = network_time.seconds_since(cycle.start_time());
+            let has_reported_list =
+                held.is_reported && held.compute_age_s(now) <= phase_s + MAX_LEAD_S;
+            reported == cycle || (has_reported_list && cycle > reported + 1)
+        });
+        let cycle = if is_reported { cycle + 1 } else { cycle };
         let wait = if self.is_steadily_late() { Duration::ZERO } else { LIST_TIMEOUT };
         let remaining_us = cycle.start_time().0 + wait.as_micros() as i64 - network_time.0;
         now.monotonic + Duration::from_micros(remaining_us.max(0) as u64)

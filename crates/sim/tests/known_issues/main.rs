@@ -102,9 +102,6 @@ define_expected_failures! {
         false_coverage: "true_picture/false_coverage",
         wrong_observation_age: "no_silent_drop/wrong_observation_age",
     }
-    clock_error_during_partition {
-        loads_unaccounted: "balance/loads_unaccounted",
-    }
     radar_outages {
         double: "exactly_once/double",
         id_changed: "stable_ids/id_changed",
