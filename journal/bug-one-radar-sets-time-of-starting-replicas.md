@@ -8,6 +8,6 @@
 
 **Test.** `starting_replicas_do_not_hold_a_confirmed_time_that_no_clock_shows`.
 
-**Open.** If the radar's wall clock is equally behind, the replicas see the same as in [a brief error of their own clocks](bug-restart-follows-brief-clock-error.md). `starting_replicas_do_not_hold_the_time_of_a_radar_whose_clock_is_behind` is the expected failure.
+**Second fix.** If the radar's wall clock is equally behind, the replicas see the same as in [a brief error of their own clocks](bug-restart-follows-brief-clock-error.md). Earlier attempts chose between the two times. The replicas now save neither until their clocks return, or have kept their time for 4 s. A difference of up to 2 s is followed at once, because a return from it is harmless. The test is `starting_replicas_do_not_hold_the_time_of_a_radar_whose_clock_is_behind`, and `replicas_that_restart_with_clocks_ahead_keep_the_track_ids` covers a lasting error.
 
-**Cost.** Replicas that all restart in a brief forward error follow it, if no radar near them has a right clock.
+**Cost.** Replicas that all restart in a brief forward error follow it, if no radar near them has a right clock. If one has, their first global picture comes up to 4 s later.

@@ -3,6 +3,7 @@
 //! It is the Unix time plus the cycle offset, and numbers the cycles. Once confirmed, it never goes
 //! back by more than `MAX_REWIND`: a larger correction is added to the cycle offset instead.
 
+mod numbering;
 mod unconfirmed;
 
 use std::ops::Range;
@@ -23,7 +24,7 @@ pub const MAX_REWIND: Micros = 2 * SECOND;
 /// So a step forward ends at most this far past the lower bound.
 const MAX_ASSUMED_DELAY: Micros = 100 * MILLISECOND;
 /// A step of the majority's wall clocks is followed once it has lasted this long.
-const STEP_HOLD_TIME: Micros = 4 * SECOND;
+pub const STEP_HOLD_TIME: Micros = 4 * SECOND;
 /// A replica whose clock is behind its newest saved picture takes that picture to be this old,
 /// which is too old to be served as live.
 const ASSUMED_DOWNTIME: Micros = 4 * SECOND;
@@ -49,23 +50,32 @@ pub struct StoredTime {
 pub struct TimeEvidence {
     /// Its own wall clock shows that time.
     pub is_corroborated: bool,
+    /// Its own wall clock is set, and shows another time.
+    pub is_contradicted: bool,
     /// Without a confirmed time: at least two wall clocks show it, or did when the node adopted it.
     pub is_shared: bool,
-    pub is_replica: bool,
+    /// Its cycle offset is one that the replicas have had.
+    pub has_confirmed_offset: bool,
+    /// Without a confirmed time: the priority of its cycles in a partition, from 0 to 3.
+    pub cycle_rank: u8,
 }
 
 impl TimeEvidence {
     pub fn encode_flags(self) -> u8 {
         u8::from(self.is_corroborated)
             | u8::from(self.is_shared) << 1
-            | u8::from(self.is_replica) << 2
+            | u8::from(self.has_confirmed_offset) << 2
+            | self.cycle_rank << 3
+            | u8::from(self.is_contradicted) << 5
     }
 
     pub fn decode_flags(flags: u8) -> Self {
         Self {
             is_corroborated: flags & 1 != 0,
             is_shared: flags & 2 != 0,
-            is_replica: flags & 4 != 0,
+            has_confirmed_offset: flags & 4 != 0,
+            cycle_rank: flags >> 3 & 3,
+            is_contradicted: flags & 32 != 0,
         }
     }
 }
@@ -99,8 +109,18 @@ pub struct NetworkClock {
     is_shared: bool,
     /// The unconfirmed time was shared when this node adopted it.
     has_adopted_shared_time: bool,
-    /// On a radar: the cycle offset of `StoredTime` at its start.
+    /// The last confirmed cycle offset that this node, or a neighbour with its time, has stored.
     restored_cycle_offset: Micros,
+    /// The stored cycle, counted on since the start, minus the local time.
+    min_offset: Micros,
+    /// Without a confirmed time: the cycle offset that this node would have outside its partition.
+    own_cycle_offset: Micros,
+    /// See `TimeEvidence::cycle_rank`.
+    cycle_rank: u8,
+    /// Added to the own cycles for clients that have had later ones from this node.
+    client_lead: Micros,
+    /// The latest network time that this node can have served before its own cycles changed.
+    max_served_time: Micros,
     /// The cycles that the last step of the majority's wall clocks passed over.
     pub skipped_cycles: Range<Cycle>,
     /// The sum of the standstills of the local clock that peers have shown.
@@ -123,6 +143,11 @@ impl NetworkClock {
             is_shared: false,
             has_adopted_shared_time: false,
             restored_cycle_offset: 0,
+            min_offset: LONG_AGO,
+            own_cycle_offset: 0,
+            cycle_rank: 0,
+            client_lead: 0,
+            max_served_time: LONG_AGO,
             skipped_cycles: Cycle(0)..Cycle(0),
             standstill_duration: 0,
             saved_time: LONG_AGO,
@@ -220,6 +245,11 @@ impl NetworkClock {
         self.get_unix_offset() > wall.upper + MAX_REWIND
     }
 
+    /// Returns whether a return from `wall` would raise the cycle offset.
+    pub fn is_forward_step(&self, wall: OffsetBounds) -> bool {
+        wall.lower > self.get_unix_offset() + MAX_REWIND
+    }
+
     /// On a replica: follows `wall`, the wall clock on which a majority of the replicas agree.
     ///
     /// A large backward step is either an error or the end of one, and only other clocks can tell
@@ -252,13 +282,19 @@ impl NetworkClock {
         }
     }
 
-    pub fn get_evidence(&self, is_replica: bool) -> TimeEvidence {
+    pub fn get_evidence(&self, now: Micros) -> TimeEvidence {
         let is_corroborated = if self.is_confirmed {
             self.has_unix_offset(self.wall_offset)
         } else {
             self.to_peer_time().is_near_unix_offset(self.wall_offset)
         };
-        TimeEvidence { is_corroborated, is_shared: self.is_shared, is_replica }
+        TimeEvidence {
+            is_corroborated,
+            is_contradicted: !is_corroborated && is_clock_set(now, self.wall_offset),
+            is_shared: self.is_shared,
+            has_confirmed_offset: self.cycle_offset == self.get_confirmed_cycle_offset(),
+            cycle_rank: self.cycle_rank,
+        }
     }
 
     pub fn has_unix_offset(&self, unix_offset: Micros) -> bool {
@@ -267,7 +303,7 @@ impl NetworkClock {
 
     /// Returns whether this node and `peer` can be in one partition.
     pub fn has_cycles_of(&self, peer: PeerTime) -> bool {
-        peer.cycle_offset == self.cycle_offset
+        (peer.cycle_offset == self.cycle_offset || !(self.is_confirmed || peer.is_confirmed))
             && peer.bounds.lower.abs_diff(self.offset) < MAX_REWIND as u64
     }
 
@@ -297,22 +333,28 @@ impl NetworkClock {
         let is_first = self.saved_time == LONG_AGO;
         self.saved_time = network_time.min(NEVER);
         self.saved_cycle_offset = network_time.saturating_sub(unix_time).clamp(0, NEVER);
-        if self.is_confirmed || is_first {
+        if self.is_confirmed {
             self.raise_cycle_offset(self.saved_cycle_offset);
-        }
-        let age = self.to_network_time(now) - self.saved_time;
-        if self.cycle_offset < self.saved_cycle_offset && age < -MAX_REWIND {
-            self.continue_cycles(now, self.saved_time);
+        } else if is_first && self.own_cycle_offset < self.saved_cycle_offset {
+            self.set_own_cycle_offset(now, self.saved_cycle_offset);
         }
         self.pass_saved_time(now);
     }
 
     /// Moves a network time that is behind the newest saved picture past that picture.
     pub fn pass_saved_time(&mut self, now: Micros) {
-        if self.precedes_saved_time(now, self.offset) {
-            let offset =
-                self.saved_time - now + if self.is_confirmed { 0 } else { ASSUMED_DOWNTIME };
-            self.step_forward(now, OffsetBounds { lower: offset, upper: offset });
+        let offset = self.saved_time - now;
+        if self.is_confirmed {
+            if self.precedes_saved_time(now, self.offset) {
+                self.step_forward(now, OffsetBounds { lower: offset, upper: offset });
+            }
+        } else if self.precedes_saved_time(now, self.get_own_offset()) {
+            if self.own_cycle_offset < self.saved_cycle_offset {
+                self.continue_cycles(now, self.saved_time);
+            } else {
+                (self.offset, self.cycle_offset) =
+                    (offset + ASSUMED_DOWNTIME, self.own_cycle_offset);
+            }
         }
     }
 
@@ -330,6 +372,7 @@ impl NetworkClock {
 
     /// The offset that a radar has stored may be that of another network, and must not spread to this one.
     fn discard_unconfirmed_cycle_offset(&mut self) {
+        self.own_cycle_offset = self.saved_cycle_offset;
         self.set_cycle_offset(self.saved_cycle_offset);
     }
 

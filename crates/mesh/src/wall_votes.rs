@@ -30,6 +30,8 @@ pub struct WallVotes {
     waiting_since: Micros,
     /// Since when the global picture has needed one of several clocks that disagree.
     selection_needed_since: Option<Micros>,
+    /// Since when the first majority of clocks has been ahead of a time that radars' clocks show.
+    pub disputed_since: Option<Micros>,
     /// A probe that was sent earlier spans a standstill of the local clock.
     valid_since: Micros,
     samples: BTreeMap<NodeId, ReplicaSample>,
@@ -40,6 +42,7 @@ impl WallVotes {
         Self {
             waiting_since: now,
             selection_needed_since: None,
+            disputed_since: None,
             valid_since: now,
             samples: BTreeMap::new(),
         }

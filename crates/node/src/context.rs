@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use trackmesh_mesh::{Destination, Mesh, Priority};
-use trackmesh_types::{Cycle, Instant, NodeId, Now, Picture};
+use trackmesh_types::{Cycle, Instant, NodeId, Now, Picture, Publication, Scope};
 
 use crate::{Event, Output, Stage, message::Message};
 
@@ -33,6 +33,23 @@ impl Context<'_> {
         if picture.time != time {
             Arc::make_mut(picture).time = time;
         }
+    }
+
+    /// Hands `publication` to the clients. A partial picture gets the time and the cycles of this
+    /// node, which differ from those of its partition if unconfirmed clocks disagree.
+    pub fn emit_publication(&mut self, mut publication: Publication) {
+        if publication.picture.scope != Scope::Global {
+            // Such a picture predates a backward step of the network time.
+            if publication.picture.cycle > self.get_cycle() + 2 {
+                return;
+            }
+            self.stamp_picture(&mut publication.picture);
+            let shift = self.mesh.get_cycle_shift_s();
+            if shift != 0 {
+                publication.shift_cycles(shift);
+            }
+        }
+        self.outputs.push_back(Output::Picture(publication));
     }
 
     /// Returns the cycles whose data is of use now. Clocks differ a little, so the next is one.

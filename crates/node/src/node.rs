@@ -138,6 +138,9 @@ impl Node {
                 }
             }
             Input::Subscribe { area, after } => {
+                after.into_iter().for_each(|cycle| context.mesh.continue_client_cycles(cycle));
+                let shift = context.mesh.get_cycle_shift_s();
+                let after = after.map(|cycle| cycle.add_signed(-shift));
                 roles.pictures.subscribe(now.monotonic, area, after)
             }
             Input::ArchivedChanges { after, log } => roles.pictures.restore_changes(after, log),
@@ -209,8 +212,9 @@ impl Node {
         match self.roles.sink.get_merge() {
             Some(merge) => {
                 status.heads = merge.list_heads();
+                let cycle = self.mesh.get_network_time(now).to_cycle();
                 status.radars =
-                    self.roles.pictures.roster.complete_statuses(merge.list_radars(status.cycle));
+                    self.roles.pictures.roster.complete_statuses(merge.list_radars(cycle));
             }
             None => status.heads = self.roles.clustering.get_head_statuses(),
         }
@@ -224,7 +228,7 @@ impl Node {
     pub fn get_brief_status(&self, now: Now) -> NodeStatus {
         let Roles { radar, head, sink, .. } = &self.roles;
         let network_time = self.mesh.get_network_time(now);
-        let cycle = network_time.to_cycle();
+        let (cycle, shift) = (network_time.to_cycle(), self.mesh.get_cycle_shift_s());
         let mut replica = sink.get_replica().map(Replica::get_status);
         if let Some(ReplicaStatus { members, member_faults: Some(faults), .. }) = &mut replica {
             let ids = members.iter().copied().filter(|&id| self.mesh.is_duplicate_id(id));
@@ -234,10 +238,10 @@ impl Node {
             id: self.id,
             role: if radar.is_some() { Role::Radar } else { Role::Root },
             version: env!("CARGO_PKG_VERSION").to_owned(),
-            cycle,
+            cycle: cycle.add_signed(shift),
             time: self.mesh.to_unix_time(network_time).to_seconds(),
             position: radar.as_ref().and_then(Radar::get_position).or(self.position),
-            scope: self.mesh.get_sink().map(|sink| sink.scope),
+            scope: self.mesh.get_sink().map(|sink| sink.scope.shift_cycles(shift)),
             clock_offset_ms: self.mesh.get_clock_error_ms(now),
             local_track_count: radar.as_ref().map_or(0, Radar::count_tracks),
             feed_fault: radar.as_ref().and_then(|radar| radar.get_feed_fault(now)),

@@ -332,3 +332,30 @@ fn every_promise_holds_when_nodes_start_after_a_long_outage() {
     let result = check_scenario(&scenario, Options::default(), directory.path()).unwrap();
     assert_eq!(result.failures, []);
 }
+
+#[test]
+fn replicas_that_restart_with_clocks_ahead_keep_the_track_ids() {
+    for (root_count, offset_s) in [(1, HOUR_S), (3, 30.0)] {
+        let faults = format_skew(ALL_ROOTS, 20.2, 35.0, offset_s) + &format_kill(20.0, 1.0);
+        assert_ids_kept(&run_network(root_count, &faults)[0]);
+    }
+}
+
+#[test]
+fn a_radar_serves_its_own_time_in_the_partition_of_a_replica_whose_clock_is_ahead() {
+    let faults = [
+        format_skew(FIRST_ROOT, 5.5, DURATION_S, HOUR_S),
+        format_fault("kill", FIRST_ROOT, 5.0, 3.0),
+        format_fault("kill", ALL_ROOTS, 5.01, 35.0),
+        format_fault("kill", "select = 'radar'", 5.01, 5.0),
+        format_fault("kill", "select = 'radar'\ncount = 5", 5.02, 25.0),
+    ];
+    let clients = run_network(3, &faults.concat());
+    assert_true_time(&clients[1..]);
+    let mut receipts = clients[1..].concat();
+    receipts.retain(|(_, picture)| match picture.scope {
+        Scope::Partial { root, .. } => picture.radars.iter().all(|radar| radar.id != root),
+        Scope::Global => false,
+    });
+    assert_live(&receipts, 17.0, 29.0);
+}

@@ -136,6 +136,27 @@ pub struct Publication {
 }
 
 impl Publication {
+    /// Adds `shift` to the cycles of a partial picture, of its scope and of its changes.
+    pub fn shift_cycles(&mut self, shift: i64) {
+        let old_scope = self.picture.scope;
+        let convert = |cycle: Cycle| cycle.add_signed(shift);
+        let picture = Arc::make_mut(&mut self.picture);
+        picture.scope = old_scope.shift_cycles(shift);
+        picture.cycle = convert(picture.cycle);
+        picture.previous_cycle = picture.previous_cycle.map(convert);
+        picture.ending.iter_mut().for_each(|(_, cycle)| *cycle = convert(*cycle));
+        self.pulled_after = self.pulled_after.map(convert);
+        let entries = std::mem::take(&mut self.change_log.entries).into_iter();
+        for (_, entry) in entries.filter(|((_, scope), _)| *scope == old_scope) {
+            let entry = ChangeLogEntry {
+                cycle: convert(entry.cycle),
+                previous_cycle: entry.previous_cycle.map(convert),
+                changes: entry.changes.clone(),
+            };
+            self.change_log.insert_entry(picture.scope, Arc::new(entry));
+        }
+    }
+
     /// Returns whether changes since cycle `after` are missing that the sink was not asked for.
     pub fn needs_pull(&self, after: Cycle) -> bool {
         self.pulled_after.is_some_and(|pulled_after| after < pulled_after)

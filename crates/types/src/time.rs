@@ -84,6 +84,11 @@ impl Cycle {
         UnixTime(i64::try_from(self.0).unwrap_or(i64::MAX).saturating_mul(MICROS_PER_SECOND))
     }
 
+    /// Saturates at the bounds of the type.
+    pub fn add_signed(self, cycle_count: i64) -> Self {
+        Self(self.0.saturating_add_signed(cycle_count))
+    }
+
     /// Returns the number of cycles from `earlier` to `self`, saturating at zero.
     pub fn cycles_since(self, earlier: Self) -> u64 {
         self.0.saturating_sub(earlier.0)

@@ -73,7 +73,7 @@ impl Mesh {
             time_offset: self.clock.offset,
             cycle_offset_s: self.get_cycle_offset_s(),
             is_time_confirmed: self.clock.is_confirmed,
-            time_evidence: self.clock.get_evidence(self.is_replica).encode_flags(),
+            time_evidence: self.clock.get_evidence(self.now).encode_flags(),
             position: self.position.map(Into::into),
             queue_profile: self.radio.queue_profile.encode(),
             load: self.radio.queue.meter.report,

@@ -7,7 +7,7 @@ use trackmesh_types::{Cycle, NodeId, Now, Picture, UnixTime};
 use super::{Mesh, replica_contact::ReplicaContact};
 use crate::{
     Destination, Priority, SinkOffer,
-    clock::{MAX_REWIND, PeerTime, StoredTime, TimeEvidence},
+    clock::{MAX_REWIND, PeerTime, STEP_HOLD_TIME, StoredTime, TimeEvidence},
     peer::Peer,
     peer_key::PeerKey,
     records::{HelloKind, PayloadKind, TimeProbe, encode_into},
@@ -53,6 +53,17 @@ impl Mesh {
         self.clock.restore_time(self.now, stored);
     }
 
+    /// Returns what this node adds to the cycles of the partial pictures that it serves. It is 0
+    /// once the time is confirmed.
+    pub fn get_cycle_shift_s(&self) -> i64 {
+        self.clock.get_cycle_shift() / SECOND
+    }
+
+    /// Keeps the cycles increasing for the clients, which all have had `cycle`.
+    pub fn continue_client_cycles(&mut self, cycle: Cycle) {
+        self.clock.continue_client_cycles(self.now, cycle);
+    }
+
     /// Returns for how long in all the monotonic clock is known to have stood still.
     pub fn get_standstill_duration(&self) -> Duration {
         to_duration(self.clock.standstill_duration)
@@ -92,12 +103,13 @@ impl Mesh {
     }
 
     /// Returns whether the global picture would start on the time of a peer, which the own wall clock
-    /// does not show, before the clocks of a majority can be compared with it.
+    /// does not show, before the clocks of a majority can be compared with it, or while they dispute it.
     pub(super) fn awaits_replica_clocks(&self) -> bool {
+        let is_unchecked = !self.clock.has_unix_offset(self.clock.wall_offset)
+            && 2 * self.wall_votes.count_samples() < self.replicas.len();
         self.sink.offer == SinkOffer::Global
             && !self.clock.has_heard_majority()
-            && !self.clock.has_unix_offset(self.clock.wall_offset)
-            && 2 * self.wall_votes.count_samples() < self.replicas.len()
+            && (is_unchecked || self.wall_votes.disputed_since.is_some())
     }
 
     pub(super) fn get_probe_deadline(&self) -> Micros {
@@ -239,6 +251,7 @@ impl Mesh {
         let (now, replica_count) = (self.now, self.replicas.len() + 1);
         let majority_count = replica_count / 2 + 1;
         let walls = self.wall_votes.list_walls(now, self.clock.wall_offset);
+        let disputed_since = self.wall_votes.disputed_since.take().unwrap_or(now);
         let replica_time = self.wall_votes.find_confirmed_time();
         if let Some(time) = replica_time.filter(|_| !self.clock.is_confirmed) {
             self.clock.confirm_wall_clock(now, time);
@@ -270,14 +283,17 @@ impl Mesh {
             && !self.clock.has_unix_offset(wall.get_middle())
         {
             let is_backward = self.clock.is_backward_step(wall);
-            let is_wall_step = match replica_time {
-                Some(time) => {
-                    is_backward || !do_offsets_agree(time.get_middle(), wall.get_middle())
+            if let Some(time) = replica_time {
+                if is_backward || !do_offsets_agree(time.get_middle(), wall.get_middle()) {
+                    self.clock.record_majority_step(now);
                 }
-                None => !is_backward && self.is_time_corroborated(),
-            };
-            if is_wall_step {
-                self.clock.record_majority_step(now);
+            } else if self.clock.is_forward_step(wall)
+                && self.is_time_corroborated()
+                && now - disputed_since < STEP_HOLD_TIME
+            {
+                // Either the radars are behind or these clocks are briefly ahead, so neither is saved.
+                self.wall_votes.disputed_since = Some(disputed_since);
+                return false;
             }
         }
         let support = self.wall_votes.sum_radar_support() + i32::from(self.count_radar_support());
@@ -292,8 +308,12 @@ impl Mesh {
         let rank = |wall: &OffsetBounds| {
             // A radar that has adopted this time against its own wall clock is a vote against it.
             let times = self.list_radar_times().filter(|&time| shows_time(*wall, time));
-            let vote_sum: i32 =
-                times.map(|time| if time.evidence.is_corroborated { 1 } else { -1 }).sum();
+            let vote_sum: i32 = times
+                .map(|time| {
+                    i32::from(time.evidence.is_corroborated)
+                        - i32::from(time.evidence.is_contradicted)
+                })
+                .sum();
             let is_near = |other: &&OffsetBounds| {
                 other.get_middle().abs_diff(wall.get_middle()) < MAX_REWIND as u64
             };

@@ -5,5 +5,6 @@ mod delivery;
 mod election;
 mod network;
 mod outages;
+mod random_clocks;
 mod sealing;
 mod time;

@@ -7,18 +7,20 @@ use crate::network::{Conditions, EPOCH, MILLISECOND, Network, SECOND};
 
 const HOUR: i64 = 3600 * SECOND as i64;
 
-/// Returns the largest error of the network time among the stations that have a sink.
+/// Returns the errors of the Unix time and of the cycles that a station serves, in microseconds.
+pub fn get_errors(network: &Network, index: usize) -> [i64; 2] {
+    let mesh = network.get_mesh(index);
+    let time = mesh.get_network_time(network.get_now(index));
+    [mesh.to_unix_time(time).0, time.0 + mesh.get_cycle_shift_s() * SECOND as i64]
+        .map(|time| time - EPOCH - network.time as i64)
+}
+
+/// Returns the largest error of the cycles among the stations that have a sink.
 fn get_max_error(network: &Network) -> u64 {
     let has_sink = |&index: &usize| {
         network.stations[index].mesh.as_ref().is_some_and(|mesh| mesh.get_sink().is_some())
     };
-    let get_error = |index| {
-        network
-            .get_mesh(index)
-            .get_network_time(network.get_now(index))
-            .0
-            .abs_diff(EPOCH + network.time as i64)
-    };
+    let get_error = |index| get_errors(network, index)[1].unsigned_abs();
     (0..network.stations.len()).filter(has_sink).map(get_error).max().unwrap_or(0)
 }
 
@@ -118,12 +120,8 @@ fn start_station(network: &mut Network, index: usize, wall_error: i64, downtime_
     network.call(index, |mesh, _| mesh.restore_time(StoredTime { cycle_offset_s: 0, cycle }));
 }
 
-/// Returns the errors of the Unix time and of the network time of a station, in seconds.
-fn get_errors_s(network: &Network, index: usize) -> [i64; 2] {
-    let mesh = network.get_mesh(index);
-    let time = mesh.get_network_time(network.get_now(index));
-    [mesh.to_unix_time(time), time]
-        .map(|time| ((time.0 - EPOCH - network.time as i64) as f64 / 1e6).round() as i64)
+pub fn get_errors_s(network: &Network, index: usize) -> [i64; 2] {
+    get_errors(network, index).map(|error| (error as f64 / 1e6).round() as i64)
 }
 
 #[track_caller]
@@ -143,7 +141,7 @@ fn the_first_node_imposes_no_time_and_joins_a_majority() {
         start_station(&mut network, 1, 0, None);
         network.run_for(4 * SECOND);
         assert_eq!(get_errors_s(&network, 1), [0, 0]);
-        assert!(matches!(network.get_scope(1), Some(Scope::Partial { root, .. }) if root.0 == 1));
+        assert_eq!(network.get_scope(1).unwrap(), network.get_scope(2).unwrap());
         start_station(&mut network, 0, 0, None);
         network.run_for(4 * SECOND);
         assert_error_below(&mut network, SECOND, 10 * MILLISECOND);
@@ -239,8 +237,7 @@ fn two_nodes_whose_clocks_are_seconds_apart_form_one_partition() {
         network.start(1);
         network.run_for(5 * SECOND);
         assert_one_partition(&network);
-        let expected_s = if replica_count == 0 { error_s.max(0) } else { 0 };
-        assert_eq!([0, 1].map(|index| get_errors_s(&network, index)), [[expected_s; 2]; 2]);
+        assert_eq!([0, 1].map(|index| get_errors_s(&network, index)), [[error_s; 2], [0; 2]]);
     }
 }
 
@@ -251,7 +248,6 @@ fn starting_replicas_do_not_hold_a_confirmed_time_that_no_clock_shows() {
 
 /// The replicas see the same as in a restart during a brief forward error of their own clocks.
 #[test]
-#[should_panic(expected = "the replica has the time of the radar")]
 fn starting_replicas_do_not_hold_the_time_of_a_radar_whose_clock_is_behind() {
     assert_replicas_start_with_true_time(-30 * SECOND as i64);
 }
@@ -438,7 +434,6 @@ fn assert_same_scope(network: &Network) {
 }
 
 #[test]
-#[should_panic(expected = "the cycles are ahead")]
 fn a_past_clock_error_of_a_radar_moves_no_cycles_of_other_nodes() {
     let mut network = create_stopped_network(1, 3);
     restart_after_clock_error(&mut network, 2, 500);
@@ -454,7 +449,6 @@ fn a_radar_that_stored_future_cycles_joins_a_radar_with_its_time() {
 }
 
 #[test]
-#[should_panic(expected = "the nodes form two partitions")]
 fn a_radar_with_an_empty_disk_joins_a_radar_with_a_large_cycle_offset() {
     let mut network = create_stopped_network(0, 2);
     (0..2).for_each(|index| network.start(index));
@@ -464,7 +458,6 @@ fn a_radar_with_an_empty_disk_joins_a_radar_with_a_large_cycle_offset() {
 }
 
 #[test]
-#[should_panic(expected = "the replica repeats cycles")]
 fn a_radar_whose_clock_is_behind_rewinds_no_replica() {
     let mut network = create_stopped_network(1, 2);
     network.start_with_offer(0, SinkOffer::Candidate { rank: 0 });
@@ -491,7 +484,6 @@ fn radars_whose_clocks_were_corrected_before_contact_share_the_true_time() {
 }
 
 #[test]
-#[should_panic(expected = "the nodes form two partitions")]
 fn two_radars_whose_clocks_are_thirty_seconds_apart_form_one_partition() {
     let mut network = create_stopped_network(0, 2);
     start_station(&mut network, 0, 0, Some(28_800));
@@ -501,7 +493,6 @@ fn two_radars_whose_clocks_are_thirty_seconds_apart_form_one_partition() {
 }
 
 #[test]
-#[should_panic(expected = "the global time is wrong")]
 fn a_radar_with_an_unset_clock_does_not_affect_the_global_time() {
     assert_true_global_time_with_unset_radar(HOUR);
 }
@@ -523,4 +514,30 @@ fn assert_true_global_time_with_unset_radar(third_wall_error: i64) {
     network.run_for(20 * SECOND);
     assert_eq!(network.get_scope(0), Some(Scope::Global));
     assert_eq!(get_errors_s(&network, 0)[0], 0, "the global time is wrong");
+}
+
+#[test]
+fn a_radar_that_stored_future_cycles_continues_them_only_for_a_client_that_has_had_them() {
+    let mut network = create_stopped_network(0, 2);
+    restart_after_clock_error(&mut network, 1, 3600);
+    let cycle = network.get_now(1).wall.to_cycle();
+    for (client_lead, expected_s) in [(0, 0), (7200, 0), (3580, 3581)] {
+        network.call(1, |mesh, _| mesh.continue_client_cycles(cycle + client_lead));
+        assert_eq!(get_errors_s(&network, 1), [0, expected_s]);
+    }
+    network.run_for(5 * SECOND);
+    assert_same_scope(&network);
+    assert_eq!([0, 1].map(|index| get_errors_s(&network, index)), [[0, 0], [0, 3581]]);
+}
+
+/// A radar with a wrong clock beside two right ones sees the same.
+#[test]
+#[should_panic(expected = "the radar has the wrong time")]
+fn two_equally_wrong_clocks_do_not_outvote_a_right_one() {
+    let mut network = create_stopped_network(0, 3);
+    for (index, wall_error) in [(0, 0), (1, HOUR), (2, HOUR)] {
+        start_station(&mut network, index, wall_error, Some(30));
+    }
+    network.run_for(5 * SECOND);
+    assert_eq!(get_errors_s(&network, 0), [0, 0], "the radar has the wrong time");
 }

@@ -194,7 +194,7 @@ impl Pictures {
         let publication = self.create_publication(picture);
         tracing::debug!(cycle = %publication.picture.cycle, "serving the own picture");
         self.selection.record_own_picture(context.now.monotonic, publication.picture.clone());
-        context.outputs.push_back(Output::Picture(publication));
+        context.emit_publication(publication);
         let answers =
             self.reads.drain(..).map(|read| Output::ReadReady { request_id: read.request_id });
         context.outputs.extend(answers);
@@ -306,7 +306,7 @@ impl Pictures {
         {
             let Picture { cycle, scope, .. } = *publication.picture;
             tracing::debug!(%cycle, ?scope, "serving a picture");
-            context.outputs.push_back(Output::Picture(publication));
+            context.emit_publication(publication);
         }
     }
 }

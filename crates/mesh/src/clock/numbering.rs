@@ -1,0 +1,164 @@
+//! The cycles of a node without a confirmed time.
+//!
+//! Its own cycles follow its Unix time, unless they would then precede the stored cycle. A partition
+//! needs common cycles, so the network time may be that of a neighbour instead. Clients never see
+//! that: the node converts each partial picture to its own cycles.
+
+use trackmesh_types::Cycle;
+
+use super::{MAX_REWIND, NetworkClock, PeerTime, StoredTime, convert_cycle_offset, is_clock_set};
+use crate::{
+    time::{LONG_AGO, Micros, NEVER, SECOND},
+    wall_votes::do_offsets_agree,
+};
+
+/// The stored cycle is a multiple of this.
+const STORAGE_PERIOD_CYCLES: u64 = 5;
+/// Nearer nodes elect one root and follow it. The margin covers their errors of measurement.
+const MIN_JOIN_STEP: Micros = MAX_REWIND * 3 / 4;
+
+impl NetworkClock {
+    pub fn get_stored_time(&self, now: Micros) -> StoredTime {
+        let cycle = (self.get_served_time(now).max(0) / SECOND) as u64;
+        let cycle = Some(Cycle(cycle - cycle % STORAGE_PERIOD_CYCLES));
+        StoredTime { cycle_offset_s: self.get_confirmed_cycle_offset() / SECOND, cycle }
+    }
+
+    pub fn restore_time(&mut self, now: Micros, stored: StoredTime) {
+        self.restored_cycle_offset = convert_cycle_offset(stored.cycle_offset_s.max(0));
+        self.set_own_cycle_offset(now, self.restored_cycle_offset);
+        stored.cycle.into_iter().for_each(|cycle| self.continue_cycles(now, convert_cycle(cycle)));
+    }
+
+    /// Returns the cycles of the partial pictures that this node serves, minus the network time.
+    pub fn get_cycle_shift(&self) -> Micros {
+        if self.is_confirmed {
+            0
+        } else {
+            self.own_cycle_offset + self.client_lead - self.cycle_offset
+        }
+    }
+
+    /// Continues after `cycle`, for which all clients wait, if this node may have served it.
+    pub fn continue_client_cycles(&mut self, now: Micros, cycle: Cycle) {
+        let time = convert_cycle(cycle);
+        let lead = time - self.get_served_time(now);
+        if !self.is_confirmed && lead > MAX_REWIND && time <= self.max_served_time {
+            self.client_lead += (lead / SECOND + 1) * SECOND;
+        }
+    }
+
+    fn get_served_time(&self, now: Micros) -> Micros {
+        self.to_network_time(now).saturating_add(self.get_cycle_shift())
+    }
+
+    /// Returns the time of the own cycles minus the local time.
+    pub(super) fn get_own_offset(&self) -> Micros {
+        self.get_unix_offset() + self.own_cycle_offset
+    }
+
+    pub(super) fn get_confirmed_cycle_offset(&self) -> Micros {
+        if self.is_confirmed {
+            self.cycle_offset
+        } else {
+            self.restored_cycle_offset.max(self.saved_cycle_offset)
+        }
+    }
+
+    /// Returns whether the cycles of a Unix time are set, and do not precede the stored cycle.
+    pub(super) fn fits_stored_cycle(&self, now: Micros, unix_offset: Micros) -> bool {
+        is_clock_set(now, unix_offset)
+            && unix_offset + self.get_confirmed_cycle_offset() + MAX_REWIND >= self.min_offset
+    }
+
+    pub(super) fn continue_cycles(&mut self, now: Micros, stored_time: Micros) {
+        self.min_offset = stored_time - now;
+        self.set_unix_offset(now, self.get_unix_offset());
+    }
+
+    /// Also sets the last confirmed cycle offset, or a larger one that continues the stored cycle.
+    pub(super) fn set_unix_offset(&mut self, now: Micros, unix_offset: Micros) {
+        let mut cycle_offset = self.get_confirmed_cycle_offset();
+        if !self.fits_stored_cycle(now, unix_offset) {
+            let lag_s = self.min_offset.saturating_sub(unix_offset).div_euclid(SECOND);
+            cycle_offset =
+                convert_cycle_offset(lag_s + STORAGE_PERIOD_CYCLES as i64).max(cycle_offset);
+        }
+        self.set_own_cycle_offset(now, cycle_offset);
+        self.offset = unix_offset.saturating_add(self.cycle_offset);
+    }
+
+    /// Keeps the Unix time, and leaves the cycles of the partition.
+    pub(super) fn set_own_cycle_offset(&mut self, now: Micros, cycle_offset: Micros) {
+        self.max_served_time = self.max_served_time.max(self.get_served_time(now));
+        (self.own_cycle_offset, self.client_lead, self.cycle_rank) = (cycle_offset, 0, 0);
+        self.set_cycle_offset(cycle_offset);
+    }
+
+    /// Takes the newest confirmed cycle offset of `group`, the neighbours with this Unix time. That
+    /// time fits their stored cycles, so a later stored cycle of this node came from a wrong clock.
+    pub(super) fn learn_cycle_offset(&mut self, now: Micros, group: &[PeerTime]) {
+        let sources = group
+            .iter()
+            .filter(|peer| peer.evidence.has_confirmed_offset && peer.evidence.is_corroborated);
+        if let Some(cycle_offset) = sources.map(|peer| peer.cycle_offset).max()
+            && is_clock_set(now, self.get_unix_offset())
+            && !self.precedes_saved_time(now, self.get_unix_offset() + self.saved_cycle_offset)
+        {
+            self.restored_cycle_offset = self.restored_cycle_offset.max(cycle_offset);
+            self.min_offset = LONG_AGO;
+            if self.own_cycle_offset != self.get_confirmed_cycle_offset() {
+                self.set_own_cycle_offset(now, self.get_confirmed_cycle_offset());
+            }
+        }
+    }
+
+    /// Takes the network time with the highest rank, and of those the latest, so that all nodes in
+    /// contact converge.
+    pub(super) fn join_cycles(&mut self, now: Micros, neighbours: &[PeerTime], is_replica: bool) {
+        // One wrong clock must not interrupt a partition, and a replica's cycles age its saved tracks.
+        let own_rank = u8::from(self.is_shared) << 1 | u8::from(is_replica);
+        if own_rank > self.cycle_rank || self.precedes_saved_time(now, self.offset) {
+            self.cycle_rank = self.cycle_rank.max(own_rank);
+            self.set_cycle_offset(self.own_cycle_offset);
+        }
+        let get_priority = |peer: &PeerTime| (peer.evidence.cycle_rank, peer.bounds.lower);
+        let best = neighbours.iter().copied().max_by_key(get_priority);
+        let Some(best) = best.filter(|peer| get_priority(peer) > (self.cycle_rank, self.offset))
+        else {
+            return;
+        };
+        // Cycles that would precede the archive lose instead, as the earlier of equal ranks.
+        self.cycle_rank = best.evidence.cycle_rank;
+        if self.find_nearest_offset(best).abs_diff(self.offset) > MIN_JOIN_STEP as u64
+            && !self.precedes_saved_time(now, best.bounds.lower)
+        {
+            self.follow_cycles(best);
+        }
+    }
+
+    fn find_nearest_offset(&self, peer: PeerTime) -> Micros {
+        self.offset.min(peer.bounds.upper).max(peer.bounds.lower)
+    }
+
+    /// Follows the network time of `peer`. Unless both have nearly the same Unix time, that of this
+    /// node moves by at most half a second, to the same phase.
+    pub(super) fn follow_cycles(&mut self, peer: PeerTime) {
+        if peer.evidence.is_corroborated && peer.is_near_unix_offset(self.get_unix_offset()) {
+            self.set_cycle_offset(peer.cycle_offset);
+        } else {
+            let nearest = self.find_nearest_offset(peer);
+            // Rounding from the wall clock keeps the errors of several steps from adding up.
+            let is_wall_near = self.wall_offset.abs_diff(self.get_unix_offset()) < SECOND as u64;
+            let is_step = !do_offsets_agree(nearest, self.offset);
+            let unix_offset =
+                if is_wall_near && is_step { self.wall_offset } else { self.get_unix_offset() };
+            self.set_cycle_offset((nearest - unix_offset + SECOND / 2).div_euclid(SECOND) * SECOND);
+        }
+        self.follow_bounds(peer.bounds);
+    }
+}
+
+fn convert_cycle(cycle: Cycle) -> Micros {
+    cycle.0.min((NEVER / SECOND) as u64) as Micros * SECOND
+}

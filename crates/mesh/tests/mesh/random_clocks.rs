@@ -1,0 +1,144 @@
+//! Random starts, clock errors, corrections and cuts among nodes without a confirmed time.
+
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_pcg::Pcg64Mcg;
+use trackmesh_mesh::{SinkOffer, StoredTime};
+use trackmesh_types::{Cycle, Scope};
+
+use crate::{
+    network::{Conditions, EPOCH, MILLISECOND, Network, SECOND},
+    time::{get_errors, get_errors_s},
+};
+
+const SEED_COUNT: u64 = 300;
+const STEP: u64 = 500 * MILLISECOND;
+/// A restart can repeat the 5 cycles since the stored one, and 2 more.
+const MAX_REPEATED_CYCLES: u64 = 7;
+/// The cycles of a partition have one phase: half a second, and the error of its measurement.
+const MAX_PHASE_ERROR: u64 = 550 * MILLISECOND;
+
+struct Host {
+    /// Only then is the wall clock ever wrong. No two wrong clocks agree.
+    is_faulty: bool,
+    stored: StoredTime,
+    /// The last cycle of a client that accepts every later picture of this node.
+    client_cycle: Cycle,
+}
+
+struct Run {
+    network: Network,
+    hosts: Vec<Host>,
+    rng: Pcg64Mcg,
+    events: Vec<String>,
+}
+
+impl Run {
+    fn new(seed: u64) -> Self {
+        let mut rng = Pcg64Mcg::seed_from_u64(seed);
+        let (station_count, spacing_km) = (rng.random_range(2..7), [1.0, 15.0][seed as usize % 2]);
+        let positions_km =
+            Vec::from_iter((0..station_count).map(|index| [index as f64 * spacing_km, 0.0]));
+        let conditions = Conditions { outage_share: 0.0, seed, ..Conditions::default() };
+        let mut network = Network::new(conditions, 1, &positions_km);
+        (0..station_count).for_each(|index| network.kill(index));
+        let create_host = |_| {
+            let downtime_s = *[None, Some(30), Some(28_800)].choose(&mut rng).unwrap();
+            let cycle = downtime_s.map(|seconds| Cycle(EPOCH as u64 / SECOND - seconds));
+            let stored = StoredTime { cycle_offset_s: 0, cycle };
+            Host { is_faulty: rng.random_bool(0.4), stored, client_cycle: Cycle(0) }
+        };
+        let hosts = (0..station_count).map(create_host).collect();
+        Self { network, hosts, rng, events: vec![format!("seed {seed}")] }
+    }
+
+    fn draw_wall_error(&mut self, index: usize) {
+        let errors_s = [0.0, 0.0, 5.3, -5.3, 47.0, -47.0, 500.6, 3600.0, -3600.0, -2e8];
+        let error_s = errors_s.choose(&mut self.rng).unwrap() * (index + 1) as f64;
+        if self.hosts[index].is_faulty {
+            self.network.stations[index].wall_error = (error_s * 1e6) as i64;
+            self.events.push(format!("clock {index} {error_s}"));
+        }
+    }
+
+    fn start_station(&mut self, index: usize) {
+        self.draw_wall_error(index);
+        self.network.start_with_offer(index, SinkOffer::Candidate { rank: index as u32 });
+        self.network.call(index, |mesh, _| mesh.restore_time(self.hosts[index].stored));
+        self.events.push(format!("start {index}"));
+    }
+
+    fn apply_random_event(&mut self) {
+        let index = self.rng.random_range(0..self.hosts.len());
+        match self.rng.random_range(0..6) {
+            0 => self.draw_wall_error(index),
+            1 => {
+                self.network.kill(index);
+                self.events.push(format!("kill {index}"));
+            }
+            2 => {
+                self.network.stations[index].group ^= 1;
+                self.events.push(format!("cut or heal {index}"));
+            }
+            _ => self.start_station(index),
+        }
+    }
+
+    fn run_steps(&mut self, step_count: u32) {
+        let Self { network, hosts, events, .. } = self;
+        for _ in 0..step_count {
+            network.run_for(STEP);
+            for (index, host) in hosts.iter_mut().enumerate() {
+                if network.stations[index].mesh.is_none() {
+                    continue;
+                }
+                network.call(index, |mesh, _| mesh.continue_client_cycles(host.client_cycle));
+                let mesh = network.get_mesh(index);
+                let cycle = mesh.get_network_time(network.get_now(index)).to_cycle();
+                let cycle = cycle.add_signed(mesh.get_cycle_shift_s());
+                let lag = host.client_cycle.cycles_since(cycle);
+                assert!(lag <= MAX_REPEATED_CYCLES, "{index} repeats {lag} cycles: {events:?}");
+                (host.client_cycle, host.stored) = (cycle + lag, mesh.get_stored_time());
+                let errors = get_errors(network, index);
+                let is_right = errors.iter().all(|error| error.unsigned_abs() < MAX_PHASE_ERROR);
+                assert!(host.is_faulty || is_right, "{index} is off by {errors:?} µs: {events:?}");
+            }
+        }
+    }
+
+    fn list_scopes(&self) -> Vec<Option<Scope>> {
+        (0..self.hosts.len()).map(|index| self.network.get_scope(index)).collect()
+    }
+}
+
+fn check_seed(seed: u64) {
+    let mut run = Run::new(seed);
+    for _ in 0..16 {
+        run.apply_random_event();
+        let step_count = run.rng.random_range(0..12);
+        run.run_steps(step_count);
+    }
+    for index in 0..run.hosts.len() {
+        run.network.stations[index].group = 0;
+        if run.network.stations[index].mesh.is_none() {
+            run.start_station(index);
+        }
+    }
+    run.run_steps(30);
+    let scopes = run.list_scopes();
+    let is_one_partition = scopes.iter().all(|scope| scope.is_some() && *scope == scopes[0]);
+    assert!(is_one_partition, "{scopes:?}: {:?}", run.events);
+
+    run.network.stations[0].wall_error = 0;
+    run.network.run_for(SECOND);
+    run.network.call(0, |mesh, _| mesh.set_sink_offer(SinkOffer::Global));
+    run.network.run_for(6 * SECOND);
+    for (index, scope) in run.list_scopes().into_iter().enumerate() {
+        let state = (scope, get_errors_s(&run.network, index));
+        assert_eq!(state, (Some(Scope::Global), [0, 0]), "{index}: {:?}", run.events);
+    }
+}
+
+#[test]
+fn wrong_clocks_move_no_other_node_repeat_no_cycles_and_split_no_partition() {
+    (0..SEED_COUNT).for_each(check_seed);
+}
