@@ -309,7 +309,7 @@ impl Sink {
         }
         if let Some(saved) = replica.get_newest_saved() {
             context.mesh.record_saved_picture(context.now, &saved);
-            pictures.annotations.record_annotations(&saved.annotations);
+            pictures.annotations.record_annotations(&saved);
         }
         if std::mem::replace(&mut self.members_cycle, context.get_cycle()) != self.members_cycle {
             self.members = replica.get_status().members;

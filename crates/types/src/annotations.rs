@@ -29,6 +29,11 @@ impl Annotations {
         self.revision = (self.revision + 1).max(cycle.0 * Self::REVISIONS_PER_CYCLE);
         self.revision
     }
+
+    /// Returns the cycle of the last change.
+    pub fn get_revision_cycle(&self) -> Cycle {
+        Cycle(self.revision / Self::REVISIONS_PER_CYCLE)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

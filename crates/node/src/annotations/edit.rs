@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use trackmesh_types::{
     AlarmCause, AnnotationEdit, Annotations, EditError, EndReason, Mark, MarkFields, MarkPatch,
-    Picture, TrackEvent, TrackId, Zone, ZoneFields, ZoneKind,
+    Occupant, Picture, Table, TrackEvent, TrackId, Zone, ZoneFields, ZoneFilter, ZoneKind,
 };
 
 use super::{alarms::acknowledge_alarms, zones::MAX_ALARM_ZONE_COUNT};
@@ -168,9 +168,7 @@ fn edit_zone(
     check_zone_counts(annotations, id, fields.kind)?;
     let is_only_renamed =
         |old: &Arc<Zone>| ZoneFields { name: fields.name.clone(), ..old.fields.clone() } == *fields;
-    // The occupants under another filter may not have passed this one yet.
-    let old =
-        old.filter(|old| fields.kind == ZoneKind::Alarm && old.fields.filter == fields.filter);
+    let old = old.filter(|_| fields.kind == ZoneKind::Alarm);
     let bit_index = old.as_ref().and_then(|old| old.bit_index);
     if let Some(index) = bit_index.filter(|_| !old.as_ref().is_some_and(is_only_renamed)) {
         picture.control_state.changed_zone_bits |= 1 << index;
@@ -178,7 +176,23 @@ fn edit_zone(
     let revision = annotations.advance_revision(picture.cycle);
     let zone = Zone { id, revision, fields: fields.clone(), bit_index };
     annotations.zones.insert_record(Arc::new(zone));
+    if let Some(index) = bit_index.filter(|_| old.is_some_and(|z| z.fields.filter != fields.filter))
+    {
+        remove_unmatched_occupants(picture, 1 << index, fields.filter);
+    }
     Ok(())
+}
+
+/// An occupant that does not pass a new `filter` enters its zone when it does.
+fn remove_unmatched_occupants(picture: &mut Picture, zone_bit: u64, filter: ZoneFilter) {
+    let occupants = picture.annotations.occupants.iter().filter_map(|occupant| {
+        let track = picture.find_track(picture.follow_merges(occupant.track));
+        let is_match = track.is_some_and(|track| filter.is_match(track));
+        let zone_bits = occupant.zone_bits & if is_match { u64::MAX } else { !zone_bit };
+        (zone_bits != 0).then_some(Occupant { track: occupant.track, zone_bits })
+    });
+    picture.annotations.occupants =
+        Table::from_sorted(occupants.collect()).expect("occupants are sorted by track");
 }
 
 fn check_zone_counts(annotations: &Annotations, id: u64, kind: ZoneKind) -> Result<(), EditError> {

@@ -21,7 +21,7 @@ use std::{
     time::Duration,
 };
 
-use trackmesh_types::{Annotations, Instant, Picture, Scope};
+use trackmesh_types::{Annotations, Cycle, Instant, Picture, Scope};
 
 pub use self::edit::apply_annotation_edit;
 
@@ -72,6 +72,8 @@ impl Evaluation {
 pub struct AnnotationKeeper {
     /// The newest that this node has saved or pulled, without the occupants.
     newest: Annotations,
+    /// The last saved cycle that is known to hold `newest`.
+    newest_cycle: Cycle,
     /// Of the newest saved picture, if it has annotations.
     evaluation: Option<Arc<Evaluation>>,
     start_time: Option<Instant>,
@@ -82,17 +84,20 @@ impl AnnotationKeeper {
         self.start_time.unwrap_or(Instant::NEVER)
     }
 
-    pub fn record_annotations(&mut self, annotations: &Annotations) {
-        if annotations.revision > self.newest.revision {
+    /// A higher revision is not always newer, since a restore can abandon its history.
+    pub fn record_annotations(&mut self, Picture { annotations, scope, cycle, .. }: &Picture) {
+        let cycle = if *scope == Scope::Global { *cycle } else { annotations.get_revision_cycle() };
+        if (cycle, annotations.revision) > (self.newest_cycle, self.newest.revision) {
             self.newest = Annotations { occupants: Default::default(), ..annotations.clone() };
+            self.newest_cycle = cycle;
         }
     }
 
     /// Takes a picture that is about to be published. The root of a partition may know older
     /// annotations than this node, or none.
     pub fn update_picture(&mut self, picture: &mut Arc<Picture>) {
-        self.record_annotations(&picture.annotations);
-        if picture.scope != Scope::Global && picture.annotations.revision < self.newest.revision {
+        self.record_annotations(picture);
+        if picture.scope != Scope::Global && picture.annotations.revision != self.newest.revision {
             Arc::make_mut(picture).annotations = self.newest.clone();
         }
     }

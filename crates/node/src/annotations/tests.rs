@@ -387,3 +387,24 @@ fn a_forward_clock_step_delays_no_stale_alarm() {
     }
     assert_eq!(log.list_open_alarms(), [(AlarmCause::Stale, 1)], "the stale alarm is late");
 }
+
+#[test]
+fn a_partial_picture_shows_no_annotations_that_a_restore_has_abandoned() {
+    let partial = Scope::Partial { root: NodeId(9), since: Cycle(300) };
+    let mut keeper = super::AnnotationKeeper::default();
+    // The scope, the cycle, and the cycles of the last change before and after the keeper.
+    for (scope, cycle, change_cycle, expected) in [
+        (Scope::Global, 150, 150, 150),
+        (Scope::Global, 200, 100, 100),
+        (partial, 300, 150, 100),
+        (partial, 301, 250, 250),
+        (Scope::Global, 200, 100, 100),
+        (partial, 302, 100, 250),
+    ] {
+        let mut picture = Picture::create_empty(Cycle(cycle), scope);
+        picture.annotations.advance_revision(Cycle(change_cycle));
+        let mut picture = Arc::new(picture);
+        keeper.update_picture(&mut picture);
+        assert_eq!(picture.annotations.get_revision_cycle(), Cycle(expected));
+    }
+}

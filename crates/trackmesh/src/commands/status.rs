@@ -15,8 +15,11 @@ use trackmesh_types::{
 };
 
 use super::{
-    connection::ConnectionArguments, outcome::Outcome, output::write_stdout, roster::describe_age,
-    status_keys::list_key_alarms,
+    connection::ConnectionArguments,
+    outcome::Outcome,
+    output::write_stdout,
+    roster::describe_age,
+    status_keys::{compare_keys, list_key_alarms},
 };
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -117,6 +120,8 @@ fn list_alarms(answers: &[Answer]) -> Vec<String> {
             Err(error) => alarms.push(format!("{url}: {error}")),
         }
     }
+    let statuses = answers.iter().filter_map(|(_, status)| status.as_ref().ok());
+    alarms.extend(compare_keys(statuses.map(|status| (status.id, status.key_id))));
     alarms.extend(find_fleet_view(answers).into_iter().flat_map(|s| list_fleet_alarms(&s.radars)));
     alarms
 }

@@ -1,6 +1,6 @@
 //! The alarms of `trackmesh status` about nodes that have missed a key change.
 
-use trackmesh_types::{NodeStatus, RadarStatus};
+use trackmesh_types::{NodeId, NodeStatus, RadarStatus};
 
 /// Names the nodes that `status` hears under an unknown key, and the radars out of its reach that
 /// are silent and last sealed with another key than its own.
@@ -23,4 +23,25 @@ pub fn list_key_alarms(status: &NodeStatus, is_silent: fn(&RadarStatus) -> bool)
             )
         });
     heard_alarms.chain(silent_alarms).collect()
+}
+
+/// Names the key of each of `nodes`, if they do not all seal with the same.
+pub fn compare_keys(nodes: impl Iterator<Item = (NodeId, u32)>) -> Option<String> {
+    let nodes: Vec<_> = nodes.filter(|&(_, key_id)| key_id != 0).collect();
+    let keys: Vec<_> = nodes.iter().map(|(id, key_id)| format!("{id} ({key_id:08x})")).collect();
+    (nodes.windows(2).any(|pair| pair[0].1 != pair[1].1)).then(|| {
+        format!("unfinished key change, nodes seal with different keys: {}", keys.join(", "))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nodes_that_seal_with_different_keys_raise_an_alarm() {
+        let find_alarm = |key_ids: [u32; 3]| compare_keys((1..).map(NodeId).zip(key_ids));
+        assert_eq!(find_alarm([7, 0, 7]), None);
+        assert!(find_alarm([7, 7, 5]).unwrap().ends_with("2 (00000007), 3 (00000005)"));
+    }
 }

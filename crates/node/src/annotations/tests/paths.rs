@@ -83,7 +83,6 @@ fn a_track_inside_raises_an_alarm_when_it_first_passes_a_changed_filter() {
 }
 
 #[test]
-#[should_panic(expected = "a second entry without an exit")]
 fn a_change_of_the_filter_keeps_the_occupants_near_the_border() {
     let zone = build_zone(1000.0, ZoneFilter::default());
     let mut log = Log::create_with_zone(vec![build_track(1, -1200.0)], zone);
