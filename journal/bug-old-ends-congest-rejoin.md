@@ -13,4 +13,4 @@ radar held at each change of scope. Paging alone would still have taken many cyc
 
 **Test.** `a_radar_rejoins_without_the_ends_of_tracks_that_only_its_partition_knew`.
 
-**Not examined.** The upload of labels is still one message, of about 10 bytes a live track.
+The upload of labels was paged later: see [bug-surge-leaves-ghosts.md](bug-surge-leaves-ghosts.md).

@@ -9,8 +9,8 @@ use trackmesh_types::{
 };
 
 use crate::sync::{
-    Assignment, EndedSource, LabelCursor, LabelUpdate, SensorState, SyncRequest, UploadedLabel,
-    compute_label_digest,
+    Assignment, EndedSource, LabelCursor, LabelUpdate, PageSize, SensorState, SyncRequest,
+    UploadedLabel, compute_label_digest,
 };
 
 /// Older ends are dropped. The digest then reveals their bindings, and they are reported again.
@@ -55,11 +55,19 @@ struct End {
     /// The first cycle of the track, or 0 if that is not known.
     first_cycle: Cycle,
     cycle: Cycle,
-    /// The first request that carries this end.
-    first_sequence: u32,
+    /// Every request from this one on has carried the end.
+    first_sequence: Option<u32>,
+    /// The root merge has acknowledged it since the last `restart_pages`.
+    is_delivered: bool,
     /// The version of the first reply that confirmed it. The end is repeated until a newer picture
     /// is saved, because the root's unsaved state is lost in a failover.
     confirmed: Option<Cycle>,
+}
+
+impl End {
+    fn is_in_request(&self, sequence: u32) -> bool {
+        self.first_sequence.is_some_and(|first_sequence| first_sequence <= sequence)
+    }
 }
 
 /// The tracks of a list that do not go to their heads.
@@ -100,6 +108,11 @@ pub struct LabelTable {
     /// Replies to earlier requests are obsolete, because those requests carried an older cursor.
     min_sequence: u32,
     has_mismatch: bool,
+    page_size: PageSize,
+    /// Of the root merge that got the last request.
+    request_scope: Option<Scope>,
+    /// That root merge has acknowledged the current upload up to this number.
+    last_uploaded_number: Option<TrackNumber>,
 }
 
 impl LabelTable {
@@ -218,18 +231,19 @@ impl LabelTable {
     ) -> SyncRequest {
         self.ends.drain(..self.ends.len().saturating_sub(MAX_END_COUNT));
         self.past_ends.drain(..self.past_ends.len().saturating_sub(MAX_END_COUNT));
-        let to_ended_source = |end: &End| EndedSource {
-            number: end.number,
-            cycles_ago: cycle.cycles_since(end.cycle) as u32,
-        };
+        if self.request_scope.replace(sink_scope) != Some(sink_scope) {
+            self.restart_pages();
+            self.page_size = PageSize::default();
+        } else if self.min_sequence != self.next_sequence {
+            self.page_size.record_loss();
+        }
         let needs_upload = self.has_mismatch || self.scope != Some(sink_scope);
         if self.scope != Some(sink_scope) {
             // The responsible radars may be in another partition.
             self.entries.values_mut().for_each(|entry| entry.is_redundant = false);
             (self.assignment_cycle, self.joining_cycle) = (Cycle(0), cycle);
         }
-        let past_ends = self.past_ends.iter().filter(|_| needs_upload);
-        let ends = past_ends.chain(&self.ends);
+        let (ended, has_more_ends) = self.select_ends(cycle, needs_upload);
         // Most root merges start from a saved picture, and all labels of a sector are a megabyte.
         let cursor = if needs_upload {
             self.global_cursor.filter(|_| !self.has_mismatch)
@@ -238,10 +252,18 @@ impl LabelTable {
         };
         let uploaded = (self.entries.iter())
             .filter(|(_, entry)| cursor.is_none() || entry.is_from_partition)
+            .filter(|&(&number, _)| !has_more_ends && Some(number) > self.last_uploaded_number)
             .filter_map(|(&number, entry)| {
                 let held_cycles = entry.list_count - 1;
                 Some(UploadedLabel { number, label: entry.label?, held_cycles })
             });
+        let mut upload: Option<Vec<_>> = needs_upload.then(|| uploaded.collect());
+        let mut has_next_page = has_more_ends;
+        if let Some(labels) = &mut upload {
+            labels.sort_unstable_by_key(|label| label.number);
+            has_next_page |= labels.len() > self.page_size.get_max_upload_count();
+            labels.truncate(self.page_size.get_max_upload_count());
+        }
         let is_joining = sink_scope != Scope::Global
             && (needs_upload || cycle <= self.scope_cycle + JOINING_CYCLES);
         self.next_sequence += 1;
@@ -253,13 +275,47 @@ impl LabelTable {
             scope: self.scope,
             cursor,
             assignment_cycle: self.assignment_cycle,
-            ended: ends.map(to_ended_source).collect(),
+            ended,
+            page_size: self.page_size,
+            has_next_page,
             has_overdue_track: (self.entries.values()).any(|e| {
                 e.label.is_none() && e.first_cycle + MAX_UNBOUND_CYCLES == self.list_cycle
             }),
-            upload: needs_upload.then(|| uploaded.collect()),
+            upload,
             last_states: if is_joining { self.last_states.clone() } else { Vec::new() },
         }
+    }
+
+    /// Returns the ends for the next request, and whether undelivered ones remain. Delivered ends
+    /// are repeated in the room that those leave.
+    fn select_ends(&mut self, cycle: Cycle, needs_upload: bool) -> (Vec<EndedSource>, bool) {
+        let past_ends = self.past_ends.iter_mut().filter(|_| needs_upload);
+        let ends: Vec<_> = past_ends.chain(&mut self.ends).collect();
+        let max_count = self.page_size.get_max_end_count();
+        let undelivered_count = ends.iter().filter(|end| !end.is_delivered).count();
+        let mut capacities = [max_count, max_count.saturating_sub(undelivered_count)];
+        let mut selected = Vec::new();
+        for end in ends {
+            let capacity = &mut capacities[usize::from(end.is_delivered)];
+            if *capacity == 0 {
+                end.first_sequence = None;
+                continue;
+            }
+            *capacity -= 1;
+            end.first_sequence.get_or_insert(self.next_sequence);
+            let cycles_ago = cycle.cycles_since(end.cycle) as u32;
+            selected.push(EndedSource { number: end.number, cycles_ago });
+        }
+        (selected, undelivered_count > max_count)
+    }
+
+    /// Makes the next request the first page, for a root merge that may have had none.
+    fn restart_pages(&mut self) {
+        self.last_uploaded_number = None;
+        for end in self.past_ends.iter_mut().chain(&mut self.ends) {
+            end.is_delivered = false;
+        }
+        self.past_ends.iter_mut().for_each(|end| end.first_sequence = None);
     }
 
     /// Applies a reply. Returns whether the radar should send another request at once.
@@ -268,8 +324,20 @@ impl LabelTable {
             return false;
         }
         self.min_sequence = self.next_sequence;
+        self.page_size.record_reply();
         if update.needs_all_labels {
+            self.restart_pages();
             return !std::mem::replace(&mut self.has_mismatch, true);
+        }
+        if self.request_scope == Some(update.scope) {
+            for end in self.past_ends.iter_mut().chain(&mut self.ends) {
+                end.is_delivered |= end.is_in_request(update.sequence);
+            }
+            self.last_uploaded_number = (update.page_receipt)
+                .and_then(|receipt| receipt.last_uploaded_number.max(self.last_uploaded_number));
+        }
+        if update.page_receipt.is_some() {
+            return true;
         }
         self.confirm_ends(update);
         if self.scope.replace(update.scope) != Some(update.scope) {
@@ -298,6 +366,9 @@ impl LabelTable {
         let digest = compute_label_digest(self.iterate_labels().chain(ended_labels));
         let had_mismatch = self.has_mismatch;
         self.has_mismatch = update.digest.is_some_and(|expected| expected != digest);
+        if self.has_mismatch {
+            self.restart_pages();
+        }
         update.continuation.is_some() || (self.has_mismatch && !had_mismatch)
     }
 
@@ -355,14 +426,24 @@ impl LabelTable {
 
     fn add_end(&mut self, number: TrackNumber, label: Option<TrackId>, cycles: Range<Cycle>) {
         let Range { start: first_cycle, end: cycle } = cycles;
-        let first_sequence = self.next_sequence;
-        self.ends.push(End { number, label, first_cycle, cycle, first_sequence, confirmed: None });
+        self.ends.push(End {
+            number,
+            label,
+            first_cycle,
+            cycle,
+            first_sequence: None,
+            is_delivered: false,
+            confirmed: None,
+        });
     }
 
     fn confirm_ends(&mut self, update: &LabelUpdate) {
         let saved_ends = self.ends.extract_if(.., |end| {
-            let is_confirmed = end.first_sequence <= update.sequence;
-            is_confirmed && update.version > *end.confirmed.get_or_insert(update.version)
+            let is_in_request = end.is_in_request(update.sequence);
+            if is_in_request || end.is_delivered {
+                end.confirmed.get_or_insert(update.version);
+            }
+            is_in_request && end.confirmed.is_some_and(|version| update.version > version)
         });
         self.past_ends.extend(saved_ends.map(|end| End { confirmed: None, ..end }));
         if update.scope == Scope::Global {

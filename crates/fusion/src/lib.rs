@@ -30,5 +30,5 @@ pub use manoeuvres::ManoeuvreMonitor;
 pub use own_picture::build_own_picture;
 pub use prepare::prepare_report;
 pub use registry::{Progress, Registry};
-pub use sync::{ErrorProfile, LabelUpdate, ReportingState, SensorState, SyncRequest};
+pub use sync::{EndedSource, ErrorProfile, LabelUpdate, ReportingState, SensorState, SyncRequest};
 pub use transponder::{TransponderOutbox, TransponderReply, TransponderReport};

@@ -2,6 +2,8 @@
 //!
 //! The radar drives it with one request a cycle. Any request or reply may be lost or repeated. If
 //! the two tables still differ, their digests do, and the radar uploads its table.
+//!
+//! Ends, uploads and label changes travel in pages, and each reply to a page prompts the next request.
 
 use serde::{Deserialize, Serialize};
 use trackmesh_types::{
@@ -23,6 +25,53 @@ impl LabelCursor {
     pub(crate) fn after_cycle(cycle: Cycle) -> Self {
         Self { changed: cycle, number: TrackNumber::MAX }
     }
+}
+
+/// The size of the pages in both directions, in units of about one frame.
+///
+/// It halves after a request without a reply, and grows by one with each reply. So a page that
+/// cannot arrive within the lifetime of a message is not repeated at that size.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageSize(u8);
+
+impl Default for PageSize {
+    fn default() -> Self {
+        Self(Self::MAX_UNIT_COUNT)
+    }
+}
+
+impl PageSize {
+    const MAX_UNIT_COUNT: u8 = 16;
+
+    pub(crate) fn record_loss(&mut self) {
+        self.0 = self.0.div_ceil(2);
+    }
+
+    pub(crate) fn record_reply(&mut self) {
+        self.0 = (self.0 + 1).min(Self::MAX_UNIT_COUNT);
+    }
+
+    pub(crate) fn get_max_end_count(self) -> usize {
+        (800 * self.get_unit_count()).min(4000)
+    }
+
+    pub(crate) fn get_max_upload_count(self) -> usize {
+        120 * self.get_unit_count()
+    }
+
+    pub(crate) fn get_max_change_count(self) -> usize {
+        (400 * self.get_unit_count()).min(2000)
+    }
+
+    fn get_unit_count(self) -> usize {
+        self.0.max(1).into()
+    }
+}
+
+/// The root merge has recorded a page of ends and uploaded labels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageReceipt {
+    pub last_uploaded_number: Option<TrackNumber>,
 }
 
 /// A local track that the list of some cycle lacked for the first time.
@@ -136,11 +185,16 @@ pub struct SyncRequest {
     pub cursor: Option<LabelCursor>,
     /// The cycle of the last `Assignment` from `scope`, or 0.
     pub assignment_cycle: Cycle,
+    /// Oldest first. The sender packs these separately.
+    #[serde(skip)]
     pub ended: Vec<EndedSource>,
+    pub page_size: PageSize,
+    /// Further ends or labels follow, so the reply only acknowledges this page.
+    pub has_next_page: bool,
     /// A track has no label yet, and the next picture is the last that may leave it out.
     pub has_overdue_track: bool,
     /// Without a `cursor`, every label of the radar. With one, which is then that of the global
-    /// scope, only the labels that partitions have changed.
+    /// scope, only the labels that partitions have changed. Sorted by number, and paged.
     pub upload: Option<Vec<UploadedLabel>>,
     /// The labelled tracks that have just ended, each as of its last cycle. Only a partition root
     /// that the radar is joining gets them, since it needs their data to resume them.
@@ -163,6 +217,8 @@ pub struct LabelUpdate {
     pub assignment: Option<Assignment>,
     /// No other radar confirms very many of its sources.
     pub is_uncorroborated: bool,
+    /// Set if the request had `has_next_page`. The reply then changes no label.
+    pub page_receipt: Option<PageReceipt>,
     /// Set if more changes follow the last one in `changes`.
     pub continuation: Option<LabelCursor>,
     /// The digest of all labels after `changes`, unless a later change is pending.

@@ -31,6 +31,7 @@ mod roster;
 mod sink;
 mod source_budget;
 mod sync_reply;
+mod sync_request;
 mod transponders;
 mod uplink;
 

@@ -136,7 +136,7 @@ pub fn wrap_detoured(head: NodeId, attempt: Attempt, payload: &[u8]) -> Vec<u8> 
 /// The messages other than reports and replication.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
-    SyncRequest(Box<SyncRequest>),
+    SyncRequest(#[serde(with = "crate::sync_request")] Box<SyncRequest>),
     SyncReply(Box<SyncReply>),
     HeadSummary(HeadSummary),
     PictureRequest(PictureRequest),

@@ -381,7 +381,7 @@ impl Radar {
                 .any(|last| last.1.profile.has_barometric_altitude),
         });
         let request = self.labels.create_request(cycle, self.boot, sensor, sink.scope);
-        let is_urgent = self.lacks_many_labels();
+        let is_urgent = self.lacks_many_labels() || request.has_next_page;
         if is_urgent {
             self.reply_deadline = context.now.monotonic + URGENT_REPLY_TIMEOUT;
         }

@@ -50,9 +50,10 @@ impl SyncReply {
         }
     }
 
-    /// Returns whether it holds so many labels that it goes ahead of tracks.
+    /// Returns whether it goes ahead of tracks: it holds many labels, or a further page waits for it.
     pub fn is_bulk(&self) -> bool {
         self.packed_changes.iter().map(Vec::len).sum::<usize>() > BULK_LABEL_BYTES
+            || self.labels.page_receipt.is_some()
     }
 
     /// Returns whether it can wait for others: its radar needs no further request and few labels,

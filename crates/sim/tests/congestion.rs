@@ -33,3 +33,14 @@ fn congestion_starts_no_election_and_leaves_the_airtime_to_messages() {
         assert!(count_bytes(kind) < data_bytes / 4.0, "{kind:?} in {on_air:#?}");
     }
 }
+
+#[test]
+fn the_network_recovers_when_a_surge_ends() {
+    let text = include_str!("known_issues/channel_surge.toml");
+    let scenario = Scenario::parse(text, Path::new("channel_surge.toml")).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let (_, failures) = common::check_run(&scenario, Options::default(), directory.path());
+    for kind in ["not_watching", "missing_target", "track_too_old", "source_unlisted"] {
+        assert!(failures.iter().all(|failure| !failure.kind.ends_with(kind)), "{failures:?}");
+    }
+}

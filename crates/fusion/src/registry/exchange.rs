@@ -1,6 +1,5 @@
 //! The root's side of the exchange in which a radar reports its ends and learns its labels.
 
-use rustc_hash::FxHashMap;
 use trackmesh_types::{Cycle, EndReason, GeoPoint, NodeId, Scope, Source, TrackId, TrackNumber};
 
 use super::{
@@ -8,10 +7,13 @@ use super::{
     restore::restore_last_state,
     store::Store,
 };
-use crate::sync::{LabelCursor, LabelUpdate, SyncRequest, UploadedLabel, compute_label_digest};
+use crate::sync::{
+    LabelCursor, LabelUpdate, PageReceipt, SyncRequest, UploadedLabel, compute_label_digest,
+};
 
-/// The radar asks for the rest at once, so a large table flows at the rate of its links.
-const MAX_CHANGES_PER_UPDATE: usize = 2000;
+const MAX_TENTATIVE_COUNT: usize = 4000;
+/// The root merge takes in no report that is older.
+const MAX_REPORT_AGE_CYCLES: u64 = 2;
 /// More sources that no other radar confirms are about the load of a head.
 const MAX_UNCONFIRMED_COUNT: usize = 1500;
 /// How long a sign of two nodes with one ID keeps the alarm raised.
@@ -31,13 +33,21 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
         store.atlas.project(position.to_ecef())
     });
     let state = store.observe_boot(radar, request.boot, request.cycle)?;
-    if (request.cycle, request.sequence) < (state.sync_cycle, state.sync_sequence) {
+    let page = (request.cycle, request.boot, request.sequence);
+    if (request.cycle, request.sequence) < (state.sync_cycle, state.sync_sequence)
+        || page < state.last_page
+    {
         return None;
     }
-    if !state.is_active(request.cycle) {
-        state.synced_since = request.cycle;
+    if request.has_next_page {
+        state.last_page = page;
+    } else {
+        if !state.is_active(request.cycle) {
+            state.synced_since = request.cycle;
+        }
+        (state.sync_cycle, state.sync_sequence) = (request.cycle, request.sequence);
+        state.has_all_labels |= is_full_upload(request);
     }
-    (state.sync_cycle, state.sync_sequence) = (request.cycle, request.sequence);
     (state.sensor, state.position_m) =
         (request.sensor.or(state.sensor), position_m.or(state.position_m));
     state.is_inherited = false;
@@ -47,9 +57,10 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
             state.alignment.record_position(position, request.cycle);
         }
     }
-    state.has_all_labels |= request.upload.is_some() && request.cursor.is_none();
     let ends = request.ended.iter().map(|end| (end.number, request.cycle - end.cycles_ago.into()));
-    state.recent_ends = ends.clone().collect();
+    let earlier_ends = std::mem::take(&mut state.recent_ends).into_iter();
+    let earlier_ends = earlier_ends.filter(|&(_, end)| end + MAX_REPORT_AGE_CYCLES > request.cycle);
+    state.recent_ends = earlier_ends.chain(ends.clone()).collect();
     for (number, end_cycle) in ends {
         let source = Source { radar, boot: request.boot, number };
         // A source from `end_cycle` on is a new one with the same number.
@@ -63,6 +74,10 @@ pub fn record_request(store: &mut Store, radar: NodeId, request: &SyncRequest) -
     }
     request.last_states.iter().for_each(|(cycle, track)| restore_last_state(store, *cycle, track));
     Some(())
+}
+
+fn is_full_upload(request: &SyncRequest) -> bool {
+    request.upload.is_some() && request.cursor.is_none()
 }
 
 /// Binds a source that the registry does not know. A partition also follows a label that is newer
@@ -116,13 +131,36 @@ fn adopt_label(
 
 /// Returns the reply to `request`, which discloses only the IDs of pictures up to `version`.
 pub fn create_update(
-    state: &RadarState,
+    state: &mut RadarState,
     request: &SyncRequest,
     scope: Scope,
     version: Cycle,
 ) -> LabelUpdate {
-    let uploaded: FxHashMap<_, _> =
-        request.upload.iter().flatten().map(|entry| (entry.number, entry.label)).collect();
+    let mut uploaded = std::mem::take(&mut state.uploaded_labels);
+    match &request.upload {
+        Some(labels) => uploaded.extend(labels.iter().map(|entry| (entry.number, entry.label))),
+        None => uploaded.clear(),
+    }
+    let update = LabelUpdate {
+        sequence: request.sequence,
+        scope,
+        version,
+        changes: Vec::new(),
+        tentative_numbers: Vec::new(),
+        assignment: None,
+        is_uncorroborated: state.unconfirmed_count > MAX_UNCONFIRMED_COUNT,
+        page_receipt: None,
+        continuation: None,
+        digest: None,
+        needs_all_labels: !state.has_all_labels && !is_full_upload(request),
+        direct_numbers: None,
+        alignment: state.alignment.commanded,
+    };
+    if request.has_next_page {
+        state.uploaded_labels = uploaded;
+        let last_uploaded_number = request.upload.iter().flatten().map(|entry| entry.number).max();
+        return LabelUpdate { page_receipt: Some(PageReceipt { last_uploaded_number }), ..update };
+    }
     let requested = state.tentative.iter().filter(|(_, tentative)| tentative.is_requested);
     let mut tentative_numbers: Vec<TrackNumber> = requested.map(|(&number, _)| number).collect();
     let (mut changes, mut is_complete) = (Vec::new(), true);
@@ -138,24 +176,17 @@ pub fn create_update(
         }
     }
     changes.sort_unstable();
-    let is_truncated = changes.len() > MAX_CHANGES_PER_UPDATE;
-    changes.truncate(MAX_CHANGES_PER_UPDATE);
+    let is_truncated = changes.len() > request.page_size.get_max_change_count();
+    changes.truncate(request.page_size.get_max_change_count());
     tentative_numbers.sort_unstable();
     tentative_numbers.dedup();
-    tentative_numbers.truncate(2 * MAX_CHANGES_PER_UPDATE);
+    tentative_numbers.truncate(MAX_TENTATIVE_COUNT);
     let labels = state.bindings.iter().filter_map(|(&number, b)| Some((number, b.label?)));
     LabelUpdate {
-        sequence: request.sequence,
-        scope,
-        version,
         continuation: changes.last().map(|&(position, _)| position).filter(|_| is_truncated),
         changes: changes.into_iter().map(|(position, label)| (position.number, label)).collect(),
         tentative_numbers,
-        assignment: None,
-        is_uncorroborated: state.unconfirmed_count > MAX_UNCONFIRMED_COUNT,
-        needs_all_labels: !state.has_all_labels,
-        direct_numbers: None,
-        alignment: state.alignment.commanded,
         digest: (is_complete && !is_truncated).then(|| compute_label_digest(labels)),
+        ..update
     }
 }

@@ -267,8 +267,11 @@ impl Registry {
             self.request_tentative_sources(cycle);
         }
         exchange::record_request(&mut self.store, radar, request)?;
-        let state = self.store.radars.get(&radar)?;
+        let state = self.store.radars.get_mut(&radar)?;
         let mut update = exchange::create_update(state, request, self.store.scope, version);
+        if request.has_next_page {
+            return Some(update);
+        }
         let relabelled: FxHashSet<_> = update.changes.iter().map(|&(number, _)| number).collect();
         update.assignment =
             self.responsibility.create_update(state, request.assignment_cycle, |number| {

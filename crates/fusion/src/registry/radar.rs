@@ -76,6 +76,9 @@ pub struct RadarState {
     /// The cycle and the sequence number of the newest request. Every end up to it is known.
     pub sync_cycle: Cycle,
     pub sync_sequence: u32,
+    /// The newest request with `has_next_page`, and the labels of an upload that is still incomplete.
+    pub last_page: (Cycle, Boot, u32),
+    pub uploaded_labels: FxHashMap<TrackNumber, TrackId>,
     /// The newest cycle in which a report stood in for a request.
     pub omitted_cycle: Cycle,
     /// The first cycle of the current unbroken sequence of requests.
@@ -89,7 +92,7 @@ pub struct RadarState {
     pub position_m: Option<[f64; 2]>,
     /// By domain.
     pub detection: [DetectionModel; 2],
-    /// The cycle of each end in the newest request, which voids reports that arrive late.
+    /// The cycle of each end in the newest requests, which voids reports that arrive late.
     pub recent_ends: FxHashMap<TrackNumber, Cycle>,
     /// The cycle in which each source was last dropped for the age of its observation.
     pub expiry_cycles: FxHashMap<TrackNumber, Cycle>,

@@ -30,6 +30,8 @@ pub struct Network {
     pub radars: Vec<Radar>,
     pub registry: Registry,
     pub loss: f64,
+    /// A longer request or reply is lost. An end counts 1 byte, a change 3 and an uploaded label 10.
+    pub max_message_bytes: usize,
     pub reporting: Option<ReportingState>,
     /// The local tracks that the last cycle sent to the head.
     pub reported_count: usize,
@@ -47,6 +49,7 @@ impl Network {
             radars: (0..radar_count).map(create_radar).collect(),
             registry: Registry::new(Scope::Global, None, STALE_LIMIT_CYCLES),
             loss: 0.0,
+            max_message_bytes: usize::MAX,
             reporting: None,
             reported_count: 0,
             rng: Pcg64::seed_from_u64(1),
@@ -113,10 +116,15 @@ impl Network {
             });
             loop {
                 let request = radar.labels.create_request(cycle, radar.boot, sensor, scope);
-                let is_delivered = !self.rng.random_bool(self.loss);
+                let byte_count = request.ended.len() + 10 * request.upload.iter().flatten().count();
+                let is_delivered =
+                    !self.rng.random_bool(self.loss) && byte_count <= self.max_message_bytes;
                 let update = is_delivered
                     .then(|| self.registry.handle_sync(NodeId(index as u16), &request, cycle));
-                let update = update.flatten().filter(|_| !self.rng.random_bool(self.loss));
+                let update = update.flatten().filter(|update| {
+                    !self.rng.random_bool(self.loss)
+                        && 3 * update.changes.len() <= self.max_message_bytes
+                });
                 if !update.is_some_and(|update| radar.labels.apply_update(&update)) {
                     break;
                 }

@@ -72,7 +72,6 @@ define_expected_failures! {
     }
     channel_surge {
         ghost: "exactly_once/ghost",
-        not_watching: "true_picture/not_watching",
     }
     cold_start {
         source_unlisted: "no_silent_drop/source_unlisted",
