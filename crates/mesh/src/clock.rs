@@ -226,9 +226,18 @@ impl NetworkClock {
 
     /// Makes up for a time in which the local clock stood still. `before` and `after` are the time
     /// of a peer without and with the frame that shows the standstill.
-    pub fn skip_standstill(&mut self, before: PeerTime, after: PeerTime) {
+    ///
+    /// The clock of the peer may have gained instead. Unless it is the time source of this node, the
+    /// wall clock must show the standstill too.
+    pub fn skip_standstill(&mut self, before: PeerTime, after: PeerTime, is_source: bool) {
         if self.has_cycles_of(before) && (after.is_confirmed || !self.is_confirmed) {
-            let duration = (after.bounds.lower - self.offset.max(before.bounds.lower)).max(0);
+            let limit = if is_source {
+                NEVER
+            } else {
+                self.wall_offset.saturating_sub(self.get_unix_offset())
+            };
+            let duration =
+                (after.bounds.lower - self.offset.max(before.bounds.lower)).min(limit).max(0);
             self.offset += duration;
             self.standstill_duration += duration;
             self.majority_wall_offset.iter_mut().for_each(|offset| *offset += duration);
@@ -254,8 +263,15 @@ impl NetworkClock {
     ///
     /// A large backward step is either an error or the end of one, and only other clocks can tell
     /// which. It is not followed while `radar_support`, the radars whose clocks show the present time
-    /// less those whose clocks do not, is positive.
-    pub fn follow_majority(&mut self, now: Micros, wall: OffsetBounds, radar_support: i32) {
+    /// less those whose clocks do not, is positive. If another replica already has the time of `wall`,
+    /// `is_adopted` is true, and the step is one of the local clock or has been decided.
+    pub fn follow_majority(
+        &mut self,
+        now: Micros,
+        wall: OffsetBounds,
+        radar_support: i32,
+        is_adopted: bool,
+    ) {
         let last_offset = self.majority_wall_offset.replace(wall.get_middle());
         if last_offset.is_some_and(|last| !do_offsets_agree(last, wall.get_middle())) {
             self.majority_stepped_at = now;
@@ -266,12 +282,10 @@ impl NetworkClock {
         let bounds = wall.add_offset(self.cycle_offset);
         let is_settled = now - self.majority_stepped_at >= STEP_HOLD_TIME;
         let is_backward = self.is_backward_step(wall);
+        let is_doubtful = !is_settled || (is_backward && radar_support > 0);
         if do_offsets_agree(bounds.get_middle(), self.offset) {
             self.follow_bounds(bounds);
-        } else if !is_settled
-            || !is_clock_set(now, wall.upper)
-            || (is_backward && radar_support > 0)
-        {
+        } else if !is_clock_set(now, wall.upper) || (is_doubtful && !is_adopted) {
             self.hold_offset();
         } else if is_backward {
             let lead_s = (self.offset - bounds.get_middle() + SECOND / 2) / SECOND;

@@ -59,7 +59,7 @@ impl WallVotes {
         }
     }
 
-    /// Call it when the local clock has stood still.
+    /// Call it when the local clock may have stood still.
     pub fn discard_samples(&mut self, now: Micros) {
         self.samples.clear();
         self.valid_since = now;
@@ -85,6 +85,21 @@ impl WallVotes {
 
     pub fn find_confirmed_time(&self) -> Option<OffsetBounds> {
         self.samples.values().find_map(|sample| sample.confirmed_time)
+    }
+
+    /// Returns whether the wall clock and the confirmed time of another replica both show `wall`.
+    pub fn is_adopted(&self, wall: OffsetBounds) -> bool {
+        let agrees = |time: OffsetBounds| do_offsets_agree(time.get_middle(), wall.get_middle());
+        self.samples
+            .values()
+            .any(|sample| agrees(sample.wall) && sample.confirmed_time.is_some_and(agrees))
+    }
+
+    /// Returns whether fewer than `min_count` samples have replaced those that were just discarded.
+    pub fn is_resampling(&self, now: Micros, min_count: usize) -> bool {
+        self.samples.len() < min_count
+            && self.valid_since > self.waiting_since
+            && now - self.valid_since < AGREEMENT_TIMEOUT
     }
 
     pub fn sum_radar_support(&self) -> i32 {

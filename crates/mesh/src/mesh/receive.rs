@@ -130,12 +130,9 @@ impl Mesh {
                 .record_round_trip(now - echoed_at);
         }
         let sent_at = session.to_earliest_time(header.stamp).min(now);
-        if has_stood_still && let Some((old, new)) = old_time.zip(get_peer_time(peer)) {
-            self.clock.skip_standstill(old, new);
-            self.wall_votes.discard_samples(now);
-            // Only an echo corrects the bounds that the peer has on the local clock.
-            peer.needs_echo = true;
-        }
+        let standstill = old_time.filter(|_| has_stood_still).zip(get_peer_time(peer));
+        // Only an echo corrects the bounds that the peer has on the local clock.
+        peer.needs_echo |= standstill.is_some();
         if peer.last_receipt.is_none_or(|last| last.stamp < header.stamp) {
             peer.last_receipt = Some(receipt);
         }
@@ -149,6 +146,9 @@ impl Mesh {
         let is_broadcast = header.receiver.is_none();
         if !is_broadcast && let Some(lost_count) = peer.take_lost_beacon_count(sent_at) {
             self.jam_detector.record_broadcast(now, lost_count);
+        }
+        if let Some((before, after)) = standstill {
+            self.handle_standstill(key, before, after);
         }
         if is_duplicate_id {
             self.record_duplicate_id(header.sender);

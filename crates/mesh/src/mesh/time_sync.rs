@@ -181,7 +181,15 @@ impl Mesh {
                     confirmed_time: confirmed_time.map(to_bounds),
                     radar_support,
                 };
+                let was_resampling = self.is_resampling();
                 self.wall_votes.add_sample(origin, sample);
+                if was_resampling && !self.is_resampling() {
+                    self.update_clock();
+                    let peers = self.peers.iter().filter(|(_, peer)| peer.is_usable(now));
+                    for key in Vec::from_iter(peers.map(|(&key, _)| key)) {
+                        self.learn_peer_time(key);
+                    }
+                }
                 if !self.clock.has_heard_majority() {
                     self.update_clock();
                     self.update_sink();
@@ -195,8 +203,26 @@ impl Mesh {
         peer_time.is_some_and(|time| self.clock.has_cycles_of(time))
     }
 
+    /// Reacts to a frame of the peer `key` that is earlier than the bounds on its clock allowed.
+    pub(super) fn handle_standstill(&mut self, key: PeerKey, before: PeerTime, after: PeerTime) {
+        let is_source = !self.is_replica && self.borrow_locator().get_parent() == Some(key);
+        self.clock.skip_standstill(before, after, is_source);
+        self.wall_votes.discard_samples(self.now);
+        for contact in self.replicas.values_mut() {
+            (contact.greet_at, contact.probe_at) = (self.now, self.now);
+        }
+    }
+
+    /// Returns whether this replica has yet to learn if its clock stood still or that of a peer gained.
+    fn is_resampling(&self) -> bool {
+        self.wall_votes.is_resampling(self.now, self.replicas.len().div_ceil(2))
+    }
+
     /// Reacts at once to a hello of the peer `key`, whose time is confirmed.
     pub(super) fn learn_peer_time(&mut self, key: PeerKey) {
+        if self.is_resampling() {
+            return;
+        }
         let peer_time = self.peers.get(&key).and_then(get_peer_time);
         if let Some(time) = peer_time
             && self.clock.has_heard_majority()
@@ -297,7 +323,7 @@ impl Mesh {
             }
         }
         let support = self.wall_votes.sum_radar_support() + i32::from(self.count_radar_support());
-        self.clock.follow_majority(now, wall, support);
+        self.clock.follow_majority(now, wall, support, self.wall_votes.is_adopted(wall));
         true
     }
 

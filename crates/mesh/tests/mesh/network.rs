@@ -62,6 +62,8 @@ pub struct Station {
     pub position_km: [f64; 2],
     pub mesh: Option<Box<Mesh>>,
     pub wall_error: i64,
+    /// How far the monotonic clock has gained on the true time.
+    pub monotonic_error: i64,
     /// The inputs that wait while the process is paused.
     paused_inputs: Option<Vec<(Interface, Vec<u8>)>>,
     /// Frames pass only between equal groups, or to a higher group if the cut is one-way.
@@ -85,7 +87,12 @@ impl Station {
         while let Some(end) = self.queues[0].pop_front_if(|end| *end <= time) {
             self.last_departure = end;
         }
-        SendQueue { depth: self.queues[0].len(), last_departure: Instant(self.last_departure) }
+        SendQueue {
+            depth: self.queues[0].len(),
+            last_departure: Instant(
+                self.last_departure.saturating_add_signed(self.monotonic_error),
+            ),
+        }
     }
 }
 
@@ -119,6 +126,7 @@ impl Network {
             position_km,
             mesh: None,
             wall_error: 0,
+            monotonic_error: 0,
             paused_inputs: None,
             group: 0,
             is_jammed: false,
@@ -164,7 +172,8 @@ impl Network {
 
     pub fn get_now(&self, index: usize) -> Now {
         let wall = UnixTime(EPOCH + self.time as i64 + self.stations[index].wall_error);
-        Now { monotonic: Instant(self.time), wall }
+        let monotonic = self.time.saturating_add_signed(self.stations[index].monotonic_error);
+        Now { monotonic: Instant(monotonic), wall }
     }
 
     /// Starts or restarts a station.
@@ -263,7 +272,8 @@ impl Network {
         station
             .events
             .extend(std::iter::from_fn(|| mesh.poll_event()).map(|event| (self.time, event)));
-        let deadline = mesh.next_deadline().0.max(self.time);
+        let deadline =
+            mesh.next_deadline().0.saturating_add_signed(-station.monotonic_error).max(self.time);
         if std::mem::replace(&mut station.deadline, deadline) != deadline {
             self.agenda.push(Reverse((deadline, index, Action::Timeout)));
         }

@@ -541,3 +541,38 @@ fn two_equally_wrong_clocks_do_not_outvote_a_right_one() {
     network.run_for(5 * SECOND);
     assert_eq!(get_errors_s(&network, 0), [0, 0], "the radar has the wrong time");
 }
+
+/// Suspends station `index` for 5 s, which both of its clocks count with an error of `gain_ms`.
+fn miscount_suspend(index: usize, gain_ms: i64) -> Network {
+    let mut network = create_stopped_network(3, 7);
+    (0..7).for_each(|index| network.start(index));
+    network.run_for(5 * SECOND);
+    network.stations[index].group = 1;
+    network.pause(index);
+    network.run_for(5 * SECOND);
+    let station = &mut network.stations[index];
+    station.group = 0;
+    (station.wall_error, station.monotonic_error) = (gain_ms * 1000, gain_ms * 1000);
+    network.resume(index);
+    network
+}
+
+#[test]
+fn one_node_whose_clocks_gain_or_lose_out_of_contact_moves_no_time() {
+    for (index, gain_ms) in [0, 6]
+        .into_iter()
+        .flat_map(|index| [400, 1500, 3700, -1500, -4900].map(|gain_ms| (index, gain_ms)))
+    {
+        let mut network = miscount_suspend(index, gain_ms);
+        for elapsed_ms in 1..6000 {
+            network.run_for(MILLISECOND);
+            for other in (0..7).filter(|&other| (1..3).contains(&other) || elapsed_ms > 1500) {
+                let [time_error, cycle_error] = get_errors(&network, other);
+                assert!(
+                    time_error.abs() < 30_000 && (gain_ms > 2000 || cycle_error == time_error),
+                    "{gain_ms} ms on {index}: {other} is off by {time_error} and {cycle_error} µs after {elapsed_ms} ms"
+                );
+            }
+        }
+    }
+}
