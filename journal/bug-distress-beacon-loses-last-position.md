@@ -9,5 +9,6 @@
 
 **Test.** `a_distress_beacon_keeps_its_last_position`.
 
-**Open.** The message does not tell the age of that position, and a report cannot state an unknown age, so it is shown as
-fresh. The expected failure is `the_last_position_of_a_distress_beacon_is_not_fresh`.
+**Shown as fresh at first.** The message does not tell the age of that position. It is now dated as just stale, without a
+velocity, and a beacon gets a track also from a stale fix (`the_last_position_of_a_distress_beacon_is_not_fresh`).
+Its `observation_age_s`, 94 s at each message, is no measurement.

@@ -23,3 +23,9 @@ after 66 s. The independent test of the fix found that. It then got the longest 
 **Wrong again.** With that, a slow ship that had switched its AIS off stayed `confirmed` for 18 minutes. It is
 30 s again, as in the previous release. No guess suits both ships: the interval and the deadline have to be
 saved with the picture (`a_new_root_merge_keeps_the_timeout_of_a_transponder` is open).
+
+**Fix.** The control state holds each transponder's interval and the cycle of its last fix. The guess remains only
+for a picture of the previous release. Fixes under 30 s apart would change their record all the time, so their
+cycle is saved only once the next is overdue. A failover can therefore postpone `silent` by up to 18 s for class A,
+if no receiver holds the fix. A keyframe has 5 to 10 bytes more for each transponder (calculated).
+The tests are that one and `failovers_do_not_postpone_the_silence_of_a_transponder_on_a_radar_track`.

@@ -13,5 +13,8 @@ leaves with its AIS switched off.
 
 **Test.** `the_next_fix_of_a_moored_ship_takes_its_identity_back_from_a_departing_boat`.
 
-**Open.** Until that fix, for up to 3 minutes, the boat is still `confirmed`, so the first case still fails.
-The ID stays with the radar's track, and the ship gets a new one with `split_from`.
+**Until that fix** nothing tells the boat from a ship that leaves with its AIS switched off, so the binding stays.
+But the radars do not hold the target where it says that it is. The track now `disagrees` once it is 200 m and a
+ship's length from the fix (`a_departing_boat_is_not_confirmed_as_a_moored_ship_before_the_next_fix`).
+
+**Remains.** The ID stays with the radar's track, and the ship gets a new one with `split_from`.

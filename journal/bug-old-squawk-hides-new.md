@@ -37,3 +37,22 @@ dates all statements alike (`a_new_root_merge_shows_the_newer_of_two_stated_squa
 **Undone.** Dating by the last repeat made 7700 revert to a coasting radar's older squawk, without any fault,
 which is worse than the wrong last message that it repaired. A third independent test found that. Both cases
 need the time of the radar's observation in the statement.
+
+**Found again** by the independent test of clients, as a regression: after a cut of 9 s or a failover, a tracker's
+old 1234 hid the 7700 that ADS-B sent in each second. The root dated a statement by its arrival, and every new
+epoch repeats all statements.
+
+**Fix.** The sender dates each value: its first and last observation, and whether it replaced another. The control
+state saves those of the shown values, so a new leader guesses nothing. The value that began later wins, until the
+other is observed after its end. Repeats stay off the radio, so the root asks the sender of a hidden value for its
+last observation. The hold of 10 cycles is now for each field, or the first radar to reach a new leader would win.
+
+**Rejected.** Dating a transponder's value by its last repeat only mirrors the bug: a feed that repeats 1234 then
+hides a radar's change to 7700. Renewing all statements every 30 s would take 10 of the 16 that fit a cycle, with
+300 tracks at 2 Mbit/s (calculated).
+
+**Tests.** `a_cut_or_a_failover_makes_no_repeated_squawk_newer`, `a_new_root_merge_shows_the_newer_of_two_stated_squawks`,
+`the_squawk_that_a_radar_still_states_replaces_that_of_a_silent_transponder`.
+
+**Cost** (calculated). About 19 bytes more for a statement, and 3 for each field of a description. A keyframe has 14
+to 35 bytes more for each track with a callsign or a squawk. A delta has none while nothing changes.

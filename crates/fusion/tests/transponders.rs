@@ -5,6 +5,8 @@ mod sector;
 
 #[path = "transponders/descriptions.rs"]
 mod descriptions;
+#[path = "transponders/handovers.rs"]
+mod handovers;
 #[path = "transponders/outages.rs"]
 mod outages;
 #[path = "transponders/partitions.rs"]
@@ -33,6 +35,9 @@ struct Harbour {
     transmitters: Vec<Transmitter>,
     /// Each is the node with its index. `None` is dead.
     receivers: Vec<Option<TransponderOutbox>>,
+    /// What the radar with each index observes of its local track 0 in each cycle, unless it is silent.
+    statements: [Option<Description>; 2],
+    budget_bytes: usize,
     period_cycles: u64,
     reports: Vec<TransponderReport>,
     picture: Picture,
@@ -47,6 +52,8 @@ impl Harbour {
             sector: Sector::new(seed, 2, targets.to_vec()),
             transmitters: (0..transmitter_count).map(create_transmitter).collect(),
             receivers: vec![Some(TransponderOutbox::default())],
+            statements: Default::default(),
+            budget_bytes: 10_000,
             period_cycles: 1,
             reports: Vec::new(),
             picture: Picture::create_empty(Cycle(0), Scope::Global),
@@ -98,10 +105,19 @@ impl Harbour {
         for (id, outbox) in (0..).zip(&mut self.receivers) {
             let Some(outbox) = outbox else { continue };
             messages.iter().for_each(|message| outbox.add_self_report(message));
+            if let Some(Some(description)) = self.statements.get(usize::from(id)).cloned()
+                && !self.sector.radars[usize::from(id)].is_silent
+            {
+                outbox.set_statements(vec![TrackDescription {
+                    number: 0,
+                    description,
+                    age_s: 0.0,
+                }]);
+            }
             for report in outbox.take_reports(
                 cycle.start_time().add_seconds(0.5),
                 1,
-                10_000,
+                self.budget_bytes,
                 self.period_cycles,
             ) {
                 let reply = self.sector.registry.handle_transponders(NodeId(id), &report);
@@ -328,11 +344,12 @@ fn a_stated_callsign_crosses_once_and_ends_with_its_withdrawal() {
     let mut harbour = Harbour::new(1, &[Target::new([1000.0, 0.0], [5.0, 0.0])], 0);
     let description =
         Description { callsign: "SAS123".to_owned(), squawk: Some(0o7000), ..Default::default() };
-    harbour.receivers[0].as_mut().unwrap().set_statements(vec![(0, description.clone())]);
+    harbour.statements[0] = Some(description.clone());
     let track = &harbour.run_cycles(30)[0];
     assert_eq!(track.identity.as_deref(), Some(&Identity { transponder: None, description }));
     assert!(track.is_transmitting());
     assert_eq!(harbour.reports.iter().map(|report| report.statements.len()).sum::<usize>(), 1);
+    harbour.statements[0] = None;
     harbour.receivers[0].as_mut().unwrap().set_statements(Vec::new());
     assert_eq!(harbour.run_cycles(15)[0].identity, None);
 }

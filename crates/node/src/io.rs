@@ -5,9 +5,9 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 use trackmesh_replication::{FinishedJob, ReplicaJob};
 use trackmesh_types::{
-    Boot, BoundingBox, ChangeLog, ClusteringPolicy, Cycle, Description, Edit, EditResult,
-    FeedFault, GeoPoint, Instant, Interface, KeyRing, LinkConfig, NodeId, Picture, Publication,
-    SelfReport, TrackList, TrackNumber,
+    Boot, BoundingBox, ChangeLog, ClusteringPolicy, Cycle, Edit, EditResult, FeedFault, GeoPoint,
+    Instant, Interface, KeyRing, LinkConfig, NodeId, Picture, Publication, SelfReport,
+    TrackDescription, TrackList,
 };
 
 use crate::{Evaluation, Job};
@@ -47,7 +47,7 @@ pub enum Input<'a> {
         until: Instant,
     },
     /// What the radar states of its local tracks. It replaces the last such input.
-    TrackDescriptions(Vec<(TrackNumber, Description)>),
+    TrackDescriptions(Vec<TrackDescription>),
     /// Messages of transponders. Any node takes them.
     SelfReports(Vec<SelfReport>),
     /// The time that `Node::next_deadline` named has come.

@@ -2,7 +2,7 @@
 
 use trackmesh_fusion::{TransponderOutbox, TransponderReply};
 use trackmesh_mesh::Destination;
-use trackmesh_types::{Boot, Description, LoadLevel, SelfReport, TrackNumber};
+use trackmesh_types::{Boot, LoadLevel, SelfReport, TrackDescription};
 
 use crate::{context::Context, message::Message};
 
@@ -28,7 +28,7 @@ impl TransponderReceiver {
         }
     }
 
-    pub fn set_statements(&mut self, statements: Vec<(TrackNumber, Description)>) {
+    pub fn set_statements(&mut self, statements: Vec<TrackDescription>) {
         self.outbox.set_statements(statements);
     }
 

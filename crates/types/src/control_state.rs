@@ -1,4 +1,4 @@
-//! The replicated state behind edits, alarms and corrections, which no client shows.
+//! The replicated state behind edits, alarms, corrections and identities, which no client shows.
 
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,10 @@ pub struct ControlState {
     pub skipped_cycle_counts: [u32; 4],
     /// The corrections of the misaligned radars.
     pub corrections: Table<SavedCorrection>,
+    /// One for each track that shows a transponder.
+    pub transponders: Table<SavedTransponder>,
+    /// One for each track that shows a callsign or a squawk.
+    pub statements: Table<SavedStatements>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -85,6 +89,54 @@ impl Record for EditOutcome {
 }
 
 impl<T: Clone + PartialEq> Record for TrackEvent<T> {
+    fn get_key(&self) -> u64 {
+        self.track.0
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SavedTransponder {
+    pub track: TrackId,
+    pub interval_s: u8,
+    /// The cycle of its last fix. `None` if the track has the ages of that fix, or if frequent
+    /// fixes arrive on time, so that they do not change the record.
+    pub fix_cycle: Option<Cycle>,
+}
+
+/// The periods in which the senders have stated the shown callsign and the shown squawk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SavedStatements {
+    pub track: TrackId,
+    pub transponder_periods: [Option<StatementPeriod>; 2],
+    pub radar_periods: [Option<StatementPeriod>; 2],
+}
+
+/// From the first to the last known observation of one value of a field.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StatementPeriod {
+    pub first_cycle: Cycle,
+    pub duration_cycles: u32,
+    /// The sender stated another value before `first_cycle`.
+    pub is_change: bool,
+}
+
+impl StatementPeriod {
+    pub fn get_last_cycle(self) -> Cycle {
+        Cycle(self.first_cycle.0.saturating_add(self.duration_cycles.into()))
+    }
+
+    pub fn end_at_cycle(self, last_cycle: Cycle) -> Self {
+        Self { duration_cycles: last_cycle.cycles_since(self.first_cycle) as u32, ..self }
+    }
+}
+
+impl Record for SavedTransponder {
+    fn get_key(&self) -> u64 {
+        self.track.0
+    }
+}
+
+impl Record for SavedStatements {
     fn get_key(&self) -> u64 {
         self.track.0
     }

@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::TrackNumber;
+
 /// The address that a transponder sends. Two transmitters can have the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum TransponderId {
@@ -11,6 +13,13 @@ pub enum TransponderId {
     Mmsi(u32),
     /// ADS-B: the 24-bit address of the aircraft.
     Icao(u32),
+}
+
+impl TransponderId {
+    /// Returns whether it is that of a SART, MOB or EPIRB device.
+    pub fn is_distress_beacon(self) -> bool {
+        matches!(self, Self::Mmsi(970_000_000..975_000_000))
+    }
 }
 
 /// Writes an MMSI as nine decimal digits, and an ICAO address as six hexadecimal ones.
@@ -61,6 +70,15 @@ impl Description {
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
     }
+}
+
+/// What a radar states of one local track.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct TrackDescription {
+    pub number: TrackNumber,
+    pub description: Description,
+    /// The time since the observation that last stated its squawk, or else its callsign.
+    pub age_s: f64,
 }
 
 /// How a transponder relates to the radars. The discriminants are those of the picture encoding.

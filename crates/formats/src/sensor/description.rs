@@ -40,6 +40,12 @@ impl StatedDescription {
         }
     }
 
+    /// Returns the age of the last statement of the squawk, or else of the callsign.
+    pub fn compute_age_s(&self, now: UnixTime) -> f64 {
+        let time = self.value.squawk.map_or(self.callsign_time, |_| self.squawk_time);
+        now.seconds_since(time).max(0.0)
+    }
+
     /// Removes each field that the observations up to `time` have lacked for at least `timeout_s`.
     pub fn expire_fields(&mut self, time: UnixTime, timeout_s: f64) {
         if time.seconds_since(self.squawk_time) > timeout_s {

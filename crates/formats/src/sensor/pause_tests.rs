@@ -27,10 +27,11 @@ fn a_long_pause_ends_the_description_and_a_source_at_another_altitude() {
         add_update(&mut sensor, 0.0, 0.0, 300.0);
         let description = Description { squawk: Some(0o1234), ..Description::default() };
         sensor.tracks.describe_track(UnixTime(0), key, &description);
-        assert_eq!(sensor.list_descriptions(), [(5, description)]);
+        let expected = trackmesh_types::TrackDescription { number: 5, description, age_s: 2.0 };
+        assert_eq!(sensor.list_descriptions(UnixTime(0).add_seconds(2.0)), [expected]);
         sensor.record_pause(30.0);
         add_update(&mut sensor, 30.0, east_m, altitude_m);
-        assert_eq!(sensor.list_descriptions(), []);
+        assert_eq!(sensor.list_descriptions(UnixTime(0)), []);
         // A number that names a new source is absent from one list.
         let list = sensor.take_list(UnixTime(0).add_seconds(30.0)).unwrap();
         assert_eq!(list.tracks.len(), expected_count);

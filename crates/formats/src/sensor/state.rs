@@ -1,7 +1,7 @@
 //! The state of a sensor, and the steps that CAT062 and TTM input share.
 
 use trackmesh_types::{
-    Description, DomainSet, FeedFault, GeoPoint, LocalTrack, SECONDS_PER_DAY, SensorProfile,
+    DomainSet, FeedFault, GeoPoint, LocalTrack, SECONDS_PER_DAY, SensorProfile, TrackDescription,
     TrackList, TrackNumber, UnixTime,
 };
 
@@ -98,8 +98,8 @@ impl Sensor {
     }
 
     /// Returns the callsigns and squawks of the tracks in the last list.
-    pub fn list_descriptions(&self) -> Vec<(TrackNumber, Description)> {
-        self.tracks.list_descriptions()
+    pub fn list_descriptions(&self, now: UnixTime) -> Vec<TrackDescription> {
+        self.tracks.list_descriptions(now)
     }
 
     /// Returns why the feed is unusable, or `None` while it works.

@@ -6,7 +6,7 @@ use std::{
 };
 
 use trackmesh_types::{
-    Description, GeoPoint, LocalTrack, TrackNumber, UnixTime,
+    Description, GeoPoint, LocalTrack, TrackDescription, TrackNumber, UnixTime,
     continuity::{Gate, MAX_GAP_DISTANCE_M, compute_distance_m},
 };
 
@@ -206,17 +206,23 @@ impl TrackTable {
 
     /// Returns the descriptions that are known, by the numbers of the last list. Of several senders'
     /// values for one field, that of the last sender to change its description counts.
-    pub fn list_descriptions(&self) -> Vec<(TrackNumber, Description)> {
+    pub fn list_descriptions(&self, now: UnixTime) -> Vec<TrackDescription> {
         let mut described: Vec<_> = (self.entries.values())
             .filter(|e| !e.description.value.is_empty() && !e.is_description_outdated)
             .collect();
         described.sort_by_key(|entry| entry.description.change_time);
-        let mut descriptions = BTreeMap::<_, Description>::new();
-        for entry in described {
-            let number = entry.original.unwrap_or(entry.track.number);
-            descriptions.entry(number).or_default().update_from(&entry.description.value);
+        let mut descriptions = BTreeMap::<_, TrackDescription>::new();
+        for Entry { original, track, description: stated, .. } in described {
+            let number = original.unwrap_or(track.number);
+            let merged = descriptions
+                .entry(number)
+                .or_insert(TrackDescription { number, ..Default::default() });
+            merged.description.update_from(&stated.value);
+            if merged.description.squawk == stated.value.squawk {
+                merged.age_s = stated.compute_age_s(now);
+            }
         }
-        descriptions.into_iter().collect()
+        descriptions.into_values().collect()
     }
 
     pub fn has_track(&self, key: SenderTrack) -> bool {

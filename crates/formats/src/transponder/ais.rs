@@ -23,8 +23,6 @@ const MAX_MMSI: u32 = 999_999_999;
 const AUXILIARY_MMSIS: std::ops::Range<u32> = 980_000_000..990_000_000;
 /// With this time stamp, the positioning system is inoperative and the position is an old one.
 const INOPERATIVE_TIME_STAMP: u8 = 63;
-/// SART, MOB and EPIRB devices. Even their old position is used, as nothing else shows the casualty.
-const BEACON_MMSIS: std::ops::Range<u32> = 970_000_000..975_000_000;
 const MAX_SEQUENCE_COUNT: usize = 64;
 /// The sentences of one message follow each other at once.
 const SEQUENCE_TIMEOUT_S: f64 = 2.0;
@@ -109,13 +107,13 @@ impl AisDecoder {
 }
 
 fn convert_message(message: AisMessage, time: UnixTime) -> Option<SelfReport> {
+    let mut is_inoperative = false;
     // The position reports are distinct types with the same fields.
     macro_rules! read_fix {
         ($report:expr, $interval_s:expr) => {{
             let velocity = convert_velocity($report.speed_over_ground, $report.course_over_ground);
-            create_fix($report.latitude, $report.longitude, velocity, $interval_s).filter(|_| {
-                $report.timestamp != INOPERATIVE_TIME_STAMP || BEACON_MMSIS.contains(&$report.mmsi)
-            })
+            is_inoperative = $report.timestamp == INOPERATIVE_TIME_STAMP;
+            create_fix($report.latitude, $report.longitude, velocity, $interval_s)
         }};
     }
     let none = Description::default();
@@ -164,8 +162,17 @@ fn convert_message(message: AisMessage, time: UnixTime) -> Option<SelfReport> {
         }
         _ => return None,
     };
+    let id = TransponderId::Mmsi(mmsi);
+    let (fix, time) = match fix {
+        // Nothing else shows the casualty. The age of the position is unknown, so it is dated as stale.
+        Some(fix) if is_inoperative && id.is_distress_beacon() => {
+            let fix = Fix { velocity_dm_s: None, interval_s: BEACON_INTERVAL_S, ..fix };
+            (Some(fix), time.add_seconds(-fix.compute_coasting_age_s() - 1.0))
+        }
+        _ => (fix.filter(|_| !is_inoperative), time),
+    };
     let is_usable = (1..=MAX_MMSI).contains(&mmsi) && (fix.is_some() || !description.is_empty());
-    is_usable.then_some(SelfReport { id: TransponderId::Mmsi(mmsi), time, fix, description })
+    is_usable.then_some(SelfReport { id, time, fix, description })
 }
 
 fn get_class_b_interval_s(speed_kn: Option<f32>) -> u8 {

@@ -195,8 +195,11 @@ fn a_distress_beacon_keeps_its_last_position() {
 }
 
 #[test]
-#[should_panic(expected = "dated by its arrival")]
 fn the_last_position_of_a_distress_beacon_is_not_fresh() {
     let [beacon, ship] = decode_inoperative_beacon();
-    assert!(beacon.time < ship.time, "the old position is dated by its arrival");
+    let age_s = ship.time.seconds_since(beacon.time);
+    assert!(
+        age_s > beacon.fix.unwrap().compute_coasting_age_s(),
+        "the old position is dated by its arrival"
+    );
 }

@@ -62,7 +62,7 @@ fn a_squawk_ends_after_three_scans_without_it() {
         let squawk = (seconds == 0).then_some(0o1234);
         Record { squawk, ..Record::default() }.add_to(&mut sensor, seconds);
         assert_eq!(count_tracks(&mut sensor, seconds.into()), Some(1));
-        sensor.list_descriptions().len()
+        sensor.list_descriptions(Default::default()).len()
     });
     assert_eq!(counts, [1, 1, 1, 1, 0]);
 }
@@ -75,7 +75,7 @@ fn a_callsign_ends_after_three_of_its_intervals_unless_it_was_never_repeated_reg
             let has_callsign = seconds <= last_s && seconds % interval_s == 0;
             Record { has_callsign, ..Record::default() }.add_to(&mut sensor, seconds);
             assert_eq!(count_tracks(&mut sensor, seconds.into()), Some(1));
-            sensor.list_descriptions().is_empty()
+            sensor.list_descriptions(Default::default()).is_empty()
         });
         assert_eq!(end_s, expected);
     }
@@ -89,7 +89,11 @@ fn a_target_of_two_senders_has_the_squawk_the_callsign_and_the_altitude_of_eithe
     Record { sic: 1, has_callsign: true, altitude_ft: Some(2000), ..record }.add_to(&mut sensor, 0);
     let [track] = list_tracks(&mut sensor, 0.0)[..] else { panic!("expected one track") };
     assert_eq!(track.altitude_m.map(f64::round), Some(610.0));
-    let [(_, description)] = &sensor.list_descriptions()[..] else { panic!("expected one entry") };
+    let [trackmesh_types::TrackDescription { description, .. }] =
+        &sensor.list_descriptions(Default::default())[..]
+    else {
+        panic!("expected one entry")
+    };
     assert_eq!((description.squawk.is_some(), &*description.callsign), (true, "AAAAAAAA"));
 }
 
@@ -389,7 +393,7 @@ fn a_track_that_has_coasted_for_three_scans_states_no_description() {
     let counts = [2, 4, 6, 8, 10, 12].map(|seconds| {
         add_record(&mut sensor, seconds.into(), COASTING);
         assert_eq!(count_tracks(&mut sensor, seconds.into()), Some(1));
-        sensor.list_descriptions().len()
+        sensor.list_descriptions(Default::default()).len()
     });
     assert_eq!([counts[0], counts[5]], [1, 0]);
 }

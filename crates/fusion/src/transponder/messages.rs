@@ -24,7 +24,9 @@ pub struct TransponderReport {
     /// Those that the last reply asked for.
     pub descriptions: Vec<(TransponderId, DatedDescription)>,
     /// What the radar states of its local tracks. An empty description withdraws an earlier one.
-    pub statements: Vec<(TrackNumber, Description)>,
+    pub statements: Vec<(TrackNumber, DatedDescription)>,
+    /// The root has acknowledged each statement that the node held when `epoch` began.
+    pub has_repeated_statements: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -58,6 +60,8 @@ pub struct TransponderReply {
     pub labels: Vec<(TransponderId, Option<TrackId>)>,
     /// Each with the digest of its description.
     pub received_statements: Vec<(TrackNumber, u16)>,
+    /// The root needs the time of their last observation.
+    pub requested_statements: Vec<TrackNumber>,
 }
 
 /// Returns 0 for an empty description, and for no other.

@@ -8,7 +8,7 @@ mod messages;
 mod outbox;
 
 pub use self::{
-    description::DatedDescription,
+    description::{DatedDescription, DatedField, FIELD_COUNT},
     messages::{
         HEARTBEAT_CYCLES, ReportedFix, TransponderReply, TransponderReport,
         compute_description_digest, compute_pause_cycles,

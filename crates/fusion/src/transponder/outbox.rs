@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
 use trackmesh_types::{
-    Boot, Cycle, Description, Fix, SelfReport, TrackId, TrackNumber, TransponderId, UnixTime,
+    Boot, Cycle, Description, Fix, SelfReport, TrackDescription, TrackId, TrackNumber,
+    TransponderId, UnixTime,
 };
 
 use super::description::DatedDescription;
@@ -23,7 +24,7 @@ const DESCRIPTION_LIFETIME_S: f64 = 400.0;
 const TIME_STEP_S: f64 = 0.1;
 /// The typical sizes in a report.
 const FIX_BYTES: usize = 30;
-const DESCRIPTION_BYTES: usize = 60;
+const DESCRIPTION_BYTES: usize = 70;
 const STATEMENT_BYTES: usize = 40;
 /// A report of this size fits one frame of the default size.
 const MAX_REPORT_BYTES: usize = 1000;
@@ -52,7 +53,11 @@ struct Entry {
 pub struct TransponderOutbox {
     entries: BTreeMap<TransponderId, Entry>,
     requested: BTreeSet<TransponderId>,
-    statements: BTreeMap<TrackNumber, Description>,
+    statements: BTreeMap<TrackNumber, DatedDescription>,
+    /// The last input of the radar, until `take_reports` dates it.
+    undated_statements: Option<Vec<TrackDescription>>,
+    /// The numbers whose statement is from before `epoch`, and has not been acknowledged in it.
+    unrepeated: BTreeSet<TrackNumber>,
     /// The numbers whose statement, or its withdrawal, the root has not acknowledged.
     unacknowledged: BTreeSet<TrackNumber>,
     epoch: u32,
@@ -88,16 +93,26 @@ impl TransponderOutbox {
     }
 
     /// Replaces the descriptions that the radar states for its local tracks.
-    pub fn set_statements(&mut self, statements: Vec<(TrackNumber, Description)>) {
-        let old = std::mem::replace(&mut self.statements, statements.into_iter().collect());
-        let numbers = old.keys().chain(self.statements.keys());
-        self.unacknowledged.extend(numbers.filter(|&n| old.get(n) != self.statements.get(n)));
+    pub fn set_statements(&mut self, statements: Vec<TrackDescription>) {
+        self.undated_statements = Some(statements);
+    }
+
+    fn date_statements(&mut self, now: UnixTime) {
+        let Some(statements) = self.undated_statements.take() else { return };
+        let mut old = std::mem::take(&mut self.statements);
+        for TrackDescription { number, description, age_s } in statements {
+            let mut statement = old.remove(&number).unwrap_or_default();
+            self.unacknowledged.extend((statement.fields != description).then_some(number));
+            statement.replace_fields(description, now.add_seconds(-age_s).to_cycle());
+            self.statements.insert(number, statement);
+        }
+        self.unacknowledged.extend(old.keys());
     }
 
     pub fn handle_reply(&mut self, cycle: Cycle, reply: &TransponderReply) {
         if std::mem::replace(&mut self.epoch, reply.epoch) != reply.epoch {
             self.entries.values_mut().for_each(|entry| entry.resume_reports(cycle));
-            self.unacknowledged.extend(self.statements.keys());
+            self.unrepeated = self.statements.keys().copied().collect();
         }
         let is_held = |id: &&TransponderId| self.entries.contains_key(id);
         self.requested.extend(reply.requested_descriptions.iter().filter(is_held));
@@ -118,10 +133,14 @@ impl TransponderOutbox {
             self.entries.entry(id).and_modify(|entry| entry.label = label);
         }
         for (number, digest) in &reply.received_statements {
-            if self.statements.get(number).map_or(0, compute_description_digest) == *digest {
+            let fields = self.statements.get(number).map(|statement| &statement.fields);
+            if fields.map_or(0, compute_description_digest) == *digest {
                 self.unacknowledged.remove(number);
+                self.unrepeated.remove(number);
             }
         }
+        let is_stated = |number: &&TrackNumber| self.statements.contains_key(number);
+        self.unacknowledged.extend(reply.requested_statements.iter().filter(is_stated));
     }
 
     /// Returns the reports of the cycle of `now`, with about `budget_bytes` at most. The fixes that
@@ -134,11 +153,18 @@ impl TransponderOutbox {
         period_cycles: u64,
     ) -> Vec<TransponderReport> {
         self.remove_old_entries(now);
+        self.date_statements(now);
         let cycle = now.to_cycle();
         if cycle.0.abs_diff(self.report_cycle.0) < period_cycles {
             return Vec::new();
         }
-        let empty = TransponderReport { cycle, boot, epoch: self.epoch, ..Default::default() };
+        let empty = TransponderReport {
+            cycle,
+            boot,
+            epoch: self.epoch,
+            has_repeated_statements: self.unrepeated.is_empty(),
+            ..Default::default()
+        };
         let mut packer = Packer { empty, reports: Vec::new(), report_bytes: 0, budget_bytes };
         // Descriptions take half of the budget at most, so that they never stop the fixes.
         let description_count = (budget_bytes / 4).div_ceil(DESCRIPTION_BYTES);
@@ -148,8 +174,9 @@ impl TransponderOutbox {
                 packer.reserve_bytes(DESCRIPTION_BYTES).descriptions.push((id, description));
             }
         }
-        for &number in self.unacknowledged.iter().take((budget_bytes / 4).div_ceil(STATEMENT_BYTES))
-        {
+        let numbers =
+            self.unacknowledged.iter().chain(self.unrepeated.difference(&self.unacknowledged));
+        for &number in numbers.take((budget_bytes / 4).div_ceil(STATEMENT_BYTES)) {
             let description = self.statements.get(&number).cloned().unwrap_or_default();
             packer.reserve_bytes(STATEMENT_BYTES).statements.push((number, description));
         }

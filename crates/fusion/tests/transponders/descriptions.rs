@@ -25,8 +25,8 @@ impl Harbour {
     }
 
     fn state_squawk(&mut self, radar_index: usize, squawk: Option<u16>) {
-        let statement = squawk.map(|_| (0, Description { squawk, ..Default::default() }));
-        self.receivers[radar_index].as_mut().unwrap().set_statements(Vec::from_iter(statement));
+        self.statements[radar_index] = squawk.map(|_| Description { squawk, ..Default::default() });
+        self.receivers[radar_index].as_mut().unwrap().set_statements(Vec::new());
     }
 
     fn read_squawk_after(&mut self, cycle_count: usize) -> Option<u16> {
@@ -161,14 +161,12 @@ fn the_last_squawk_of_a_transponder_does_not_revert_to_an_older_statement() {
 }
 
 #[test]
-#[should_panic(expected = "the squawk of the silent transponder is shown")]
 fn the_squawk_that_a_radar_still_states_replaces_that_of_a_silent_transponder() {
     let squawk = read_squawk_after_silence([EMERGENCY, ORDINARY], true);
     assert!(squawk == EMERGENCY, "the squawk of the silent transponder is shown");
 }
 
 #[test]
-#[should_panic(expected = "the older squawk is shown")]
 fn a_new_root_merge_shows_the_newer_of_two_stated_squawks() {
     let mut harbour = Harbour::create_with_two_receivers();
     for (radar_index, squawk) in [(1, ORDINARY), (0, EMERGENCY)] {
@@ -177,4 +175,80 @@ fn a_new_root_merge_shows_the_newer_of_two_stated_squawks() {
     }
     harbour.restart_root_merge();
     assert!(harbour.read_squawk_after(15) == EMERGENCY, "the older squawk is shown");
+}
+
+/// Receiver 1 hears `transmitted` in each cycle, and each picture must show `EMERGENCY`.
+fn assert_emergency_is_shown(harbour: &mut Harbour, transmitted: Option<u16>, cycle_count: usize) {
+    for cycle_index in 0..cycle_count {
+        harbour.add_message(1, |report| report.description.squawk = transmitted);
+        assert_eq!(harbour.read_squawk_after(1), EMERGENCY, "cycle {cycle_index}");
+    }
+}
+
+#[test]
+fn a_cut_or_a_failover_makes_no_repeated_squawk_newer() {
+    for (stated, transmitted) in [(ORDINARY, EMERGENCY), (EMERGENCY, ORDINARY)] {
+        let mut harbour = Harbour::create_with_two_receivers();
+        for (stated, transmitted) in [(ORDINARY, ORDINARY), (stated, transmitted)] {
+            harbour.state_squawk(0, stated);
+            harbour.transmit_squawks(&[(1, transmitted)]);
+        }
+        let outbox = harbour.receivers[0].take();
+        assert_emergency_is_shown(&mut harbour, transmitted, 9);
+        harbour.receivers[0] = outbox;
+        for _ in 0..3 {
+            assert_emergency_is_shown(&mut harbour, transmitted, 30);
+            harbour.restart_root_merge();
+        }
+    }
+}
+
+#[test]
+fn the_first_squawk_of_a_restarted_radar_hides_none_that_is_still_transmitted() {
+    let mut harbour = Harbour::create_with_two_receivers();
+    harbour.transmit_squawks(&[(1, EMERGENCY)]);
+    harbour.state_squawk(0, ORDINARY);
+    harbour.transmit_squawks(&[(1, EMERGENCY)]);
+    harbour.receivers[0] = Some(TransponderOutbox::default());
+    assert_emergency_is_shown(&mut harbour, EMERGENCY, 30);
+}
+
+#[test]
+fn a_squawk_that_a_radar_no_longer_observes_does_not_replace_that_of_a_silent_transponder() {
+    let mut harbour = Harbour::create_with_two_receivers();
+    harbour.state_squawk(0, ORDINARY);
+    harbour.run_cycles(5);
+    harbour.transmit_squawks(&[(1, EMERGENCY)]);
+    harbour.sector.radars[0].is_silent = true;
+    for _ in 0..2 {
+        (0..60).for_each(|_| assert_eq!(harbour.read_squawk_after(1), EMERGENCY));
+        harbour.restart_root_merge();
+    }
+}
+
+#[test]
+fn statements_that_wait_for_the_radio_outlast_a_failover() {
+    let create_ship = |index| Target::new([f64::from(index) * 1000.0, 1000.0], [5.0, 0.0]);
+    let mut harbour = Harbour::new(1, &Vec::from_iter((0..20).map(create_ship)), 0);
+    let description = Description { squawk: ORDINARY, ..Default::default() };
+    let create_statement =
+        |number| TrackDescription { number, description: description.clone(), age_s: 0.0 };
+    harbour.receivers[0].as_mut().unwrap().set_statements((0..20).map(create_statement).collect());
+    harbour.budget_bytes = 160;
+    harbour.run_cycles(30);
+    harbour.restart_root_merge();
+    for _ in 0..40 {
+        assert_eq!(harbour.run_cycles(1).iter().filter(|t| t.is_transmitting()).count(), 20);
+    }
+}
+
+#[test]
+fn repeated_fixes_and_statements_do_not_change_the_control_state() {
+    let mut harbour = Harbour::create_with_two_receivers();
+    harbour.state_squawk(0, ORDINARY);
+    harbour.transmit_squawks(&[(1, ORDINARY)]);
+    let expected = harbour.picture.control_state.clone();
+    assert_eq!((expected.transponders.len(), expected.statements.len()), (1, 1));
+    (0..5).for_each(|_| harbour.transmit_squawks(&[(1, ORDINARY)]));
+    assert_eq!(harbour.picture.control_state, expected);
 }

@@ -127,7 +127,7 @@ fn an_address_that_first_comes_from_two_positions_gets_a_track_at_once() {
     harbour.run_single_track(4);
 }
 
-fn add_moored_fix(harbour: &mut Harbour, position: FixedPoint) {
+pub fn add_moored_fix(harbour: &mut Harbour, position: FixedPoint) {
     harbour.add_message(0, |report| {
         let velocity_dm_s = Some([0; 2]);
         report.fix = report.fix.map(|fix| Fix { position, velocity_dm_s, interval_s: 180, ..fix });
@@ -135,7 +135,7 @@ fn add_moored_fix(harbour: &mut Harbour, position: FixedPoint) {
 }
 
 /// The radars hold only a boat beside a moored ship, and the boat leaves. Also returns the berth.
-fn run_departure_of_boat() -> (Harbour, FixedPoint) {
+pub fn run_departure_of_boat() -> (Harbour, FixedPoint) {
     let mut harbour = create_moored_ship();
     let berth = harbour.picture.tracks[0].position;
     harbour.set_visible(true);
@@ -156,7 +156,6 @@ fn the_next_fix_of_a_moored_ship_takes_its_identity_back_from_a_departing_boat()
 }
 
 #[test]
-#[should_panic(expected = "the identity is confirmed far from its fix")]
 fn a_departing_boat_is_not_confirmed_as_a_moored_ship_before_the_next_fix() {
     let (_, status, _) = run_departure_of_boat().0.run_single_track(1);
     assert!(status != Confirmed, "the identity is confirmed far from its fix");
@@ -211,7 +210,6 @@ fn a_moored_ship_is_not_silent_after_a_restart_of_the_root_and_its_receiver() {
 }
 
 #[test]
-#[should_panic(expected = "the ship is silent before six intervals")]
 fn a_new_root_merge_keeps_the_timeout_of_a_transponder() {
     assert!(
         read_moored_status_after_restart(400) != Silent,
@@ -229,7 +227,6 @@ fn a_slow_ship_that_no_receiver_hears_is_silent_three_minutes_after_a_failover()
 }
 
 #[test]
-#[should_panic(expected = "the ship has a new ID")]
 fn a_ship_keeps_its_id_if_its_radar_track_ends_just_before_an_outage() {
     let mut harbour = Harbour::new(1, &[Target::new([1000.0, 0.0], [0.0; 2])], 1);
     let expected_id = harbour.run_single_track(30).0;

@@ -137,7 +137,7 @@ impl Feed for SensorFeed {
         self.scan_period_s =
             self.sensor.estimate_scan_period_s().map(|period_s| period_s.round() as u8);
         let fault = Input::FeedFault(self.sensor.find_fault(now.wall));
-        let descriptions = Input::TrackDescriptions(self.sensor.list_descriptions());
+        let descriptions = Input::TrackDescriptions(self.sensor.list_descriptions(now.wall));
         [fault].into_iter().chain(list).chain([descriptions]).collect()
     }
 

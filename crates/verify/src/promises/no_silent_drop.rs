@@ -97,7 +97,9 @@ fn check_observation_ages(matched: &MatchedPicture, tally: &mut Tally) {
             continue;
         };
         let source_age_s = f64::from(scene.step) - f64::from(newest_s);
-        if source_age_s - f64::from(track.observation_age_s) > 1.0 {
+        if source_age_s - f64::from(track.observation_age_s) > 1.0
+            && !continues_last_fix(matched, track)
+        {
             let case = Case::new(ViolationKind::WrongObservationAge, scene.step, track.id.0);
             tally.add_case(case, |case| {
                 let message = format!(
@@ -116,6 +118,20 @@ fn has_transponder_data(matched: &MatchedPicture, track: &Track) -> bool {
     let find_previous = || matched.previous.as_ref()?.find_track(track.id);
     matched.scene.history.scenario.has_transponders()
         && (track.is_self_reported() || find_previous().is_some_and(Track::is_self_reported))
+}
+
+/// Returns whether the stale `track` of a silent transponder claims no newer observation than in the
+/// previous picture, which was tested against the sources or the fixes.
+fn continues_last_fix(matched: &MatchedPicture, track: &Track) -> bool {
+    let transponder = track.identity.as_ref().and_then(|identity| identity.transponder);
+    let find_min_age_s = || {
+        let previous = matched.previous.as_ref()?;
+        let elapsed_s = matched.picture.cycle.cycles_since(previous.cycle) as u32;
+        Some(previous.find_track(track.id)?.observation_age_s + elapsed_s)
+    };
+    track.is_stale()
+        && transponder.is_some_and(|t| t.status == trackmesh_types::TransponderStatus::Silent)
+        && find_min_age_s().is_some_and(|min_age_s| track.observation_age_s >= min_age_s)
 }
 
 fn check_ages(matched: &MatchedPicture, tally: &mut Tally) {

@@ -35,6 +35,8 @@ struct Record {
     /// The last steps in which it sent a fix, and in which an established node heard one.
     sent_step: Option<Step>,
     heard_step: Option<Step>,
+    /// The step of the newest radar observation that a picture has shown with this transponder.
+    observed_step: Step,
     /// The last node that heard its description, and when, while that node stays established.
     description_reception: Option<(NodeId, Step)>,
     problem: Option<Problem>,
@@ -107,8 +109,11 @@ impl TransponderChecker {
         for (index, track) in matched.picture.tracks.iter().enumerate() {
             let target = find_transponder_target(scene.truth, track);
             target.into_iter().for_each(|target| tracks.entry(target).or_default().push(index));
-            let sent_step = target.and_then(|target| self.records.get(&target)?.sent_step);
-            if let Some(problem) = find_untrue_statement(scene, track, target, sent_step) {
+            let mut record = target.and_then(|target| self.records.get_mut(&target));
+            if let Some(record) = record.as_mut().filter(|_| !track.is_self_reported()) {
+                record.observed_step = scene.step.saturating_sub(track.observation_age_s);
+            }
+            if let Some(problem) = find_untrue_statement(scene, track, target, record.as_deref()) {
                 let case = Case::new(ViolationKind::UntrueTransponder, scene.step, track.id.0);
                 tally.add_case(case, |case| {
                     let message = format!("track {} {problem}", track.id);
@@ -249,7 +254,7 @@ fn find_untrue_statement(
     scene: &Scene,
     track: &Track,
     target: Option<TargetId>,
-    sent_step: Option<Step>,
+    record: Option<&Record>,
 ) -> Option<&'static str> {
     let Some(target) = target else {
         let has_transponder = track.identity.as_ref().is_some_and(|i| i.transponder.is_some());
@@ -263,12 +268,18 @@ fn find_untrue_statement(
     if completed != spec.description {
         return Some("has the description of another transponder");
     }
-    let silent_cycles = scene.step - sent_step.unwrap_or(scene.step);
+    let silent_cycles = scene.step - record.and_then(|r| r.sent_step).unwrap_or(scene.step);
     if track.is_transmitting() && silent_cycles > MAX_HEARD_CYCLES {
         return Some("is shown as transmitting long after its last fix");
     }
     let age_s = f64::from(track.observation_age_s);
-    if track.is_self_reported() && age_s + LATENCY_TOLERANCE_S < f64::from(silent_cycles) {
+    // A stale track can go on from the last observation of the radars that have lost it.
+    let has_radar_age = track.is_stale()
+        && record.is_some_and(|r| r.observed_step + track.observation_age_s == scene.step);
+    if track.is_self_reported()
+        && !has_radar_age
+        && age_s + LATENCY_TOLERANCE_S < f64::from(silent_cycles)
+    {
         return Some("claims a fix that is newer than the last one sent");
     }
     // The turn of a target that has since slowed down exceeds what its present limit explains.

@@ -95,11 +95,22 @@ pub fn write_control_state(writer: &mut BitWriter, state: &ControlState, base: &
         writer,
         &(state.expired_outcome_cycle, state.changed_zone_bits, state.skipped_cycle_counts, deltas),
     );
+    if !state.transponders.is_empty() || !state.statements.is_empty() {
+        write_postcard(writer, &compute_delta(&state.transponders, &base.transponders));
+        write_postcard(writer, &compute_delta(&state.statements, &base.statements));
+    }
 }
 
 pub fn read_control_state(bytes: &[u8], base: &ControlState) -> Result<ControlState, DecodeError> {
-    let (expired_outcome_cycle, changed_zone_bits, skipped_cycle_counts, deltas) =
-        postcard::from_bytes(bytes).map_err(|_| DecodeError::InvalidField("control state"))?;
+    let convert_error = |_| DecodeError::InvalidField("control state");
+    let ((expired_outcome_cycle, changed_zone_bits, skipped_cycle_counts, deltas), rest) =
+        postcard::take_from_bytes(bytes).map_err(convert_error)?;
+    let (transponders, statements) = if rest.is_empty() {
+        Default::default()
+    } else {
+        let (transponders, statements) = postcard::from_bytes(rest).map_err(convert_error)?;
+        (apply_delta(transponders, &base.transponders)?, apply_delta(statements, &base.statements)?)
+    };
     let (outcomes, merges, mark_removals, fresh_positions, zone_crossings, corrections) = deltas;
     Ok(ControlState {
         outcomes: apply_delta(outcomes, &base.outcomes)?,
@@ -111,5 +122,7 @@ pub fn read_control_state(bytes: &[u8], base: &ControlState) -> Result<ControlSt
         changed_zone_bits,
         skipped_cycle_counts,
         corrections: apply_delta(corrections, &base.corrections)?,
+        transponders,
+        statements,
     })
 }

@@ -124,6 +124,13 @@ prop_compose! {
             state.zone_crossings.insert_record(TrackEvent { track, cycle, value });
             (state.expired_outcome_cycle, state.changed_zone_bits) = (Some(Cycle(key)), value);
             state.corrections.insert_record(trackmesh_types::SavedCorrection { radar: origin, boot: value as u32, applied_since: (lat_e5 < 0).then_some(cycle), codes: Some([lat_e5, !lat_e5, 0]), bias_codes: (lat_e5 > 0).then_some([0, lat_e5, 1]), displaced_from: (lat_e5 % 2 == 0).then_some((Default::default(), cycle)) });
+            if lat_e5 % 3 == 0 {
+                state.transponders.insert_record(trackmesh_types::SavedTransponder { track, interval_s: value as u8, fix_cycle: (lat_e5 < 0).then_some(cycle) });
+            }
+            if value % 3 == 0 {
+                let period = Some(trackmesh_types::StatementPeriod { first_cycle: cycle, duration_cycles: lat_e5 as u32, is_change: lat_e5 < 0 });
+                state.statements.insert_record(trackmesh_types::SavedStatements { track, transponder_periods: [period, None], radar_periods: [None, period] });
+            }
             let value = FixedPoint { lat_e5, lon_e5: !lat_e5 };
             state.fresh_positions.insert_record(TrackEvent { track, cycle, value });
         }

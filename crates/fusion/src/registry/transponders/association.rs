@@ -3,7 +3,9 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 use slotmap::SlotMap;
 use smallvec::SmallVec;
-use trackmesh_types::{Cycle, Domain, Estimate, GeoPoint, TrackId, TrackOrigin, TransponderId};
+use trackmesh_types::{
+    Cycle, Domain, Estimate, GeoPoint, Track, TrackId, TrackOrigin, TransponderId,
+};
 
 use super::emitter::{Emitter, EmitterKey};
 use crate::{
@@ -45,6 +47,8 @@ const MIN_RANGE_M: f64 = 300.0;
 const MAX_PLANE_DISTANCE_M: f64 = 3e6;
 /// The offset of a transponder that disagrees is shown in these steps, so that it rarely changes.
 const OFFSET_STEP_M: f64 = 100.0;
+/// A ship at anchor stays within this distance of its fix, plus its length.
+const MAX_SWING_M: f64 = 200.0;
 
 /// One radar track that an emitter could belong to.
 #[derive(Clone, Copy)]
@@ -86,7 +90,7 @@ pub fn associate_emitters(emitters: &mut Emitters, store: &Store, survey: &Surve
         let rival = handle.and_then(|handle| holders.insert(get_slot(store, emitter, handle), key));
         let has_news = match emitter.label {
             Some(_) => emitter.time != emitter.scored_time || rival.is_some(),
-            None => emitter.fix_count > 0 && !emitter.is_coasting(cycle),
+            None => is_bindable(emitter, cycle),
         };
         pending.extend(has_news.then_some(key).into_iter().chain(rival));
     }
@@ -121,9 +125,7 @@ pub fn bind_new_tracks(
         }
     }
     let context = Context { store, survey, gater: &gater, holders: &FxHashMap::default(), cycle };
-    let is_own = |e: &Emitter| {
-        e.is_examined && e.fix_count > 0 && e.label.is_none() && !e.is_coasting(cycle)
-    };
+    let is_own = |e: &Emitter| e.is_examined && e.label.is_none() && is_bindable(e, cycle);
     let rows = emitters.iter().filter(|(_, e)| !is_empty && is_own(e) && e.doubt_cycle.is_none());
     let rows = rows.map(|(key, emitter)| context.create_row(key, emitter));
     let rows: Vec<_> = rows.filter(|row| !row.choices.is_empty()).collect();
@@ -132,6 +134,45 @@ pub fn bind_new_tracks(
         emitter.label = choice.filter(|choice| is_clear(row, choice)).map(|choice| choice.id);
         emitter.doubt_cycle = choice.filter(|_| emitter.label.is_none()).map(|_| cycle);
     }
+}
+
+fn is_bindable(emitter: &Emitter, cycle: Cycle) -> bool {
+    (emitter.fix_count > 0 && !emitter.is_coasting(cycle)) || emitter.has_predicted_track(cycle)
+}
+
+/// Returns whether the last data of the bound radar track needs a manoeuvre since the fix.
+pub fn contradicts_fix(emitter: &Emitter, store: &Store) -> bool {
+    let compute_cost = |label| {
+        let data = store.tracks[store.tracks.resolve_label(label)?].data?;
+        // The fit allows for a manoeuvre according to the age.
+        let own =
+            Estimate { observation_age_s: 0.0, ..predict_in_plane(emitter, store, data.cycle)? };
+        Some(compute_fit(&own.into(), &data.fused, Shares::PRIOR).cost)
+    };
+    emitter.label.and_then(compute_cost).is_some_and(|cost| cost > MAX_CLEAR_COST)
+}
+
+/// Returns the offset of the radar `track`, if it has left a fix whose successor is minutes away.
+pub fn measure_departure_m(
+    emitter: &Emitter,
+    track: &Track,
+    store: &Store,
+    cycle: Cycle,
+) -> Option<u32> {
+    let is_testable =
+        emitter.fix.interval_s > MAX_CONFIRMATION_INTERVAL_S && emitter.radar_observation.is_none();
+    let speed_mps = split_vector(emitter.fix.get_velocity_mps().filter(|_| is_testable)?).0;
+    let [own, other] = [emitter.fix.position, track.position].map(|p| GeoPoint::from(p).to_ecef());
+    let length_m = f64::from(emitter.description.fields.length_m.unwrap_or(0));
+    let reach_m = length_m + speed_mps * emitter.compute_age_s(cycle);
+    let distance_m = own.distance_m(other);
+    let margin_m = MAX_SWING_M.max(3.0 * f64::from(track.accuracy_m));
+    (distance_m > reach_m + margin_m && contradicts_fix(emitter, store))
+        .then(|| round_offset_m(distance_m))
+}
+
+fn round_offset_m(distance_m: f64) -> u32 {
+    ((distance_m / OFFSET_STEP_M).round() * OFFSET_STEP_M) as u32
 }
 
 /// Moves the prediction of the coasting radar track that `emitter` carries to where the picture
@@ -238,7 +279,7 @@ fn apply_choice(emitter: &mut Emitter, row: &Row, choice: Option<Choice>, cycle:
         emitter.misfit_count = misfit.map_or(0, |_| emitter.misfit_count + 1);
         let distance_m = misfit.map_or(0.0, |choice| choice.distance_m);
         if (distance_m - f64::from(emitter.offset_m)).abs() >= OFFSET_STEP_M {
-            emitter.offset_m = ((distance_m / OFFSET_STEP_M).round() * OFFSET_STEP_M) as u32;
+            emitter.offset_m = round_offset_m(distance_m);
         }
     }
     emitter.scored_time = emitter.time;
@@ -248,7 +289,8 @@ impl Context<'_> {
     fn create_row(&self, key: EmitterKey, emitter: &Emitter) -> Row {
         let bound = emitter.label.and_then(|label| self.store.tracks.resolve_label(label));
         let bound = bound.and_then(|handle| Some((handle, self.store.tracks[handle].id?)));
-        let is_testable = emitter.fix_count > 0 && !emitter.is_silent();
+        let is_testable = (emitter.fix_count > 0 && !emitter.is_silent())
+            || emitter.has_predicted_track(self.cycle);
         let own = predict_in_plane(emitter, self.store, self.cycle).filter(|_| is_testable);
         let tested = bound.map(|(handle, _)| handle).filter(|&h| own.is_some() && self.has_data(h));
         // An ended track keeps its emitter, which gives its ID to the track that resumes it.
@@ -302,9 +344,13 @@ impl Context<'_> {
                 && own.estimate.altitude_m.is_some_and(|m| m < MAX_CROSS_DOMAIN_ALTITUDE_M);
             // A track without data fits many emitters, and must not draw one from its track.
             let is_available = |handle| {
-                self.has_data(handle)
-                    || (emitter.label.is_none()
-                        && !self.holders.contains_key(&get_slot(self.store, emitter, handle)))
+                let is_free = || !self.holders.contains_key(&get_slot(self.store, emitter, handle));
+                if emitter.has_predicted_track(self.cycle) {
+                    // A track that had data at the time of the fix has been tested against it.
+                    let is_new = self.store.tracks[handle].fresh_since > emitter.time.to_cycle();
+                    return self.has_data(handle) && is_new && is_free();
+                }
+                self.has_data(handle) || (emitter.label.is_none() && is_free())
             };
             let find_measurement = |h| self.find_measurement(h).filter(|_| is_available(h));
             for handle in

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use trackmesh_types::{
-    Covariance, Cycle, Domain, Estimate, Fix, GeoPoint, Identity, LocalPlane, NodeId, Scope, Track,
-    TrackId, TrackOrigin, Transponder, TransponderId, TransponderStatus, UnixTime,
+    Covariance, Cycle, Domain, Estimate, Fix, GeoPoint, Identity, LocalPlane, NodeId, Picture,
+    SavedTransponder, Scope, Track, TrackId, TrackOrigin, Transponder, TransponderId,
+    TransponderStatus, UnixTime,
 };
 
 use crate::{
@@ -26,7 +27,7 @@ const ALTITUDE_SIGMA_M: f64 = 100.0;
 const ALTITUDE_SIGMA_SHARE: f64 = 0.03;
 /// The distance between the antenna and the echo, per axis, as a share of the stated length.
 const ANTENNA_SIGMA_SHARE: f64 = 0.25;
-/// The reporting intervals of ADS-B, and then of AIS. A picture does not hold the interval.
+/// The reporting intervals of ADS-B, and then of AIS. They serve a picture without control state.
 const STANDARD_INTERVALS_S: [u8; 5] = [1, 10, 30, 60, 180];
 /// The longest interval of a ship under way.
 const RESTORED_AIS_INTERVAL_S: u8 = 30;
@@ -34,9 +35,19 @@ const RESTORED_AIS_INTERVAL_S: u8 = 30;
 const MIN_UNSEEN_CYCLES: u32 = 10;
 /// One fix can be an outlier, so it takes this many in succession to disagree.
 const MIN_MISFIT_COUNT: u32 = 2;
+/// With a shorter interval, a picture holds the time of a fix only once the next one is overdue.
+const MIN_SAVED_FIX_INTERVAL_S: u8 = 30;
 
 slotmap::new_key_type! {
     pub struct EmitterKey;
+}
+
+/// The last observation of a radar track.
+#[derive(Clone, Copy, Debug)]
+pub struct RadarObservation {
+    /// The last cycle in which the track was fresh.
+    fresh_cycle: Cycle,
+    accuracy_m: u32,
 }
 
 #[derive(Debug)]
@@ -44,14 +55,24 @@ pub struct Emitter {
     pub id: TransponderId,
     pub fix: Fix,
     pub time: UnixTime,
+    /// If set, `fix` and `time` are those of this observation, and not the transmitter's.
+    pub radar_observation: Option<RadarObservation>,
+    /// The time of the transmitter's last fix.
+    pub heard_time: UnixTime,
+    /// Its stale radar track in the last picture, if that has data which outdates `fix`.
+    pub newer_track: Option<Box<(Track, Cycle)>>,
+    /// The last picture showed the position of `fix`.
+    pub is_position_shown: bool,
     pub first_time: UnixTime,
     /// The fixes that this root merge has received.
     pub fix_count: u32,
     /// Up to this cycle, a newer fix would have reached this root merge.
     pub listening_cycle: Cycle,
     pub description: DatedDescription,
-    /// `description` comes from a picture, which mixes it with the statements of radars.
+    /// `description` comes from a picture without control state, and may include statements of radars.
     pub is_description_restored: bool,
+    /// The last picture showed a radar's value in place of one in `description`.
+    pub has_hidden_field: bool,
     /// Those of the received descriptions that `description` includes.
     pub known_digests: SmallVec<[u16; 4]>,
     /// When a description was last asked for, and its digest.
@@ -88,11 +109,16 @@ impl Emitter {
             id,
             fix,
             time,
+            radar_observation: None,
+            heard_time: time,
+            newer_track: None,
+            is_position_shown: false,
             first_time: time,
             fix_count: 0,
             listening_cycle: Cycle(0),
             description: DatedDescription::default(),
             is_description_restored: false,
+            has_hidden_field: false,
             known_digests: SmallVec::new(),
             request: (Cycle(0), 0),
             receiver: None,
@@ -112,30 +138,43 @@ impl Emitter {
         }
     }
 
-    /// Returns the emitter of a track in the picture of `cycle`, if it has a transponder.
-    pub fn restore(track: &Track, cycle: Cycle, scope: Scope) -> Option<Self> {
-        let identity = track.identity.as_ref()?;
+    /// Returns the emitter of a track of `saved`, if it has a transponder.
+    pub fn restore(track: &Track, saved: &Picture, scope: Scope) -> Option<Self> {
+        let (identity, cycle) = (track.identity.as_ref()?, saved.cycle);
         let transponder = identity.transponder?;
-        let (age_s, velocity_mps) = (f64::from(track.observation_age_s), track.velocity_mps());
-        let offset_m = add_scaled([0.0; 2], -age_s, velocity_mps);
-        let position = LocalPlane::new(track.position.into()).unproject(offset_m).to_geo_point();
-        let fix = Fix {
-            domain: track.domain,
-            position: position.into(),
-            velocity_dm_s: Some(track.velocity_dm_s),
-            altitude_m: track.altitude_m,
-            interval_s: 0,
-        };
-        let fix = Fix { interval_s: infer_interval_s(track, transponder, fix), ..fix };
+        let record = saved.control_state.transponders.find_record(track.id.0);
+        let (mut fix, time) = compute_last_observation(track, cycle);
+        fix.interval_s =
+            record.map_or_else(|| infer_interval_s(track, transponder, fix), |r| r.interval_s);
         let is_silent =
             transponder.status == TransponderStatus::Silent && !track.sources.is_empty();
-        let age_s = if is_silent { age_s + fix.compute_timeout_s() + 1.0 } else { age_s };
+        let fix_cycle = record.and_then(|record| record.fix_cycle);
+        let is_position_shown = track.sources.is_empty()
+            || identity.is_self_reported()
+            || (is_silent && record.is_some() && fix_cycle.is_none());
+        let heard_time = match fix_cycle {
+            Some(fix_cycle) => fix_cycle.start_time(),
+            None if is_silent && !is_position_shown => {
+                time.add_seconds(-fix.compute_timeout_s() - 1.0)
+            }
+            None => time,
+        };
+        let description = match saved.control_state.statements.find_record(track.id.0) {
+            Some(r) => {
+                DatedDescription::restore_fields(&identity.description, r.transponder_periods)
+            }
+            None => DatedDescription::new(identity.description.clone(), Cycle(0)),
+        };
         let label = (!track.sources.is_empty()).then_some(track.id);
         let count_if = |status, count| if transponder.status == status { count } else { 0 };
         Some(Self {
             listening_cycle: cycle,
-            description: DatedDescription::new(identity.description.clone(), Cycle(0)),
-            is_description_restored: true,
+            radar_observation: (!is_position_shown || fix_cycle.is_some())
+                .then(|| RadarObservation::new(track, cycle)),
+            heard_time,
+            is_position_shown,
+            description,
+            is_description_restored: record.is_none(),
             label,
             own_id: track.sources.is_empty().then_some(track.id),
             is_inherited: scope != Scope::Global,
@@ -145,8 +184,33 @@ impl Emitter {
             offset_m: transponder.offset_m,
             unseen_cycle_count: count_if(TransponderStatus::Unseen, MIN_UNSEEN_CYCLES),
             identity: Some(identity.clone()),
-            ..Self::new(transponder.id, fix, cycle.start_time().add_seconds(-age_s))
+            ..Self::new(transponder.id, fix, time)
         })
+    }
+
+    /// Returns what `restore` needs beside `track`, which shows it in the picture of `cycle`.
+    pub fn build_record(&self, track: TrackId, cycle: Cycle) -> SavedTransponder {
+        let age_s = cycle.start_time().seconds_since(self.heard_time);
+        let is_time_needed = match self.is_position_shown {
+            true => self.radar_observation.is_some(),
+            false => {
+                self.fix.interval_s >= MIN_SAVED_FIX_INTERVAL_S
+                    || age_s > self.fix.compute_coasting_age_s()
+            }
+        };
+        let fix_cycle = is_time_needed.then(|| self.heard_time.to_cycle());
+        SavedTransponder { track, interval_s: self.fix.interval_s, fix_cycle }
+    }
+
+    /// Continues from the last observation of `newer_track`, unless a later fix has arrived.
+    pub fn adopt_newer_track(&mut self) {
+        let Some((track, cycle)) = self.newer_track.take().map(|boxed| *boxed) else { return };
+        let (fix, time) = compute_last_observation(&track, cycle);
+        if time > self.time {
+            self.fix = Fix { interval_s: self.fix.interval_s, ..fix };
+            (self.time, self.scored_time) = (time, time);
+            self.radar_observation = Some(RadarObservation::new(&track, cycle));
+        }
     }
 
     /// Returns `own_id`, if a picture of this scope has listed it.
@@ -159,6 +223,8 @@ impl Emitter {
         let Self { fix, time, receiver, own_id, is_inherited, .. } = successor;
         (self.fix, self.time, self.receiver) = (fix, time, receiver);
         (self.own_id, self.is_inherited) = (own_id, is_inherited);
+        (self.heard_time, self.radar_observation) =
+            (successor.heard_time, successor.radar_observation);
         self.fix_count += successor.fix_count;
         self.misfit_count = MIN_MISFIT_COUNT;
         self.description.merge_from(&successor.description);
@@ -169,24 +235,35 @@ impl Emitter {
     }
 
     pub fn is_coasting(&self, cycle: Cycle) -> bool {
-        self.compute_age_s(cycle) > self.fix.compute_coasting_age_s()
+        self.radar_observation.is_some()
+            || self.compute_age_s(cycle) > self.fix.compute_coasting_age_s()
     }
 
     pub fn is_silent(&self) -> bool {
-        self.compute_age_s(self.listening_cycle) > self.fix.compute_timeout_s()
+        self.has_timed_out(self.listening_cycle)
+    }
+
+    pub fn has_timed_out(&self, cycle: Cycle) -> bool {
+        cycle > self.heard_time.add_seconds(self.fix.compute_timeout_s()).to_cycle()
     }
 
     pub fn disagrees(&self) -> bool {
         self.misfit_count >= MIN_MISFIT_COUNT
     }
 
-    /// Returns whether its position may be shown in place of that of the radars. A fix that was
-    /// restored from a radar track is none of the transponder's.
+    /// Returns whether it may continue a track of which the radars have no data.
     pub fn is_trusted(&self) -> bool {
-        !self.disagrees() && !self.is_silent() && (self.fix_count > 0 || self.is_self_reported())
+        !self.disagrees() && (!self.is_silent() || self.is_position_shown)
     }
 
-    /// Returns whether the last picture showed its position.
+    /// Returns whether it has a track of its own, but no current fix to test a radar track with.
+    pub fn has_predicted_track(&self, cycle: Cycle) -> bool {
+        self.label.is_none()
+            && self.get_listed_id().is_some()
+            && (self.fix_count == 0 || self.is_coasting(cycle))
+    }
+
+    /// Returns whether the last picture showed its position, and it was not silent.
     pub fn is_self_reported(&self) -> bool {
         self.identity.as_ref().is_some_and(|identity| identity.is_self_reported())
     }
@@ -211,7 +288,8 @@ impl Emitter {
         };
         let antenna_m =
             ANTENNA_SIGMA_SHARE * f64::from(self.description.fields.length_m.unwrap_or(0));
-        let variance = POSITION_SIGMA_M.powi(2) + antenna_m.powi(2);
+        let radar_m = self.radar_observation.map_or(0.0, |radar| radar.accuracy_m.into());
+        let variance = POSITION_SIGMA_M.powi(2) + antenna_m.powi(2) + radar_m * radar_m / 2.0;
         let altitude_m = altitude_m.filter(|_| domain == Domain::Air).map(f64::from);
         let altitude_share_m = ALTITUDE_SIGMA_SHARE * altitude_m.unwrap_or(0.0);
         let estimate = Estimate {
@@ -247,13 +325,37 @@ impl Emitter {
             velocity_remainder: [0; 2],
             altitude_m: estimate.altitude_m.map(|altitude_m| altitude_m as i32),
             accuracy_m: variance.sqrt().round() as u32,
-            age_cycles: (age_s - self.fix.compute_coasting_age_s()).ceil() as u32,
+            age_cycles: match self.radar_observation {
+                Some(radar) => cycle.cycles_since(radar.fresh_cycle) as u32,
+                None => (age_s - self.fix.compute_coasting_age_s()).ceil() as u32,
+            },
             observation_age_s: age_s.round() as u32,
             sources: Arc::from([]),
             origin: None,
             identity: None,
         }
     }
+}
+
+impl RadarObservation {
+    fn new(track: &Track, cycle: Cycle) -> Self {
+        Self { fresh_cycle: cycle - u64::from(track.age_cycles), accuracy_m: track.accuracy_m }
+    }
+}
+
+/// Returns the state from which `track` was predicted to `cycle`, without an interval, and its time.
+fn compute_last_observation(track: &Track, cycle: Cycle) -> (Fix, UnixTime) {
+    let age_s = f64::from(track.observation_age_s);
+    let offset_m = add_scaled([0.0; 2], -age_s, track.velocity_mps());
+    let position = LocalPlane::new(track.position.into()).unproject(offset_m).to_geo_point();
+    let fix = Fix {
+        domain: track.domain,
+        position: position.into(),
+        velocity_dm_s: Some(track.velocity_dm_s),
+        altitude_m: track.altitude_m,
+        interval_s: 0,
+    };
+    (fix, cycle.start_time().add_seconds(-age_s))
 }
 
 /// Returns an interval with which `fix` is never fresher than the one behind `track`.

@@ -47,9 +47,11 @@ impl Transponders {
         report.fixes.iter().for_each(|reported| self.add_fix(node, cycle, reported, &mut reply));
         for (number, description) in &report.statements {
             let source = Source { radar: node, boot: report.boot, number: *number };
-            self.statements.set_statement(source, description, cycle);
-            reply.received_statements.push((*number, compute_description_digest(description)));
+            self.statements.set_statement(source, description);
+            let digest = compute_description_digest(&description.fields);
+            reply.received_statements.push((*number, digest));
         }
+        reply.requested_statements = self.statements.take_requests(node);
         let mut paused = std::mem::take(&mut self.receivers.get_mut(&node)?.paused);
         paused.retain(|_, end_cycle| *end_cycle > cycle);
         // A reply can be lost, so only a fix shows that the node has resumed.
@@ -115,6 +117,8 @@ impl Transponders {
             let is_own_epoch = [receiver.epoch, receiver.previous_epoch].contains(&report.epoch);
             if receiver.boot == boot && receiver.is_in_contact(cycle) && is_own_epoch {
                 (receiver.heard_cycle, receiver.backlog_cycles) = (cycle, backlog_cycles);
+                receiver.has_repeated_statements |=
+                    report.epoch == receiver.epoch && report.has_repeated_statements;
                 return Some(receiver.epoch);
             }
         }
@@ -126,6 +130,7 @@ impl Transponders {
             epoch,
             previous_epoch: report.epoch,
             backlog_cycles,
+            has_repeated_statements: false,
             heard_cycle: cycle,
             contact_cycle: cycle,
             paused,
@@ -165,12 +170,19 @@ impl Transponders {
             reply.superseded.push((id, time));
         }
         let is_newer = time.seconds_since(emitter.time) >= MIN_FIX_INTERVAL_S;
-        if !is_superseded && (emitter.receiver.is_none() || (is_newer && needs_receiver)) {
+        // The radars' last observation stays on the track, but this fix shows who hears the emitter.
+        let is_before_radars = emitter.radar_observation.is_some() && !is_older(emitter.heard_time);
+        if (!is_superseded || is_before_radars)
+            && (emitter.receiver.is_none() || (is_newer && needs_receiver))
+        {
             emitter.receiver = Some(node);
         }
         if (is_first && !is_superseded) || is_newer {
-            (emitter.fix, emitter.time) = (fix, time);
+            (emitter.fix, emitter.time, emitter.heard_time) = (fix, time, time);
             emitter.fix_count += 1;
+            emitter.radar_observation = None;
+        } else if is_before_radars {
+            emitter.heard_time = emitter.heard_time.max(time);
         }
         let is_equal =
             description_digest == compute_description_digest(&emitter.description.fields);
@@ -178,7 +190,8 @@ impl Transponders {
         let is_known = is_equal
             || description_digest == 0
             || emitter.known_digests.contains(&description_digest);
-        let is_needed = !is_known && may_describe(emitter, node, emitter_count);
+        let is_contested = emitter.has_hidden_field && description_digest != 0;
+        let is_needed = (!is_known || is_contested) && may_describe(emitter, node, emitter_count);
         let (request_cycle, requested_digest) = emitter.request;
         if is_needed
             && (request_cycle + REQUEST_CYCLES <= cycle || requested_digest != description_digest)
@@ -215,7 +228,9 @@ impl Transponders {
         let keys = self.keys.get(&id).map_or(&[][..], |keys| keys);
         let measure_distance = |&key: &EmitterKey| {
             let emitter = &self.emitters[key];
-            let elapsed_s = time.seconds_since(emitter.time);
+            // Since its last fix, the radars may have followed another target.
+            let elapsed_s = [emitter.time, emitter.heard_time].map(|t| time.seconds_since(t).abs());
+            let elapsed_s = elapsed_s[0].max(elapsed_s[1]);
             Some((emitter.fix.measure_reachable_distance_m(&fix, elapsed_s)?, key))
         };
         let nearest = keys.iter().filter_map(measure_distance).min_by(|a, b| a.0.total_cmp(&b.0));
@@ -247,7 +262,7 @@ fn add_description(emitter: &mut Emitter, description: &DatedDescription) {
         emitter.known_digests.clear();
     }
     // A node with an outdated field is asked again, because the transmitter may return to that value.
-    let [_, outdated] = description.partition_fields(&emitter.description.fields);
+    let outdated = description.find_differing_fields(&emitter.description);
     let digest = compute_description_digest(&description.fields);
     if outdated.fields.is_empty() && !emitter.known_digests.contains(&digest) {
         emitter.known_digests.push(digest);

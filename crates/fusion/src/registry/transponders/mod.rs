@@ -8,6 +8,7 @@ mod emitter;
 mod intake;
 mod picture;
 mod receiver;
+mod saved_state;
 mod statements;
 
 use rustc_hash::FxHashMap;
@@ -56,10 +57,10 @@ impl Transponders {
         };
         let Some(saved) = saved else { return transponders };
         for track in saved.tracks.iter().filter(|track| track.identity.is_some()) {
-            match Emitter::restore(track, saved.cycle, scope) {
-                Some(emitter) => _ = transponders.insert_emitter(emitter),
-                None => transponders.statements.restore_track(track, saved.cycle),
+            if let Some(emitter) = Emitter::restore(track, saved, scope) {
+                transponders.insert_emitter(emitter);
             }
+            transponders.statements.restore_track(track, saved);
         }
         transponders
     }

@@ -3,23 +3,23 @@
 //! A target keeps one ID whichever sensors hold it. An emitter inherits the ID of a radar track that
 //! ends, and of an emitter's own track and the radar track that it joins, the older ID survives.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 use trackmesh_types::{
-    Cycle, Domain, EndReason, EndedTrack, Identity, Picture, Scope, Track, TrackId, TrackOrigin,
-    Transponder, TransponderStatus,
+    Cycle, Description, Domain, EndReason, EndedTrack, Identity, Picture, Scope, Track, TrackId,
+    TrackOrigin, Transponder, TransponderStatus,
 };
 
 use super::{
     Transponders, association,
     emitter::{Emitter, EmitterKey},
+    saved_state::{ShownEmitter, save_identities},
 };
 use crate::{
     association::history::History,
     registry::{store::Store, survey::Survey, track::MAX_LATE_CYCLES},
-    transponder::DatedDescription,
 };
 
 /// A position that another transmitter of its address cannot have reached may be a wild one. It
@@ -48,12 +48,8 @@ impl Transponders {
                 emitter.listening_cycle.max(self.listening_cycle - backlog_cycles);
         }
         if self.emitters.is_empty() {
-            return self.statements.describe_tracks(
-                store,
-                &self.receivers,
-                self.listening_cycle,
-                picture,
-            );
+            self.statements.describe_tracks(store, &self.receivers, self.listening_cycle, picture);
+            return save_identities(picture, Vec::new(), &self.statements);
         }
         let ids = picture.tracks.iter().rev().map(|track| track.id);
         let new_ids = first_new_id..picture.next_track_id;
@@ -69,11 +65,21 @@ impl Transponders {
                 aircraft_keys.entry(label).or_default().push(key);
             }
         }
-        let mut own_tracks = Vec::new();
+        let (mut own_tracks, mut shown_emitters) = (Vec::new(), Vec::new());
         for key in keys {
-            match self.emitters[key].label {
-                Some(label) => self.describe_radar_track(key, label, &aircraft_keys, picture),
-                None => own_tracks.extend(self.update_own_track(key, store, picture)),
+            if let Some(label) = self.emitters[key].label {
+                shown_emitters.extend(self.describe_radar_track(
+                    key,
+                    label,
+                    &aircraft_keys,
+                    store,
+                    picture,
+                ));
+            } else if let Some(track) = self.update_own_track(key, store, picture) {
+                let emitter = &self.emitters[key];
+                let periods = emitter.description.list_shown_periods(&emitter.description.fields);
+                shown_emitters.push((emitter.build_record(track.id, picture.cycle), periods));
+                own_tracks.push(track);
             }
         }
         own_tracks.sort_unstable_by_key(|track| track.id);
@@ -81,6 +87,7 @@ impl Transponders {
         picture.tracks.sort_by_key(|track| track.id);
         picture.ended.sort_unstable_by_key(|ended| ended.id);
         picture.next_track_id = store.tracks.next_id;
+        save_identities(picture, shown_emitters, &self.statements);
     }
 
     /// As for radar tracks, a partition keeps the oldest ID, and the global scope replaces a partial one.
@@ -164,44 +171,58 @@ impl Transponders {
         key: EmitterKey,
         label: TrackId,
         aircraft_keys: &AircraftKeys,
+        store: &Store,
         picture: &mut Picture,
-    ) {
-        let Ok(index) = picture.tracks.binary_search_by_key(&label, |track| track.id) else {
-            return;
-        };
+    ) -> Option<ShownEmitter> {
+        let index = picture.tracks.binary_search_by_key(&label, |track| track.id).ok()?;
         let (cycle, track) = (picture.cycle, &mut picture.tracks[index]);
         let is_duplicate = self.has_duplicate(key);
-        let mut stated = self.statements.find_description(label).cloned();
-        for &other in aircraft_keys.get(&label).into_iter().flatten().filter(|&&other| other != key)
-        {
-            stated.get_or_insert_default().merge_from(&self.emitters[other].description);
-        }
+        let others = aircraft_keys.get(&label).into_iter().flatten().filter(|&&other| other != key);
+        let others: Vec<_> =
+            others.map(|&other| self.emitters[other].description.clone()).collect();
         let emitter = &mut self.emitters[key];
         // An aircraft can have two emitters, and so can a track that has merged.
         let rival = track.identity.as_ref().and_then(|identity| identity.transponder);
         if rival
             .is_some_and(|rival| rival.status != TransponderStatus::Silent || emitter.is_silent())
         {
-            return;
+            (emitter.is_position_shown, emitter.newer_track) = (false, None);
+            return None;
         }
-        // A transponder that agreed carries the track on while the radars have no data.
-        let is_carrying = emitter.is_trusted()
-            && (u64::from(track.age_cycles) > MAX_LATE_CYCLES
-                || (track.is_stale() && emitter.is_self_reported()))
-            && emitter.compute_age_s(cycle)
-                < f64::from(track.observation_age_s) + emitter.fix.compute_coasting_age_s();
-        if is_carrying {
-            let (sources, identity) = (track.sources.clone(), track.identity.take());
-            let origin = track.origin;
-            *track = Track { sources, identity, origin, ..emitter.build_track(label, cycle) };
-        }
+        carry_track(track, emitter, store, cycle);
+        let departure_m = association::measure_departure_m(emitter, track, store, cycle);
+        emitter.offset_m = departure_m.unwrap_or(emitter.offset_m);
         let status = match () {
             () if emitter.is_silent() => TransponderStatus::Silent,
-            () if is_carrying => emitter.get_self_reported_status(),
-            () if emitter.disagrees() => TransponderStatus::Disagrees,
+            () if emitter.is_position_shown => emitter.get_self_reported_status(),
+            () if emitter.disagrees() || departure_m.is_some() => TransponderStatus::Disagrees,
             () => TransponderStatus::Confirmed,
         };
-        set_identity(track, emitter, stated.as_ref(), status, is_duplicate);
+        // These fields must end with the statement. A receiver repeats those that were the emitter's.
+        if let Some(stated) = self.statements.find_description(label)
+            && std::mem::take(&mut emitter.is_description_restored)
+        {
+            emitter.description = emitter.description.find_differing_fields(stated);
+            emitter.known_digests.clear();
+        }
+        let mut transmitted = Cow::Borrowed(&emitter.description);
+        others.iter().for_each(|other| transmitted.to_mut().merge_from(other));
+        let combined = self.statements.combine_descriptions(
+            track,
+            emitter,
+            &transmitted,
+            self.listening_cycle,
+        );
+        let shown = combined.as_ref().unwrap_or(&transmitted);
+        let periods = transmitted.list_shown_periods(&shown.fields);
+        let has_hidden_field = periods != transmitted.list_shown_periods(&transmitted.fields);
+        emitter.identity = Some(build_identity(emitter, &shown.fields, status, is_duplicate));
+        track.identity = emitter.identity.clone();
+        let record = emitter.build_record(label, cycle);
+        for &key in aircraft_keys.get(&label).into_iter().flatten().chain([&key]) {
+            self.emitters[key].has_hidden_field = has_hidden_field;
+        }
+        Some((record, periods))
     }
 
     /// Returns the track of an emitter without a binding, or ends it.
@@ -219,7 +240,7 @@ impl Transponders {
                 if let Some((id, reason)) = listed_id.zip(reason) {
                     end_own_id(store, picture, id, reason);
                 }
-                self.last_fix_times.extend(listed_id.map(|_| (emitter.id, emitter.time)));
+                self.last_fix_times.extend(listed_id.map(|_| (emitter.id, emitter.heard_time)));
                 self.remove_emitter(key);
                 return None;
             }
@@ -233,7 +254,7 @@ impl Transponders {
         let is_ready = emitter.is_examined
             && emitter.fix_count > 0
             && emitter.doubt_cycle.is_none()
-            && !emitter.is_coasting(cycle)
+            && (!emitter.is_coasting(cycle) || emitter.id.is_distress_beacon())
             && !may_be_wild;
         if listed_id.is_none() && !is_ready {
             return None;
@@ -251,7 +272,11 @@ impl Transponders {
             true => TransponderStatus::Silent,
             false => emitter.get_self_reported_status(),
         };
-        set_identity(&mut track, emitter, None, status, is_duplicate);
+        (emitter.is_position_shown, emitter.has_hidden_field) = (true, false);
+        emitter.newer_track = None;
+        let description = &emitter.description.fields;
+        emitter.identity = Some(build_identity(emitter, description, status, is_duplicate));
+        track.identity = emitter.identity.clone();
         Some(track)
     }
 
@@ -309,6 +334,7 @@ fn follow_label(
     let is_trusted = emitter.is_trusted();
     if has_ended && is_trusted && emitter.own_id.is_none() && inherited.insert(label) {
         (emitter.own_id, emitter.is_inherited) = (Some(label), false);
+        emitter.adopt_newer_track();
     }
     (emitter.label, emitter.misfit_count, emitter.history) = (None, 0, History::default());
 }
@@ -330,31 +356,40 @@ fn rename_tracks(picture: &mut Picture, renamed: &FxHashMap<TrackId, TrackId>) {
     }
 }
 
-/// Of a field that others have `stated` too, the newer value is shown.
-fn set_identity(
-    track: &mut Track,
-    emitter: &mut Emitter,
-    stated: Option<&DatedDescription>,
+/// Shows the fix of `emitter` on its radar `track` while that has no data. A fix from before the
+/// radars' last observation is shown only if it is still fresh, and that observation agrees with it.
+fn carry_track(track: &mut Track, emitter: &mut Emitter, store: &Store, cycle: Cycle) {
+    let lag_s = emitter.compute_age_s(cycle) - f64::from(track.observation_age_s);
+    let is_outdated = track.is_stale()
+        && (emitter.radar_observation.is_some()
+            || match emitter.is_position_shown {
+                true => lag_s >= emitter.fix.compute_coasting_age_s(),
+                false => {
+                    lag_s > 0.0
+                        && (emitter.is_coasting(cycle)
+                            || association::contradicts_fix(emitter, store))
+                }
+            });
+    emitter.newer_track = is_outdated.then(|| Box::new((track.clone(), cycle)));
+    let max_age_cycles = if emitter.is_position_shown { 0 } else { MAX_LATE_CYCLES };
+    emitter.is_position_shown =
+        emitter.is_trusted() && !is_outdated && u64::from(track.age_cycles) > max_age_cycles;
+    if emitter.is_position_shown {
+        let (sources, origin) = (track.sources.clone(), track.origin);
+        *track = Track { sources, origin, ..emitter.build_track(track.id, cycle) };
+    }
+}
+
+fn build_identity(
+    emitter: &Emitter,
+    description: &Description,
     status: TransponderStatus,
     is_duplicate: bool,
-) {
+) -> Arc<Identity> {
     let offset_m = if status == TransponderStatus::Disagrees { emitter.offset_m } else { 0 };
     let transponder = Some(Transponder { id: emitter.id, status, is_duplicate, offset_m });
-    let combined = stated.map(|stated| {
-        // These fields must end with the statement. A receiver repeats those that were the emitter's.
-        if std::mem::take(&mut emitter.is_description_restored) {
-            [_, emitter.description] = emitter.description.partition_fields(&stated.fields);
-            emitter.known_digests.clear();
-        }
-        let mut description = stated.clone();
-        description.merge_from(&emitter.description);
-        description.fields
-    });
-    let description = combined.as_ref().unwrap_or(&emitter.description.fields);
     let is_current =
         |old: &Arc<Identity>| old.transponder == transponder && old.description == *description;
-    if !emitter.identity.as_ref().is_some_and(is_current) {
-        emitter.identity = Some(Identity { transponder, description: description.clone() }.into());
-    }
-    track.identity = emitter.identity.clone();
+    (emitter.identity.clone().filter(is_current))
+        .unwrap_or_else(|| Identity { transponder, description: description.clone() }.into())
 }

@@ -16,6 +16,8 @@ pub struct Receiver {
     pub(super) previous_epoch: u32,
     /// As in its last report.
     pub(super) backlog_cycles: u64,
+    /// The node has sent all of its statements in `epoch`.
+    pub(super) has_repeated_statements: bool,
     pub heard_cycle: Cycle,
     /// Since when it has been in contact.
     pub(super) contact_cycle: Cycle,

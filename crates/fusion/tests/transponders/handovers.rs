@@ -1,0 +1,114 @@
+//! A track passes between radars and a transponder with its ID and its newest observation.
+
+use super::*;
+
+impl Harbour {
+    /// Returns the distance between the first track and the first target.
+    fn measure_error_m(&self) -> f64 {
+        let position = GeoPoint::from(self.picture.tracks[0].position).to_ecef();
+        position.distance_m(self.sector.plane.unproject(self.sector.targets[0].position_m))
+    }
+}
+
+#[test]
+fn a_track_does_not_return_to_a_fix_from_before_a_turn_that_radars_observed() {
+    for failover_index in [None, Some(3), Some(12)] {
+        let mut harbour = Harbour::new(1, &[Target::new([1000.0, 2000.0], [12.0, 0.0])], 0);
+        harbour.run_cycles(10);
+        harbour.add_message(0, |report| report.fix.as_mut().unwrap().interval_s = 30);
+        let (id, ..) = harbour.run_single_track(5);
+        for _ in 0..30 {
+            harbour.sector.targets[0].turn_by(6.0);
+            harbour.run_cycles(1);
+        }
+        harbour.set_visible(false);
+        for cycle_index in 1..=25 {
+            if failover_index == Some(cycle_index) {
+                harbour.restart_root_merge();
+            }
+            assert_eq!(harbour.run_single_track(1).0, id);
+            assert_eq!(harbour.picture.tracks[0].age_cycles, cycle_index);
+            assert!(harbour.measure_error_m() < 100.0, "cycle {cycle_index}");
+        }
+        harbour.add_message(0, |_| ());
+        assert_eq!(harbour.run_single_track(2).0, id);
+        assert!(!harbour.picture.tracks[0].is_stale());
+    }
+}
+
+#[test]
+fn a_carried_track_keeps_its_last_fix_when_the_transponder_falls_silent() {
+    for failover_index in [None, Some(30), Some(80)] {
+        let mut harbour = Harbour::create_with_ship(1);
+        harbour.run_cycles(25);
+        harbour.sector.radars.iter_mut().for_each(|radar| radar.is_silent = true);
+        let age_s = harbour.run_cycles(60)[0].observation_age_s;
+        harbour.transmitters[0].is_on = false;
+        for cycle_index in 1..=100 {
+            if failover_index == Some(cycle_index) {
+                harbour.restart_root_merge();
+            }
+            assert_eq!(harbour.run_cycles(1)[0].observation_age_s, age_s + cycle_index);
+        }
+        assert_eq!(harbour.run_single_track(0).1, Silent);
+    }
+}
+
+#[test]
+fn a_radar_that_finds_the_stale_track_of_a_transponder_continues_it() {
+    for (seed, stale_cycle_count) in SEEDS.flat_map(|seed| [(seed, 25), (seed, 100)]) {
+        let mut harbour = Harbour::create_with_ship(seed);
+        harbour.set_visible(false);
+        let (id, ..) = harbour.run_single_track(25);
+        harbour.receivers[0] = None;
+        harbour.run_cycles(stale_cycle_count);
+        if seed % 2 == 0 {
+            harbour.restart_root_merge();
+        }
+        harbour.set_visible(true);
+        let (new_id, _, source_count) = harbour.run_single_track(8);
+        assert_eq!((new_id, source_count), (id, 2), "seed {seed}");
+    }
+}
+
+#[test]
+fn the_stale_track_of_a_transponder_does_not_join_another_ship() {
+    for (seed, stale_cycle_count) in SEEDS.flat_map(|seed| [(seed, 25), (seed, 100), (seed, 400)]) {
+        let mut harbour = Harbour::create_with_ship(seed);
+        harbour.set_visible(false);
+        harbour.run_cycles(25);
+        harbour.receivers[0] = None;
+        harbour.run_cycles(stale_cycle_count);
+        harbour.sector.targets[0].turn_by(90.0);
+        harbour.sector.targets[0].position_m[1] += 500.0;
+        harbour.set_visible(true);
+        assert_eq!(harbour.run_cycles(60).len(), 2, "seed {seed}, {stale_cycle_count} cycles");
+    }
+}
+
+#[test]
+fn failovers_do_not_postpone_the_silence_of_a_transponder_on_a_radar_track() {
+    let [mut harbour, mut control] = [(); 2].map(|()| Harbour::create_with_ship(1));
+    for cycle_index in 0..110 {
+        if [45, 65].contains(&cycle_index) {
+            harbour.receivers.clear();
+            harbour.restart_root_merge();
+        }
+        let [actual, expected] = [&mut harbour, &mut control].map(|harbour| {
+            harbour.transmitters[0].is_on = cycle_index < 25;
+            harbour.run_cycles(1).iter().any(Track::is_transmitting)
+        });
+        assert_eq!(actual, expected, "cycle {cycle_index}");
+    }
+}
+
+#[test]
+fn the_next_fix_of_a_moored_ship_takes_its_id_back_from_a_boat_that_the_radars_have_lost() {
+    let (mut harbour, berth) = outages::run_departure_of_boat();
+    let id = harbour.picture.tracks[0].id;
+    harbour.set_visible(false);
+    assert!(harbour.run_cycles(10)[0].is_stale());
+    outages::add_moored_fix(&mut harbour, berth);
+    assert_eq!(harbour.run_single_track(3).0, id);
+    assert_eq!(harbour.picture.tracks[0].position, berth);
+}
