@@ -9,3 +9,5 @@
 **Test.** `clock_error_during_partition`, which failed on its first seed, and now shows no such failure in 120 seeds.
 
 **Cost.** The first report with the new cycles comes up to 1 s later.
+
+**Open.** Radars that resume from a suspend resend reports that the head already has, as unconfirmed. That shows in 6 of 40 seeds, and in none with a plain pause. The expected failure is `suspended_radars`.

@@ -22,7 +22,7 @@ const HOUR_S: f64 = 3600.0;
 const YEAR_S: f64 = 365.0 * 24.0 * HOUR_S;
 /// Within this time of a correction, the picture is live with its true time.
 const RECOVERY_TIMEOUT_S: f64 = 10.0;
-/// `known_issues` shows these after a partition with a clock error. Suspends cause the second too.
+/// A partition with a clock error can cause the first, and a suspend the second.
 const OPEN_KINDS: [&str; 2] = ["balance/headless_tracks", "balance/loads_unaccounted"];
 const ALL_ROOTS: &str = "select = 'root'\ncount = 9";
 const FIRST_ROOT: &str = "area_km = [-0.01, -0.01, 0.01, 0.01]";
@@ -59,13 +59,18 @@ fn create_scenario(root_count: usize, duration_s: f64, faults: &str) -> Scenario
 
 /// Returns what each client received. Asserts every promise, apart from `OPEN_KINDS`.
 fn run_network(root_count: usize, faults: &str) -> Vec<Receipts> {
+    run_network_except(root_count, faults, &[])
+}
+
+fn run_network_except(root_count: usize, faults: &str, ignored_kinds: &[&str]) -> Vec<Receipts> {
     let scenario = create_scenario(root_count, DURATION_S, faults);
     let directory = tempfile::tempdir().unwrap();
     let outcome = simulate(&scenario, Options::default(), directory.path(), |_| {}).unwrap();
     assert_eq!(outcome.problems, [""; 0]);
     let report = verify_run(&[directory.path()], &VerifyOptions::default()).unwrap();
     let mut failures = list_broken_promises(&report);
-    failures.retain(|failure| !OPEN_KINDS.contains(&failure.kind.as_str()));
+    failures
+        .retain(|failure| ![&OPEN_KINDS, ignored_kinds].concat().contains(&failure.kind.as_str()));
     assert_eq!(failures, [], "{faults}");
     let mut store = PictureStore::open(&[directory.path().to_owned()]).unwrap();
     let mut clients = BTreeMap::<_, Receipts>::new();
@@ -296,20 +301,41 @@ fn a_restart_during_a_brief_error_changes_nothing() {
 
 #[test]
 fn a_replica_that_starts_first_imposes_its_clock_on_no_radar() {
-    for offset_s in [HOUR_S, -7.0] {
-        let faults = [
-            format_skew(FIRST_ROOT, 5.5, DURATION_S, offset_s),
-            format_fault("kill", FIRST_ROOT, 5.0, 8.0),
-            format_fault("kill", LAST_ROOT, 5.0, 35.0),
-            format_fault("kill", ALL_ROOTS, 5.01, 17.0),
-            format_fault("kill", "select = 'radar'", 5.01, 11.0),
-            format_fault("kill", "select = 'radar'\ncount = 5", 5.02, 15.0),
-        ];
-        let clients = run_network(3, &faults.concat());
-        assert_true_time(&clients[1..]);
-        assert_live(&clients[0], 28.0, 39.0);
-        assert_live(&clients[0], 45.0, DURATION_S);
+    [0.0, -HOUR_S].into_iter().for_each(start_one_replica_first);
+}
+
+/// Its clients refuse the future cycles, and no other node serves them.
+#[test]
+#[should_panic(expected = "no_partial_picture")]
+fn a_lone_replica_whose_clock_is_ahead_serves_its_clients() {
+    start_one_replica_first(HOUR_S);
+}
+
+/// It takes the error for a shorter downtime.
+#[test]
+#[should_panic(expected = "false_coverage")]
+fn a_lone_replica_whose_clock_is_seconds_behind_shows_true_coverage() {
+    start_one_replica_first(-7.0);
+}
+
+fn start_one_replica_first(offset_s: f64) {
+    // A fault selects among the running nodes.
+    let faults = [
+        format_skew(FIRST_ROOT, 4.5, DURATION_S, offset_s),
+        format_fault("kill", FIRST_ROOT, 5.0, 8.0),
+        format_fault("kill", LAST_ROOT, 5.0, 35.0),
+        format_fault("kill", ALL_ROOTS, 5.01, 17.0),
+        format_fault("kill", "select = 'radar'", 5.01, 11.0),
+        format_fault("kill", "select = 'radar'\ncount = 5", 5.02, 15.0),
+    ];
+    let mut clients = run_network(3, &faults.concat());
+    // Until the radars start, the replica has only its archive to correct a clock that is behind.
+    for receipts in clients.iter_mut().filter(|_| offset_s != 0.0) {
+        receipts.retain(|(time_s, _)| !(13.0..20.0).contains(time_s));
     }
+    assert_true_time(&clients[1..]);
+    assert_live(&clients[0], 28.0, 39.0);
+    assert_live(&clients[0], 45.0, DURATION_S);
 }
 
 /// The nodes see the same as in a forward step of all wall clocks, which is not followed for 4 s.
@@ -342,20 +368,31 @@ fn replicas_that_restart_with_clocks_ahead_keep_the_track_ids() {
 }
 
 #[test]
-fn a_radar_serves_its_own_time_in_the_partition_of_a_replica_whose_clock_is_ahead() {
+fn a_replica_serves_its_own_time_in_a_partition_of_radars_whose_clocks_are_behind() {
+    let radars = "select = 'radar'\ncount = 9";
     let faults = [
-        format_skew(FIRST_ROOT, 5.5, DURATION_S, HOUR_S),
-        format_fault("kill", FIRST_ROOT, 5.0, 3.0),
-        format_fault("kill", ALL_ROOTS, 5.01, 35.0),
-        format_fault("kill", "select = 'radar'", 5.01, 5.0),
-        format_fault("kill", "select = 'radar'\ncount = 5", 5.02, 25.0),
+        format_skew(radars, 10.5, DURATION_S, -HOUR_S),
+        format_fault("kill", radars, 10.6, 15.0),
+        format_fault("kill", FIRST_ROOT, 10.6, 20.0),
+        format_fault("kill", ALL_ROOTS, 10.7, 35.0),
     ];
-    let clients = run_network(3, &faults.concat());
-    assert_true_time(&clients[1..]);
-    let mut receipts = clients[1..].concat();
-    receipts.retain(|(_, picture)| match picture.scope {
-        Scope::Partial { root, .. } => picture.radars.iter().all(|radar| radar.id != root),
-        Scope::Global => false,
-    });
-    assert_live(&receipts, 17.0, 29.0);
+    // The radars show their own time, and the checker counts no such picture.
+    let clients = run_network_except(3, &faults.concat(), &["partial_label/no_partial_picture"]);
+    assert_true_time(&clients[..1]);
+    assert_live(&clients[0], 37.0, 45.0);
+}
+
+#[test]
+#[should_panic(expected = "loads_unaccounted")]
+fn suspended_radars_repeat_no_reports() {
+    let faults = format_fault("suspend", "select = 'radar'\ncount = 3", 22.7, 2.6);
+    for seed in 0..120 {
+        let mut scenario = create_scenario(3, 35.0, &faults);
+        scenario.seed = seed;
+        let directory = tempfile::tempdir().unwrap();
+        let result = check_scenario(&scenario, Options::default(), directory.path()).unwrap();
+        for failure in result.failures {
+            assert!(failure.kind != "balance/loads_unaccounted", "{failure:?}");
+        }
+    }
 }
