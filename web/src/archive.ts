@@ -32,10 +32,9 @@ export type SavedAnswer = (DecodedFrame & { url: string }) | { absence: ReplayAb
 
 /** Returns the range of the replica with the newest cycle: one that is cut off still answers. */
 export async function fetchSavedRange({ urls, token }: Nodes): Promise<SavedRange | undefined> {
+  const path = "/v1/timeline?local=true&approximate=true";
   const results = await Promise.allSettled(
-    urls.map((url) =>
-      fetchJson<Timeline>({ urls: [url], token }, "/v1/timeline?local=true", TIMELINE_TIMEOUT_MS),
-    ),
+    urls.map((url) => fetchJson<Timeline>({ urls: [url], token }, path, TIMELINE_TIMEOUT_MS)),
   );
   const getLastCycle = ({ spans }: Timeline) => spans.at(-1)?.last_cycle ?? 0;
   const timelines = results.flatMap((result) => ("value" in result ? [result.value] : []));

@@ -1,6 +1,10 @@
 //! Serves the history from the archive of a root replica.
 
-use std::{io, ops::RangeInclusive, sync::Arc};
+use std::{
+    io,
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
 
 use trackmesh_archive::{ArchiveError, ArchiveReader};
 use trackmesh_types::{Cycle, Picture, Timeline, TrackId};
@@ -23,8 +27,8 @@ impl History for ArchiveReader {
         ArchiveReader::get_generation(self)
     }
 
-    fn read_timeline(&self, spans_gaps: bool) -> io::Result<Timeline> {
-        ArchiveReader::read_timeline(self, spans_gaps).map_err(convert_error)
+    fn read_timeline(&self, spans_gaps: bool, exact_cycles: Range<Cycle>) -> io::Result<Timeline> {
+        self.read_timeline_for(spans_gaps, exact_cycles).map_err(convert_error)
     }
 
     fn subtract_saved_cycles(&self, end: Cycle, cycle_count: u64) -> io::Result<Cycle> {

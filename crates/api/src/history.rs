@@ -1,6 +1,11 @@
 //! Read access to the saved pictures of a root replica.
 
-use std::{collections::BTreeMap, io, ops::RangeInclusive, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io,
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
 
 use serde::Serialize;
 use trackmesh_formats::{
@@ -29,7 +34,8 @@ pub trait History: Send + Sync {
     }
 
     /// With `spans_gaps`, missing cycles count as saved. Otherwise they are an error.
-    fn read_timeline(&self, spans_gaps: bool) -> io::Result<Timeline>;
+    /// Outside `exact_cycles`, a span can include an outage of up to a minute.
+    fn read_timeline(&self, spans_gaps: bool, exact_cycles: Range<Cycle>) -> io::Result<Timeline>;
 
     /// Returns the cycle that is `cycle_count` before `end`, without the gaps of the timeline.
     fn subtract_saved_cycles(&self, end: Cycle, cycle_count: u64) -> io::Result<Cycle>;

@@ -1,6 +1,11 @@
 //! The request handlers that read the archive of a root replica.
 
-use std::{io, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{
+    io,
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+    time::Duration,
+};
 
 use axum::{
     Extension, Json,
@@ -114,10 +119,10 @@ pub async fn get_saved_range(
     Ok(Json(serde_json::json!({ "first": first, "last": last })).into_response())
 }
 
-async fn read_timeline(hub: &Hub) -> Result<Timeline, ApiError> {
+async fn read_timeline(hub: &Hub, exact_cycles: Range<Cycle>) -> Result<Timeline, ApiError> {
     let spans_gaps = read_saved_range(hub).await?.is_unrecoverable;
     let history = get_history(hub)?;
-    run_job(move || history.read_timeline(spans_gaps)).await
+    run_job(move || history.read_timeline(spans_gaps, exact_cycles)).await
 }
 
 #[derive(Deserialize)]
@@ -125,16 +130,20 @@ async fn read_timeline(hub: &Hub) -> Result<Timeline, ApiError> {
 pub struct TimelineQuery {
     #[serde(default)]
     local: bool,
+    #[serde(default)]
+    approximate: bool,
 }
 
 pub async fn get_timeline(
     State(hub): State<Arc<Hub>>,
     query: Parameters<TimelineQuery>,
 ) -> Result<Json<TimelineJson>, ApiError> {
-    if !query?.local {
+    let query = query?;
+    if !query.local {
         read_range_up_to(&hub, Cycle(u64::MAX)).await?;
     }
-    Ok(Json(read_timeline(&hub).await?.into()))
+    let exact_end = Cycle(if query.approximate { 0 } else { u64::MAX });
+    Ok(Json(read_timeline(&hub, Cycle(0)..exact_end).await?.into()))
 }
 
 pub async fn get_time_lookup(
@@ -143,11 +152,14 @@ pub async fn get_time_lookup(
     _: NoParameters,
 ) -> Result<Json<TimeLookup>, ApiError> {
     let time = time?.0;
-    let mut timeline = read_timeline(&hub).await?;
+    let mut timeline = read_timeline(&hub, Range::default()).await?;
     // A replica that lags or is cut off would take a time after its newest picture for a gap.
     if timeline.spans.last().is_none_or(|span| span.get_last_time() < time) {
         read_range_up_to(&hub, Cycle(u64::MAX)).await?;
-        timeline = read_timeline(&hub).await?;
+        timeline = read_timeline(&hub, Range::default()).await?;
+    }
+    if let Some(cycle) = TimeLookup::new(&timeline, time).cycle {
+        timeline = read_timeline(&hub, cycle..cycle + 1).await?;
     }
     let (lookup, summary) =
         (TimeLookup::new(&timeline, time), read_saved_range(&hub).await?.summary);

@@ -274,7 +274,10 @@ impl<'a> Destination<'a> {
             return Err(ArchiveError::ForeignBackup);
         }
         self.summary.damaged_paths.clone_from(&source.damaged_paths);
-        source.history.iter().try_for_each(|file| self.copy_segment(source, file))?;
+        let expired_before = source.read_expiry()?;
+        for file in &source.history {
+            self.copy_segment(source, file, expired_before)?;
+        }
         let expired_before = source.read_expiry()?;
         let mut logs = std::mem::take(&mut self.found.logs);
         logs.retain(|log| log.path.starts_with(LOG_DIRECTORY));
@@ -293,11 +296,25 @@ impl<'a> Destination<'a> {
         Ok(newest.map_or(0, |log| log.segment.get_last_position().index))
     }
 
-    fn copy_segment(&mut self, source: &Source, file: &SegmentFile) -> Result<(), ArchiveError> {
+    fn copy_segment(
+        &mut self,
+        source: &Source,
+        file: &SegmentFile,
+        expired_before: Cycle,
+    ) -> Result<(), ArchiveError> {
         if self.contains_span(file.span) {
             return Ok(());
         }
-        let loaded = LoadedFile::read_file(source.file_system, &file.path)?;
+        let loaded = match LoadedFile::read_file(source.file_system, &file.path) {
+            // Retention deletes in the order of the copy, and can stay ahead of it for hours.
+            Err(ArchiveError::Io(error))
+                if error.kind() == io::ErrorKind::NotFound
+                    && file.span.last_cycle < expired_before =>
+            {
+                return Ok(());
+            }
+            result => result?,
+        };
         let is_intact = loaded.as_ref().is_some_and(|loaded| loaded.span.contains(file.span));
         self.summary.damaged_paths.extend((!is_intact).then(|| file.path.clone()));
         let Some(loaded) = loaded else { return Ok(()) };

@@ -3,7 +3,7 @@
 //! A query fails if its cycles reach into a gap, so no result lacks a saved cycle.
 
 use std::{
-    ops::RangeInclusive,
+    ops::{Range, RangeInclusive},
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
@@ -152,8 +152,18 @@ impl ArchiveReader {
 
     /// With `spans_gaps`, the cycles in a gap count as saved. Otherwise a gap is an error.
     pub fn read_timeline(&self, spans_gaps: bool) -> Result<Timeline, ArchiveError> {
+        self.read_timeline_for(spans_gaps, Cycle(0)..Cycle(u64::MAX))
+    }
+
+    /// Like `read_timeline`, without waiting for the check of the segments outside `exact_cycles`.
+    /// A span can include an outage in one of those, if that is shorter than the segment.
+    pub fn read_timeline_for(
+        &self,
+        spans_gaps: bool,
+        exact_cycles: Range<Cycle>,
+    ) -> Result<Timeline, ArchiveError> {
         let mut cache = self.timeline_cache.lock().unwrap_or_else(PoisonError::into_inner);
-        cache.read_timeline(&self.store, spans_gaps)
+        cache.read_timeline(&self.store, spans_gaps, exact_cycles)
     }
 
     /// Returns the cycle that is `cycle_count` before `end`, without the gaps of the timeline.

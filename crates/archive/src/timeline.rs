@@ -3,7 +3,7 @@
 //! The cycle offset only grows, so it is constant between two segments that have the same one. The
 //! name of a segment in between then tells its times, unless it has too few pictures for them.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use trackmesh_types::{Cycle, MAX_SPAN_GAP_CYCLES, SavedSpan, Timeline};
 use trackmesh_wire::read_picture_header;
@@ -30,6 +30,17 @@ impl SegmentSummary {
         Self { span, skipped_count: picture_count.map(|count| cycle_count.saturating_sub(count)) }
     }
 
+    /// Unless the segment reaches into `exact_cycles`, assumes a picture in each unchecked entry.
+    fn estimate_outside(mut self, exact_cycles: &Range<Cycle>) -> Self {
+        let Span { first_index, last_index, first_cycle, last_cycle } = self.span;
+        if last_cycle < exact_cycles.start || exact_cycles.end <= first_cycle {
+            let estimate =
+                last_cycle.cycles_since(first_cycle).saturating_sub(last_index - first_index);
+            self.skipped_count.get_or_insert(estimate);
+        }
+        self
+    }
+
     /// Returns whether the segment is known to have no gap that the timeline lists.
     fn is_dense(&self) -> bool {
         self.skipped_count.is_some_and(|count| count <= MAX_SPAN_GAP_CYCLES)
@@ -47,13 +58,17 @@ impl TimelineCache {
         &mut self,
         store: &Store,
         spans_gaps: bool,
+        exact_cycles: Range<Cycle>,
     ) -> Result<Timeline, ArchiveError> {
         store.list_all_shards()?;
         let catalog = store.lock_catalog();
         self.segments.retain(|first_index, _| catalog.segments.contains_key(first_index));
         let segments =
             catalog.iterate_outer_segments().map(|(_, file)| SegmentSummary::from_file(file));
-        let segments: Vec<_> = segments.filter(|segment| segment.span.last_cycle.0 > 0).collect();
+        let segments: Vec<_> = segments
+            .filter(|segment| segment.span.last_cycle.0 > 0)
+            .map(|segment| segment.estimate_outside(&exact_cycles))
+            .collect();
         let missing_cycles = catalog.find_missing_cycles(catalog.expired_before);
         let oldest_cycle = catalog.find_oldest_cycle().unwrap_or_default();
         drop(catalog);

@@ -62,6 +62,14 @@ impl NodeClient {
         Ok(serde_json::from_slice(&body)?)
     }
 
+    /// Does not wait for the check of the archive after a start, so a span can include an outage of
+    /// up to a minute. For `is_local`, see `fetch_local_timeline`.
+    pub fn fetch_approximate_timeline(&mut self, is_local: bool) -> Result<Timeline, ClientError> {
+        let query =
+            [("local", is_local.then(|| "true".into())), ("approximate", Some("true".into()))];
+        Ok(serde_json::from_slice(&self.fetch_body("/v1/timeline", &query)?)?)
+    }
+
     /// Returns `None` if no picture was saved for `cycle`.
     pub fn fetch_picture(&mut self, cycle: Cycle) -> Result<Option<Arc<Picture>>, ClientError> {
         let parameters =

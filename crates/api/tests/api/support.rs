@@ -1,6 +1,6 @@
 use std::{
     io,
-    ops::RangeInclusive,
+    ops::{Range, RangeInclusive},
     sync::{Arc, Mutex, mpsc},
     time::Duration,
 };
@@ -60,7 +60,7 @@ impl History for MemoryHistory {
         HistorySummary { cycles, days_left: Some(30.0), ..HistorySummary::default() }
     }
 
-    fn read_timeline(&self, _: bool) -> io::Result<Timeline> {
+    fn read_timeline(&self, _: bool, _: Range<Cycle>) -> io::Result<Timeline> {
         let mut timeline = Timeline::default();
         let spans =
             self.0.iter().map(|picture| SavedSpan::from_picture(picture.cycle, picture.time));

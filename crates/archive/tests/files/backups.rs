@@ -1,11 +1,12 @@
 //! A backup or a restore that reports no problem holds every cycle of its source.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use trackmesh_archive::{
-    Archive, ArchiveError, FileSystem, MemoryFileSystem, back_up_archive, restore_archive,
+    Archive, ArchiveError, DirectoryEntry, FileSystem, MemoryFileSystem, back_up_archive,
+    restore_archive,
 };
-use trackmesh_replication::{Storage, StorageOrigin};
+use trackmesh_replication::{Entry, LogPosition, Payload, Storage, StorageOrigin};
 use trackmesh_types::Picture;
 
 use crate::{
@@ -236,4 +237,64 @@ fn logs_that_were_renamed_at_different_indexes_return_in_one_start() {
     expect_restore(&create_backup(disk.clone()), &pictures, true);
     let archive = Archive::open_replica(disk, true).unwrap();
     assert!(read_all_pictures(&archive.create_reader()) == pictures);
+}
+
+/// Deletes each sealed segment that sorts before `end_path` just before it is read.
+struct ExpiringSource {
+    disk: Arc<MemoryFileSystem>,
+    end_path: String,
+}
+
+impl FileSystem for ExpiringSource {
+    fn read_file(&self, path: &str) -> io::Result<Vec<u8>> {
+        if path.starts_with(SHARD_PATH) && *path < *self.end_path {
+            self.disk.remove_file(path)?;
+        }
+        self.disk.read_file(path)
+    }
+
+    fn list_directory(&self, path: &str) -> io::Result<Vec<DirectoryEntry>> {
+        self.disk.list_directory(path)
+    }
+
+    fn lock_for_writing(&self) -> io::Result<()> {
+        self.disk.lock_for_writing()
+    }
+
+    fn write_tail(&self, path: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.disk.write_tail(path, offset, bytes)
+    }
+
+    fn sync_file(&self, path: &str) -> io::Result<()> {
+        self.disk.sync_file(path)
+    }
+
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
+        self.disk.rename_file(from, to)
+    }
+
+    fn remove_file(&self, path: &str) -> io::Result<()> {
+        self.disk.remove_file(path)
+    }
+
+    fn get_free_bytes(&self) -> Option<u64> {
+        self.disk.get_free_bytes()
+    }
+}
+
+#[test]
+fn a_backup_skips_only_expired_segments_that_are_deleted_during_the_copy() {
+    let pictures = generate_pictures(105, 2);
+    for (deleted_count, is_complete) in [(8, true), (9, false)] {
+        let disk = write_disk(&pictures, 10);
+        let position = LogPosition { term: 1, index: 106 };
+        let entry = Entry { position, payload: Payload::Expiry(get_cycle(81)) };
+        Archive::open(disk.clone()).unwrap().append_entries(1, &[entry]).unwrap();
+        let end_path = list_paths(&disk, SHARD_PATH).remove(deleted_count);
+        let backup = create_disk();
+        let summary = back_up_archive(Arc::new(ExpiringSource { disk, end_path }), backup.clone());
+        assert_eq!(summary.unwrap().is_complete(), is_complete);
+        assert_eq!(list_paths(&backup, SHARD_PATH).len(), 10 - deleted_count);
+        assert_eq!(restore_archive(backup, create_disk()).unwrap().is_complete(), is_complete);
+    }
 }

@@ -216,6 +216,27 @@ fn entries_without_a_picture_hide_no_gap_of_the_timeline() {
 }
 
 #[test]
+fn an_unchecked_archive_has_an_exact_timeline_at_the_requested_cycles() {
+    let (disk, pictures) = (Arc::new(MemoryFileSystem::new()), generate_pictures(112, 2));
+    let mut archive = write_archive(disk.clone(), &pictures[..100], 1);
+    let picture = Payload::Picture(encode(&pictures[111], Some(&pictures[99])));
+    for (index, payload) in (101..).zip(vec![Payload::Empty; 11].into_iter().chain([picture])) {
+        let entry = Entry { position: LogPosition { term: 1, index }, payload };
+        archive.append_entries(1, &[entry]).unwrap();
+    }
+    archive.save_checkpoint(&create_checkpoint(&pictures, 112)).unwrap();
+    let reader = ArchiveReader::open(disk).unwrap();
+    assert!(matches!(reader.read_timeline(false), Err(ArchiveError::Unchecked)));
+    for (index, expected_ends) in
+        [(50, &[112][..]), (100, &[100, 112]), (105, &[100, 112]), (112, &[100, 112])]
+    {
+        let timeline = reader.read_timeline_for(false, get_cycle(index)..get_cycle(index + 1));
+        let ends = timeline.unwrap().spans.into_iter().map(|span| span.last_cycle);
+        assert!(ends.eq(expected_ends.iter().copied().map(get_cycle)), "index {index}");
+    }
+}
+
+#[test]
 fn an_archive_that_is_set_aside_is_empty_and_its_files_are_kept() {
     let (disk, pictures) = (Arc::new(MemoryFileSystem::new()), generate_pictures(25, 2));
     let mut archive = write_archive(disk.clone(), &pictures, 10);

@@ -30,13 +30,13 @@ pub fn fetch_timeline_up_to(
     client: &mut NodeClient,
     to: Option<Bound>,
 ) -> Result<Timeline, ClientError> {
-    let Some(to) = to else { return client.fetch_timeline() };
-    let timeline = client.fetch_local_timeline()?;
+    let Some(to) = to else { return client.fetch_approximate_timeline(false) };
+    let timeline = client.fetch_approximate_timeline(true)?;
     let is_complete = timeline.spans.last().is_some_and(|newest| match to {
         Bound::Cycle(cycle) => cycle <= newest.last_cycle,
         Bound::Time(time) => time <= newest.get_last_time(),
     });
-    if is_complete { Ok(timeline) } else { client.fetch_timeline() }
+    if is_complete { Ok(timeline) } else { client.fetch_approximate_timeline(false) }
 }
 
 /// Fails if `from` precedes `timeline` and the replica lacks saved cycles there. The times of those
