@@ -63,12 +63,17 @@ impl Transfers {
     }
 
     /// Returns whether `message` repeats entries that are on their way, or probes for them.
-    pub fn is_redundant(&self, now: Instant, message: &Message) -> bool {
+    ///
+    /// On a radio, short entries arrive as fast as a probe, and their timeout is most of a cycle.
+    pub fn is_redundant(&self, now: Instant, message: &Message, is_backbone: bool) -> bool {
+        let is_pending = |transfer: &Transfer| {
+            now < transfer.retry_at && (is_backbone || transfer.byte_count >= MIN_BACKOFF_BYTES)
+        };
         let first_index = if message.entries.is_empty() { 0 } else { message.index };
         let [first, last] =
             [first_index, message.index].map(|index| (message.to, Content::EntriesAfter(index)));
         message.msg_type == MessageType::MsgAppend
-            && self.in_flight.range(first..=last).any(|(_, transfer)| now < transfer.retry_at)
+            && self.in_flight.range(first..=last).any(|(_, transfer)| is_pending(transfer))
     }
 
     /// Returns whether `message` has entries that were not sent to its receiver before.

@@ -44,10 +44,8 @@ fn a_failover_over_a_lossy_radio_leaves_no_gap_of_over_three_seconds() {
     }
 }
 
-/// Known issue: after a failover each commit needs the one remaining follower, and successive losses
-/// add up.
+/// After a failover each commit needs the one remaining follower, and successive losses add up.
 #[test]
-#[should_panic(expected = "nothing was saved in 3s")]
 fn a_bare_majority_on_a_lossy_radio_leaves_no_gap_of_over_three_seconds() {
     for seed in 0..200 {
         let mut cluster = Cluster::new(3, RADIO, seed);

@@ -82,7 +82,7 @@ impl Sender<'_> {
                 self.request_checkpoint(message);
                 continue;
             }
-            if self.transfers.is_redundant(now, message) {
+            if self.transfers.is_redundant(now, message, self.peers.is_backbone) {
                 continue;
             }
             // A repetition goes directly, because a relay may be the cause.
