@@ -514,6 +514,7 @@ components:
         name: { type: string, maxLength: 20 }
         callsign: { type: string, maxLength: 20 }
         squawk: { type: string, pattern: "^[0-7]{4}$" }
+        radar_squawk: { const: true, description: A radar still states a squawk of a silent transponder. }
         ship_type: { type: integer, description: The code of ITU-R M.1371. }
         length_m: { type: integer }
     TrackEnd:

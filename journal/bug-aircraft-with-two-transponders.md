@@ -10,7 +10,9 @@ ship's track. The track shows one of its two addresses.
 
 **Test.** `an_aircraft_with_ais_and_adsb_is_one_track`.
 
-**Open.** Emitters are not associated with each other, so beyond all radars the aircraft still stands twice.
+**Beyond all radars** it still stood twice, because emitters were not associated with each other. An AIS aircraft is
+now paired with the only ADS-B emitter that fits it without a manoeuvre, and the two share one ID
+(`an_aircraft_with_ais_and_adsb_keeps_one_id_until_their_fixes_diverge`). A new leader forms the pair again.
 
 **Wrong at first.** The second emitter's description was dropped with its address, which hid a squawk. The
 independent test of the fix found that. Both descriptions are now combined.

@@ -19,8 +19,10 @@ that radars state from the restored description. A second transmitter needs two 
 
 **Cost.** About 20 bytes more for each description on the radio (calculated), in frames of version 5.
 
-**Open.** A track with a silent transponder does not count as transmitting while a radar states its squawk,
-because the picture does not say whose squawk it shows.
+**Not transmitting.** A track with a silent transponder raised false alarms while a radar stated its squawk,
+because the picture did not say whose squawk it shows. It now has `radar_squawk`, in the offset that a silent
+transponder does not use, so the encoding keeps its version
+(`a_track_with_a_silent_transponder_is_transmitting_while_a_radar_states_its_squawk`).
 
 **Wrong at first.** A radar's statement went before that of a silent transponder whatever its date, so a dead
 radar's 1234 replaced 7700. The independent test of the fix found that. That rule is gone, and the statements of

@@ -9,6 +9,6 @@ older. A global label now replaces an ID that is only inherited.
 
 **Test.** `a_partition_from_an_old_picture_revives_no_ended_id`.
 
-**Open.** A receiver has no label while a radar track holds its transponder, or after a wild fix, so a partition
-then issues a new ID. So does a new leader if the radar track ended just before an outage, because the restored
-emitter has no fix to carry it.
+**Found later.** A receiver had no label while a radar track held its transponder, or after a wild fix, so a partition
+then [issued a new ID](bug-transponder-id-lost-in-partition.md). So did a new leader if the radar track
+[ended just before an outage](bug-track-returns-to-older-observation.md).

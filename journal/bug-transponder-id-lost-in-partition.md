@@ -6,4 +6,4 @@
 - **Rejected.** An upload after each new epoch is cheaper, but the first fixes reach a new root merge before its epoch reaches the node.
 - **Tests.** `crates/fusion/tests/transponders/partitions.rs`.
 - **Cost.** One byte in each fix, and 1 to 10 more if no radar holds the target. The report and its reply have a new format.
-- **Open.** A transponder whose radars are all outside the partition still gets a new ID there.
+- **Radars outside the partition.** Receivers now also hold the ID of a radar track, unless its transponder disagrees, and keep it beside a wild position. A partition lists that ID although an inherited, unpublished radar track has it, and deletes that track when one of its own radars finds the target. Every fix therefore has the 1 to 10 bytes.

@@ -113,7 +113,20 @@ class SourceChecks:
         # A partition's first picture can list a source that ended before the scene began.
         is_wrong &= listing.count_sources(scene.last_held_cycles[listing.sources] == 0) == 0
         is_wrong &= (listing.observation_times_s > 0) & ~listing.columns["self_reported"]
+        is_wrong &= ~self.continues_last_fix()
         self.add_violations("no_silent_drop", "wrong_observation_age", is_wrong)
+
+    def continues_last_fix(self) -> Array:
+        """The stale track of a silent transponder may keep its previous picture's observation."""
+        listing = self.listing
+        if self.previous is None:
+            return np.zeros(len(listing.tracks), bool)
+        min_ages_s = listing.carry_values(
+            self.previous.columns["observation_age_s"] + self.elapsed_cycles, -1
+        )
+        is_silent = [("transponder", "silent") in track.identity for track in listing.tracks]
+        has_aged = (min_ages_s >= 0) & (listing.columns["observation_age_s"] >= min_ages_s)
+        return np.asarray(np.array(is_silent, bool) & listing.columns["stale"] & has_aged)
 
     def check_self_reports(self) -> None:
         """The other checks exempt a self-reported track, so its transponder must exist."""

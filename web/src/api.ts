@@ -27,6 +27,8 @@ export interface Identity {
   name?: string;
   callsign?: string;
   squawk?: string;
+  /** The transponder is silent, but a radar still states a squawk. */
+  radar_squawk?: boolean;
   ship_type?: number;
   length_m?: number;
 }

@@ -30,6 +30,7 @@ const SHIP_CLASSES: Record<number, string | undefined> = {
 
 /** Equals `Track::is_transmitting`: a squawk that a radar states is a transponder's reply too. */
 export function isTransmitting(identity?: Identity): boolean {
+  if (identity?.radar_squawk) return true;
   if (identity?.transponder) return identity.transponder !== "silent";
   return identity?.squawk !== undefined;
 }

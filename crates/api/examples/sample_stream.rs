@@ -84,7 +84,9 @@ fn add_identities(tracks: &mut [Track], index: usize) {
     let aircraft = Description { squawk: Some(0o23), ..Description::default() };
     let status = TransponderStatus::ALL[index % TransponderStatus::ALL.len()];
     let create_transponder = |id| {
-        Some(Transponder { id, status, is_duplicate: index > 6, offset_m: 100 * index as u32 })
+        let has_radar_squawk = status == TransponderStatus::Silent;
+        let offset_m = if has_radar_squawk { 0 } else { 100 * index as u32 };
+        Some(Transponder { id, status, is_duplicate: index > 6, offset_m, has_radar_squawk })
     };
     let identities = [
         (create_transponder(TransponderId::Mmsi(2_570_001)), ship),

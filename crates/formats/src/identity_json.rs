@@ -22,6 +22,8 @@ pub struct IdentityJson<'a> {
     pub callsign: &'a str,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub squawk: Option<String>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub radar_squawk: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ship_type: Option<u8>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -44,6 +46,7 @@ impl<'a> From<&'a Identity> for IdentityJson<'a> {
             name,
             callsign,
             squawk: squawk.map(|code| format!("{code:04o}")),
+            radar_squawk: transponder.is_some_and(|transponder| transponder.has_radar_squawk),
             ship_type: *ship_type,
             length_m: *length_m,
         }

@@ -130,7 +130,13 @@ fn the_text_of_a_transponder_stays_text_in_json_csv_and_cot() {
     let id = TransponderId::Mmsi(2_570_001);
     let status = TransponderStatus::Disagrees;
     let identity = Identity {
-        transponder: Some(Transponder { id, status, is_duplicate: false, offset_m: 400 }),
+        transponder: Some(Transponder {
+            id,
+            status,
+            is_duplicate: false,
+            offset_m: 400,
+            has_radar_squawk: false,
+        }),
         description: Description { name: name.clone(), squawk: Some(0o23), ..Default::default() },
     };
     let mut picture = build_picture();

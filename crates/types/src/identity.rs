@@ -1,6 +1,9 @@
 //! Who a track is: what its transponder or a radar states, and how that agrees with the radars.
 
-use std::fmt;
+use std::{
+    fmt,
+    hash::{Hash, Hasher},
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -103,7 +106,7 @@ impl TransponderStatus {
         [Self::Confirmed, Self::Disagrees, Self::Unverified, Self::Unseen, Self::Silent];
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transponder {
     pub id: TransponderId,
     pub status: TransponderStatus,
@@ -111,6 +114,19 @@ pub struct Transponder {
     pub is_duplicate: bool,
     /// With `Disagrees`, about how far the self-reported position is from the track. Otherwise 0.
     pub offset_m: u32,
+    /// With `Silent`, whether a radar still states a squawk. Otherwise false.
+    pub has_radar_squawk: bool,
+}
+
+/// Omits an unset `has_radar_squawk`, because saved run recordings hold digests without it.
+impl Hash for Transponder {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let Self { id, status, is_duplicate, offset_m, has_radar_squawk } = *self;
+        (id, status, is_duplicate, offset_m).hash(hasher);
+        if has_radar_squawk {
+            has_radar_squawk.hash(hasher);
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -124,7 +140,9 @@ impl Identity {
     /// A squawk that a radar states is the reply of a transponder too.
     pub fn is_transmitting(&self) -> bool {
         match self.transponder {
-            Some(transponder) => transponder.status != TransponderStatus::Silent,
+            Some(transponder) => {
+                transponder.status != TransponderStatus::Silent || transponder.has_radar_squawk
+            }
             None => self.description.squawk.is_some(),
         }
     }

@@ -24,13 +24,16 @@ export function decodeIdentity(reader: BitReader, base?: Identity): Identity | u
 
 function readTransponder(reader: BitReader): Identity {
   const [isIcao, address] = [reader.readBit(), reader.readBits(32)];
+  const transponder = TRANSPONDER_STATUSES[reader.readInteger()];
+  const [isDuplicate, offset] = [reader.readBit() === 1, reader.readInteger()];
+  const hasRadarSquawk = transponder === "silent" && offset === 1;
   return {
     ...(isIcao
       ? { icao: address.toString(16).toUpperCase().padStart(6, "0") }
       : { mmsi: String(address).padStart(9, "0") }),
-    transponder: TRANSPONDER_STATUSES[reader.readInteger()],
-    duplicate: reader.readBit() === 1 || undefined,
-    offset_m: reader.readInteger() || undefined,
+    transponder,
+    duplicate: isDuplicate || undefined,
+    ...(hasRadarSquawk ? { radar_squawk: true } : { offset_m: offset || undefined }),
   };
 }
 

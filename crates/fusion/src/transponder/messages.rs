@@ -56,7 +56,7 @@ pub struct TransponderReply {
     pub resumed: Vec<TransponderId>,
     /// The root has a newer fix than the one of this address and time, so the node forgets that.
     pub superseded: Vec<(TransponderId, UnixTime)>,
-    /// Each address with the ID of its own track, if it has one. Only changes are sent.
+    /// Each address with the ID of its track, if one is where it says. Only changes are sent.
     pub labels: Vec<(TransponderId, Option<TrackId>)>,
     /// Each with the digest of its description.
     pub received_statements: Vec<(TrackNumber, u16)>,

@@ -198,9 +198,11 @@ impl TransponderOutbox {
     fn pack_fixes(&mut self, cycle: Cycle, delay_s: u8, packer: &mut Packer) -> u64 {
         let mut due = Vec::new();
         for (&id, entry) in self.entries.iter_mut().filter(|(_, e)| e.paused_until <= cycle) {
-            let label = entry.label.filter(|_| entry.fixes.len() == 1);
-            let fixes = entry.fixes.iter_mut().filter(|held| held.due_cycle <= cycle);
-            due.extend(fixes.map(|held| (id, held, &entry.description, label)));
+            // The later positions are wild ones, or those of other transmitters.
+            let labels = std::iter::once(entry.label).chain(std::iter::repeat(None));
+            let fixes =
+                entry.fixes.iter_mut().zip(labels).filter(|(held, _)| held.due_cycle <= cycle);
+            due.extend(fixes.map(|(held, label)| (id, held, &entry.description, label)));
         }
         due.sort_by_key(|(_, held, ..)| held.due_cycle);
         let waiting = due.split_off(packer.budget_bytes.div_ceil(FIX_BYTES).min(due.len()));
@@ -251,8 +253,8 @@ impl Entry {
             }
             None => {
                 if self.fixes.len() >= Fix::MAX_TRANSMITTER_COUNT {
-                    self.fixes.sort_by_key(|held| held.time);
-                    self.fixes.remove(0);
+                    let oldest = (0..self.fixes.len()).min_by_key(|&index| self.fixes[index].time);
+                    self.fixes.remove(oldest.unwrap_or(0));
                 }
                 self.fixes.push(HeldFix { time, fix, due_cycle, is_confirmed: false });
                 self.paused_until = Cycle(0);

@@ -46,7 +46,6 @@ fn a_newer_squawk_of_a_radar_replaces_that_of_a_transponder_or_another_radar() {
 }
 
 #[test]
-#[should_panic(expected = "the track does not count as transmitting")]
 fn a_track_with_a_silent_transponder_is_transmitting_while_a_radar_states_its_squawk() {
     let mut harbour = Harbour::create_with_two_receivers();
     harbour.state_squawk(0, ORDINARY);
@@ -56,6 +55,11 @@ fn a_track_with_a_silent_transponder_is_transmitting_while_a_radar_states_its_sq
         harbour.picture.tracks[0].is_transmitting(),
         "the track does not count as transmitting"
     );
+    harbour.restart_root_merge();
+    (0..20).for_each(|_| assert!(harbour.run_cycles(1)[0].is_transmitting()));
+    harbour.state_squawk(0, None);
+    assert_eq!(harbour.read_squawk_after(15), ORDINARY);
+    assert!(!harbour.picture.tracks[0].is_transmitting());
 }
 
 #[test]

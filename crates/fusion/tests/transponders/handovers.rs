@@ -112,3 +112,46 @@ fn the_next_fix_of_a_moored_ship_takes_its_id_back_from_a_boat_that_the_radars_h
     assert_eq!(harbour.run_single_track(3).0, id);
     assert_eq!(harbour.picture.tracks[0].position, berth);
 }
+
+#[test]
+fn an_aircraft_with_ais_and_adsb_keeps_one_id_until_their_fixes_diverge() {
+    let aircraft = Target { altitude_m: Some(900.0), ..Target::new([0.0; 2], [50.0, 0.0]) };
+    let mut harbour = Harbour::new(1, &[aircraft], 0);
+    let expected_id = harbour.run_cycles(10)[0].id;
+    for cycle_index in 0..300 {
+        harbour.set_visible(cycle_index < 30 || (190..220).contains(&cycle_index));
+        if cycle_index == 63 {
+            harbour.restart_root_merge();
+        }
+        let ais_offset_e5 = if cycle_index < 270 { 0 } else { 500 };
+        let ais = (cycle_index % 10 == 0).then_some((TransponderId::Mmsi(MMSI), ais_offset_e5));
+        let adsb = (!(100..160).contains(&cycle_index)).then_some((TransponderId::Icao(1), 0));
+        for (id, offset_e5) in ais.into_iter().chain(adsb) {
+            harbour.add_message(0, |report| {
+                let fix = report.fix.as_mut().unwrap();
+                (report.id, fix.domain, fix.altitude_m) = (id, Domain::Air, Some(900));
+                fix.interval_s = if id == TransponderId::Icao(1) { 1 } else { INTERVAL_S };
+                fix.position.lat_e5 += offset_e5;
+            });
+        }
+        let ids: Vec<_> = harbour.run_cycles(1).iter().map(|track| track.id).collect();
+        assert!(cycle_index >= 280 || ids == [expected_id], "{ids:?} in cycle {cycle_index}");
+    }
+    assert_eq!(harbour.picture.tracks.len(), 2);
+}
+
+#[test]
+fn a_distress_beacon_without_a_fresh_position_has_one_stale_track() {
+    let mut harbour = Harbour::new(1, &[Target::new([1000.0, 0.0], [0.0; 2])], 0);
+    harbour.set_visible(false);
+    harbour.run_cycles(15);
+    for _ in 0..10 {
+        harbour.add_message(0, |report| {
+            (report.id, report.time) =
+                (TransponderId::Mmsi(970_010_001), report.time.add_seconds(-94.0));
+            report.fix = report.fix.map(|fix| Fix { velocity_dm_s: None, interval_s: 60, ..fix });
+        });
+        assert_eq!(harbour.run_single_track(3).0, TrackId(1));
+        (0..57).for_each(|_| assert!(harbour.run_cycles(1)[0].is_stale()));
+    }
+}

@@ -1,4 +1,4 @@
-//! The ID of a transponder that no radar holds, into a partition and out of it.
+//! The ID of a transponder's track, into a partition and out of it.
 
 use super::*;
 
@@ -71,9 +71,7 @@ fn the_older_id_survives_when_its_receiver_joins_a_partition() {
     assert_eq!(harbour.run_single_track(8).0, expected_id);
 }
 
-/// Known bug: a receiver holds the ID only of a track that no radar holds.
 #[test]
-#[should_panic(expected = "the partition issued a new ID")]
 fn a_ship_whose_radars_are_all_outside_the_partition_keeps_its_id() {
     let mut harbour = Harbour::create_with_ship(0);
     let expected_id = harbour.run_single_track(20).0;
@@ -96,7 +94,6 @@ fn a_partition_from_an_old_picture_revives_no_ended_id() {
 }
 
 #[test]
-#[should_panic(expected = "the ship has a new ID")]
 fn a_partition_keeps_the_id_of_a_ship_whose_radar_track_has_just_ended() {
     let mut harbour = Harbour::create_with_ship(0);
     let expected_id = harbour.run_single_track(30).0;
@@ -107,7 +104,6 @@ fn a_partition_keeps_the_id_of_a_ship_whose_radar_track_has_just_ended() {
 }
 
 #[test]
-#[should_panic(expected = "the ship has a new ID")]
 fn a_partition_keeps_the_id_of_a_ship_after_one_wild_position() {
     let mut harbour = Harbour::create_with_unseen_ship();
     let expected_id = harbour.run_single_track(30).0;
@@ -115,4 +111,19 @@ fn a_partition_keeps_the_id_of_a_ship_after_one_wild_position() {
     harbour.run_cycles(5);
     harbour.start_partition(None);
     assert!(harbour.run_single_track(15).0 == expected_id, "the ship has a new ID");
+}
+
+#[test]
+fn a_partition_from_a_picture_keeps_the_id_of_a_ship_that_its_own_radar_finds_later() {
+    for radar_index in 0..2 {
+        let mut harbour = Harbour::create_with_ship(0);
+        harbour.sector.radars[1].hidden_targets.insert(0);
+        let expected_id = harbour.run_single_track(20).0;
+        harbour.sector.radars[0].is_silent = true;
+        harbour.start_partition(Some(&harbour.picture.clone()));
+        assert_eq!(harbour.run_single_track(20).0, expected_id);
+        let radar = &mut harbour.sector.radars[radar_index];
+        (radar.is_silent, radar.hidden_targets) = Default::default();
+        assert_eq!(harbour.run_single_track(15), (expected_id, Confirmed, 1));
+    }
 }

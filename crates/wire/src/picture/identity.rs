@@ -70,13 +70,19 @@ impl IdentityEdit {
 
 fn write_transponder(writer: &mut BitWriter, transponder: Option<Transponder>) {
     writer.write_bool(transponder.is_some());
-    let Some(Transponder { id, status, is_duplicate, offset_m }) = transponder else { return };
+    let Some(Transponder { id, status, is_duplicate, offset_m, has_radar_squawk }) = transponder
+    else {
+        return;
+    };
     let (TransponderId::Mmsi(address) | TransponderId::Icao(address)) = id;
     writer.write_bool(matches!(id, TransponderId::Icao(_)));
     writer.write_bits(address.into(), u32::BITS);
     writer.write_exp_golomb(status as u64);
     writer.write_bool(is_duplicate);
-    writer.write_exp_golomb(offset_m.into());
+    writer.write_exp_golomb(match status {
+        TransponderStatus::Silent if has_radar_squawk => 1,
+        _ => offset_m.into(),
+    });
 }
 
 fn read_transponder(reader: &mut BitReader) -> Result<Option<Transponder>, DecodeError> {
@@ -86,12 +92,13 @@ fn read_transponder(reader: &mut BitReader) -> Result<Option<Transponder>, Decod
     let create_id = if reader.read_bool()? { TransponderId::Icao } else { TransponderId::Mmsi };
     let id = create_id(reader.read_bits(u32::BITS)? as u32);
     let status = TransponderStatus::ALL.get(reader.read_integer::<usize>("transponder status")?);
-    Ok(Some(Transponder {
-        id,
-        status: *status.ok_or(DecodeError::InvalidField("transponder status"))?,
-        is_duplicate: reader.read_bool()?,
-        offset_m: reader.read_integer("transponder offset")?,
-    }))
+    let status = *status.ok_or(DecodeError::InvalidField("transponder status"))?;
+    let is_duplicate = reader.read_bool()?;
+    let (offset_m, has_radar_squawk) = match (status, reader.read_integer("transponder offset")?) {
+        (TransponderStatus::Silent, 1) => (0, true),
+        (_, offset_m) => (offset_m, false),
+    };
+    Ok(Some(Transponder { id, status, is_duplicate, offset_m, has_radar_squawk }))
 }
 
 fn write_description(writer: &mut BitWriter, description: &Description) {

@@ -33,7 +33,9 @@ prop_compose! {
         status in prop::sample::select(TransponderStatus::ALL.to_vec()),
         (is_duplicate, offset_m) in any::<(bool, u32)>(),
     ) -> Transponder {
-        Transponder { id, status, is_duplicate, offset_m }
+        let has_radar_squawk = status == TransponderStatus::Silent && offset_m % 2 == 1;
+        let offset_m = if has_radar_squawk { 0 } else { offset_m };
+        Transponder { id, status, is_duplicate, offset_m, has_radar_squawk }
     }
 }
 

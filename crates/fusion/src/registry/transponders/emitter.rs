@@ -34,7 +34,7 @@ const RESTORED_AIS_INTERVAL_S: u8 = 30;
 /// A radar takes a few scans to start a track, so a position is unseen only after this long.
 const MIN_UNSEEN_CYCLES: u32 = 10;
 /// One fix can be an outlier, so it takes this many in succession to disagree.
-const MIN_MISFIT_COUNT: u32 = 2;
+pub const MIN_MISFIT_COUNT: u32 = 2;
 /// With a shorter interval, a picture holds the time of a fix only once the next one is overdue.
 const MIN_SAVED_FIX_INTERVAL_S: u8 = 30;
 
@@ -81,6 +81,11 @@ pub struct Emitter {
     pub receiver: Option<NodeId>,
     /// The radar track that it is bound to.
     pub label: Option<TrackId>,
+    /// The other transmitter of its aircraft. That may have been removed.
+    pub partner: Option<EmitterKey>,
+    /// The time of the last fix that was tested against `partner`, and the successive misfits.
+    pub paired_time: UnixTime,
+    pub pair_misfit_count: u32,
     /// The ID of its own track in the last picture.
     pub own_id: Option<TrackId>,
     /// A partition has inherited `own_id` from a picture of another scope, and has not listed it.
@@ -123,6 +128,9 @@ impl Emitter {
             request: (Cycle(0), 0),
             receiver: None,
             label: None,
+            partner: None,
+            paired_time: time,
+            pair_misfit_count: 0,
             own_id: None,
             is_inherited: false,
             foreign_id: None,
@@ -258,7 +266,9 @@ impl Emitter {
 
     /// Returns whether it has a track of its own, but no current fix to test a radar track with.
     pub fn has_predicted_track(&self, cycle: Cycle) -> bool {
+        // A radar track at the last position of a distress beacon is likely that of a rescuer.
         self.label.is_none()
+            && !self.id.is_distress_beacon()
             && self.get_listed_id().is_some()
             && (self.fix_count == 0 || self.is_coasting(cycle))
     }

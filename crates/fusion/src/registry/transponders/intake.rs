@@ -79,10 +79,13 @@ impl Transponders {
         let mut changes = Vec::new();
         receiver.labels.retain(|&id, label| {
             let Some(keys) = self.keys.get(&id) else { return false };
-            let emitter = &self.emitters[keys[0]];
-            let has_track = emitter.get_listed_id().or(emitter.label).is_some();
-            let expected = emitter.get_listed_id().filter(|_| keys.len() == 1);
-            if has_track
+            let emitters = keys.iter().map(|&key| &self.emitters[key]);
+            let mut tracked = emitters.filter_map(|e| Some((e, e.get_listed_id().or(e.label)?)));
+            let Some((emitter, track_id)) = tracked.next() else { return true };
+            let is_unique = tracked.next().is_none();
+            let expected = (is_unique && !emitter.disagrees()).then_some(track_id);
+            // Beside a wild position the label stays, but the node may hold only that position.
+            if (keys.len() == 1 || expected.is_none())
                 && emitter.foreign_id.is_none()
                 && *label != expected
                 && changes.len() < MAX_LABELS_PER_REPLY
@@ -95,12 +98,12 @@ impl Transponders {
         Some(changes)
     }
 
-    /// Takes in the `label` that `node` holds. Only its first can be from another root merge.
+    /// Takes in the `label` that `node` holds. Only its first of a transmitter can be from another root merge.
     fn record_label(&mut self, node: NodeId, key: EmitterKey, label: Option<TrackId>) {
         let emitter = &mut self.emitters[key];
         let receiver = self.receivers.get_mut(&node);
         let is_first = receiver.is_some_and(|r| r.labels.insert(emitter.id, label).is_none());
-        if is_first && self.keys[&emitter.id].len() == 1 {
+        if is_first || emitter.fix_count == 0 {
             let ids = emitter.foreign_id.into_iter().chain(label);
             emitter.foreign_id = ids.min_by_key(|id| id.get_issue_order());
         }

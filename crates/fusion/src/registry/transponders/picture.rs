@@ -15,6 +15,7 @@ use trackmesh_types::{
 use super::{
     Transponders, association,
     emitter::{Emitter, EmitterKey},
+    pairs,
     saved_state::{ShownEmitter, save_identities},
 };
 use crate::{
@@ -58,6 +59,9 @@ impl Transponders {
         self.reconcile_ids(store, picture, |id| new_ids.contains(&id));
         self.statements.describe_tracks(store, &self.receivers, self.listening_cycle, picture);
         self.adopt_foreign_ids(store, picture);
+        for (id, into) in pairs::merge_own_tracks(&mut self.emitters, picture.cycle) {
+            end_own_id(store, picture, id, EndReason::Merged { into });
+        }
         let keys: Vec<_> = self.emitters.keys().collect();
         let mut aircraft_keys = AircraftKeys::default();
         for (key, emitter) in self.emitters.iter().filter(|(_, e)| e.fix.domain == Domain::Air) {
@@ -75,10 +79,8 @@ impl Transponders {
                     store,
                     picture,
                 ));
-            } else if let Some(track) = self.update_own_track(key, store, picture) {
-                let emitter = &self.emitters[key];
-                let periods = emitter.description.list_shown_periods(&emitter.description.fields);
-                shown_emitters.push((emitter.build_record(track.id, picture.cycle), periods));
+            } else if let Some((track, shown)) = self.update_own_track(key, store, picture) {
+                shown_emitters.push(shown);
                 own_tracks.push(track);
             }
         }
@@ -104,11 +106,13 @@ impl Transponders {
             let listed_id = emitter.get_listed_id();
             let is_newer_than_base = emitter.is_inherited && !id.is_partial();
             if store.scope == Scope::Global {
-                if id.is_partial() && listed_id.is_none() {
+                if id.is_partial()
+                    && listed_id.is_none()
+                    && store.tracks.resolve_label(id).is_none()
+                {
                     emitter.origin = Some(TrackOrigin::Replaces(id));
                 }
             } else if (is_newer_than_base || emitter.own_id.is_none_or(|own| id.is_older_than(own)))
-                && store.tracks.resolve_label(id).is_none()
                 && own_ids.insert(id)
             {
                 (emitter.own_id, emitter.is_inherited) = (Some(id), listed_id.is_none());
@@ -141,6 +145,7 @@ impl Transponders {
             };
             let id = store.tracks[handle].id.unwrap_or(label);
             if own_id.is_older_than(id) && !renamed.contains_key(&label) {
+                release_inherited_id(store, own_id, picture.cycle);
                 if !store.tracks.rename_track(handle, own_id, picture.cycle) {
                     emitter.label = None;
                     continue;
@@ -189,6 +194,7 @@ impl Transponders {
             (emitter.is_position_shown, emitter.newer_track) = (false, None);
             return None;
         }
+        emitter.origin = None;
         carry_track(track, emitter, store, cycle);
         let departure_m = association::measure_departure_m(emitter, track, store, cycle);
         emitter.offset_m = departure_m.unwrap_or(emitter.offset_m);
@@ -215,8 +221,11 @@ impl Transponders {
         );
         let shown = combined.as_ref().unwrap_or(&transmitted);
         let periods = transmitted.list_shown_periods(&shown.fields);
+        let has_radar_squawk = status == TransponderStatus::Silent
+            && self.statements.find_description(label).is_some_and(|d| d.fields.squawk.is_some());
         let has_hidden_field = periods != transmitted.list_shown_periods(&transmitted.fields);
-        emitter.identity = Some(build_identity(emitter, &shown.fields, status, is_duplicate));
+        emitter.identity =
+            Some(build_identity(emitter, &shown.fields, status, is_duplicate, has_radar_squawk));
         track.identity = emitter.identity.clone();
         let record = emitter.build_record(label, cycle);
         for &key in aircraft_keys.get(&label).into_iter().flatten().chain([&key]) {
@@ -231,7 +240,7 @@ impl Transponders {
         key: EmitterKey,
         store: &mut Store,
         picture: &mut Picture,
-    ) -> Option<Track> {
+    ) -> Option<(Track, ShownEmitter)> {
         let (cycle, emitter) = (picture.cycle, &self.emitters[key]);
         let listed_id = emitter.get_listed_id();
         if emitter.is_silent() {
@@ -251,20 +260,22 @@ impl Transponders {
         let mut others = self.keys[&emitter.id].iter().filter(|&&other| other != key);
         let may_be_wild = emitter.fix_count < MIN_DUPLICATE_FIX_COUNT
             && others.any(|&other| is_better_known(&self.emitters[other]));
-        let is_ready = emitter.is_examined
+        let partner = emitter.partner.and_then(|other| self.emitters.get(other));
+        let is_separate = match emitter.is_coasting(cycle) {
+            true => emitter.id.is_distress_beacon(),
+            false => emitter.is_examined && emitter.doubt_cycle.is_none(),
+        };
+        let is_ready = is_separate
+            && partner.is_none_or(|other| other.label.or(other.get_listed_id()).is_none())
             && emitter.fix_count > 0
-            && emitter.doubt_cycle.is_none()
-            && (!emitter.is_coasting(cycle) || emitter.id.is_distress_beacon())
             && !may_be_wild;
         if listed_id.is_none() && !is_ready {
             return None;
         }
         let is_duplicate = self.has_duplicate(key);
+        let partner_description = partner.map(|other| other.description.clone());
         let emitter = &mut self.emitters[key];
-        // A radar of the partition may hold that ID, and not have reported its track yet.
-        emitter
-            .own_id
-            .take_if(|id| listed_id.is_none() && store.tracks.resolve_label(*id).is_some());
+        emitter.own_id.take_if(|id| listed_id.is_none() && store.tracks.is_id_used(*id));
         let id = *emitter.own_id.get_or_insert_with(|| store.tracks.issue_id());
         emitter.is_inherited = false;
         let mut track = Track { origin: emitter.origin.take(), ..emitter.build_track(id, cycle) };
@@ -274,10 +285,12 @@ impl Transponders {
         };
         (emitter.is_position_shown, emitter.has_hidden_field) = (true, false);
         emitter.newer_track = None;
-        let description = &emitter.description.fields;
-        emitter.identity = Some(build_identity(emitter, description, status, is_duplicate));
+        let mut shown = Cow::Borrowed(&emitter.description);
+        partner_description.iter().for_each(|other| shown.to_mut().merge_from(other));
+        emitter.identity =
+            Some(build_identity(emitter, &shown.fields, status, is_duplicate, false));
         track.identity = emitter.identity.clone();
-        Some(track)
+        Some((track, (emitter.build_record(id, cycle), shown.list_shown_periods(&shown.fields))))
     }
 
     /// A silent emitter is lost, unless its receiver is unknown or out of contact, and may still hear it.
@@ -304,6 +317,18 @@ impl Transponders {
 fn end_own_id(store: &mut Store, picture: &mut Picture, id: TrackId, reason: EndReason) {
     store.tracks.retire_id(id, picture.cycle);
     picture.ended.push(EndedTrack { id, reason });
+}
+
+/// Deletes the unpublished track that holds `id`, if its radars are all outside this partition.
+fn release_inherited_id(store: &mut Store, id: TrackId, cycle: Cycle) {
+    let Some(handle) = store.tracks.resolve_label(id) else { return };
+    let track = &store.tracks[handle];
+    let sources = track.get_live_sources().to_vec();
+    let mut radars = sources.iter().filter_map(|source| store.radars.get(&source.radar));
+    if !track.is_published && track.id == Some(id) && !radars.any(|radar| radar.is_active(cycle)) {
+        sources.into_iter().for_each(|source| _ = store.remove_binding(source));
+        store.tracks.end_track(handle, EndReason::Lost, cycle);
+    }
 }
 
 /// Updates the label of `emitter` after merges. If its radar track has ended, the emitter inherits
@@ -385,9 +410,11 @@ fn build_identity(
     description: &Description,
     status: TransponderStatus,
     is_duplicate: bool,
+    has_radar_squawk: bool,
 ) -> Arc<Identity> {
     let offset_m = if status == TransponderStatus::Disagrees { emitter.offset_m } else { 0 };
-    let transponder = Some(Transponder { id: emitter.id, status, is_duplicate, offset_m });
+    let transponder =
+        Some(Transponder { id: emitter.id, status, is_duplicate, offset_m, has_radar_squawk });
     let is_current =
         |old: &Arc<Identity>| old.transponder == transponder && old.description == *description;
     (emitter.identity.clone().filter(is_current))
