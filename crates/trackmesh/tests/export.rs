@@ -95,10 +95,10 @@ fn a_killed_export_leaves_no_file() {
     interrupt_export(Signal::SIGKILL);
 }
 
-#[test]
-fn an_export_fails_if_its_range_reaches_into_a_lost_start() {
-    let (directory, server) =
-        (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+/// Its timeline lists the cycles 5 to 9. It has lost cycle 4, and deletes those before `first_cycle`.
+fn start_mock_replica(first_cycle: u64) -> std::net::SocketAddr {
+    let server = TcpListener::bind("127.0.0.1:0").unwrap();
+    let range = format!(r#"{{"first": {first_cycle}, "last": 9}}"#);
     let address = server.local_addr().unwrap();
     std::thread::spawn(move || {
         for mut connection in server.incoming().map(Result::unwrap) {
@@ -108,11 +108,28 @@ fn an_export_fails_if_its_range_reaches_into_a_lost_start() {
             let (status, body) = match &request[0] {
                 line if line.contains("/v1/timeline") => ("200 OK", timeline),
                 line if line.contains("/v1/pictures/4") => ("503 Service Unavailable", ""),
-                _ => ("200 OK", ""),
+                line if line.contains("format=binary") => ("200 OK", ""),
+                _ => ("200 OK", &*range),
             };
             write!(connection, "HTTP/1.0 {status}\r\n\r\n{body}").unwrap();
         }
     });
+    address
+}
+
+#[test]
+fn an_export_fails_if_retention_deletes_its_cycles_meanwhile() {
+    let (directory, address) = (tempfile::tempdir().unwrap(), start_mock_replica(7));
+    for options in ["", " --id 1"] {
+        let arguments = format!("export http://{address} --from 5{options}");
+        let (code, message) = run_command(directory.path(), &arguments).unwrap_err();
+        assert!(code == Some(2) && message.contains("deleted cycle 5"), "{message}");
+    }
+}
+
+#[test]
+fn an_export_fails_if_its_range_reaches_into_a_lost_start() {
+    let (directory, address) = (tempfile::tempdir().unwrap(), start_mock_replica(5));
     let export =
         |options| run_command(directory.path(), &format!("export http://{address}{options}"));
     for options in ["", " --from 2", " --from 1970-01-01T00:00:04"] {

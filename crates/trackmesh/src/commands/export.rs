@@ -127,7 +127,10 @@ fn visit_selection(
             let picture = client
                 .fetch_picture(cycle)
                 .with_context(|| format!("cannot read cycle {cycle}"))?;
-            picture.map(|picture| visit(&picture)).transpose()?;
+            match picture {
+                Some(picture) => visit(&picture)?,
+                None => check_retention(client, cycle)?,
+            }
         }
     }
     // Two IDs that have merged have the same history from then on.
@@ -135,8 +138,9 @@ fn visit_selection(
     for mut id in arguments.ids.iter().copied() {
         for cycles in ranges.iter().flat_map(split_range) {
             let pictures = client
-                .fetch_track(id, cycles)
+                .fetch_track(id, cycles.clone())
                 .with_context(|| format!("cannot read track {id}"))?;
+            check_retention(client, *cycles.start())?;
             for picture in pictures {
                 let mut rows =
                     arguments.bbox.map_or((*picture).clone(), |area| picture.crop_to(&area));
@@ -150,6 +154,16 @@ fn visit_selection(
         }
     }
     Ok(row_count)
+}
+
+/// Fails if `cycle` has been deleted since the timeline listed it.
+fn check_retention(client: &mut NodeClient, cycle: Cycle) -> anyhow::Result<()> {
+    let saved_cycles = client.fetch_saved_range().context("cannot list the saved cycles")?;
+    anyhow::ensure!(
+        saved_cycles.is_some_and(|cycles| *cycles.start() <= cycle),
+        "retention deleted cycle {cycle} during the export; give a later --from"
+    );
+    Ok(())
 }
 
 /// Splits `range` into those of the requests for one track.
