@@ -9,8 +9,8 @@ use trackmesh_types::{
 };
 
 use crate::sync::{
-    Assignment, EndedSource, LabelCursor, LabelUpdate, PageSize, SensorState, SyncRequest,
-    UploadedLabel, compute_label_digest,
+    Assignment, EndedSource, LabelCursor, LabelUpdate, PageSize, REVOKED_LABEL, SensorState,
+    SyncRequest, UploadedLabel, compute_label_digest,
 };
 
 /// Older ends are dropped. The digest then reveals their bindings, and they are reported again.
@@ -461,7 +461,7 @@ impl LabelTable {
     }
 
     fn set_label(&mut self, number: TrackNumber, label: TrackId, scope: Scope) {
-        let label = Some(label);
+        let label = (label != REVOKED_LABEL).then_some(label);
         // If the root does not know of an end yet, the label belongs to the ended track.
         let mut ends = self.ends.iter_mut().rev().take_while(|end| end.confirmed.is_none());
         if let Some(end) = ends.find(|end| end.number == number) {
@@ -469,7 +469,7 @@ impl LabelTable {
         } else if let Some(entry) = self.entries.get_mut(&number) {
             (entry.label, entry.is_from_partition) = (label, scope != Scope::Global);
             entry.is_redundant = false;
-        } else {
+        } else if label.is_some() {
             self.add_end(number, label, Cycle(0)..self.list_cycle);
         }
     }

@@ -13,6 +13,9 @@ use trackmesh_types::{
 
 use crate::estimate::{CovarianceExt, split_vector};
 
+/// In `LabelUpdate::changes`, this makes the radar report a track as new. No track has this ID.
+pub(crate) const REVOKED_LABEL: TrackId = TrackId(0);
+
 /// A position in the sequence of one radar's bindings, ordered by their last change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LabelCursor {
@@ -98,7 +101,8 @@ pub struct SensorState {
     pub range_m: u32,
     pub domains: DomainSet,
     pub track_count: u32,
-    /// The radar has had only its first few lists, and they were empty. Its next may hold many tracks.
+    /// The radar has had only its first few lists, and they were empty, or it has yet to report the first
+    /// one after a pause. Its next may hold many more tracks.
     pub is_starting: bool,
     /// The percentage of its coverage that a sensor which has just started has yet to scan.
     pub unscanned_percent: u8,
@@ -124,7 +128,7 @@ pub struct ReportingState {
     pub has_altitude: bool,
     /// The tracks that it sends in a cycle, once all have a label.
     pub reported_count: u32,
-    /// The tracks that it holds besides `track_count`, and withholds as likely clutter.
+    /// The tracks that it holds besides `track_count`, and withholds as likely clutter or for a reused number.
     pub withheld_count: u32,
 }
 

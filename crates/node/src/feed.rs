@@ -34,6 +34,8 @@ pub struct CycleList {
     pub list: TrackList,
     /// The start of `cycle` on the clock of the time stamps in `list`.
     pub cycle_start: UnixTime,
+    /// The tracks of the sensor that `list` lacks, because their numbers were reused.
+    pub omitted_count: u32,
 }
 
 struct HeldList {
@@ -188,7 +190,13 @@ impl Feed {
         self.reported_cycle = Some(cycle);
         self.reported_numbers.clear();
         self.reported_numbers.extend(list.tracks.iter().map(|track| track.number));
-        Some(CycleList { cycle, cycle_start: list.time.add_seconds(list_age_s), list })
+        let omitted_count = (held.list.tracks.len() - list.tracks.len()) as u32;
+        Some(CycleList {
+            cycle,
+            cycle_start: list.time.add_seconds(list_age_s),
+            list,
+            omitted_count,
+        })
     }
 }
 
@@ -251,7 +259,7 @@ mod tests {
 
     impl Driver {
         fn record_report(&mut self, report: Option<CycleList>) {
-            let Some(CycleList { cycle, list, cycle_start }) = report else { return };
+            let Some(CycleList { cycle, list, cycle_start, .. }) = report else { return };
             let age_ms = (cycle_start.seconds_since(list.time) * 1e3).round() as i64;
             let numbers = list.tracks.iter().map(|track| track.number).collect();
             let cycle_ms = cycle.cycles_since(FIRST_CYCLE) * 1000;

@@ -132,7 +132,7 @@ impl Radar {
         &mut self,
         context: &mut Context,
         clustering: &mut Clustering,
-        CycleList { cycle, mut list, cycle_start }: CycleList,
+        CycleList { cycle, mut list, cycle_start, omitted_count }: CycleList,
     ) -> Option<RadarReport> {
         self.shedding.clutter_count = self.clutter_filter.filter_list(cycle, &mut list);
         self.manoeuvres.observe_list(&list, self.bias.log_error_scale[1]);
@@ -148,7 +148,8 @@ impl Radar {
             .alignment_cycle
             .is_some_and(|changed| (changed..=changed + REALIGNMENT_CYCLES).contains(&cycle));
         self.record_rejected_tracks(&list, list.tracks.len() - report.tracks.len());
-        let direct_report = self.select_tracks(context, &list, &mut report, &mut absent_tracks);
+        let direct_report =
+            self.select_tracks(context, &list, omitted_count, &mut report, &mut absent_tracks);
         self.list_count += 1;
         if self.rate_control.is_rate_limited()
             && self.has_election_ended(context)
@@ -194,6 +195,7 @@ impl Radar {
         &mut self,
         context: &Context,
         list: &TrackList,
+        omitted_count: u32,
         report: &mut RadarReport,
         absent_tracks: &mut Vec<(Absence, Ecef)>,
     ) -> Option<RadarReport> {
@@ -211,7 +213,7 @@ impl Radar {
             errors,
             has_altitude: list.profile.measures_altitude,
             reported_count: report.tracks.len() as u32,
-            withheld_count: self.shedding.clutter_count,
+            withheld_count: self.shedding.clutter_count + omitted_count,
         });
         let plane = LocalPlane::new(report.origin.into());
         for (label, position_m) in withheld.coasting {
@@ -348,17 +350,21 @@ impl Radar {
         let feed_fault = self.get_feed_fault(context.now);
         // A radar whose feed has never worked has a range of 0, and reports only its health.
         let list = self.last_list.as_ref().map(|(_, list)| list);
+        // After a pause, a request can precede the next list.
+        let list_age_s = (context.now.monotonic - self.last_list_time).as_secs() as f64;
+        let cycle_start = self.cycle_start.add_seconds(list_age_s);
         let sensor = Some(SensorState {
             position: list.map(|list| list.sensor_position.into()).unwrap_or_default(),
             range_m: list.map_or(0, |list| list.sensor_range_m as u32),
             track_count: self.count_tracks(),
             domains: list.map_or(DomainSet::ALL, |list| list.profile.domains),
-            is_starting: self.list_count <= ELECTION_LIST_COUNT && self.count_tracks() == 0,
+            is_starting: (self.list_count <= ELECTION_LIST_COUNT && self.count_tracks() == 0)
+                || (feed_fault.is_none() && list_age_s > 1.0),
             unscanned_percent: list.map_or(0, |list| {
                 (100.0 * (1.0 - list.profile.compute_scanned_share(self.list_count as f64))) as u8
             }),
             max_observation_age_s: (list.iter().flat_map(|list| &list.tracks))
-                .map(|track| self.cycle_start.seconds_since(track.time).ceil() as u32)
+                .map(|track| cycle_start.seconds_since(track.time).ceil() as u32)
                 .fold(0, u32::max),
             health: RadarHealth {
                 feed_ok: feed_fault.is_none(),

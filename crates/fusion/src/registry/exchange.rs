@@ -8,7 +8,8 @@ use super::{
     store::Store,
 };
 use crate::sync::{
-    LabelCursor, LabelUpdate, PageReceipt, SyncRequest, UploadedLabel, compute_label_digest,
+    LabelCursor, LabelUpdate, PageReceipt, REVOKED_LABEL, SyncRequest, UploadedLabel,
+    compute_label_digest,
 };
 
 const MAX_TENTATIVE_COUNT: usize = 4000;
@@ -108,8 +109,15 @@ fn adopt_label(
         return;
     }
     let track = store.tracks.adopt_label(label, request.cycle);
-    // The radar has one source for each label, so the other one has ended or has moved.
     if let Some(displaced) = store.tracks[track].find_live_source(source.radar) {
+        // The global scope gets every end. If `displaced` is alive, `label` means another target in
+        // the partition that gave it, and `create_update` revokes it.
+        let has_ended = store.radars[&source.radar].recent_ends.contains_key(&displaced.number)
+            && store.find_binding(displaced).is_some_and(|binding| binding.is_restored);
+        if store.scope == Scope::Global && !has_ended {
+            return;
+        }
+        // The radar has one source for each label, so the other one has ended or has moved.
         store.end_source(displaced, first_cycle, request.cycle);
     }
     store.end_source(source, request.cycle, request.cycle);
@@ -175,6 +183,9 @@ pub fn create_update(
             changes.push((position, label));
         }
     }
+    let unbound = uploaded.keys().filter(|number| !state.bindings.contains_key(number));
+    changes
+        .extend(unbound.map(|&number| (LabelCursor { changed: Cycle(0), number }, REVOKED_LABEL)));
     changes.sort_unstable();
     let is_truncated = changes.len() > request.page_size.get_max_change_count();
     changes.truncate(request.page_size.get_max_change_count());

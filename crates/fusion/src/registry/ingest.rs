@@ -147,6 +147,8 @@ impl Row {
         let (radar, boot) = (member.reporter.radar, member.reporter.boot);
         let state = store.observe_boot(radar, boot, self.report_cycle)?;
         let number = member.number?;
+        let age_s = self.measurement.estimate.observation_age_s.round() as u64;
+        state.record_observation(self.cycle - age_s);
         let has_ended = state.recent_ends.get(&number).is_some_and(|&end| end > self.report_cycle);
         (!has_ended).then_some(Source { radar, boot, number })
     }

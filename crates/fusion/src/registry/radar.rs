@@ -175,6 +175,14 @@ impl RadarState {
         }
     }
 
+    /// Extends the stated `max_observation_age_s` to a source that the last request did not cover.
+    pub fn record_observation(&mut self, observed_cycle: Cycle) {
+        let age_s = self.sync_cycle.cycles_since(observed_cycle) as u32;
+        if let Some(sensor) = &mut self.sensor {
+            sensor.max_observation_age_s = sensor.max_observation_age_s.max(age_s);
+        }
+    }
+
     /// A radar reports an expired source again for as long as it lists it, which renews its entry.
     pub fn prune_expired_sources(&mut self, cycle: Cycle) {
         self.expiry_cycles.retain(|number, expiry_cycle| {

@@ -149,6 +149,8 @@ impl Store {
     pub fn end_reported_source(&mut self, source: Source, end_cycle: Cycle, cycle: Cycle) {
         let Some(radar) = self.radars.get(&source.radar) else { return };
         let alive_cycle = radar.sync_cycle.max(radar.omitted_cycle).min(end_cycle - 1);
+        // The first request after a pause precedes the list that shows the ends in that pause.
+        let alive_cycle = if alive_cycle < radar.synced_since { Cycle(0) } else { alive_cycle };
         let first_cycle = self.find_binding(source).map_or(Cycle(0), |binding| binding.first_cycle);
         let observed_cycle =
             self.bound_observation_cycle(source.radar, alive_cycle.max(first_cycle));
@@ -165,10 +167,14 @@ impl Store {
         self.remove_outside_sources(handle, source);
         let track = &mut self.tracks[handle];
         let is_late = end_cycle + MAX_END_DELAY_CYCLES < cycle;
+        // With a more recent source, the track has to stand even if the number of `source` is in use.
+        let may_be_reused = |ended: &EndedSource| {
+            ended.is_reusable && ended.end_cycle + MAX_END_DELAY_CYCLES <= cycle
+        };
         if track.end_cycle + MAX_END_DELAY_CYCLES < cycle {
             track.forget_ended_sources(|_| true);
         } else if is_late {
-            track.forget_ended_sources(|ended| ended.is_reusable);
+            track.forget_ended_sources(may_be_reused);
         }
         track.end_cycle = track.end_cycle.max(if is_late { cycle } else { end_cycle.min(cycle) });
         track.end_source(ended);
@@ -183,7 +189,7 @@ impl Store {
         if track.has_ended {
             self.tracks.set_awaited(handle, false);
         } else if is_late {
-            track.forget_ended_sources(|ended| ended.is_reusable);
+            track.forget_ended_sources(may_be_reused);
         }
     }
 

@@ -164,6 +164,7 @@ impl TrackState {
         sources.extend_from_slice(added);
         sources.sort_unstable();
         debug_assert!(sources.windows(2).all(|pair| pair[0].radar != pair[1].radar));
+        self.has_unlisted_data |= self.has_ended;
         (self.sources, self.has_ended) = (sources[..].into(), false);
     }
 

@@ -137,3 +137,25 @@ fn the_ids_of_the_earlier_partition_survive_although_its_root_has_the_higher_nod
 fn the_older_id_survives_although_its_partition_began_later() {
     assert_older_ids_survive(20);
 }
+
+#[test]
+fn a_label_that_a_partition_gave_to_another_source_of_the_radar_displaces_no_live_source() {
+    let mut network = Network::new(1, 1);
+    let id = network.run_cycles(3).tracks[0].id;
+    network.radars[0].is_cut_off = true;
+    network.radars[0].number_by_target.insert(5, 5);
+    network.run_cycles(5);
+    let scope = Scope::Partial { root: NodeId(0), since: network.cycle };
+    let mut partition = Registry::new(scope, None, STALE_LIMIT_CYCLES);
+    let labels = &mut network.radars[0].labels;
+    let request = labels.create_request(network.cycle, 0, None, scope);
+    let mut update = partition.handle_sync(NodeId(0), &request, network.cycle).unwrap();
+    let partial_id = partition.build_picture(network.cycle).next_track_id;
+    (update.changes, update.needs_all_labels) = (vec![(0, partial_id), (5, id)], false);
+    labels.apply_update(&update);
+    network.radars[0].is_cut_off = false;
+    network.exchange_labels();
+    let picture = network.run_cycles(3);
+    network.assert_consistent(&picture);
+    assert_eq!(picture.find_track(id).unwrap().sources[0].number, 0);
+}

@@ -225,7 +225,7 @@ fn an_ended_track_does_not_keep_the_observation_age_of_a_source_that_it_has_forg
     network.radars[1].number_by_target.clear();
     network.run_cycles(6);
     network.radars.iter_mut().for_each(|radar| radar.number_by_target.clear());
-    network.run_cycle();
+    network.run_cycles(4);
     network.radars.iter_mut().for_each(|radar| radar.loses_requests = false);
     let track = &network.run_cycles(2).tracks[0];
     assert!(track.sources.iter().all(|source| source.radar != NodeId(0)), "{track:?}");
@@ -293,4 +293,51 @@ fn data_that_arrives_after_its_end_does_not_lower_the_observation_age_of_another
     let track = &network.registry.build_picture(end_cycle).tracks[0];
     assert_eq!(track.sources[..], [Source { radar: NodeId(1), boot: 0, number: 0 }]);
     assert_eq!((track.age_cycles, track.observation_age_s), (1, 5));
+}
+
+#[test]
+fn a_track_whose_last_end_arrives_late_lists_no_reused_number() {
+    let mut network = Network::new(2, 1);
+    let id = network.run_cycles(3).tracks[0].id;
+    network.radars[0].is_cut_off = true;
+    network.radars[0].number_by_target.clear();
+    network.run_cycles(3);
+    network.radars[0].number_by_target.insert(30, 0);
+    network.run_cycles(10);
+    network.radars[1].number_by_target.clear();
+    network.run_cycle();
+    network.radars[0].is_cut_off = false;
+    let sources = network.run_cycles(3).find_track(id).unwrap().sources.clone();
+    assert!(sources.iter().map(|source| source.radar).eq([NodeId(1)]), "{sources:?}");
+}
+
+#[test]
+fn a_source_that_the_last_request_lacked_bounds_the_observation_age_by_its_own() {
+    let mut network = Network::new(2, 1);
+    network.radars[1].number_by_target.clear();
+    network.run_cycles(12);
+    let radar = &mut network.radars[1];
+    radar.number_by_target.insert(0, 0);
+    (radar.observation_age_s, radar.loses_requests) = (20, true);
+    network.run_cycles(3);
+    network.radars[1].has_dead_head = true;
+    assert_eq!(network.run_cycle().tracks[0].sources.len(), 2);
+    network.radars[0].number_by_target.clear();
+    let track = &network.run_cycles(2).tracks[0];
+    assert!(track.sources.len() == 1 && track.observation_age_s >= 22, "{track:?}");
+}
+
+#[test]
+fn a_track_that_a_coasting_source_resumes_has_the_observation_age_of_that_source() {
+    let mut network = Network::new(1, 1);
+    let id = network.run_cycles(12).tracks[0].id;
+    network.radars[0].number_by_target.clear();
+    network.run_cycle();
+    network.radars[0].number_by_target.insert(0, 7);
+    let track = (0..4).find_map(|index| {
+        let radar = &mut network.radars[0];
+        (radar.observation_age_s, radar.coasting_cycles) = (9 + index, 2 + index);
+        network.run_cycle().find_track(id).cloned().filter(|track| track.sources[0].number == 7)
+    });
+    assert!(track.unwrap().observation_age_s + 1 >= network.radars[0].observation_age_s);
 }

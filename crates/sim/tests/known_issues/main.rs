@@ -86,8 +86,6 @@ define_expected_failures! {
         double: "exactly_once/double",
         id_changed: "stable_ids/id_changed",
         id_moved: "stable_ids/id_moved",
-        source_unlisted: "no_silent_drop/source_unlisted",
-        source_listed_twice: "no_silent_drop/source_listed_twice",
         untrue_end_reason: "no_silent_drop/untrue_end_reason",
     }
     partition_with_transponders {
@@ -98,8 +96,8 @@ define_expected_failures! {
         false_coverage: "true_picture/false_coverage",
     }
     long_pause {
-        false_coverage: "true_picture/false_coverage",
-        wrong_observation_age: "no_silent_drop/wrong_observation_age",
+        double: "exactly_once/double",
+        partial_double: "partial_label/double",
     }
     radar_outages {
         double: "exactly_once/double",

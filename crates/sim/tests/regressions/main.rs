@@ -71,3 +71,14 @@ define_regression_tests! {
     source_age_after_pause: "no_silent_drop/untrue_end_reason",
     clock_step_in_pause: "true_picture/false_coverage",
 }
+
+#[test]
+fn a_request_that_precedes_the_first_list_after_a_pause_proves_no_coverage() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/known_issues/long_pause.toml");
+    let scenario = Scenario { seed: 39, ..Scenario::load(path).unwrap() };
+    let directory = tempfile::tempdir().unwrap();
+    let result = check_generated_scenario(scenario, Options::default(), directory.path()).unwrap();
+    let kinds = ["true_picture/false_coverage", "no_silent_drop/wrong_observation_age"];
+    assert!(result.failures.iter().all(|f| !kinds.contains(&&*f.kind)), "{:?}", result.failures);
+    common::assert_only_open_kinds(&result.failures);
+}
