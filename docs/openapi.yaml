@@ -77,6 +77,10 @@ paths:
           in: query
           description: Lists this replica's cycles without asking the majority for newer ones.
           schema: { type: boolean, default: false }
+        - name: approximate
+          in: query
+          description: Answers during the check of the archive after a start. A span can then include a gap of up to a minute.
+          schema: { type: boolean, default: false }
       responses:
         "200":
           description: Times are Unix seconds. `first` and `last` are null before the first saved cycle
